@@ -1,0 +1,61 @@
+//! The cluster's three ways of counting: epochs, versions and log time.
+
+use crate::IndexId;
+use serde::{Deserialize, Serialize};
+use std::{fmt, ops::Add, time::Duration};
+
+/// One step of the cluster's single history. The collection at epoch E is the result of all writes up to E.
+/// Epoch 0 is the empty collection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Epoch(pub u64);
+
+impl Epoch {
+    /// The epoch after this one.
+    pub fn next(self) -> Epoch {
+        Epoch(self.0 + 1)
+    }
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Names one version of one document within its index; clients see it as `_seq_no`.
+///
+/// The coordinator hands these out when it seals an epoch, so they grow with the epoch, are never reused, and mean
+/// the same on every node. A posting list is a sorted list of them.
+pub type Seq = u64;
+
+/// Milliseconds for which the cluster has had a leader, as recorded in the coordinator's log.
+///
+/// It never runs faster than real time and owes nothing to any wall clock, so replicas can expire things by it and
+/// still agree.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogTime(pub u64);
+
+impl Add<Duration> for LogTime {
+    type Output = LogTime;
+
+    fn add(self, span: Duration) -> LogTime {
+        LogTime(self.0.saturating_add(span.as_millis().try_into().unwrap_or(u64::MAX)))
+    }
+}
+
+/// What every replica must know about an epoch, besides its writes.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochHead {
+    /// The epoch described.
+    pub epoch: Epoch,
+    /// When it was sealed.
+    pub time: LogTime,
+    /// The oldest epoch that must stay readable without a pin. It never passes the watermark and never goes back.
+    pub horizon: Epoch,
+    /// Whether this epoch must stay readable until a later one lists it as `unpinned`.
+    pub pinned: bool,
+    /// Earlier epochs whose last pin has ended.
+    pub unpinned: Vec<Epoch>,
+    /// Deleted indexes that nobody can read any more.
+    pub dropped: Vec<IndexId>,
+}

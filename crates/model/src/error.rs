@@ -1,0 +1,49 @@
+//! The errors that a client can be given.
+
+use serde::{Deserialize, Serialize};
+
+/// Why a request, or one item of it, failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{reason}")]
+pub struct Error {
+    /// What the caller may conclude.
+    pub kind: ErrorKind,
+    /// The cause, and where possible the cure, in words.
+    pub reason: String,
+}
+
+/// Every kind but [`ErrorKind::OutcomeUnknown`] means that the write was not applied and never will be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ErrorKind {
+    /// The request is well formed, but asks for something impossible or unsupported.
+    IllegalArgument,
+    /// A document is not JSON, or does not fit its mapping.
+    BadDocument,
+    /// A document has a field that its index neither maps nor ignores.
+    UnmappedField,
+    /// No index has that name at the epoch that was read.
+    IndexNotFound,
+    /// An index of that name exists already.
+    IndexExists,
+    /// A partial update found nothing to update.
+    DocumentMissing,
+    /// A `create` met a document, or `if_seq_no` met another version.
+    VersionConflict,
+    /// An idempotency key came back with another body.
+    KeyReused,
+    /// The point in time has expired or was closed.
+    PinMissing,
+    /// There is too much work waiting. Try again later.
+    Overloaded,
+    /// No majority is in reach, or no replica in reach holds the snapshot.
+    Unavailable,
+    /// The write may or may not take effect, whole or not at all.
+    OutcomeUnknown,
+}
+
+impl ErrorKind {
+    /// An error of this kind.
+    pub fn because(self, reason: impl Into<String>) -> Error {
+        Error { kind: self, reason: reason.into() }
+    }
+}

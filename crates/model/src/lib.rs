@@ -1,0 +1,25 @@
+//! Epochal's vocabulary: the plain data that its other crates exchange. There is no I/O and no JSON here.
+//!
+//! Time is counted in [`Epoch`]s. Every write makes a new *version* of a document, named by a [`Seq`]. A version is
+//! cut into [`Term`]s, and the [`Layout`] says which nodes hold each term and each document.
+
+mod epoch;
+mod error;
+mod layout;
+mod query;
+mod schema;
+mod status;
+mod term;
+mod write;
+
+pub use epoch::{Epoch, EpochHead, LogTime, Seq};
+pub use error::{Error, ErrorKind};
+pub use layout::{GroupId, Layout, Member, NodeId, PartitionId, ReplicaSet, Roles, Slot};
+pub use query::{
+    Bool, Bucket, BucketOrder, Found, Hit, Query, Search, SortBy, SortKey, SortMode, SourceFilter, TermsAggregation,
+    TermsResult, Total, Value,
+};
+pub use schema::{ColumnId, Field, FieldId, FieldKind, Index, IndexId, Schema, UnknownFields, number};
+pub use status::{NodeState, NodeStatus, ShardStatus, Status};
+pub use term::Term;
+pub use write::{Action, Change, Document, IdempotencyKey, Update, Write, WriteOutcome, Written};

@@ -1,0 +1,172 @@
+//! Indexes and their mappings.
+
+use crate::{GroupId, Term};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// An index's number. A name can be used again after a deletion; a number cannot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct IndexId(pub u32);
+
+/// A named collection of documents.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Index {
+    /// Its number.
+    pub id: IndexId,
+    /// Its name.
+    pub name: String,
+    /// How many shards its terms are spread over.
+    pub shards: u32,
+    /// How many groups the cluster had to spread those shards over.
+    pub groups: u16,
+    /// Its mapping.
+    pub schema: Schema,
+}
+
+impl Index {
+    /// The shard of a term, given as [`Term::as_bytes`].
+    pub fn shard_of(&self, term: &[u8]) -> u32 {
+        (((xxh3_64(term) >> 32) * u64::from(self.shards)) >> 32) as u32
+    }
+
+    /// The group that stores a shard. Indexes start at different groups, so that small ones do not pile up on one.
+    pub fn group_of_shard(&self, shard: u32) -> GroupId {
+        GroupId((shard.wrapping_add(self.id.0) % u32::from(self.groups)) as u16)
+    }
+
+    /// The group that stores a term's postings.
+    pub fn group_of(&self, term: &Term) -> GroupId {
+        self.group_of_shard(self.shard_of(term.as_bytes()))
+    }
+}
+
+/// A field's place in its [`Schema`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FieldId(pub u16);
+
+/// Names one of the values that a stored row has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ColumnId(pub u16);
+
+impl ColumnId {
+    /// In a group, the document's [`Slot`](crate::Slot).
+    pub const SLOT: ColumnId = ColumnId(0);
+}
+
+impl FieldId {
+    /// The column in which a group covers this field. It is empty if the document lacks the field, and otherwise holds:
+    ///
+    /// | Field | Values |
+    /// | --- | --- |
+    /// | text | one number: the length in words, in Lucene's one-byte code |
+    /// | keyword with `doc_values` | the distinct strings, ascending |
+    /// | keyword without | the number 0 |
+    /// | any other | the values as [`number`] encodes them, ascending |
+    ///
+    /// A field with neither `indexed` nor `doc_values` is not covered.
+    pub fn column(self) -> ColumnId {
+        ColumnId(self.0 + 1)
+    }
+}
+
+/// The fields of an index.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schema {
+    /// By [`FieldId`]. Objects are flattened.
+    pub fields: Vec<Field>,
+    /// The dotted paths of the objects, including those with no fields.
+    pub objects: Vec<String>,
+    /// What becomes of a field that is not listed.
+    pub unknown_fields: UnknownFields,
+}
+
+impl Schema {
+    /// Finds a field by its dotted name.
+    pub fn find(&self, name: &str) -> Option<(FieldId, &Field)> {
+        self.iter().find(|(_, field)| field.name == name)
+    }
+
+    /// The field with this id.
+    pub fn field(&self, id: FieldId) -> &Field {
+        &self.fields[usize::from(id.0)]
+    }
+
+    /// Every field with its id.
+    pub fn iter(&self) -> impl Iterator<Item = (FieldId, &Field)> {
+        (0..).map(FieldId).zip(&self.fields)
+    }
+}
+
+/// The mapping's `dynamic` setting.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UnknownFields {
+    /// The document is refused.
+    #[default]
+    Refuse,
+    /// The field is kept in the source, and cannot be searched.
+    Ignore,
+}
+
+/// One searchable view of a value in the documents.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Field {
+    /// The dotted name that queries use.
+    pub name: String,
+    /// The dotted path of its value in a document. It differs from `name` for a multi-field such as `title.raw`.
+    pub path: String,
+    /// Its type.
+    pub kind: FieldKind,
+    /// Whether it can be searched. Text and keywords then have postings.
+    pub indexed: bool,
+    /// Whether it can be sorted and aggregated on. Never for text.
+    pub doc_values: bool,
+    /// Keywords with more characters than this are left out.
+    pub ignore_above: Option<u32>,
+}
+
+/// The type of a field, as in OpenSearch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FieldKind {
+    /// Unicode words, lower-cased.
+    Text,
+    /// A string, taken whole.
+    Keyword,
+    /// 32 bits, signed.
+    Integer,
+    /// 64 bits, signed.
+    Long,
+    /// Single precision.
+    Float,
+    /// Double precision.
+    Double,
+    /// Milliseconds since 1970.
+    Date,
+    /// 0 or 1.
+    Boolean,
+}
+
+/// Every numeric kind is stored as an `i64` that sorts as the value does. Whole numbers, dates and booleans are
+/// themselves. A `float` is rounded to single precision, widened, and encoded as a `double` is.
+pub mod number {
+    /// Encodes a floating-point value.
+    pub fn from_f64(value: f64) -> i64 {
+        flip(value.to_bits() as i64)
+    }
+
+    /// Undoes [`from_f64`].
+    pub fn to_f64(number: i64) -> f64 {
+        f64::from_bits(flip(number) as u64)
+    }
+
+    /// Negative floats sort backwards as integers, unless all but their sign is inverted.
+    fn flip(bits: i64) -> i64 {
+        bits ^ ((bits >> 63) & i64::MAX)
+    }
+
+    #[test]
+    fn floats_keep_their_order_and_their_value() {
+        let values = [f64::MIN, -2.5, -1e-300, -0.0, 0.0, 1e-300, 1.0, f64::MAX];
+        assert!(values.map(from_f64).is_sorted_by(|a, b| a < b));
+        assert_eq!(values.map(from_f64).map(to_f64), values);
+    }
+}
