@@ -6,6 +6,7 @@
 mod epoch;
 mod error;
 mod layout;
+pub mod length;
 mod query;
 mod schema;
 mod status;
