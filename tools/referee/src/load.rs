@@ -1,0 +1,109 @@
+//! `load`: creates the index and fills it with revision 0 of every listing.
+
+use crate::http::Request;
+use crate::state::State;
+use crate::target::{Target, concurrently};
+use crate::wire::{self, BulkAnswer};
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use serde_json::{Map, Value, json};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Options {
+    #[arg(long, default_value_t = 240)]
+    shards: u32,
+    /// Copies besides the first, as in `number_of_replicas`.
+    #[arg(long, default_value_t = 2)]
+    replicas: u32,
+    /// More index settings, as a JSON object.
+    #[arg(long, default_value = "{}")]
+    settings: String,
+    /// Delete the index first, if it exists.
+    #[arg(long)]
+    replace: bool,
+    /// Listings in one request.
+    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u64).range(1..))]
+    batch: u64,
+    /// Requests in flight.
+    #[arg(long, default_value_t = 16)]
+    clients: usize,
+}
+
+pub fn load(target: &Target, options: &Options) -> Result<bool> {
+    create_index(target, options)?;
+    State::mark_in_use(&target.options.state)?;
+    let listings = target.market.workload.listings;
+    let start = Instant::now();
+    let (next, loaded, reported_s) = (AtomicU64::new(0), AtomicU64::new(0), AtomicU64::new(0));
+    concurrently(options.clients, (0..listings.div_ceil(options.batch)).into_par_iter(), |_| {
+        let first = next.fetch_add(options.batch, Relaxed);
+        let ids = first..listings.min(first + options.batch);
+        send(target, ids.clone().collect())?;
+        let loaded = loaded.fetch_add(ids.end - first, Relaxed) + ids.end - first;
+        let now_s = start.elapsed().as_secs() / 5 * 5;
+        if reported_s.fetch_max(now_s, Relaxed) < now_s {
+            eprintln!("{now_s} s: {loaded} of {listings} listings");
+        }
+        Ok(())
+    })?;
+    target.refresh()?;
+    let seconds = start.elapsed().as_secs_f64();
+
+    let count: Value = target.insist(&target.request("GET", "/_count", ""))?;
+    if count["count"] != listings {
+        println!("BROKEN: {listings} listings were acknowledged, but _count answers {count}");
+        return Ok(false);
+    }
+    let epoch = count["epoch"].as_u64().or(target.options.peer.then_some(0));
+    let epoch = epoch.context("_count has no epoch; a server without epochs needs --peer")?;
+    State::new(&target.market, epoch).save(&target.options.state)?;
+    println!("loaded {listings} listings in {seconds:.1} s: {:.0} listings/s", listings as f64 / seconds);
+    Ok(true)
+}
+
+fn create_index(target: &Target, options: &Options) -> Result<()> {
+    let mut settings: Map<String, Value> = serde_json::from_str(&options.settings).context("--settings")?;
+    settings.insert("number_of_shards".into(), json!(options.shards));
+    settings.insert("number_of_replicas".into(), json!(options.replicas));
+    if options.replace {
+        // If this fails, other than for want of an index, so does the creation.
+        let _ = target.next_node().call(&target.request("DELETE", "", ""), target.patience());
+    }
+    let body = format!(r#"{{"settings":{},"mappings":{}}}"#, Value::Object(settings), wire::MAPPINGS);
+    target
+        .insist::<Value>(&target.request("PUT", "", body))
+        .context("creating the index (--replace deletes an old one)")?;
+    if target.options.peer {
+        let path =
+            format!("/_cluster/health/{}?wait_for_no_initializing_shards=true&timeout=50s", target.options.index);
+        target.insist::<Value>(&Request::new("GET", path, ""))?;
+    }
+    Ok(())
+}
+
+/// Indexes the listings, sending again those that the server had no room for.
+fn send(target: &Target, mut ids: Vec<u64>) -> Result<()> {
+    let start = Instant::now();
+    loop {
+        let document = |id| wire::document(&target.market, id, 0).expect("revision 0 exists");
+        let lines = ids.iter().map(|&id| format!("{{\"index\":{{\"_id\":\"{id}\"}}}}\n{}\n", document(id)));
+        let answer: BulkAnswer =
+            target.insist(&target.request("POST", "/_bulk?timeout=50s", lines.collect::<String>()))?;
+        ensure!(answer.items.len() == ids.len(), "{} results for {} listings", answer.items.len(), ids.len());
+        for (id, item) in std::mem::take(&mut ids).into_iter().zip(answer.items) {
+            let status = item.result.status;
+            if !matches!(status, 200 | 201) {
+                let retry = (status == 429 || status >= 500) && start.elapsed() < target.patience();
+                ensure!(retry, "listing {id}: {status} {}", item.result.error.unwrap_or_default());
+                ids.push(id);
+            }
+        }
+        if ids.is_empty() {
+            return Ok(());
+        }
+        std::thread::sleep(Duration::from_millis(250));
+    }
+}

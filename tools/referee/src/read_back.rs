@@ -1,0 +1,93 @@
+//! Finds out what the cluster holds once the traffic has stopped.
+
+use crate::history::{Failure, History, Stored};
+use crate::target::{Target, concurrently};
+use crate::wire;
+use anyhow::{Result, ensure};
+use rayon::prelude::*;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use std::collections::{BTreeSet, HashMap};
+use std::time::{Duration, Instant};
+
+/// Fills in `history.stored` for every listing with a failed write, and about `sample` others.
+pub fn after_run(target: &Target, history: &mut History, sample: usize) -> Result<()> {
+    let doubtful = history.batches.iter().filter(|batch| batch.writes.iter().any(|write| write.is_unknown()));
+    await_nodes(target, doubtful.map(|batch| batch.trip.node).collect());
+    let failed = history.writes().filter(|write| write.failure().is_some()).map(|write| write.id);
+    let ids = thin_out(history.writes().map(|write| write.id).collect(), sample).into_iter().chain(failed).collect();
+    history.stored = fetch(target, ids)?;
+    Ok(())
+}
+
+/// At most `most` distinct ids, evenly spread.
+pub fn thin_out(mut ids: Vec<u64>, most: usize) -> Vec<u64> {
+    ids.par_sort_unstable();
+    ids.dedup();
+    let count = most.min(ids.len());
+    (0..count).map(|n| ids[n * ids.len() / count]).collect()
+}
+
+/// A node that is frozen or cut off may yet apply the writes that it holds. Gives those
+/// nodes time to come back, or to turn out dead, and then a moment to finish.
+fn await_nodes(target: &Target, nodes: BTreeSet<usize>) {
+    let start = Instant::now();
+    let probe = target.request("POST", "/_mget", r#"{"ids":["0"]}"#);
+    let settled = |node: usize| match target.nodes[node].call(&probe, target.timeout()) {
+        Ok(response) => response.status == 200,
+        Err(failure) => failure == Failure::Connect,
+    };
+    for &node in &nodes {
+        while start.elapsed() < target.patience() && !settled(node) {
+            std::thread::sleep(Duration::from_millis(250));
+        }
+    }
+    if !nodes.is_empty() {
+        std::thread::sleep(target.timeout() / 3);
+    }
+}
+
+#[derive(Deserialize)]
+struct Found {
+    docs: Vec<Doc>,
+}
+
+#[derive(Deserialize)]
+struct Doc {
+    /// Missing if the peer could not read this document's shard.
+    found: Option<bool>,
+    _epoch: Option<u64>,
+    _source: Option<Value>,
+}
+
+pub fn fetch(target: &Target, mut ids: Vec<u64>) -> Result<HashMap<u64, Stored>> {
+    ids.par_sort_unstable();
+    ids.dedup();
+    let parts = concurrently(16, ids.par_chunks(500), |ids| {
+        let body = json!({"ids": ids.iter().map(u64::to_string).collect::<Vec<_>>()}).to_string();
+        let start = Instant::now();
+        loop {
+            let Found { docs } = target.insist(&target.request("POST", "/_mget", body.as_str()))?;
+            if docs.len() == ids.len() && docs.iter().all(|doc| doc.found.is_some()) {
+                return Ok(ids.iter().zip(docs).map(|(&id, doc)| (id, examine(target, id, doc))).collect::<Vec<_>>());
+            }
+            ensure!(start.elapsed() < target.patience(), "_mget keeps failing for some listings");
+            std::thread::sleep(Duration::from_millis(250));
+        }
+    })?;
+    Ok(parts.into_iter().flatten().collect())
+}
+
+fn examine(target: &Target, id: u64, doc: Doc) -> Stored {
+    if doc.found == Some(false) {
+        return Stored { live: None, epoch: None, damaged: None };
+    }
+    let source = doc._source.unwrap_or_default();
+    let rev = source["rev"].as_u64().unwrap_or(0) as u32;
+    let expected = wire::document(&target.market, id, rev).and_then(|text| serde_json::from_str::<Value>(&text).ok());
+    Stored {
+        live: Some(rev),
+        epoch: doc._epoch,
+        damaged: (expected.as_ref() != Some(&source)).then(|| source.to_string()),
+    }
+}

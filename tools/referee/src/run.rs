@@ -1,0 +1,184 @@
+//! `run`: traffic at a fixed rate, then the checks.
+
+use crate::check::{self, Check};
+use crate::history::{History, SECOND};
+use crate::http::Node;
+use crate::state::State;
+use crate::stats::{self, Stats};
+use crate::target::{Target, not_negative, positive};
+use crate::{read_back, traffic, wire};
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::{Value, json};
+use std::path::PathBuf;
+
+#[derive(Clone, clap::Args)]
+#[group(skip)]
+pub struct Options {
+    /// Searches a second.
+    #[arg(long, value_parser = not_negative)]
+    pub rate: f64,
+    /// Edits a second. [default: the workload's per_search times the rate]
+    #[arg(long, value_parser = not_negative)]
+    pub edit_rate: Option<f64>,
+    /// Measured seconds, after the warm-up.
+    #[arg(long, default_value = "60", value_parser = positive)]
+    pub seconds: f64,
+    /// Seconds that are checked but not measured.
+    #[arg(long, default_value = "0", value_parser = not_negative)]
+    pub warmup: f64,
+    /// Searches to compare with the oracle.
+    #[arg(long, default_value_t = 2000)]
+    pub check: usize,
+    /// Listings to read back, besides those with a failed write.
+    #[arg(long, default_value_t = 500_000)]
+    pub read_back: usize,
+    /// Keep searching under one point in time for this long.
+    #[arg(long, value_parser = positive)]
+    pub pin_seconds: Option<f64>,
+    /// This URL is on the minority side between these seconds, counted from the start of the warm-up.
+    #[arg(long, value_name = "URL@FROM..TO", value_parser = isolation)]
+    pub isolated: Vec<Isolation>,
+    /// Write a CSV file with a row for each second.
+    #[arg(long)]
+    pub timeline: Option<PathBuf>,
+    /// Send edits with refresh=wait_for, so that the peer too acknowledges only what is visible.
+    #[arg(long)]
+    pub wait_for_refresh: bool,
+    /// The most searches, and the most edit requests, in flight. [default: by the rate, 64 to 4096]
+    #[arg(long)]
+    pub clients: Option<usize>,
+}
+
+impl Options {
+    pub fn end(&self) -> u64 {
+        micros(self.warmup + self.seconds)
+    }
+}
+
+fn micros(seconds: f64) -> u64 {
+    (seconds * SECOND as f64).ceil() as u64
+}
+
+#[derive(Clone, Debug)]
+pub struct Isolation {
+    pub url: String,
+    /// The URL's place in `--urls`, once a run has looked it up.
+    pub node: usize,
+    pub from: u64,
+    pub to: u64,
+}
+
+fn isolation(text: &str) -> Result<Isolation, String> {
+    let (url, span) = text.rsplit_once('@').ok_or("no @")?;
+    let (from, to) = span.split_once("..").ok_or("no ..")?;
+    Ok(Isolation { url: url.into(), node: 0, from: micros(not_negative(from)?), to: micros(positive(to)?) })
+}
+
+/// The one reason for an unusable run that also leaves the state unknown.
+pub const UNREADABLE: &str = "the cluster could not be read back";
+
+pub struct Report {
+    pub searches: Stats,
+    pub edits: Stats,
+    pub checks: Vec<Check>,
+    /// Why the run proves nothing, if it does not.
+    pub unusable: Option<&'static str>,
+}
+
+impl Report {
+    pub fn violations(&self) -> u64 {
+        self.checks.iter().map(|check| check.violations).sum()
+    }
+
+    /// Prints the report, and tells whether the promises were kept.
+    pub fn conclude(&self) -> Result<bool> {
+        println!("searches: {}\nedits: {}", self.searches, self.edits);
+        self.checks.iter().for_each(|check| println!("{check}"));
+        let exact = self.checks.iter().find(|check| check.name == check::EXACT).map_or(0, |check| check.examined);
+        let verdict = match (self.violations(), self.unusable) {
+            (1.., _) => "broken",
+            (0, Some(_)) => "unusable",
+            (0, None) if self.checks.is_empty() => "unchecked",
+            (0, None) => "ok",
+        };
+        let summary = json!({"verdict": verdict, "violations": self.violations(), "compared": exact,
+                             "searches": self.searches.summary(), "edits": self.edits.summary()});
+        println!("{summary}");
+        match self.unusable {
+            Some(why) if self.violations() == 0 => bail!(why),
+            _ => Ok(self.violations() == 0),
+        }
+    }
+}
+
+pub fn run(target: &mut Target, options: &Options) -> Result<bool> {
+    let mut state = target.resume()?;
+    measure(target, &mut state, options)?.conclude()
+}
+
+/// One run. Leaves `state`, and its file, ready for the next.
+pub fn measure(target: &Target, state: &mut State, options: &Options) -> Result<Report> {
+    let options = &prepare(target, state, options)?;
+    let peer = target.options.peer;
+    State::mark_in_use(&target.options.state)?;
+    let mut history = traffic::drive(target, state, options);
+    if let Some(path) = &options.timeline {
+        // Not worth losing the state file for.
+        std::fs::write(path, stats::timeline(&history, options.end())).unwrap_or_else(|e| eprintln!("--timeline: {e}"));
+    }
+    let [searches, edits] = Stats::of(&history, micros(options.warmup)..options.end(), options.end()).remove(0);
+
+    let mut checks = if peer { Vec::new() } else { check::during_traffic(&history, &options.isolated) };
+    let mut unusable = None;
+    match read_back::after_run(target, &mut history, if peer { 0 } else { options.read_back }) {
+        Ok(()) => {
+            settle(state, &history);
+            state.save(&target.options.state)?;
+            if !peer {
+                checks.extend(check::after_read_back(&target.market, &history));
+            }
+        }
+        Err(error) => {
+            eprintln!("referee: {error:#}");
+            unusable = Some(UNREADABLE);
+        }
+    }
+    let idle = |name| checks.iter().any(|check| check.name == name && check.examined == 0);
+    let edits_due = edits.failed() + edits.succeeded > 0;
+    let gaps = [
+        (searches.succeeded == 0 && (options.rate > 0.0 || !edits_due), "no search was answered"),
+        (edits.succeeded == 0 && edits_due, "no edit was acknowledged"),
+        (options.pin_seconds.is_some() && idle(check::PINNED), "no pinned search was answered"),
+        (!options.isolated.is_empty() && idle(check::MINORITY), "no write was sent to an isolated URL"),
+    ];
+    let unusable = unusable.or(gaps.iter().find(|gap| gap.0).map(|gap| gap.1));
+    Ok(Report { searches, edits, checks, unusable })
+}
+
+/// Fails early on what would spoil the run, and finds the epoch that it starts from.
+fn prepare(target: &Target, state: &mut State, options: &Options) -> Result<Options> {
+    let mut options = options.clone();
+    let needs_epochs = options.pin_seconds.is_some() || !options.isolated.is_empty();
+    ensure!(!(target.options.peer && needs_epochs), "--pin-seconds and --isolated do not apply to --peer");
+    for isolation in &mut options.isolated {
+        let host = Node::new(&isolation.url)?.host;
+        let node = target.nodes.iter().position(|node| node.host == host);
+        isolation.node = node.with_context(|| format!("{} is not among --urls", isolation.url))?;
+    }
+    let body = wire::search_body(&target.market, &target.market.search(0));
+    let answer: Value = target.insist(&target.request("POST", "/_search", body))?;
+    let epoch = answer["epoch"].as_u64().or(target.options.peer.then_some(0));
+    let epoch = epoch.context("searches have no epoch; a server without epochs needs --peer")?;
+    state.header.epoch = state.header.epoch.max(epoch);
+    Ok(options)
+}
+
+/// Records how the writes with unknown outcomes turned out.
+fn settle(state: &mut State, history: &History) {
+    for write in history.writes().filter(|write| write.is_unknown()) {
+        state.release(write.id, if history.took_effect(write) { write.after } else { write.before });
+    }
+    let read = history.reads.iter().filter_map(|read| Some(read.result.ok()?.epoch));
+    let written = history.writes().filter_map(|write| history.epoch_of(write));
+    state.header.epoch = read.chain(written).fold(state.header.epoch, u64::max);
+}

@@ -1,0 +1,246 @@
+//! A naive server for docs/api.md: one lock, every version kept, searches by brute force.
+//! It shares no code with the referee. Each request that writes is an epoch.
+
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, RwLock};
+use std::time::{Duration, Instant};
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Quirk {
+    None,
+    /// Within the contract: refuses some requests, and leaves some outcomes unknown.
+    Flaky,
+    /// Within the contract: the second gateway is cut off.
+    Partition,
+    StaleForever,
+    MinorityWrites,
+    LosesWrites,
+    AppliesRefused,
+    ReadsBehind,
+    ReturnsNewestSource,
+    ScoresWithDeadVersions,
+    SplitsBulks,
+    IgnoresPin,
+}
+
+/// By id: (epoch, source or null), oldest first.
+type Versions = BTreeMap<String, Vec<(u64, Value)>>;
+
+pub struct Server {
+    store: RwLock<(u64, Versions)>,
+    /// The quirk, with the time and the epoch at which it began.
+    quirk: Mutex<(Quirk, Instant, u64)>,
+    requests: AtomicU64,
+}
+
+impl Server {
+    /// Returns the URLs of its two gateways.
+    pub fn start() -> (Arc<Server>, [String; 2]) {
+        let quirk = Mutex::new((Quirk::None, Instant::now(), 0));
+        let server = Arc::new(Server { store: RwLock::default(), quirk, requests: AtomicU64::new(0) });
+        let urls = [false, true].map(|second| {
+            let (listener, server) = (TcpListener::bind("127.0.0.1:0").unwrap(), server.clone());
+            let url = format!("http://{}", listener.local_addr().unwrap());
+            std::thread::spawn(move || {
+                for stream in listener.incoming().flatten() {
+                    let server = server.clone();
+                    std::thread::spawn(move || server.serve(stream, second));
+                }
+            });
+            url
+        });
+        (server, urls)
+    }
+
+    pub fn set(&self, quirk: Quirk) {
+        *self.quirk.lock().unwrap() = (quirk, Instant::now(), self.store.read().unwrap().0);
+    }
+
+    fn serve(&self, mut stream: TcpStream, second: bool) -> Option<()> {
+        let mut reader = BufReader::new(stream.try_clone().ok()?);
+        loop {
+            let head: Vec<String> = (&mut reader).lines().map_while(Result::ok).take_while(|l| !l.is_empty()).collect();
+            let mut body = vec![0; head.iter().find_map(|line| line.strip_prefix("Content-Length: ")?.parse().ok())?];
+            reader.read_exact(&mut body).ok()?;
+            let body: Vec<Value> = serde_json::Deserializer::from_slice(&body).into_iter().flatten().collect();
+            let line: Vec<&str> = head[0].split(' ').collect();
+            let (status, answer) = self.answer(line[0], line[1], &body, second)?;
+            let (answer, head) = (answer.to_string(), format!("HTTP/1.1 {status} X\r\n"));
+            let message = match second {
+                false => format!("{head}Content-Length: {}\r\n\r\n{answer}", answer.len()),
+                true => format!("{head}Transfer-Encoding: chunked\r\n\r\n{:x}\r\n{answer}\r\n0\r\n\r\n", answer.len()),
+            };
+            stream.write_all(message.as_bytes()).ok()?;
+        }
+    }
+
+    /// `None` drops the connection.
+    fn answer(&self, method: &str, url: &str, body: &[Value], second: bool) -> Option<(u16, Value)> {
+        let (quirk, since, cut_epoch) = *self.quirk.lock().unwrap();
+        let (path, query) = url.split_once('?').unwrap_or((url, ""));
+        let path: Vec<&str> = path.split('/').filter(|part| !["", "listings"].contains(part)).collect();
+        let cut_off = second && [Quirk::Partition, Quirk::StaleForever, Quirk::MinorityWrites].contains(&quirk);
+        let dice = self.requests.fetch_add(1, SeqCst).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 59;
+        let first = body.first().unwrap_or(&Value::Null);
+
+        let writes = match (method, &path[..]) {
+            (_, ["_bulk"]) => bulk(body),
+            ("PUT", ["_doc", id]) => vec![("index", *id, first)],
+            ("DELETE", ["_doc", id]) => vec![("delete", *id, first)],
+            (_, ["_update", id]) => vec![("update", *id, first)],
+            ("PUT" | "DELETE", _) => return Some((200, json!({}))),
+            _ => Vec::new(),
+        };
+        if !writes.is_empty() {
+            let (apply, status) = match (quirk, dice) {
+                _ if cut_off && quirk != Quirk::MinorityWrites => (false, 503),
+                (Quirk::Flaky, 0..=5) => {
+                    [(false, 429), (false, 503), (false, 504), (true, 504), (false, 0), (true, 0)][dice as usize]
+                }
+                (Quirk::LosesWrites, 0..=2) => (false, 200),
+                (Quirk::AppliesRefused, 0..=2) => (true, 429),
+                _ => (true, 200),
+            };
+            let items = self.write(&writes, apply, quirk == Quirk::SplitsBulks);
+            return match status {
+                0 => None,
+                200 if path == ["_bulk"] => Some((200, json!({ "items": items }))),
+                200 => Some((200, items[0][writes[0].0].clone())),
+                _ => Some((status, json!({}))),
+            };
+        }
+
+        let (newest, versions) = &*self.store.read().unwrap();
+        let min_epoch: Option<u64> = query.strip_prefix("min_epoch=").and_then(|epoch| epoch.parse().ok());
+        let recent = since.elapsed() < Duration::from_secs(5) || quirk == Quirk::StaleForever;
+        let epoch = match first["pit"]["id"].as_str() {
+            _ if quirk == Quirk::Flaky && dice == 0 => return Some((503, json!({}))),
+            _ if cut_off && recent && min_epoch.is_some_and(|epoch| epoch <= cut_epoch) => cut_epoch,
+            _ if cut_off => return Some((503, json!({}))),
+            Some(pit) if quirk != Quirk::IgnoresPin => pit.parse().unwrap(),
+            _ if quirk == Quirk::ReadsBehind => newest - dice % 4,
+            _ => *newest,
+        };
+        let mut answer = match path[..] {
+            ["_count"] => json!({"count": versions.keys().filter_map(|id| at(versions, id, epoch)).count()}),
+            ["_search"] => search(versions, epoch, first, quirk),
+            ["_search", "point_in_time"] => json!({"pit_id": epoch.to_string()}),
+            ["_mget"] => {
+                let doc = |id: &Value| match at(versions, id.as_str().unwrap(), epoch) {
+                    Some((epoch, source)) => json!({"found": true, "_epoch": epoch, "_source": source}),
+                    None => json!({"found": false}),
+                };
+                json!({"docs": list(&first["ids"]).iter().map(doc).collect::<Vec<_>>()})
+            }
+            _ => return Some((400, json!({}))),
+        };
+        (answer["epoch"], answer["stale"]) = (json!(epoch), json!(cut_off));
+        Some((200, answer))
+    }
+
+    fn write(&self, writes: &[(&str, &str, &Value)], apply: bool, split: bool) -> Vec<Value> {
+        let mut items = Vec::new();
+        for part in writes.chunks(if split { 1 } else { writes.len() }) {
+            let (epoch, versions) = &mut *self.store.write().unwrap();
+            *epoch += 1;
+            for &(action, id, body) in part {
+                let old = at(versions, id, *epoch).map(|version| version.1.clone());
+                let status = if action == "index" || old.is_some() { 200 } else { 404 };
+                let mut source = if action == "update" { old.unwrap_or_default() } else { body.clone() };
+                for (field, value) in body["doc"].as_object().into_iter().flatten() {
+                    source[field] = value.clone();
+                }
+                if apply && status == 200 {
+                    versions.entry(id.into()).or_default().push((*epoch, source));
+                }
+                items.push(json!({ action: {"status": status, "_epoch": *epoch} }));
+            }
+            std::thread::yield_now();
+        }
+        items
+    }
+}
+
+fn bulk(lines: &[Value]) -> Vec<(&str, &str, &Value)> {
+    let (mut lines, mut writes) = (lines.iter(), Vec::new());
+    while let Some((action, target)) = lines.next().and_then(|line| line.as_object()?.iter().next()) {
+        let body = if action == "delete" { &Value::Null } else { lines.next().unwrap() };
+        writes.push((action.as_str(), target["_id"].as_str().unwrap(), body));
+    }
+    writes
+}
+
+fn at<'a>(versions: &'a Versions, id: &str, epoch: u64) -> Option<&'a (u64, Value)> {
+    versions.get(id)?.iter().rfind(|version| version.0 <= epoch).filter(|version| !version.1.is_null())
+}
+
+fn list(value: &Value) -> &[Value] {
+    value.as_array().map_or(&[], |items| items)
+}
+
+fn words(text: &Value) -> impl Iterator<Item = &str> {
+    text.as_str().unwrap_or("").split_whitespace()
+}
+
+fn holds(query: &Value, doc: &Value) -> bool {
+    let (kind, clause) = query.as_object().unwrap().iter().next().unwrap();
+    let (field, wanted) = clause.as_object().unwrap().iter().next().unwrap();
+    let (value, all) = (&doc[field], |part| list(&clause[part]).iter());
+    let present = |word| words(value).any(|other| other == word);
+    match kind.as_str() {
+        "bool" => all("must").chain(all("filter")).all(|q| holds(q, doc)) && !all("must_not").any(|q| holds(q, doc)),
+        "term" => value == wanted || list(value).contains(wanted),
+        "range" => wanted["gte"].as_u64() <= value.as_u64() && value.as_u64() <= wanted["lte"].as_u64(),
+        _ if wanted["operator"] == "and" => words(&wanted["query"]).all(present),
+        _ => words(&wanted["query"]).any(present),
+    }
+}
+
+fn bm25<'a>(query: &'a Value, titles: Vec<&Value>) -> impl Fn(&Value) -> f64 + 'a {
+    let count = titles.len() as f64;
+    let mean_length = titles.iter().map(|title| words(title).count()).sum::<usize>() as f64 / count;
+    let holders = |word| titles.iter().filter(|title| words(title).any(|other| other == word)).count() as f64;
+    let weights: Vec<_> = words(query).map(|word| (word, ((count + 1.0) / (holders(word) + 0.5)).ln())).collect();
+    move |title| {
+        let damping = 0.3 + 0.9 * words(title).count() as f64 / mean_length;
+        let frequency = |word| words(title).filter(|&other| other == word).count() as f64;
+        weights.iter().map(|&(word, weight)| weight * (1.0 - damping / (frequency(word) + damping))).sum()
+    }
+}
+
+fn search(versions: &Versions, epoch: u64, body: &Value, quirk: Quirk) -> Value {
+    let live: Vec<_> = versions.keys().filter_map(|id| Some((id, &at(versions, id, epoch)?.1))).collect();
+    let counted: Vec<&Value> = match quirk {
+        Quirk::ScoresWithDeadVersions => versions.values().flatten().map(|version| &version.1).collect(),
+        _ => live.iter().map(|found| found.1).collect(),
+    };
+    let sort = body["sort"][0].as_object().and_then(|sort| sort.iter().next());
+    let titles = counted.iter().map(|doc| &doc["title"]).filter(|title| title.is_string() && sort.is_none());
+    let score = bm25(&body["query"]["bool"]["must"][0]["match"]["title"]["query"], titles.collect());
+    let value = |doc: &Value| sort.map_or_else(|| score(&doc["title"]), |(field, _)| doc[field].as_f64().unwrap());
+    let mut found: Vec<_> = live.iter().filter(|found| holds(&body["query"], found.1)).collect();
+    found.sort_by(|a, b| value(b.1).total_cmp(&value(a.1)));
+    if sort.is_some_and(|(_, order)| order == "asc") {
+        found.reverse();
+    }
+
+    let number = |name: &str, default| body[name].as_u64().unwrap_or(default) as usize;
+    let hits = found.iter().skip(number("from", 0)).take(number("size", 10)).map(|&&(id, doc)| {
+        let source = if quirk == Quirk::ReturnsNewestSource { &versions[id].last().unwrap().1 } else { doc };
+        json!({"_id": id, "_source": source, "_score": value(doc), "sort": [value(doc)]})
+    });
+    let limit = number("track_total_hits", 10_000);
+    let total = json!({"value": found.len().min(limit), "relation": if found.len() > limit { "gte" } else { "eq" }});
+    let mut categories = BTreeMap::new();
+    found.iter().for_each(|found| *categories.entry(found.1["category"].as_str()).or_insert(0) += 1);
+    let mut categories: Vec<(_, usize)> = categories.into_iter().collect();
+    categories.sort_by_key(|bucket| std::cmp::Reverse(bucket.1));
+    let buckets: Vec<_> = categories.iter().take(10).map(|(key, n)| json!({"key": key, "doc_count": n})).collect();
+    let others: usize = categories.iter().skip(10).map(|bucket| bucket.1).sum();
+    json!({"timed_out": false, "_shards": {"failed": 0}, "hits": {"total": total, "hits": hits.collect::<Vec<_>>()},
+           "aggregations": {"categories": {"buckets": buckets, "sum_other_doc_count": others}}})
+}
