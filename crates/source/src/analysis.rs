@@ -1,0 +1,215 @@
+//! What one version of a document contributes to the index.
+
+use crate::document::{self, Buffers};
+use crate::value::coerce;
+use crate::words::words_in;
+use epochal_model::{ColumnId, Error, ErrorKind, Field, FieldId, FieldKind, Schema, Term, length};
+use foldhash::fast::RandomState;
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
+use std::hash::BuildHasher;
+use std::ops::Range;
+
+/// Lucene's limit on a term.
+const MAX_KEYWORD_BYTES: usize = 32_766;
+
+/// Buffers that a larger source has stretched are given up, lest they stay large, and slow to clear, for ever.
+const MAX_RETAINED_BYTES: usize = 64 * 1024;
+
+/// The terms and covered values of a source. Reading another reuses the buffers.
+#[derive(Default)]
+pub struct Analysis {
+    buffers: Buffers,
+    findings: Findings,
+    source_bytes: usize,
+}
+
+/// One value in a column. See [`FieldId::column`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Covered<'a> {
+    /// An encoded number, or a text's length.
+    Number(i64),
+    /// A keyword.
+    Keyword(&'a [u8]),
+}
+
+impl Analysis {
+    /// Replaces the contents with those of a source, if it is valid and fits the schema, and otherwise with nothing.
+    pub fn read(&mut self, schema: &Schema, source: &[u8]) -> Result<(), Error> {
+        if self.source_bytes > MAX_RETAINED_BYTES {
+            *self = Analysis::default();
+        }
+        self.source_bytes = source.len();
+
+        let findings = &mut self.findings;
+        findings.clear();
+        findings.lengths.resize(schema.fields.len(), None);
+        let outcome =
+            document::walk(schema, source, &mut self.buffers, |id, field, text| findings.add(id, field, text));
+        match outcome {
+            Ok(()) => findings.finish(schema),
+            Err(_) => findings.clear(),
+        }
+        outcome
+    }
+
+    /// The distinct terms, as [`Term::as_bytes`], each with its frequency, which is 1 for a keyword. They come in the
+    /// order in which they were found.
+    pub fn terms(&self) -> impl Iterator<Item = (&[u8], u32)> {
+        let terms = &self.findings.terms;
+        terms.found.iter().map(|(span, frequency)| (&terms.bytes[span.clone()], *frequency))
+    }
+
+    /// The distinct covered values, ascending by column and then by value.
+    pub fn covered(&self) -> impl Iterator<Item = (ColumnId, Covered<'_>)> {
+        self.findings.cells.iter().map(|(id, cell)| (id.column(), cell.get(&self.findings.keywords)))
+    }
+
+    /// The fields that have a term, each with its number of words or of distinct keywords.
+    pub fn lengths(&self) -> impl Iterator<Item = (FieldId, u32)> {
+        let lengths = (0..).map(FieldId).zip(&self.findings.lengths);
+        lengths.filter_map(|(id, length)| Some((id, length.filter(|&length| length > 0)?)))
+    }
+}
+
+#[derive(Default)]
+struct Findings {
+    terms: Terms,
+    /// By field, for indexed texts and keywords that have a value. An empty text is a value of length 0.
+    lengths: Vec<Option<u32>>,
+    cells: Vec<(FieldId, Cell)>,
+    /// The bytes of the keywords in `cells`.
+    keywords: Vec<u8>,
+    lower_cased: String,
+}
+
+/// A [`Covered`] that borrows nothing.
+enum Cell {
+    Number(i64),
+    Keyword(Range<usize>),
+}
+
+impl Findings {
+    fn clear(&mut self) {
+        self.terms.clear();
+        self.lengths.clear();
+        self.cells.clear();
+        self.keywords.clear();
+    }
+
+    fn add(&mut self, id: FieldId, field: &Field, text: &str) -> Result<(), Error> {
+        match field.kind {
+            FieldKind::Text if field.indexed => self.add_text(id, text),
+            FieldKind::Text => {}
+            FieldKind::Keyword => self.add_keyword(id, field, text)?,
+            kind => {
+                let number = coerce(kind, text)?.filter(|_| field.indexed || field.doc_values);
+                self.cells.extend(number.map(|number| (id, Cell::Number(number))));
+            }
+        }
+        Ok(())
+    }
+
+    fn add_text(&mut self, id: FieldId, text: &str) {
+        let prefix = Term::new(id, b"");
+        let length = self.lengths[usize::from(id.0)].get_or_insert(0);
+        words_in(text, &mut self.lower_cased, |word| {
+            *self.terms.frequency(prefix.as_bytes(), word) += 1;
+            *length += 1;
+        });
+    }
+
+    fn add_keyword(&mut self, id: FieldId, field: &Field, keyword: &str) -> Result<(), Error> {
+        // Java counts UTF-16 code units, of which there are never more than bytes.
+        let exceeds = |limit: u32| keyword.len() > limit as usize && keyword.encode_utf16().count() > limit as usize;
+        if field.ignore_above.is_some_and(exceeds) || !(field.indexed || field.doc_values) {
+            return Ok(());
+        }
+        if keyword.len() > MAX_KEYWORD_BYTES {
+            return Err(ErrorKind::BadDocument.because(format!(
+                "an immense term of {} bytes exceeds the limit of [{MAX_KEYWORD_BYTES}]: map the field as text, or \
+                 set [ignore_above]",
+                keyword.len()
+            )));
+        }
+        if field.indexed {
+            let frequency = self.terms.frequency(Term::new(id, b"").as_bytes(), keyword);
+            *self.lengths[usize::from(id.0)].get_or_insert(0) += u32::from(*frequency == 0);
+            *frequency = 1;
+        }
+        if field.doc_values {
+            let start = self.keywords.len();
+            self.keywords.extend_from_slice(keyword.as_bytes());
+            self.cells.push((id, Cell::Keyword(start..self.keywords.len())));
+        }
+        Ok(())
+    }
+
+    /// Adds the cells that stand for a whole field, and puts all in order.
+    fn finish(&mut self, schema: &Schema) {
+        for ((id, field), &length) in schema.iter().zip(&self.lengths) {
+            match (field.kind, length) {
+                (FieldKind::Text, Some(words)) => self.cells.push((id, Cell::Number(length::encode(words).into()))),
+                (FieldKind::Keyword, Some(_)) if !field.doc_values => self.cells.push((id, Cell::Number(0))),
+                _ => {}
+            }
+        }
+        let keywords = &self.keywords;
+        let order = |a: &(FieldId, Cell), b: &(FieldId, Cell)| {
+            a.0.cmp(&b.0).then_with(|| a.1.get(keywords).cmp(&b.1.get(keywords)))
+        };
+        self.cells.sort_unstable_by(order);
+        self.cells.dedup_by(|a, b| order(a, b).is_eq());
+    }
+}
+
+impl Cell {
+    fn get<'a>(&self, keywords: &'a [u8]) -> Covered<'a> {
+        match self {
+            Cell::Number(number) => Covered::Number(*number),
+            Cell::Keyword(span) => Covered::Keyword(&keywords[span.clone()]),
+        }
+    }
+}
+
+/// Distinct terms, in the order in which they were found. The hash table only finds repeats, so its random seed, which
+/// keeps a client from choosing collisions, has no effect on the outcome.
+#[derive(Default)]
+struct Terms {
+    bytes: Vec<u8>,
+    /// Each term's place in `bytes`, and its frequency.
+    found: Vec<(Range<usize>, u32)>,
+    /// Places in `found`.
+    table: HashTable<usize>,
+    hasher: RandomState,
+}
+
+impl Terms {
+    fn clear(&mut self) {
+        self.bytes.clear();
+        self.found.clear();
+        self.table.clear();
+    }
+
+    /// The frequency of a term, which is added with 0 if it is new.
+    fn frequency(&mut self, prefix: &[u8], value: &str) -> &mut u32 {
+        let start = self.bytes.len();
+        self.bytes.extend(prefix.iter().copied());
+        self.bytes.extend_from_slice(value.as_bytes());
+
+        let term = &self.bytes[start..];
+        let term_at = |&place: &usize| &self.bytes[self.found[place].0.clone()];
+        let rehash = |place: &usize| self.hasher.hash_one(term_at(place));
+        let place = match self.table.entry(self.hasher.hash_one(term), |place| term_at(place) == term, rehash) {
+            Entry::Occupied(entry) => {
+                self.bytes.truncate(start);
+                *entry.get()
+            }
+            Entry::Vacant(entry) => {
+                self.found.push((start..self.bytes.len(), 0));
+                *entry.insert(self.found.len() - 1).get()
+            }
+        };
+        &mut self.found[place].1
+    }
+}

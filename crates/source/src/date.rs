@@ -1,0 +1,103 @@
+//! Dates in OpenSearch's default format, as milliseconds since 1970.
+
+use crate::decimal::Decimal;
+use jiff::SignedDuration;
+use jiff::civil::{DateTime, date};
+
+/// OpenSearch's name for the one format that is supported.
+pub const FORMAT: &str = "strict_date_optional_time||epoch_millis";
+
+const UNIX_EPOCH: DateTime = date(1970, 1, 1).at(0, 0, 0, 0);
+
+/// What stands in for the parts of the time of day that a date leaves out. A missing month or day is always the first.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Round {
+    Down,
+    Up,
+}
+
+/// Reads a date. The calendar is tried first, so `2024` is a year, and `20245` a count of milliseconds.
+pub fn parse(text: &str, round: Round) -> Option<i64> {
+    calendar(text, round).or_else(|| epoch_millis(text))
+}
+
+/// Writes a date in UTC, such as `2024-03-05T00:00:00.000Z`.
+pub fn render(millis: i64) -> String {
+    // The calendar repeats every 400 years, which brings any date within the library's range.
+    const CYCLE_MILLIS: i64 = 146_097 * 86_400_000;
+    let time = UNIX_EPOCH.saturating_add(SignedDuration::from_millis(millis.rem_euclid(CYCLE_MILLIS)));
+    let year = i64::from(time.year()) + 400 * millis.div_euclid(CYCLE_MILLIS);
+    let year = if (0..=9999).contains(&year) { format!("{year:04}") } else { format!("{year:+05}") };
+    format!("{year}-{}", time.strftime("%m-%dT%H:%M:%S%.3fZ"))
+}
+
+fn epoch_millis(text: &str) -> Option<i64> {
+    if text.contains(['e', 'E', '+']) {
+        return None;
+    }
+    Decimal::parse(text)?.floor.try_into().ok()
+}
+
+/// Reads `yyyy[-MM[-dd]][T[HH[:mm[:ss[.fraction]]][zone]]]`.
+fn calendar(text: &str, round: Round) -> Option<i64> {
+    let mut text = Parts(text);
+    let year = text.number("", 4).or_else(|| Some(-text.number("-", 4)?))?;
+    let month = text.number("-", 2);
+    let day = month.and_then(|_| text.number("-", 2));
+    let hour = text.literal("T").then(|| text.number("", 2)).flatten();
+    let minute = hour.and_then(|_| text.number(":", 2));
+    let second = minute.and_then(|_| text.number(":", 2));
+    let millis = second.and_then(|_| text.fraction());
+    let offset_minutes = hour.and_then(|_| text.zone()).unwrap_or(0);
+    if !text.0.is_empty() {
+        return None;
+    }
+
+    let or = |part: Option<i32>, last| part.unwrap_or(if round == Round::Up { last } else { 0 });
+    let (month, day) = (month.unwrap_or(1) as i8, day.unwrap_or(1) as i8);
+    let (hour, minute, second) = (or(hour, 23) as i8, or(minute, 59) as i8, or(second, 59) as i8);
+    let local = DateTime::new(year as i16, month, day, hour, minute, second, 0).ok()?;
+    Some(
+        (local.duration_since(UNIX_EPOCH).as_secs() - i64::from(offset_minutes) * 60) * 1000
+            + i64::from(or(millis, 999)),
+    )
+}
+
+/// The rest of a date. A part that is not there consumes nothing.
+#[derive(Clone, Copy)]
+struct Parts<'a>(&'a str);
+
+impl Parts<'_> {
+    fn literal(&mut self, prefix: &str) -> bool {
+        self.0.strip_prefix(prefix).map(|rest| self.0 = rest).is_some()
+    }
+
+    fn number(&mut self, prefix: &str, width: usize) -> Option<i32> {
+        let (digits, rest) = self.0.strip_prefix(prefix)?.split_at_checked(width)?;
+        let number = digits.chars().try_fold(0, |sum, digit| Some(sum * 10 + digit.to_digit(10)? as i32))?;
+        self.0 = rest;
+        Some(number)
+    }
+
+    /// One to nine digits after a point or comma, in milliseconds.
+    fn fraction(&mut self) -> Option<i32> {
+        let prefix = if self.0.starts_with(',') { "," } else { "." };
+        (1..=9).rev().find_map(|width| Some(self.number(prefix, width)? * 10_i32.pow(9 - width as u32) / 1_000_000))
+    }
+
+    /// `Z`, or an offset of `HH`, `HHmm` or `HH:mm`, in minutes.
+    fn zone(&mut self) -> Option<i32> {
+        if self.literal("Z") {
+            return Some(0);
+        }
+        let mut rest = *self;
+        let (prefix, sign) = if self.0.starts_with('-') { ("-", -1) } else { ("+", 1) };
+        let hours = rest.number(prefix, 2)?;
+        let minutes = rest.number(":", 2).or_else(|| rest.number("", 2)).unwrap_or(0);
+        let offset = hours * 60 + minutes;
+        (minutes < 60 && offset <= 18 * 60).then(|| {
+            *self = rest;
+            sign * offset
+        })
+    }
+}

@@ -1,0 +1,351 @@
+//! A cursor over JSON text. Unlike a deserializer, it shows each value as it was written, and passes over values that
+//! are already known to be valid without looking inside them.
+
+use crate::excerpt;
+use epochal_model::{Error, ErrorKind};
+use smallvec::SmallVec;
+use std::borrow::Cow;
+
+/// How deep objects and arrays may nest. All recursion over a source goes through a [`Cursor`], so this bounds it.
+const MAX_DEPTH: usize = 100;
+
+/// A position in a JSON text. Between calls it rests on the start of a value, or on what follows one.
+#[derive(Clone)]
+pub struct Cursor<'a> {
+    text: &'a str,
+    at: usize,
+    depth: usize,
+}
+
+/// The three sorts of value.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Shape {
+    Object,
+    Array,
+    Scalar,
+}
+
+/// A value with nothing inside it.
+#[derive(Clone, Copy)]
+pub enum Scalar<'a> {
+    Null,
+    Boolean(bool),
+    Number(&'a str),
+    String(Quoted<'a>),
+}
+
+/// A valid string literal.
+#[derive(Clone, Copy)]
+pub struct Quoted<'a> {
+    /// What stands between the quotes.
+    pub raw: &'a str,
+    has_escapes: bool,
+}
+
+impl<'a> Cursor<'a> {
+    /// Starts on a text that must be an object.
+    pub fn at_object(bytes: &'a [u8]) -> Result<Cursor<'a>, Error> {
+        let text = str::from_utf8(bytes).map_err(|error| malformed("invalid UTF-8", error.valid_up_to()))?;
+        let mut cursor = Cursor { text, at: 0, depth: 0 };
+        cursor.skip_space();
+        match cursor.shape() {
+            Shape::Object => Ok(cursor),
+            _ => Err(ErrorKind::BadDocument.because("failed to parse: a document must be a JSON object")),
+        }
+    }
+
+    /// Checks that the text has ended.
+    pub fn finish(self) -> Result<(), Error> {
+        if self.at == self.text.len() { Ok(()) } else { Err(malformed("content after the document's end", self.at)) }
+    }
+
+    /// The sort of the next value.
+    pub fn shape(&self) -> Shape {
+        match self.peek() {
+            Some(b'{') => Shape::Object,
+            Some(b'[') => Shape::Array,
+            _ => Shape::Scalar,
+        }
+    }
+
+    /// Reads an object. `member` is given each key, and must read that key's value.
+    pub fn object(&mut self, mut member: impl FnMut(&mut Self, Quoted<'a>) -> Result<(), Error>) -> Result<(), Error> {
+        self.list(b'}', |cursor| {
+            if cursor.peek() != Some(b'"') {
+                return Err(cursor.expected("a field name in double quotes"));
+            }
+            let key = cursor.string()?;
+            cursor.skip_space();
+            if !cursor.eat(b':') {
+                return Err(cursor.expected("':'"));
+            }
+            member(cursor, key)
+        })
+    }
+
+    /// Reads an object that nobody has checked yet, and refuses it if a key repeats.
+    pub fn unchecked_object(
+        &mut self,
+        mut member: impl FnMut(&mut Self, &str) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let mut keys = SmallVec::<[Cow<str>; 32]>::new();
+        self.object(|cursor, key| {
+            let key = key.decode();
+            member(cursor, &key)?;
+            keys.push(key);
+            Ok(())
+        })?;
+        // Lengths go first because they are much cheaper to compare than bytes.
+        keys.sort_unstable_by(|a, b| a.len().cmp(&b.len()).then_with(|| a.bytes().cmp(b.bytes())));
+        match keys.windows(2).find(|pair| pair[0] == pair[1]) {
+            Some(pair) => {
+                Err(malformed(&format!("duplicate field [{}] in the object that ends", excerpt(&pair[0])), self.at))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Reads an array. `element` must read one value.
+    pub fn array(&mut self, element: impl FnMut(&mut Self) -> Result<(), Error>) -> Result<(), Error> {
+        self.list(b']', element)
+    }
+
+    /// Reads a scalar.
+    pub fn scalar(&mut self) -> Result<Scalar<'a>, Error> {
+        let scalar = match self.peek() {
+            Some(b'"') => Scalar::String(self.string()?),
+            Some(b'-' | b'0'..=b'9') => Scalar::Number(self.number()?),
+            _ if self.eat_word("true") => Scalar::Boolean(true),
+            _ if self.eat_word("false") => Scalar::Boolean(false),
+            _ if self.eat_word("null") => Scalar::Null,
+            _ => return Err(self.expected("a value")),
+        };
+        self.skip_space();
+        Ok(scalar)
+    }
+
+    /// Reads any value, only to see that it is valid.
+    pub fn check(&mut self) -> Result<(), Error> {
+        match self.shape() {
+            Shape::Object => self.unchecked_object(|cursor, _| cursor.check()),
+            Shape::Array => self.array(Cursor::check),
+            Shape::Scalar => self.scalar().map(drop),
+        }
+    }
+
+    /// Passes over a value that is known to be valid, and returns its text.
+    pub fn skip(&mut self) -> Result<&'a str, Error> {
+        let start = self.at;
+        let mut open = 0_usize;
+        loop {
+            match self.peek() {
+                Some(b'"') => {
+                    self.string()?;
+                    continue;
+                }
+                Some(b'{' | b'[') => open += 1,
+                Some(b'}' | b']' | b',') | None if open == 0 => return Ok(self.text[start..self.at].trim_ascii_end()),
+                Some(b'}' | b']') => open -= 1,
+                Some(_) => {}
+                None => return Err(self.expected("the end of a value")),
+            }
+            self.at += 1;
+        }
+    }
+
+    /// Reads from an opening bracket to just after the one that closes it.
+    fn list(&mut self, close: u8, mut item: impl FnMut(&mut Self) -> Result<(), Error>) -> Result<(), Error> {
+        if self.depth == MAX_DEPTH {
+            return Err(malformed(&format!("nesting exceeds the depth limit of [{MAX_DEPTH}]"), self.at));
+        }
+        self.depth += 1;
+        self.at += 1;
+        self.skip_space();
+        if !self.eat(close) {
+            item(self)?;
+            while self.eat(b',') {
+                item(self)?;
+            }
+            if !self.eat(close) {
+                return Err(self.expected(&format!("',' or '{}'", char::from(close))));
+            }
+        }
+        self.depth -= 1;
+        Ok(())
+    }
+
+    #[inline]
+    fn string(&mut self) -> Result<Quoted<'a>, Error> {
+        self.at += 1;
+        let start = self.at;
+        let mut has_escapes = false;
+        loop {
+            self.at += plain_prefix(self.rest());
+            match self.peek() {
+                Some(b'"') => break,
+                Some(b'\\') => {
+                    let (_, length) = unescape(self.rest()).ok_or_else(|| malformed("invalid escape", self.at))?;
+                    self.at += length;
+                    has_escapes = true;
+                }
+                Some(_) => return Err(malformed("unescaped control character in a string", self.at)),
+                None => return Err(self.expected("a closing quote")),
+            }
+        }
+        self.at += 1;
+        Ok(Quoted { raw: &self.text[start..self.at - 1], has_escapes })
+    }
+
+    fn number(&mut self) -> Result<&'a str, Error> {
+        let start = self.at;
+        self.take_one_of(b"-");
+        if !self.take_one_of(b"0") {
+            self.digits()?;
+        }
+        if self.take_one_of(b".") {
+            self.digits()?;
+        }
+        if self.take_one_of(b"eE") {
+            self.take_one_of(b"+-");
+            self.digits()?;
+        }
+        Ok(&self.text[start..self.at])
+    }
+
+    fn digits(&mut self) -> Result<(), Error> {
+        let count = self.rest().iter().take_while(|byte| byte.is_ascii_digit()).count();
+        self.at += count;
+        if count > 0 { Ok(()) } else { Err(self.expected("a digit")) }
+    }
+
+    fn take_one_of(&mut self, bytes: &[u8]) -> bool {
+        let found = self.peek().is_some_and(|next| bytes.contains(&next));
+        self.at += usize::from(found);
+        found
+    }
+
+    /// Takes this punctuation, if it is next, and the space after it.
+    fn eat(&mut self, byte: u8) -> bool {
+        let found = self.peek() == Some(byte);
+        if found {
+            self.at += 1;
+            self.skip_space();
+        }
+        found
+    }
+
+    fn eat_word(&mut self, word: &str) -> bool {
+        let found = self.rest().starts_with(word.as_bytes());
+        if found {
+            self.at += word.len();
+        }
+        found
+    }
+
+    fn skip_space(&mut self) {
+        while let Some(b' ' | b'\n' | b'\r' | b'\t') = self.peek() {
+            self.at += 1;
+        }
+    }
+
+    fn peek(&self) -> Option<u8> {
+        self.text.as_bytes().get(self.at).copied()
+    }
+
+    fn rest(&self) -> &'a [u8] {
+        &self.text.as_bytes()[self.at..]
+    }
+
+    #[cold]
+    fn expected(&self, what: &str) -> Error {
+        match self.text.get(self.at..).and_then(|rest| rest.chars().next()) {
+            Some(found) => malformed(&format!("expected {what} but found {found:?}"), self.at),
+            None => malformed(&format!("expected {what} but the text ends"), self.at),
+        }
+    }
+}
+
+impl<'a> Quoted<'a> {
+    /// The string that the literal stands for.
+    #[inline]
+    pub fn decode(self) -> Cow<'a, str> {
+        if self.has_escapes { Cow::Owned(self.decode_in(&mut String::new()).to_owned()) } else { self.raw.into() }
+    }
+
+    /// The same, using `scratch` if there are escapes to undo.
+    #[inline]
+    pub fn decode_in<'s>(self, scratch: &'s mut String) -> &'s str
+    where
+        'a: 's,
+    {
+        if !self.has_escapes {
+            return self.raw;
+        }
+        scratch.clear();
+        let mut rest = self.raw;
+        while let Some(at) = rest.find('\\')
+            && let Some((character, length)) = unescape(&rest.as_bytes()[at..])
+        {
+            scratch.push_str(&rest[..at]);
+            scratch.push(character);
+            rest = &rest[at + length..];
+        }
+        scratch.push_str(rest);
+        scratch
+    }
+}
+
+/// Appends a member's key to an object that is being written, after a comma unless it is the first.
+pub fn write_key(out: &mut Vec<u8>, key: Quoted) {
+    if out.last() != Some(&b'{') {
+        out.push(b',');
+    }
+    out.push(b'"');
+    out.extend_from_slice(key.raw.as_bytes());
+    out.extend_from_slice(b"\":");
+}
+
+/// Counts the bytes before the first quote, backslash or control character, eight at a time.
+#[inline]
+fn plain_prefix(bytes: &[u8]) -> usize {
+    const ONES: u64 = u64::MAX / 0xff;
+    // Sets the high bit of the first byte that is below the limit. Later bytes may be marked wrongly.
+    let below = |word: u64, limit: u64| word.wrapping_sub(ONES * limit) & !word & (ONES * 0x80);
+    let equal = |word: u64, byte: u8| below(word ^ (ONES * u64::from(byte)), 1);
+
+    let (words, tail) = bytes.as_chunks::<8>();
+    for (index, &word) in words.iter().enumerate() {
+        let word = u64::from_le_bytes(word);
+        let marks = equal(word, b'"') | equal(word, b'\\') | below(word, 0x20);
+        if marks != 0 {
+            return index * 8 + marks.trailing_zeros() as usize / 8;
+        }
+    }
+    words.len() * 8 + tail.iter().take_while(|byte| !matches!(byte, b'"' | b'\\' | ..0x20)).count()
+}
+
+/// The character and length of the escape that `bytes` start with. Half of a surrogate pair is no character.
+fn unescape(bytes: &[u8]) -> Option<(char, usize)> {
+    let character = match *bytes.get(1)? {
+        byte @ (b'"' | b'\\' | b'/') => char::from(byte),
+        b'b' => '\u{8}',
+        b'f' => '\u{c}',
+        b'n' => '\n',
+        b'r' => '\r',
+        b't' => '\t',
+        _ => {
+            let unit = |at: usize| {
+                let digits = bytes.get(at..at + 6)?.strip_prefix(b"\\u")?;
+                digits.iter().try_fold(0, |unit: u16, &digit| Some(unit * 16 + char::from(digit).to_digit(16)? as u16))
+            };
+            let character = char::decode_utf16([0, 6].into_iter().map_while(unit)).next()?.ok()?;
+            return Some((character, 6 * character.len_utf16()));
+        }
+    };
+    Some((character, 2))
+}
+
+#[cold]
+fn malformed(problem: &str, at: usize) -> Error {
+    ErrorKind::BadDocument.because(format!("failed to parse: {problem} at byte {at}"))
+}

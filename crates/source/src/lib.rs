@@ -1,0 +1,50 @@
+//! Documents and mappings as JSON: what a source means to the index, and how it is edited and filtered.
+//!
+//! - [`parse_mapping`] turns a mapping into a [`Schema`](epochal_model::Schema), and [`render_mapping`] turns it back.
+//! - [`Analysis`] checks a source against a schema, and finds its terms and covered values.
+//! - [`merge`] applies a partial update, and [`Projection`] picks out the fields that a reader asked for.
+//! - [`words`], [`parse_term`], [`parse_range`] and their kin read the values of a query as documents' values are read.
+//!
+//! Every replica runs this code on every write, so it is a pure function of its input, and no input makes it panic or
+//! recurse without bound. Sources are read in place and never become a tree. The meanings are those of OpenSearch 3.
+//!
+//! ```
+//! use epochal_source::{Analysis, merge, parse_mapping};
+//!
+//! let schema = parse_mapping(&serde_json::json!({"properties": {"title": {"type": "text"}}}))?;
+//! let edited = merge(br#"{"title": "Pine table"}"#, br#"{"title": "Oak table, oak legs"}"#)?.expect("a change");
+//!
+//! let mut analysis = Analysis::default();
+//! analysis.read(&schema, &edited)?;
+//! let frequencies: Vec<u32> = analysis.terms().map(|(_, frequency)| frequency).collect();
+//! assert_eq!(frequencies, [2, 1, 1]); // oak, table, legs
+//! # Ok::<(), epochal_model::Error>(())
+//! ```
+
+mod analysis;
+mod date;
+mod decimal;
+mod document;
+mod json;
+mod mapping;
+mod merge;
+mod projection;
+mod value;
+mod words;
+
+pub use analysis::{Analysis, Covered};
+pub use mapping::{parse_mapping, render_mapping};
+pub use merge::merge;
+pub use projection::Projection;
+pub use value::{
+    key_as_string, parse_keyword, parse_number, parse_range, parse_term, render_number, render_sort_value,
+};
+pub use words::words;
+
+/// As much of a client's text as an error should quote. Errors are stored and sent, and the text may be megabytes.
+fn excerpt(text: &str) -> std::borrow::Cow<'_, str> {
+    match text.char_indices().nth(100) {
+        Some((end, _)) => format!("{}...", &text[..end]).into(),
+        None => text.into(),
+    }
+}

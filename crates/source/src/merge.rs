@@ -1,0 +1,127 @@
+//! Partial updates.
+
+use crate::json::{Cursor, Quoted, Scalar, Shape, write_key};
+use epochal_model::Error;
+use smallvec::SmallVec;
+use std::borrow::Cow;
+
+/// Merges a patch, which nobody has checked yet, into a valid source. Gives `None` if that would change nothing.
+///
+/// An object is merged into an object, key by key. Any other value, null and arrays included, replaces what was there.
+/// Keys keep their order, with new ones last, and values that do not change keep their exact text.
+pub fn merge(source: &[u8], patch: &[u8]) -> Result<Option<Vec<u8>>, Error> {
+    let mut out = Vec::with_capacity(source.len() + patch.len());
+    let mut patch = Cursor::at_object(patch)?;
+    let mut checker = patch.clone();
+    checker.check()?;
+    checker.finish()?;
+
+    let changed = merge_objects(&mut Cursor::at_object(source)?, &mut patch, &mut out)?;
+    Ok(changed.then_some(out))
+}
+
+/// Reads an object from each cursor, writes their merger, and tells whether it differs from the source.
+fn merge_objects(source: &mut Cursor, patch: &mut Cursor, out: &mut Vec<u8>) -> Result<bool, Error> {
+    let mut edits = Members::read(patch)?;
+    let mut changed = false;
+    out.push(b'{');
+    source.object(|source, key| {
+        write_key(out, key);
+        match edits.take(&key.decode()) {
+            None => out.extend_from_slice(source.skip()?.as_bytes()),
+            Some(mut edit) if edit.shape() == Shape::Object && source.shape() == Shape::Object => {
+                changed |= merge_objects(source, &mut edit, out)?;
+            }
+            Some(mut edit) => {
+                let same = equal(source.clone(), edit.clone())?;
+                let (old, new) = (source.skip()?, edit.skip()?);
+                out.extend_from_slice(if same { old } else { new }.as_bytes());
+                changed |= !same;
+            }
+        }
+        Ok(())
+    })?;
+    for (key, mut value) in edits.rest() {
+        write_key(out, key);
+        out.extend_from_slice(value.skip()?.as_bytes());
+        changed = true;
+    }
+    out.push(b'}');
+    Ok(changed)
+}
+
+/// Whether two valid values mean the same, whatever their spacing, escapes and order of keys.
+fn equal(mut a: Cursor, mut b: Cursor) -> Result<bool, Error> {
+    match (a.shape(), b.shape()) {
+        (Shape::Scalar, Shape::Scalar) => Ok(match (a.scalar()?, b.scalar()?) {
+            (Scalar::Null, Scalar::Null) => true,
+            (Scalar::Boolean(a), Scalar::Boolean(b)) => a == b,
+            (Scalar::Number(a), Scalar::Number(b)) => equal_numbers(a, b),
+            (Scalar::String(a), Scalar::String(b)) => a.decode() == b.decode(),
+            _ => false,
+        }),
+        (Shape::Array, Shape::Array) => {
+            let (a, b) = (elements(&mut a)?, elements(&mut b)?);
+            let same_length = a.len() == b.len();
+            a.into_iter().zip(b).try_fold(same_length, |same, (a, b)| Ok(same && equal(a, b)?))
+        }
+        (Shape::Object, Shape::Object) => {
+            let (a, b) = (Members::read(&mut a)?.0, Members::read(&mut b)?.0);
+            let same_length = a.len() == b.len();
+            a.into_iter()
+                .zip(b)
+                .try_fold(same_length, |same, (a, b)| Ok(same && a.name == b.name && equal(a.value, b.value)?))
+        }
+        _ => Ok(false),
+    }
+}
+
+/// As in OpenSearch, `1.0` equals `1.00` but not `1`.
+fn equal_numbers(a: &str, b: &str) -> bool {
+    let float = |text: &str| text.contains(['.', 'e', 'E']).then(|| text.parse().ok().map(f64::to_bits)).flatten();
+    a == b || float(a).is_some_and(|a| Some(a) == float(b))
+}
+
+fn elements<'a>(cursor: &mut Cursor<'a>) -> Result<SmallVec<[Cursor<'a>; 16]>, Error> {
+    let mut elements = SmallVec::new();
+    cursor.array(|cursor| {
+        elements.push(cursor.clone());
+        cursor.skip().map(drop)
+    })?;
+    Ok(elements)
+}
+
+/// The members of a valid object, sorted by name so that a wide patch to a wide source does not take quadratic time.
+struct Members<'a>(SmallVec<[Member<'a>; 4]>);
+
+struct Member<'a> {
+    name: Cow<'a, str>,
+    key: Quoted<'a>,
+    value: Cursor<'a>,
+    /// Its place in the object, until it is taken.
+    place: Option<usize>,
+}
+
+impl<'a> Members<'a> {
+    fn read(cursor: &mut Cursor<'a>) -> Result<Members<'a>, Error> {
+        let mut members = SmallVec::<[Member; 4]>::new();
+        cursor.object(|cursor, key| {
+            members.push(Member { name: key.decode(), key, value: cursor.clone(), place: Some(members.len()) });
+            cursor.skip().map(drop)
+        })?;
+        members.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        Ok(Members(members))
+    }
+
+    fn take(&mut self, name: &str) -> Option<Cursor<'a>> {
+        let index = self.0.binary_search_by(|member| member.name.bytes().cmp(name.bytes())).ok()?;
+        self.0[index].place = None;
+        Some(self.0[index].value.clone())
+    }
+
+    /// Those that were not taken, in the object's order.
+    fn rest(&mut self) -> impl Iterator<Item = (Quoted<'a>, Cursor<'a>)> {
+        self.0.sort_unstable_by_key(|member| member.place);
+        self.0.iter().filter(|member| member.place.is_some()).map(|member| (member.key, member.value.clone()))
+    }
+}

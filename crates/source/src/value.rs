@@ -1,0 +1,141 @@
+//! Numbers, dates and booleans: from documents and queries to their [encoding](epochal_model::number), and back.
+
+use crate::date::{self, Round};
+use crate::decimal::Decimal;
+use crate::excerpt;
+use epochal_model::{Error, ErrorKind, FieldKind, number};
+use serde_json::Value as Json;
+use std::borrow::Cow;
+use std::ops::{Bound, RangeInclusive};
+
+/// Reads a string, number or boolean of a query as a keyword, or as a text to analyze.
+pub fn parse_keyword(value: &Json) -> Result<Cow<'_, str>, Error> {
+    match value {
+        Json::String(text) => Ok(text.into()),
+        Json::Number(_) | Json::Bool(_) => Ok(value.to_string().into()),
+        _ => Err(unfit(&value.to_string(), "is not a string, a number or a boolean")),
+    }
+}
+
+/// The encoded numbers that a `term` query matches. There are none for a fraction on a field of whole numbers, and
+/// many for a date that leaves out part of the time of day.
+pub fn parse_term(kind: FieldKind, value: &Json) -> Result<Option<RangeInclusive<i64>>, Error> {
+    parse_range(kind, Bound::Included(value), Bound::Included(value))
+}
+
+/// The encoded numbers that a `range` query matches, if any.
+pub fn parse_range(
+    kind: FieldKind,
+    lower: Bound<&Json>,
+    upper: Bound<&Json>,
+) -> Result<Option<RangeInclusive<i64>>, Error> {
+    let bracket = |value, round| bracket(kind, &parse_keyword(value)?, round);
+    let first = match lower {
+        Bound::Included(value) => Some(bracket(value, Round::Down)?.1),
+        Bound::Excluded(value) => bracket(value, Round::Up)?.0.checked_add(1),
+        Bound::Unbounded => Some(i64::MIN),
+    };
+    let last = match upper {
+        Bound::Included(value) => Some(bracket(value, Round::Up)?.0),
+        Bound::Excluded(value) => bracket(value, Round::Down)?.1.checked_sub(1),
+        Bound::Unbounded => Some(i64::MAX),
+    };
+    Ok(first.zip(last).map(|(first, last)| first..=last).filter(|range| !range.is_empty()))
+}
+
+/// Reads back a hit's sort value, or gives `None` if no stored value can equal it. This also takes what no document
+/// may hold but a hit may show: the extremes that stand for a missing value, and booleans as 0 and 1.
+pub fn parse_number(kind: FieldKind, value: &Json) -> Result<Option<i64>, Error> {
+    let text = parse_keyword(value)?;
+    let kind = match (kind, &*text) {
+        (FieldKind::Float | FieldKind::Double, "Infinity") => return Ok(Some(number::from_f64(f64::INFINITY))),
+        (FieldKind::Float | FieldKind::Double, "-Infinity") => return Ok(Some(number::from_f64(f64::NEG_INFINITY))),
+        (FieldKind::Integer, _) => FieldKind::Long,
+        (FieldKind::Date | FieldKind::Boolean, _) if value.is_number() => FieldKind::Long,
+        _ => kind,
+    };
+    let (floor, ceiling) = bracket(kind, &text, Round::Down)?;
+    Ok((floor == ceiling).then_some(floor))
+}
+
+/// An encoded number as the key of a bucket.
+pub fn render_number(kind: FieldKind, number: i64) -> Json {
+    match (kind, number::to_f64(number)) {
+        (FieldKind::Float | FieldKind::Double, f64::INFINITY) => "Infinity".into(),
+        (FieldKind::Float | FieldKind::Double, f64::NEG_INFINITY) => "-Infinity".into(),
+        (FieldKind::Float | FieldKind::Double, float) => float.into(),
+        _ => number.into(),
+    }
+}
+
+/// An encoded number as a hit's sort value, where a `float` has only the digits that single precision needs.
+pub fn render_sort_value(kind: FieldKind, number: i64) -> Json {
+    let shortest = || (number::to_f64(number) as f32).to_string().parse().map_or(number, number::from_f64);
+    render_number(kind, if kind == FieldKind::Float { shortest() } else { number })
+}
+
+/// The `key_as_string` that the buckets of dates and booleans have.
+pub fn key_as_string(kind: FieldKind, number: i64) -> Option<String> {
+    match kind {
+        FieldKind::Date => Some(date::render(number)),
+        FieldKind::Boolean => Some((number != 0).to_string()),
+        _ => None,
+    }
+}
+
+/// Encodes a value of a document, given as the text of a string, number or boolean.
+/// Fractions of whole numbers are cut off, and an empty number is as good as null.
+pub(crate) fn coerce(kind: FieldKind, text: &str) -> Result<Option<i64>, Error> {
+    match kind {
+        FieldKind::Boolean if text.is_empty() => Ok(Some(0)),
+        FieldKind::Integer | FieldKind::Long | FieldKind::Float | FieldKind::Double if text.is_empty() => Ok(None),
+        FieldKind::Integer | FieldKind::Long => {
+            let (floor, ceiling) = whole(kind, text)?;
+            Ok(Some(if floor < 0 { ceiling } else { floor }))
+        }
+        _ => Ok(Some(bracket(kind, text, Round::Down)?.0)),
+    }
+}
+
+/// The nearest encoded numbers at or below, and at or above, a value. They differ only around a fraction.
+fn bracket(kind: FieldKind, text: &str, round: Round) -> Result<(i64, i64), Error> {
+    let exact = match kind {
+        FieldKind::Integer | FieldKind::Long => return whole(kind, text),
+        FieldKind::Float => finite(text, text.trim().parse::<f32>().ok().map(f64::from))?,
+        FieldKind::Double => finite(text, text.trim().parse().ok())?,
+        FieldKind::Date => date::parse(text, round).ok_or_else(|| not_a_date(text))?,
+        FieldKind::Boolean => text.parse::<bool>().map_err(|_| unfit(text, "is neither [true] nor [false]"))?.into(),
+        FieldKind::Text | FieldKind::Keyword => return Err(unfit(text, "cannot be a number in a field of strings")),
+    };
+    Ok((exact, exact))
+}
+
+fn whole(kind: FieldKind, text: &str) -> Result<(i64, i64), Error> {
+    let Decimal { floor, ceiling } = Decimal::parse(text.trim_ascii()).ok_or_else(|| unfit(text, "is not a number"))?;
+    let (min, max, problem): (i128, i128, _) = match kind {
+        FieldKind::Integer => (i32::MIN.into(), i32::MAX.into(), "is out of range for an integer"),
+        _ => (i64::MIN.into(), i64::MAX.into(), "is out of range for a long"),
+    };
+    if min <= floor && ceiling <= max { Ok((floor as i64, ceiling as i64)) } else { Err(unfit(text, problem)) }
+}
+
+fn finite(text: &str, float: Option<f64>) -> Result<i64, Error> {
+    match float {
+        Some(float) if float.is_finite() => Ok(number::from_f64(float)),
+        Some(_) => Err(unfit(text, "is out of range: only finite values are supported")),
+        None => Err(unfit(text, "is not a number")),
+    }
+}
+
+fn not_a_date(text: &str) -> Error {
+    if text.starts_with("now") || text.contains("||") {
+        unfit(text, "uses date math, which is not supported: give the date itself")
+    } else {
+        unfit(text, &format!("is not a date in the format [{}]", date::FORMAT))
+    }
+}
+
+#[cold]
+fn unfit(text: &str, problem: &str) -> Error {
+    ErrorKind::IllegalArgument.because(format!("value [{}] {problem}", excerpt(text)))
+}

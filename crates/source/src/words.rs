@@ -1,0 +1,176 @@
+//! The analyzer, which follows Lucene's standard one: the words of Unicode's annex 29, lower-cased.
+
+use unicode_properties::{GeneralCategory, GeneralCategoryGroup, UnicodeEmoji, UnicodeGeneralCategory};
+use unicode_segmentation::UnicodeSegmentation;
+
+/// A longer word is cut into several. Lucene counts UTF-16 code units.
+const MAX_WORD_UNITS: usize = 255;
+
+/// Cuts a text into the words that are indexed and searched.
+pub fn words(text: &str, each: impl FnMut(&str)) {
+    words_in(text, &mut String::new(), each);
+}
+
+/// As [`words`], with a buffer for those that have to be lower-cased.
+pub(crate) fn words_in(text: &str, scratch: &mut String, mut each: impl FnMut(&str)) {
+    if text.is_ascii() {
+        ascii_words(text, scratch, each);
+    } else {
+        unicode_words(text, |word| lower_case(word, scratch, &mut each));
+    }
+}
+
+/// Lower-cases one character at a time, as Java does: there is no final sigma, and `İ` loses its dot.
+fn lower_case(word: &str, scratch: &mut String, each: &mut impl FnMut(&str)) {
+    scratch.clear();
+    let mut units = 0;
+    for character in word.chars() {
+        if units + character.len_utf16() > MAX_WORD_UNITS {
+            each(scratch);
+            scratch.clear();
+            units = 0;
+        }
+        units += character.len_utf16();
+        scratch.extend(character.to_lowercase().next());
+    }
+    each(scratch);
+}
+
+fn unicode_words(text: &str, mut each: impl FnMut(&str)) {
+    let mut segments = text.split_word_bound_indices().peekable();
+    while let Some((start, segment)) = segments.next() {
+        let mut end = start + segment.len();
+        if segment.starts_with(is_unspaced) {
+            while let Some((_, more)) = segments.next_if(|(_, next)| next.starts_with(is_unspaced)) {
+                end += more.len();
+            }
+        }
+        if segment.contains(makes_a_word) {
+            each(&text[start..end]);
+        }
+    }
+}
+
+/// Letters, digits and emoji make a segment a word. The others are space, punctuation and symbols.
+fn makes_a_word(character: char) -> bool {
+    const KEYCAP: char = '\u{20e3}';
+    if character.is_ascii() {
+        return character.is_ascii_alphanumeric();
+    }
+    character.general_category_group() == GeneralCategoryGroup::Letter
+        || matches!(character.general_category(), GeneralCategory::DecimalNumber | GeneralCategory::LetterNumber)
+        || character.is_emoji_char()
+        || character == KEYCAP
+}
+
+/// Thai, Lao, Myanmar and Khmer put no space between words. The annex breaks them after every letter, and leaves
+/// better to a dictionary. Lucene keeps each run whole instead.
+fn is_unspaced(character: char) -> bool {
+    matches!(character, '\u{e00}'..='\u{eff}' | '\u{1000}'..='\u{109f}' | '\u{1780}'..='\u{17ff}')
+        && character.general_category_group() == GeneralCategoryGroup::Letter
+}
+
+const LOWER: u8 = 1;
+const UPPER: u8 = 2;
+const DIGIT: u8 = 4;
+const UNDERSCORE: u8 = 8;
+
+/// The class of each byte that is part of a word wherever it stands, and 0 for the others.
+const CLASSES: [u8; 256] = {
+    let mut classes = [0; 256];
+    let mut byte = 0;
+    while byte < 128 {
+        classes[byte as usize] = match byte {
+            b'a'..=b'z' => LOWER,
+            b'A'..=b'Z' => UPPER,
+            b'0'..=b'9' => DIGIT,
+            b'_' => UNDERSCORE,
+            _ => 0,
+        };
+        byte += 1;
+    }
+    classes
+};
+
+/// What the annex's rules come to for ASCII.
+fn ascii_words(text: &str, scratch: &mut String, mut each: impl FnMut(&str)) {
+    let bytes = text.as_bytes();
+    let mut at = 0;
+    while at < bytes.len() {
+        let start = at;
+        let mut seen = 0;
+        while let Some(&byte) = bytes.get(at) {
+            let class = CLASSES[usize::from(byte)];
+            if class == 0 && !(at > start && joins(bytes[at - 1], byte, bytes.get(at + 1))) {
+                break;
+            }
+            seen |= class;
+            at += 1;
+        }
+        if seen & !UNDERSCORE != 0 {
+            match &text[start..at] {
+                word if seen & UPPER == 0 && word.len() <= MAX_WORD_UNITS => each(word),
+                word => lower_case(word, scratch, &mut each),
+            }
+        }
+        at += 1;
+    }
+}
+
+/// Whether punctuation holds its neighbours together, as in `o'clock` and `1,000.5`.
+fn joins(before: u8, between: u8, after: Option<&u8>) -> bool {
+    let both = |test: fn(&u8) -> bool| test(&before) && after.is_some_and(test);
+    match between {
+        b'.' | b'\'' => both(u8::is_ascii_alphabetic) || both(u8::is_ascii_digit),
+        b':' => both(u8::is_ascii_alphabetic),
+        b',' | b';' => both(u8::is_ascii_digit),
+        _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    fn cut(text: &str) -> Vec<String> {
+        let mut found = Vec::new();
+        words(text, |word| found.push(word.to_owned()));
+        found
+    }
+
+    #[test]
+    fn words_are_those_of_the_standard_analyzer() {
+        for (text, expected) in [
+            ("The 2 QUICK Brown-Foxes jumped, o'clock.", "the 2 quick brown foxes jumped o'clock"),
+            ("1,000.5 a.b a.1 x_y __ www.example.com/a?b", "1,000.5 a.b a 1 x_y www.example.com a b"),
+            ("ΟΔΟΣ İstanbul Straße", "οδοσ istanbul straße"),
+            ("東京タワー です 한국어", "東 京 タワー で す 한국어"),
+            ("ภาษาไทย ง่าย", "ภาษาไทย ง่าย"),
+            ("½ m² 5€ ok👍🏽 🇫🇷", "m 5 ok 👍🏽 🇫🇷"),
+        ] {
+            assert_eq!(cut(text).join(" "), expected);
+        }
+    }
+
+    #[test]
+    fn long_words_are_cut() {
+        for (letter, lengths) in [("a", [255, 45].as_slice()), ("É", &[255, 45]), ("𐐀", &[127, 127, 46])] {
+            let found: Vec<usize> = cut(&letter.repeat(300)).iter().map(|word| word.chars().count()).collect();
+            assert_eq!(found, lengths);
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(5000))]
+
+        #[test]
+        fn the_ascii_path_agrees_with_the_general_one(
+            text in "[aB1_.':,;\" \r\n-]{0,24}|[\\x00-\\x7f]{0,40}|[ab]{250,260}[.aB ]{0,4}",
+        ) {
+            let mut expected = Vec::new();
+            unicode_words(&text, |word| lower_case(word, &mut String::new(), &mut |word| expected.push(word.to_owned())));
+            prop_assert_eq!(cut(&text), expected);
+        }
+    }
+}
