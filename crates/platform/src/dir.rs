@@ -1,0 +1,236 @@
+//! Files.
+
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::envelope::Envelope;
+use crate::system::{Disk, File};
+
+const SAVED: Envelope = Envelope { magic: *b"EPOCHVAL", version: 1 };
+const BUFFER_BYTES: usize = 256 << 10;
+/// The most that one writer leaves unsynced, and so the most of its bytes that a log's sync can queue behind.
+const STEP_BYTES: u64 = 1 << 20;
+
+/// Whether an error means that stored data is corrupt, cut short or missing, rather than that the disk is failing.
+pub fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound)
+}
+
+pub(crate) fn damage(cause: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause.into())
+}
+
+/// Runs `work`, and puts `path` in its error.
+fn naming<T>(path: &Path, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    work().map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+}
+
+/// A directory. Its calls block, so make them inside [`Host::blocking`](crate::Host::blocking) or
+/// [`Host::background`](crate::Host::background). Errors name the file.
+#[derive(Clone)]
+pub struct Dir {
+    disk: Arc<dyn Disk>,
+    path: Arc<Path>,
+}
+
+impl Dir {
+    pub(crate) fn new(disk: Arc<dyn Disk>, path: &Path) -> Dir {
+        Dir { disk, path: path.into() }
+    }
+
+    /// Runs `work` on the path of a file, and names the file in its error.
+    pub(crate) fn at<T>(&self, name: &str, work: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+        let path = self.path.join(name);
+        naming(&path, || work(&path))
+    }
+
+    pub(crate) fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.at(name, |path| self.disk.open(path))
+    }
+
+    /// A directory in this one, durably created if need be.
+    pub fn subdir(&self, name: &str) -> io::Result<Dir> {
+        self.at(name, |path| self.disk.create_dir(path))?;
+        self.sync()?;
+        Ok(Dir::new(self.disk.clone(), &self.path.join(name)))
+    }
+
+    /// The names of the files, sorted. Directories are left out.
+    pub fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = naming(&self.path, || self.disk.list(&self.path))?;
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    /// Starts an empty file, in place of any of that name. It is durable after [`FileWriter::sync`] and [`Dir::sync`].
+    pub fn create(&self, name: &str) -> io::Result<FileWriter> {
+        self.at(name, |path| {
+            let file = PacedFile { file: self.disk.create(path)?, path: path.into(), len: 0, synced: 0, failure: None };
+            Ok(FileWriter(BufWriter::with_capacity(BUFFER_BYTES, file)))
+        })
+    }
+
+    /// A whole file.
+    pub fn read(&self, name: &str) -> io::Result<Vec<u8>> {
+        self.at(name, |path| {
+            let file = self.disk.open(path)?;
+            file.read_at(0, file.len()? as usize)
+        })
+    }
+
+    /// Exactly `len` bytes of a file.
+    pub fn read_at(&self, name: &str, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        self.at(name, |path| {
+            let file = self.disk.open(path)?;
+            let size = file.len()?;
+            if offset.saturating_add(len as u64) > size {
+                let cause = format!("wanted {len} bytes at offset {offset}, but the file has only {size}");
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, cause));
+            }
+            file.read_at(offset, len)
+        })
+    }
+
+    /// A file's length.
+    pub fn len(&self, name: &str) -> io::Result<u64> {
+        self.at(name, |path| self.disk.open(path)?.len())
+    }
+
+    /// Maps a finished file into memory. The bytes stay valid after the file is removed or replaced.
+    pub fn map(&self, name: &str) -> io::Result<Bytes> {
+        self.at(name, |path| self.disk.open(path)?.map())
+    }
+
+    /// Renames a file atomically, replacing any that is called `to`.
+    pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.at(from, |path| self.disk.rename(path, &self.path.join(to)))
+    }
+
+    /// Removes a file.
+    pub fn remove(&self, name: &str) -> io::Result<()> {
+        self.at(name, |path| self.disk.remove(path))
+    }
+
+    /// Durably removes every file. A crash on the way may leave any of them.
+    pub fn clear(&self) -> io::Result<()> {
+        for name in self.list()? {
+            self.remove(&name)?;
+        }
+        self.sync()
+    }
+
+    /// Makes earlier creations, renames and removals durable.
+    pub fn sync(&self) -> io::Result<()> {
+        naming(&self.path, || self.disk.sync_dir(&self.path))
+    }
+
+    /// Stores a value atomically and durably. A crash may leave `<name>.new` behind.
+    pub fn save<T: Serialize>(&self, name: &str, value: &T) -> io::Result<()> {
+        let body = self.at(name, |_| postcard::to_stdvec(value).map_err(io::Error::other))?;
+        self.replace(name, &SAVED.wrap(&body))
+    }
+
+    /// The value last saved under this name, if any.
+    pub fn load<T: DeserializeOwned>(&self, name: &str) -> io::Result<Option<T>> {
+        let bytes = match self.read(name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            bytes => bytes?,
+        };
+        // The last process may have died between its rename and its sync. Nobody must act on a value that a power cut
+        // could still take back.
+        self.sync()?;
+        self.at(name, |_| {
+            let value = postcard::from_bytes(SAVED.open(&bytes)?);
+            value.map(Some).map_err(|error| damage(format!("the value cannot be decoded: {error}")))
+        })
+    }
+
+    /// Writes a whole file atomically and durably.
+    pub(crate) fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let draft = format!("{name}.new");
+        let mut file = self.create(&draft)?;
+        file.write_all(bytes)?;
+        file.sync()?;
+        self.rename(&draft, name)?;
+        self.sync()
+    }
+}
+
+/// Appends to a new file through a buffer. After an error, all further writing and syncing fails.
+pub struct FileWriter(BufWriter<PacedFile>);
+
+impl FileWriter {
+    /// Makes everything written so far durable. The file's name also needs [`Dir::sync`].
+    pub fn sync(&mut self) -> io::Result<()> {
+        self.0.flush()?;
+        self.0.get_mut().sync()
+    }
+
+    /// The number of bytes written so far.
+    pub fn position(&self) -> u64 {
+        self.0.get_ref().len + self.0.buffer().len() as u64
+    }
+}
+
+impl Write for FileWriter {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
+/// Sends a file to the disk in steps as it is written, instead of in one burst at the end.
+struct PacedFile {
+    file: Box<dyn File>,
+    path: Box<Path>,
+    len: u64,
+    synced: u64,
+    failure: Option<io::ErrorKind>,
+}
+
+impl PacedFile {
+    fn sync(&mut self) -> io::Result<()> {
+        self.attempt(|file| file.sync())?;
+        self.synced = self.len;
+        Ok(())
+    }
+
+    /// A failed sync may have dropped the pages that it could not write, so a retry's success would mean nothing.
+    fn attempt(&mut self, work: impl FnOnce(&dyn File) -> io::Result<()>) -> io::Result<()> {
+        naming(&self.path, || match self.failure {
+            Some(kind) => Err(io::Error::new(kind, "an earlier write failed")),
+            None => work(&*self.file).inspect_err(|error| self.failure = Some(error.kind())),
+        })
+    }
+}
+
+impl Write for PacedFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.len - self.synced == STEP_BYTES {
+            self.sync()?;
+        }
+        let offset = self.len;
+        let taken = bytes.len().min((self.synced + STEP_BYTES - offset) as usize);
+        self.attempt(|file| file.write_at(offset, &bytes[..taken]))?;
+        self.len += taken as u64;
+        Ok(taken)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

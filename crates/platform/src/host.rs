@@ -1,0 +1,96 @@
+//! One process's handle on the world.
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use tokio::task::AbortHandle;
+
+use crate::Dir;
+use crate::real::{RealDisk, RealProcess};
+use crate::system::{Priority, Process};
+
+/// One process's tasks, clock, randomness and data directory. Use it inside a tokio runtime.
+#[derive(Clone)]
+pub struct Host {
+    pub(crate) process: Arc<dyn Process>,
+    pub(crate) dir: Dir,
+}
+
+impl Host {
+    /// The real world. Creates `data_dir`, and locks it for as long as the host or any [`Dir`] from it lives.
+    pub fn real(data_dir: &Path) -> io::Result<Host> {
+        let disk = RealDisk::lock(data_dir)
+            .map_err(|error| io::Error::new(error.kind(), format!("data directory {}: {error}", data_dir.display())))?;
+        Ok(Host { process: Arc::new(RealProcess::new()), dir: Dir::new(Arc::new(disk), data_dir) })
+    }
+
+    /// Runs a future as a task of this process.
+    pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) -> Task {
+        Task(Some(self.process.spawn(Box::pin(future))))
+    }
+
+    /// Runs short disk work. Once started, the job runs to its end even if this future is dropped.
+    pub async fn blocking<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run(Priority::Normal, job).await
+    }
+
+    /// Like [`Host::blocking`], for long work that should give way to requests. Each job takes a thread of its own, so
+    /// the caller bounds how many there are.
+    pub async fn background<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run(Priority::Low, job).await
+    }
+
+    async fn run<T: Send + 'static>(&self, priority: Priority, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let (done, outcome) = oneshot::channel();
+        let process = self.process.clone();
+        let job = move || {
+            if let Err(Err(panic)) = done.send(catch_unwind(AssertUnwindSafe(job))) {
+                process.caught_panic(panic);
+            }
+        };
+        self.process.start_job(priority, Box::new(job));
+        match outcome.await {
+            Ok(outcome) => outcome.unwrap_or_else(|panic| resume_unwind(panic)),
+            // Only a process that is ending drops a job unrun.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Monotonic time from an arbitrary origin. It runs on while the machine is suspended, as a lease needs.
+    pub fn now(&self) -> Duration {
+        self.process.now()
+    }
+
+    /// A uniformly random number.
+    pub fn random(&self) -> u64 {
+        self.process.random()
+    }
+
+    /// The data directory.
+    pub fn dir(&self) -> Dir {
+        self.dir.clone()
+    }
+}
+
+/// A running task, which is aborted when this is dropped.
+#[must_use = "dropping a task aborts it"]
+pub struct Task(Option<AbortHandle>);
+
+impl Task {
+    /// Lets the task run until it ends or the process does.
+    pub fn detach(mut self) {
+        self.0 = None;
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        if let Some(task) = &self.0 {
+            task.abort();
+        }
+    }
+}

@@ -1,0 +1,20 @@
+//! Everything that a node takes from the outside world: time, randomness, tasks, disk and network.
+//!
+//! A [`Host`] is one process's view of that world. It gives out a [`Dir`] for files, on which a [`Log`] keeps numbered
+//! records, and [`rpc`] lets it call other processes. A host is either real or, with the `sim` feature, one of many in
+//! a simulated world that replays exactly from a seed. The two part ways only at the level of system calls, so the
+//! simulator runs the same file formats, framing and failure detection as production.
+//!
+//! This crate knows nothing about search, epochs or replication.
+
+mod dir;
+mod envelope;
+mod host;
+mod log;
+mod real;
+pub mod rpc;
+mod system;
+
+pub use dir::{Dir, FileWriter, is_damage};
+pub use host::{Host, Task};
+pub use log::Log;

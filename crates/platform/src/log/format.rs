@@ -1,0 +1,105 @@
+//! The bytes of a log file.
+//!
+//! ```text
+//! file:    header, then records and seals
+//! header:  an envelope around the number of the file's first record: u64
+//! record:  length: u32   | checksum: u64 | bytes
+//! seal:    "SEAL"        | checksum: u64                                  (little-endian)
+//! ```
+//!
+//! A seal is written only after everything before it has been synced. So a bad spot with a seal beyond it is damage,
+//! and one without is an append that a crash interrupted. Checksums are seeded with their place in the log, so that
+//! neither a stale block nor a copy inside some record can pass for the real thing.
+
+use std::io;
+use std::ops::Range;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::dir::damage;
+use crate::envelope::Envelope;
+
+const HEADER: Envelope = Envelope { magic: *b"EPOCHLOG", version: 1 };
+pub const HEADER_BYTES: usize = Envelope::BYTES + 8;
+/// The size of a seal, and of what precedes a record's bytes.
+pub const PREFIX_BYTES: usize = 12;
+const SEAL_TAG: [u8; 4] = *b"SEAL";
+/// Keeps every length distinct from the seal's tag.
+pub const MAX_RECORD_BYTES: usize = 1 << 30;
+
+/// The format of the file whose first record has this number.
+#[derive(Clone, Copy)]
+pub struct Format {
+    pub first: u64,
+}
+
+/// What [`Format::scan`] found intact.
+pub struct Scan {
+    /// Where each record is, prefix included.
+    pub records: Vec<Range<u64>>,
+    /// The end of the last seal.
+    pub sealed: usize,
+    /// The end of the last record or seal.
+    pub intact: usize,
+}
+
+impl Format {
+    pub fn from_name(name: &str) -> Option<Format> {
+        Some(Format { first: name.strip_suffix(".log")?.parse().ok()? })
+    }
+
+    pub fn name(self) -> String {
+        format!("{:020}.log", self.first)
+    }
+
+    pub fn header(self) -> Vec<u8> {
+        HEADER.wrap(&self.first.to_le_bytes())
+    }
+
+    fn checksum(self, offset: u64, bytes: &[u8]) -> [u8; 8] {
+        xxh3_64_with_seed(bytes, self.first.rotate_left(32) ^ offset).to_le_bytes()
+    }
+
+    pub fn put_record(self, offset: u64, record: &[u8], out: &mut Vec<u8>) {
+        out.extend((record.len() as u32).to_le_bytes());
+        out.extend(self.checksum(offset, record));
+        out.extend(record);
+    }
+
+    pub fn seal(self, offset: u64) -> Vec<u8> {
+        [&SEAL_TAG[..], &self.checksum(offset, &SEAL_TAG)].concat()
+    }
+
+    /// The intact record that `bytes`, read from `offset`, start with.
+    pub fn record(self, offset: u64, bytes: &[u8]) -> Option<&[u8]> {
+        let (len, rest) = bytes.split_first_chunk()?;
+        let (checksum, rest) = rest.split_first_chunk()?;
+        rest.get(..u32::from_le_bytes(*len) as usize).filter(|record| self.checksum(offset, record) == *checksum)
+    }
+
+    fn has_seal(self, file: &[u8], at: usize) -> bool {
+        file[at..].starts_with(&SEAL_TAG) && file[at..].starts_with(&self.seal(at as u64))
+    }
+
+    /// Verifies a whole file, up to its torn tail if it has one.
+    pub fn scan(self, file: &[u8]) -> io::Result<Scan> {
+        if HEADER.open(&file[..HEADER_BYTES.min(file.len())])? != self.first.to_le_bytes() {
+            return Err(damage("the header belongs to a file of another name"));
+        }
+        let mut scan = Scan { records: Vec::new(), sealed: HEADER_BYTES, intact: HEADER_BYTES };
+        loop {
+            let at = scan.intact;
+            if self.has_seal(file, at) {
+                scan.intact += PREFIX_BYTES;
+                scan.sealed = scan.intact;
+            } else if let Some(record) = self.record(at as u64, &file[at..]) {
+                scan.intact += PREFIX_BYTES + record.len();
+                scan.records.push(at as u64..scan.intact as u64);
+            } else if (at..file.len()).any(|later| self.has_seal(file, later)) {
+                return Err(damage(format!("synced bytes at offset {at} do not match their checksum")));
+            } else {
+                return Ok(scan);
+            }
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! A write-ahead log.
+
+mod format;
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use self::format::{Format, HEADER_BYTES, MAX_RECORD_BYTES, PREFIX_BYTES};
+use crate::Dir;
+use crate::dir::damage;
+use crate::system::File;
+
+/// Consecutively numbered records, in rolling, checksummed files that have a [`Dir`] to themselves.
+///
+/// Calls other than [`Log::range`] block on the disk. A crash during an append keeps some prefix of its records.
+#[derive(Clone)]
+pub struct Log(Arc<Shared>);
+
+struct Shared {
+    dir: Dir,
+    file_bytes: u64,
+    /// Held through an append, and keeps the first failure of one.
+    appending: Mutex<Option<io::Error>>,
+    /// Held through a trim, so that files go oldest first.
+    trimming: Mutex<()>,
+    /// Oldest first. Lists only synced records, and is never held during I/O.
+    files: Mutex<VecDeque<LogFile>>,
+}
+
+struct LogFile {
+    format: Format,
+    file: Arc<dyn File>,
+    len: u64,
+    /// Where each record is, prefix included.
+    records: Vec<Range<u64>>,
+}
+
+impl Log {
+    /// Verifies every record and drops a torn tail. Damage anywhere else is `InvalidData`. A new file is begun once
+    /// the last has reached `file_bytes`.
+    pub fn open(dir: Dir, file_bytes: u64) -> io::Result<Log> {
+        let mut formats = Vec::new();
+        for name in dir.list()? {
+            match Format::from_name(&name) {
+                Some(format) => formats.push(format),
+                None if name.ends_with(".log.new") => dir.remove(&name)?,
+                None => {}
+            }
+        }
+        let mut files = VecDeque::new();
+        for (i, &format) in formats.iter().enumerate() {
+            let name = format.name();
+            let file = dir.open(&name)?.into();
+            files.push_back(dir.at(&name, |_| LogFile::recover(format, file, formats.get(i + 1)))?);
+        }
+        dir.sync()?;
+        let files = Mutex::new(files);
+        Ok(Log(Arc::new(Shared { dir, file_bytes, appending: Mutex::new(None), trimming: Mutex::new(()), files })))
+    }
+
+    /// The numbers of the records held, all of which are durable.
+    pub fn range(&self) -> Range<u64> {
+        let files = self.0.files.lock();
+        files.front().map_or(0, |file| file.format.first)..files.back().map_or(0, LogFile::end)
+    }
+
+    /// Durably adds records numbered from `first`, which is `range().end`, or anything if the log is empty.
+    ///
+    /// After a disk error every later append fails: a failed sync may have dropped pages, so it cannot be retried.
+    pub fn append(&self, first: u64, records: &[Bytes]) -> io::Result<()> {
+        let mut failure = self.0.appending.lock();
+        if let Some(error) = &*failure {
+            return Err(io::Error::new(error.kind(), format!("an earlier append failed: {error}")));
+        }
+        let held = self.range();
+        let invalid = |cause: String| Err(io::Error::new(io::ErrorKind::InvalidInput, cause));
+        if !held.is_empty() && first != held.end {
+            return invalid(format!("record {first} cannot follow records {held:?}"));
+        }
+        if let Some(record) = records.iter().find(|record| record.len() > MAX_RECORD_BYTES) {
+            return invalid(format!("a record of {} bytes is over the limit of {MAX_RECORD_BYTES}", record.len()));
+        }
+        if records.is_empty() {
+            return Ok(());
+        }
+        self.write(first, records).inspect_err(|error| *failure = Some(io::Error::new(error.kind(), error.to_string())))
+    }
+
+    fn write(&self, first: u64, records: &[Bytes]) -> io::Result<()> {
+        let (format, file, start) = self.file_for(first)?;
+        let mut bytes = Vec::with_capacity(records.iter().map(|record| PREFIX_BYTES + record.len()).sum());
+        let mut places = Vec::with_capacity(records.len());
+        for record in records {
+            let offset = start + bytes.len() as u64;
+            format.put_record(offset, record, &mut bytes);
+            places.push(offset..start + bytes.len() as u64);
+        }
+        let len = self.0.dir.at(&format.name(), |_| commit(format, &*file, start, &bytes))?;
+        let mut files = self.0.files.lock();
+        let last = files.back_mut().expect("trimming leaves the last file");
+        last.records.extend(places);
+        last.len = len;
+        Ok(())
+    }
+
+    /// The file that record `next` goes in, begun if need be, and its length.
+    fn file_for(&self, next: u64) -> io::Result<(Format, Arc<dyn File>, u64)> {
+        let Shared { dir, files, file_bytes, .. } = &*self.0;
+        let last = files.lock().back().map(|last| (last.format, last.file.clone(), last.len, last.end()));
+        if let Some((format, file, len, end)) = last {
+            if end != next {
+                // The log is empty, and starts again from another number.
+                dir.remove(&format.name())?;
+                dir.sync()?;
+                files.lock().clear();
+            } else if len < *file_bytes || format.first == next {
+                return Ok((format, file, len));
+            } else {
+                // Only the last file may have a torn tail, so this one's final seal must be durable first.
+                dir.at(&format.name(), |_| file.sync())?;
+            }
+        }
+        let format = Format { first: next };
+        dir.replace(&format.name(), &format.header())?;
+        let file: Arc<dyn File> = dir.open(&format.name())?.into();
+        let len = HEADER_BYTES as u64;
+        files.lock().push_back(LogFile { format, file: file.clone(), len, records: Vec::new() });
+        Ok((format, file, len))
+    }
+
+    /// Consecutive records from number `from`, as many as fit in `max_bytes`: at least one if `from` is in range.
+    pub fn read(&self, from: u64, max_bytes: usize) -> io::Result<Vec<Bytes>> {
+        let mut records = Vec::new();
+        for (format, file, places) in self.locate(from, max_bytes) {
+            let (start, end) = (places[0].start, places[places.len() - 1].end);
+            self.0.dir.at(&format.name(), |_| {
+                let bytes = Bytes::from(file.read_at(start, (end - start) as usize)?);
+                for place in places {
+                    let record = format.record(place.start, &bytes[(place.start - start) as usize..]);
+                    let number = from + records.len() as u64;
+                    let record =
+                        record.ok_or_else(|| damage(format!("record {number} does not match its checksum")))?;
+                    records.push(bytes.slice_ref(record));
+                }
+                Ok(())
+            })?;
+        }
+        Ok(records)
+    }
+
+    /// Where the records of a read are: a run of one or more in each of some files.
+    fn locate(&self, from: u64, max_bytes: usize) -> Vec<Run> {
+        let mut runs = Vec::new();
+        let (mut next, mut bytes) = (from, 0);
+        for file in self.0.files.lock().iter() {
+            if !(file.format.first..file.end()).contains(&next) {
+                continue;
+            }
+            let mut places = Vec::new();
+            for place in &file.records[(next - file.format.first) as usize..] {
+                bytes += (place.end - place.start) as usize - PREFIX_BYTES;
+                if bytes > max_bytes && next > from {
+                    break;
+                }
+                places.push(place.clone());
+                next += 1;
+            }
+            if !places.is_empty() {
+                runs.push((file.format, file.file.clone(), places));
+            }
+        }
+        runs
+    }
+
+    /// Removes the files that hold only records below `before`, but never the last.
+    pub fn trim(&self, before: u64) -> io::Result<()> {
+        let _trimming = self.0.trimming.lock();
+        loop {
+            let oldest = match &*self.0.files.lock() {
+                files if files.len() > 1 && files[0].end() <= before => files[0].format,
+                _ => return Ok(()),
+            };
+            // One at a time, since unsynced removals may survive in any order and leave a gap.
+            match self.0.dir.remove(&oldest.name()) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => self.0.dir.sync()?,
+            }
+            // Closing the file frees its blocks, which is slow, so that happens after the lock is released.
+            let _closed = self.0.files.lock().pop_front();
+        }
+    }
+}
+
+type Run = (Format, Arc<dyn File>, Vec<Range<u64>>);
+
+/// Writes `bytes` at `offset`, syncs them and seals them. The seal rides with the next sync. Returns the new length.
+fn commit(format: Format, file: &dyn File, offset: u64, bytes: &[u8]) -> io::Result<u64> {
+    let end = offset + bytes.len() as u64;
+    file.write_at(offset, bytes)?;
+    file.sync()?;
+    file.write_at(end, &format.seal(end))?;
+    Ok(end + PREFIX_BYTES as u64)
+}
+
+impl LogFile {
+    fn recover(format: Format, file: Arc<dyn File>, next: Option<&Format>) -> io::Result<LogFile> {
+        let bytes = file.read_at(0, file.len()? as usize)?;
+        let scan = format.scan(&bytes)?;
+        let mut this = LogFile { format, file, len: scan.intact as u64, records: scan.records };
+        if let Some(next) = next {
+            if this.end() != next.first {
+                let cause = format!("it ends before record {}, but the next file starts at {}", this.end(), next.first);
+                return Err(damage(cause));
+            }
+            return Ok(this);
+        }
+        if scan.intact < bytes.len() {
+            tracing::info!(file = format.name(), bytes = bytes.len() - scan.intact, "dropping the torn tail of a log");
+            this.file.truncate(this.len)?;
+        }
+        if scan.sealed < scan.intact {
+            // These records may exist only in the page cache, and after a failed sync it believes them written.
+            this.len = commit(format, &*this.file, scan.sealed as u64, &bytes[scan.sealed..scan.intact])?;
+        }
+        this.file.sync()?;
+        Ok(this)
+    }
+
+    fn end(&self) -> u64 {
+        self.format.first + self.records.len() as u64
+    }
+}

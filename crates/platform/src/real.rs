@@ -1,0 +1,228 @@
+//! The operating system's side of the seam.
+
+use std::any::Any;
+use std::hash::{BuildHasher, RandomState};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::task::AbortHandle;
+
+use crate::system::{Disk, File, Listener, Priority, Process, Stream};
+
+#[cfg(target_os = "linux")]
+const CLOCK: ClockId = ClockId::Boottime;
+/// On macOS it is this clock that counts a suspend.
+#[cfg(not(target_os = "linux"))]
+const CLOCK: ClockId = ClockId::Monotonic;
+
+/// The kernel ends idle connections whose peer has vanished, so that they need no timer of ours.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(120)).with_interval(Duration::from_secs(10));
+
+/// Room for a whole cluster to connect at once.
+const LISTEN_BACKLOG: i32 = 4096;
+
+pub(crate) struct RealProcess {
+    /// Remembered so that threads outside the runtime can spawn tasks too.
+    runtime: OnceLock<Handle>,
+    /// Random numbers are a counter, hashed with a key from the operating system.
+    key: RandomState,
+    draws: AtomicU64,
+}
+
+impl RealProcess {
+    pub fn new() -> RealProcess {
+        RealProcess { runtime: OnceLock::new(), key: RandomState::new(), draws: AtomicU64::new(0) }
+    }
+
+    fn runtime(&self) -> &Handle {
+        self.runtime.get_or_init(Handle::current)
+    }
+}
+
+impl Process for RealProcess {
+    fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
+        self.runtime().spawn(task).abort_handle()
+    }
+
+    fn start_job(&self, priority: Priority, job: Box<dyn FnOnce() + Send>) {
+        let runtime = self.runtime();
+        match priority {
+            Priority::Normal => drop(runtime.spawn_blocking(job)),
+            // A thread cannot take back a priority that it gave up, so these are not pooled.
+            Priority::Low => {
+                let slot = Arc::new(Mutex::new(Some(job)));
+                let run = move || slot.lock().take().map_or((), |job| job());
+                let fallback = run.clone();
+                let started = thread::Builder::new().name("background".into()).spawn(move || {
+                    lower_thread_priority();
+                    run();
+                });
+                if let Err(error) = started {
+                    tracing::warn!(%error, "no thread for a background job; it will run at normal priority");
+                    runtime.spawn_blocking(fallback);
+                }
+            }
+        }
+    }
+
+    fn caught_panic(&self, _: Box<dyn Any + Send>) {
+        // The panic hook has already reported it.
+    }
+
+    fn now(&self) -> Duration {
+        let time = clock_gettime(CLOCK);
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+
+    fn random(&self) -> u64 {
+        self.key.hash_one(self.draws.fetch_add(1, Ordering::Relaxed))
+    }
+
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {
+        Box::pin(async move {
+            let listener = TcpListener::bind(address).await?;
+            SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
+            Ok(Box::new(listener) as _)
+        })
+    }
+
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
+        Box::pin(async move { tune(TcpStream::connect(address).await?) })
+    }
+}
+
+/// Leaves the thread a third of a normal one's share of a busy core: it gives way, but is never starved.
+fn lower_thread_priority() {
+    // Elsewhere this would apply to the whole process.
+    if cfg!(target_os = "linux")
+        && let Err(error) = rustix::process::nice(5)
+    {
+        tracing::debug!(%error, "could not lower a thread's priority");
+    }
+}
+
+fn tune(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
+    stream.set_nodelay(true)?;
+    SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+    Ok(Box::new(stream))
+}
+
+impl Listener for TcpListener {
+    fn port(&self) -> io::Result<u16> {
+        Ok(self.local_addr()?.port())
+    }
+
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<(Box<dyn Stream>, String)>> {
+        Box::pin(async move {
+            let (stream, peer) = TcpListener::accept(self).await?;
+            Ok((tune(stream)?, peer.to_string()))
+        })
+    }
+}
+
+pub(crate) struct RealDisk {
+    _locked_dir: fs::File,
+}
+
+impl RealDisk {
+    pub fn lock(path: &Path) -> io::Result<RealDisk> {
+        let path = std::path::absolute(path)?;
+        let missing = path.ancestors().take_while(|dir| !dir.exists()).count();
+        fs::create_dir_all(&path)?;
+        for parent in path.ancestors().skip(1).take(missing) {
+            fs::File::open(parent)?.sync_all()?;
+        }
+        let dir = fs::File::open(&path)?;
+        match dir.try_lock() {
+            Ok(()) => Ok(RealDisk { _locked_dir: dir }),
+            Err(fs::TryLockError::WouldBlock) => {
+                Err(io::Error::new(io::ErrorKind::ResourceBusy, "another process is using it"))
+            }
+            Err(fs::TryLockError::Error(error)) => Err(error),
+        }
+    }
+}
+
+impl Disk for RealDisk {
+    fn create_dir(&self, path: &Path) -> io::Result<()> {
+        fs::create_dir(path).or_else(|error| if path.is_dir() { Ok(()) } else { Err(error) })
+    }
+
+    fn sync_dir(&self, path: &Path) -> io::Result<()> {
+        fs::File::open(path)?.sync_all()
+    }
+
+    fn list(&self, path: &Path) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(path)? {
+            let entry = entry?;
+            if entry.file_type()?.is_file() {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        Ok(names)
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        // Truncating in place would take the pages from under anyone who has the old file mapped.
+        match fs::remove_file(path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(Box::new(fs::File::create_new(path)?)),
+        }
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(fs::File::options().read(true).write(true).open(path)?))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(from, to)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+}
+
+impl File for fs::File {
+    fn len(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; len];
+        self.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes)
+    }
+
+    #[allow(unsafe_code)]
+    fn map(&self) -> io::Result<Bytes> {
+        // SAFETY: the mapped bytes never change. Only finished files are mapped, `create` makes a new file rather than
+        // reuse one, and the directory's lock keeps other nodes out.
+        Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(self) }?))
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn truncate(&self, len: u64) -> io::Result<()> {
+        self.set_len(len)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

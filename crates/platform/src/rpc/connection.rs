@@ -1,0 +1,145 @@
+//! Moving frames over a stream, in as few system calls and wake-ups as possible.
+//!
+//! One task does both the reading and the writing of a connection. What it queues itself, such as the replies to the
+//! requests it has just read, therefore goes out without waking anyone.
+
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, Waker, ready};
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWrite};
+
+use super::frame::{self, Header, KEPT_BUFFER_BYTES, Parsed};
+use crate::system::Stream;
+
+/// Bounds what a peer that has stopped reading can cost us: this much waiting, and as much again being written.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+const MIN_READ_BYTES: usize = 1 << 10;
+/// A frame's length is only the peer's word, so memory is reserved at most this far ahead of the bytes.
+const MAX_RESERVE_BYTES: usize = 1 << 20;
+
+/// Frames that wait for their connection's task.
+#[derive(Default)]
+pub struct Outbox(Mutex<Queue>);
+
+#[derive(Default)]
+struct Queue {
+    frames: Vec<u8>,
+    /// Present only while the task is asleep with nothing to write.
+    task: Option<Waker>,
+}
+
+impl Outbox {
+    pub fn push(&self, frame: &[u8]) {
+        let mut queue = self.0.lock();
+        queue.frames.extend_from_slice(frame);
+        let task = queue.task.take();
+        drop(queue);
+        if let Some(task) = task {
+            task.wake();
+        }
+    }
+
+    /// Whether a frame of `len` bytes fits. Any frame fits if none is waiting.
+    pub fn has_room(&self, len: usize) -> bool {
+        let queue = self.0.lock();
+        queue.frames.is_empty() || queue.frames.len() + len <= MAX_QUEUED_BYTES
+    }
+
+    /// Resolves once there is something to write.
+    pub fn poll_filled(&self, cx: &Context) -> Poll<()> {
+        let mut queue = self.0.lock();
+        if queue.frames.is_empty() {
+            queue.task = Some(cx.waker().clone());
+            return Poll::Pending;
+        }
+        Poll::Ready(())
+    }
+
+    /// Says that the task is running, and will flush before it next sleeps.
+    pub fn mark_awake(&self) {
+        self.0.lock().task = None;
+    }
+
+    pub fn clear(&self) {
+        *self.0.lock() = Queue::default();
+    }
+}
+
+pub struct Connection {
+    stream: Box<dyn Stream>,
+    received: Vec<u8>,
+    /// How much of `received` has been handed out as frames.
+    parsed: usize,
+    /// How much to read next. It follows the traffic, so that quiet connections stay small.
+    appetite: usize,
+    sending: Vec<u8>,
+    /// How much of `sending` the stream has accepted.
+    sent: usize,
+}
+
+impl Connection {
+    pub fn new(stream: Box<dyn Stream>) -> Connection {
+        Connection { stream, received: Vec::new(), parsed: 0, appetite: MIN_READ_BYTES, sending: Vec::new(), sent: 0 }
+    }
+
+    /// The next frame among the bytes already received.
+    pub fn next_frame(&mut self) -> io::Result<Option<(Header, &[u8])>> {
+        match frame::parse(&self.received[self.parsed..])? {
+            Parsed::Frame { header, body, len } => {
+                self.parsed += len;
+                Ok(Some((header, body)))
+            }
+            Parsed::Missing(bytes) => {
+                self.appetite = self.appetite.max(bytes.min(MAX_RESERVE_BYTES));
+                Ok(None)
+            }
+        }
+    }
+
+    /// Whether some received bytes have not yet been handed out as a frame.
+    pub fn is_mid_frame(&self) -> bool {
+        self.parsed < self.received.len()
+    }
+
+    /// Reads whatever has arrived. The end of the stream is an error.
+    pub fn poll_receive(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.received.drain(..std::mem::take(&mut self.parsed));
+        if self.received.is_empty() && self.received.capacity() > 2 * KEPT_BUFFER_BYTES {
+            self.received = Vec::new();
+            self.appetite = self.appetite.min(KEPT_BUFFER_BYTES);
+        }
+        self.received.reserve(self.appetite);
+        let read = ready!(pin!(self.stream.read_buf(&mut self.received)).poll(cx))?;
+        if read == 0 {
+            return Poll::Ready(Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the connection")));
+        }
+        self.appetite = (2 * read).clamp(MIN_READ_BYTES, KEPT_BUFFER_BYTES);
+        Poll::Ready(Ok(()))
+    }
+
+    /// Writes all that the stream will take, and has the task woken when there is more to do.
+    pub fn flush(&mut self, cx: &mut Context, outbox: &Outbox) -> io::Result<()> {
+        loop {
+            if self.sent == self.sending.len() {
+                self.sent = 0;
+                self.sending.clear();
+                if self.sending.capacity() > KEPT_BUFFER_BYTES {
+                    self.sending = Vec::new();
+                }
+                let mut queue = outbox.0.lock();
+                if queue.frames.is_empty() {
+                    queue.task = Some(cx.waker().clone());
+                    return Ok(());
+                }
+                std::mem::swap(&mut self.sending, &mut queue.frames);
+            }
+            match Pin::new(&mut self.stream).poll_write(cx, &self.sending[self.sent..])? {
+                Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Poll::Ready(written) => self.sent += written,
+                Poll::Pending => return Ok(()),
+            }
+        }
+    }
+}

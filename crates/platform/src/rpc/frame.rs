@@ -1,0 +1,186 @@
+//! The bytes on a connection. Each side sends a hello, and then frames.
+//!
+//! ```text
+//! hello:  "EPOCHRPC" | version: u32
+//! frame:  body length: u32 | kind: u8 | has cluster: u8 | method: u16 | call: u64 | cluster: u64
+//!         | body checksum: u32 | header checksum: u32 | body                              (little-endian)
+//! ```
+//!
+//! The header has a checksum of its own, or a corrupt length would leave the reader waiting for bytes that never come.
+
+use std::cell::Cell;
+use std::io;
+
+use bytes::{Buf, BufMut};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::dir::damage;
+use crate::system::Stream;
+
+const MAGIC: [u8; 8] = *b"EPOCHRPC";
+const VERSION: u32 = 1;
+const HEADER_BYTES: usize = 32;
+const MAX_BODY_BYTES: usize = 1 << 30;
+/// Buffers that grew past this for a large frame are given back.
+pub const KEPT_BUFFER_BYTES: usize = 64 << 10;
+
+/// Exchanges hellos, which shows that the peer speaks our protocol and that its process, not only its kernel, is awake.
+pub async fn greet(stream: &mut dyn Stream) -> io::Result<()> {
+    stream.write_all(&[&MAGIC[..], &VERSION.to_le_bytes()].concat()).await?;
+    let mut hello = [0; 12];
+    stream.read_exact(&mut hello).await?;
+    let mut version = hello.strip_prefix(&MAGIC).ok_or_else(|| damage("the peer does not speak Epochal's protocol"))?;
+    match version.get_u32_le() {
+        VERSION => Ok(()),
+        other => Err(damage(format!("the peer speaks protocol version {other}, and this build version {VERSION}"))),
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    Request,
+    Reply,
+    /// The handler did not run. The body says why.
+    Refused,
+    /// The handler ran and gave no reply. The body says why.
+    Failed,
+    Ping,
+    Pong,
+    /// A long request is still arriving. A ping would be stuck behind it.
+    Progress,
+}
+
+const KINDS: [Kind; 7] =
+    [Kind::Request, Kind::Reply, Kind::Refused, Kind::Failed, Kind::Ping, Kind::Pong, Kind::Progress];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Header {
+    pub kind: Kind,
+    /// Pairs an answer with its request.
+    pub call: u64,
+    pub method: u16,
+    /// Every request names its sender's cluster, since a node may join one while its connections are open.
+    pub cluster: Option<u64>,
+}
+
+impl Header {
+    pub fn new(kind: Kind, call: u64) -> Header {
+        Header { kind, call, method: 0, cluster: None }
+    }
+
+    fn encode(self, body: &[u8]) -> [u8; HEADER_BYTES] {
+        let mut bytes = [0; HEADER_BYTES];
+        let mut out = &mut bytes[..];
+        out.put_u32_le(body.len() as u32);
+        out.put_u8(self.kind as u8);
+        out.put_u8(self.cluster.is_some().into());
+        out.put_u16_le(self.method);
+        out.put_u64_le(self.call);
+        out.put_u64_le(self.cluster.unwrap_or(0));
+        out.put_u32_le(checksum(body));
+        let (fields, mut last) = bytes.split_at_mut(HEADER_BYTES - 4);
+        last.put_u32_le(checksum(fields));
+        bytes
+    }
+}
+
+fn checksum(bytes: &[u8]) -> u32 {
+    xxh3_64(bytes) as u32
+}
+
+/// Encodes a frame and lends it to `send`. This keeps the work of encoding outside any queue's lock.
+pub fn encode<T>(header: Header, body: &impl Serialize, send: impl FnOnce(&[u8]) -> T) -> Result<T, String> {
+    thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+    let mut frame = SCRATCH.take();
+    frame.resize(HEADER_BYTES, 0);
+    let mut frame = postcard::to_extend(body, frame).map_err(|error| format!("it cannot be encoded: {error}"))?;
+    let (head, body) = frame.split_at_mut(HEADER_BYTES);
+    if body.len() > MAX_BODY_BYTES {
+        return Err(format!("its {} bytes are over the limit of {MAX_BODY_BYTES}", body.len()));
+    }
+    head.copy_from_slice(&header.encode(body));
+    let sent = send(&frame);
+    if frame.capacity() <= 16 * KEPT_BUFFER_BYTES {
+        SCRATCH.set(frame);
+    }
+    Ok(sent)
+}
+
+/// A frame that has no body.
+pub fn signal(kind: Kind) -> [u8; HEADER_BYTES] {
+    Header::new(kind, 0).encode(&[])
+}
+
+pub fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
+    let name = std::any::type_name::<T>;
+    match postcard::take_from_bytes(body) {
+        Ok((value, [])) => Ok(value),
+        Ok((_, rest)) => Err(format!("{} bytes are left over after a {}", rest.len(), name())),
+        Err(error) => Err(format!("a {} cannot be decoded: {error}", name())),
+    }
+}
+
+pub enum Parsed<'a> {
+    /// A verified frame, `len` bytes long in all.
+    Frame { header: Header, body: &'a [u8], len: usize },
+    /// At least this many more bytes are needed.
+    Missing(usize),
+}
+
+/// Reads the frame that `bytes` start with.
+pub fn parse(bytes: &[u8]) -> io::Result<Parsed<'_>> {
+    let Some((head, rest)) = bytes.split_at_checked(HEADER_BYTES) else {
+        return Ok(Parsed::Missing(HEADER_BYTES - bytes.len()));
+    };
+    let (mut fields, mut last) = head.split_at(HEADER_BYTES - 4);
+    if checksum(fields) != last.get_u32_le() {
+        return Err(damage("a frame's header does not match its checksum"));
+    }
+    let len = fields.get_u32_le() as usize;
+    if len > MAX_BODY_BYTES {
+        return Err(damage(format!("a frame of {len} bytes is over the limit of {MAX_BODY_BYTES}")));
+    }
+    let kind = fields.get_u8();
+    let kind = *KINDS.get(usize::from(kind)).ok_or_else(|| damage(format!("a frame is of unknown kind {kind}")))?;
+    let (has_cluster, method, call) = (fields.get_u8() != 0, fields.get_u16_le(), fields.get_u64_le());
+    let cluster = has_cluster.then_some(fields.get_u64_le());
+    let Some(body) = rest.get(..len) else {
+        return Ok(Parsed::Missing(len - rest.len()));
+    };
+    if checksum(body) != fields.get_u32_le() {
+        return Err(damage("a frame's body does not match its checksum"));
+    }
+    Ok(Parsed::Frame { header: Header { kind, call, method, cluster }, body, len: HEADER_BYTES + len })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HEADER: Header = Header { kind: Kind::Request, call: 7, method: 300, cluster: Some(0) };
+
+    #[test]
+    fn a_frame_is_read_only_when_whole_and_intact() {
+        let frame = encode(HEADER, &"body", <[u8]>::to_vec).unwrap();
+        let Ok(Parsed::Frame { header, body, len }) = parse(&frame) else { panic!("not a frame") };
+        assert_eq!((header, decode_body(body), len), (HEADER, Ok("body".to_string()), frame.len()));
+        for at in 0..frame.len() {
+            assert!(matches!(parse(&frame[..at]), Ok(Parsed::Missing(1..))));
+            let mut flipped = frame.clone();
+            flipped[at] ^= 0x10;
+            assert!(parse(&flipped).is_err());
+        }
+    }
+
+    #[test]
+    fn an_oversized_frame_is_refused_on_its_header_alone() {
+        let mut head = HEADER.encode(&[]);
+        head[..4].fill(0xff);
+        let sum = checksum(&head[..HEADER_BYTES - 4]);
+        head[HEADER_BYTES - 4..].copy_from_slice(&sum.to_le_bytes());
+        assert!(parse(&head).err().unwrap().to_string().contains("over the limit"));
+    }
+}

@@ -1,0 +1,271 @@
+//! The calling side: a connection to one peer, kept alive and made again when it fails.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, Sleep, sleep, timeout};
+
+use super::connection::{Connection, Outbox};
+use super::frame::{self, Header, Kind};
+use super::{Address, Error, Request, Rpc, server};
+use crate::dir::damage;
+use crate::system::Stream;
+
+/// Short, so that a healed network is found by a fresh attempt and not by TCP's backoff.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const HELLO_TIMEOUT: Duration = Duration::from_secs(3);
+/// After an attempt that fails at once, calls fail too for between one and two times this.
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// How often an unreachable peer is tried while nobody calls it.
+const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// Silence is counted in ticks, not read off a clock: however long we were frozen ourselves, it counts as one.
+const TICK: Duration = Duration::from_millis(500);
+const SILENT_TICKS_TO_PING: u32 = 2;
+const SILENT_TICKS_TO_DROP: u32 = 6;
+const LOOPBACK_BUFFER_BYTES: usize = 256 << 10;
+
+type Answer = Result<Vec<u8>, Error>;
+
+pub struct Link {
+    peer: Address,
+    outbox: Outbox,
+    calls: Mutex<Calls>,
+    next_call: AtomicU64,
+    responsive: AtomicBool,
+}
+
+#[derive(Default)]
+struct Calls {
+    waiting: BTreeMap<u64, oneshot::Sender<Answer>>,
+    /// Requests and pings not yet answered, including those that nobody waits for any more.
+    owed: usize,
+    /// Why calls fail at once, while they do.
+    down: Option<Arc<str>>,
+}
+
+impl Link {
+    pub fn new(peer: Address) -> Link {
+        let (outbox, calls, next_call) = Default::default();
+        Link { peer, outbox, calls, next_call, responsive: AtomicBool::new(true) }
+    }
+
+    pub fn call<R: Request>(self: Arc<Link>, cluster: Option<u64>, request: &R) -> Result<Call, Error> {
+        let id = self.next_call.fetch_add(1, Relaxed);
+        let (sender, answer) = oneshot::channel();
+        let header = Header { kind: Kind::Request, call: id, method: R::METHOD, cluster };
+        let queued = frame::encode(header, request, |frame| {
+            // Held over the push, so that a request is never sent after its call has been failed.
+            let mut calls = self.calls.lock();
+            if let Some(cause) = &calls.down {
+                return Err(cause.clone());
+            }
+            if !self.outbox.has_room(frame.len()) {
+                return Err(self.blame("its send queue is full"));
+            }
+            calls.waiting.insert(id, sender);
+            calls.owed += 1;
+            self.outbox.push(frame);
+            Ok(())
+        });
+        queued.unwrap_or_else(|cause| Err(self.blame(cause))).map_err(Error::NotSent)?;
+        Ok(Call { link: self, id, answer, answered: false })
+    }
+
+    pub fn is_responsive(&self) -> bool {
+        self.responsive.load(Relaxed)
+    }
+
+    pub fn suspect(&self) {
+        if self.responsive.swap(false, Relaxed) {
+            self.ping();
+        }
+    }
+
+    fn ping(&self) {
+        let mut calls = self.calls.lock();
+        calls.owed += 1;
+        self.outbox.push(&frame::signal(Kind::Ping));
+    }
+
+    fn blame(&self, cause: impl std::fmt::Display) -> Arc<str> {
+        format!("{}: {cause}", self.peer).into()
+    }
+
+    /// Fails every call so far and forgets their frames. New calls fail too if the link is left `down`.
+    fn fail(&self, error: Error, down: Option<Arc<str>>) {
+        let mut calls = self.calls.lock();
+        self.responsive.store(false, Relaxed);
+        let failed = std::mem::replace(&mut *calls, Calls { down, ..Calls::default() });
+        self.outbox.clear();
+        drop(calls);
+        for caller in failed.waiting.into_values() {
+            let _ = caller.send(Err(error.clone()));
+        }
+    }
+
+    /// The link's task. It connects, serves the connection until that fails, and starts again.
+    pub fn run(self: Arc<Link>, rpc: Rpc) -> impl Future<Output = ()> {
+        let link = FailOnDrop(self);
+        async move {
+            let FailOnDrop(link) = &link;
+            loop {
+                let started = Instant::now();
+                let pause = RETRY_PAUSE.mul_f64(1.0 + rpc.0.host.random() as f64 / u64::MAX as f64);
+                match link.connect(&rpc).await {
+                    Ok(stream) => {
+                        link.responsive.store(true, Relaxed);
+                        let Err(error) = link.exchange(Connection::new(stream)).await;
+                        super::report(&link.peer, &error);
+                        link.fail(Error::Lost(link.blame(error)), None);
+                        tokio::time::sleep_until(started + pause).await;
+                    }
+                    Err(error) => {
+                        if link.is_responsive() {
+                            super::report(&link.peer, &error);
+                        }
+                        let cause = link.blame(error);
+                        link.fail(Error::NotSent(cause.clone()), Some(cause));
+                        tokio::time::sleep_until(started + pause).await;
+                        link.calls.lock().down = None;
+                        let called = poll_fn(|cx| link.outbox.poll_filled(cx));
+                        let _ = tokio::time::timeout_at(started + PROBE_INTERVAL, called).await;
+                    }
+                }
+            }
+        }
+    }
+
+    async fn connect(&self, rpc: &Rpc) -> io::Result<Box<dyn Stream>> {
+        let late = |cause| io::Error::new(io::ErrorKind::TimedOut, cause);
+        let host = &rpc.0.host;
+        let mut stream: Box<dyn Stream> = if self.peer == *rpc.address() {
+            let (near, far) = tokio::io::duplex(LOOPBACK_BUFFER_BYTES);
+            host.spawn(server::serve(rpc.clone(), Box::new(far), self.peer.to_string())).detach();
+            Box::new(near)
+        } else {
+            timeout(CONNECT_TIMEOUT, host.process.connect(&self.peer))
+                .await
+                .map_err(|_| late("connecting timed out"))??
+        };
+        timeout(HELLO_TIMEOUT, frame::greet(&mut *stream)).await.map_err(|_| late("connected, but got no hello"))??;
+        Ok(stream)
+    }
+
+    async fn exchange(&self, mut connection: Connection) -> io::Result<std::convert::Infallible> {
+        let mut watchdog = Watchdog { timer: pin!(sleep(TICK)), armed: true, heard: false, silent_ticks: 0 };
+        poll_fn(|cx| {
+            self.outbox.mark_awake();
+            while connection.poll_receive(cx)?.is_ready() {
+                watchdog.heard = true;
+                while let Some((header, body)) = connection.next_frame()? {
+                    self.deliver(header, body)?;
+                }
+            }
+            connection.flush(cx, &self.outbox)?;
+            // After the flush, since from there on any new call wakes this task.
+            watchdog.watch(cx, self)?;
+            Poll::Pending
+        })
+        .await
+    }
+
+    fn deliver(&self, header: Header, body: &[u8]) -> io::Result<()> {
+        let cause = || self.blame(frame::decode_body::<String>(body).unwrap_or_else(|undecodable| undecodable));
+        let answer = match header.kind {
+            Kind::Reply => Some(Ok(body.to_vec())),
+            Kind::Refused => Some(Err(Error::Refused(cause()))),
+            Kind::Failed => Some(Err(Error::Lost(cause()))),
+            Kind::Pong => None,
+            Kind::Progress => return Ok(()),
+            Kind::Request | Kind::Ping => return Err(damage(format!("the peer answered with a {:?}", header.kind))),
+        };
+        self.responsive.store(true, Relaxed);
+        let mut calls = self.calls.lock();
+        calls.owed = calls.owed.saturating_sub(1);
+        if let Some(answer) = answer
+            && let Some(caller) = calls.waiting.remove(&header.call)
+        {
+            drop(calls);
+            let _ = caller.send(answer);
+        }
+        Ok(())
+    }
+}
+
+/// Ends a link's calls if its task is dropped, as it is when the process stops.
+struct FailOnDrop(Arc<Link>);
+
+impl Drop for FailOnDrop {
+    fn drop(&mut self) {
+        let cause = self.0.blame("this process is stopping");
+        self.0.fail(Error::Lost(cause.clone()), Some(cause));
+    }
+}
+
+/// Notices a peer that owes answers and says nothing. Its timer runs only while something is owed.
+struct Watchdog<'a> {
+    timer: Pin<&'a mut Sleep>,
+    armed: bool,
+    /// Whether any bytes came since the last tick.
+    heard: bool,
+    silent_ticks: u32,
+}
+
+impl Watchdog<'_> {
+    fn watch(&mut self, cx: &mut Context, link: &Link) -> io::Result<()> {
+        while !self.armed || self.timer.as_mut().poll(cx).is_ready() {
+            let heard = std::mem::take(&mut self.heard);
+            self.silent_ticks = if heard || !self.armed { 0 } else { self.silent_ticks + 1 };
+            self.armed = link.calls.lock().owed > 0;
+            if !self.armed {
+                break;
+            }
+            match self.silent_ticks {
+                SILENT_TICKS_TO_PING => link.ping(),
+                SILENT_TICKS_TO_DROP => {
+                    let cause = format!("the peer has been silent for {:?}", TICK * SILENT_TICKS_TO_DROP);
+                    return Err(io::Error::new(io::ErrorKind::TimedOut, cause));
+                }
+                _ => {}
+            }
+            self.timer.as_mut().reset(Instant::now() + TICK);
+        }
+        Ok(())
+    }
+}
+
+/// A queued request.
+pub struct Call {
+    link: Arc<Link>,
+    id: u64,
+    answer: oneshot::Receiver<Answer>,
+    answered: bool,
+}
+
+impl Call {
+    pub async fn reply<R: Request>(mut self) -> Result<R::Reply, Error> {
+        let answer = (&mut self.answer).await;
+        self.answered = true;
+        let body = answer.expect("a waiting call is answered or failed")?;
+        frame::decode_body(&body).map_err(|cause| {
+            tracing::warn!(peer = %self.link.peer, cause, "a reply is unreadable");
+            Error::Lost(self.link.blame(cause))
+        })
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        if !self.answered {
+            self.link.calls.lock().waiting.remove(&self.id);
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Calls between processes.
+//!
+//! A request is delivered at most once, and those on one connection reach their handlers in the order of the calls.
+//! Connections are made on first use and made again when they fail. A call has no timeout of its own, but a peer that
+//! is silent for about three seconds, even to pings, loses its connection and with it the calls that were waiting.
+
+mod connection;
+mod frame;
+mod link;
+mod server;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use parking_lot::RwLock;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use self::link::Link;
+use self::server::Handler;
+use crate::Host;
+
+/// A message that can be sent, and the type of its reply.
+pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Tells this type of request from every other.
+    const METHOD: u16;
+    /// What the handler answers with.
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// `host:port`, where the host is a name or an IP address.
+pub type Address = Arc<str>;
+
+/// Why a call has no reply. Each names the peer and the cause.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The request never left, so the handler did not run.
+    #[error("could not send to {0}")]
+    NotSent(Arc<str>),
+    /// The handler may have run, or may yet.
+    #[error("lost a call to {0}")]
+    Lost(Arc<str>),
+    /// The peer turned the request down, and the handler did not run.
+    #[error("refused by {0}")]
+    Refused(Arc<str>),
+}
+
+/// A process's endpoint, for both calling and answering. It listens for as long as the process runs.
+#[derive(Clone)]
+pub struct Rpc(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    address: Address,
+    cluster: RwLock<Option<u64>>,
+    handlers: RwLock<BTreeMap<u16, Handler>>,
+    links: Links,
+    bulk_links: Links,
+}
+
+type Links = RwLock<HashMap<Address, Arc<Link>>>;
+
+impl Rpc {
+    /// Listens on `listen`. Others know this process as `advertised`, in which port 0 stands for the port it got.
+    pub async fn bind(host: &Host, listen: &str, advertised: &str) -> io::Result<Rpc> {
+        let listener = host.process.listen(listen).await;
+        let listener =
+            listener.map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {listen}: {error}")))?;
+        let address = match advertised.strip_suffix(":0") {
+            Some(name) => format!("{name}:{}", listener.port()?).into(),
+            None => advertised.into(),
+        };
+        let (cluster, handlers, links, bulk_links) = Default::default();
+        let rpc = Rpc(Arc::new(Shared { host: host.clone(), address, cluster, handlers, links, bulk_links }));
+        host.spawn(server::accept(rpc.clone(), listener)).detach();
+        Ok(rpc)
+    }
+
+    /// The advertised address. Calls to it do not touch the network.
+    pub fn address(&self) -> &Address {
+        &self.0.address
+    }
+
+    /// From now on, calls to and from a process of another cluster are refused.
+    pub fn set_cluster(&self, id: u64) {
+        *self.0.cluster.write() = Some(id);
+    }
+
+    /// Answers requests of one type from now on, in place of any earlier handler.
+    ///
+    /// Until it first waits, a handler holds up the requests behind it on its connection.
+    pub fn serve<R: Request, F: Future<Output = R::Reply> + Send + 'static>(
+        &self,
+        handler: impl Fn(R) -> F + Send + Sync + 'static,
+    ) {
+        let _earlier = self.0.handlers.write().insert(R::METHOD, server::erase(handler));
+    }
+
+    /// Queues a request at once. It goes out even if the future is dropped, so this is also a one-way send.
+    pub fn call<R: Request>(
+        &self,
+        to: &Address,
+        request: &R,
+    ) -> impl Future<Output = Result<R::Reply, Error>> + Send + 'static + use<R> {
+        self.call_on(&self.0.links, to, request)
+    }
+
+    /// Like [`Rpc::call`], on a second connection, so that a large transfer does not delay small calls.
+    pub fn call_bulk<R: Request>(
+        &self,
+        to: &Address,
+        request: &R,
+    ) -> impl Future<Output = Result<R::Reply, Error>> + Send + 'static + use<R> {
+        self.call_on(&self.0.bulk_links, to, request)
+    }
+
+    fn call_on<R: Request>(
+        &self,
+        links: &Links,
+        to: &Address,
+        request: &R,
+    ) -> impl Future<Output = Result<R::Reply, Error>> + Send + 'static + use<R> {
+        let cluster = *self.0.cluster.read();
+        let call = self.link(links, to).call(cluster, request);
+        async move { call?.reply::<R>().await }
+    }
+
+    /// Reports a peer as slow. It is pinged, and is not responsive until it answers something.
+    pub fn suspect(&self, peer: &Address) {
+        self.link(&self.0.links, peer).suspect();
+    }
+
+    /// False while a peer is suspected or cannot be connected to. Such a peer is probed until it answers.
+    pub fn is_responsive(&self, peer: &Address) -> bool {
+        self.0.links.read().get(peer).is_none_or(|link| link.is_responsive())
+    }
+
+    fn link(&self, links: &Links, peer: &Address) -> Arc<Link> {
+        if let Some(link) = links.read().get(peer) {
+            return link.clone();
+        }
+        let start = || {
+            let link = Arc::new(Link::new(peer.clone()));
+            self.0.host.spawn(link.clone().run(self.clone())).detach();
+            link
+        };
+        links.write().entry(peer.clone()).or_insert_with(start).clone()
+    }
+}
+
+/// Logs why a connection ended or could not be made. Peers come and go, but garbage and silence deserve attention.
+fn report(peer: &str, error: &io::Error) {
+    match error.kind() {
+        io::ErrorKind::InvalidData | io::ErrorKind::TimedOut => tracing::warn!(peer, %error, "dropped a connection"),
+        _ => tracing::debug!(peer, %error, "a connection failed"),
+    }
+}

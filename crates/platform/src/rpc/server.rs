@@ -1,0 +1,175 @@
+//! The answering side: accepting connections and running handlers.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use serde::Serialize;
+
+use super::connection::{Connection, Outbox};
+use super::frame::{self, Header, Kind};
+use super::{Request, Rpc};
+use crate::Host;
+use crate::dir::damage;
+use crate::system::{Listener, Stream};
+
+const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this long in handlers, a connection sends the replies that it has and lets other tasks run.
+const TIME_SLICE: Duration = Duration::from_micros(250);
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+/// Accepting fails when file descriptors run out, and trying again at once would spin.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// Decodes a request and starts on it, or says why it cannot be decoded.
+pub type Handler = Arc<dyn Fn(&[u8], Caller) -> Result<BoxFuture<'static, ()>, String> + Send + Sync>;
+
+pub fn erase<R: Request, F: Future<Output = R::Reply> + Send + 'static>(
+    handler: impl Fn(R) -> F + Send + Sync + 'static,
+) -> Handler {
+    Arc::new(move |body, caller| {
+        let reply = handler(frame::decode_body(body)?);
+        Ok(Box::pin(reply.map(move |reply| caller.answer(Kind::Reply, &reply))))
+    })
+}
+
+/// Where the answer to one request goes.
+#[derive(Clone)]
+pub struct Caller {
+    outbox: Arc<Outbox>,
+    call: u64,
+}
+
+impl Caller {
+    fn answer(&self, kind: Kind, body: &impl Serialize) {
+        let send = |frame: &[u8]| self.outbox.push(frame);
+        if let Err(cause) = frame::encode(Header::new(kind, self.call), body, send) {
+            tracing::error!(cause, "a reply cannot be sent");
+            let _ = frame::encode(Header::new(Kind::Failed, self.call), &format!("no reply, as {cause}"), send);
+        }
+    }
+
+    fn panicked(&self, host: &Host, panic: Box<dyn std::any::Any + Send>) {
+        self.answer(Kind::Failed, &"the handler panicked");
+        host.process.caught_panic(panic);
+    }
+}
+
+/// The listener's task.
+pub fn accept(rpc: Rpc, mut listener: Box<dyn Listener>) -> impl Future<Output = ()> {
+    let rpc = UnserveOnDrop(rpc);
+    async move {
+        let UnserveOnDrop(rpc) = &rpc;
+        loop {
+            match listener.accept().await {
+                Ok((stream, peer)) => rpc.0.host.spawn(serve(rpc.clone(), stream, peer)).detach(),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(ACCEPT_PAUSE).await;
+                }
+            }
+        }
+    }
+}
+
+/// Handlers tend to hold the [`Rpc`] that holds them. This breaks the cycle when the process stops, so that a
+/// simulation's dead processes are freed.
+struct UnserveOnDrop(Rpc);
+
+impl Drop for UnserveOnDrop {
+    fn drop(&mut self) {
+        let _handlers = std::mem::take(&mut *self.0.0.handlers.write());
+    }
+}
+
+/// An accepted connection's task.
+pub async fn serve(rpc: Rpc, stream: Box<dyn Stream>, peer: String) {
+    let Err(error) = exchange(&rpc, stream, &peer).await;
+    super::report(&peer, &error);
+}
+
+async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Result<Infallible> {
+    tokio::time::timeout(HELLO_TIMEOUT, frame::greet(&mut *stream)).await??;
+    let host = &rpc.0.host;
+    let mut connection = Connection::new(stream);
+    let outbox = Arc::new(Outbox::default());
+    let mut progress_sent = host.now();
+    poll_fn(|cx| {
+        // The last poll's handlers may have used up the task's budget before it could write.
+        connection.flush(cx, &outbox)?;
+        outbox.mark_awake();
+        let woken = host.now();
+        loop {
+            // A peer that does not read its replies gets no more work done.
+            if !outbox.has_room(0) {
+                connection.flush(cx, &outbox)?;
+                if !outbox.has_room(0) {
+                    return Poll::Pending;
+                }
+            }
+            match connection.next_frame()? {
+                Some((header, body)) => match header.kind {
+                    Kind::Request => dispatch(rpc, peer, header, body, &outbox),
+                    Kind::Ping => outbox.push(&frame::signal(Kind::Pong)),
+                    kind => return Poll::Ready(Err(damage(format!("the peer sent a {kind:?} unasked")))),
+                },
+                None => match connection.poll_receive(cx)? {
+                    Poll::Ready(()) => continue,
+                    Poll::Pending => break,
+                },
+            }
+            if host.now() - woken > TIME_SLICE {
+                cx.waker().wake_by_ref();
+                break;
+            }
+        }
+        if connection.is_mid_frame() && woken - progress_sent > PROGRESS_INTERVAL {
+            outbox.push(&frame::signal(Kind::Progress));
+            progress_sent = woken;
+        }
+        connection.flush(cx, &outbox)?;
+        Poll::Pending
+    })
+    .await
+}
+
+/// Runs a request's handler until it first waits. Most never do, and so never cost a task.
+fn dispatch(rpc: &Rpc, peer: &str, header: Header, body: &[u8], outbox: &Arc<Outbox>) {
+    let host = &rpc.0.host;
+    let caller = Caller { outbox: outbox.clone(), call: header.call };
+    let started = catch_unwind(AssertUnwindSafe(|| {
+        let mut work = handler(rpc, header)?(body, caller.clone())
+            .inspect_err(|cause| tracing::warn!(peer, cause, "a request is unreadable"))?;
+        let waiting = work.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending();
+        Ok::<_, String>(waiting.then_some(work))
+    }));
+    match started {
+        Ok(Ok(None)) => {}
+        Ok(Ok(Some(work))) => {
+            let owner = host.clone();
+            let finish = async move {
+                if let Err(panic) = AssertUnwindSafe(work).catch_unwind().await {
+                    caller.panicked(&owner, panic);
+                }
+            };
+            host.spawn(finish).detach();
+        }
+        Ok(Err(cause)) => caller.answer(Kind::Refused, &cause),
+        Err(panic) => caller.panicked(host, panic),
+    }
+}
+
+fn handler(rpc: &Rpc, header: Header) -> Result<Handler, String> {
+    if let (Some(ours), Some(theirs)) = (*rpc.0.cluster.read(), header.cluster)
+        && ours != theirs
+    {
+        return Err(format!("it belongs to cluster {ours:016x}, and the caller to cluster {theirs:016x}"));
+    }
+    let handler = rpc.0.handlers.read().get(&header.method).cloned();
+    handler.ok_or_else(|| format!("it does not serve method {}", header.method))
+}

@@ -1,0 +1,66 @@
+//! The seam between the real world and the simulated one, drawn as close to the system calls as it can be.
+
+use std::any::Any;
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::task::AbortHandle;
+
+/// A running process: its scheduler, clock and sockets.
+pub(crate) trait Process: Send + Sync {
+    fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle;
+    /// Starts a job that may block. It runs to its end whether or not anyone waits for it.
+    fn start_job(&self, priority: Priority, job: Box<dyn FnOnce() + Send>);
+    /// Hears of a panic that was caught so that the process could carry on.
+    fn caught_panic(&self, panic: Box<dyn Any + Send>);
+    fn now(&self) -> Duration;
+    fn random(&self) -> u64;
+    fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>>;
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>>;
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Priority {
+    Normal,
+    Low,
+}
+
+pub(crate) trait Listener: Send {
+    fn port(&self) -> io::Result<u16>;
+    /// The next connection, and where it comes from.
+    fn accept(&mut self) -> BoxFuture<'_, io::Result<(Box<dyn Stream>, String)>>;
+}
+
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
+
+/// A file system. Changes to a directory are durable only after [`Disk::sync_dir`].
+pub(crate) trait Disk: Send + Sync {
+    /// Succeeds if the directory is already there.
+    fn create_dir(&self, path: &Path) -> io::Result<()>;
+    fn sync_dir(&self, path: &Path) -> io::Result<()>;
+    /// The names of a directory's files, in any order.
+    fn list(&self, path: &Path) -> io::Result<Vec<String>>;
+    /// Makes an empty file. Whoever has an earlier file of that name open or mapped still sees the earlier one.
+    fn create(&self, path: &Path) -> io::Result<Box<dyn File>>;
+    fn open(&self, path: &Path) -> io::Result<Box<dyn File>>;
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    fn remove(&self, path: &Path) -> io::Result<()>;
+}
+
+/// An open file. Changes to it are durable only after [`File::sync`].
+pub(crate) trait File: Send + Sync {
+    fn len(&self) -> io::Result<u64>;
+    /// Exactly `len` bytes, or `UnexpectedEof`.
+    fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>>;
+    /// The whole file, which must never change again.
+    fn map(&self) -> io::Result<Bytes>;
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn truncate(&self, len: u64) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}

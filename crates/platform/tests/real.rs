@@ -1,0 +1,155 @@
+//! The platform on real sockets, threads and files.
+
+use std::io::{ErrorKind, Write};
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochal_platform::rpc::{Error, Request, Rpc};
+use epochal_platform::{Host, Log, is_damage};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+#[derive(Serialize, Deserialize)]
+struct Echo(Bytes);
+
+impl Request for Echo {
+    const METHOD: u16 = 1;
+    type Reply = Bytes;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Panic {
+    after_waiting: bool,
+}
+
+impl Request for Panic {
+    const METHOD: u16 = 2;
+    type Reply = ();
+}
+
+fn host() -> (Host, TempDir) {
+    let dir = tempfile::tempdir().unwrap();
+    (Host::real(dir.path()).unwrap(), dir)
+}
+
+async fn echo_server(host: &Host) -> Rpc {
+    let rpc = Rpc::bind(host, "127.0.0.1:0", "localhost:0").await.unwrap();
+    rpc.serve(|Echo(bytes)| async { bytes });
+    rpc
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn calls_of_all_sizes_get_their_own_replies() {
+    let (host, _dir) = host();
+    let (a, b) = (echo_server(&host).await, echo_server(&host).await);
+    let sizes = (0..3000).chain([100_000, 5_000_000, 7]);
+    let bodies: Vec<Bytes> = sizes.map(|len| vec![len as u8; len].into()).collect();
+    for to in [a.address(), b.address()] {
+        let replies = join_all(bodies.iter().map(|body| a.call(to, &Echo(body.clone())))).await;
+        assert!(replies.into_iter().map(Result::unwrap).eq(bodies.iter().cloned()));
+    }
+    let larger_than_the_queue = Bytes::from(vec![1; 70 << 20]);
+    assert!(a.call_bulk(b.address(), &Echo(larger_than_the_queue.clone())).await == Ok(larger_than_the_queue));
+}
+
+#[tokio::test]
+async fn a_closed_port_fails_calls_unsent() {
+    let (host, _dir) = host();
+    let rpc = echo_server(&host).await;
+    let nobody = TcpListener::bind("127.0.0.1:0").await.unwrap().local_addr().unwrap().to_string().into();
+    assert!(matches!(rpc.call(&nobody, &Echo(Bytes::new())).await, Err(Error::NotSent(_))));
+    assert!(!rpc.is_responsive(&nobody));
+}
+
+#[tokio::test]
+async fn a_panicking_handler_fails_only_its_call() {
+    let (host, _dir) = host();
+    let (a, b) = (echo_server(&host).await, echo_server(&host).await);
+    b.serve(|request: Panic| async move {
+        if request.after_waiting {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        panic!("as asked");
+    });
+    for after_waiting in [false, true] {
+        let (bad, good) = (a.call(b.address(), &Panic { after_waiting }), a.call(b.address(), &Echo("hi".into())));
+        assert!(matches!(bad.await, Err(Error::Lost(cause)) if cause.contains("panicked")));
+        assert_eq!(good.await.unwrap(), "hi");
+    }
+}
+
+#[tokio::test]
+async fn garbage_closes_only_its_own_connection() {
+    let (host, _dir) = host();
+    let (a, b) = (echo_server(&host).await, echo_server(&host).await);
+    let garbage_after_hello = [&b"EPOCHRPC\x01\0\0\0"[..], &[0xff; 32]].concat();
+    for garbage in [&b"GET / HTTP/1"[..], b"EPOCHRPC\x02\0\0\0", &garbage_after_hello] {
+        let mut stream = TcpStream::connect(&**b.address()).await.unwrap();
+        stream.write_all(garbage).await.unwrap();
+        assert_eq!(stream.read_to_end(&mut Vec::new()).await.unwrap(), 12, "a hello, and then the end");
+        assert_eq!(a.call(b.address(), &Echo("hi".into())).await.unwrap(), "hi");
+    }
+}
+
+#[tokio::test]
+async fn jobs_return_their_results() {
+    let (host, _dir) = host();
+    assert_eq!((host.blocking(|| 1).await, host.background(|| 2).await), (1, 2));
+}
+
+#[test]
+fn a_data_directory_has_one_owner() {
+    let (host, dir) = host();
+    assert_eq!(Host::real(dir.path()).err().unwrap().kind(), ErrorKind::ResourceBusy);
+    drop(host);
+    Host::real(dir.path()).unwrap();
+}
+
+#[test]
+fn files_read_back_and_maps_outlive_them() {
+    let (host, _dir) = host();
+    let dir = host.dir().subdir("files").unwrap();
+    let content: Vec<u8> = (0..3_000_000u32).map(|i| (i % 251) as u8).collect();
+    let mut file = dir.create("big").unwrap();
+    file.write_all(&content[..10]).unwrap();
+    file.write_all(&content[10..]).unwrap();
+    assert_eq!(file.position(), 3_000_000);
+    file.sync().unwrap();
+    assert_eq!(dir.read_at("big", 2_000_000, 9).unwrap(), content[2_000_000..2_000_009]);
+    assert!(is_damage(&dir.read_at("big", 1, usize::MAX).unwrap_err()));
+
+    let mapped = dir.map("big").unwrap();
+    dir.create("big").unwrap();
+    assert!(mapped == content && dir.map("big").unwrap().is_empty());
+
+    dir.save("value", &(1u8, "two")).unwrap();
+    assert_eq!(dir.load("value").unwrap(), Some((1u8, "two".to_string())));
+    assert_eq!(dir.list().unwrap(), ["big", "value"]);
+    assert!(host.dir().list().unwrap().is_empty());
+    dir.clear().unwrap();
+    assert_eq!(dir.load::<u8>("value").unwrap(), None);
+    assert!(dir.read("big").unwrap_err().to_string().contains("files/big"));
+}
+
+#[test]
+fn a_log_rolls_trims_and_reopens() {
+    let (host, _dir) = host();
+    let record = |number: u64| Bytes::from(vec![number as u8; 100]);
+    let log = Log::open(host.dir(), 500).unwrap();
+    for first in (10..30).step_by(2) {
+        log.append(first, &[record(first), record(first + 1)]).unwrap();
+    }
+    assert_eq!(log.append(31, &[record(31)]).unwrap_err().kind(), ErrorKind::InvalidInput);
+    log.trim(21).unwrap();
+
+    let log = Log::open(host.dir(), 500).unwrap();
+    assert_eq!(log.range(), 18..30);
+    assert_eq!(log.read(19, 750).unwrap(), (19..26).map(record).collect::<Vec<_>>());
+    assert_eq!(log.read(29, 0).unwrap(), [record(29)]);
+    assert!(log.read(17, 1000).unwrap().is_empty() && log.read(30, 1000).unwrap().is_empty());
+    log.trim(u64::MAX).unwrap();
+    assert_eq!(log.range(), 26..30);
+}
