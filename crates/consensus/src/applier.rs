@@ -1,0 +1,90 @@
+//! Feeds the state machine, and answers proposers. It outlasts the replica's lives, so the machine only moves forward.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use crate::StateMachine;
+use crate::image::{Image, Position, Snapshot};
+use crate::inbox::Proposer;
+
+/// A snapshot is due once the entries since the last one outweigh both this and that snapshot. So a restart replays a
+/// bounded tail, and snapshots take no more than about half of the bytes written.
+const LEAST_TAIL_BYTES: usize = 512 << 10;
+
+/// What an entry weighs besides its command.
+const ENTRY_BYTES: usize = 64;
+
+pub struct Applier<S: StateMachine> {
+    machine: Arc<S>,
+    applied: Position,
+    tail_bytes: usize,
+    /// In the order of the log.
+    proposers: VecDeque<(Position, Proposer<S>)>,
+}
+
+impl<S: StateMachine> Applier<S> {
+    pub fn new(machine: Arc<S>) -> Self {
+        Self { machine, applied: Position::default(), tail_bytes: 0, proposers: VecDeque::new() }
+    }
+
+    pub fn applied(&self) -> Position {
+        self.applied
+    }
+
+    /// Fails if the image lacks something that has been applied, which takes the loss of two disks, or of the only one.
+    pub fn check_within(&self, image: &Image) -> io::Result<()> {
+        let Position { term, index } = self.applied;
+        if index <= image.snapshot().last.index || image.entry(index).is_some_and(|entry| entry.term == term) {
+            return Ok(());
+        }
+        Err(io::Error::other(format!("entry {index} was applied, but is no longer in any replica's log")))
+    }
+
+    /// Promises `proposer` the output of the entry at `position`.
+    pub fn promise(&mut self, position: Position, proposer: Proposer<S>) {
+        self.proposers.push_back((position, proposer));
+    }
+
+    /// Tells those who still wait that their outcome is unknown.
+    pub fn abandon_proposers(&mut self) {
+        self.proposers.clear();
+    }
+
+    /// Brings the machine up to the entry at `committed`.
+    pub fn catch_up(&mut self, image: &Image, committed: u64) -> io::Result<()> {
+        let snapshot = image.snapshot();
+        if self.applied.index < snapshot.last.index {
+            self.machine.restore(&snapshot.state)?;
+            (self.applied, self.tail_bytes) = (snapshot.last, 0);
+        }
+        while self.applied.index < committed
+            && let Some(entry) = image.entry(self.applied.index + 1)
+        {
+            let position = Position { term: entry.term, index: self.applied.index + 1 };
+            if let Some(bytes) = &entry.command {
+                let command = postcard::from_bytes(bytes).map_err(|error| {
+                    io::Error::other(format!("entry {} is not a command of this version: {error}", position.index))
+                })?;
+                let output = self.machine.apply(command);
+                // The term matters: the next leader may have put another command at the same index.
+                if self.proposers.front().is_some_and(|(promised, _)| *promised == position)
+                    && let Some((_, proposer)) = self.proposers.pop_front()
+                {
+                    let _ = proposer.send(Ok(output));
+                }
+                self.tail_bytes += bytes.len();
+            }
+            self.tail_bytes += ENTRY_BYTES;
+            self.applied = position;
+        }
+        Ok(())
+    }
+
+    pub fn snapshot_if_due(&mut self, previous: &Snapshot) -> Option<Snapshot> {
+        (self.tail_bytes > LEAST_TAIL_BYTES.max(previous.state.len())).then(|| {
+            self.tail_bytes = 0;
+            Snapshot { last: self.applied, state: self.machine.snapshot().into() }
+        })
+    }
+}

@@ -1,0 +1,184 @@
+//! Everything a replica must remember, as one value in memory. It is saved, sent and adopted whole.
+
+use std::collections::VecDeque;
+use std::io;
+
+use bytes::Bytes;
+use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
+use serde::{Deserialize, Serialize};
+
+/// A Raft term, which has nothing to do with the terms that are searched for.
+pub type RaftTerm = u64;
+
+/// Names a log entry. Of two logs, the *better* is the one whose last position is greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub term: RaftTerm,
+    pub index: u64,
+}
+
+/// The latest term that a replica has seen, and its vote in that term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    /// Zero until the replica is part of a cluster.
+    pub term: RaftTerm,
+    /// A Raft id, or zero while the vote is unspent.
+    pub vote: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub term: RaftTerm,
+    /// `None` in the entry with which a leader opens its term.
+    pub command: Option<Bytes>,
+}
+
+/// The state machine as it was after the entry at `last`. Index zero stands for the machine's initial state.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub last: Position,
+    pub state: Bytes,
+}
+
+/// A ballot, a snapshot, and a log that begins no later than the snapshot ends.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Image {
+    pub ballot: Ballot,
+    snapshot: Snapshot,
+    /// The position just before `entries`.
+    base: Position,
+    entries: VecDeque<Entry>,
+}
+
+impl Image {
+    pub fn snapshot(&self) -> &Snapshot {
+        &self.snapshot
+    }
+
+    pub fn last(&self) -> Position {
+        let index = self.base.index + self.entries.len() as u64;
+        self.entries.back().map_or(self.base, |entry| Position { term: entry.term, index })
+    }
+
+    pub fn entry(&self, index: u64) -> Option<&Entry> {
+        self.entries.get(index.checked_sub(self.base.index + 1)? as usize)
+    }
+
+    /// Replaces the log from index `first` on.
+    pub fn write(&mut self, first: u64, entries: impl IntoIterator<Item = Entry>) -> io::Result<()> {
+        let open = self.snapshot.last.index + 1..=self.last().index + 1;
+        if !open.contains(&first) {
+            let reason = format!("the coordinator's log can continue at {open:?}, but entry {first} came next");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+        }
+        self.entries.truncate((first - self.base.index - 1) as usize);
+        self.entries.extend(entries);
+        Ok(())
+    }
+
+    /// Replaces the whole log with the leader's snapshot.
+    pub fn install(&mut self, snapshot: Snapshot) {
+        self.entries.clear();
+        self.base = snapshot.last;
+        self.snapshot = snapshot;
+    }
+
+    /// Takes a snapshot of this same log, and drops the entries up to `through`, which it must cover.
+    pub fn compact(&mut self, snapshot: Snapshot, through: u64) {
+        while self.base.index < through
+            && let Some(entry) = self.entries.pop_front()
+        {
+            self.base = Position { term: entry.term, index: self.base.index + 1 };
+        }
+        self.snapshot = snapshot;
+    }
+}
+
+/// An image as the Raft library sees it. It runs ahead of the disk, whose progress the library is told separately.
+pub struct Storage {
+    pub image: Image,
+    pub voters: eraftpb::ConfState,
+}
+
+impl raft::Storage for Storage {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        // The commit index is not saved: the first message from a leader brings it.
+        let Ballot { term, vote } = self.image.ballot;
+        let commit = self.image.snapshot.last.index;
+        Ok(RaftState::new(eraftpb::HardState { term, vote, commit, ..Default::default() }, self.voters.clone()))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_bytes: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        let max_bytes = max_bytes.into().unwrap_or(u64::MAX);
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        for index in low..high {
+            let entry = self.image.entry(index).ok_or(self.missing(index))?.to_raft(index);
+            bytes += entry.data.len() as u64;
+            entries.push(entry);
+            if bytes >= max_bytes {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<RaftTerm> {
+        if index == self.image.base.index {
+            return Ok(self.image.base.term);
+        }
+        Ok(self.image.entry(index).ok_or(self.missing(index))?.term)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.image.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.image.last().index)
+    }
+
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
+        Ok(self.image.snapshot.to_raft(&self.voters))
+    }
+}
+
+impl Storage {
+    fn missing(&self, index: u64) -> StorageError {
+        if index <= self.image.base.index { StorageError::Compacted } else { StorageError::Unavailable }
+    }
+}
+
+/// A command may encode to no bytes at all, so the library's entries that hold one carry this as their context.
+pub const COMMAND_MARK: &[u8] = b"c";
+
+impl Entry {
+    pub fn from_raft(entry: &eraftpb::Entry) -> Self {
+        Self { term: entry.term, command: (entry.context == COMMAND_MARK).then(|| entry.data.clone()) }
+    }
+
+    pub fn to_raft(&self, index: u64) -> eraftpb::Entry {
+        let (context, data) = self.command.clone().map(|command| (COMMAND_MARK.into(), command)).unwrap_or_default();
+        eraftpb::Entry { term: self.term, index, data, context, ..Default::default() }
+    }
+}
+
+impl Snapshot {
+    pub fn from_raft(snapshot: &eraftpb::Snapshot) -> Self {
+        let metadata = snapshot.get_metadata();
+        Self { last: Position { term: metadata.term, index: metadata.index }, state: snapshot.data.clone() }
+    }
+
+    pub fn to_raft(&self, voters: &eraftpb::ConfState) -> eraftpb::Snapshot {
+        let mut snapshot = eraftpb::Snapshot { data: self.state.clone(), ..Default::default() };
+        let metadata = snapshot.mut_metadata();
+        (metadata.term, metadata.index) = (self.last.term, self.last.index);
+        metadata.set_conf_state(voters.clone());
+        snapshot
+    }
+}

@@ -1,0 +1,130 @@
+//! The coordinator's replicated log: every replica's [`StateMachine`] is given the same commands in the same order.
+//!
+//! Elections and replication are the `raft` crate's. Raft trusts each disk to keep what it synced, and we do not: a
+//! disk may come back empty, corrupt, or as an older copy that passes every checksum. So a replica begins each *life*
+//! by recovering from both of its peers, and only then takes part.
+//!
+//! ```text
+//!   open the disk ──> fence ──> survey ──> save the best log ──> take part in Raft
+//!        ^            └─ both peers ─┘                                  │ a write or a sync fails
+//!        └───────────────────────── a second later ─────────────────────┘
+//! ```
+//!
+//! Nothing acknowledged is lost as long as one disk at a time goes bad, and its replica recovers before the next does.
+//! The price is that a replica cannot start while a peer is down. Membership is fixed, and this crate neither looks
+//! inside commands nor forwards them to the leader.
+
+mod applier;
+mod disk;
+mod image;
+mod inbox;
+mod life;
+mod links;
+mod recovery;
+mod replica;
+mod wire;
+
+use std::io;
+use std::sync::Arc;
+
+use epochal_platform::Host;
+use epochal_platform::rpc::{Address, Rpc};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::applier::Applier;
+use crate::inbox::{Event, Inbox};
+use crate::life::Context;
+
+/// The state that is replicated. It is shared with its owner, through interior locking.
+///
+/// Its methods run on the task that also sends heartbeats, so they should return within milliseconds.
+pub trait StateMachine: Send + Sync + 'static {
+    /// A change to the state.
+    type Command: Serialize + DeserializeOwned + Send + 'static;
+    /// What the proposer of a command gets back.
+    type Output: Send + 'static;
+
+    /// Applies the next committed command. No command is applied twice in one process.
+    fn apply(&self, command: Self::Command) -> Self::Output;
+
+    /// Encodes the effect of everything applied.
+    fn snapshot(&self) -> Vec<u8>;
+
+    /// Replaces the state with a later one.
+    fn restore(&self, snapshot: &[u8]) -> io::Result<()>;
+}
+
+/// Who the replicas are.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The one or three replicas, in the same order everywhere.
+    pub peers: Vec<Address>,
+    /// This replica's position in `peers`.
+    pub me: usize,
+    /// Whether to found a new cluster if no replica has any state. One replica with this set is enough.
+    pub may_found: bool,
+}
+
+/// What a replica is doing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It waits for both peers to answer, or for one of the three to found the cluster.
+    Recovering,
+    /// It has dropped out for the reason given, and keeps trying to come back.
+    Failed(String),
+    /// It takes part, and believes that the replica at this position in [`Config::peers`] leads.
+    Following(Option<usize>),
+    /// It leads, and has applied all that earlier leaders committed.
+    Leading,
+}
+
+/// Why a proposal has no output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProposeError {
+    /// The command is certainly not in the log.
+    #[error("this replica is not the leader")]
+    NotLeader,
+    /// The command may yet commit.
+    #[error("the leader stepped down before it learned whether the command was committed")]
+    Unknown,
+}
+
+/// A handle to this process's replica.
+pub struct Consensus<S: StateMachine> {
+    events: mpsc::UnboundedSender<Event<S>>,
+    standing: watch::Receiver<Standing>,
+}
+
+impl<S: StateMachine> Consensus<S> {
+    /// Starts the replica, which runs for as long as the process does, in the subdirectory `coordinator`.
+    pub fn start(host: &Host, rpc: &Rpc, config: Config, machine: Arc<S>) -> Self {
+        let (events, inbox) = Inbox::serve(rpc);
+        let (publisher, standing) = watch::channel(Standing::Recovering);
+        let context = Context { host: host.clone(), rpc: rpc.clone(), config, standing: publisher };
+        host.spawn(life::run(context, inbox, Applier::new(machine))).detach();
+        Self { events, standing }
+    }
+
+    /// Queues a command at once, in the order of the calls. Resolves when this replica has applied it.
+    pub fn propose(
+        &self,
+        command: S::Command,
+    ) -> impl Future<Output = Result<S::Output, ProposeError>> + Send + 'static + use<S> {
+        let (reply, outcome) = oneshot::channel();
+        let _ = self.events.send(Event::Propose { command: wire::encode(&command), reply });
+        async move { outcome.await.unwrap_or(Err(ProposeError::Unknown)) }
+    }
+
+    /// Watches what the replica is doing.
+    pub fn standing(&self) -> watch::Receiver<Standing> {
+        self.standing.clone()
+    }
+}
+
+impl<S: StateMachine> Clone for Consensus<S> {
+    fn clone(&self) -> Self {
+        Self { events: self.events.clone(), standing: self.standing.clone() }
+    }
+}

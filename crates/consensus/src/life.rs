@@ -1,0 +1,107 @@
+//! A replica's lives: it opens its disk, recovers, takes part until something fails, and begins again.
+
+use std::io;
+use std::time::Duration;
+
+use epochal_platform::Host;
+use epochal_platform::rpc::Rpc;
+use futures::future::join;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use tracing::{error, info};
+
+use crate::applier::Applier;
+use crate::disk::Disk;
+use crate::image::Image;
+use crate::inbox::Inbox;
+use crate::recovery::recover;
+use crate::replica::Replica;
+use crate::{Config, Standing, StateMachine};
+
+const PAUSE_BETWEEN_LIVES: Duration = Duration::from_secs(1);
+
+/// What stays the same from one life to the next.
+pub struct Context {
+    pub host: Host,
+    pub rpc: Rpc,
+    pub config: Config,
+    pub standing: watch::Sender<Standing>,
+}
+
+impl Context {
+    pub fn others(&self) -> impl Iterator<Item = usize> {
+        (0..self.config.peers.len()).filter(|peer| self.is_other(*peer))
+    }
+
+    pub fn is_other(&self, peer: usize) -> bool {
+        peer < self.config.peers.len() && peer != self.config.me
+    }
+
+    pub fn is_alone(&self) -> bool {
+        self.config.peers.len() == 1
+    }
+
+    pub fn publish(&self, standing: Standing) {
+        if *self.standing.borrow() == standing {
+            return;
+        }
+        match &standing {
+            Standing::Failed(reason) => error!(%reason, "the coordinator replica has dropped out"),
+            _ => info!(?standing, "the coordinator replica's standing has changed"),
+        }
+        self.standing.send_replace(standing);
+    }
+}
+
+pub async fn run<S: StateMachine>(context: Context, mut inbox: Inbox<S>, mut applier: Applier<S>) {
+    // Outlasts a life, so that a replica whose disk is full does not keep its peers from recovering.
+    let mut known = None;
+    loop {
+        if let Err(error) = live(&context, &mut inbox, &mut applier, &mut known).await {
+            context.publish(Standing::Failed(error.to_string()));
+        }
+        inbox.abstain(known.as_ref(), sleep(PAUSE_BETWEEN_LIVES)).await;
+    }
+}
+
+/// One life. It leaves the latest image that it had in `known`.
+async fn live<S: StateMachine>(
+    context: &Context,
+    inbox: &mut Inbox<S>,
+    applier: &mut Applier<S>,
+    known: &mut Option<Image>,
+) -> io::Result<()> {
+    let (replicas, me) = (context.config.peers.len(), context.config.me);
+    if !matches!(replicas, 1 | 3) || me >= replicas {
+        return Err(io::Error::other(format!("expected to be one of 1 or 3 replicas, not number {me} of {replicas}")));
+    }
+
+    let open = async {
+        match Disk::open(&context.host).await {
+            // A lone replica's damaged files are the only copy there is.
+            Err(error) if epochal_platform::is_damage(&error) && !context.is_alone() => {
+                error!(%error, "the coordinator's files are damaged: clearing them, to recover from the peers");
+                Disk::clear(&context.host).await?;
+                Disk::open(&context.host).await
+            }
+            opened => opened,
+        }
+    };
+    let (disk, own) = inbox.abstain(known.as_ref(), open).await?;
+    let own = known.insert(own);
+
+    let image = inbox.abstain(Some(own), recover(context, own)).await;
+    applier.check_within(&image)?;
+    inbox.abstain(Some(own), disk.begin(image.clone())).await?;
+
+    let (writes, writer) = disk.writer();
+    let replica = Replica::new(context, image, writes, applier)?;
+    // The next life must not open the files while this one's writes are still under way.
+    let take_part = async {
+        let (error, image) = replica.run(inbox).await;
+        context.publish(Standing::Failed(error.to_string()));
+        *known = Some(image);
+        error
+    };
+    Err(join(take_part, writer).await.0)
+}

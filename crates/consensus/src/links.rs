@@ -1,0 +1,104 @@
+//! Carries Raft messages between replicas, and never from one life into another.
+//!
+//! A replica issues each peer a random *ticket*, and accepts only envelopes that show it. It issues new ones when it
+//! starts, which shuts out what was addressed to its earlier lives, and when the peer sends a fence, which shuts out
+//! what the peer's earlier lives sent. A ticket is told to anyone who shows a wrong one: a life that has ended cannot
+//! hear it, and so a fence that arrives late costs the living no more than a few lost messages.
+
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::{FuturesUnordered, StreamExt};
+use raft::SnapshotStatus;
+use raft::eraftpb::{self, MessageType};
+use tokio::time::timeout;
+
+use crate::life::Context;
+use crate::wire::{Envelope, Message, raft_id};
+
+/// How long a snapshot may take to arrive before the leader tries again.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Links<'a> {
+    context: &'a Context,
+    tickets: Vec<Tickets>,
+    transfers: FuturesUnordered<BoxFuture<'static, (usize, SnapshotStatus)>>,
+}
+
+struct Tickets {
+    issued: u64,
+    held: u64,
+}
+
+impl<'a> Links<'a> {
+    pub fn new(context: &'a Context) -> Self {
+        let tickets = context.config.peers.iter().map(|_| Tickets { issued: context.host.random(), held: 0 }).collect();
+        Self { context, tickets, transfers: FuturesUnordered::new() }
+    }
+
+    /// Refuses from now on whatever `peer` has sent so far.
+    pub fn fence(&mut self, peer: usize) {
+        self.tickets[peer].issued = self.context.host.random();
+    }
+
+    /// Whether the envelope's messages may be acted on.
+    pub fn admit(&mut self, envelope: &Envelope) -> bool {
+        if !self.context.is_other(envelope.from) {
+            return false;
+        }
+        let tickets = &mut self.tickets[envelope.from];
+        tickets.held = envelope.issued;
+        let valid = envelope.held == tickets.issued;
+        if !valid {
+            self.post(envelope.from, Vec::new());
+        }
+        valid
+    }
+
+    /// Exchanges tickets, so that two followers have each other's by the time that they need an election.
+    pub fn greet(&self) {
+        self.context.others().for_each(|peer| self.post(peer, Vec::new()));
+    }
+
+    /// Sends each peer its messages in one envelope. Snapshots go apart, so that they hold up nothing else.
+    pub fn send(&mut self, messages: &[eraftpb::Message]) {
+        for peer in self.context.others() {
+            let mut batch = Vec::new();
+            for message in messages.iter().filter(|message| message.to == raft_id(peer)) {
+                match message.msg_type {
+                    MessageType::MsgSnapshot => self.transfer(peer, message),
+                    _ => batch.extend(Message::from_raft(message)),
+                }
+            }
+            if !batch.is_empty() {
+                self.post(peer, batch);
+            }
+        }
+    }
+
+    /// Waits for the transfer of a snapshot to end. `None` if there is none under way.
+    pub async fn transferred(&mut self) -> Option<(usize, SnapshotStatus)> {
+        self.transfers.next().await
+    }
+
+    fn post(&self, peer: usize, messages: Vec<Message>) {
+        // Raft repeats whatever matters, so nothing waits for the reply.
+        drop(self.context.rpc.call(&self.context.config.peers[peer], &self.envelope(peer, messages)));
+    }
+
+    fn transfer(&mut self, peer: usize, snapshot: &eraftpb::Message) {
+        let envelope = self.envelope(peer, Vec::from_iter(Message::from_raft(snapshot)));
+        let call = self.context.rpc.call_bulk(&self.context.config.peers[peer], &envelope);
+        self.transfers.push(Box::pin(async move {
+            match timeout(TRANSFER_TIMEOUT, call).await {
+                Ok(Ok(())) => (peer, SnapshotStatus::Finish),
+                _ => (peer, SnapshotStatus::Failure),
+            }
+        }));
+    }
+
+    fn envelope(&self, peer: usize, messages: Vec<Message>) -> Envelope {
+        let Tickets { issued, held } = self.tickets[peer];
+        Envelope { from: self.context.config.me, held, issued, messages }
+    }
+}

@@ -1,0 +1,284 @@
+//! Drives the Raft library for one life.
+//!
+//! Nothing here waits for the disk. Changes go into the image in memory and onto the queue of writes, and only the
+//! messages that vouch for the disk are held back until it has caught up. So heartbeats flow during a slow sync, a
+//! leader replicates while it syncs, and an entry is applied as soon as any majority has it.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use raft::eraftpb::{ConfState, Message, MessageType};
+use raft::{RawNode, Ready, StateRole};
+use tokio::time::{MissedTickBehavior, interval};
+use tracing::warn;
+
+use crate::applier::Applier;
+use crate::disk::{Record, Write, Writes};
+use crate::image::{Ballot, COMMAND_MARK, Entry, Image, Position, Snapshot, Storage};
+use crate::inbox::{Event, Inbox, Proposer};
+use crate::life::Context;
+use crate::links::Links;
+use crate::wire::{Envelope, peer_of, raft_id};
+use crate::{ProposeError, Standing, StateMachine};
+
+const TICK: Duration = Duration::from_millis(25);
+const HEARTBEAT_TICKS: usize = 2;
+const GREETING_TICKS: u64 = 10;
+
+/// A follower stays loyal for this long after it last heard from the leader, and a leader that has heard from nobody
+/// for this long steps down.
+const LEASE_TICKS: usize = 12;
+
+/// The first in line campaigns this long after it last heard from the leader, by when the other's lease is over...
+const ELECTION_TICKS: usize = LEASE_TICKS + 2;
+
+/// ...and each of the others this much later than the one before, so that votes are rarely split.
+const STAGGER_TICKS: usize = 3;
+
+/// A candidate waits this many times longer, as the vote that it needs must first be synced.
+const CANDIDATE_PATIENCE: usize = 3;
+
+/// Entries kept from before a snapshot, so that a follower that is a moment behind does not need the snapshot.
+const KEPT_ENTRIES: u64 = 256;
+
+const MAX_APPEND_BYTES: u64 = 256 << 10;
+const MAX_EVENTS_AT_ONCE: usize = 256;
+
+pub struct Replica<'a, S: StateMachine> {
+    context: &'a Context,
+    node: RawNode<Storage>,
+    links: Links<'a>,
+    writes: Writes,
+    applier: &'a mut Applier<S>,
+    unsynced: VecDeque<Unsynced>,
+    ticks: u64,
+    last_leader: usize,
+}
+
+/// What is left to do for one of the library's `Ready` batches once write number `write` is durable.
+struct Unsynced {
+    write: u64,
+    ready: u64,
+    messages: Vec<Message>,
+}
+
+impl<'a, S: StateMachine> Replica<'a, S> {
+    /// `image` must be durable.
+    pub fn new(context: &'a Context, image: Image, writes: Writes, applier: &'a mut Applier<S>) -> io::Result<Self> {
+        let replicas = context.config.peers.len();
+        let config = raft::Config {
+            id: raft_id(context.config.me),
+            heartbeat_tick: HEARTBEAT_TICKS,
+            election_tick: LEASE_TICKS,
+            max_election_tick: CANDIDATE_PATIENCE * (ELECTION_TICKS + replicas * STAGGER_TICKS),
+            max_size_per_msg: MAX_APPEND_BYTES,
+            check_quorum: true,
+            pre_vote: true,
+            ..Default::default()
+        };
+        let voters = ConfState::from(((0..replicas).map(raft_id), []));
+        let silent = slog::Logger::root(slog::Discard, slog::o!());
+        let mut node = RawNode::new(&config, Storage { image, voters }, &silent).map_err(io::Error::other)?;
+        node.raft.raft_log.commit_to(applier.applied().index);
+        if context.is_alone() {
+            node.campaign().map_err(io::Error::other)?;
+        }
+        let links = Links::new(context);
+        Ok(Self { context, node, links, writes, applier, unsynced: VecDeque::new(), ticks: 0, last_leader: 0 })
+    }
+
+    /// Takes part until something fails. Returns the cause, and all that the replica knew.
+    pub async fn run(mut self, inbox: &mut Inbox<S>) -> (io::Error, Image) {
+        let Err(error) = self.serve(inbox).await;
+        self.applier.abandon_proposers();
+        (error, std::mem::take(&mut self.node.mut_store().image))
+    }
+
+    async fn serve(&mut self, inbox: &mut Inbox<S>) -> io::Result<std::convert::Infallible> {
+        // Ticks missed while this process was not running are dropped: they say nothing about the leader.
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut events = Vec::new();
+        loop {
+            self.act()?;
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => self.tick(),
+                progress = self.writes.advance() => progress?,
+                Some((peer, status)) = self.links.transferred() => self.node.report_snapshot(raft_id(peer), status),
+                1.. = inbox.events.recv_many(&mut events, MAX_EVENTS_AT_ONCE) => {
+                    events.drain(..).try_for_each(|event| self.handle(event))?;
+                }
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event<S>) -> io::Result<()> {
+        match event {
+            Event::Propose { command, reply } => self.propose(command, reply),
+            Event::Deliver(envelope) => self.deliver(&envelope),
+            Event::Fence(fence, reply) => {
+                self.forget(fence.from);
+                let _ = reply.send(());
+            }
+            Event::Survey(survey, reply) => {
+                // The image takes in what earlier events of this batch brought.
+                self.act()?;
+                let _ = reply.send(survey.answer(&self.node.store().image));
+            }
+        }
+        Ok(())
+    }
+
+    fn propose(&mut self, command: Bytes, proposer: Proposer<S>) {
+        // On a follower the library would forward the command, and we could no longer say that it is not in the log.
+        if self.is_leader() && self.node.propose(COMMAND_MARK.into(), command.into()).is_ok() {
+            let raft = &self.node.raft;
+            self.applier.promise(Position { term: raft.term, index: raft.raft_log.last_index() }, proposer);
+        } else {
+            let _ = proposer.send(Err(ProposeError::NotLeader));
+        }
+    }
+
+    fn deliver(&mut self, envelope: &Envelope) {
+        if !self.links.admit(envelope) {
+            return;
+        }
+        for message in &envelope.messages {
+            let raft = &self.node.raft;
+            // The library panics on a heartbeat that commits entries which it does not have.
+            let sound = |message: &Message| {
+                message.msg_type != MessageType::MsgHeartbeat
+                    || message.term < raft.term
+                    || message.commit <= raft.raft_log.last_index()
+            };
+            let message = message.to_raft(envelope.from, self.context.config.me, &raft.store().voters).filter(sound);
+            if message.is_none_or(|message| self.node.step(message).is_err()) {
+                warn!(peer = envelope.from, "ignoring a Raft message that makes no sense");
+            }
+        }
+    }
+
+    /// Stops relying on anything that `peer` has said so far.
+    fn forget(&mut self, peer: usize) {
+        if !self.context.is_other(peer) {
+            return;
+        }
+        self.links.fence(peer);
+        let last = self.node.raft.raft_log.last_index();
+        if let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(peer)) {
+            progress.become_probe();
+            (progress.matched, progress.next_idx) = (0, last + 1);
+        }
+    }
+
+    fn tick(&mut self) {
+        if self.ticks.is_multiple_of(GREETING_TICKS) {
+            self.links.greet();
+        }
+        self.ticks += 1;
+
+        // An election is not late while it waits for our own disk.
+        let mut held = self.unsynced.iter().flat_map(|unsynced| &unsynced.messages);
+        if !self.is_leader() && held.any(|message| message.msg_type != MessageType::MsgAppendResponse) {
+            return;
+        }
+        // The library draws its timeout from the thread's generator, which no seed controls. It reads it only here.
+        self.node.raft.set_randomized_election_timeout(self.election_ticks());
+        self.node.tick();
+    }
+
+    fn election_ticks(&self) -> usize {
+        let (replicas, me) = (self.context.config.peers.len(), self.context.config.me);
+        let place_in_line = (me + replicas - self.last_leader - 1) % replicas;
+        let ticks = ELECTION_TICKS + place_in_line * STAGGER_TICKS + (self.context.host.random() % 2) as usize;
+        if self.node.raft.state == StateRole::Candidate { ticks * CANDIDATE_PATIENCE } else { ticks }
+    }
+
+    /// Carries out all that the library has decided.
+    fn act(&mut self) -> io::Result<()> {
+        loop {
+            if self.node.has_ready() {
+                let ready = self.node.ready();
+                self.dispatch(ready)?;
+            } else if self.unsynced.front().is_some_and(|unsynced| unsynced.write <= self.writes.durable())
+                && let Some(synced) = self.unsynced.pop_front()
+            {
+                self.node.on_persist_ready(synced.ready);
+                self.links.send(&synced.messages);
+            } else {
+                break;
+            }
+        }
+        self.apply()?;
+
+        if !self.is_leader() {
+            self.applier.abandon_proposers();
+        }
+        let leader = peer_of(self.node.raft.leader_id);
+        self.last_leader = leader.unwrap_or(self.last_leader);
+        self.context.publish(match self.is_leader() {
+            true if self.applier.applied().term == self.node.raft.term => Standing::Leading,
+            true => Standing::Following(None),
+            false => Standing::Following(leader),
+        });
+        Ok(())
+    }
+
+    fn dispatch(&mut self, mut ready: Ready) -> io::Result<()> {
+        let messages = ready.take_messages().into_iter().chain(ready.take_persisted_messages());
+        let (held, free): (Vec<_>, Vec<_>) = messages.partition(vouches_for_disk);
+        self.links.send(&free);
+
+        let image = &mut self.node.mut_store().image;
+        if let Some(state) = ready.hs()
+            && let ballot = (Ballot { term: state.term, vote: state.vote })
+            && ballot != image.ballot
+        {
+            image.ballot = ballot;
+            self.writes.push(Write::Append(Record::Ballot(ballot)));
+        }
+        if !ready.snapshot().is_empty() {
+            image.install(Snapshot::from_raft(ready.snapshot()));
+            self.writes.push(Write::Replace(image.clone()));
+        }
+        if let Some(first) = ready.entries().first().map(|entry| entry.index) {
+            let entries: Vec<_> = ready.entries().iter().map(Entry::from_raft).collect();
+            image.write(first, entries.iter().cloned())?;
+            self.writes.push(Write::Append(Record::Entries { first, entries }));
+        }
+
+        self.unsynced.push_back(Unsynced { write: self.writes.queued(), ready: ready.number(), messages: held });
+        self.node.advance_append_async(ready);
+        Ok(())
+    }
+
+    /// Applies up to the commit index. The library would hand over only entries that our own disk has as well.
+    fn apply(&mut self) -> io::Result<()> {
+        let log = &mut self.node.raft.raft_log;
+        self.applier.catch_up(&log.store.image, log.committed)?;
+        log.applied = self.applier.applied().index;
+
+        let image = &mut log.store.image;
+        if let Some(snapshot) = self.applier.snapshot_if_due(image.snapshot()) {
+            // The library looks an entry up once more when it hears that it is durable.
+            image.compact(snapshot, log.applied.saturating_sub(KEPT_ENTRIES).min(log.persisted));
+            self.writes.push(Write::Compact(image.clone()));
+        }
+        Ok(())
+    }
+
+    fn is_leader(&self) -> bool {
+        self.node.raft.state == StateRole::Leader
+    }
+}
+
+/// Whether the message is a promise that must survive a crash, and so has to wait for the writes before it.
+fn vouches_for_disk(message: &Message) -> bool {
+    matches!(
+        message.msg_type,
+        MessageType::MsgAppendResponse | MessageType::MsgRequestVote | MessageType::MsgRequestVoteResponse
+    )
+}

@@ -1,0 +1,138 @@
+//! What replicas say to each other.
+//!
+//! Raft's messages travel in our own encoding, not as the library's protocol buffers. That admits only the kinds of
+//! message that we use, and keeps a peer's bytes away from a parser that recurses without limit.
+
+use bytes::Bytes;
+use epochal_platform::rpc::Request;
+use raft::eraftpb::{self, MessageType};
+use serde::{Deserialize, Serialize};
+
+use crate::image::{Entry, Image, Position, RaftTerm, Snapshot};
+
+/// Raft messages, with the tickets that [`crate::links`] explains.
+#[derive(Serialize, Deserialize)]
+pub struct Envelope {
+    pub from: usize,
+    /// The ticket that the sender holds from the receiver.
+    pub held: u64,
+    /// The ticket that the receiver must show to the sender.
+    pub issued: u64,
+    pub messages: Vec<Message>,
+}
+
+impl Request for Envelope {
+    const METHOD: u16 = 100;
+    type Reply = ();
+}
+
+/// Recovery's first round: "forget all that I have told you".
+#[derive(Serialize, Deserialize)]
+pub struct Fence {
+    pub from: usize,
+}
+
+impl Request for Fence {
+    const METHOD: u16 = 101;
+    /// `None` asks the caller to try again.
+    type Reply = Option<()>;
+}
+
+/// Recovery's second round: "my log ends here; what do you have?"
+#[derive(Serialize, Deserialize)]
+pub struct Survey {
+    pub last: Position,
+}
+
+impl Request for Survey {
+    const METHOD: u16 = 102;
+    /// `None` while the replica cannot read its disk.
+    type Reply = Option<Report>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    pub term: RaftTerm,
+    /// Present if its log is better than the caller's.
+    pub better: Option<Image>,
+}
+
+impl Survey {
+    pub fn answer(&self, image: &Image) -> Report {
+        Report { term: image.ballot.term, better: (image.last() > self.last).then(|| image.clone()) }
+    }
+}
+
+/// The kinds of Raft message that cross the network. A [`Message`] names one by its place here.
+const KINDS: [MessageType; 9] = [
+    MessageType::MsgAppend,
+    MessageType::MsgAppendResponse,
+    MessageType::MsgHeartbeat,
+    MessageType::MsgHeartbeatResponse,
+    MessageType::MsgRequestPreVote,
+    MessageType::MsgRequestPreVoteResponse,
+    MessageType::MsgRequestVote,
+    MessageType::MsgRequestVoteResponse,
+    MessageType::MsgSnapshot,
+];
+
+/// The fields of the library's message that those kinds use.
+#[derive(Serialize, Deserialize)]
+pub struct Message {
+    kind: usize,
+    term: RaftTerm,
+    log: Position,
+    commit: Position,
+    reject_hint: Option<u64>,
+    /// The entries that follow `log`.
+    entries: Vec<Entry>,
+    snapshot: Option<Snapshot>,
+}
+
+impl Message {
+    pub fn from_raft(message: &eraftpb::Message) -> Option<Self> {
+        Some(Self {
+            kind: KINDS.iter().position(|kind| *kind == message.msg_type)?,
+            term: message.term,
+            log: Position { term: message.log_term, index: message.index },
+            commit: Position { term: message.commit_term, index: message.commit },
+            reject_hint: message.reject.then_some(message.reject_hint),
+            entries: message.entries.iter().map(Entry::from_raft).collect(),
+            snapshot: message.snapshot.as_ref().map(Snapshot::from_raft),
+        })
+    }
+
+    /// `None` if no replica can have sent this. The library would take a message without a term for a local one.
+    pub fn to_raft(&self, from: usize, to: usize, voters: &eraftpb::ConfState) -> Option<eraftpb::Message> {
+        let last = self.log.index.checked_add(self.entries.len() as u64)?;
+        let indexes = (self.log.index..last).map(|previous| previous + 1);
+        Some(eraftpb::Message {
+            msg_type: *KINDS.get(self.kind)?,
+            from: raft_id(from),
+            to: raft_id(to),
+            term: Some(self.term).filter(|term| *term > 0)?,
+            log_term: self.log.term,
+            index: self.log.index,
+            commit_term: self.commit.term,
+            commit: self.commit.index,
+            reject: self.reject_hint.is_some(),
+            reject_hint: self.reject_hint.unwrap_or(0),
+            entries: self.entries.iter().zip(indexes).map(|(entry, index)| entry.to_raft(index)).collect(),
+            snapshot: self.snapshot.as_ref().map(|snapshot| snapshot.to_raft(voters)).into(),
+            ..Default::default()
+        })
+    }
+}
+
+/// The library keeps id zero for "nobody".
+pub fn raft_id(peer: usize) -> u64 {
+    peer as u64 + 1
+}
+
+pub fn peer_of(raft_id: u64) -> Option<usize> {
+    (raft_id as usize).checked_sub(1)
+}
+
+pub fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("plain data always encodes").into()
+}
