@@ -6,7 +6,6 @@ use crate::words::words_in;
 use epochal_model::{ColumnId, Error, ErrorKind, Field, FieldId, FieldKind, Schema, Term, length};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
 use std::hash::BuildHasher;
 use std::ops::Range;
 
@@ -179,8 +178,8 @@ struct Terms {
     bytes: Vec<u8>,
     /// Each term's place in `bytes`, and its frequency.
     found: Vec<(Range<usize>, u32)>,
-    /// Places in `found`.
-    table: HashTable<usize>,
+    /// Each term's hash, and its place in `found`.
+    table: HashTable<(u64, usize)>,
     hasher: RandomState,
 }
 
@@ -192,24 +191,24 @@ impl Terms {
     }
 
     /// The frequency of a term, which is added with 0 if it is new.
+    #[inline]
     fn frequency(&mut self, prefix: &[u8], value: &str) -> &mut u32 {
+        // Hashing the term once it is put together would have to wait for those writes.
+        let hash = self.hasher.hash_one((prefix.last(), value));
         let start = self.bytes.len();
         self.bytes.extend(prefix.iter().copied());
         self.bytes.extend_from_slice(value.as_bytes());
 
-        let term = &self.bytes[start..];
-        let term_at = |&place: &usize| &self.bytes[self.found[place].0.clone()];
-        let rehash = |place: &usize| self.hasher.hash_one(term_at(place));
-        let place = match self.table.entry(self.hasher.hash_one(term), |place| term_at(place) == term, rehash) {
-            Entry::Occupied(entry) => {
-                self.bytes.truncate(start);
-                *entry.get()
-            }
-            Entry::Vacant(entry) => {
-                self.found.push((start..self.bytes.len(), 0));
-                *entry.insert(self.found.len() - 1).get()
-            }
+        let is_repeat = |&(other, place): &(u64, usize)| {
+            other == hash && self.bytes[self.found[place].0.clone()] == self.bytes[start..]
         };
+        if let Some(&(_, place)) = self.table.find(hash, is_repeat) {
+            self.bytes.truncate(start);
+            return &mut self.found[place].1;
+        }
+        let place = self.found.len();
+        self.table.insert_unique(hash, (hash, place), |&(hash, _)| hash);
+        self.found.push((start..self.bytes.len(), 0));
         &mut self.found[place].1
     }
 }

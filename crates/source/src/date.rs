@@ -85,9 +85,9 @@ impl Parts<'_> {
         (1..=9).rev().find_map(|width| Some(self.number(prefix, width)? * 10_i32.pow(9 - width as u32) / 1_000_000))
     }
 
-    /// `Z`, or an offset of `HH`, `HHmm` or `HH:mm`, in minutes.
+    /// `Z`, `UTC`, or an offset of `HH`, `HHmm` or `HH:mm`, in minutes.
     fn zone(&mut self) -> Option<i32> {
-        if self.literal("Z") {
+        if self.literal("Z") || self.literal("UTC") {
             return Some(0);
         }
         let mut rest = *self;

@@ -45,7 +45,8 @@ pub struct Quoted<'a> {
 impl<'a> Cursor<'a> {
     /// Starts on a text that must be an object.
     pub fn at_object(bytes: &'a [u8]) -> Result<Cursor<'a>, Error> {
-        let text = str::from_utf8(bytes).map_err(|error| malformed("invalid UTF-8", error.valid_up_to()))?;
+        let text =
+            simdutf8::compat::from_utf8(bytes).map_err(|error| malformed("invalid UTF-8", error.valid_up_to()))?;
         let mut cursor = Cursor { text, at: 0, depth: 0 };
         cursor.skip_space();
         match cursor.shape() {
@@ -111,6 +112,7 @@ impl<'a> Cursor<'a> {
     }
 
     /// Reads a scalar.
+    #[inline(always)]
     pub fn scalar(&mut self) -> Result<Scalar<'a>, Error> {
         let scalar = match self.peek() {
             Some(b'"') => Scalar::String(self.string()?),
@@ -174,26 +176,31 @@ impl<'a> Cursor<'a> {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn string(&mut self) -> Result<Quoted<'a>, Error> {
         self.at += 1;
         let start = self.at;
-        let mut has_escapes = false;
-        loop {
-            self.at += plain_prefix(self.rest());
-            match self.peek() {
-                Some(b'"') => break,
-                Some(b'\\') => {
-                    let (_, length) = unescape(self.rest()).ok_or_else(|| malformed("invalid escape", self.at))?;
-                    self.at += length;
-                    has_escapes = true;
-                }
-                Some(_) => return Err(malformed("unescaped control character in a string", self.at)),
-                None => return Err(self.expected("a closing quote")),
-            }
+        self.at += plain_prefix(self.rest());
+        let has_escapes = self.peek() != Some(b'"');
+        if has_escapes {
+            self.pass_escapes()?;
         }
         self.at += 1;
         Ok(Quoted { raw: &self.text[start..self.at - 1], has_escapes })
+    }
+
+    /// Moves on to the closing quote of a string that is not plain.
+    #[cold]
+    fn pass_escapes(&mut self) -> Result<(), Error> {
+        loop {
+            match self.peek() {
+                Some(b'"') => return Ok(()),
+                Some(b'\\') => self.at += unescape(self.rest()).ok_or_else(|| malformed("invalid escape", self.at))?.1,
+                Some(_) => return Err(malformed("unescaped control character in a string", self.at)),
+                None => return Err(self.expected("a closing quote")),
+            }
+            self.at += plain_prefix(self.rest());
+        }
     }
 
     fn number(&mut self) -> Result<&'a str, Error> {
@@ -267,7 +274,7 @@ impl<'a> Cursor<'a> {
 
 impl<'a> Quoted<'a> {
     /// The string that the literal stands for.
-    #[inline]
+    #[inline(always)]
     pub fn decode(self) -> Cow<'a, str> {
         if self.has_escapes { Cow::Owned(self.decode_in(&mut String::new()).to_owned()) } else { self.raw.into() }
     }
@@ -306,7 +313,7 @@ pub fn write_key(out: &mut Vec<u8>, key: Quoted) {
 }
 
 /// Counts the bytes before the first quote, backslash or control character, eight at a time.
-#[inline]
+#[inline(always)]
 fn plain_prefix(bytes: &[u8]) -> usize {
     const ONES: u64 = u64::MAX / 0xff;
     // Sets the high bit of the first byte that is below the limit. Later bytes may be marked wrongly.

@@ -146,7 +146,7 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
             ("type", _) => {}
             ("fields", _) if name == path => {}
             ("index", _) => field.indexed = flag()?,
-            ("doc_values", _) if kind != FieldKind::Text => field.doc_values = flag()?,
+            ("doc_values", _) if kind != FieldKind::Text || !flag()? => field.doc_values = flag()?,
             ("ignore_above", FieldKind::Keyword) => {
                 field.ignore_above = Some(show(value).parse().map_err(|_| unfit("a number of characters"))?);
             }

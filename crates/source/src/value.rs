@@ -101,6 +101,7 @@ pub(crate) fn coerce(kind: FieldKind, text: &str) -> Result<Option<i64>, Error> 
 fn bracket(kind: FieldKind, text: &str, round: Round) -> Result<(i64, i64), Error> {
     let exact = match kind {
         FieldKind::Integer | FieldKind::Long => return whole(kind, text),
+        FieldKind::Float | FieldKind::Double if text == "-0" => number::from_f64(0.0),
         FieldKind::Float => finite(text, text.trim().parse::<f32>().ok().map(f64::from))?,
         FieldKind::Double => finite(text, text.trim().parse().ok())?,
         FieldKind::Date => date::parse(text, round).ok_or_else(|| not_a_date(text))?,
