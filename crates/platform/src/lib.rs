@@ -13,6 +13,8 @@ mod host;
 mod log;
 mod real;
 pub mod rpc;
+#[cfg(feature = "sim")]
+pub mod sim;
 mod system;
 
 pub use dir::{Dir, FileWriter, is_damage};

@@ -1,0 +1,181 @@
+//! A machine's storage, which knows what has been synced and so what a power cut may take.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::fate::Fate;
+
+/// The data directory's path.
+pub const ROOT: &str = "data";
+
+pub type Inode = Arc<Mutex<Content>>;
+
+#[derive(Default)]
+pub struct Drive {
+    dirs: BTreeMap<PathBuf, Directory>,
+    pub full: bool,
+    pub syncs_failing: bool,
+    pub delay: Duration,
+}
+
+/// A copy of all of a machine's files.
+#[derive(Clone)]
+pub struct DiskCopy(BTreeMap<PathBuf, BTreeMap<String, Arc<Vec<u8>>>>);
+
+impl Drive {
+    pub fn new() -> Drive {
+        let mut drive = Drive::default();
+        drive.create_dir(Path::new(ROOT));
+        drive
+    }
+
+    /// Directories are durable at once, as `Dir::subdir` always syncs them.
+    pub fn create_dir(&mut self, path: &Path) {
+        self.dirs.entry(path.into()).or_default();
+    }
+
+    pub fn dir(&mut self, path: &Path) -> io::Result<&mut Directory> {
+        self.dirs.get_mut(path).ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    pub fn lose_power(&mut self, fate: &Fate) {
+        for dir in self.dirs.values_mut() {
+            dir.lose_power(fate);
+        }
+    }
+
+    pub fn copy(&self) -> DiskCopy {
+        let files =
+            |dir: &Directory| dir.files.iter().map(|(name, file)| (name.clone(), file.lock().share())).collect();
+        DiskCopy(self.dirs.iter().map(|(path, dir)| (path.clone(), files(dir))).collect())
+    }
+
+    pub fn restore(&mut self, copy: &DiskCopy) {
+        self.dirs.clear();
+        for (path, files) in &copy.0 {
+            let inode = |bytes: &Arc<Vec<u8>>| Arc::new(Mutex::new(Content::synced(bytes.clone())));
+            let files: Files = files.iter().map(|(name, bytes)| (name.clone(), inode(bytes))).collect();
+            self.dirs.insert(path.clone(), Directory { durable: files.clone(), files, unsynced: Vec::new() });
+        }
+    }
+
+    pub fn corrupt(&mut self, fate: &Fate) -> Option<String> {
+        let files = self.dirs.iter().flat_map(|(path, dir)| dir.files.iter().map(move |file| (path, file)));
+        let files: Vec<_> = files.filter(|(_, (_, file))| !file.lock().bytes.is_empty()).collect();
+        let (path, (name, file)) = files.get(fate.below(files.len().max(1)))?;
+        fate.flip(Arc::make_mut(&mut file.lock().bytes).as_mut_slice());
+        Some(path.join(name).display().to_string())
+    }
+}
+
+type Files = BTreeMap<String, Inode>;
+
+#[derive(Default)]
+pub struct Directory {
+    files: Files,
+    durable: Files,
+    /// What turned `durable` into `files`.
+    unsynced: Vec<Change>,
+}
+
+/// An atomic change to a directory. A rename has both parts.
+pub struct Change {
+    pub unlink: Option<String>,
+    pub link: Option<(String, Inode)>,
+}
+
+impl Change {
+    fn apply(&self, files: &mut Files) {
+        if let Some(name) = &self.unlink {
+            files.remove(name);
+        }
+        files.extend(self.link.clone());
+    }
+}
+
+impl Directory {
+    pub fn names(&self) -> Vec<String> {
+        self.files.keys().cloned().collect()
+    }
+
+    pub fn file(&self, name: &str) -> io::Result<Inode> {
+        self.files.get(name).cloned().ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    pub fn change(&mut self, change: Change) {
+        change.apply(&mut self.files);
+        self.unsynced.push(change);
+    }
+
+    pub fn sync(&mut self) {
+        for change in self.unsynced.drain(..) {
+            change.apply(&mut self.durable);
+        }
+    }
+
+    /// Each unsynced change survives or not on its own, since POSIX promises no order among them.
+    fn lose_power(&mut self, fate: &Fate) {
+        self.unsynced.retain(|_| fate.one_in(2));
+        self.sync();
+        self.files = self.durable.clone();
+        for file in self.files.values() {
+            file.lock().lose_power(fate);
+        }
+    }
+}
+
+/// A file's bytes. On the platter are `bytes[..clean]` followed by `replaced`.
+#[derive(Default)]
+pub struct Content {
+    /// Shared with maps and copies until the next write.
+    bytes: Arc<Vec<u8>>,
+    clean: usize,
+    replaced: Vec<u8>,
+}
+
+impl Content {
+    fn synced(bytes: Arc<Vec<u8>>) -> Content {
+        Content { clean: bytes.len(), bytes, replaced: Vec::new() }
+    }
+
+    pub fn share(&self) -> Arc<Vec<u8>> {
+        self.bytes.clone()
+    }
+
+    /// The bytes, for changing from `offset` on.
+    pub fn dirty_from(&mut self, offset: usize) -> &mut Vec<u8> {
+        if offset < self.clean {
+            self.replaced.splice(..0, self.bytes[offset..self.clean].iter().copied());
+            self.clean = offset;
+        }
+        Arc::make_mut(&mut self.bytes)
+    }
+
+    pub fn sync(&mut self) {
+        *self = Content::synced(self.share());
+    }
+
+    /// The length and each sector reach the platter or not on their own. A hole reads as zeros.
+    fn lose_power(&mut self, fate: &Fate) {
+        let (old, new) = (&self.replaced, &self.bytes[self.clean..]);
+        if old.is_empty() && new.is_empty() {
+            return;
+        }
+        let between = old.len().min(new.len()) + fate.below(old.len().abs_diff(new.len()) + 1);
+        let len = [old.len(), between, new.len()][fate.below(3)];
+        // Tests write so little that real sectors alone would seldom tear a record.
+        let sector_bytes = [16, 512, usize::MAX][fate.below(3)];
+        let mut bytes = self.bytes[..self.clean].to_vec();
+        for start in (0..len).step_by(sector_bytes) {
+            let written = !fate.one_in(3);
+            let sector = start..start.saturating_add(sector_bytes).min(len);
+            bytes.extend(sector.map(|at| *new.get(at).filter(|_| written).or(old.get(at)).unwrap_or(&0)));
+        }
+        *self = Content::synced(Arc::new(bytes));
+    }
+}

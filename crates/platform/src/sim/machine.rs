@@ -1,0 +1,158 @@
+//! A machine, and what can go wrong with it.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use super::disk::SimDisk;
+use super::drive::{DiskCopy, Drive, ROOT};
+use super::fate::Fate;
+use super::network::{MachineId, Network};
+use super::process::SimProcess;
+use crate::{Dir, Host};
+
+/// A disk, a place on the network, and at most one process at a time.
+///
+/// Faults of the disk and the network last until they are turned off, across restarts.
+#[derive(Clone)]
+pub struct Machine {
+    hardware: Arc<Hardware>,
+    process: Arc<Mutex<Option<Arc<SimProcess>>>>,
+}
+
+/// What outlives a process.
+pub(super) struct Hardware {
+    pub id: MachineId,
+    pub name: String,
+    pub fate: Arc<Fate>,
+    pub network: Arc<Network>,
+    pub drive: Mutex<Drive>,
+}
+
+impl Machine {
+    pub(super) fn new(name: &str, fate: Arc<Fate>, network: Arc<Network>) -> Machine {
+        let (id, drive) = (network.add_machine(name), Mutex::new(Drive::new()));
+        Machine {
+            hardware: Arc::new(Hardware { id, name: name.into(), fate, network, drive }),
+            process: Arc::default(),
+        }
+    }
+
+    pub(super) fn id(&self) -> MachineId {
+        self.hardware.id
+    }
+
+    fn process(&self) -> Option<Arc<SimProcess>> {
+        self.process.lock().clone().filter(|process| process.is_alive())
+    }
+
+    /// The host part of this machine's addresses.
+    pub fn name(&self) -> &str {
+        &self.hardware.name
+    }
+
+    /// Starts a process, after killing any that is running. Its clock has a new origin, and is off by up to 1%.
+    pub fn boot(&self) -> Host {
+        self.kill();
+        self.hardware.network.power_on(self.id());
+        let process = SimProcess::new(self.hardware.clone());
+        *self.process.lock() = Some(process.clone());
+        let dir = Dir::new(Arc::new(SimDisk(process.clone())), Path::new(ROOT));
+        Host { process, dir }
+    }
+
+    /// Whether there is a process, frozen or not.
+    pub fn is_running(&self) -> bool {
+        self.process().is_some()
+    }
+
+    /// Waits for the current process to end.
+    pub async fn stopped(&self) {
+        if let Some(process) = self.process() {
+            process.ended().await;
+        }
+    }
+
+    /// Ends the process as `kill -9` would: its connections are reset, and its unsynced writes stay in the page cache.
+    ///
+    /// None of its tasks or jobs runs again. Through its handles, disk calls fail and jobs never finish.
+    pub fn kill(&self) {
+        if let Some(process) = self.process() {
+            process.kill();
+        }
+    }
+
+    /// Kills the process and loses or tears whatever was not synced. Peers hear nothing for some seconds, and cannot
+    /// connect until the next boot.
+    pub fn power_cut(&self) {
+        self.hardware.network.power_off(self.id());
+        self.kill();
+        self.hardware.drive.lock().lose_power(&self.hardware.fate);
+    }
+
+    /// Lets the process change or sync its disk this many more times, and kills it at the next attempt. For a power cut
+    /// at that moment, follow [`Machine::stopped`] with [`Machine::power_cut`].
+    pub fn crash_after(&self, disk_operations: u64) {
+        if let Some(process) = self.process() {
+            process.crash_after(disk_operations);
+        }
+    }
+
+    /// Stops running the process's tasks and jobs. Its clock runs on, and its kernel still accepts connections.
+    pub fn freeze(&self) {
+        if let Some(process) = self.process() {
+            process.set_frozen(true);
+        }
+    }
+
+    /// Undoes [`Machine::freeze`].
+    pub fn thaw(&self) {
+        if let Some(process) = self.process() {
+            process.set_frozen(false);
+        }
+    }
+
+    /// Kills the process and empties the disk.
+    pub fn wipe(&self) {
+        self.restore_disk(&Drive::new().copy());
+    }
+
+    /// The files as they are now, synced or not.
+    pub fn copy_disk(&self) -> DiskCopy {
+        self.hardware.drive.lock().copy()
+    }
+
+    /// Kills the process and replaces the disk's contents with a copy, from any machine.
+    pub fn restore_disk(&self, copy: &DiskCopy) {
+        self.kill();
+        self.hardware.drive.lock().restore(copy);
+    }
+
+    /// Flips a random byte of a random file, if there is one, and returns the file's path. Existing maps of it keep
+    /// the old byte.
+    pub fn corrupt_disk(&self) -> Option<String> {
+        self.hardware.drive.lock().corrupt(&self.hardware.fate)
+    }
+
+    /// While set, creating a file fails, and a write fails part of the way through.
+    pub fn set_disk_full(&self, full: bool) {
+        self.hardware.drive.lock().full = full;
+    }
+
+    /// While set, syncs fail and make nothing durable.
+    pub fn set_syncs_failing(&self, failing: bool) {
+        self.hardware.drive.lock().syncs_failing = failing;
+    }
+
+    /// Adds between half of this and all of it to each blocking or background job.
+    pub fn set_disk_delay(&self, delay: Duration) {
+        self.hardware.drive.lock().delay = delay;
+    }
+
+    /// Adds this to everything that the machine sends or receives.
+    pub fn set_network_delay(&self, delay: Duration) {
+        self.hardware.network.set_delay(self.id(), delay);
+    }
+}

@@ -1,0 +1,182 @@
+//! Logs and saved values on a simulated disk, through crashes and damage.
+
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind, Write};
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochal_platform::sim::World;
+use epochal_platform::{Dir, Log, is_damage};
+
+const FILE_BYTES: u64 = 600;
+
+fn records(numbers: Range<u64>) -> Vec<Bytes> {
+    numbers.map(|number| vec![number as u8; (number * 37 % 150) as usize].into()).collect()
+}
+
+/// A log of records 5 to 44, in several files.
+fn filled(dir: Dir) -> Log {
+    let log = Log::open(dir, FILE_BYTES).unwrap();
+    for first in (5..45).step_by(4) {
+        log.append(first, &records(first..first + 4)).unwrap();
+    }
+    log
+}
+
+#[test]
+fn a_log_keeps_what_it_promised_wherever_it_crashes() {
+    /// Works until the disk fails. `promised` is what the log has shown or acknowledged, and not been told to trim.
+    fn work(world: &World, dir: Dir, promised: &mut Range<u64>) -> io::Result<()> {
+        let log = Log::open(dir, FILE_BYTES)?;
+        let held = log.range();
+        assert!(promised.is_empty() || held.start <= promised.start && promised.end <= held.end);
+        assert_eq!(log.read(held.start, usize::MAX)?, records(held.clone()));
+        *promised = if held.is_empty() { Range { start: world.below(3), end: 0 } } else { held };
+        loop {
+            let first = promised.end.max(promised.start);
+            let end = first + 1 + world.below(4);
+            log.append(first, &records(first..end))?;
+            *promised = promised.start.max(end.saturating_sub(30))..end;
+            log.trim(promised.start)?;
+        }
+    }
+    for seed in 0..1000 {
+        World::run(seed, async |world| {
+            let (machine, mut promised) = (world.machine("a"), 0..0);
+            for _ in 0..20 {
+                let dir = machine.boot().dir();
+                machine.crash_after(world.below(30));
+                let error = work(&world, dir, &mut promised).unwrap_err();
+                assert!(!is_damage(&error) && !machine.is_running(), "{error}");
+                if world.below(2) == 0 {
+                    machine.power_cut();
+                }
+            }
+        });
+    }
+}
+
+#[test]
+fn a_flipped_byte_never_silently_changes_a_log() {
+    let noticed = (0..2000).filter(|&seed| {
+        World::run(seed, async |world| {
+            let machine = world.machine("a");
+            let log = filled(machine.boot().dir());
+            let file = machine.corrupt_disk().unwrap();
+            let reread = log.read(5, usize::MAX);
+            let reopened = Log::open(machine.boot().dir(), FILE_BYTES).and_then(|log| log.read(5, usize::MAX));
+            for outcome in [&reread, &reopened] {
+                match outcome {
+                    Ok(read) => assert_eq!(*read, records(5..45)),
+                    Err(error) => assert!(error.kind() == ErrorKind::InvalidData && error.to_string().contains(&file)),
+                }
+            }
+            reopened.is_err()
+        })
+    });
+    // Only a file's final seal can be lost without harm.
+    assert!(noticed.count() > 1900);
+}
+
+#[test]
+fn a_missing_log_file_is_damage() {
+    World::run(0, async |world| {
+        let dir = world.machine("a").boot().dir();
+        filled(dir.clone());
+        dir.remove(&dir.list().unwrap()[1]).unwrap();
+        assert_eq!(Log::open(dir, FILE_BYTES).err().unwrap().kind(), ErrorKind::InvalidData);
+    });
+}
+
+#[test]
+fn a_log_never_appends_again_after_a_disk_error() {
+    for seed in 0..20 {
+        World::run(seed, async |world| {
+            let machine = world.machine("a");
+            let fault = |on| if seed % 2 == 0 { machine.set_disk_full(on) } else { machine.set_syncs_failing(on) };
+            let log = Log::open(machine.boot().dir(), FILE_BYTES).unwrap();
+            log.append(1, &records(1..2)).unwrap();
+            fault(true);
+            assert!(!is_damage(&log.append(2, &records(2..4)).unwrap_err()));
+            fault(false);
+            assert!(log.append(2, &records(2..4)).is_err());
+            assert_eq!(log.range(), 1..2);
+            let log = Log::open(machine.boot().dir(), FILE_BYTES).unwrap();
+            assert_eq!(log.read(1, usize::MAX).unwrap(), records(1..log.range().end.max(2)));
+        });
+    }
+}
+
+#[test]
+fn a_saved_value_is_old_or_new_and_once_loaded_it_stays() {
+    for seed in 0..300 {
+        World::run(seed, async |world| {
+            let machine = world.machine("a");
+            let dir = machine.boot().dir();
+            dir.save("value", &1).unwrap();
+            machine.crash_after(world.below(7));
+            let saved = dir.save("value", &2).is_ok();
+            if world.below(2) == 0 {
+                machine.power_cut();
+            }
+            let value: i32 = machine.boot().dir().load("value").unwrap().unwrap();
+            assert!(value == 2 || value == 1 && !saved);
+            machine.power_cut();
+            assert_eq!(machine.boot().dir().load("value").unwrap(), Some(value));
+        });
+    }
+}
+
+#[test]
+fn a_kill_keeps_unsynced_writes_and_a_power_cut_may_do_anything_to_them() {
+    let outcomes = (0..200).map(|seed| {
+        World::run(seed, async |world| {
+            let machine = world.machine("a");
+            let mut file = machine.boot().dir().create("file").unwrap();
+            file.write_all(&[1; 100]).and_then(|()| file.flush()).unwrap();
+            assert_eq!(machine.boot().dir().read("file").unwrap(), [1; 100]);
+            machine.power_cut();
+            match machine.boot().dir().read("file") {
+                Err(_) => "gone",
+                Ok(bytes) if bytes.contains(&0) => "holed",
+                Ok(bytes) if bytes.len() < 100 => "cut",
+                Ok(_) => "whole",
+            }
+        })
+    });
+    assert_eq!(outcomes.collect::<BTreeSet<_>>().len(), 4);
+}
+
+#[test]
+fn a_disk_can_be_wiped_and_rolled_back() {
+    World::run(0, async |world| {
+        let machine = world.machine("a");
+        let log = filled(machine.boot().dir());
+        let copy = machine.copy_disk();
+        log.append(45, &records(45..46)).unwrap();
+        machine.wipe();
+        assert!(log.read(5, 0).is_err() && machine.boot().dir().list().unwrap().is_empty());
+        machine.restore_disk(&copy);
+        assert_eq!(Log::open(machine.boot().dir(), FILE_BYTES).unwrap().range(), 5..45);
+    });
+}
+
+#[test]
+fn a_crash_inside_a_job_ends_the_task_that_waits_for_it() {
+    World::run(0, async |world| {
+        let machine = world.machine("a");
+        let (host, worker) = (machine.boot(), machine.clone());
+        machine.set_disk_delay(Duration::from_secs(2));
+        machine.crash_after(2);
+        let owner = host.clone();
+        let _task = host.spawn(async move {
+            let dir = owner.dir();
+            let _ = owner.blocking(move || dir.save("value", &1)).await;
+            panic!("{} outlived its process", worker.name());
+        });
+        machine.stopped().await;
+        assert!(world.elapsed() >= Duration::from_secs(1));
+        tokio::time::sleep(Duration::from_secs(10)).await;
+    });
+}

@@ -1,0 +1,278 @@
+//! Calls between simulated machines, through faults.
+
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use epochal_platform::Host;
+use epochal_platform::rpc::{Address, Error, Request, Rpc};
+use epochal_platform::sim::World;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Answered with its own bytes, after `wait`.
+#[derive(Serialize, Deserialize, Default)]
+struct Echo {
+    bytes: Bytes,
+    wait: Duration,
+}
+
+impl Request for Echo {
+    const METHOD: u16 = 1;
+    type Reply = Bytes;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Note(u64);
+
+impl Request for Note {
+    const METHOD: u16 = 2;
+    type Reply = u64;
+}
+
+fn slow(wait: Duration) -> Echo {
+    Echo { wait, ..Echo::default() }
+}
+
+async fn start(world: &World, name: &str) -> (Host, Rpc) {
+    let (host, address) = (world.machine(name).boot(), format!("{name}:1"));
+    let rpc = Rpc::bind(&host, &address, &address).await.unwrap();
+    rpc.serve(|echo: Echo| async move {
+        sleep(echo.wait).await;
+        echo.bytes
+    });
+    (host, rpc)
+}
+
+/// Runs a test on several seeds, with machine `a` already connected to machine `b`.
+fn with_pair(test: impl AsyncFn(&World, &Rpc, &Rpc)) {
+    for seed in 0..10 {
+        World::run(seed, async |world| {
+            let (a, b) = (start(&world, "a").await.1, start(&world, "b").await.1);
+            a.call(b.address(), &Echo::default()).await.unwrap();
+            test(&world, &a, &b).await;
+        });
+    }
+}
+
+/// How long `condition` takes to hold.
+async fn time_until(world: &World, mut condition: impl FnMut() -> bool) -> Duration {
+    let began = world.elapsed();
+    while !condition() {
+        assert!(world.elapsed() - began < 60 * SECOND);
+        sleep(Duration::from_millis(5)).await;
+    }
+    world.elapsed() - began
+}
+
+#[test]
+fn requests_arrive_in_order_even_if_nobody_waits_for_them() {
+    with_pair(async |_, a, b| {
+        for server in [a, b] {
+            let seen = Arc::new(Mutex::new(Vec::new()));
+            let notes = seen.clone();
+            server.serve(move |Note(number)| {
+                notes.lock().push(number);
+                async move { number }
+            });
+            (0..500).for_each(|number| drop(a.call(server.address(), &Note(number))));
+            assert_eq!(a.call(server.address(), &Note(500)).await, Ok(500));
+            assert!(seen.lock().iter().copied().eq(0..=500));
+        }
+    });
+}
+
+#[test]
+fn what_cannot_be_served_is_refused() {
+    #[derive(Serialize, Deserialize)]
+    struct NotAnEcho;
+    impl Request for NotAnEcho {
+        const METHOD: u16 = Echo::METHOD;
+        type Reply = ();
+    }
+    fn refusal<T>(outcome: Result<T, Error>) -> Arc<str> {
+        let Err(Error::Refused(cause)) = outcome else { panic!("not refused") };
+        cause
+    }
+    with_pair(async |_, a, b| {
+        assert!(refusal(a.call(b.address(), &Note(1)).await).contains("method 2"));
+        assert!(refusal(a.call(b.address(), &NotAnEcho).await).contains("cannot be decoded"));
+        b.set_cluster(1);
+        a.call(b.address(), &Echo::default()).await.unwrap();
+        a.set_cluster(2);
+        assert!(refusal(a.call(b.address(), &Echo::default()).await).contains("cluster"));
+    });
+}
+
+#[test]
+fn a_killed_peer_fails_calls_at_once_and_is_found_again() {
+    with_pair(async |world, a, b| {
+        let (call, began) = (a.call(b.address(), &slow(SECOND)), world.elapsed());
+        world.machine("b").kill();
+        assert!(matches!(call.await, Err(Error::Lost(_))));
+        assert!(matches!(a.call(b.address(), &Echo::default()).await, Err(Error::NotSent(_))));
+        assert!(world.elapsed() - began < SECOND / 5 && !a.is_responsive(b.address()));
+        start(world, "b").await;
+        assert!(time_until(world, || a.is_responsive(b.address())).await < SECOND / 2);
+    });
+}
+
+#[test]
+fn a_partition_loses_calls_and_heals_quickly() {
+    with_pair(async |world, a, b| {
+        world.cut("b", "a");
+        let began = world.elapsed();
+        assert!(matches!(a.call(b.address(), &Echo::default()).await, Err(Error::Lost(_))));
+        assert!((2 * SECOND..4 * SECOND).contains(&(world.elapsed() - began)));
+        sleep(Duration::from_millis(world.below(20_000))).await;
+        world.heal();
+        assert!(time_until(world, || a.is_responsive(b.address())).await < SECOND * 11 / 10);
+        a.call(b.address(), &Echo::default()).await.unwrap();
+    });
+}
+
+#[test]
+fn a_slow_handler_is_not_a_dead_peer() {
+    with_pair(async |_, a, b| assert!(a.call(b.address(), &slow(60 * SECOND)).await.is_ok()));
+}
+
+#[test]
+fn our_own_freeze_is_not_a_dead_peer() {
+    with_pair(async |world, a, b| {
+        let call = a.call(b.address(), &slow(30 * SECOND));
+        sleep(SECOND / 10).await;
+        world.machine("a").freeze();
+        sleep(20 * SECOND).await;
+        world.machine("a").thaw();
+        assert!(call.await.is_ok());
+    });
+}
+
+#[test]
+fn a_long_transfer_is_not_a_dead_peer() {
+    with_pair(async |world, a, b| {
+        world.machine("b").set_network_delay(SECOND / 2);
+        let echo = Echo { bytes: vec![7; 12 << 20].into(), wait: Duration::ZERO };
+        assert!(a.call(b.address(), &echo).await == Ok(echo.bytes));
+    });
+}
+
+#[test]
+fn a_frozen_peer_is_suspect_until_it_answers_and_costs_bounded_memory() {
+    World::run(1, async |world| {
+        let (a, b) = (start(&world, "a").await.1, start(&world, "b").await.1);
+        assert!(a.is_responsive(b.address()));
+        world.machine("b").freeze();
+        a.suspect(b.address());
+        let echo = Echo { bytes: vec![0; 10 << 20].into(), wait: Duration::ZERO };
+        let overflow = (0..20).find_map(|_| a.call(b.address(), &echo).now_or_never());
+        assert!(matches!(overflow, Some(Err(Error::NotSent(cause))) if cause.contains("full")));
+        sleep(10 * SECOND).await;
+        assert!(!a.is_responsive(b.address()));
+        world.machine("b").thaw();
+        assert!(time_until(&world, || a.is_responsive(b.address())).await < SECOND);
+    });
+}
+
+#[test]
+fn an_idle_connection_is_silent() {
+    with_pair(async |world, _, _| {
+        let digest = world.digest();
+        sleep(600 * SECOND).await;
+        assert_eq!(world.digest(), digest);
+    });
+}
+
+#[test]
+fn a_dead_process_is_freed_though_its_handlers_hold_its_endpoint() {
+    with_pair(async |world, _, _| {
+        let (rpc, state) = (start(world, "c").await.1, Arc::new(()));
+        let held = (rpc.clone(), state.clone());
+        rpc.serve(move |_: Note| {
+            let _held = &held;
+            pending()
+        });
+        world.machine("c").kill();
+        time_until(world, || Arc::strong_count(&state) == 1).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "in a handler")]
+fn a_panicking_handler_fails_the_run() {
+    with_pair(async |_, a, b| {
+        b.serve(|_: Note| async { panic!("in a handler") });
+        let _ = a.call(b.address(), &Note(0)).await;
+    });
+}
+
+/// Three machines call each other through every kind of fault. Returns the run's digest.
+fn storm(seed: u64) -> u64 {
+    const NAMES: [&str; 3] = ["a", "b", "c"];
+    let handled = Arc::new(Mutex::new(std::collections::BTreeSet::new()));
+    let unhandled = Arc::new(Mutex::new(Vec::new()));
+    let boot = async |world: &World, name: &str| {
+        let (host, rpc) = start(world, name).await;
+        let handled = handled.clone();
+        rpc.serve(move |Note(number)| {
+            assert!(handled.lock().insert(number), "delivered twice");
+            async move { !number }
+        });
+        // Tokio wakes the waiters of a watch channel in an order of its own choosing.
+        let (tick, ticks) = tokio::sync::watch::channel(());
+        for peer in NAMES {
+            let (caller, rpc, unhandled, mut ticks) = (host.clone(), rpc.clone(), unhandled.clone(), ticks.clone());
+            let peer = Address::from(format!("{peer}:1"));
+            let calls = async move {
+                while ticks.changed().await.is_ok() {
+                    let number = caller.random();
+                    match rpc.call(&peer, &Note(number)).await {
+                        Ok(reply) => assert_eq!(reply, !number),
+                        Err(Error::NotSent(_) | Error::Refused(_)) => unhandled.lock().push(number),
+                        Err(Error::Lost(_)) => {}
+                    }
+                }
+            };
+            host.spawn(calls).detach();
+        }
+        let clock = async move {
+            while tick.send(()).is_ok() {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        host.spawn(clock).detach();
+    };
+    World::run(seed, async |world| {
+        for _ in 0..100 {
+            let [name, other] = [(); 2].map(|()| NAMES[world.below(3) as usize]);
+            let machine = world.machine(name);
+            match world.below(12) {
+                _ if !machine.is_running() => boot(&world, name).await,
+                0 => machine.kill(),
+                1 => machine.power_cut(),
+                2 => machine.freeze(),
+                3 => world.cut(name, other),
+                4 => world.reset_connection(),
+                5 => world.corrupt_transit(),
+                6..9 => machine.thaw(),
+                _ => world.heal(),
+            }
+            sleep(Duration::from_millis(world.below(600))).await;
+        }
+        assert!(handled.lock().len() > 100);
+        assert!(unhandled.lock().iter().all(|number| !handled.lock().contains(number)));
+        world.digest()
+    })
+}
+
+#[test]
+fn delivery_is_at_most_once_through_faults_and_every_run_replays() {
+    let digests: Vec<u64> = (0..30).map(storm).collect();
+    assert_eq!(digests, (0..30).map(storm).collect::<Vec<_>>());
+    assert_ne!(digests[0], digests[1]);
+}
