@@ -13,7 +13,6 @@ use std::io;
 
 use bytes::{Buf, BufMut};
 use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -114,15 +113,6 @@ pub fn signal(kind: Kind) -> [u8; HEADER_BYTES] {
     Header::new(kind, 0).encode(&[])
 }
 
-pub fn decode_body<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
-    let name = std::any::type_name::<T>;
-    match postcard::take_from_bytes(body) {
-        Ok((value, [])) => Ok(value),
-        Ok((_, rest)) => Err(format!("{} bytes are left over after a {}", rest.len(), name())),
-        Err(error) => Err(format!("a {} cannot be decoded: {error}", name())),
-    }
-}
-
 pub enum Parsed<'a> {
     /// A verified frame, `len` bytes long in all.
     Frame { header: Header, body: &'a [u8], len: usize },
@@ -166,7 +156,7 @@ mod tests {
     fn a_frame_is_read_only_when_whole_and_intact() {
         let frame = encode(HEADER, &"body", <[u8]>::to_vec).unwrap();
         let Ok(Parsed::Frame { header, body, len }) = parse(&frame) else { panic!("not a frame") };
-        assert_eq!((header, decode_body(body), len), (HEADER, Ok("body".to_string()), frame.len()));
+        assert_eq!((header, body, len), (HEADER, &b"\x04body"[..], frame.len()));
         for at in 0..frame.len() {
             assert!(matches!(parse(&frame[..at]), Ok(Parsed::Missing(1..))));
             let mut flipped = frame.clone();

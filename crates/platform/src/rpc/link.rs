@@ -1,6 +1,7 @@
 //! The calling side: a connection to one peer, kept alive and made again when it fails.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
@@ -11,11 +12,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout, timeout_at};
 
 use super::connection::{Connection, Outbox};
 use super::frame::{self, Header, Kind};
-use super::{Address, Error, Request, Rpc, server};
+use super::{Address, Error, Request, Rpc, body, server};
 use crate::dir::damage;
 use crate::system::Stream;
 
@@ -125,7 +126,7 @@ impl Link {
                         let Err(error) = link.exchange(Connection::new(stream)).await;
                         super::report(&link.peer, &error);
                         link.fail(Error::Lost(link.blame(error)), None);
-                        tokio::time::sleep_until(started + pause).await;
+                        sleep_until(started + pause).await;
                     }
                     Err(error) => {
                         if link.is_responsive() {
@@ -133,10 +134,10 @@ impl Link {
                         }
                         let cause = link.blame(error);
                         link.fail(Error::NotSent(cause.clone()), Some(cause));
-                        tokio::time::sleep_until(started + pause).await;
+                        sleep_until(started + pause).await;
                         link.calls.lock().down = None;
                         let called = poll_fn(|cx| link.outbox.poll_filled(cx));
-                        let _ = tokio::time::timeout_at(started + PROBE_INTERVAL, called).await;
+                        let _ = timeout_at(started + PROBE_INTERVAL, called).await;
                     }
                 }
             }
@@ -159,7 +160,7 @@ impl Link {
         Ok(stream)
     }
 
-    async fn exchange(&self, mut connection: Connection) -> io::Result<std::convert::Infallible> {
+    async fn exchange(&self, mut connection: Connection) -> io::Result<Infallible> {
         let mut watchdog = Watchdog { timer: pin!(sleep(TICK)), armed: true, heard: false, silent_ticks: 0 };
         poll_fn(|cx| {
             self.outbox.mark_awake();
@@ -178,7 +179,7 @@ impl Link {
     }
 
     fn deliver(&self, header: Header, body: &[u8]) -> io::Result<()> {
-        let cause = || self.blame(frame::decode_body::<String>(body).unwrap_or_else(|undecodable| undecodable));
+        let cause = || self.blame(body::decode::<String>(body).unwrap_or_else(|undecodable| undecodable));
         let answer = match header.kind {
             Kind::Reply => Some(Ok(body.to_vec())),
             Kind::Refused => Some(Err(Error::Refused(cause()))),
@@ -255,7 +256,7 @@ impl Call {
         let answer = (&mut self.answer).await;
         self.answered = true;
         let body = answer.expect("a waiting call is answered or failed")?;
-        frame::decode_body(&body).map_err(|cause| {
+        body::decode(&body).map_err(|cause| {
             tracing::warn!(peer = %self.link.peer, cause, "a reply is unreadable");
             Error::Lost(self.link.blame(cause))
         })

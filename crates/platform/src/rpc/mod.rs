@@ -4,6 +4,7 @@
 //! Connections are made on first use and made again when they fail. A call has no timeout of its own, but a peer that
 //! is silent for about three seconds, even to pings, loses its connection and with it the calls that were waiting.
 
+mod body;
 mod connection;
 mod frame;
 mod link;

@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use super::connection::{Connection, Outbox};
 use super::frame::{self, Header, Kind};
-use super::{Request, Rpc};
+use super::{Request, Rpc, body};
 use crate::Host;
 use crate::dir::damage;
 use crate::system::{Listener, Stream};
@@ -33,7 +33,7 @@ pub fn erase<R: Request, F: Future<Output = R::Reply> + Send + 'static>(
     handler: impl Fn(R) -> F + Send + Sync + 'static,
 ) -> Handler {
     Arc::new(move |body, caller| {
-        let reply = handler(frame::decode_body(body)?);
+        let reply = handler(body::decode(body)?);
         Ok(Box::pin(reply.map(move |reply| caller.answer(Kind::Reply, &reply))))
     })
 }
