@@ -16,7 +16,6 @@ const SLEEPERS: usize = 64;
 pub struct Lane {
     pub clients: usize,
     per_second: f64,
-    end: u64,
     schedule: Mutex<Schedule>,
     parked: Condvar,
     turn: AtomicUsize,
@@ -38,7 +37,6 @@ impl Lane {
         Lane {
             clients: if per_second > 0.0 { options.clients.unwrap_or(enough) } else { 0 },
             per_second,
-            end: options.end(),
             schedule: Mutex::new(Schedule { last_due: 0.0, random, sleepers: 0 }),
             parked: Condvar::new(),
             turn: AtomicUsize::new(0),
@@ -47,12 +45,12 @@ impl Lane {
         }
     }
 
-    /// Takes the next due time of a Poisson process and sleeps until then. `None` at the end.
-    pub fn wait_for_next(&self, sleep_until: impl Fn(u64)) -> Option<u64> {
+    /// Takes the next due time of a Poisson process and sleeps until then. `None` once it is past `end`.
+    pub fn wait_for_next(&self, end: &AtomicU64, sleep_until: impl Fn(u64)) -> Option<u64> {
         let mut schedule = self.parked.wait_while(self.schedule.lock().unwrap(), |s| s.sleepers >= SLEEPERS).unwrap();
         schedule.last_due -= (1.0 - schedule.random.unit()).ln() / self.per_second * SECOND as f64;
         let due = schedule.last_due as u64;
-        if due >= self.end {
+        if due >= end.load(Relaxed) {
             self.parked.notify_one();
             return None;
         }

@@ -6,7 +6,8 @@ use crate::http::Node;
 use crate::state::State;
 use crate::stats::{self, Stats};
 use crate::target::{Target, not_negative, positive};
-use crate::{read_back, traffic, wire};
+use crate::traffic::{self, Script};
+use crate::{read_back, wire};
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value, json};
 use std::path::PathBuf;
@@ -118,15 +119,25 @@ pub fn run(target: &mut Target, options: &Options) -> Result<bool> {
 
 /// One run. Leaves `state`, and its file, ready for the next.
 pub fn measure(target: &Target, state: &mut State, options: &Options) -> Result<Report> {
+    Ok(record(target, state, options, None)?.0)
+}
+
+/// Like `measure`, for a caller that injects faults and wants to look at the history itself.
+pub fn record(
+    target: &Target,
+    state: &mut State,
+    options: &Options,
+    script: Option<Script>,
+) -> Result<(Report, History)> {
     let options = &prepare(target, state, options)?;
     let peer = target.options.peer;
     State::mark_in_use(&target.options.state)?;
-    let mut history = traffic::drive(target, state, options);
+    let mut history = traffic::drive(target, state, options, script);
     if let Some(path) = &options.timeline {
         // Not worth losing the state file for.
-        std::fs::write(path, stats::timeline(&history, options.end())).unwrap_or_else(|e| eprintln!("--timeline: {e}"));
+        std::fs::write(path, stats::timeline(&history)).unwrap_or_else(|e| eprintln!("--timeline: {e}"));
     }
-    let [searches, edits] = Stats::of(&history, micros(options.warmup)..options.end(), options.end()).remove(0);
+    let [searches, edits] = Stats::of(&history, micros(options.warmup)..history.end, history.end).remove(0);
 
     let mut checks = if peer { Vec::new() } else { check::during_traffic(&history, &options.isolated) };
     let mut unusable = None;
@@ -152,7 +163,7 @@ pub fn measure(target: &Target, state: &mut State, options: &Options) -> Result<
         (!options.isolated.is_empty() && idle(check::MINORITY), "no write was sent to an isolated URL"),
     ];
     let unusable = unusable.or(gaps.iter().find(|gap| gap.0).map(|gap| gap.1));
-    Ok(Report { searches, edits, checks, unusable })
+    Ok((Report { searches, edits, checks, unusable }, history))
 }
 
 /// Fails early on what would spoil the run, and finds the epoch that it starts from.

@@ -87,7 +87,7 @@ impl Stats {
     }
 }
 
-fn percentile_ms(sorted: &[u64], share: f64) -> f64 {
+pub fn percentile_ms(sorted: &[u64], share: f64) -> f64 {
     let place = ((sorted.len() as f64 * share).ceil() as usize).saturating_sub(1);
     sorted.get(place).map_or(0.0, |&micros| (micros as f64 / 10.0).round() / 100.0)
 }
@@ -108,11 +108,11 @@ impl fmt::Display for Stats {
 }
 
 /// CSV with a row for each second, by the time that operations were due.
-pub fn timeline(history: &History, end: u64) -> String {
+pub fn timeline(history: &History) -> String {
     let mut csv = "second,searches,searches_failed,search_p50_ms,search_p99_ms,search_max_ms,\
                    edits,edits_failed,edit_p50_ms,edit_p99_ms,edit_max_ms\n"
         .to_string();
-    for (second, both) in Stats::of(history, 0..end, SECOND).into_iter().enumerate() {
+    for (second, both) in Stats::of(history, 0..history.end, SECOND).into_iter().enumerate() {
         let cells = both.map(|stats| {
             let [p50, p99, max] = [0.5, 0.99, 1.0].map(|share| stats.latency_ms(share));
             format!("{},{},{p50},{p99},{max}", stats.succeeded, stats.failed())

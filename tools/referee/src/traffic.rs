@@ -27,7 +27,10 @@ const PINNED_ROUNDS: u64 = 20;
 /// Given a session number, sends its share of the traffic and returns what it saw.
 type Client<'a> = Box<dyn FnOnce(u32) -> History + Send + 'a>;
 
-pub fn drive(target: &Target, state: &State, options: &Options) -> History {
+/// Runs beside the traffic, and is told when that started. The traffic ends early if it returns.
+pub type Script<'a> = &'a mut dyn FnMut(Instant);
+
+pub fn drive(target: &Target, state: &State, options: &Options, script: Option<Script>) -> History {
     let workload = &target.market.workload;
     let edit_rate = options.edit_rate.unwrap_or(options.rate * workload.edits.per_search);
     let earlier = state.written();
@@ -38,6 +41,7 @@ pub fn drive(target: &Target, state: &State, options: &Options) -> History {
         state,
         options,
         start: OnceLock::new(),
+        end: options.end().into(),
         troubled_until: AtomicU64::new(0),
         kept: Default::default(),
     };
@@ -63,13 +67,17 @@ pub fn drive(target: &Target, state: &State, options: &Options) -> History {
         for (client, session) in clients.into_iter().zip(0..) {
             threads.push(scope.spawn(move || {
                 let log = client(session);
-                traffic.sleep_until(options.end() + SECOND / 4); // Threads that end hold up those still at work.
+                traffic.sleep_past_end(); // Threads that end hold up those still at work.
                 log
             }));
         }
-        traffic.start.get_or_init(Instant::now);
+        let start = *traffic.start.get_or_init(Instant::now);
         let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
         eprintln!("traffic started at {unix_time:.3}: {} searches/s, {edit_rate:.0} edits/s", options.rate);
+        if let Some(script) = script {
+            script(start);
+            traffic.end.fetch_min(traffic.now(), Relaxed);
+        }
         for thread in threads {
             let part = thread.join().expect("a client panicked");
             history.reads.extend(part.reads);
@@ -77,6 +85,7 @@ pub fn drive(target: &Target, state: &State, options: &Options) -> History {
             history.samples.extend(part.samples);
         }
     });
+    history.end = traffic.end.load(Relaxed);
     history.reads.par_sort_by_key(|read| read.trip.sent);
     history.batches.par_sort_by_key(|batch| batch.trip.sent);
     history.samples.extend(traffic.chosen_samples());
@@ -89,6 +98,7 @@ struct Traffic<'a> {
     options: &'a Options,
     /// Set once every client's thread is up.
     start: OnceLock<Instant>,
+    end: AtomicU64,
     troubled_until: AtomicU64,
     /// Answers that were stale, near trouble, and neither.
     kept: [Reservoir; 3],
@@ -105,9 +115,17 @@ impl Traffic<'_> {
         );
     }
 
+    /// In steps, as a script may bring the end forward.
+    fn sleep_past_end(&self) {
+        let past_end = || self.end.load(Relaxed) + SECOND / 4;
+        while self.now() < past_end() {
+            self.sleep_until(past_end().min(self.now() + SECOND));
+        }
+    }
+
     /// Waits until the lane's next operation is due. `Err` if it is too late to send it.
     fn next_trip(&self, lane: &Lane) -> Option<Result<Trip, Trip>> {
-        let due = lane.wait_for_next(|due| self.sleep_until(due))?;
+        let due = lane.wait_for_next(&self.end, |due| self.sleep_until(due))?;
         let now = self.now();
         let trip = Trip { node: 0, due, sent: now, done: now, scheduled: true };
         Some(if now > due + BACKLOG_LIMIT { Err(trip) } else { Ok(Trip { node: lane.enter(now), ..trip }) })
@@ -158,7 +176,7 @@ impl Traffic<'_> {
     fn probes<'a>(&'a self, isolation: &'a Isolation) -> impl Iterator<Item = Trip> + 'a {
         std::iter::from_fn(move || {
             let due = self.now().max(isolation.from) + PROBE_GAP;
-            (due < isolation.to.min(self.options.end())).then(|| {
+            (due < isolation.to.min(self.end.load(Relaxed))).then(|| {
                 self.sleep_until(due);
                 Trip { node: isolation.node, due, ..Trip::default() }
             })
