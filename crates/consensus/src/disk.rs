@@ -14,7 +14,7 @@ use bytes::Bytes;
 use epochal_platform::{Dir, Host, Log};
 use futures::future::join;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{Mutex, MutexGuard, mpsc};
 
 use crate::image::{Ballot, Entry, Image};
 use crate::wire::encode;
@@ -120,7 +120,7 @@ impl Disk {
         let (queue, writes) = mpsc::unbounded_channel();
         let (report, progress) = mpsc::unbounded_channel();
         let work = async move {
-            // Both halves save images, which must reach the disk in order.
+            // Images must reach the disk in order, so whoever saves one holds this. A compaction takes it along.
             let saving = Mutex::new(());
             let (compactions, mut due) = mpsc::channel(1);
             let write = async {
@@ -145,7 +145,7 @@ impl Disk {
         &self,
         mut writes: mpsc::UnboundedReceiver<Write>,
         saving: &'a Mutex<()>,
-        compactions: mpsc::Sender<(Saved, tokio::sync::MutexGuard<'a, ()>)>,
+        compactions: mpsc::Sender<(Saved, MutexGuard<'a, ()>)>,
         report: &mpsc::UnboundedSender<io::Result<u64>>,
     ) -> io::Result<()> {
         let mut batch = Vec::new();

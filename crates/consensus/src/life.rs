@@ -8,7 +8,7 @@ use epochal_platform::rpc::Rpc;
 use futures::future::join;
 use tokio::sync::watch;
 use tokio::time::sleep;
-use tracing::{error, info};
+use tracing::{error, info, warn};
 
 use crate::applier::Applier;
 use crate::disk::Disk;
@@ -90,6 +90,9 @@ async fn live<S: StateMachine>(
     let (disk, own) = inbox.abstain(known.as_ref(), open).await?;
     let own = known.insert(own);
 
+    if own.ballot.term == 0 && !context.config.may_found {
+        warn!("this coordinator replica has no state: it waits for a peer that has some, or that may found a cluster");
+    }
     let image = inbox.abstain(Some(own), recover(context, own)).await;
     applier.check_within(&image)?;
     inbox.abstain(Some(own), disk.begin(image.clone())).await?;

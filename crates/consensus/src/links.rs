@@ -5,19 +5,13 @@
 //! what the peer's earlier lives sent. A ticket is told to anyone who shows a wrong one: a life that has ended cannot
 //! hear it, and so a fence that arrives late costs the living no more than a few lost messages.
 
-use std::time::Duration;
-
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use raft::SnapshotStatus;
 use raft::eraftpb::{self, MessageType};
-use tokio::time::timeout;
 
 use crate::life::Context;
 use crate::wire::{Envelope, Message, raft_id};
-
-/// How long a snapshot may take to arrive before the leader tries again.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Links<'a> {
     context: &'a Context,
@@ -90,9 +84,9 @@ impl<'a> Links<'a> {
         let envelope = self.envelope(peer, Vec::from_iter(Message::from_raft(snapshot)));
         let call = self.context.rpc.call_bulk(&self.context.config.peers[peer], &envelope);
         self.transfers.push(Box::pin(async move {
-            match timeout(TRANSFER_TIMEOUT, call).await {
-                Ok(Ok(())) => (peer, SnapshotStatus::Finish),
-                _ => (peer, SnapshotStatus::Failure),
+            match call.await {
+                Ok(()) => (peer, SnapshotStatus::Finish),
+                Err(_) => (peer, SnapshotStatus::Failure),
             }
         }));
     }

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use epochal_platform::rpc::Request;
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tracing::{debug, info};
 
 use crate::image::{Ballot, Image};
@@ -26,10 +26,6 @@ use crate::life::Context;
 use crate::wire::{Fence, Survey, raft_id};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-
-/// The wait for an answer doubles between these: a connection may be dead, or a large image may be on its way.
-const LEAST_PATIENCE: Duration = Duration::from_secs(1);
-const MOST_PATIENCE: Duration = Duration::from_secs(16);
 
 /// Returns the image to take part with, given the one on our disk. Waits for as long as a peer is out of reach.
 pub async fn recover(context: &Context, own: &Image) -> Image {
@@ -57,13 +53,11 @@ pub async fn recover(context: &Context, own: &Image) -> Image {
 async fn ask_others<R: Request<Reply = Option<T>>, T>(context: &Context, request: &R) -> Vec<T> {
     let ask = |peer: usize| async move {
         let address = &context.config.peers[peer];
-        let mut patience = LEAST_PATIENCE;
         loop {
-            match timeout(patience, context.rpc.call_bulk(address, request)).await {
-                Ok(Ok(Some(answer))) => return answer,
-                Ok(Ok(None)) => debug!(%address, "recovery waits for a peer to read its disk"),
-                Ok(Err(error)) => debug!(%address, %error, "recovery waits for a peer"),
-                Err(_) => patience = MOST_PATIENCE.min(patience * 2),
+            match context.rpc.call_bulk(address, request).await {
+                Ok(Some(answer)) => return answer,
+                Ok(None) => debug!(%address, "recovery waits for a peer to read its disk"),
+                Err(error) => debug!(%address, %error, "recovery waits for a peer"),
             }
             sleep(RETRY_PAUSE).await;
         }

@@ -5,6 +5,7 @@
 //! leader replicates while it syncs, and an entry is applied as soon as any majority has it.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
@@ -96,7 +97,7 @@ impl<'a, S: StateMachine> Replica<'a, S> {
         (error, std::mem::take(&mut self.node.mut_store().image))
     }
 
-    async fn serve(&mut self, inbox: &mut Inbox<S>) -> io::Result<std::convert::Infallible> {
+    async fn serve(&mut self, inbox: &mut Inbox<S>) -> io::Result<Infallible> {
         // Ticks missed while this process was not running are dropped: they say nothing about the leader.
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);

@@ -1,0 +1,100 @@
+//! A leader is replaced quickly when it must be, and not otherwise.
+
+use epochal_consensus::ProposeError;
+use epochal_platform::sim::{Machine, World};
+use futures::future::join;
+
+use crate::cluster::{Cluster, MILLISECOND, SECOND, check};
+
+/// Strikes the leader in the middle of a proposal, and times the next commit.
+fn check_failover(strike: fn(&Machine)) {
+    let mut times: Vec<_> = (0..100)
+        .map(|seed| {
+            World::run(seed, async |world| {
+                let cluster = Cluster::found(world, 3).await;
+                let [leader, first, second] = cluster.line().await;
+                drop(cluster.propose(leader));
+                tokio::time::sleep(cluster.world.below(60) as u32 * MILLISECOND).await;
+                strike(&cluster.machines[leader]);
+
+                let start = cluster.world.elapsed();
+                cluster.until("a follower takes over", || cluster.leads(first) || cluster.leads(second)).await;
+                assert_eq!(cluster.propose(if cluster.leads(first) { first } else { second }).await.1, Ok(()));
+                cluster.world.elapsed() - start
+            })
+        })
+        .collect();
+    times.sort();
+    println!("failover: least {:?}, median {:?}, most {:?}", times[0], times[50], times[99]);
+    assert!(times[99] < 600 * MILLISECOND);
+}
+
+#[test]
+fn a_killed_leader_is_replaced_within_600_ms() {
+    check_failover(Machine::kill);
+}
+
+#[test]
+fn a_frozen_leader_is_replaced_within_600_ms() {
+    check_failover(Machine::freeze);
+}
+
+#[test]
+fn slow_syncs_cause_no_election() {
+    check(3, async |cluster| {
+        let leader = cluster.leader().await;
+        cluster.machines.iter().for_each(|machine| machine.set_disk_delay(SECOND));
+        join(cluster.commit(100), cluster.holds(15 * SECOND, "the leader stays", || cluster.leads(leader))).await;
+    });
+}
+
+#[test]
+fn an_election_succeeds_despite_slow_syncs() {
+    check(3, async |cluster| {
+        let leader = cluster.leader().await;
+        cluster.machines.iter().for_each(|machine| machine.set_disk_delay(SECOND));
+        cluster.machines[leader].kill();
+        cluster.commit(1).await;
+    });
+}
+
+#[test]
+fn a_pause_of_the_whole_cluster_causes_no_election() {
+    check(3, async |cluster| {
+        let leader = cluster.leader().await;
+        cluster.machines.iter().for_each(Machine::freeze);
+        tokio::time::sleep(2 * SECOND).await;
+        cluster.machines.iter().for_each(Machine::thaw);
+        cluster.holds(2 * SECOND, "the leader stays", || cluster.leads(leader)).await;
+    });
+}
+
+#[test]
+fn trap_8_a_leader_that_is_heard_but_hears_nothing_steps_down() {
+    check(3, async |cluster| {
+        let [deaf, first, second] = cluster.line().await;
+        cluster.cut(first, deaf);
+        cluster.cut(second, deaf);
+        let start = cluster.world.elapsed();
+        assert_eq!(cluster.propose(deaf).await.1, Err(ProposeError::Unknown));
+        cluster.commit(1).await;
+        assert!(cluster.world.elapsed() - start < 1300 * MILLISECOND);
+
+        let successor = cluster.leader().await;
+        cluster.holds(10 * SECOND, "the deaf replica deposes nobody", || cluster.leads(successor)).await;
+        cluster.world.heal();
+        cluster.converge().await;
+    });
+}
+
+#[test]
+fn trap_8_a_follower_that_cannot_hear_the_leader_does_not_depose_it() {
+    check(3, async |cluster| {
+        let [leader, deaf, _] = cluster.line().await;
+        cluster.cut(leader, deaf);
+        cluster.holds(10 * SECOND, "the leader stays during the cut", || cluster.leads(leader)).await;
+        cluster.world.heal();
+        cluster.holds(5 * SECOND, "the leader stays after it", || cluster.leads(leader)).await;
+        cluster.converge().await;
+    });
+}

@@ -1,0 +1,148 @@
+//! Random faults under load. Set `SEEDS`, say to `100..2000`, to run others than the usual few.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use epochal_consensus::ProposeError;
+use epochal_platform::sim::{DiskCopy, World};
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{interval, sleep};
+
+use crate::cluster::{Cluster, MILLISECOND};
+
+#[test]
+fn random_faults_lose_nothing_and_reorder_nothing() {
+    let seeds = std::env::var("SEEDS").map_or(0..30, |seeds| {
+        let (from, to) = seeds.split_once("..").expect("SEEDS is a range");
+        from.parse().unwrap()..to.parse().unwrap()
+    });
+    let acknowledged: usize = seeds.clone().map(|seed| run(seed).0).sum();
+    println!("{acknowledged} commands were acknowledged");
+    assert!(acknowledged > 500 * seeds.count(), "the faults left too little to check");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(run(1), run(1));
+}
+
+/// Returns the number of commands acknowledged, and the world's digest.
+fn run(seed: u64) -> (usize, u64) {
+    World::run(seed, async |world| {
+        let cluster = Cluster::found(world, 3).await;
+        let mut outcomes = Vec::new();
+        tokio::select! {
+            biased;
+            () = Saboteur::new(&cluster).run() => {}
+            () = propose_everywhere(&cluster, &mut outcomes) => {}
+        }
+
+        repair(&cluster).await;
+        cluster.converge().await;
+        let history = cluster.history();
+        let applied = BTreeSet::from_iter(&history);
+        assert_eq!(applied.len(), history.len(), "a command was applied twice");
+        for (id, outcome) in &outcomes {
+            match outcome {
+                Ok(()) => assert!(applied.contains(id), "command {id} was acknowledged and lost"),
+                Err(ProposeError::NotLeader) => assert!(!applied.contains(id), "command {id} was refused and applied"),
+                Err(ProposeError::Unknown) => {}
+            }
+        }
+        (outcomes.iter().filter(|(_, outcome)| outcome.is_ok()).count(), cluster.world.digest())
+    })
+}
+
+/// Proposes to every replica, so that a deposed leader gets its share.
+async fn propose_everywhere(cluster: &Cluster, outcomes: &mut Vec<(u64, Result<(), ProposeError>)>) {
+    let (mut ticks, mut waiting) = (interval(5 * MILLISECOND), FuturesUnordered::new());
+    loop {
+        tokio::select! {
+            biased;
+            Some(outcome) = waiting.next() => outcomes.push(outcome),
+            _ = ticks.tick() => waiting.extend((0..3).map(|replica| cluster.propose(replica))),
+        }
+    }
+}
+
+/// Ends every fault, and starts what has stopped.
+async fn repair(cluster: &Cluster) {
+    cluster.world.heal();
+    for (replica, machine) in cluster.machines.iter().enumerate() {
+        machine.thaw();
+        machine.crash_after(u64::MAX);
+        machine.set_disk_full(false);
+        machine.set_syncs_failing(false);
+        machine.set_disk_delay(Duration::ZERO);
+        machine.set_network_delay(Duration::ZERO);
+        if !machine.is_running() {
+            cluster.start(replica).await;
+        }
+    }
+}
+
+struct Saboteur<'a> {
+    cluster: &'a Cluster,
+    old_disks: Vec<DiskCopy>,
+    /// The replica whose disk has gone bad, until it is seen to have recovered. Only one may be in that state.
+    bad_disk: Option<usize>,
+}
+
+impl<'a> Saboteur<'a> {
+    fn new(cluster: &'a Cluster) -> Self {
+        Self {
+            cluster,
+            old_disks: cluster.machines.iter().map(|machine| machine.copy_disk()).collect(),
+            bad_disk: None,
+        }
+    }
+
+    async fn run(mut self) {
+        let world = &self.cluster.world;
+        for _ in 0..30 {
+            // Faults come in bursts, close enough together to land inside each other's recoveries and elections.
+            for _ in 0..=world.below(4) {
+                self.strike().await;
+                sleep(world.below([10, 100, 700][world.below(3) as usize]) as u32 * MILLISECOND).await;
+            }
+            if world.below(3) > 0 {
+                repair(self.cluster).await;
+                sleep(world.below(1500) as u32 * MILLISECOND).await;
+            }
+        }
+    }
+
+    async fn strike(&mut self) {
+        let (cluster, world) = (self.cluster, &self.cluster.world);
+        let leader = (0..3).find(|replica| cluster.leads(*replica)).filter(|_| world.below(3) == 0);
+        let replica = leader.unwrap_or(world.below(3) as usize);
+        let (machine, other) = (&cluster.machines[replica], (replica + 1 + world.below(2) as usize) % 3);
+        self.bad_disk.take_if(|replica| cluster.takes_part(*replica));
+        match world.below(18) {
+            0 => machine.kill(),
+            1 => machine.power_cut(),
+            2 => cluster.machines.iter().for_each(|machine| machine.power_cut()),
+            3 => machine.crash_after(world.below(20)),
+            4 => cluster.start(replica).await,
+            5 => machine.freeze(),
+            6 => cluster.cut(replica, other),
+            7 => cluster.separate(replica, other),
+            8 => world.reset_connection(),
+            9 => machine.set_network_delay(world.below(200) as u32 * MILLISECOND),
+            10 => machine.set_disk_delay(world.below(500) as u32 * MILLISECOND),
+            11 => machine.set_disk_full(true),
+            12 => machine.set_syncs_failing(true),
+            13 => self.old_disks[replica] = machine.copy_disk(),
+            _ if *self.bad_disk.get_or_insert(replica) != replica => {}
+            kind => {
+                machine.kill();
+                match kind {
+                    14 => machine.wipe(),
+                    15 => drop(machine.corrupt_disk()),
+                    _ => machine.restore_disk(&self.old_disks[replica]),
+                }
+                cluster.start(replica).await;
+            }
+        }
+    }
+}
