@@ -47,3 +47,10 @@ impl ErrorKind {
         Error { kind: self, reason: reason.into() }
     }
 }
+
+impl Error {
+    /// The error for an index name that means nothing.
+    pub fn no_such_index(name: &str) -> Error {
+        ErrorKind::IndexNotFound.because(format!("no such index [{name}]"))
+    }
+}

@@ -29,8 +29,8 @@ pub struct NodeStatus {
     pub durable_epoch: Epoch,
 }
 
-/// How a node is doing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// How a node is doing, from best to worst.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum NodeState {
     /// It has caught up, and counts towards majorities.
     Serving,

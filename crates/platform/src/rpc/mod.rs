@@ -31,6 +31,17 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
+/// Makes types [`Request`]s, with one line of `method => request -> reply` for each.
+#[macro_export]
+macro_rules! requests {
+    ($($method:literal => $request:ident -> $reply:ty,)*) => {$(
+        impl $crate::rpc::Request for $request {
+            const METHOD: u16 = $method;
+            type Reply = $reply;
+        }
+    )*};
+}
+
 /// `host:port`, where the host is a name or an IP address.
 pub type Address = Arc<str>;
 
@@ -97,6 +108,16 @@ impl Rpc {
         handler: impl Fn(R) -> F + Send + Sync + 'static,
     ) {
         let _earlier = self.0.handlers.write().insert(R::METHOD, server::erase(handler));
+    }
+
+    /// Like [`Rpc::serve`], for a handler that is a method of `server`.
+    pub fn serve_with<S: Send + Sync + 'static, R: Request, F: Future<Output = R::Reply> + Send + 'static>(
+        &self,
+        server: &Arc<S>,
+        handler: impl Fn(Arc<S>, R) -> F + Send + Sync + 'static,
+    ) {
+        let server = server.clone();
+        self.serve(move |request| handler(server.clone(), request));
     }
 
     /// Queues a request at once. It goes out even if the future is dropped, so this is also a one-way send.

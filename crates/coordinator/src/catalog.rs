@@ -1,0 +1,66 @@
+//! The indexes and the pins.
+
+use epochal_model::{Epoch, Index, IndexId};
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+
+/// The indexes and pins as of some sealed epoch. It remembers deleted indexes for as long as an epoch that had them
+/// can be read, so one copy can resolve names at any readable epoch up to its own.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Catalog {
+    /// Grows with each change.
+    pub version: u64,
+    /// The open pins, oldest first.
+    pub pins: Vec<PinInfo>,
+    pub(crate) entries: Vec<Entry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub index: Arc<Index>,
+    pub created: Epoch,
+    pub deleted: Option<Epoch>,
+}
+
+impl Entry {
+    pub fn exists_at(&self, epoch: Epoch) -> bool {
+        self.created <= epoch && self.deleted.is_none_or(|deleted| epoch < deleted)
+    }
+}
+
+/// A lease that keeps one epoch readable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Pin {
+    /// The epoch kept.
+    pub epoch: Epoch,
+    /// Tells apart the pins of one epoch.
+    pub token: u64,
+}
+
+/// An open pin.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PinInfo {
+    /// Its name.
+    pub pin: Pin,
+    /// The index of a client's point in time. A gateway's own pin, for one slow read, has none.
+    pub index: Option<IndexId>,
+    /// How long it outlives its last use.
+    pub keep_alive: Duration,
+}
+
+impl Catalog {
+    /// The indexes that exist at an epoch.
+    pub fn indexes_at(&self, epoch: Epoch) -> impl Iterator<Item = &Arc<Index>> {
+        self.entries.iter().filter(move |entry| entry.exists_at(epoch)).map(|entry| &entry.index)
+    }
+
+    /// The indexes that take writes.
+    pub fn current(&self) -> impl Iterator<Item = &Arc<Index>> {
+        self.indexes_at(Epoch(u64::MAX))
+    }
+
+    /// A pin, if it is open.
+    pub fn pin(&self, pin: Pin) -> Option<&PinInfo> {
+        self.pins.iter().find(|info| info.pin == pin)
+    }
+}

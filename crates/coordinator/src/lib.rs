@@ -1,0 +1,37 @@
+//! The coordinator: the cluster's only consensus group. It handles ids and numbers, never documents.
+//!
+//! It does two separate things.
+//!
+//! **It decides the order.** Gateways send [`Proposal`]s. The leader gathers them into one log entry, and applying
+//! that entry *seals* the next epoch. All else in the cluster is derived from the [`Sealed`] epochs.
+//!
+//! **It keeps the watermark**, the newest epoch that a majority of every replica set has on disk. That is a fact
+//! which only grows, so it needs no leader: replicas [`Report`] to all three members, and each works it out alone.
+//!
+//! [`Coordinator`] is one member. [`Client`] is how a node talks to the three.
+
+mod catalog;
+mod client;
+mod messages;
+mod proposal;
+mod roster;
+mod sealer;
+mod server;
+mod state;
+mod tally;
+
+pub use catalog::{Catalog, Pin, PinInfo};
+pub use client::{Client, Unanswered};
+pub use messages::{Overview, ReadWatermark, Report, Watermark};
+pub use proposal::{
+    Allotment, Batch, Decision, Founding, Incarnation, Intent, Joined, Outcome, PROPOSAL_LIFE, Proposal, ProposalId,
+    RESULTS, Repeat, Sealed, SealedBatch, Share, Verdict,
+};
+pub use roster::Roster;
+pub use server::Coordinator;
+pub use state::KEY_LIFE;
+
+/// How many of `replicas` make a majority.
+pub fn majority(replicas: usize) -> usize {
+    replicas / 2 + 1
+}

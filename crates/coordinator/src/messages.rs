@@ -1,0 +1,119 @@
+//! The requests that a member answers.
+
+use crate::proposal::{Admission, Registration};
+use crate::{Catalog, Incarnation, Proposal, Roster, Sealed, Verdict};
+use epochal_model::{Epoch, LogTime, ReplicaSet};
+use epochal_platform::requests;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+requests! {
+    200 => Petition -> Ruling,
+    201 => Follow -> Followed,
+    202 => Report -> Receipt,
+    203 => ReadWatermark -> Option<Watermark>,
+    204 => ReadOverview -> Overview,
+}
+
+/// Something that only the leader can grant. Any member will pass it on, for the sender may not reach the leader.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Petition {
+    pub matter: Matter,
+    pub forwarded: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Matter {
+    Registration(Registration),
+    Proposal(Proposal),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ruling {
+    pub answer: Answer,
+    /// The member to ask next time.
+    pub leader: Option<usize>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Admission(Admission),
+    Verdict(Verdict),
+    /// This attempt is certainly not in the log.
+    NotTaken,
+    /// This attempt may be in the log.
+    Unknown,
+}
+
+/// Asks for the sealed epochs from this one on, and waits a while for the first.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Follow(pub Epoch);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Followed {
+    /// Empty if nothing came in time.
+    Epochs(Vec<Arc<Sealed>>),
+    BelowHorizon,
+}
+
+/// A replica tells how far it has got.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Report {
+    /// What it is a replica of.
+    pub set: ReplicaSet,
+    /// Who it is.
+    pub from: Incarnation,
+    /// Every epoch up to this is on its disk. `None` until it has caught up.
+    pub durable: Option<Epoch>,
+    /// The version of the roster that it has.
+    pub roster: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Receipt {
+    pub sealed: Epoch,
+    /// Whether the node has registered again since.
+    pub superseded: bool,
+    /// Only if it is newer.
+    pub roster: Option<Arc<Roster>>,
+}
+
+/// Asks one member for its watermark. The answer is `None` if it cannot give one soon.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ReadWatermark {
+    /// A watermark that another member gave. This one adopts it before it answers.
+    pub known: Epoch,
+    /// Answer only with this epoch or a later one.
+    pub wait_for: Epoch,
+    /// The version of the roster that the asker has.
+    pub roster: u64,
+    /// The version of the catalog that the asker has.
+    pub catalog: u64,
+}
+
+/// One member's watermark. It will never answer with a lower one, even after a restart.
+#[derive(Serialize, Deserialize)]
+pub struct Watermark {
+    /// The watermark.
+    pub epoch: Epoch,
+    /// The time of the newest sealed epoch.
+    pub time: LogTime,
+    /// Only if it is newer than the asker's.
+    pub roster: Option<Arc<Roster>>,
+    /// Only if it is newer than the asker's. It covers `epoch`.
+    pub catalog: Option<Arc<Catalog>>,
+}
+
+/// Asks for whatever a member knows. It holds the version of the asker's roster.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadOverview(pub u64);
+
+/// What one member knows, with no promise that it is up to date.
+#[derive(Serialize, Deserialize)]
+pub struct Overview {
+    /// Its watermark.
+    pub watermark: Epoch,
+    /// Whether it takes itself for the leader.
+    pub leading: bool,
+    pub(crate) roster: Option<Arc<Roster>>,
+}

@@ -1,0 +1,206 @@
+//! What the coordinator is asked to decide, and what it decides.
+
+use crate::Pin;
+use epochal_model::{
+    Epoch, EpochHead, Error, IdempotencyKey, Index, IndexId, LogTime, Member, NodeId, PartitionId, Schema, Seq,
+};
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+
+/// How far ahead a proposal's deadline is set. Staged slices and past decisions are kept for this long.
+pub const PROPOSAL_LIFE: Duration = Duration::from_secs(30);
+
+/// The hidden index in which partitions keep the results of requests that have an idempotency key.
+pub const RESULTS: IndexId = IndexId(0);
+
+/// Names a proposal, however often and through whichever member it is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ProposalId {
+    /// Drawn at random each time a gateway starts.
+    pub gateway: u64,
+    /// Counts that gateway's proposals.
+    pub number: u64,
+}
+
+/// Something to happen in the next epoch. It is decided at most once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    /// Its name.
+    pub id: ProposalId,
+    /// It is not sealed after this, so whatever is kept on its behalf can then be dropped.
+    pub deadline: LogTime,
+    /// What is asked.
+    pub intent: Intent,
+}
+
+/// What a [`Proposal`] asks for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Intent {
+    /// Apply staged writes.
+    Write(Batch),
+    /// Make an index, given its name, number of shards and mapping.
+    CreateIndex(String, u32, Schema),
+    /// Delete an index, and close its pins.
+    DeleteIndex(String),
+    /// Pin the epoch that this is sealed in, for an index or for the gateway itself, with this keep-alive.
+    OpenPin(Option<String>, Duration),
+    /// Keep a pin open for at least this long from now.
+    RenewPin(Pin, Duration),
+    /// End these pins.
+    ClosePins(Vec<Pin>),
+}
+
+/// Write requests that a gateway has staged under the proposal's id. They are numbered from 0.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Batch {
+    /// How many writes each partition holds for each index.
+    pub shares: Vec<Share>,
+    /// The replicas whose word it is that the slices are on disk.
+    pub stagers: Vec<Incarnation>,
+    /// The requests that have an idempotency key.
+    pub keys: Vec<(u32, IdempotencyKey)>,
+    /// Requests whose clients have already been told that they failed.
+    pub withdrawn: Vec<u32>,
+}
+
+/// A number of writes to one index in one partition.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Share {
+    /// The index.
+    pub index: IndexId,
+    /// The partition.
+    pub partition: PartitionId,
+    /// How many.
+    pub writes: u32,
+}
+
+/// One life of a node, from a registration to the next. What it said in an earlier life may not be on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Incarnation {
+    /// The node.
+    pub node: NodeId,
+    /// Counts its registrations.
+    pub number: u64,
+}
+
+/// The answer to a [`Proposal`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Verdict {
+    /// It is in an epoch, now or from an earlier attempt.
+    Decided(Decision),
+    /// Not sealed, because a stager has restarted since. The batch may be staged and proposed again.
+    StagerRestarted,
+    /// Never to be sealed, because the batch writes to an index that is gone.
+    IndexGone,
+    /// The deadline has passed, and with it the memory of any earlier attempt.
+    Expired,
+}
+
+/// How a proposal was decided. Clients may hear of it once the watermark covers the epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Decision {
+    /// Where it was decided.
+    pub epoch: Epoch,
+    /// What came of it.
+    pub outcome: Result<Outcome, Error>,
+}
+
+/// What came of an [`Intent`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    /// It was done, and there is no more to say.
+    Done,
+    /// The batch is applied, but for these requests.
+    Written(Vec<(u32, Repeat)>),
+    /// The pin that was opened.
+    Opened(Pin),
+    /// Whether each pin was open.
+    Closed(Vec<bool>),
+}
+
+/// Why a request with an idempotency key was left out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Repeat {
+    /// The same request was applied in this epoch.
+    Of(Epoch),
+    /// The key cannot be used.
+    Refused(Error),
+}
+
+/// An epoch whose contents are fixed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sealed {
+    /// Its number, time and housekeeping.
+    pub head: EpochHead,
+    /// Its writes, in order.
+    pub batches: Vec<SealedBatch>,
+    /// The indexes written to, so that applying the epoch takes no other knowledge.
+    pub indexes: Vec<Arc<Index>>,
+    /// The names for the new versions.
+    pub allotments: Vec<Allotment>,
+}
+
+/// A [`Batch`] in an epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SealedBatch {
+    /// What its slices are staged under.
+    pub id: ProposalId,
+    /// Who has a slice.
+    pub partitions: Vec<PartitionId>,
+    /// Requests to pass over.
+    pub skipped: Vec<u32>,
+}
+
+/// Where a partition starts numbering its new versions of an index. Higher partitions get higher numbers, so a
+/// group that takes their feeds in order sees the numbers ascend.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Allotment {
+    /// The index.
+    pub index: IndexId,
+    /// The partition.
+    pub partition: PartitionId,
+    /// Its first number. There is one for each of its writes.
+    pub first: Seq,
+}
+
+/// An operator's wish for a new cluster.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Founding {
+    /// A random name that keeps its nodes and disks apart from any other cluster's.
+    pub cluster: u64,
+    /// The layout is made once this many nodes have registered.
+    pub nodes: usize,
+    /// Replicas of everything.
+    pub copies: usize,
+}
+
+/// A node announces a new life.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Registration {
+    pub member: Member,
+    /// The number of the life that this one ends. A delayed request from an old life names a wrong one, and so
+    /// cannot end the present life.
+    pub replaces: u64,
+    pub founding: Option<Founding>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Admission {
+    Joined(Joined),
+    /// Ask again, to replace this life.
+    Replace(u64),
+    NotFounded,
+    Refused(String),
+}
+
+/// A node's place in the cluster, for one life.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Joined {
+    /// The cluster's name.
+    pub cluster: u64,
+    /// This life.
+    pub incarnation: Incarnation,
+    /// The last epoch sealed before it began. Earlier lives promised nothing beyond this, so once the node holds
+    /// this epoch it has made up for whatever it forgot.
+    pub sealed: Epoch,
+}

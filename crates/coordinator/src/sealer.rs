@@ -1,0 +1,132 @@
+//! The leader's clockwork: when to seal an epoch, and how far the horizon may move.
+
+use crate::Proposal;
+use crate::messages::Answer;
+use crate::server::{Applied, Ledger};
+use crate::state::{Command, Seal};
+use epochal_consensus::{Consensus, ProposeError, Standing};
+use epochal_model::Epoch;
+use epochal_platform::Host;
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::time::{sleep, timeout};
+
+/// How far sealing may run ahead of the watermark. Beyond this, proposals wait and epochs grow.
+const MOST_EPOCHS_AHEAD: u64 = 6;
+const MOST_SEALS_UNCOMMITTED: usize = 2;
+/// An epoch costs a sync on every replica, so even an idle pipeline takes them no faster than this.
+const SHORTEST_EPOCH: Duration = Duration::from_millis(3);
+/// Empty epochs keep log time moving, so that pins expire and old versions are collected.
+const LONGEST_EPOCH: Duration = Duration::from_secs(1);
+/// How long an epoch stays readable after the watermark has passed it: a stale read's 5 s, and some slack.
+const WINDOW: Duration = Duration::from_secs(6);
+/// A proposal that has found no room for this long is handed back, while it is still certain that it had no effect.
+const LONGEST_QUEUEING: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(100);
+
+pub(crate) struct Sealer {
+    host: Host,
+    queue: Mutex<VecDeque<Waiting>>,
+    arrived: Notify,
+}
+
+struct Waiting {
+    proposal: Proposal,
+    since: Duration,
+    answer: oneshot::Sender<Answer>,
+}
+
+impl Sealer {
+    pub fn start(host: &Host, consensus: &Consensus<Ledger>, ledger: &Arc<Ledger>) -> Arc<Sealer> {
+        let sealer = Arc::new(Sealer { host: host.clone(), queue: Mutex::default(), arrived: Notify::new() });
+        host.spawn(sealer.clone().run(consensus.clone(), ledger.clone())).detach();
+        sealer
+    }
+
+    pub async fn submit(&self, proposal: Proposal) -> Answer {
+        let (answer, answered) = oneshot::channel();
+        self.queue.lock().push_back(Waiting { proposal, since: self.host.now(), answer });
+        self.arrived.notify_one();
+        answered.await.unwrap_or(Answer::Unknown)
+    }
+
+    async fn run(self: Arc<Self>, consensus: Consensus<Ledger>, ledger: Arc<Ledger>) {
+        let (standing, mut progress) = (consensus.standing(), ledger.progress.subscribe());
+        let uncommitted = Arc::new(Semaphore::new(MOST_SEALS_UNCOMMITTED));
+        let mut horizon = Horizon::default();
+        let mut last_seal = self.host.now();
+        loop {
+            let now = self.host.now();
+            horizon.observe(now, progress.borrow().watermark);
+            let leading = *standing.borrow() == Standing::Leading && ledger.state.lock().roster.layout.is_some();
+            self.hand_back(|waiting| !leading || now > waiting.since + LONGEST_QUEUEING);
+            if !leading {
+                last_seal = now;
+            }
+            if !leading || (self.queue.lock().is_empty() && now < last_seal + LONGEST_EPOCH) {
+                let _ = timeout(POLL, self.arrived.notified()).await;
+                continue;
+            }
+            let room = async {
+                let _ = progress.wait_for(|at| at.sealed.0 < at.watermark.0 + MOST_EPOCHS_AHEAD).await;
+                uncommitted.clone().acquire_owned().await
+            };
+            let Ok(Ok(permit)) = timeout(POLL, room).await else { continue };
+
+            // Log time may run slow but never fast: during a long gap another leader may have been counting too.
+            let now = self.host.now();
+            let elapsed = (now - last_seal).min(2 * LONGEST_EPOCH);
+            last_seal = now;
+            let waiting = std::mem::take(&mut *self.queue.lock());
+            let (proposals, answers): (Vec<_>, Vec<_>) = waiting.into_iter().map(|w| (w.proposal, w.answer)).unzip();
+            let committed = consensus.propose(Command::Seal(Seal { elapsed, horizon: horizon.epoch, proposals }));
+            let tell = async move {
+                tell(answers, committed.await);
+                drop(permit);
+            };
+            self.host.spawn(tell).detach();
+            sleep(SHORTEST_EPOCH).await;
+        }
+    }
+
+    fn hand_back(&self, overdue: impl Fn(&Waiting) -> bool) {
+        let mut queue = self.queue.lock();
+        let count = queue.iter().take_while(|waiting| overdue(waiting)).count();
+        for waiting in queue.drain(..count) {
+            let _ = waiting.answer.send(Answer::NotTaken);
+        }
+    }
+}
+
+fn tell(answers: Vec<oneshot::Sender<Answer>>, committed: Result<Applied, ProposeError>) {
+    match committed {
+        Ok(Applied::Verdicts(verdicts)) => {
+            for (answer, verdict) in answers.into_iter().zip(verdicts) {
+                let _ = answer.send(Answer::Verdict(verdict));
+            }
+        }
+        Err(ProposeError::NotLeader) => answers.into_iter().for_each(|answer| drop(answer.send(Answer::NotTaken))),
+        _ => drop(answers),
+    }
+}
+
+/// The watermark as it was one [`WINDOW`] ago. Followers track it too, so that elections do not hold it back.
+#[derive(Default)]
+struct Horizon {
+    epoch: Epoch,
+    samples: VecDeque<(Duration, Epoch)>,
+}
+
+impl Horizon {
+    fn observe(&mut self, now: Duration, watermark: Epoch) {
+        if self.samples.back().is_none_or(|&(taken, _)| now >= taken + POLL) {
+            self.samples.push_back((now, watermark));
+        }
+        while let Some(&(_, epoch)) = self.samples.front().filter(|(taken, _)| now >= *taken + WINDOW) {
+            self.epoch = epoch;
+            self.samples.pop_front();
+        }
+    }
+}

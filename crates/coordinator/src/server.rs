@@ -1,0 +1,218 @@
+//! One member of the coordinator.
+
+use crate::messages::*;
+use crate::proposal::Admission;
+use crate::sealer::Sealer;
+use crate::state::{Command, State};
+use crate::tally::Tally;
+use crate::{Joined, Roster, Verdict};
+use epochal_consensus::{Config, Consensus, ProposeError, Standing, StateMachine};
+use epochal_model::{Epoch, NodeState};
+use epochal_platform::Host;
+use epochal_platform::rpc::{self, Address, Rpc};
+use parking_lot::Mutex;
+use std::{io, sync::Arc, time::Duration};
+use tokio::{sync::watch, time::timeout};
+
+/// How long a request may wait here for something to happen, before it is told to ask again.
+const LONGEST_WAIT: Duration = Duration::from_millis(1500);
+const MOST_EPOCHS_IN_A_REPLY: usize = 64;
+
+/// One member of the coordinator. It runs for as long as its process does.
+pub struct Coordinator {
+    rpc: Rpc,
+    members: Vec<Address>,
+    me: usize,
+    ledger: Arc<Ledger>,
+    consensus: Consensus<Ledger>,
+    standing: watch::Receiver<Standing>,
+    sealer: Arc<Sealer>,
+    tally: Mutex<Tally>,
+}
+
+/// The state, and a way to wait for it to change.
+#[derive(Default)]
+pub(crate) struct Ledger {
+    pub state: Mutex<State>,
+    pub progress: watch::Sender<Progress>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Progress {
+    pub sealed: Epoch,
+    /// It may be ahead of `sealed`, on a member that is behind with the log.
+    pub watermark: Epoch,
+    /// The last epoch sealed before this process registered.
+    rejoined_at: Option<Epoch>,
+}
+
+pub(crate) enum Applied {
+    Admission(Admission),
+    Verdicts(Vec<Verdict>),
+}
+
+impl Progress {
+    /// A restart forgets the watermarks given out before it. None of them was above `rejoined_at`.
+    fn remembers_all(&self) -> bool {
+        self.rejoined_at.is_some_and(|epoch| self.watermark >= epoch)
+    }
+}
+
+impl Ledger {
+    fn advance(&self, sealed: Epoch, watermark: Epoch) {
+        self.progress.send_if_modified(|progress| {
+            let before = *progress;
+            progress.sealed = progress.sealed.max(sealed);
+            progress.watermark = progress.watermark.max(watermark);
+            *progress != before
+        });
+    }
+
+    fn raise_watermark(&self, watermark: Epoch) {
+        self.advance(Epoch(0), watermark);
+    }
+
+    async fn wait_until(&self, condition: impl Fn(&Progress) -> bool) -> Option<()> {
+        if condition(&self.progress.borrow()) {
+            return Some(());
+        }
+        let mut progress = self.progress.subscribe();
+        timeout(LONGEST_WAIT, progress.wait_for(condition)).await.ok().map(drop)
+    }
+}
+
+impl StateMachine for Ledger {
+    type Command = Command;
+    type Output = Applied;
+
+    fn apply(&self, command: Command) -> Applied {
+        let mut state = self.state.lock();
+        let applied = match command {
+            Command::Register(registration) => Applied::Admission(state.register(registration)),
+            Command::Seal(seal) => Applied::Verdicts(state.seal(seal)),
+        };
+        self.advance(state.sealed, state.horizon);
+        applied
+    }
+
+    fn snapshot(&self) -> Vec<u8> {
+        postcard::to_stdvec(&*self.state.lock()).expect("the state is plain data")
+    }
+
+    fn restore(&self, snapshot: &[u8]) -> io::Result<()> {
+        let restored = postcard::from_bytes(snapshot).map_err(|e| io::Error::new(io::ErrorKind::InvalidData, e))?;
+        let mut state = self.state.lock();
+        *state = restored;
+        self.advance(state.sealed, state.horizon);
+        Ok(())
+    }
+}
+
+impl Coordinator {
+    /// Starts member number `me`. With empty disks all round, a cluster is founded only if `may_found`.
+    pub fn start(host: &Host, rpc: &Rpc, members: Vec<Address>, me: usize, may_found: bool) -> Arc<Coordinator> {
+        let ledger = Arc::new(Ledger::default());
+        let consensus = Consensus::start(host, rpc, Config { peers: members.clone(), me, may_found }, ledger.clone());
+        let sealer = Sealer::start(host, &consensus, &ledger);
+        let (standing, tally) = (consensus.standing(), Mutex::default());
+        let this = Arc::new(Coordinator { rpc: rpc.clone(), members, me, ledger, consensus, standing, sealer, tally });
+        rpc.serve_with(&this, Self::petition);
+        rpc.serve_with(&this, Self::follow);
+        rpc.serve_with(&this, Self::report);
+        rpc.serve_with(&this, Self::read_watermark);
+        rpc.serve_with(&this, Self::read_overview);
+        this
+    }
+
+    /// Tells the member that its process has registered. Until then it gives nobody a watermark: its own log cannot
+    /// say how much had been sealed before the restart, and nor can a leader that may have been deposed.
+    pub fn rejoined(&self, joined: &Joined) {
+        self.ledger
+            .progress
+            .send_modify(|progress| progress.rejoined_at = progress.rejoined_at.or(Some(joined.sealed)));
+    }
+
+    /// How this member is doing.
+    pub fn state(&self) -> NodeState {
+        match &*self.standing.borrow() {
+            Standing::Failed(reason) => NodeState::Failed(reason.clone()),
+            Standing::Recovering => NodeState::CatchingUp,
+            _ if !self.ledger.progress.borrow().remembers_all() => NodeState::CatchingUp,
+            _ => NodeState::Serving,
+        }
+    }
+
+    fn leader(&self) -> Option<usize> {
+        match *self.standing.borrow() {
+            Standing::Leading => Some(self.me),
+            Standing::Following(leader) => leader,
+            Standing::Recovering | Standing::Failed(_) => None,
+        }
+    }
+
+    async fn petition(self: Arc<Self>, Petition { matter, forwarded }: Petition) -> Ruling {
+        let answer = match (self.leader(), matter) {
+            (Some(leader), Matter::Proposal(proposal)) if leader == self.me => self.sealer.submit(proposal).await,
+            (Some(leader), Matter::Registration(registration)) if leader == self.me => {
+                match self.consensus.propose(Command::Register(registration)).await {
+                    Ok(Applied::Admission(admission)) => Answer::Admission(admission),
+                    Err(ProposeError::NotLeader) => Answer::NotTaken,
+                    _ => Answer::Unknown,
+                }
+            }
+            (Some(leader), matter) if !forwarded => {
+                match self.rpc.call(&self.members[leader], &Petition { matter, forwarded: true }).await {
+                    Ok(ruling) => ruling.answer,
+                    Err(rpc::Error::Lost(_)) => Answer::Unknown,
+                    Err(_) => Answer::NotTaken,
+                }
+            }
+            _ => Answer::NotTaken,
+        };
+        Ruling { answer, leader: self.leader() }
+    }
+
+    async fn follow(self: Arc<Self>, Follow(first): Follow) -> Followed {
+        self.ledger.wait_until(|progress| progress.sealed >= first).await;
+        match self.ledger.state.lock().history(first) {
+            Some(epochs) => Followed::Epochs(epochs.take(MOST_EPOCHS_IN_A_REPLY).cloned().collect()),
+            None => Followed::BelowHorizon,
+        }
+    }
+
+    async fn report(self: Arc<Self>, Report { set, from, durable, roster }: Report) -> Receipt {
+        let state = self.ledger.state.lock();
+        if let Some(durable) = durable {
+            let mut tally = self.tally.lock();
+            tally.record(set, from, durable);
+            self.ledger.raise_watermark(tally.watermark(&state.roster, &state.lives));
+        }
+        let superseded = state.lives.get(usize::from(from.node.0)).is_some_and(|&life| life > from.number);
+        Receipt { sealed: state.sealed, superseded, roster: newer_roster(&state, roster) }
+    }
+
+    async fn read_watermark(self: Arc<Self>, asked: ReadWatermark) -> Option<Watermark> {
+        self.ledger.raise_watermark(asked.known);
+        self.ledger.wait_until(|progress| progress.remembers_all() && progress.watermark >= asked.wait_for).await?;
+        // The catalog must cover the epoch that it goes with.
+        let least = self.ledger.progress.borrow().watermark;
+        self.ledger.wait_until(|progress| progress.sealed >= least).await?;
+        let state = self.ledger.state.lock();
+        Some(Watermark {
+            epoch: self.ledger.progress.borrow().watermark.min(state.sealed),
+            time: state.time(),
+            roster: newer_roster(&state, asked.roster),
+            catalog: (state.catalog.version > asked.catalog).then(|| state.catalog.clone()),
+        })
+    }
+
+    async fn read_overview(self: Arc<Self>, ReadOverview(roster): ReadOverview) -> Overview {
+        let roster = newer_roster(&self.ledger.state.lock(), roster);
+        let watermark = self.ledger.progress.borrow().watermark;
+        Overview { watermark, leading: self.leader() == Some(self.me), roster }
+    }
+}
+
+fn newer_roster(state: &State, than: u64) -> Option<Arc<Roster>> {
+    (state.roster.version > than).then(|| state.roster.clone())
+}

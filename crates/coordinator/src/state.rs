@@ -1,0 +1,309 @@
+//! The replicated state, and how each committed command changes it. Pure: no clock, randomness or I/O.
+
+use crate::catalog::{Catalog, Entry, Pin, PinInfo};
+use crate::proposal::*;
+use crate::roster::Roster;
+use epochal_model::{Epoch, EpochHead, Error, ErrorKind, IdempotencyKey, Index, IndexId, LogTime, Member, Schema, Seq};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{sync::Arc, time::Duration};
+
+/// How long an idempotency key is remembered: the ten minutes promised, and some slack.
+pub const KEY_LIFE: Duration = Duration::from_secs(11 * 60);
+const MOST_KEYS: usize = 1_000_000;
+const MOST_PINS: usize = 300;
+const MOST_INDEXES: usize = 10_000;
+/// Gateways renew a pin after its use, and at most once a second. This covers the difference.
+const PIN_GRACE: Duration = Duration::from_millis(1500);
+
+/// One entry of the log.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// Makes no epoch, because nodes must be able to come back while the watermark is stalled for want of them.
+    Register(Registration),
+    Seal(Seal),
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Seal {
+    /// By the leader's clock, since its previous seal.
+    pub elapsed: Duration,
+    pub horizon: Epoch,
+    pub proposals: Vec<Proposal>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub roster: Arc<Roster>,
+    pub catalog: Arc<Catalog>,
+    pub sealed: Epoch,
+    pub horizon: Epoch,
+    /// The present life of each node.
+    pub lives: Vec<u64>,
+    clock: Duration,
+    founding: Option<Founding>,
+    /// The epochs above the horizon. Whoever needs an older one finds it on a majority of its own peers.
+    history: VecDeque<Arc<Sealed>>,
+    last_index: u32,
+    next_seqs: BTreeMap<IndexId, Seq>,
+    decisions: BTreeMap<(LogTime, ProposalId), Decision>,
+    keys: BTreeMap<u128, KeyUse>,
+    keys_by_age: VecDeque<(LogTime, u128)>,
+    pin_deadlines: BTreeMap<Pin, LogTime>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct KeyUse {
+    body: u64,
+    epoch: Epoch,
+}
+
+/// The epoch being sealed.
+#[derive(Default)]
+struct Draft {
+    batches: Vec<SealedBatch>,
+    indexes: BTreeMap<IndexId, Arc<Index>>,
+    shares: Vec<Share>,
+}
+
+impl State {
+    pub fn time(&self) -> LogTime {
+        LogTime(0) + self.clock
+    }
+
+    /// The sealed epochs from `first` on, or `None` if that one is no longer kept.
+    pub fn history(&self, first: Epoch) -> Option<impl Iterator<Item = &Arc<Sealed>>> {
+        let skipped = first.0.checked_sub(self.horizon.next().0)?;
+        Some(self.history.iter().skip(skipped as usize))
+    }
+
+    pub fn register(&mut self, Registration { member, replaces, founding }: Registration) -> Admission {
+        self.founding = self.founding.or(founding);
+        let Some(founding) = self.founding else { return Admission::NotFounded };
+        let known = self.roster.find(&member.name);
+        let life = known.map_or(0, |node| self.lives[usize::from(node.0)]);
+        if life != replaces {
+            return Admission::Replace(life);
+        }
+        let node = match known.map(|node| (node, self.roster.member(node))) {
+            Some((node, old)) if *old == member => node,
+            Some((_, old))
+                if self.roster.layout.is_some() && (&old.zone, old.roles) != (&member.zone, member.roles) =>
+            {
+                let Member { name, zone, roles, .. } = old;
+                return Admission::Refused(format!("{name} joined in zone {zone} with {roles:?}, and must keep both"));
+            }
+            None if self.lives.len() > usize::from(u16::MAX) => return Admission::Refused("too many nodes".into()),
+            _ => Arc::make_mut(&mut self.roster).enter(member),
+        };
+        self.lives.resize(self.lives.len().max(usize::from(node.0) + 1), 0);
+        self.lives[usize::from(node.0)] = life + 1;
+        if self.roster.layout.is_none() && self.lives.len() >= founding.nodes {
+            Arc::make_mut(&mut self.roster).lay_out(founding.copies);
+        }
+        let incarnation = Incarnation { node, number: life + 1 };
+        Admission::Joined(Joined { cluster: founding.cluster, incarnation, sealed: self.sealed })
+    }
+
+    /// Seals the next epoch, and gives a verdict on each proposal.
+    pub fn seal(&mut self, Seal { elapsed, horizon, proposals }: Seal) -> Vec<Verdict> {
+        self.horizon = self.horizon.max(horizon.min(self.sealed));
+        self.sealed = self.sealed.next();
+        self.clock += elapsed;
+        let pinned_before = self.pinned_epochs();
+        self.forget_expired();
+
+        let mut draft = Draft::default();
+        let verdicts = proposals.into_iter().map(|proposal| self.judge(proposal, &mut draft)).collect();
+
+        let pinned = self.pinned_epochs();
+        let head = EpochHead {
+            epoch: self.sealed,
+            time: self.time(),
+            horizon: self.horizon,
+            pinned: pinned.contains(&self.sealed),
+            unpinned: pinned_before.difference(&pinned).copied().collect(),
+            dropped: self.drop_unreadable_indexes(&pinned),
+        };
+        let allotments = self.allot(draft.shares);
+        let indexes = draft.indexes.into_values().collect();
+        self.history.push_back(Arc::new(Sealed { head, batches: draft.batches, indexes, allotments }));
+        verdicts
+    }
+
+    fn judge(&mut self, Proposal { id, deadline, intent }: Proposal, draft: &mut Draft) -> Verdict {
+        if deadline < self.time() {
+            return Verdict::Expired;
+        }
+        // A gateway that heard nothing asks again, perhaps of another leader.
+        if let Some(decision) = self.decisions.get(&(deadline, id)) {
+            return Verdict::Decided(decision.clone());
+        }
+        let outcome = match intent {
+            Intent::Write(batch) => match self.write(id, batch, draft) {
+                Ok(repeats) => Ok(Outcome::Written(repeats)),
+                Err(verdict) => return verdict,
+            },
+            Intent::CreateIndex(name, shards, schema) => self.create_index(name, shards, schema),
+            Intent::DeleteIndex(name) => self.delete_index(&name),
+            Intent::OpenPin(index, keep_alive) => self.open_pin(id, index.as_deref(), keep_alive),
+            Intent::RenewPin(pin, keep_alive) => {
+                let renewed = self.time() + keep_alive + PIN_GRACE;
+                self.pin_deadlines.entry(pin).and_modify(|deadline| *deadline = renewed.max(*deadline));
+                Ok(Outcome::Done)
+            }
+            Intent::ClosePins(pins) => Ok(Outcome::Closed(pins.into_iter().map(|pin| self.close_pin(pin)).collect())),
+        };
+        let decision = Decision { epoch: self.sealed, outcome };
+        self.decisions.insert((deadline, id), decision.clone());
+        Verdict::Decided(decision)
+    }
+
+    fn write(&mut self, id: ProposalId, batch: Batch, draft: &mut Draft) -> Result<Vec<(u32, Repeat)>, Verdict> {
+        // A stager that has restarted may have lost its slice, and will not fetch it as it catches up.
+        if batch.stagers.iter().any(|stager| self.lives.get(usize::from(stager.node.0)) != Some(&stager.number)) {
+            return Err(Verdict::StagerRestarted);
+        }
+        let written: BTreeSet<IndexId> = batch.shares.iter().map(|share| share.index).collect();
+        let indexes = written.into_iter().filter(|&id| id != RESULTS).map(|id| {
+            let index = self.catalog.current().find(|index| index.id == id).ok_or(Verdict::IndexGone)?;
+            Ok((id, index.clone()))
+        });
+        draft.indexes.extend(indexes.collect::<Result<Vec<_>, _>>()?);
+
+        let repeats = batch.keys.iter().filter_map(|&(request, key)| Some((request, self.use_key(key)?)));
+        let repeats: Vec<(u32, Repeat)> = repeats.collect();
+        let mut skipped = batch.withdrawn;
+        skipped.extend(repeats.iter().map(|(request, _)| request));
+        let partitions: BTreeSet<_> = batch.shares.iter().map(|share| share.partition).collect();
+        draft.batches.push(SealedBatch { id, partitions: partitions.into_iter().collect(), skipped });
+        draft.shares.extend(batch.shares);
+        Ok(repeats)
+    }
+
+    /// Claims a key for the present epoch, unless it is taken.
+    fn use_key(&mut self, IdempotencyKey { key, body }: IdempotencyKey) -> Option<Repeat> {
+        match self.keys.get(&key) {
+            Some(used) if used.body == body => Some(Repeat::Of(used.epoch)),
+            Some(_) => Some(Repeat::Refused(
+                ErrorKind::KeyReused.because("this Idempotency-Key was used for another request; choose a new key"),
+            )),
+            None if self.keys.len() >= MOST_KEYS => Some(Repeat::Refused(
+                ErrorKind::Overloaded.because(format!("{MOST_KEYS} idempotency keys are in use; send larger bulks")),
+            )),
+            None => {
+                self.keys.insert(key, KeyUse { body, epoch: self.sealed });
+                self.keys_by_age.push_back((self.time() + KEY_LIFE, key));
+                None
+            }
+        }
+    }
+
+    fn allot(&mut self, mut shares: Vec<Share>) -> Vec<Allotment> {
+        shares.sort_by_key(|share| (share.index, share.partition));
+        let runs = shares.chunk_by(|a, b| (a.index, a.partition) == (b.index, b.partition));
+        runs.map(|run| {
+            let Share { index, partition, .. } = run[0];
+            let next = self.next_seqs.entry(index).or_default();
+            let first = *next;
+            *next += run.iter().map(|share| Seq::from(share.writes)).sum::<Seq>();
+            Allotment { index, partition, first }
+        })
+        .collect()
+    }
+
+    fn create_index(&mut self, name: String, shards: u32, schema: Schema) -> Result<Outcome, Error> {
+        if self.index_named(&name).is_ok() {
+            return Err(ErrorKind::IndexExists.because(format!("index [{name}] already exists")));
+        }
+        if self.catalog.entries.len() >= MOST_INDEXES {
+            return Err(ErrorKind::IllegalArgument.because(format!("a cluster holds at most {MOST_INDEXES} indexes")));
+        }
+        let groups = self.roster.layout.as_ref().map_or(1, |layout| layout.groups.len() as u16);
+        self.last_index += 1;
+        let index = Arc::new(Index { id: IndexId(self.last_index), name, shards, groups, schema });
+        let entry = Entry { index, created: self.sealed, deleted: None };
+        self.edit_catalog().entries.push(entry);
+        Ok(Outcome::Done)
+    }
+
+    fn delete_index(&mut self, name: &str) -> Result<Outcome, Error> {
+        let (id, epoch) = (self.index_named(name)?, self.sealed);
+        for entry in self.edit_catalog().entries.iter_mut().filter(|entry| entry.index.id == id) {
+            entry.deleted = Some(epoch);
+        }
+        for info in self.catalog.clone().pins.iter().filter(|info| info.index == Some(id)) {
+            self.close_pin(info.pin);
+        }
+        Ok(Outcome::Done)
+    }
+
+    fn drop_unreadable_indexes(&mut self, pinned: &BTreeSet<Epoch>) -> Vec<IndexId> {
+        let unreadable = |entry: &&Entry| {
+            entry.deleted.is_some_and(|deleted| deleted <= self.horizon)
+                && !pinned.iter().any(|&epoch| entry.exists_at(epoch))
+        };
+        let dropped: Vec<IndexId> = self.catalog.entries.iter().filter(unreadable).map(|e| e.index.id).collect();
+        for id in &dropped {
+            self.edit_catalog().entries.retain(|entry| entry.index.id != *id);
+            self.next_seqs.remove(id);
+        }
+        dropped
+    }
+
+    fn open_pin(&mut self, id: ProposalId, index: Option<&str>, keep_alive: Duration) -> Result<Outcome, Error> {
+        let index = index.map(|name| self.index_named(name)).transpose()?;
+        if self.catalog.pins.len() >= MOST_PINS {
+            return Err(ErrorKind::Overloaded.because(format!("{MOST_PINS} points in time are open; close some")));
+        }
+        let pin = Pin { epoch: self.sealed, token: id.gateway.wrapping_add(id.number) };
+        self.pin_deadlines.insert(pin, self.time() + keep_alive + PIN_GRACE);
+        self.edit_catalog().pins.push(PinInfo { pin, index, keep_alive });
+        Ok(Outcome::Opened(pin))
+    }
+
+    /// Tells whether the pin was open.
+    fn close_pin(&mut self, pin: Pin) -> bool {
+        let open = self.pin_deadlines.remove(&pin).is_some();
+        if open {
+            self.edit_catalog().pins.retain(|info| info.pin != pin);
+        }
+        open
+    }
+
+    fn forget_expired(&mut self) {
+        let now = self.time();
+        while self.history.front().is_some_and(|sealed| sealed.head.epoch <= self.horizon) {
+            self.history.pop_front();
+        }
+        while self.decisions.first_key_value().is_some_and(|((deadline, _), _)| *deadline < now) {
+            self.decisions.pop_first();
+        }
+        while let Some(&(_, key)) = self.keys_by_age.front().filter(|(deadline, _)| *deadline < now) {
+            self.keys.remove(&key);
+            self.keys_by_age.pop_front();
+        }
+        let expired = self.pin_deadlines.iter().filter(|(_, deadline)| **deadline < now).map(|(&pin, _)| pin);
+        for pin in expired.collect::<Vec<_>>() {
+            self.close_pin(pin);
+        }
+    }
+
+    fn pinned_epochs(&self) -> BTreeSet<Epoch> {
+        self.pin_deadlines.keys().map(|pin| pin.epoch).collect()
+    }
+
+    fn index_named(&self, name: &str) -> Result<IndexId, Error> {
+        let index = self.catalog.current().find(|index| index.name == name);
+        index.map(|index| index.id).ok_or_else(|| Error::no_such_index(name))
+    }
+
+    fn edit_catalog(&mut self) -> &mut Catalog {
+        let catalog = Arc::make_mut(&mut self.catalog);
+        catalog.version += 1;
+        catalog
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,132 @@
+use super::*;
+use crate::tally::Tally;
+use epochal_model::{GroupId, NodeId, PartitionId, ReplicaSet, Roles};
+
+const INDEX: IndexId = IndexId(1);
+
+fn registration(node: u16, replaces: u64) -> Registration {
+    let roles = Roles { documents: true, terms: true, ..Roles::default() };
+    let member = Member { name: format!("n{node}"), zone: format!("z{node}"), roles, address: format!("n{node}:1") };
+    Registration { member, replaces, founding: Some(Founding { cluster: 7, nodes: 3, copies: 3 }) }
+}
+
+/// Three nodes in their first life, and one index, made in epoch 1.
+fn cluster() -> State {
+    let mut state = State::default();
+    (0..3).for_each(|node| drop(state.register(registration(node, 0))));
+    decide(&mut state, 0, Intent::CreateIndex("things".into(), 4, Schema::default()));
+    state
+}
+
+fn life(node: u16, number: u64) -> Incarnation {
+    Incarnation { node: NodeId(node), number }
+}
+
+fn batch() -> Batch {
+    let shares = vec![Share { index: INDEX, partition: PartitionId(0), writes: 2 }];
+    Batch { shares, stagers: vec![life(0, 1), life(1, 1)], ..Batch::default() }
+}
+
+fn propose(state: &mut State, number: u64, deadline: LogTime, intent: Intent) -> Verdict {
+    let proposals = vec![Proposal { id: ProposalId { gateway: 1, number }, deadline, intent }];
+    state.seal(Seal { proposals, ..Seal::default() }).remove(0)
+}
+
+fn decide(state: &mut State, number: u64, intent: Intent) -> Decision {
+    match propose(state, number, state.time() + PROPOSAL_LIFE, intent) {
+        Verdict::Decided(decision) => decision,
+        verdict => panic!("{verdict:?}"),
+    }
+}
+
+fn pass(state: &mut State, elapsed: Duration) -> EpochHead {
+    state.seal(Seal { elapsed, horizon: state.sealed, proposals: Vec::new() });
+    state.history.back().unwrap().head.clone()
+}
+
+fn batches_sealed(state: &State) -> usize {
+    state.history.iter().map(|sealed| sealed.batches.len()).sum()
+}
+
+#[test]
+fn trap_3_a_batch_whose_stager_restarted_is_not_sealed() {
+    let mut state = cluster();
+    state.register(registration(1, 1));
+    assert!(matches!(propose(&mut state, 1, LogTime(9), Intent::Write(batch())), Verdict::StagerRestarted));
+    assert_eq!(batches_sealed(&state), 0);
+
+    let restaged = Batch { stagers: vec![life(0, 1), life(1, 2)], ..batch() };
+    assert!(matches!(propose(&mut state, 1, LogTime(9), Intent::Write(restaged)), Verdict::Decided(_)));
+}
+
+#[test]
+fn trap_3_reports_of_an_earlier_life_do_not_count() {
+    let (mut state, mut tally) = (cluster(), Tally::default());
+    for set in [ReplicaSet::Partition(PartitionId(0)), ReplicaSet::Group(GroupId(0))] {
+        [9, 7, 2].into_iter().zip(0..).for_each(|(durable, node)| tally.record(set, life(node, 1), Epoch(durable)));
+    }
+    assert_eq!(tally.watermark(&state.roster, &state.lives), Epoch(7));
+    state.register(registration(0, 1));
+    assert_eq!(tally.watermark(&state.roster, &state.lives), Epoch(2));
+}
+
+#[test]
+fn a_delayed_registration_does_not_end_a_later_life() {
+    let mut state = cluster();
+    assert!(matches!(state.register(registration(0, 1)), Admission::Joined(_)));
+    assert!(matches!(state.register(registration(0, 1)), Admission::Replace(2)));
+}
+
+#[test]
+fn trap_4_a_resubmitted_batch_keeps_its_first_epoch() {
+    let mut state = cluster();
+    let first = decide(&mut state, 1, Intent::Write(batch()));
+    state.register(registration(1, 1));
+    assert_eq!(decide(&mut state, 1, Intent::Write(batch())).epoch, first.epoch);
+    assert_eq!(batches_sealed(&state), 1);
+}
+
+#[test]
+fn trap_5_a_key_has_one_owner_until_log_time_expires_it() {
+    let mut state = cluster();
+    let repeat = |state: &mut State, number, body| {
+        let keyed = Batch { keys: vec![(0, IdempotencyKey { key: 5, body })], ..batch() };
+        let Ok(Outcome::Written(mut repeats)) = decide(state, number, Intent::Write(keyed)).outcome else { panic!() };
+        assert_eq!(state.history.back().unwrap().batches[0].skipped.len(), repeats.len());
+        repeats.pop().map(|(_, repeat)| repeat)
+    };
+    assert!(repeat(&mut state, 1, 1).is_none());
+    pass(&mut state, Duration::from_secs(600));
+    assert!(matches!(repeat(&mut state, 2, 1), Some(Repeat::Of(Epoch(2)))));
+    assert!(matches!(repeat(&mut state, 3, 2), Some(Repeat::Refused(Error { kind: ErrorKind::KeyReused, .. }))));
+    pass(&mut state, KEY_LIFE);
+    assert!(repeat(&mut state, 4, 2).is_none());
+}
+
+#[test]
+fn trap_6_a_batch_is_not_sealed_once_its_slices_may_be_gone() {
+    let mut state = cluster();
+    pass(&mut state, Duration::from_millis(10));
+    assert!(matches!(propose(&mut state, 1, LogTime(9), Intent::Write(batch())), Verdict::Expired));
+}
+
+#[test]
+fn a_pin_lasts_while_it_is_renewed() {
+    let (mut state, minute) = (cluster(), Duration::from_secs(60));
+    let Ok(Outcome::Opened(pin)) = decide(&mut state, 1, Intent::OpenPin(None, minute)).outcome else { panic!() };
+    assert!(state.history.back().unwrap().head.pinned);
+    assert_eq!(pass(&mut state, minute).unpinned, []);
+    decide(&mut state, 2, Intent::RenewPin(pin, minute));
+    assert_eq!(pass(&mut state, minute).unpinned, []);
+    assert_eq!(pass(&mut state, minute).unpinned, [pin.epoch]);
+}
+
+#[test]
+fn a_deleted_index_is_dropped_only_when_no_pin_can_see_it() {
+    let (mut state, minute) = (cluster(), Duration::from_secs(60));
+    decide(&mut state, 1, Intent::OpenPin(None, minute));
+    decide(&mut state, 2, Intent::DeleteIndex("things".into()));
+    assert!(matches!(propose(&mut state, 3, LogTime(9), Intent::Write(batch())), Verdict::IndexGone));
+    assert_eq!(pass(&mut state, minute).dropped, []);
+    assert_eq!(pass(&mut state, minute).dropped, [INDEX]);
+}

@@ -1,0 +1,38 @@
+//! Works the watermark out from the replicas' reports.
+
+use crate::{Incarnation, Roster, majority};
+use epochal_model::{Epoch, NodeId, ReplicaSet};
+use std::collections::BTreeMap;
+
+/// The latest report of each replica. It lives in one member's memory only: replicas repeat themselves.
+#[derive(Default)]
+pub(crate) struct Tally {
+    reports: BTreeMap<ReplicaSet, Vec<(Incarnation, Epoch)>>,
+}
+
+impl Tally {
+    pub fn record(&mut self, set: ReplicaSet, from: Incarnation, durable: Epoch) {
+        let reports = self.reports.entry(set).or_default();
+        match reports.iter_mut().find(|(earlier, _)| earlier.node == from.node) {
+            Some(report) => *report = (from, durable).max(*report),
+            None => reports.push((from, durable)),
+        }
+    }
+
+    /// The newest epoch that a majority of every set holds, given each node's present life.
+    pub fn watermark(&self, roster: &Roster, lives: &[u64]) -> Epoch {
+        let sets = roster.layout.iter().flat_map(|layout| layout.sets());
+        sets.map(|set| self.held_by_majority(set, roster.replicas(set), lives)).min().unwrap_or_default()
+    }
+
+    fn held_by_majority(&self, set: ReplicaSet, replicas: &[NodeId], lives: &[u64]) -> Epoch {
+        let counted = || {
+            let reports = self.reports.get(&set).into_iter().flatten();
+            reports
+                .filter(|(from, _)| replicas.contains(&from.node) && from.number >= lives[usize::from(from.node.0)])
+                .map(|&(_, durable)| durable)
+        };
+        let enough = |&epoch: &Epoch| counted().filter(|&durable| durable >= epoch).count() >= majority(replicas.len());
+        counted().filter(enough).max().unwrap_or_default()
+    }
+}
