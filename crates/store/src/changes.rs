@@ -1,0 +1,354 @@
+//! One index's changes in one epoch, as they are sent and logged.
+//!
+//! Terms are most of the bytes, so each is written once, in order, with the net change to its count. An edit that
+//! keeps a term pays for it once, and a memtable looks it up once. Numbers are varints unless noted.
+//!
+//! ```text
+//! changes  = version:u8 seqs(rows) seqs(kills) count term* count column* blobs      or nothing at all
+//! seqs     = count (distance from the previous)*
+//! term     = front-coded-bytes shape posting*                  see `codec`; a posting names a row by its place
+//! posting  = (distance from the previous << 1 | has frequency) frequency?
+//! column   = (id << 4 | constant << 3 | one for each row << 2 | kind)
+//!            (count (length bytes)*)?                          the keywords, if it is of that kind
+//!            (how many values the row has)*?                   unless it has one for each row
+//!            signed-minimum (distance from the minimum)*?      unless it is constant
+//! blobs    = count length* bytes
+//! ```
+
+use crate::RowId;
+use crate::codec::{Reader, Shape, damaged, put_signed, put_term, put_varint};
+use crate::column::{Column, ColumnKey};
+use crate::interner::{Interner, Key};
+use bytes::Bytes;
+use epochal_model::{ColumnId, LogTime, Seq};
+use std::{io, ops::Range};
+
+const VERSION: u8 = 1;
+const ONE_FOR_EACH_ROW: u64 = 1 << 2;
+const CONSTANT: u64 = 1 << 3;
+
+/// Builds one index's changes for one epoch.
+#[derive(Default)]
+pub struct ChangeWriter {
+    seqs: Vec<Seq>,
+    kills: Vec<Seq>,
+    terms: Interner<Tally>,
+    postings: Vec<Link>,
+    columns: Vec<Column>,
+    blob_lengths: Vec<usize>,
+    blobs: Vec<u8>,
+}
+
+#[derive(Default)]
+struct Tally {
+    net: i64,
+    postings: u32,
+    newest: u32,
+}
+
+/// A posting, in a chain that leads back through those of its term.
+struct Link {
+    row: RowId,
+    frequency: u32,
+    older: u32,
+}
+
+impl ChangeWriter {
+    /// Starts a row, to which the next five methods add. Seqs ascend.
+    pub fn row(&mut self, seq: Seq) {
+        assert!(self.seqs.last().is_none_or(|&last| last < seq), "seqs ascend");
+        self.seqs.push(seq);
+    }
+
+    /// Gives the row a term that it does not have yet, at least once, and adds 1 to the term's count.
+    pub fn term(&mut self, term: &[u8], frequency: u32) {
+        let row = self.current();
+        let id = self.terms.intern(Key::new(term));
+        let tally = self.terms.value_mut(id);
+        let older = std::mem::replace(&mut tally.newest, self.postings.len() as u32);
+        self.postings.push(Link { row, frequency, older });
+        tally.postings += 1;
+        tally.net = tally.net.wrapping_add(1);
+    }
+
+    /// Gives the row a number. Several in one column ascend.
+    pub fn number(&mut self, column: ColumnId, value: i64) {
+        let row = self.current();
+        Column::entry(&mut self.columns, ColumnKey::Numbers(column)).push(row, value);
+    }
+
+    /// Gives the row a keyword. Several in one column ascend.
+    pub fn keyword(&mut self, column: ColumnId, value: &[u8]) {
+        let row = self.current();
+        let column = Column::entry(&mut self.columns, ColumnKey::Keywords(column));
+        let ordinal = column.keywords.intern(Key::new(value));
+        column.push(row, ordinal.into());
+    }
+
+    /// Appends to the row's blob.
+    pub fn blob(&mut self, bytes: &[u8]) {
+        let row = self.current() as usize;
+        self.blob_lengths.resize(row + 1, 0);
+        self.blob_lengths[row] += bytes.len();
+        self.blobs.extend_from_slice(bytes);
+    }
+
+    /// Allows the row to be dropped once a checkpoint's time is past this. Readers check expiry for themselves.
+    pub fn expires(&mut self, at: LogTime) {
+        let row = self.current();
+        Column::entry(&mut self.columns, ColumnKey::Expiry).push(row, at.0.try_into().unwrap_or(i64::MAX));
+    }
+
+    /// Kills a row of this epoch or an earlier one, if there is such a row. No count changes.
+    pub fn kill(&mut self, seq: Seq) {
+        self.kills.push(seq);
+    }
+
+    /// Changes a term's count.
+    pub fn count(&mut self, term: &[u8], delta: i64) {
+        let id = self.terms.intern(Key::new(term));
+        let tally = self.terms.value_mut(id);
+        tally.net = tally.net.wrapping_add(delta);
+    }
+
+    /// Whether nothing has been recorded.
+    pub fn is_empty(&self) -> bool {
+        self.seqs.is_empty() && self.kills.is_empty() && self.terms.len() == 0
+    }
+
+    /// The changes, for [`Store::apply`](crate::Store::apply). No changes take no bytes.
+    pub fn finish(mut self) -> Bytes {
+        if self.is_empty() {
+            return Bytes::new();
+        }
+        let estimate = 64 + 10 * self.terms.len() + 2 * self.postings.len() + 32 * self.seqs.len();
+        let mut out = Vec::with_capacity(estimate + self.blobs.len());
+        out.push(VERSION);
+        self.kills.sort_unstable();
+        put_seqs(&mut out, &self.seqs);
+        put_seqs(&mut out, &self.kills);
+        self.put_terms(&mut out);
+        put_varint(&mut out, self.columns.len() as u64);
+        for column in &self.columns {
+            put_column(&mut out, column, self.seqs.len() as u32);
+        }
+        put_varint(&mut out, self.blob_lengths.len() as u64);
+        self.blob_lengths.iter().for_each(|&length| put_varint(&mut out, length as u64));
+        out.extend_from_slice(&self.blobs);
+        out.into()
+    }
+
+    fn current(&self) -> RowId {
+        self.seqs.len().checked_sub(1).expect("a row has been started") as RowId
+    }
+
+    fn put_terms(&self, out: &mut Vec<u8>) {
+        put_varint(out, self.terms.len() as u64);
+        let mut previous: &[u8] = &[];
+        let mut chain = Vec::new();
+        for id in self.terms.sorted() {
+            let (term, tally) = (self.terms.text(id), self.terms.value(id));
+            put_term(out, std::mem::replace(&mut previous, term), term);
+            chain.clear();
+            let mut next = tally.newest;
+            for _ in 0..tally.postings {
+                let link = &self.postings[next as usize];
+                chain.push((link.row, link.frequency));
+                next = link.older;
+            }
+            let shape = Shape::new(tally.postings, chain.last().copied().unwrap_or_default(), tally.net);
+            shape.put(out);
+            if let Shape::List { .. } = shape {
+                let mut last = 0;
+                for &(row, frequency) in chain.iter().rev() {
+                    put_varint(out, u64::from(row - last) << 1 | u64::from(frequency > 1));
+                    if frequency > 1 {
+                        put_varint(out, frequency.into());
+                    }
+                    last = row;
+                }
+            }
+        }
+    }
+}
+
+fn put_seqs(out: &mut Vec<u8>, seqs: &[Seq]) {
+    put_varint(out, seqs.len() as u64);
+    let mut last = 0;
+    for &seq in seqs {
+        put_varint(out, seq - std::mem::replace(&mut last, seq));
+    }
+}
+
+fn put_column(out: &mut Vec<u8>, column: &Column, rows: u32) {
+    let bounds = column.bounds(rows);
+    let regular = !bounds.missing && !column.is_multi_valued();
+    let constant = regular && bounds.min == bounds.max;
+    let (kind, id) = match column.key {
+        ColumnKey::Numbers(id) => (0, id.0),
+        ColumnKey::Keywords(id) => (1, id.0),
+        ColumnKey::Expiry => (2, 0),
+    };
+    let flags = (u64::from(constant) * CONSTANT) | (u64::from(regular) * ONE_FOR_EACH_ROW);
+    put_varint(out, u64::from(id) << 4 | flags | kind);
+    if let ColumnKey::Keywords(_) = column.key {
+        put_varint(out, column.keywords.len() as u64);
+        for keyword in (0..column.keywords.len() as u32).map(|ordinal| column.keywords.text(ordinal)) {
+            put_varint(out, keyword.len() as u64);
+            out.extend_from_slice(keyword);
+        }
+    }
+    if !regular {
+        (0..rows).for_each(|row| put_varint(out, column.of(row).len() as u64));
+    }
+    put_signed(out, bounds.min);
+    if !constant {
+        column.values.iter().for_each(|value| put_varint(out, value.abs_diff(bounds.min)));
+    }
+}
+
+/// Changes that have been decoded and checked, so that applying them cannot fail. Rows are named by their place.
+#[derive(Default)]
+pub struct Changes<'a> {
+    pub seqs: Vec<Seq>,
+    pub kills: Vec<Seq>,
+    pub terms: Vec<TermChange>,
+    pub columns: Vec<ColumnChange<'a>>,
+    /// By row. Those past the end are empty.
+    pub blobs: Vec<Bytes>,
+    text: Vec<u8>,
+    postings: Vec<(RowId, u32)>,
+}
+
+pub struct TermChange {
+    pub hash: u64,
+    pub net: i64,
+    text: Range<usize>,
+    postings: Range<usize>,
+}
+
+pub struct ColumnChange<'a> {
+    pub key: ColumnKey,
+    pub keywords: Vec<&'a [u8]>,
+    pub cells: Vec<(RowId, i64)>,
+}
+
+impl<'a> Changes<'a> {
+    pub fn decode(bytes: &'a Bytes) -> io::Result<Changes<'a>> {
+        let mut reader = Reader(bytes);
+        let mut changes = Changes::default();
+        match reader.byte() {
+            None => Ok(changes),
+            Some(VERSION) => match changes.read(&mut reader, bytes) {
+                Some(()) if reader.0.is_empty() => Ok(changes),
+                _ => Err(damaged(format!("changes are malformed near byte {}", bytes.len() - reader.0.len()))),
+            },
+            Some(other) => {
+                let cause = format!("changes have format version {other}; this build reads version {VERSION}");
+                Err(io::Error::new(io::ErrorKind::Unsupported, cause))
+            }
+        }
+    }
+
+    pub fn key(&self, term: &TermChange) -> Key<'_> {
+        Key { bytes: &self.text[term.text.clone()], hash: term.hash }
+    }
+
+    /// The rows that have the term, each with its frequency.
+    pub fn postings(&self, term: &TermChange) -> &[(RowId, u32)] {
+        &self.postings[term.postings.clone()]
+    }
+
+    fn read(&mut self, reader: &mut Reader<'a>, whole: &Bytes) -> Option<()> {
+        self.seqs = read_seqs(reader).filter(|seqs| seqs.is_sorted_by(|a, b| a < b) && !seqs.contains(&Seq::MAX))?;
+        self.kills = read_seqs(reader)?;
+        let rows = u32::try_from(self.seqs.len()).ok()?;
+        self.read_terms(reader, rows)?;
+        for _ in 0..reader.count()? {
+            let column = read_column(reader, rows)?;
+            self.columns.iter().all(|other| other.key != column.key).then(|| self.columns.push(column))?;
+        }
+        let blobs = reader.count().filter(|&blobs| blobs <= self.seqs.len())?;
+        for length in (0..blobs).map(|_| reader.count()).collect::<Option<Vec<_>>>()? {
+            self.blobs.push(whole.slice_ref(reader.bytes(length)?));
+        }
+        Some(())
+    }
+
+    fn read_terms(&mut self, reader: &mut Reader<'a>, rows: u32) -> Option<()> {
+        let count = reader.count()?;
+        self.terms.reserve(count);
+        self.postings.reserve(count);
+        self.text.reserve(count * 12);
+        let mut previous = 0..0;
+        for _ in 0..count {
+            let (shared, rest) = reader.term()?;
+            let ascends = rest.first() > self.text[previous.clone()].get(shared..)?.first();
+            (ascends || self.terms.is_empty()).then_some(())?;
+            self.text.extend_from_within(previous.start..previous.start + shared);
+            self.text.extend_from_slice(rest);
+            let text = previous.end..self.text.len();
+            previous = text.clone();
+
+            let first = self.postings.len();
+            let shape = reader.shape()?;
+            match shape {
+                Shape::One { posting, .. } => self.postings.push((posting, 1)),
+                Shape::List { len, .. } => self.read_postings(reader, len)?,
+            }
+            self.postings.last().is_none_or(|&(row, _)| row < rows).then_some(())?;
+            let hash = Key::new(&self.text[text.clone()]).hash;
+            self.terms.push(TermChange { hash, net: shape.net(), text, postings: first..self.postings.len() });
+        }
+        Some(())
+    }
+
+    fn read_postings(&mut self, reader: &mut Reader<'a>, len: u32) -> Option<()> {
+        let mut row: RowId = 0;
+        for place in 0..len {
+            let tagged = reader.varint()?;
+            let distance = u32::try_from(tagged >> 1).ok().filter(|&distance| distance > 0 || place == 0)?;
+            row = row.checked_add(distance)?;
+            let frequency = if tagged & 1 == 1 { u32::try_from(reader.varint()?).ok()?.max(1) } else { 1 };
+            self.postings.push((row, frequency));
+        }
+        Some(())
+    }
+}
+
+fn read_seqs(reader: &mut Reader<'_>) -> Option<Vec<Seq>> {
+    let mut seqs = vec![0; reader.count()?];
+    let mut last: Seq = 0;
+    for seq in &mut seqs {
+        last = last.checked_add(reader.varint()?)?;
+        *seq = last;
+    }
+    Some(seqs)
+}
+
+fn read_column<'a>(reader: &mut Reader<'a>, rows: u32) -> Option<ColumnChange<'a>> {
+    let header = reader.varint()?;
+    let id = ColumnId(u16::try_from(header >> 4).ok()?);
+    let key = *[ColumnKey::Numbers(id), ColumnKey::Keywords(id), ColumnKey::Expiry].get(header as usize & 3)?;
+    let has_keywords = key == ColumnKey::Keywords(id);
+    let mut keywords = Vec::new();
+    for _ in 0..if has_keywords { reader.count()? } else { 0 } {
+        let length = reader.count()?;
+        keywords.push(reader.bytes(length)?);
+    }
+    let mut cells = Vec::with_capacity(rows as usize);
+    if header & ONE_FOR_EACH_ROW != 0 {
+        cells.extend((0..rows).map(|row| (row, 0)));
+    } else {
+        for row in 0..rows {
+            let total = cells.len() + reader.count()?;
+            (total <= reader.0.len()).then(|| cells.resize(total, (row, 0)))?;
+        }
+    }
+    let min = reader.signed()?;
+    for (_, value) in &mut cells {
+        *value = min.checked_add_unsigned(if header & CONSTANT != 0 { 0 } else { reader.varint()? })?;
+        (!has_keywords || (0..keywords.len() as i64).contains(value)).then_some(())?;
+    }
+    Some(ColumnChange { key, keywords, cells })
+}

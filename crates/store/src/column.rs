@@ -1,0 +1,104 @@
+//! Columns that are still growing, in a change writer or a memtable.
+
+use crate::{RowId, interner::Interner};
+use epochal_model::ColumnId;
+use serde::{Deserialize, Serialize};
+
+/// Names a column. Whatever its kind, it holds numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ColumnKey {
+    Numbers(ColumnId),
+    /// The numbers are ordinals in the column's own list of keywords.
+    Keywords(ColumnId),
+    /// The log time after which the row may be dropped.
+    Expiry,
+}
+
+/// What is known of the numbers that some rows have in a column.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bounds {
+    /// None is lower. It is above `max` if there are none.
+    pub min: i64,
+    /// None is higher.
+    pub max: i64,
+    /// Whether some row may have no number.
+    pub missing: bool,
+}
+
+impl Bounds {
+    /// Of no rows.
+    pub(crate) const EMPTY: Bounds = Bounds { min: i64::MAX, max: i64::MIN, missing: false };
+    /// Of rows that lack the column.
+    pub(crate) const ABSENT: Bounds = Bounds { missing: true, ..Bounds::EMPTY };
+
+    #[inline]
+    pub(crate) fn include(&mut self, value: i64) {
+        self.min = self.min.min(value);
+        self.max = self.max.max(value);
+    }
+}
+
+/// The values of one column, by row.
+pub struct Column {
+    pub key: ColumnKey,
+    pub keywords: Interner<()>,
+    pub values: Vec<i64>,
+    /// Where each row's values start. It stays empty for as long as row `n` has just value `n`.
+    starts: Vec<u32>,
+    bounds: Bounds,
+    rows_with_values: u32,
+}
+
+impl Column {
+    /// The column with this key, which is added if it is new.
+    #[inline]
+    pub fn entry(columns: &mut Vec<Column>, key: ColumnKey) -> &mut Column {
+        let place = columns.iter().position(|column| column.key == key).unwrap_or_else(|| {
+            let (keywords, values, starts) = Default::default();
+            columns.push(Column { key, keywords, values, starts, bounds: Bounds::EMPTY, rows_with_values: 0 });
+            columns.len() - 1
+        });
+        &mut columns[place]
+    }
+
+    /// Adds a value to the last row that has any, or to a later one.
+    #[inline]
+    pub fn push(&mut self, row: RowId, value: i64) {
+        let (row, len) = (row as usize, self.values.len());
+        if self.starts.is_empty() && row == len {
+            self.rows_with_values += 1;
+        } else {
+            if self.starts.is_empty() {
+                self.starts.extend(0..len as u32);
+            }
+            self.rows_with_values += u32::from(row >= self.starts.len());
+            self.starts.resize(row + 1, len as u32);
+        }
+        self.values.push(value);
+        self.bounds.include(value);
+    }
+
+    #[inline]
+    pub fn of(&self, row: RowId) -> &[i64] {
+        let row = row as usize;
+        if self.starts.is_empty() {
+            return self.values.get(row..row + 1).unwrap_or_default();
+        }
+        let start = |row: usize| self.starts.get(row).map_or(self.values.len(), |&start| start as usize);
+        &self.values[start(row)..start(row + 1)]
+    }
+
+    /// The bounds, given how many rows there are.
+    pub fn bounds(&self, rows: u32) -> Bounds {
+        Bounds { missing: self.rows_with_values < rows, ..self.bounds }
+    }
+
+    pub fn is_multi_valued(&self) -> bool {
+        self.values.len() > self.rows_with_values as usize
+    }
+
+    /// The memory in use.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.values[..]) + size_of_val(&self.starts[..]) + self.keywords.bytes()
+    }
+}

@@ -1,0 +1,137 @@
+//! Which rows are dead, and since when.
+//!
+//! A death at or before the checkpoint is *settled*: it is a bit in an immutable [`RowSet`] that belongs to that
+//! checkpoint. Later ones are in the part's [`Deaths`], which is only ever added to. A snapshot keeps both, so
+//! nothing that happens afterwards can change what it sees.
+
+use crate::{RowId, rank::ones};
+use epochal_model::Epoch;
+use serde::{Deserialize, Serialize};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+/// A set of one part's rows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RowSet {
+    words: Vec<u64>,
+    len: u32,
+}
+
+impl RowSet {
+    pub fn len(&self) -> u32 {
+        self.len
+    }
+
+    #[inline]
+    pub fn contains(&self, row: RowId) -> bool {
+        self.word(row as usize / 64) >> (row % 64) & 1 == 1
+    }
+
+    pub fn insert(&mut self, row: RowId) {
+        let word = row as usize / 64;
+        if word >= self.words.len() {
+            self.words.resize(word + 1, 0);
+        }
+        self.len += u32::from(!self.contains(row));
+        self.words[word] |= 1 << (row % 64);
+    }
+
+    #[inline]
+    fn word(&self, place: usize) -> u64 {
+        self.words.get(place).copied().unwrap_or(0)
+    }
+}
+
+/// The epochs at which a part's rows were killed. One thread kills at a time, while any number read.
+#[derive(Default)]
+pub struct Deaths {
+    /// A bit for each row. It is small enough to stay in the cache, and spares most rows a look at `epochs`.
+    killed: Vec<AtomicU64>,
+    /// The low half of the epoch. That is enough, as a death is settled long before 2^31 more epochs have passed.
+    epochs: Vec<AtomicU32>,
+}
+
+impl Deaths {
+    pub fn grow(&mut self, rows: u32) {
+        self.killed.resize_with(rows.div_ceil(64) as usize, AtomicU64::default);
+        self.epochs.resize_with(rows as usize, AtomicU32::default);
+    }
+
+    /// Only a row's first death counts.
+    #[inline]
+    pub fn kill(&self, row: RowId, epoch: Epoch) {
+        let (word, bit) = (&self.killed[row as usize / 64], 1 << (row % 64));
+        let killed = word.load(Relaxed);
+        if killed & bit == 0 {
+            self.epochs[row as usize].store(epoch.0 as u32, Relaxed);
+            word.store(killed | bit, Release);
+        }
+    }
+
+    /// Whether a row whose death is not settled was dead at an epoch.
+    #[inline]
+    pub fn is_dead(&self, row: RowId, epoch: Epoch) -> bool {
+        self.killed[row as usize / 64].load(Acquire) >> (row % 64) & 1 == 1
+            && (epoch.0 as u32).wrapping_sub(self.epochs[row as usize].load(Relaxed)) as i32 >= 0
+    }
+
+    /// Adds the rows that were dead at an epoch to those settled before.
+    pub fn settle(&self, epoch: Epoch, dead: &mut RowSet) {
+        for (place, killed) in self.killed.iter().enumerate() {
+            let unsettled = ones(killed.load(Acquire) & !dead.word(place)).map(|bit| place as u32 * 64 + bit);
+            unsettled.filter(|&row| self.is_dead(row, epoch)).for_each(|row| dead.insert(row));
+        }
+    }
+}
+
+/// Carries deaths over from a part to the segment that replaces it. Rows go on dying while that segment is written.
+pub struct Handover<'a> {
+    /// The part's rows that the segment left out.
+    dropped: &'a RowSet,
+    /// The segment's row for the first of the others.
+    first_row: RowId,
+    /// The deaths that have been carried over.
+    carried: Vec<u64>,
+}
+
+impl<'a> Handover<'a> {
+    pub fn new(dropped: &'a RowSet, first_row: RowId) -> Handover<'a> {
+        Handover { dropped, first_row, carried: Vec::new() }
+    }
+
+    /// Carries over the settled deaths.
+    pub fn settled(&self, from: &RowSet, to: &mut RowSet) {
+        self.renumber(from.words.iter().copied(), |_, row| to.insert(row));
+    }
+
+    /// Carries over the deaths since the last call. One call does the bulk while kills go on; a second, with the
+    /// writer locked out, is then brief.
+    pub fn catch_up(&mut self, from: &Deaths, to: &Deaths) {
+        let killed: Vec<u64> = from.killed.iter().map(|word| word.load(Acquire)).collect();
+        self.carried.resize(killed.len(), 0);
+        let new = killed.iter().zip(&self.carried).map(|(killed, carried)| killed & !carried);
+        self.renumber(new, |old, row| to.kill(row, Epoch(from.epochs[old as usize].load(Relaxed).into())));
+        self.carried = killed;
+    }
+
+    /// Gives the old and the new number of each row in a bitmap, unless it was dropped.
+    fn renumber(&self, words: impl Iterator<Item = u64>, mut each: impl FnMut(RowId, RowId)) {
+        let mut next = self.first_row;
+        for (place, word) in words.enumerate() {
+            let kept = !self.dropped.word(place);
+            for bit in ones(word & kept) {
+                each(place as u32 * 64 + bit, next + (kept & ((1 << bit) - 1)).count_ones());
+            }
+            next += kept.count_ones();
+        }
+    }
+}
+
+#[test]
+fn deaths_are_ordered_across_the_wrap_of_their_epochs() {
+    let mut deaths = Deaths::default();
+    deaths.grow(1);
+    deaths.kill(0, Epoch(1 << 32));
+    assert!(!deaths.is_dead(0, Epoch((1 << 32) - 1)));
+    assert!(deaths.is_dead(0, Epoch(1 << 32)) && deaths.is_dead(0, Epoch((1 << 32) + 1)));
+}

@@ -1,0 +1,54 @@
+//! The versioned row store: what a replica keeps, whether of a group (postings and covered columns) or of a
+//! partition (ids and sources).
+//!
+//! A *row* is one version of one document. It is named by its [`Seq`](epochal_model::Seq), and has terms, columns and
+//! a blob. Rows never change: an epoch adds some and kills others. A [`ChangeWriter`] records that,
+//! [`Store::apply`] makes it readable, and a [`Snapshot`] shows exactly the rows that were alive at one epoch.
+//!
+//! # Parts
+//!
+//! Each index has a table, which is a list of [`Part`]s with ascending, disjoint ranges of seqs:
+//!
+//! ```text
+//!   segments: on disk, immutable      memtables: frozen       active
+//!  [--------------][-------][---]    [---]    [---]          [--
+//!                               ^         ^                     ^
+//!                      checkpoint         horizon               applied
+//! ```
+//!
+//! All tables' memtables freeze at the same epoch, as one *generation*. Once the horizon reaches that epoch, nobody
+//! will ask for an earlier one, so the generation is flushed to segments that know nothing of epochs, and that epoch
+//! becomes the *checkpoint*. A pin is a checkpoint that is kept. Merges join neighbouring segments and leave out the
+//! rows that were dead at the checkpoint.
+//!
+//! # What it does not do
+//!
+//! The store has no log: its owner replays what came after the checkpoint. It knows nothing of schemas, queries or
+//! scores. The byte layouts are described in the modules `changes`, `segment` and `checkpoint`.
+
+mod changes;
+mod checkpoint;
+mod codec;
+mod column;
+mod deaths;
+mod interner;
+mod maintain;
+mod memtable;
+mod policy;
+mod rank;
+mod read;
+mod segment;
+mod store;
+
+pub use changes::ChangeWriter;
+pub use checkpoint::Export;
+pub use column::Bounds;
+pub use interner::Key;
+pub use read::{BlockBounds, Keywords, Numbers, Part, Postings, Row, Snapshot};
+pub use store::{Options, Store, Unreadable};
+
+/// A row's place in its [`Part`]. It ascends with the row's seq.
+pub type RowId = u32;
+
+/// The postings in each block of a list but the last.
+pub const BLOCK: usize = 128;

@@ -1,0 +1,293 @@
+//! Flushes and merges.
+//!
+//! Each is done in two steps. Writing a segment takes long, and holds no lock that anyone waits for. Committing it is
+//! brief, and done by one job at a time: save a manifest that names the segment, swap it for the parts that it was
+//! made from, and remove the files that are no longer named.
+//!
+//! Jobs run in three lanes. One only flushes, so that no flush waits for a merge. Two merge, so that small segments
+//! do not pile up behind a large merge.
+
+use crate::checkpoint::{self, Checkpoint, Settled};
+use crate::column::ColumnKey;
+use crate::deaths::{Handover, RowSet};
+use crate::memtable::Memtable;
+use crate::policy::{self, Candidate};
+use crate::segment::{self, Input, Segment, Source, SourceColumn};
+use crate::store::{Generation, Shared, Store, Table};
+use epochal_model::{IndexId, LogTime};
+use parking_lot::{Mutex, MutexGuard};
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::{convert::Infallible, io, sync::Arc};
+
+/// A job carries its lane's guard, so a lane is free only when nothing of it runs, even if its task was dropped.
+type Lane = Arc<tokio::sync::Mutex<()>>;
+
+pub struct Maintenance {
+    lanes: [Lane; 3],
+    manifest: Mutex<()>,
+    /// The segments that are being merged.
+    claimed: Mutex<BTreeSet<u64>>,
+    next_segment: AtomicU64,
+    closed: AtomicBool,
+}
+
+impl Maintenance {
+    pub fn new(next_segment: u64) -> Maintenance {
+        let (lanes, manifest, claimed, closed) = Default::default();
+        Maintenance { lanes, manifest, claimed, next_segment: next_segment.into(), closed }
+    }
+}
+
+impl Store {
+    /// Flushes, checkpoints and merges, until the disk fails or is found damaged. Dropping the future stops it.
+    pub async fn maintain(&self) -> io::Error {
+        let [flushes, merges, more_merges] = &self.0.maintenance.lanes;
+        let Err(error) = tokio::select! {
+            biased;
+            stopped = self.flush_in(flushes) => stopped,
+            stopped = self.merge_in(merges) => stopped,
+            stopped = self.merge_in(more_merges) => stopped,
+        };
+        error
+    }
+
+    /// Once [`maintain`](Self::maintain) has been dropped, cuts short the jobs that it left running, and waits for
+    /// them. The store never writes to its directory again, and can still be read.
+    pub async fn close(&self) {
+        self.0.maintenance.closed.store(true, Relaxed);
+        for lane in &self.0.maintenance.lanes {
+            drop(lane.lock().await);
+        }
+    }
+
+    async fn flush_in(&self, lane: &Lane) -> io::Result<Infallible> {
+        loop {
+            let next = || {
+                let state = self.0.state.read();
+                let generation = state.flushable().next().cloned();
+                (generation.is_some() || !state.export.has_pins(&state.pins)).then_some(generation)
+            };
+            let write =
+                |store: &Shared, generation: Option<Generation>| generation.map(|it| store.flush(it)).transpose();
+            self.run(lane, next, write, |store, flushed| match flushed {
+                Some(flushed) => store.commit_flush(flushed),
+                None => store.commit_pins(),
+            })
+            .await?;
+        }
+    }
+
+    async fn merge_in(&self, lane: &Lane) -> io::Result<Infallible> {
+        loop {
+            self.run(lane, || Claim::next(&self.0), Shared::merge, Shared::commit_merge).await?;
+        }
+    }
+
+    /// Waits for one job, and does both of its steps.
+    async fn run<Job: Send + 'static, Written: Send + 'static>(
+        &self,
+        lane: &Lane,
+        next: impl FnMut() -> Option<Job>,
+        write: fn(&Shared, Job) -> io::Result<Written>,
+        commit: fn(&Shared, Written) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let guard = lane.clone().lock_owned().await;
+        let job = self.0.until(next).await;
+        segment::check_open(&self.0.maintenance.closed)?;
+        let store = self.0.clone();
+        let (written, store, guard) = self.0.host.background(move || (write(&store, job), store, guard)).await;
+        let written = written?;
+        self.0.host.blocking(move || (commit(&store, written), guard)).await.0?;
+        self.0.changed.send_replace(());
+        Ok(())
+    }
+}
+
+/// A generation whose segments have been written.
+struct Flushed {
+    generation: Generation,
+    /// Each with its memtable, and the rows of that which it left out.
+    segments: Vec<(IndexId, Arc<Segment>, Arc<Memtable>, RowSet)>,
+}
+
+/// Neighbouring segments that one lane is merging, with the rows to leave out.
+struct Claim {
+    store: Arc<Shared>,
+    index: IndexId,
+    sources: Vec<Settled>,
+}
+
+impl Claim {
+    fn next(store: &Arc<Shared>) -> Option<Claim> {
+        let mut claimed = store.maintenance.claimed.lock();
+        let checkpoint = store.state.read().checkpoint.clone();
+        checkpoint.tables.iter().find_map(|(&index, segments)| {
+            let candidate = |Settled { segment, dead }: &Settled| Candidate {
+                seqs: segment.rows.seqs(),
+                bytes: segment.bytes() as f64,
+                dead_share: f64::from(dead.len()) / f64::from(segment.rows.len().max(1)),
+                claimed: claimed.contains(&segment.id),
+            };
+            let sources = segments[policy::choose(&segments.iter().map(candidate).collect::<Vec<_>>())?].to_vec();
+            claimed.extend(sources.iter().map(|source| source.segment.id));
+            Some(Claim { store: store.clone(), index, sources })
+        })
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let mut claimed = self.store.maintenance.claimed.lock();
+        self.sources.iter().for_each(|source| _ = claimed.remove(&source.segment.id));
+    }
+}
+
+impl Shared {
+    fn build<S: Source>(&self, inputs: &[Input<'_, S>]) -> io::Result<Arc<Segment>> {
+        let id = self.maintenance.next_segment.fetch_add(1, Relaxed);
+        segment::build(&self.dir, id, inputs, &self.maintenance.closed).map(Arc::new)
+    }
+
+    fn flush(&self, generation: Generation) -> io::Result<Flushed> {
+        let mut segments = Vec::new();
+        for (&index, memtables) in generation.memtables.iter().filter(|(index, _)| !generation.dropped.contains(index))
+        {
+            for memtable in memtables {
+                let contents = memtable.read();
+                let (source, rows, mut dropped) = (&*contents, contents.ranks.rows, RowSet::default());
+                contents.deaths.settle(generation.epoch, &mut dropped);
+                expire(source, rows, generation.time, &mut dropped);
+                let segment = self.build(&[Input { source, base: memtable.base, rows, dropped: &dropped }])?;
+                segments.push((index, segment, memtable.clone(), dropped));
+            }
+        }
+        Ok(Flushed { generation, segments })
+    }
+
+    fn commit_flush(&self, Flushed { generation, segments }: Flushed) -> io::Result<()> {
+        let (manifest, mut checkpoint) = self.begin_commit();
+        (checkpoint.epoch, checkpoint.time) = (generation.epoch, generation.time);
+        checkpoint.tables.retain(|index, _| !generation.dropped.contains(index));
+        for Settled { segment, dead } in checkpoint.tables.values_mut().flatten() {
+            let dead = Arc::make_mut(dead);
+            segment.deaths.settle(generation.epoch, dead);
+            expire(&**segment, segment.rows.len(), generation.time, dead);
+        }
+        let mut handovers = Vec::new();
+        for (index, segment, _, dropped) in &segments {
+            checkpoint
+                .tables
+                .entry(*index)
+                .or_default()
+                .push(Settled { segment: segment.clone(), dead: Arc::default() });
+            handovers.push(Handover::new(dropped, 0));
+        }
+        self.commit(manifest, checkpoint, Some(&generation), || {
+            for (handover, (_, segment, memtable, _)) in handovers.iter_mut().zip(&segments) {
+                handover.catch_up(&memtable.read().deaths, &segment.deaths);
+            }
+        })
+    }
+
+    /// Lets go of the files of pins that have ended.
+    fn commit_pins(&self) -> io::Result<()> {
+        let (manifest, checkpoint) = self.begin_commit();
+        self.commit(manifest, checkpoint, None, || {})
+    }
+
+    fn merge(&self, claim: Claim) -> io::Result<(Claim, Arc<Segment>)> {
+        // Otherwise damage that came after opening would be copied, under a fresh checksum.
+        claim.sources.iter().try_for_each(|source| source.segment.verify())?;
+        let inputs = claim.sources.iter().map(|Settled { segment, dead }| Input {
+            source: &**segment,
+            base: segment.rows.seqs().start,
+            rows: segment.rows.len(),
+            dropped: dead,
+        });
+        let merged = self.build(&inputs.collect::<Vec<_>>())?;
+        Ok((claim, merged))
+    }
+
+    fn commit_merge(&self, (claim, merged): (Claim, Arc<Segment>)) -> io::Result<()> {
+        let (manifest, mut checkpoint) = self.begin_commit();
+        let is_first = |settled: &Settled| settled.segment.id == claim.sources[0].segment.id;
+        let table = checkpoint.tables.get_mut(&claim.index);
+        let Some((start, table)) = table.and_then(|table| Some((table.iter().position(is_first)?, table))) else {
+            // The index was dropped meanwhile.
+            return segment::file_names(merged.id).iter().try_for_each(|name| self.dir.remove(name));
+        };
+        let (mut handovers, mut dead, mut first_row) = (Vec::new(), RowSet::default(), 0);
+        for (source, now) in claim.sources.iter().zip(&table[start..]) {
+            let handover = Handover::new(&source.dead, first_row);
+            handover.settled(&now.dead, &mut dead);
+            handovers.push(handover);
+            first_row += source.segment.rows.len() - source.dead.len();
+        }
+        table.splice(start..start + claim.sources.len(), [Settled { segment: merged.clone(), dead: Arc::new(dead) }]);
+        self.commit(manifest, checkpoint, None, || {
+            for (handover, source) in handovers.iter_mut().zip(&claim.sources) {
+                handover.catch_up(&source.segment.deaths, &merged.deaths);
+            }
+        })
+    }
+
+    /// Takes the right to change the checkpoint, and a copy of it to change.
+    fn begin_commit(&self) -> (MutexGuard<'_, ()>, Checkpoint) {
+        let manifest = self.maintenance.manifest.lock();
+        (manifest, Checkpoint::clone(&self.state.read().checkpoint))
+    }
+
+    /// Makes a checkpoint durable, and then current. If it covers the oldest frozen generation, that is `flushed`.
+    fn commit(
+        &self,
+        _manifest: MutexGuard<'_, ()>,
+        checkpoint: Checkpoint,
+        flushed: Option<&Generation>,
+        mut hand_over_deaths: impl FnMut(),
+    ) -> io::Result<()> {
+        let checkpoint = Arc::new(checkpoint);
+        let (mut pins, before) = {
+            let state = self.state.read();
+            (state.pins.clone(), state.export.clone())
+        };
+        if flushed.is_some_and(|generation| generation.pinned) {
+            pins.insert(checkpoint.epoch, checkpoint.clone());
+        }
+        // After a failed sync, a later one proves nothing, so no other lane may commit.
+        let closed = &self.maintenance.closed;
+        segment::check_open(closed)?;
+        let export =
+            checkpoint::save(&self.dir, &checkpoint, &pins, &before).inspect_err(|_| closed.store(true, Relaxed))?;
+
+        hand_over_deaths();
+        let writer = self.writer.lock();
+        hand_over_deaths();
+        let mut state = self.state.write();
+        // Its pin may have ended while we were writing.
+        if flushed.is_some() && state.frozen.pop_front().is_some_and(|generation| generation.pinned) {
+            state.pins.insert(checkpoint.epoch, checkpoint.clone());
+        }
+        let old_tables = std::mem::take(&mut state.tables);
+        for (index, old) in &old_tables {
+            let gone = flushed.and_then(|generation| generation.memtables.get(index)).map_or(0, Vec::len);
+            let segments = checkpoint.tables.get(index).cloned().unwrap_or_default();
+            if !segments.is_empty() || gone < old.memtables.len() {
+                state.tables.insert(*index, Arc::new(Table { segments, memtables: old.memtables[gone..].to_vec() }));
+            }
+        }
+        // Freeing the old parts can take a while, so it happens after the locks are released.
+        let _old_checkpoint = std::mem::replace(&mut state.checkpoint, checkpoint);
+        state.export = export.clone();
+        drop((state, writer));
+        before.retire(&self.dir, &export)
+    }
+}
+
+/// Adds the rows that expired before a time to the dead.
+fn expire(source: &impl Source, rows: u32, time: LogTime, dead: &mut RowSet) {
+    if let Some(expiries) = source.source_column(ColumnKey::Expiry) {
+        let expired = |&row: &u32| expiries.values(row).any(|expiry| (expiry as u64) < time.0);
+        (0..rows).filter(expired).for_each(|row| dead.insert(row));
+    }
+}

@@ -1,0 +1,141 @@
+//! The newest rows of a table, in memory and readable as of any epoch.
+//!
+//! Everything here only grows, so the state at an epoch is a prefix, which an [`Extent`] describes. What lies beyond
+//! is invisible, and the writer is free to let readers in when it is halfway through an epoch.
+
+mod flush;
+mod terms;
+
+pub use terms::offset;
+
+use crate::RowId;
+use crate::changes::Changes;
+use crate::column::{Column, ColumnKey};
+use crate::deaths::Deaths;
+use crate::interner::Key;
+use crate::rank::RankWords;
+use bytes::Bytes;
+use epochal_model::{Epoch, Seq};
+use parking_lot::{RwLock, RwLockReadGuard};
+use std::ops::Range;
+use terms::{FREQUENCY_BITS, Selection, Terms};
+
+/// The seqs that one memtable can cover.
+pub const SPAN: u64 = 1 << (u32::BITS - FREQUENCY_BITS);
+
+/// Few enough that a reader who meets the writer waits only some tens of microseconds.
+const TERMS_PER_LOCK: usize = 512;
+
+pub struct Memtable {
+    pub base: Seq,
+    contents: RwLock<Contents>,
+}
+
+#[derive(Default)]
+pub struct Contents {
+    pub ranks: RankWords,
+    pub deaths: Deaths,
+    pub columns: Vec<Column>,
+    pub terms: Terms,
+    /// Slices of the changes, by row. Those past the end are empty.
+    blobs: Vec<Bytes>,
+    blob_bytes: usize,
+    /// The extent after each epoch that changed it.
+    extents: Vec<(Epoch, Extent)>,
+}
+
+/// How much of a memtable there was at some epoch.
+#[derive(Clone, Copy, Default)]
+pub struct Extent {
+    /// One more than the last row's offset.
+    pub span: u32,
+    pub undos: u32,
+}
+
+impl Memtable {
+    pub fn new(base: Seq) -> Memtable {
+        Memtable { base, contents: RwLock::default() }
+    }
+
+    pub fn read(&self) -> RwLockReadGuard<'_, Contents> {
+        self.contents.read()
+    }
+
+    /// Adds some of the rows of some changes, which must be within the span, and the counts if asked to. Returns the
+    /// memory that this took.
+    pub fn insert(&self, epoch: Epoch, changes: &Changes<'_>, rows: Range<u32>, counts: bool) -> usize {
+        let mut contents = self.contents.write();
+        let bytes_before = contents.bytes();
+        let earlier_undos = contents.extent(Epoch(epoch.0 - 1)).undos;
+        let span = match rows.clone().next_back() {
+            Some(last) => (changes.seqs[last as usize] - self.base) as u32 + 1,
+            None => contents.extent(epoch).span,
+        };
+        contents.insert_rows(self.base, changes, rows.clone());
+        drop(contents);
+
+        let selection = Selection { changes, rows, base: self.base, counts, earlier_undos };
+        for terms in changes.terms.chunks(TERMS_PER_LOCK) {
+            self.contents.write().terms.insert(terms, &selection);
+        }
+
+        let mut contents = self.contents.write();
+        let extent = Extent { span, undos: contents.terms.undos() };
+        contents.extents.pop_if(|(last, _)| *last == epoch);
+        contents.extents.push((epoch, extent));
+        contents.bytes() - bytes_before
+    }
+
+    /// Kills those of these rows that are here. None of the seqs is below the base.
+    pub fn kill(&self, seqs: &[Seq], epoch: Epoch) {
+        let contents = self.read();
+        for row in seqs.iter().filter_map(|seq| contents.ranks.row(u32::try_from(seq - self.base).ok()?)) {
+            contents.deaths.kill(row, epoch);
+        }
+    }
+}
+
+impl Contents {
+    pub fn extent(&self, epoch: Epoch) -> Extent {
+        let later = self.extents.partition_point(|(after, _)| *after <= epoch);
+        self.extents[..later].last().map(|(_, extent)| *extent).unwrap_or_default()
+    }
+
+    /// The place of a column, which never changes.
+    pub fn column(&self, key: ColumnKey) -> Option<usize> {
+        self.columns.iter().position(|column| column.key == key)
+    }
+
+    pub fn blob(&self, row: RowId) -> Bytes {
+        self.blobs.get(row as usize).cloned().unwrap_or_default()
+    }
+
+    fn insert_rows(&mut self, base: Seq, changes: &Changes<'_>, rows: Range<u32>) {
+        let first = self.ranks.rows;
+        for row in rows.clone() {
+            if let Some(blob) = changes.blobs.get(row as usize) {
+                self.blobs.resize(self.ranks.rows as usize, Bytes::new());
+                self.blobs.push(blob.clone());
+                self.blob_bytes += blob.len();
+            }
+            self.ranks.push((changes.seqs[row as usize] - base) as u32);
+        }
+        self.deaths.grow(self.ranks.rows);
+        for change in &changes.columns {
+            let column = Column::entry(&mut self.columns, change.key);
+            let ordinals: Vec<u32> =
+                change.keywords.iter().map(|text| column.keywords.intern(Key::new(text))).collect();
+            for &(row, value) in change.cells.iter().filter(|(row, _)| rows.contains(row)) {
+                let value = if ordinals.is_empty() { value } else { ordinals[value as usize].into() };
+                column.push(first + row - rows.start, value);
+            }
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        let rows = size_of_val(&self.ranks.words[..]) + size_of::<u32>() * self.ranks.rows as usize;
+        let columns: usize = self.columns.iter().map(Column::bytes).sum();
+        let blobs = size_of_val(&self.blobs[..]) + self.blob_bytes;
+        rows + columns + blobs + self.terms.bytes() + size_of_val(&self.extents[..])
+    }
+}

@@ -1,0 +1,53 @@
+//! From a seq to its row.
+//!
+//! A part knows a seq by its *offset* from the part's base. A table lacks some seqs, and loses more to merges, so a
+//! row is the offset's rank among those present.
+
+use crate::RowId;
+
+/// The offsets that one word covers.
+pub const WORD_SPAN: u32 = 32;
+
+/// Ranks with one memory access. A word's low half has a bit for each of its offsets, and its high half counts the
+/// rows before them.
+#[derive(Default)]
+pub struct RankWords {
+    pub words: Vec<u64>,
+    pub rows: u32,
+}
+
+impl RankWords {
+    /// Adds a row, at an offset beyond all the others.
+    pub fn push(&mut self, offset: u32) {
+        let word = (offset / WORD_SPAN) as usize;
+        self.words.resize(word + 1, u64::from(self.rows) << 32);
+        self.words[word] |= 1 << (offset % WORD_SPAN);
+        self.rows += 1;
+    }
+
+    #[inline]
+    pub fn row(&self, offset: u32) -> Option<RowId> {
+        row_in_word(*self.words.get((offset / WORD_SPAN) as usize)?, offset)
+    }
+}
+
+/// The row at an offset, given the word that covers it.
+#[inline]
+pub fn row_in_word(word: u64, offset: u32) -> Option<RowId> {
+    let (present, bit) = (word as u32, 1 << (offset % WORD_SPAN));
+    (present & bit != 0).then_some((word >> 32) as u32 + (present & (bit - 1)).count_ones())
+}
+
+/// The offsets that are present in these words, ascending.
+pub fn offsets(words: impl Iterator<Item = u64>) -> impl Iterator<Item = u32> {
+    words.enumerate().flat_map(|(place, word)| ones(word & 0xffff_ffff).map(move |bit| place as u32 * WORD_SPAN + bit))
+}
+
+/// The positions of a word's set bits, ascending.
+pub fn ones(mut word: u64) -> impl Iterator<Item = u32> {
+    std::iter::from_fn(move || {
+        let bit = word.trailing_zeros();
+        word &= word.checked_sub(1)?;
+        Some(bit)
+    })
+}

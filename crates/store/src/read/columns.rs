@@ -1,0 +1,143 @@
+//! Gathering columns.
+
+use super::part::Kind;
+use crate::column::{Bounds, Column, ColumnKey};
+use crate::memtable::Memtable;
+use crate::segment::{Cells, SourceColumn};
+use crate::{Key, RowId};
+
+/// How many rows ahead a gather starts its cache misses.
+const AHEAD: usize = 16;
+
+/// One part's numbers in one column. A segment keeps a row's columns together, so that after one gather the same
+/// rows' other columns are in the cache.
+#[derive(Clone, Copy)]
+pub struct Numbers<'a>(Of<'a>);
+
+#[derive(Clone, Copy)]
+enum Of<'a> {
+    Segment(Cells<'a>),
+    /// With the column's place.
+    Memtable(&'a Memtable, usize),
+}
+
+impl<'a> Numbers<'a> {
+    pub(super) fn new(part: Kind<'a>, key: ColumnKey) -> Option<Numbers<'a>> {
+        Some(Numbers(match part {
+            Kind::Segment(segment, _) => Of::Segment(segment.rows.column(key)?),
+            Kind::Memtable(memtable, _) => Of::Memtable(memtable, memtable.read().column(key)?),
+        }))
+    }
+
+    /// The bounds of the whole part.
+    pub fn bounds(&self) -> Bounds {
+        match self.0 {
+            Of::Segment(cells) => cells.layout.bounds,
+            Of::Memtable(memtable, place) => {
+                let contents = memtable.read();
+                contents.columns[place].bounds(contents.ranks.rows)
+            }
+        }
+    }
+
+    /// Whether a row may have several numbers. If not, [`lowest`](Self::lowest) tells everything.
+    pub fn is_multi_valued(&self) -> bool {
+        self.either(|cells| cells.layout.list.is_some(), Column::is_multi_valued)
+    }
+
+    /// Replaces `out` with each row's first number.
+    pub fn lowest(&self, rows: &[RowId], out: &mut Vec<Option<i64>>) {
+        self.pick(rows, out, false);
+    }
+
+    /// Replaces `out` with each row's last number.
+    pub fn highest(&self, rows: &[RowId], out: &mut Vec<Option<i64>>) {
+        self.pick(rows, out, true);
+    }
+
+    /// Visits every number of these rows in order, with its row's place among them.
+    pub fn each(&self, rows: &[RowId], mut each: impl FnMut(usize, i64)) {
+        match self.0 {
+            Of::Segment(cells) => {
+                for (place, row) in prefetched(cells, rows).enumerate() {
+                    cells.values(row).for_each(|value| each(place, value));
+                }
+            }
+            Of::Memtable(memtable, column) => {
+                let column = &memtable.read().columns[column];
+                for (place, &row) in rows.iter().enumerate() {
+                    column.of(row).iter().for_each(|&value| each(place, value));
+                }
+            }
+        }
+    }
+
+    fn pick(&self, rows: &[RowId], out: &mut Vec<Option<i64>>, last: bool) {
+        out.clear();
+        match self.0 {
+            Of::Segment(cells) if cells.layout.list.is_none() => {
+                out.extend(prefetched(cells, rows).map(|row| cells.single(row)));
+            }
+            Of::Segment(cells) => {
+                let values = prefetched(cells, rows).map(|row| cells.values(row));
+                out.extend(values.map(|mut values| if last { values.last() } else { values.next() }));
+            }
+            Of::Memtable(memtable, column) => {
+                let column = &memtable.read().columns[column];
+                let values = rows.iter().map(|&row| column.of(row));
+                out.extend(values.map(|values| if last { values.last() } else { values.first() }.copied()));
+            }
+        }
+    }
+
+    fn either<T>(&self, segment: impl FnOnce(Cells<'a>) -> T, memtable: impl FnOnce(&Column) -> T) -> T {
+        match self.0 {
+            Of::Segment(cells) => segment(cells),
+            Of::Memtable(table, place) => memtable(&table.read().columns[place]),
+        }
+    }
+}
+
+fn prefetched(cells: Cells<'_>, rows: &[RowId]) -> impl Iterator<Item = RowId> {
+    rows.iter().take(AHEAD).for_each(|&row| cells.prefetch(row));
+    rows.iter().enumerate().map(move |(place, &row)| {
+        if let Some(&ahead) = rows.get(place + AHEAD) {
+            cells.prefetch(ahead);
+        }
+        row
+    })
+}
+
+/// One part's keywords in one column. The part numbers them, so that rows can be compared and counted by ordinal.
+#[derive(Clone, Copy)]
+pub struct Keywords<'a>(pub(super) Numbers<'a>);
+
+impl<'a> Keywords<'a> {
+    /// The rows' ordinals, in the order in which their keywords were written.
+    pub fn ordinals(&self) -> Numbers<'a> {
+        self.0
+    }
+
+    /// A number above every ordinal of the snapshot's rows.
+    pub fn distinct(&self) -> usize {
+        self.0.either(|cells| cells.distinct(), |column| column.keywords.len())
+    }
+
+    /// Whether ordinals sort as their keywords do.
+    pub fn is_sorted(&self) -> bool {
+        matches!(self.0.0, Of::Segment(_))
+    }
+
+    /// A keyword's ordinal, unless no row here has it.
+    pub fn ordinal(&self, keyword: &[u8]) -> Option<u32> {
+        self.0.either(|cells| cells.ordinal(keyword), |column| column.keywords.find(Key::new(keyword)))
+    }
+
+    /// Appends an ordinal's keyword.
+    pub fn keyword(&self, ordinal: u32, out: &mut Vec<u8>) {
+        match self.0.0 {
+            Of::Segment(cells) => out.extend_from_slice(cells.keyword(ordinal)),
+            Of::Memtable(table, place) => out.extend_from_slice(table.read().columns[place].keywords.text(ordinal)),
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Reading a table as of one epoch.
+//!
+//! Calls take batches, so that cache misses overlap and a memtable is locked once for many rows. It stays locked
+//! during a callback, which therefore must not call the store.
+
+mod columns;
+mod part;
+mod postings;
+
+pub use columns::{Keywords, Numbers};
+pub use part::Part;
+pub use postings::{BlockBounds, Postings};
+
+use crate::memtable::Extent;
+use crate::store::Table;
+use crate::{Key, RowId};
+use epochal_model::{ColumnId, Epoch, Seq};
+use part::Kind;
+use smallvec::SmallVec;
+use std::sync::Arc;
+
+/// One index's rows and counts at one epoch. It stays right for as long as it is held.
+pub struct Snapshot {
+    table: Arc<Table>,
+    epoch: Epoch,
+    /// Of each of the table's memtables.
+    extents: SmallVec<[Extent; 6]>,
+}
+
+impl Snapshot {
+    pub(crate) fn new(table: Arc<Table>, epoch: Epoch) -> Snapshot {
+        let extents = table.memtables.iter().map(|memtable| memtable.read().extent(epoch)).collect();
+        Snapshot { table, epoch, extents }
+    }
+
+    /// The epoch shown.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
+    /// The parts, whose ranges of seqs ascend and do not overlap. Replicas cut a table into different parts, so only
+    /// seqs and terms mean anything outside a snapshot.
+    pub fn parts(&self) -> impl DoubleEndedIterator<Item = Part<'_>> + ExactSizeIterator {
+        let Table { segments, memtables } = &*self.table;
+        (0..segments.len() + memtables.len()).map(|place| {
+            let kind = match place.checked_sub(segments.len()) {
+                None => Kind::Segment(&segments[place].segment, &segments[place].dead),
+                Some(place) => Kind::Memtable(&memtables[place], self.extents[place]),
+            };
+            Part { kind, epoch: self.epoch }
+        })
+    }
+
+    /// A term's count, exactly.
+    pub fn count(&self, term: &[u8]) -> i64 {
+        let key = self.key(term);
+        self.parts().fold(0, |sum, part| sum.wrapping_add(part.net(key)))
+    }
+
+    /// The newest living row that has a term.
+    pub fn find(&self, term: &[u8]) -> Option<Row<'_>> {
+        let key = self.key(term);
+        self.parts().rev().find_map(|part| part.postings(key)?.find_last(|seq| Row::find(part, seq)))
+    }
+
+    /// A row, if it is alive.
+    pub fn row(&self, seq: Seq) -> Option<Row<'_>> {
+        Row::find(self.parts().find(|part| part.seqs().contains(&seq))?, seq)
+    }
+
+    /// Hashes a term, and starts looking for it in all the segments at once.
+    fn key<'a>(&self, term: &'a [u8]) -> Key<'a> {
+        let key = Key::new(term);
+        self.table.segments.iter().for_each(|settled| settled.segment.prefetch(key));
+        key
+    }
+}
+
+/// One living row.
+#[derive(Clone, Copy)]
+pub struct Row<'a> {
+    part: Part<'a>,
+    row: RowId,
+    seq: Seq,
+}
+
+impl<'a> Row<'a> {
+    fn find(part: Part<'a>, seq: Seq) -> Option<Row<'a>> {
+        part.row(seq).map(|row| Row { part, row, seq })
+    }
+
+    /// Its seq.
+    pub fn seq(&self) -> Seq {
+        self.seq
+    }
+
+    /// Its first number in a column.
+    pub fn number(&self, column: ColumnId) -> Option<i64> {
+        let mut first = None;
+        self.part.numbers(column)?.each(&[self.row], |_, value| first = first.or(Some(value)));
+        first
+    }
+
+    /// Appends its blob.
+    pub fn blob(&self, out: &mut Vec<u8>) {
+        match self.part.kind {
+            Kind::Segment(segment, _) => segment.rows.blob(self.row, out),
+            Kind::Memtable(memtable, _) => {
+                // A blob can be huge, so it is copied after the lock is released.
+                let blob = memtable.read().blob(self.row);
+                out.extend_from_slice(&blob);
+            }
+        }
+    }
+}

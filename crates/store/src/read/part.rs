@@ -1,0 +1,133 @@
+//! One part of a snapshot.
+
+use super::{Keywords, Numbers, Postings};
+use crate::column::ColumnKey;
+use crate::deaths::RowSet;
+use crate::memtable::{Contents, Extent, Memtable, offset};
+use crate::segment::Segment;
+use crate::{Key, RowId};
+use epochal_model::{ColumnId, Epoch, Seq};
+use std::ops::{Bound, Range, RangeBounds};
+
+/// The rows of a snapshot in one range of seqs.
+#[derive(Clone, Copy)]
+pub struct Part<'a> {
+    pub(super) kind: Kind<'a>,
+    pub(super) epoch: Epoch,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Kind<'a> {
+    /// With its settled deaths.
+    Segment(&'a Segment, &'a RowSet),
+    Memtable(&'a Memtable, Extent),
+}
+
+impl<'a> Part<'a> {
+    /// A range that covers its rows. It is empty if the part only carries counts.
+    #[inline]
+    pub fn seqs(&self) -> Range<Seq> {
+        match self.kind {
+            Kind::Segment(segment, _) => segment.rows.seqs(),
+            Kind::Memtable(memtable, extent) => memtable.base..memtable.base + Seq::from(extent.span),
+        }
+    }
+
+    /// A term's postings, if it has any here. They include dead rows, but none born after the snapshot.
+    pub fn postings(&self, key: Key<'_>) -> Option<Postings<'a>> {
+        match self.kind {
+            Kind::Segment(segment, _) => segment.list(key).map(Postings::of_segment),
+            Kind::Memtable(memtable, extent) => Postings::of_memtable(memtable, extent, key),
+        }
+    }
+
+    /// Replaces `out` with the row of each seq, where it is in this part and alive.
+    pub fn rows(&self, seqs: &[Seq], out: &mut Vec<Option<RowId>>) {
+        out.clear();
+        match self.kind {
+            Kind::Segment(segment, dead) => {
+                segment.rows.find_all(seqs, out);
+                for row in out {
+                    *row = row.filter(|&row| self.lives_in(segment, dead, row));
+                }
+            }
+            Kind::Memtable(memtable, _) => {
+                let contents = memtable.read();
+                out.extend(seqs.iter().map(|&seq| self.row_in(&contents, seq)));
+            }
+        }
+    }
+
+    /// A column of numbers, unless no row here has any in it.
+    pub fn numbers(&self, column: ColumnId) -> Option<Numbers<'a>> {
+        Numbers::new(self.kind, ColumnKey::Numbers(column))
+    }
+
+    /// A column of keywords, unless no row here has any in it.
+    pub fn keywords(&self, column: ColumnId) -> Option<Keywords<'a>> {
+        Numbers::new(self.kind, ColumnKey::Keywords(column)).map(Keywords)
+    }
+
+    /// Visits the terms in a range that have postings here, in order, until `each` returns false. A memtable has to
+    /// look at all its terms for this.
+    pub fn terms(&self, from: Bound<&[u8]>, to: Bound<&[u8]>, mut each: impl FnMut(&[u8]) -> bool) {
+        let reached = |term: &[u8]| RangeBounds::<[u8]>::contains(&(from, Bound::Unbounded), term);
+        let within = |term: &[u8]| RangeBounds::<[u8]>::contains(&(Bound::Unbounded, to), term);
+        match self.kind {
+            Kind::Segment(segment, _) => {
+                let (Bound::Included(start) | Bound::Excluded(start)) = from else {
+                    return segment.terms_near(&[], |term| within(term) && each(term));
+                };
+                segment.terms_near(start, |term| !reached(term) || (within(term) && each(term)));
+            }
+            Kind::Memtable(memtable, extent) => {
+                let (mut text, mut found) = (Vec::new(), Vec::new());
+                let len = memtable.read().terms.dictionary.len() as u32;
+                // Between stretches, the writer gets its turn.
+                for first in (0..len).step_by(4096) {
+                    let terms = &memtable.read().terms;
+                    for id in first..len.min(first + 4096) {
+                        let term = terms.dictionary.text(id);
+                        let visible = || terms.list(id).first().is_some_and(|&oldest| offset(oldest) < extent.span);
+                        if reached(term) && within(term) && visible() {
+                            found.push(text.len()..text.len() + term.len());
+                            text.extend_from_slice(term);
+                        }
+                    }
+                }
+                found.sort_unstable_by_key(|term| &text[term.clone()]);
+                found.into_iter().all(|term| each(&text[term]));
+            }
+        }
+    }
+
+    /// This part's share of a term's count.
+    pub(super) fn net(&self, key: Key<'_>) -> i64 {
+        match self.kind {
+            Kind::Segment(segment, _) => segment.net(key),
+            Kind::Memtable(memtable, extent) => {
+                let terms = &memtable.read().terms;
+                terms.dictionary.find(key).map_or(0, |id| terms.net(id, extent.undos))
+            }
+        }
+    }
+
+    pub(super) fn row(&self, seq: Seq) -> Option<RowId> {
+        match self.kind {
+            Kind::Segment(segment, dead) => segment.rows.find(seq).filter(|&row| self.lives_in(segment, dead, row)),
+            Kind::Memtable(memtable, _) => self.row_in(&memtable.read(), seq),
+        }
+    }
+
+    #[inline]
+    fn lives_in(&self, segment: &Segment, dead: &RowSet, row: RowId) -> bool {
+        !dead.contains(row) && !segment.deaths.is_dead(row, self.epoch)
+    }
+
+    #[inline]
+    fn row_in(&self, contents: &Contents, seq: Seq) -> Option<RowId> {
+        let seqs = self.seqs();
+        let row = contents.ranks.row(seqs.contains(&seq).then(|| (seq - seqs.start) as u32)?)?;
+        (!contents.deaths.is_dead(row, self.epoch)).then_some(row)
+    }
+}

@@ -1,0 +1,197 @@
+//! Reading and probing posting lists.
+
+use crate::codec::{bisect, gallop};
+use crate::column::{Bounds, ColumnKey};
+use crate::memtable::{Extent, Memtable, offset};
+use crate::segment::{Decoded, List, ListBounds};
+use crate::{BLOCK, Key};
+use epochal_model::{ColumnId, Seq};
+use std::ops::Range;
+
+/// One term's postings in one part, in blocks of [`BLOCK`]. There is at least one.
+#[derive(Clone, Copy)]
+pub struct Postings<'a> {
+    of: Of<'a>,
+    base: Seq,
+    end: Seq,
+    len: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Of<'a> {
+    Segment(List<'a>),
+    Memtable { memtable: &'a Memtable, term: u32, max_frequency: u32 },
+}
+
+#[allow(clippy::len_without_is_empty, reason = "it is never empty")]
+impl<'a> Postings<'a> {
+    pub(super) fn of_segment(list: List<'a>) -> Postings<'a> {
+        let Range { start: base, end } = list.rows.seqs();
+        Postings { of: Of::Segment(list), base, end, len: list.len }
+    }
+
+    pub(super) fn of_memtable(memtable: &'a Memtable, extent: Extent, key: Key<'_>) -> Option<Postings<'a>> {
+        let terms = &memtable.read().terms;
+        let term = terms.dictionary.find(key)?;
+        let list = terms.list(term);
+        // Snapshots are mostly fresh, so few postings are too new for them.
+        let len = list.len() - gallop(0, list.len(), |back| offset(list[list.len() - 1 - back]) >= extent.span);
+        let of = Of::Memtable { memtable, term, max_frequency: terms.dictionary.value(term).max_frequency };
+        (len > 0).then_some(Postings { of, base: memtable.base, end: memtable.base + Seq::from(extent.span), len })
+    }
+
+    /// The number of postings, those of dead rows included.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// The number of blocks.
+    #[inline]
+    pub fn blocks(&self) -> usize {
+        self.len.div_ceil(BLOCK)
+    }
+
+    /// The first block whose last seq is this one or later, or else the number of blocks.
+    pub fn seek(&self, seq: Seq) -> usize {
+        if seq <= self.base {
+            0
+        } else if seq >= self.end {
+            self.blocks()
+        } else {
+            bisect(0, self.blocks(), |block| self.last(block) < seq)
+        }
+    }
+
+    /// A block's last seq.
+    #[inline]
+    pub fn last(&self, block: usize) -> Seq {
+        self.seq(match self.of {
+            Of::Segment(list) => list.last(block),
+            Of::Memtable { memtable, term, .. } => offset(memtable.read().terms.list(term)[self.places(block).end - 1]),
+        })
+    }
+
+    /// Appends a block's seqs.
+    pub fn decode(&self, block: usize, seqs: &mut Vec<Seq>) {
+        seqs.extend(self.offsets(block, &mut [0; BLOCK]).iter().map(|&offset| self.seq(offset)));
+    }
+
+    /// Appends a block's frequencies.
+    pub fn frequencies(&self, block: usize, out: &mut Vec<u32>) {
+        match self.of {
+            Of::Segment(list) => out.extend(list.frequencies(block)),
+            Of::Memtable { memtable, term, .. } => {
+                let terms = &memtable.read().terms;
+                out.extend(terms.list(term)[self.places(block)].iter().map(|&posting| terms.frequency(term, posting)));
+            }
+        }
+    }
+
+    /// No frequency in a block is higher than this.
+    #[inline]
+    pub fn max_frequency(&self, block: usize) -> u32 {
+        match self.of {
+            Of::Segment(list) => list.max_frequency(block),
+            Of::Memtable { max_frequency, .. } => max_frequency,
+        }
+    }
+
+    /// The bounds of each block in a column of numbers.
+    pub fn bounds(&self, column: ColumnId) -> BlockBounds<'a> {
+        let key = ColumnKey::Numbers(column);
+        let (blocks, part) = match self.of {
+            Of::Segment(list) => (list.bounds(key), list.rows.column(key).map(|cells| cells.layout.bounds)),
+            Of::Memtable { memtable, .. } => {
+                let contents = memtable.read();
+                (None, contents.column(key).map(|place| contents.columns[place].bounds(contents.ranks.rows)))
+            }
+        };
+        BlockBounds { blocks, part: part.unwrap_or(Bounds::ABSENT) }
+    }
+
+    /// For each of these ascending seqs that is in the list, dead or alive, sets the same place of `out` to its
+    /// frequency. Other places are left alone, so one buffer serves for all parts.
+    pub fn probe(&self, seqs: &[Seq], out: &mut [u32]) {
+        let within = self.within(seqs);
+        let out = &mut out[within.clone()];
+        self.search(&seqs[within], |place, frequency| out[place] = frequency);
+    }
+
+    /// Like [`probe`](Self::probe), but only sets `true`, which is much faster for a very common term.
+    pub fn contains(&self, seqs: &[Seq], out: &mut [bool]) {
+        let within = self.within(seqs);
+        let (seqs, out) = (&seqs[within.clone()], &mut out[within]);
+        match self.of {
+            Of::Segment(list) => list.contains(seqs, |place| out[place] = true),
+            Of::Memtable { .. } => self.search(seqs, |place, _| out[place] = true),
+        }
+    }
+
+    /// Tries the seqs from the last to the first.
+    pub(super) fn find_last<T>(&self, mut each: impl FnMut(Seq) -> Option<T>) -> Option<T> {
+        let mut decoded = [0; BLOCK];
+        let mut blocks = (0..self.blocks()).rev();
+        blocks.find_map(|block| self.offsets(block, &mut decoded).iter().rev().find_map(|&at| each(self.seq(at))))
+    }
+
+    fn search(&self, seqs: &[Seq], mut found: impl FnMut(usize, u32)) {
+        match self.of {
+            _ if seqs.is_empty() => {}
+            Of::Segment(list) => list.probe(seqs, found),
+            Of::Memtable { memtable, term, .. } => {
+                let terms = &memtable.read().terms;
+                let (list, mut at) = (&terms.list(term)[..self.len], 0);
+                for (place, wanted) in seqs.iter().map(|seq| (seq - self.base) as u32).enumerate() {
+                    at = gallop(at, list.len(), |at| offset(list[at]) < wanted);
+                    match list.get(at) {
+                        Some(&posting) if offset(posting) == wanted => found(place, terms.frequency(term, posting)),
+                        Some(_) => {}
+                        None => break,
+                    }
+                }
+            }
+        }
+    }
+
+    fn offsets<'b>(&self, block: usize, out: &'b mut Decoded) -> &'b [u32] {
+        match self.of {
+            Of::Segment(list) => list.decode(block, out),
+            Of::Memtable { memtable, term, .. } => {
+                let terms = &memtable.read().terms;
+                let postings = &terms.list(term)[self.places(block)];
+                out.iter_mut().zip(postings).for_each(|(out, &posting)| *out = offset(posting));
+                &out[..postings.len()]
+            }
+        }
+    }
+
+    /// The places of the seqs that are within the part.
+    fn within(&self, seqs: &[Seq]) -> Range<usize> {
+        seqs.partition_point(|&seq| seq < self.base)..seqs.partition_point(|&seq| seq < self.end)
+    }
+
+    fn places(&self, block: usize) -> Range<usize> {
+        block * BLOCK..self.len.min((block + 1) * BLOCK)
+    }
+
+    #[inline]
+    fn seq(&self, offset: u32) -> Seq {
+        self.base + Seq::from(offset)
+    }
+}
+
+/// The bounds of a list's blocks in one column.
+#[derive(Clone, Copy)]
+pub struct BlockBounds<'a> {
+    blocks: Option<ListBounds<'a>>,
+    part: Bounds,
+}
+
+impl BlockBounds<'_> {
+    /// A block's bounds. For short lists and in memtables, they are those of the whole part.
+    #[inline]
+    pub fn get(&self, block: usize) -> Bounds {
+        self.blocks.map_or(self.part, |blocks| blocks.get(block))
+    }
+}

@@ -1,0 +1,103 @@
+//! A block: up to 128 postings.
+//!
+//! ```text
+//! block = (has frequencies << 7 | bits for a gap):u8 (bits for a frequency):u8? gaps frequencies
+//! ```
+//!
+//! A gap is the number of offsets skipped since the previous posting. A full block's gaps are packed for SIMD, in
+//! the layout of `BitPacker4x`. A shorter block's gaps, and all frequencies (less one), are packed lowest bit first.
+
+use crate::BLOCK;
+use crate::codec::u64_at;
+use bitpacking::{BitPacker, BitPacker4x};
+
+const HAS_FREQUENCIES: u8 = 1 << 7;
+
+/// Room for a block's offsets.
+pub type Decoded = [u32; BLOCK];
+
+/// Appends a block. `previous` is the last offset of the block before.
+pub fn put(out: &mut Vec<u8>, previous: Option<u32>, offsets: &[u32], frequencies: &[u32]) {
+    let gaps = || {
+        let mut last = previous.unwrap_or(u32::MAX);
+        offsets.iter().map(move |&offset| offset.wrapping_sub(std::mem::replace(&mut last, offset)).wrapping_sub(1))
+    };
+    let repeats = || frequencies.iter().map(|frequency| frequency - 1);
+    let (gap_bits, frequency_bits) = (bits_for(gaps()), bits_for(repeats()));
+    match frequency_bits {
+        0 => out.push(gap_bits),
+        _ => out.extend([HAS_FREQUENCIES | gap_bits, frequency_bits]),
+    }
+    if offsets.len() == BLOCK {
+        let start = out.len();
+        out.resize(start + BitPacker4x::compressed_block_size(gap_bits), 0);
+        BitPacker4x::new().compress_strictly_sorted(previous, offsets, &mut out[start..], gap_bits);
+    } else {
+        pack(out, gaps(), gap_bits);
+    }
+    if frequency_bits > 0 {
+        pack(out, repeats(), frequency_bits);
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Block<'a> {
+    /// The file, from the gaps on.
+    bytes: &'a [u8],
+    pub len: usize,
+    gap_bits: u8,
+    frequency_bits: u8,
+}
+
+impl<'a> Block<'a> {
+    #[inline]
+    pub fn new(bytes: &'a [u8], len: usize) -> Block<'a> {
+        let has_frequencies = bytes[0] & HAS_FREQUENCIES != 0;
+        let (gap_bits, frequency_bits) = (bytes[0] & !HAS_FREQUENCIES, if has_frequencies { bytes[1] } else { 0 });
+        Block { bytes: &bytes[1 + usize::from(has_frequencies)..], len, gap_bits, frequency_bits }
+    }
+
+    #[inline]
+    pub fn decode(&self, previous: Option<u32>, out: &mut Decoded) {
+        if self.len == BLOCK {
+            BitPacker4x::new().decompress_strictly_sorted(previous, self.bytes, out, self.gap_bits);
+        } else {
+            let mut last = previous.unwrap_or(u32::MAX);
+            for (place, offset) in out[..self.len].iter_mut().enumerate() {
+                last = last.wrapping_add(unpack(self.bytes, place, self.gap_bits) + 1);
+                *offset = last;
+            }
+        }
+    }
+
+    #[inline]
+    pub fn frequency(&self, place: usize) -> u32 {
+        match self.frequency_bits {
+            0 => 1,
+            bits => 1 + unpack(&self.bytes[(self.len * usize::from(self.gap_bits)).div_ceil(8)..], place, bits),
+        }
+    }
+}
+
+fn bits_for(values: impl Iterator<Item = u32>) -> u8 {
+    (u32::BITS - values.fold(0, |all, value| all | value).leading_zeros()) as u8
+}
+
+fn pack(out: &mut Vec<u8>, values: impl Iterator<Item = u32>, bits: u8) {
+    let (mut pending, mut filled) = (0u64, 0);
+    for value in values {
+        pending |= u64::from(value) << filled;
+        filled += bits;
+        if filled >= 32 {
+            out.extend((pending as u32).to_le_bytes());
+            (pending, filled) = (pending >> 32, filled - 32);
+        }
+    }
+    out.extend(&pending.to_le_bytes()[..filled.div_ceil(8).into()]);
+}
+
+#[inline]
+fn unpack(bytes: &[u8], place: usize, bits: u8) -> u32 {
+    let bit = place * usize::from(bits);
+    (u64_at(bytes, bit / 8) >> (bit % 8) & ((1 << bits) - 1)) as u32
+}

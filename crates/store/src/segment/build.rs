@@ -1,0 +1,82 @@
+//! Writes a segment from other parts. A flush and a merge differ only in their [`Source`].
+//!
+//! The sources' seqs ascend and do not overlap, so rows and postings are simply concatenated. Nothing is held in
+//! memory but one compressed list, the distinct keywords, and a few bytes for each row and term.
+
+use super::dictionary::{Dictionary, DictionaryWriter};
+use super::{Segment, file::Output, file_names, list::ListWriter, rows::Rows, rows_writer};
+use crate::{RowId, column::ColumnKey, deaths::RowSet};
+use epochal_model::Seq;
+use epochal_platform::Dir;
+use std::{io, sync::atomic::AtomicBool};
+
+/// A part that no longer grows.
+pub trait Source {
+    /// Each row's offset.
+    fn offsets(&self) -> impl Iterator<Item = u32>;
+    fn column_keys(&self) -> impl Iterator<Item = ColumnKey>;
+    fn source_column(&self, key: ColumnKey) -> Option<impl SourceColumn<'_>>;
+    fn append_blob(&self, row: RowId, out: &mut Vec<u8>);
+    fn source_terms(&self) -> impl SourceTerms;
+}
+
+pub trait SourceColumn<'a> {
+    fn values(&self, row: RowId) -> impl ExactSizeIterator<Item = i64>;
+    /// The number of keywords.
+    fn distinct(&self) -> usize;
+    fn keyword(&self, ordinal: u32) -> &'a [u8];
+}
+
+/// A cursor over terms in order, which starts before the first.
+pub trait SourceTerms {
+    /// Moves to the next term, if there is one.
+    fn advance(&mut self) -> bool;
+    fn term(&self) -> &[u8];
+    fn net(&self) -> i64;
+    /// Visits each offset with its frequency.
+    fn postings(&self, each: impl FnMut(u32, u32));
+}
+
+/// A source, and what to take from it.
+pub struct Input<'a, S> {
+    pub source: &'a S,
+    pub base: Seq,
+    pub rows: u32,
+    pub dropped: &'a RowSet,
+}
+
+impl<S> Input<'_, S> {
+    pub fn kept_len(&self) -> u32 {
+        self.rows - self.dropped.len()
+    }
+}
+
+/// Writes and syncs a segment's files, but not their directory. There is at least one input.
+pub fn build<S: Source>(dir: &Dir, id: u64, inputs: &[Input<'_, S>], closed: &AtomicBool) -> io::Result<Segment> {
+    let [rows_name, terms_name] = file_names(id);
+    rows_writer::write(Output::create(dir, &rows_name, closed)?, inputs)?;
+    let rows = Rows::open(dir, &rows_name)?;
+    write_terms(DictionaryWriter::new(Output::create(dir, &terms_name, closed)?), inputs, &rows)?;
+    Ok(Segment::new(id, rows, Dictionary::open(dir, &terms_name)?))
+}
+
+fn write_terms<S: Source>(mut out: DictionaryWriter<'_>, inputs: &[Input<'_, S>], rows: &Rows) -> io::Result<()> {
+    let mut cursors: Vec<_> = inputs.iter().map(|input| (input.base, input.source.source_terms())).collect();
+    cursors.retain_mut(|(_, terms)| terms.advance());
+    let (mut list, mut term) = (ListWriter::new(rows), Vec::new());
+    // There are too few inputs for a heap to pay.
+    while let Some(lowest) = cursors.iter().map(|(_, terms)| terms.term()).min() {
+        lowest.clone_into(&mut term);
+        let mut net: i64 = 0;
+        cursors.retain_mut(|(base, terms)| {
+            if terms.term() != term {
+                return true;
+            }
+            net = net.wrapping_add(terms.net());
+            terms.postings(|offset, frequency| list.offer(*base + Seq::from(offset), frequency));
+            terms.advance()
+        });
+        out.add(&term, |bytes| list.finish(net, bytes))?;
+    }
+    out.finish()
+}

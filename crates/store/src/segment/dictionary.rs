@@ -1,0 +1,225 @@
+//! A segment's terms, in order for merges and ranges, and hashed for lookups.
+//!
+//! ```text
+//! body  = (list* page)* (position of a page)* slot*
+//! page  = (bytes of the lists before it) count entry*          16 entries, but for the last page
+//! entry = front-coded-bytes shape (bytes of its list)?         see `codec`
+//! ```
+//!
+//! A slot is a `u32`: zero, or some bits of a term's hash above the number of its page plus one. Probing is linear.
+//! So a term that is absent usually costs one cache miss, and the table five bytes for each that is present.
+
+use super::file::{self, Array, Output};
+use crate::codec::{Reader, Shape, bisect, common_prefix, fixed_at, prefetch, put_term, put_varint};
+use crate::interner::Key;
+use bytes::Bytes;
+use epochal_platform::Dir;
+use serde::{Deserialize, Serialize};
+use std::{cmp::Ordering, io};
+
+const PAGE_ENTRIES: usize = 16;
+
+#[derive(Serialize, Deserialize)]
+struct Footer {
+    pages: Array,
+    slots: Array,
+}
+
+pub struct Dictionary {
+    pub file: Bytes,
+    footer: Footer,
+}
+
+#[derive(Clone, Copy)]
+pub struct Entry<'a> {
+    pub shape: Shape,
+    /// The file, from the term's list on.
+    pub list: &'a [u8],
+}
+
+/// Where a hash is looked for first.
+fn home(hash: u64, slots: usize) -> usize {
+    ((u128::from(hash) * slots as u128) >> 64) as usize
+}
+
+/// The bits of a slot that number a page.
+fn page_mask(pages: usize) -> u32 {
+    (pages + 1).next_power_of_two() as u32 - 1
+}
+
+impl Dictionary {
+    pub fn open(dir: &Dir, name: &str) -> io::Result<Dictionary> {
+        file::open(dir, name).map(|(file, footer)| Dictionary { file, footer })
+    }
+
+    /// Where in the file `find` looks first.
+    #[inline]
+    pub fn home(&self, key: Key<'_>) -> usize {
+        self.footer.slots.start + 4 * home(key.hash, self.footer.slots.len)
+    }
+
+    pub fn find(&self, key: Key<'_>) -> Option<Entry<'_>> {
+        let Footer { pages, slots } = self.footer;
+        let (mask, mut at) = (page_mask(pages.len), home(key.hash, slots.len));
+        loop {
+            let slot = fixed_at(&self.file, slots.start + 4 * at, 4) as u32;
+            let page = (slot & mask).checked_sub(1)?;
+            if (slot ^ key.hash as u32) & !mask == 0
+                && let Some(entry) = self.page(page as usize).and_then(|page| page.find(key.bytes))
+            {
+                return Some(entry);
+            }
+            at = if at + 1 < slots.len { at + 1 } else { 0 };
+        }
+    }
+
+    /// A cursor that will come to the first term at or after this one within a page.
+    pub fn cursor_near(&self, term: &[u8]) -> Cursor<'_> {
+        let begins_by =
+            |page| self.page(page).and_then(|mut page| page.next()).is_some_and(|(_, first, _)| first <= term);
+        let next_page = bisect(0, self.footer.pages.len, begins_by).saturating_sub(1);
+        let entry = Entry { shape: Shape::List { len: 0, net: 0 }, list: &[] };
+        Cursor { dictionary: self, page: None, next_page, term: Vec::new(), entry }
+    }
+
+    #[inline]
+    fn page(&self, page: usize) -> Option<Page<'_>> {
+        let start = (page < self.footer.pages.len).then(|| self.footer.pages.get(&self.file, page))? as usize;
+        (1..3).for_each(|line| prefetch(&self.file, start + 64 * line));
+        let mut entries = Reader(&self.file[start..]);
+        let lists = &self.file[start - entries.varint()? as usize..];
+        Some(Page { left: entries.byte()?, entries, lists })
+    }
+}
+
+struct Page<'a> {
+    left: u8,
+    entries: Reader<'a>,
+    lists: &'a [u8],
+}
+
+impl<'a> Page<'a> {
+    /// The next entry, after how much its term shares with the previous one and the rest of the term.
+    #[inline]
+    fn next(&mut self) -> Option<(usize, &'a [u8], Entry<'a>)> {
+        self.left = self.left.checked_sub(1)?;
+        let (shared, rest) = self.entries.term()?;
+        let entry = Entry { shape: self.entries.shape()?, list: self.lists };
+        if let Shape::List { len: 1.., .. } = entry.shape {
+            self.lists = &self.lists[self.entries.varint()? as usize..];
+        }
+        Some((shared, rest, entry))
+    }
+
+    /// Finds a term without rebuilding those before it.
+    #[inline]
+    fn find(mut self, term: &[u8]) -> Option<Entry<'a>> {
+        // How much of the term the previous entry had.
+        let mut matched = 0;
+        loop {
+            let (shared, rest, entry) = self.next()?;
+            match shared.cmp(&matched) {
+                Ordering::Less => return None,
+                Ordering::Greater => {}
+                Ordering::Equal => {
+                    let more = common_prefix(rest, &term[matched..]);
+                    matched += more;
+                    if more == rest.len() && matched == term.len() {
+                        return Some(entry);
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Walks through the terms in order. It starts before its first.
+pub struct Cursor<'a> {
+    pub term: Vec<u8>,
+    pub entry: Entry<'a>,
+    dictionary: &'a Dictionary,
+    page: Option<Page<'a>>,
+    next_page: usize,
+}
+
+impl Cursor<'_> {
+    pub fn advance(&mut self) -> bool {
+        if self.page.as_ref().is_none_or(|page| page.left == 0) {
+            self.page = self.dictionary.page(self.next_page);
+            self.next_page += 1;
+        }
+        let Some((shared, rest, entry)) = self.page.as_mut().and_then(Page::next) else { return false };
+        self.term.truncate(shared);
+        self.term.extend_from_slice(rest);
+        self.entry = entry;
+        true
+    }
+}
+
+pub struct DictionaryWriter<'a> {
+    out: Output<'a>,
+    hashes: Vec<u64>,
+    pages: Vec<u64>,
+    // The page that is being filled.
+    entries: Vec<u8>,
+    previous: Vec<u8>,
+    lists_start: usize,
+}
+
+impl<'a> DictionaryWriter<'a> {
+    pub fn new(out: Output<'a>) -> DictionaryWriter<'a> {
+        let (hashes, pages, entries, previous) = Default::default();
+        DictionaryWriter { lists_start: out.position(), out, hashes, pages, entries, previous }
+    }
+
+    /// Adds the next term, whose list `put_list` appends. A term with no postings and no net is left out.
+    pub fn add(&mut self, term: &[u8], put_list: impl FnOnce(&mut Vec<u8>) -> Shape) -> io::Result<()> {
+        let start = self.out.position();
+        let shape = put_list(&mut self.out.buffer);
+        if shape == (Shape::List { len: 0, net: 0 }) {
+            return Ok(());
+        }
+        put_term(&mut self.entries, &self.previous, term);
+        shape.put(&mut self.entries);
+        if let Shape::List { len: 1.., .. } = shape {
+            put_varint(&mut self.entries, (self.out.position() - start) as u64);
+        }
+        term.clone_into(&mut self.previous);
+        self.hashes.push(Key::new(term).hash);
+        if self.hashes.len().is_multiple_of(PAGE_ENTRIES) {
+            self.end_page();
+        }
+        self.out.drain()
+    }
+
+    pub fn finish(mut self) -> io::Result<()> {
+        if !self.entries.is_empty() {
+            self.end_page();
+        }
+        let mask = page_mask(self.pages.len());
+        let mut slots = vec![0; self.hashes.len() * 5 / 4 + 1];
+        for (place, &hash) in self.hashes.iter().enumerate() {
+            if let Some(&ahead) = self.hashes.get(place + 16) {
+                prefetch(&slots, home(ahead, slots.len()));
+            }
+            let mut at = home(hash, slots.len());
+            while slots[at] != 0 {
+                at = if at + 1 < slots.len() { at + 1 } else { 0 };
+            }
+            slots[at] = hash as u32 & !mask | (place / PAGE_ENTRIES + 1) as u32;
+        }
+        let pages = self.out.array(self.out.position() as u64, self.pages)?;
+        let slots = self.out.array(u32::MAX.into(), slots.into_iter().map(u64::from))?;
+        self.out.finish(&Footer { pages, slots })
+    }
+
+    fn end_page(&mut self) {
+        let start = self.out.position();
+        put_varint(&mut self.out.buffer, (start - self.lists_start) as u64);
+        self.out.buffer.push((self.hashes.len() - self.pages.len() * PAGE_ENTRIES) as u8);
+        self.out.buffer.append(&mut self.entries);
+        self.pages.push(start as u64);
+        self.previous.clear();
+        self.lists_start = self.out.position();
+    }
+}

@@ -1,0 +1,362 @@
+//! One term's postings in a segment.
+//!
+//! A single posting is in the dictionary, and a short list is one [`block`]. A longer list begins with arrays that
+//! have an item for each block, so that a search can judge a block without reading it:
+//!
+//! ```text
+//! list   = (last offset:u32)* (start:u32)* (highest frequency:u8)* bounds* bitmap? block*
+//! bounds = (lowest highest (some row has none:u8)?)*          for each bounded column, as distances from its minimum
+//! ```
+//!
+//! A very common term also has a bit for each row, because nearly every probe of it would decode another block.
+
+use super::SourceColumn;
+use super::block::{self, Block, Decoded};
+use super::dictionary::Entry;
+use super::rows::{Cells, Layout, Rows};
+use crate::codec::{Shape, bisect, fixed_at, gallop, prefetch, put_fixed};
+use crate::column::{Bounds, ColumnKey};
+use crate::{BLOCK, RowId};
+use epochal_model::Seq;
+
+/// A term has a bitmap if it is in one of so many rows.
+const BITMAP_DENSITY: usize = 64;
+/// The last offset, the start and the highest frequency.
+const SKIP_BYTES: usize = 9;
+
+fn has_bitmap(len: usize, rows: &Rows) -> bool {
+    len > BLOCK && len * BITMAP_DENSITY >= rows.len() as usize
+}
+
+fn bounds_bytes(layout: &Layout) -> usize {
+    2 * layout.value_width() + usize::from(layout.bounds.missing)
+}
+
+#[derive(Clone, Copy)]
+pub struct List<'a> {
+    pub rows: &'a Rows,
+    pub len: usize,
+    /// The file, from the list on.
+    bytes: &'a [u8],
+    /// The only posting, if the dictionary has it.
+    inline: Option<u32>,
+}
+
+impl<'a> List<'a> {
+    /// An entry's postings, if it has any.
+    #[inline]
+    pub(super) fn new(rows: &'a Rows, entry: Entry<'a>) -> Option<List<'a>> {
+        match entry.shape {
+            Shape::One { posting, .. } => Some(List { rows, len: 1, bytes: &[], inline: Some(posting) }),
+            Shape::List { len: 0, .. } => None,
+            Shape::List { len, .. } => Some(List { rows, len: len as usize, bytes: entry.list, inline: None }),
+        }
+    }
+
+    #[inline]
+    pub fn blocks(&self) -> usize {
+        self.len.div_ceil(BLOCK)
+    }
+
+    /// A block's last offset.
+    #[inline]
+    pub fn last(&self, block: usize) -> u32 {
+        if self.len > BLOCK { self.word(block) } else { self.decode(0, &mut [0; BLOCK])[self.len - 1] }
+    }
+
+    #[inline]
+    pub fn decode<'b>(&self, block: usize, out: &'b mut Decoded) -> &'b [u32] {
+        if let Some(offset) = self.inline {
+            out[0] = offset;
+            return &out[..1];
+        }
+        let packed = self.block(block);
+        packed.decode(block.checked_sub(1).map(|before| self.word(before)), out);
+        &out[..packed.len]
+    }
+
+    pub fn frequencies(&self, block: usize) -> impl Iterator<Item = u32> {
+        let packed = self.inline.is_none().then(|| self.block(block));
+        (0..packed.map_or(1, |packed| packed.len)).map(move |place| packed.map_or(1, |packed| packed.frequency(place)))
+    }
+
+    #[inline]
+    pub fn max_frequency(&self, block: usize) -> u32 {
+        if self.len <= BLOCK {
+            return self.frequencies(0).fold(1, u32::max);
+        }
+        match self.bytes[8 * self.blocks() + block] {
+            u8::MAX => self.frequencies(block).fold(1, u32::max),
+            highest => highest.into(),
+        }
+    }
+
+    /// Visits each offset with its frequency.
+    pub fn each(&self, mut each: impl FnMut(u32, u32)) {
+        if let Some(offset) = self.inline {
+            return each(offset, 1);
+        }
+        let mut decoded = [0; BLOCK];
+        for block in 0..self.blocks() {
+            let packed = self.block(block);
+            self.decode(block, &mut decoded).iter().zip(0..).for_each(|(&at, place)| each(at, packed.frequency(place)));
+        }
+    }
+
+    /// The bounds of each block in a column, if they are stored.
+    pub fn bounds(&self, key: ColumnKey) -> Option<ListBounds<'a>> {
+        let mut before = SKIP_BYTES;
+        for Cells { layout, .. } in self.rows.bounded_columns().filter(|_| self.len > BLOCK) {
+            if layout.key == key {
+                let (bytes, width) = (&self.bytes[before * self.blocks()..], layout.value_width());
+                return Some(ListBounds { bytes, width, column: layout.bounds });
+            }
+            before += bounds_bytes(layout);
+        }
+        None
+    }
+
+    /// Reports the places of the seqs that are in the list. They ascend, and are within the segment's range.
+    pub fn contains(&self, seqs: &[Seq], mut found: impl FnMut(usize)) {
+        if !has_bitmap(self.len, self.rows) {
+            return self.search(self.offsets(seqs), |place, _| found(place));
+        }
+        let before = SKIP_BYTES + self.rows.bounded_columns().map(|cells| bounds_bytes(cells.layout)).sum::<usize>();
+        let bitmap = &self.bytes[before * self.blocks()..];
+        let mut rows = [None; 64];
+        for (seqs, first) in seqs.chunks(rows.len()).zip((0..).step_by(rows.len())) {
+            seqs.iter().for_each(|&seq| self.rows.prefetch_rank(seq));
+            for (row, &seq) in rows.iter_mut().zip(seqs) {
+                *row = self.rows.find(seq);
+                prefetch(bitmap, row.unwrap_or(0) as usize / 8);
+            }
+            for (place, row) in (first..).zip(&rows[..seqs.len()]) {
+                if row.is_some_and(|row| bitmap[row as usize / 8] >> (row % 8) & 1 == 1) {
+                    found(place);
+                }
+            }
+        }
+    }
+
+    /// Like `contains`, but reports frequencies too.
+    pub fn probe(&self, seqs: &[Seq], found: impl FnMut(usize, u32)) {
+        if !has_bitmap(self.len, self.rows) {
+            return self.search(self.offsets(seqs), found);
+        }
+        let (base, mut hits) = (self.rows.seqs().start, Vec::with_capacity(seqs.len()));
+        self.contains(seqs, |place| hits.push((place, (seqs[place] - base) as u32)));
+        self.search(hits.into_iter(), found);
+    }
+
+    fn offsets(&self, seqs: &[Seq]) -> impl Iterator<Item = (usize, u32)> {
+        let base = self.rows.seqs().start;
+        seqs.iter().map(move |seq| (seq - base) as u32).enumerate()
+    }
+
+    /// Looks for ascending offsets, decoding only the blocks that could have them.
+    fn search(&self, mut wanted: impl Iterator<Item = (usize, u32)>, mut found: impl FnMut(usize, u32)) {
+        if let Some(only) = self.inline {
+            return wanted.filter(|&(_, offset)| offset == only).for_each(|(place, _)| found(place, 1));
+        }
+        let mut decoded = [0; BLOCK];
+        let (mut block, mut current) = (0, None);
+        // Finding the blocks of several offsets before reading any lets their cache misses overlap.
+        let mut batch = [(0, 0, 0); 32];
+        loop {
+            let mut len = 0;
+            for (place, offset) in wanted.by_ref().take(batch.len()) {
+                if self.len > BLOCK && (current.is_none() || self.word(block) < offset) {
+                    block = gallop(block, self.blocks() - 1, |block| self.word(block) < offset);
+                    let start = self.word(self.blocks() + block) as usize;
+                    (0..3).for_each(|line| prefetch(self.bytes, start + 64 * line));
+                }
+                batch[len] = (place, offset, block);
+                len += 1;
+            }
+            for &(place, offset, block) in &batch[..len] {
+                let packed = match current {
+                    Some((decoded_block, packed)) if decoded_block == block => packed,
+                    _ => {
+                        let len = self.decode(block, &mut decoded).len();
+                        decoded[len..].fill(u32::MAX);
+                        current.insert((block, self.block(block))).1
+                    }
+                };
+                let at = bisect(0, BLOCK - 1, |at| decoded[at % BLOCK] < offset);
+                if decoded[at % BLOCK] == offset {
+                    found(place, packed.frequency(at));
+                }
+            }
+            if len < batch.len() {
+                return;
+            }
+        }
+    }
+
+    #[inline]
+    fn word(&self, place: usize) -> u32 {
+        u32::from_le_bytes(self.bytes[4 * place..][..4].try_into().expect("four bytes"))
+    }
+
+    #[inline]
+    fn block(&self, block: usize) -> Block<'a> {
+        let start = if self.len > BLOCK { self.word(self.blocks() + block) as usize } else { 0 };
+        Block::new(&self.bytes[start..], BLOCK.min(self.len - block * BLOCK))
+    }
+}
+
+/// One column's bounds in each block of a list.
+#[derive(Clone, Copy)]
+pub struct ListBounds<'a> {
+    bytes: &'a [u8],
+    width: usize,
+    column: Bounds,
+}
+
+impl ListBounds<'_> {
+    #[inline]
+    pub fn get(&self, block: usize) -> Bounds {
+        let at = block * (2 * self.width + usize::from(self.column.missing));
+        let value = |at| self.column.min.wrapping_add_unsigned(fixed_at(self.bytes, at, self.width));
+        let missing = self.column.missing && self.bytes[at + 2 * self.width] != 0;
+        Bounds { min: value(at), max: value(at + self.width), missing }
+    }
+}
+
+/// Encodes lists, one after another. It holds one list at a time, compressed.
+pub struct ListWriter<'a> {
+    rows: &'a Rows,
+    /// Each bounded column, with its bounds so far.
+    columns: Vec<(Cells<'a>, Vec<u8>)>,
+    /// Postings that were offered, and may be of rows that the segment left out.
+    offered: Vec<(Seq, u32)>,
+    // The block that is being filled.
+    offsets: Vec<u32>,
+    frequencies: Vec<u32>,
+    block_rows: Vec<RowId>,
+    // The blocks before it.
+    lasts: Vec<u32>,
+    starts: Vec<u32>,
+    highest_frequencies: Vec<u8>,
+    blocks: Vec<u8>,
+}
+
+impl<'a> ListWriter<'a> {
+    pub fn new(rows: &'a Rows) -> ListWriter<'a> {
+        let columns = rows.bounded_columns().map(|cells| (cells, Vec::new())).collect();
+        let (offered, offsets, frequencies, block_rows, lasts, starts, highest_frequencies, blocks) =
+            Default::default();
+        ListWriter {
+            rows,
+            columns,
+            offered,
+            offsets,
+            frequencies,
+            block_rows,
+            lasts,
+            starts,
+            highest_frequencies,
+            blocks,
+        }
+    }
+
+    /// Adds a posting to the list, if its row is in the segment. Seqs ascend.
+    #[inline]
+    pub fn offer(&mut self, seq: Seq, frequency: u32) {
+        self.rows.prefetch_rank(seq);
+        self.offered.push((seq, frequency));
+        if self.offered.len() == BLOCK {
+            self.admit();
+        }
+    }
+
+    /// Appends the list to `out`, unless its shape says it all, and starts the next.
+    pub fn finish(&mut self, net: i64, out: &mut Vec<u8>) -> Shape {
+        self.admit();
+        let len = self.lasts.len() * BLOCK + self.offsets.len();
+        let first = self.offsets.first().copied().zip(self.frequencies.first().copied());
+        let shape = Shape::new(len as u32, first.unwrap_or_default(), net);
+        if len > BLOCK {
+            self.end_block();
+            self.put_long(len, out);
+        } else if let Shape::List { len: 1.., .. } = shape {
+            block::put(out, None, &self.offsets, &self.frequencies);
+        }
+        self.clear_block();
+        shape
+    }
+
+    fn admit(&mut self) {
+        let base = self.rows.seqs().start;
+        for place in 0..self.offered.len() {
+            let (seq, frequency) = self.offered[place];
+            let Some(row) = self.rows.find(seq) else { continue };
+            if self.offsets.len() == BLOCK {
+                self.end_block();
+            }
+            self.offsets.push((seq - base) as u32);
+            self.frequencies.push(frequency);
+            self.block_rows.push(row);
+        }
+        self.offered.clear();
+    }
+
+    fn end_block(&mut self) {
+        if let Some((cells, _)) = self.columns.first() {
+            self.block_rows.iter().for_each(|&row| cells.prefetch(row));
+        }
+        self.starts.push(self.blocks.len() as u32);
+        block::put(&mut self.blocks, self.lasts.last().copied(), &self.offsets, &self.frequencies);
+        self.lasts.extend(self.offsets.last());
+        self.highest_frequencies.push(self.frequencies.iter().copied().fold(1, u32::max).try_into().unwrap_or(u8::MAX));
+        for (cells, out) in &mut self.columns {
+            let column = cells.layout.bounds;
+            // A block with no values keeps these, which are the wrong way round.
+            let mut bounds = Bounds { min: column.max, max: column.min, missing: false };
+            for values in self.block_rows.iter().map(|&row| cells.values(row)) {
+                bounds.missing |= values.len() == 0;
+                values.for_each(|value| bounds.include(value));
+            }
+            for value in [bounds.min, bounds.max] {
+                put_fixed(out, value.abs_diff(column.min), cells.layout.value_width());
+            }
+            out.extend(column.missing.then_some(u8::from(bounds.missing)));
+        }
+        self.clear_block();
+    }
+
+    fn clear_block(&mut self) {
+        self.offsets.clear();
+        self.frequencies.clear();
+        self.block_rows.clear();
+    }
+
+    fn put_long(&mut self, len: usize, out: &mut Vec<u8>) {
+        let bitmap = if has_bitmap(len, self.rows) { self.bitmap(len) } else { Vec::new() };
+        let bounds: usize = self.columns.iter().map(|(_, bounds)| bounds.len()).sum();
+        let blocks_start = (SKIP_BYTES * self.lasts.len() + bounds + bitmap.len()) as u32;
+        out.extend(self.lasts.drain(..).flat_map(u32::to_le_bytes));
+        out.extend(self.starts.drain(..).flat_map(|start| (blocks_start + start).to_le_bytes()));
+        out.append(&mut self.highest_frequencies);
+        self.columns.iter_mut().for_each(|(_, bounds)| out.append(bounds));
+        out.extend(bitmap);
+        out.append(&mut self.blocks);
+    }
+
+    /// Few lists turn out to need a bitmap, so it is made from the finished blocks.
+    fn bitmap(&mut self, len: usize) -> Vec<u8> {
+        let mut bitmap = vec![0; self.rows.len().div_ceil(8) as usize];
+        let (base, end, mut decoded) = (self.rows.seqs().start, self.blocks.len(), [0; BLOCK]);
+        // Decoding reads a little beyond a block.
+        self.blocks.extend([0; 8]);
+        for (place, &start) in self.starts.iter().enumerate() {
+            let block = Block::new(&self.blocks[start as usize..], BLOCK.min(len - place * BLOCK));
+            block.decode(self.lasts[..place].last().copied(), &mut decoded);
+            for row in decoded[..block.len].iter().filter_map(|&offset| self.rows.find(base + Seq::from(offset))) {
+                bitmap[row as usize / 8] |= 1 << (row % 8);
+            }
+        }
+        self.blocks.truncate(end);
+        bitmap
+    }
+}

@@ -1,0 +1,156 @@
+//! Segments: the immutable parts, which are read in place from two mapped files.
+//!
+//! `N.rows` is written first. It maps seqs to rows, and has the rows' columns ([`rows`]) and blobs ([`blobs`]).
+//! `N.terms` is written with its help, and has the dictionary ([`dictionary`]) and the postings ([`list`]). Both are
+//! framed as [`file`] describes.
+
+mod blobs;
+mod block;
+mod build;
+mod dictionary;
+mod file;
+mod list;
+mod ranks;
+mod rows;
+mod rows_writer;
+
+pub use block::Decoded;
+pub use build::{Input, Source, SourceColumn, SourceTerms, build};
+pub use file::check_open;
+pub use list::{List, ListBounds};
+pub use rows::Cells;
+
+use crate::RowId;
+use crate::codec::prefetch;
+use crate::column::ColumnKey;
+use crate::deaths::Deaths;
+use crate::interner::Key;
+use bytes::Bytes;
+use dictionary::{Cursor, Dictionary};
+use epochal_model::{Epoch, Seq};
+use epochal_platform::Dir;
+use rows::Rows;
+use std::io;
+
+/// The seqs that one segment can cover.
+pub const SPAN: u64 = u32::MAX as u64;
+
+pub struct Segment {
+    pub id: u64,
+    pub rows: Rows,
+    pub deaths: Deaths,
+    dictionary: Dictionary,
+}
+
+impl Segment {
+    /// Opens a segment, and checks every byte of it.
+    pub fn open(dir: &Dir, id: u64) -> io::Result<Segment> {
+        let [rows, terms] = file_names(id);
+        Ok(Segment::new(id, Rows::open(dir, &rows)?, Dictionary::open(dir, &terms)?))
+    }
+
+    fn new(id: u64, rows: Rows, dictionary: Dictionary) -> Segment {
+        let mut deaths = Deaths::default();
+        deaths.grow(rows.len());
+        Segment { id, rows, deaths, dictionary }
+    }
+
+    /// The names and contents of its files.
+    pub fn files(&self) -> [(String, Bytes); 2] {
+        let [rows, terms] = file_names(self.id);
+        [(rows, self.rows.file.clone()), (terms, self.dictionary.file.clone())]
+    }
+
+    pub fn bytes(&self) -> u64 {
+        (self.rows.file.len() + self.dictionary.file.len()) as u64
+    }
+
+    /// The checksums that its files end with.
+    pub fn checksums(&self) -> [u64; 2] {
+        [&self.rows.file, &self.dictionary.file].map(|bytes| file::checksum(bytes))
+    }
+
+    /// Checks every byte again.
+    pub fn verify(&self) -> io::Result<()> {
+        self.files().iter().try_for_each(|(name, bytes)| file::verify(name, bytes))
+    }
+
+    /// Kills those of these rows that are here.
+    pub fn kill(&self, seqs: &[Seq], epoch: Epoch) {
+        let mut rows = Vec::new();
+        self.rows.find_all(seqs, &mut rows);
+        rows.into_iter().flatten().for_each(|row| self.deaths.kill(row, epoch));
+    }
+
+    /// Starts the first cache miss of a lookup.
+    #[inline]
+    pub fn prefetch(&self, key: Key<'_>) {
+        prefetch(&self.dictionary.file, self.dictionary.home(key));
+    }
+
+    /// This segment's share of a term's count.
+    pub fn net(&self, key: Key<'_>) -> i64 {
+        self.dictionary.find(key).map_or(0, |entry| entry.shape.net())
+    }
+
+    pub fn list(&self, key: Key<'_>) -> Option<List<'_>> {
+        List::new(&self.rows, self.dictionary.find(key)?)
+    }
+
+    /// Visits the terms that have postings, from one at or a little before `from`, until `each` returns false.
+    pub fn terms_near(&self, from: &[u8], mut each: impl FnMut(&[u8]) -> bool) {
+        let mut cursor = self.dictionary.cursor_near(from);
+        while cursor.advance() && (List::new(&self.rows, cursor.entry).is_none() || each(&cursor.term)) {}
+    }
+}
+
+pub fn file_names(id: u64) -> [String; 2] {
+    ["rows", "terms"].map(|kind| format!("{id:08}.{kind}"))
+}
+
+impl Source for Segment {
+    fn offsets(&self) -> impl Iterator<Item = u32> {
+        self.rows.offsets()
+    }
+
+    fn column_keys(&self) -> impl Iterator<Item = ColumnKey> {
+        self.rows.columns().map(|cells| cells.layout.key)
+    }
+
+    fn source_column(&self, key: ColumnKey) -> Option<impl SourceColumn<'_>> {
+        self.rows.column(key)
+    }
+
+    fn append_blob(&self, row: RowId, out: &mut Vec<u8>) {
+        self.rows.blob(row, out);
+    }
+
+    fn source_terms(&self) -> impl SourceTerms {
+        SegmentTerms { rows: &self.rows, cursor: self.dictionary.cursor_near(&[]) }
+    }
+}
+
+struct SegmentTerms<'a> {
+    rows: &'a Rows,
+    cursor: Cursor<'a>,
+}
+
+impl SourceTerms for SegmentTerms<'_> {
+    fn advance(&mut self) -> bool {
+        self.cursor.advance()
+    }
+
+    fn term(&self) -> &[u8] {
+        &self.cursor.term
+    }
+
+    fn net(&self) -> i64 {
+        self.cursor.entry.shape.net()
+    }
+
+    fn postings(&self, each: impl FnMut(u32, u32)) {
+        if let Some(list) = List::new(self.rows, self.cursor.entry) {
+            list.each(each);
+        }
+    }
+}

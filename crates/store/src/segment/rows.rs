@@ -1,0 +1,212 @@
+//! A segment's rows.
+//!
+//! ```text
+//! body = blob* ranks (keyword* keyword-positions | list-values)* record*
+//! ```
+//!
+//! A search reads several columns of rows that are far apart, so a row's columns lie side by side in a fixed-size
+//! *record*, and cost one cache miss together. Each column has a [`Field`] in it, of as few bytes as will do:
+//!
+//! - Usually it holds the value's distance from the column's minimum. If some rows have no value, they hold 0, and
+//!   the others one more.
+//! - If some row has several values, it holds the place of the row's first in an array of such distances. The next
+//!   record tells where they end, so there is one record more than there are rows. Blobs are found in the same way.
+
+use super::blobs::{BlobReader, StoredSymbols};
+use super::file::{self, Array};
+use super::{SourceColumn, ranks::Ranks};
+use crate::RowId;
+use crate::codec::{bisect, fixed_at, prefetch, width_of};
+use crate::column::{Bounds, ColumnKey};
+use bytes::Bytes;
+use epochal_model::Seq;
+use epochal_platform::Dir;
+use serde::{Deserialize, Serialize};
+use std::{io, ops::Range};
+
+#[derive(Serialize, Deserialize)]
+pub struct Footer {
+    pub seqs: Range<Seq>,
+    pub rows: u32,
+    pub ranks: Ranks,
+    pub records_start: usize,
+    pub record_bytes: usize,
+    /// Ascending by key.
+    pub columns: Vec<Layout>,
+    pub blob_field: Field,
+    pub blobs_start: usize,
+    pub blob_symbols: StoredSymbols,
+}
+
+/// Some of the bytes of each record.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Field {
+    pub at: usize,
+    pub width: usize,
+}
+
+/// How a column is stored.
+#[derive(Serialize, Deserialize)]
+pub struct Layout {
+    pub key: ColumnKey,
+    pub bounds: Bounds,
+    pub field: Field,
+    /// The values, if they are not in the records.
+    pub list: Option<Array>,
+    /// Where each keyword starts, in order, and where the last one ends.
+    pub keywords: Array,
+    /// Whether long lists of postings have this column's bounds for each block.
+    pub bounded: bool,
+}
+
+impl Layout {
+    /// The bytes that the distance of a value from the minimum needs.
+    pub fn value_width(&self) -> usize {
+        width_of(self.bounds.max.abs_diff(self.bounds.min))
+    }
+}
+
+pub struct Rows {
+    pub file: Bytes,
+    footer: Footer,
+    blobs: BlobReader,
+    /// The places of the columns that are `bounded`.
+    bounded: Vec<usize>,
+}
+
+impl Rows {
+    pub fn open(dir: &Dir, name: &str) -> io::Result<Rows> {
+        let (file, footer) = file::open::<Footer>(dir, name)?;
+        let bounded = (0..footer.columns.len()).filter(|&place| footer.columns[place].bounded).collect();
+        Ok(Rows { file, blobs: BlobReader::new(&footer.blob_symbols), footer, bounded })
+    }
+
+    pub fn len(&self) -> u32 {
+        self.footer.rows
+    }
+
+    #[inline]
+    pub fn seqs(&self) -> Range<Seq> {
+        self.footer.seqs.clone()
+    }
+
+    pub fn offsets(&self) -> impl Iterator<Item = u32> {
+        self.footer.ranks.offsets(&self.file)
+    }
+
+    #[inline]
+    pub fn find(&self, seq: Seq) -> Option<RowId> {
+        self.footer.ranks.row(&self.file, self.offset(seq)?)
+    }
+
+    /// Appends the row of each seq.
+    pub fn find_all(&self, seqs: &[Seq], out: &mut Vec<Option<RowId>>) {
+        for seqs in seqs.chunks(64) {
+            seqs.iter().for_each(|&seq| self.prefetch_rank(seq));
+            out.extend(seqs.iter().map(|&seq| self.find(seq)));
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_rank(&self, seq: Seq) {
+        if let Some(offset) = self.offset(seq) {
+            prefetch(&self.file, self.footer.ranks.position(offset));
+        }
+    }
+
+    pub fn columns(&self) -> impl Iterator<Item = Cells<'_>> {
+        self.footer.columns.iter().map(|layout| self.cells(layout))
+    }
+
+    pub fn bounded_columns(&self) -> impl Iterator<Item = Cells<'_>> {
+        self.bounded.iter().map(|&place| self.cells(&self.footer.columns[place]))
+    }
+
+    pub fn column(&self, key: ColumnKey) -> Option<Cells<'_>> {
+        let place = self.footer.columns.binary_search_by_key(&key, |layout| layout.key).ok()?;
+        Some(self.cells(&self.footer.columns[place]))
+    }
+
+    /// Appends a row's blob.
+    pub fn blob(&self, row: RowId, out: &mut Vec<u8>) {
+        let Footer { records_start, record_bytes, blob_field, blobs_start, .. } = self.footer;
+        let [start, end] = [row as usize, row as usize + 1].map(|row| {
+            blobs_start
+                + fixed_at(&self.file, records_start + row * record_bytes + blob_field.at, blob_field.width) as usize
+        });
+        if start < end {
+            (start..end).step_by(64).take(8).for_each(|line| prefetch(&self.file, line));
+            self.blobs.append(&self.file[start..end], out);
+        }
+    }
+
+    #[inline]
+    fn offset(&self, seq: Seq) -> Option<u32> {
+        self.footer.seqs.contains(&seq).then(|| (seq - self.footer.seqs.start) as u32)
+    }
+
+    fn cells<'a>(&'a self, layout: &'a Layout) -> Cells<'a> {
+        let fields = &self.file[self.footer.records_start + layout.field.at..];
+        Cells { layout, file: &self.file, fields, record_bytes: self.footer.record_bytes }
+    }
+}
+
+/// One column of a segment.
+#[derive(Clone, Copy)]
+pub struct Cells<'a> {
+    pub layout: &'a Layout,
+    file: &'a [u8],
+    /// The file, from this column's field in the first record on.
+    fields: &'a [u8],
+    record_bytes: usize,
+}
+
+impl Cells<'_> {
+    /// A row's value, in a column that has no `list`.
+    #[inline]
+    pub fn single(&self, row: RowId) -> Option<i64> {
+        let Bounds { min, missing, .. } = self.layout.bounds;
+        self.field(row).checked_sub(missing.into()).map(|distance| min.wrapping_add_unsigned(distance))
+    }
+
+    #[inline]
+    pub fn prefetch(&self, row: RowId) {
+        prefetch(self.fields, row as usize * self.record_bytes);
+    }
+
+    pub fn ordinal(&self, keyword: &[u8]) -> Option<u32> {
+        let place = bisect(0, self.distinct(), |ordinal| self.keyword(ordinal as u32) < keyword);
+        (place < self.distinct() && self.keyword(place as u32) == keyword).then_some(place as u32)
+    }
+
+    #[inline]
+    fn field(&self, row: RowId) -> u64 {
+        fixed_at(self.fields, row as usize * self.record_bytes, self.layout.field.width)
+    }
+}
+
+impl<'a> SourceColumn<'a> for Cells<'a> {
+    #[inline]
+    fn values(&self, row: RowId) -> impl ExactSizeIterator<Item = i64> {
+        let Layout { list, bounds, .. } = self.layout;
+        let field = self.field(row);
+        let places = match list {
+            Some(_) => field as usize..self.field(row + 1) as usize,
+            None => 0..usize::from(field > 0 || !bounds.missing),
+        };
+        places.map(move |place| {
+            let distance =
+                list.as_ref().map_or_else(|| field - u64::from(bounds.missing), |list| list.get(self.file, place));
+            bounds.min.wrapping_add_unsigned(distance)
+        })
+    }
+
+    fn distinct(&self) -> usize {
+        self.layout.keywords.len.saturating_sub(1)
+    }
+
+    fn keyword(&self, ordinal: u32) -> &'a [u8] {
+        let position = |ordinal: u32| self.layout.keywords.get(self.file, ordinal as usize) as usize;
+        &self.file[position(ordinal)..position(ordinal + 1)]
+    }
+}

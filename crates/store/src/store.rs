@@ -1,0 +1,288 @@
+//! The store itself: applying epochs, and handing out snapshots.
+
+use crate::changes::Changes;
+use crate::checkpoint::{self, Checkpoint, Export, Settled};
+use crate::codec::damaged;
+use crate::maintain::Maintenance;
+use crate::memtable::{self, Memtable};
+use crate::read::Snapshot;
+use bytes::Bytes;
+use epochal_model::{Epoch, EpochHead, IndexId, LogTime, Seq};
+use epochal_platform::{Dir, Host};
+use parking_lot::{Mutex, RwLock};
+use std::collections::{BTreeMap, VecDeque};
+use std::{io, sync::Arc, time::Duration};
+use tokio::sync::watch;
+
+/// With no changes, the checkpoint is still moved after so many memtable ages, so that the owner can trim its log.
+const IDLE_AGES: u32 = 4;
+
+/// How a [`Store`] behaves.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// Whether to keep terms' counts. Otherwise all are zero.
+    pub counts: bool,
+    /// The active memtables are frozen once they take this much memory together.
+    pub memtable_bytes: usize,
+    /// They are also frozen at this age, in log time.
+    pub memtable_age: Duration,
+}
+
+/// Why an epoch cannot be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unreadable {
+    /// It has not been applied.
+    #[error("the epoch has not been applied here yet")]
+    NotYet,
+    /// It is before the checkpoint, and not pinned.
+    #[error("the epoch has been collected")]
+    Collected,
+}
+
+/// A table for each index, in one directory. It has one writer and any number of readers.
+#[derive(Clone)]
+pub struct Store(pub(crate) Arc<Shared>);
+
+/// Locks are taken in this order: the manifest's (in `maintenance`), `writer`, `state`, a memtable's.
+pub(crate) struct Shared {
+    pub host: Host,
+    pub dir: Dir,
+    options: Options,
+    /// Held while an epoch is applied, and while parts are replaced, so that no kill falls between the two.
+    pub writer: Mutex<Writer>,
+    /// Only ever held for a moment.
+    pub state: RwLock<State>,
+    pub maintenance: Maintenance,
+    /// Signals that maintenance may have something new to do, or has done something.
+    pub changed: watch::Sender<()>,
+}
+
+/// One index's parts. It is replaced as a whole, so a snapshot's never changes.
+#[derive(Clone, Default)]
+pub(crate) struct Table {
+    pub segments: Vec<Settled>,
+    pub memtables: Vec<Arc<Memtable>>,
+}
+
+pub(crate) struct State {
+    applied: (Epoch, LogTime),
+    horizon: Epoch,
+    pub checkpoint: Arc<Checkpoint>,
+    pub tables: BTreeMap<IndexId, Arc<Table>>,
+    /// Oldest first.
+    pub frozen: VecDeque<Generation>,
+    /// The pins that the checkpoint has reached.
+    pub pins: BTreeMap<Epoch, Arc<Checkpoint>>,
+    /// What is on disk.
+    pub export: Export,
+}
+
+/// The memtables that a run of epochs filled.
+#[derive(Clone, Default)]
+pub(crate) struct Generation {
+    /// The last of the epochs, once it is frozen.
+    pub epoch: Epoch,
+    pub time: LogTime,
+    pub pinned: bool,
+    pub memtables: BTreeMap<IndexId, Vec<Arc<Memtable>>>,
+    pub dropped: Vec<IndexId>,
+    bytes: usize,
+}
+
+pub(crate) struct Writer {
+    active: Generation,
+    active_since: LogTime,
+    /// The lowest seq that each table's next row may have.
+    next_seqs: BTreeMap<IndexId, Seq>,
+}
+
+impl Store {
+    /// Opens the store in a directory at its last checkpoint, or at epoch 0 if it has none. Every file is checked, and
+    /// those that no checkpoint names are removed.
+    pub async fn open(host: &Host, dir: Dir, options: Options) -> io::Result<Store> {
+        let loaded = host.blocking({
+            let dir = dir.clone();
+            move || checkpoint::load(&dir)
+        });
+        let checkpoint::Loaded { checkpoint, pins, export, next_segment } = loaded.await?;
+        let (mut tables, mut next_seqs) = (BTreeMap::new(), BTreeMap::new());
+        for (&index, segments) in &checkpoint.tables {
+            next_seqs.insert(index, segments.last().map_or(0, |last| last.segment.rows.seqs().end));
+            tables.insert(index, Arc::new(Table { segments: segments.clone(), memtables: Vec::new() }));
+        }
+        let (applied, horizon) = ((checkpoint.epoch, checkpoint.time), checkpoint.epoch);
+        Ok(Store(Arc::new(Shared {
+            host: host.clone(),
+            dir,
+            options,
+            writer: Mutex::new(Writer { active: Generation::default(), active_since: checkpoint.time, next_seqs }),
+            state: RwLock::new(State { applied, horizon, checkpoint, tables, frozen: VecDeque::new(), pins, export }),
+            maintenance: Maintenance::new(next_segment),
+            changed: watch::Sender::default(),
+        })))
+    }
+
+    /// The last epoch applied, and its time.
+    pub fn applied(&self) -> (Epoch, LogTime) {
+        self.0.state.read().applied
+    }
+
+    /// The epoch at which the store would open. Its owner must be able to replay all later ones.
+    pub fn checkpoint(&self) -> Epoch {
+        self.0.state.read().checkpoint.epoch
+    }
+
+    /// Applies the next epoch, in memory. An index may be listed several times, with seqs that ascend throughout.
+    /// After an error, nothing has changed.
+    pub fn apply(&self, head: &EpochHead, changes: &[(IndexId, Bytes)]) -> io::Result<()> {
+        let decoded = changes.iter().map(|(index, bytes)| Ok((*index, Changes::decode(bytes)?)));
+        let decoded = decoded.collect::<io::Result<Vec<_>>>()?;
+        let mut writer = self.0.writer.lock();
+        self.check(&writer, head, &decoded)?;
+        for (index, changes) in &decoded {
+            self.insert(&mut writer, *index, changes, head.epoch);
+        }
+        for (index, changes) in &decoded {
+            writer.active.bytes += size_of_val(&changes.kills[..]);
+            self.kill(*index, &changes.kills, head.epoch);
+        }
+        self.publish(&mut writer, head);
+        Ok(())
+    }
+
+    /// Waits until flushing has caught up enough for more epochs to be applied. It never waits for the horizon.
+    pub async fn room(&self) {
+        let crowded = || {
+            let state = self.0.state.read();
+            let bytes: usize = state.flushable().map(|generation| generation.bytes).sum();
+            state.flushable().count() > 2 && bytes > 2 * self.0.options.memtable_bytes
+        };
+        if crowded() {
+            self.0.until(|| (!crowded()).then_some(())).await;
+        }
+    }
+
+    /// An index at an epoch from the checkpoint to the last applied, or at a pinned one. An unknown index is empty.
+    pub fn snapshot(&self, index: IndexId, epoch: Epoch) -> Result<Snapshot, Unreadable> {
+        let state = self.0.state.read();
+        let table = if epoch > state.applied.0 {
+            return Err(Unreadable::NotYet);
+        } else if epoch >= state.checkpoint.epoch {
+            state.tables.get(&index).cloned().unwrap_or_default()
+        } else {
+            let pin = state.pins.get(&epoch).ok_or(Unreadable::Collected)?;
+            Arc::new(Table { segments: pin.tables.get(&index).cloned().unwrap_or_default(), memtables: Vec::new() })
+        };
+        drop(state);
+        Ok(Snapshot::new(table, epoch))
+    }
+
+    /// The files of the last checkpoint and of the pins before it.
+    pub fn export(&self) -> Export {
+        self.0.state.read().export.clone()
+    }
+
+    fn check(&self, writer: &Writer, head: &EpochHead, changes: &[(IndexId, Changes<'_>)]) -> io::Result<()> {
+        let (epoch, applied) = (head.epoch, self.applied().0);
+        if epoch != applied.next() {
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, format!("epoch {epoch} cannot follow {applied}")));
+        }
+        let mut next_seqs = BTreeMap::new();
+        for (index, changes) in changes {
+            let Some((&first, &last)) = changes.seqs.first().zip(changes.seqs.last()) else { continue };
+            let next = next_seqs.insert(index, last + 1).or(writer.next_seqs.get(index).copied());
+            if next.is_some_and(|next| first < next) {
+                return Err(damaged(format!("epoch {epoch} has seq {first} of index {} out of order", index.0)));
+            }
+        }
+        Ok(())
+    }
+
+    fn insert(&self, writer: &mut Writer, index: IndexId, changes: &Changes<'_>, epoch: Epoch) {
+        let mut counts = self.0.options.counts && !changes.terms.is_empty();
+        let mut done = 0;
+        // One round is enough, unless the seqs run past the span of the memtable.
+        while counts || done < changes.seqs.len() {
+            let next_seq = writer.next_seqs.entry(index).or_default();
+            let first = changes.seqs.get(done).copied();
+            let memtables = writer.active.memtables.entry(index).or_default();
+            if memtables.last().is_none_or(|last| first.is_some_and(|first| first - last.base >= memtable::SPAN)) {
+                let memtable = Arc::new(Memtable::new(first.unwrap_or(*next_seq)));
+                Arc::make_mut(self.0.state.write().tables.entry(index).or_default()).memtables.push(memtable.clone());
+                memtables.push(memtable);
+            }
+            let memtable = &memtables[memtables.len() - 1];
+            let end = done + changes.seqs[done..].partition_point(|seq| seq - memtable.base < memtable::SPAN);
+            writer.active.bytes += memtable.insert(epoch, changes, done as u32..end as u32, counts);
+            *next_seq = changes.seqs[..end].last().map_or(*next_seq, |last| last + 1);
+            (counts, done) = (false, end);
+        }
+    }
+
+    fn kill(&self, index: IndexId, mut seqs: &[Seq], epoch: Epoch) {
+        let Some(table) = self.0.state.read().tables.get(&index).cloned() else { return };
+        let mut take_from = |base| {
+            let taken;
+            (seqs, taken) = seqs.split_at(seqs.partition_point(|&seq| seq < base));
+            Some(taken).filter(|taken| !taken.is_empty())
+        };
+        for memtable in table.memtables.iter().rev() {
+            take_from(memtable.base).inspect(|seqs| memtable.kill(seqs, epoch));
+        }
+        for Settled { segment, .. } in table.segments.iter().rev() {
+            take_from(segment.rows.seqs().start).inspect(|seqs| segment.kill(seqs, epoch));
+        }
+    }
+
+    /// Makes an epoch readable, and freezes the active generation if its time has come.
+    fn publish(&self, writer: &mut Writer, head: &EpochHead) {
+        let Options { memtable_bytes, memtable_age, .. } = self.0.options;
+        let active = &mut writer.active;
+        active.dropped.extend(&head.dropped);
+        let idle = active.bytes == 0 && active.dropped.is_empty();
+        let due = writer.active_since + memtable_age.saturating_mul(if idle { IDLE_AGES } else { 1 });
+        let freeze = head.pinned || active.bytes >= memtable_bytes || head.time >= due;
+
+        let mut state = self.0.state.write();
+        let flushable = state.flushable().count();
+        state.applied = (head.epoch, head.time);
+        state.horizon = state.horizon.max(head.horizon);
+        if freeze {
+            let generation = std::mem::take(active);
+            state.frozen.push_back(Generation {
+                epoch: head.epoch,
+                time: head.time,
+                pinned: head.pinned,
+                ..generation
+            });
+            writer.active_since = head.time;
+        }
+        let ended: Vec<_> = head.unpinned.iter().filter_map(|epoch| state.pins.remove(epoch)).collect();
+        state.frozen.iter_mut().for_each(|generation| generation.pinned &= !head.unpinned.contains(&generation.epoch));
+        let more_to_flush = state.flushable().count() > flushable;
+        drop(state);
+        if more_to_flush || !ended.is_empty() {
+            self.0.changed.send_replace(());
+        }
+    }
+}
+
+impl Shared {
+    /// Waits until `ready` gives something, asking again after each change.
+    pub async fn until<T>(&self, mut ready: impl FnMut() -> Option<T>) -> T {
+        let mut changes = self.changed.subscribe();
+        loop {
+            if let Some(value) = ready() {
+                return value;
+            }
+            changes.changed().await.expect("the sender is ours");
+        }
+    }
+}
+
+impl State {
+    /// The frozen generations within which nobody will read any more.
+    pub fn flushable(&self) -> impl Iterator<Item = &Generation> {
+        self.frozen.iter().take_while(|generation| generation.epoch <= self.horizon)
+    }
+}
