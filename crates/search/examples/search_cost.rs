@@ -1,0 +1,181 @@
+//! Measures the steps, bytes and time that the benchmark's searches take, on one thread and without a network.
+//!
+//! `cargo run --release -p epochal-search --example search_cost -- <directory> <listings> <groups> <searches>`
+//!
+//! A directory that was loaded by an earlier run is used as it is.
+
+use anyhow::{Context, Result};
+use epochal_model::{
+    Bool, BucketOrder, Epoch, EpochHead, Error, GroupId, Index, IndexId, LogTime, Query, Search, SortBy, SortKey,
+    SortMode, TermsAggregation,
+};
+use epochal_platform::Host;
+use epochal_search::{Answer, Groups, Indexer, Step, answer, search};
+use epochal_source::{Analysis, parse_mapping};
+use epochal_store::{Options, Snapshot, Store};
+use referee::market::{self, Market, Sort, Word};
+use referee::{wire, workload::Workload};
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/referee/workloads/peak.toml");
+const WRITES_AN_EPOCH: usize = 10_000;
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let argument = |place| std::env::args().nth(place).context("expected <directory> <listings> <groups> <searches>");
+    let market =
+        Market { workload: Workload { listings: argument(2)?.parse()?, ..Workload::read(WORKLOAD.as_ref())? } };
+    let schema = parse_mapping(&serde_json::from_str(wire::MAPPINGS)?)?;
+    let index = Index { id: IndexId(0), name: "listings".into(), shards: 240, groups: argument(3)?.parse()?, schema };
+
+    let host = Host::real(Path::new(&argument(1)?))?;
+    let mut stores = Vec::new();
+    for group in 0..index.groups {
+        let options = Options { counts: true, memtable_bytes: 128 << 20, memtable_age: Duration::from_secs(3600) };
+        stores.push(Store::open(&host, host.dir().subdir(&group.to_string())?, options).await?);
+    }
+    if stores[0].applied().0 == Epoch(0) {
+        load(&host, &market, &index, &stores).await?;
+    }
+    let epoch = stores.iter().map(|store| store.applied().0).max().context("there are no groups")?;
+    let snapshots = stores.iter().map(|store| store.snapshot(index.id, epoch).ok()).collect::<Option<_>>();
+    let groups = Meter { snapshots: snapshots.context("the load was cut short")?, steps: 0.into(), bytes: 0.into() };
+
+    let mut costs: BTreeMap<&str, Vec<[usize; 3]>> = BTreeMap::new();
+    for number in 0..argument(4)?.parse()? {
+        let wanted = market.search(number);
+        let (request, began) = (translate(&market, &index, &wanted), Instant::now());
+        search(&groups, &index, &request).await?;
+        let cost = [began.elapsed().as_micros() as usize, groups.steps.swap(0, Relaxed), groups.bytes.swap(0, Relaxed)];
+        for kind in ["all", kind(&wanted)] {
+            costs.entry(kind).or_default().push(cost);
+        }
+    }
+    println!("{:<28} searches  steps    bytes  mean us  median   p99", "");
+    for (kind, mut costs) in costs {
+        costs.sort_unstable();
+        let [time, steps, bytes] =
+            [0, 1, 2].map(|n| costs.iter().map(|cost| cost[n] as f64).sum::<f64>() / costs.len() as f64);
+        let (count, [median, p99]) = (costs.len(), [50, 99].map(|percent| costs[costs.len() * percent / 100][0]));
+        println!("{kind:<28} {count:>8} {steps:>6.1} {bytes:>8.0} {time:>8.0} {median:>7} {p99:>5}");
+    }
+    Ok(())
+}
+
+/// Writes every listing, and then edits one in five so that the lists hold dead postings too.
+async fn load(host: &Host, market: &Market, index: &Index, stores: &[Store]) -> Result<()> {
+    let maintain = |store: Store| host.spawn(async move { panic!("{}", store.maintain().await) });
+    let _maintenance: Vec<_> = stores.iter().cloned().map(maintain).collect();
+    let listings = market.workload.listings;
+    let writes: Vec<(u64, u32)> =
+        (0..listings).map(|id| (id, 0)).chain((0..listings).step_by(5).map(|id| (id, 1))).collect();
+    let (mut analysis, mut seq, mut indexing) = (Analysis::default(), 0, Duration::ZERO);
+    let mut head = EpochHead::default();
+    for writes in writes.chunks(WRITES_AN_EPOCH) {
+        let mut indexer = Indexer::new(index);
+        for &(id, revision) in writes {
+            if let Some(old) = revision.checked_sub(1).and_then(|revision| wire::document(market, id, revision)) {
+                analysis.read(&index.schema, old.as_bytes())?;
+                indexer.remove(id, &id.to_string(), &analysis);
+            }
+            if let Some(new) = wire::document(market, id, revision) {
+                analysis.read(&index.schema, new.as_bytes())?;
+                let began = Instant::now();
+                indexer.add(seq, &id.to_string(), &analysis);
+                indexing += began.elapsed();
+            }
+            seq += 1;
+        }
+        head = EpochHead { epoch: head.epoch.next(), horizon: head.epoch.next(), ..head };
+        for (store, changes) in stores.iter().zip(indexer.finish()) {
+            store.room().await;
+            store.apply(&head, &[(index.id, changes)])?;
+        }
+    }
+    println!("adding a listing took the indexer {:.1?}", indexing.div_f64(seq as f64));
+
+    // An empty epoch that comes much later has every store flush what it holds.
+    head = EpochHead { epoch: head.epoch.next(), horizon: head.epoch.next(), time: LogTime(1 << 40), ..head };
+    for store in stores {
+        store.apply(&head, &[])?;
+        while store.checkpoint() < head.epoch {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+    Ok(())
+}
+
+fn kind(search: &market::Search) -> &'static str {
+    match (search.words.len(), search.any_word, search.facet, search.sort) {
+        (2.., true, true, _) => "any word, with a facet",
+        (2.., true, _, Sort::Score) => "any word, scored",
+        (2.., true, ..) => "any word, sorted",
+        (_, _, true, _) => "others with a facet",
+        (0, ..) => "no word",
+        (1, ..) => "one word",
+        (.., Sort::Score) => "all words, scored",
+        _ => "all words, sorted",
+    }
+}
+
+fn translate(market: &Market, index: &Index, search: &market::Search) -> Search {
+    let field = |name| index.schema.find(name).expect("the benchmark's mapping has it").0;
+    let tag = |&tag: &Word| {
+        let mut spelling = String::new();
+        market.spell_tag(tag, &mut spelling);
+        Query::Term(field("tags"), spelling)
+    };
+    let words: Vec<_> =
+        search.words.iter().map(|&word| Query::Term(field("title"), wire::text(market, &[word]))).collect();
+    let mut query = match search.any_word && !words.is_empty() {
+        true => Bool { should: words, minimum_should_match: 1, ..Bool::default() },
+        false => Bool { must: words, ..Bool::default() },
+    };
+    query.filter.extend(search.tags.iter().map(tag));
+    query.filter.extend(search.category.map(|category| Query::Term(field("category"), format!("c{category}"))));
+    query.filter.extend(search.price.map(|(low, high)| Query::NumberRange(field("price"), low.into(), high.into())));
+    query.must_not.extend(search.without_tag.iter().map(tag));
+    let (by, descending) = match search.sort {
+        Sort::Score => (SortBy::Score, true),
+        Sort::Rank => (SortBy::Field(field("rank"), SortMode::Max), true),
+        Sort::PriceAsc => (SortBy::Field(field("price"), SortMode::Min), false),
+        Sort::PriceDesc => (SortBy::Field(field("price"), SortMode::Max), true),
+        Sort::Newest => (SortBy::Field(field("listed_at"), SortMode::Max), true),
+    };
+    let order = BucketOrder::CountDescending;
+    let facet = TermsAggregation { field: field("category"), size: wire::FACET_SIZE, min_count: 1, order };
+    Search {
+        query: Query::Bool(query),
+        sort: vec![SortKey { by, descending, missing_first: false }],
+        after: None,
+        from: search.from,
+        size: market.workload.searches.page,
+        count_up_to: market.workload.searches.count_up_to,
+        aggregations: search.facet.then_some(facet).into_iter().collect(),
+    }
+}
+
+/// Answers steps on the spot, but encodes and decodes them as a network would.
+struct Meter {
+    snapshots: Vec<Snapshot>,
+    steps: AtomicUsize,
+    bytes: AtomicUsize,
+}
+
+impl Meter {
+    fn send<T: serde::Serialize + serde::de::DeserializeOwned>(&self, message: &T) -> T {
+        let bytes = postcard::to_stdvec(message).expect("steps and answers are plain data");
+        self.bytes.fetch_add(bytes.len(), Relaxed);
+        postcard::from_bytes(&bytes).expect("it was just encoded")
+    }
+}
+
+impl Groups for Meter {
+    async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
+        self.steps.fetch_add(1, Relaxed);
+        Ok(self.send(&answer(&self.snapshots[usize::from(group.0)], &self.send(&step))?))
+    }
+}

@@ -1,0 +1,129 @@
+//! Candidates, and what is known about them, stored by column.
+
+use crate::condition::ListId;
+use epochal_model::Seq;
+use epochal_store::RowId;
+use std::ops::Range;
+
+/// Versions that may match.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Batch {
+    /// Ascending.
+    pub seqs: Vec<Seq>,
+    /// For each list consulted so far, the candidates' frequencies: 0 if absent, and at most 1 unless it is scored.
+    pub evidence: Vec<(ListId, Values<u32>)>,
+    /// The candidates' rows, once they have been looked up in one part of the store. They never leave the step.
+    pub rows: Option<Vec<RowId>>,
+}
+
+/// A value for each candidate of a batch. Often it is the same for all, and then it costs nothing.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Values<T> {
+    Same(T),
+    Each(Vec<T>),
+}
+
+impl Batch {
+    pub fn len(&self) -> usize {
+        self.seqs.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.seqs.is_empty()
+    }
+
+    pub fn frequencies(&self, list: ListId) -> Option<&Values<u32>> {
+        self.evidence.iter().find(|(id, _)| *id == list).map(|(_, frequencies)| frequencies)
+    }
+
+    /// Drops the candidates that are not marked.
+    pub fn retain(&mut self, keep: &[bool]) {
+        if keep.iter().all(|&keep| keep) {
+            return;
+        }
+        compact(&mut self.seqs, keep);
+        for (_, frequencies) in &mut self.evidence {
+            if let Values::Each(frequencies) = frequencies {
+                compact(frequencies, keep);
+            }
+        }
+        if let Some(rows) = &mut self.rows {
+            compact(rows, keep);
+        }
+    }
+
+    /// The places of the candidates within a range.
+    pub fn places(&self, range: Range<Seq>) -> Range<usize> {
+        let place = |bound: Seq| self.seqs.partition_point(|&seq| seq < bound);
+        place(range.start)..place(range.end.max(range.start))
+    }
+
+    /// A copy of some candidates.
+    pub fn slice(&self, places: Range<usize>) -> Batch {
+        let slice = |frequencies: &Values<u32>| match frequencies {
+            Values::Same(frequency) => Values::Same(*frequency),
+            Values::Each(each) => Values::Each(each[places.clone()].to_vec()),
+        };
+        let evidence = self.evidence.iter().map(|(list, frequencies)| (*list, slice(frequencies))).collect();
+        Batch { seqs: self.seqs[places].to_vec(), evidence, rows: None }
+    }
+
+    /// Adds newer candidates, which have been through the same lists.
+    pub fn append(&mut self, newer: Batch) {
+        if self.is_empty() {
+            *self = Batch { rows: None, ..newer };
+            return;
+        }
+        for ((_, ours), (_, theirs)) in self.evidence.iter_mut().zip(newer.evidence) {
+            if matches!(ours, Values::Each(_)) || *ours != theirs {
+                let mut each = std::mem::replace(ours, Values::Same(0)).into_vec(self.seqs.len());
+                each.extend(theirs.into_vec(newer.seqs.len()));
+                *ours = Values::Each(each);
+            }
+        }
+        self.seqs.extend(newer.seqs);
+    }
+}
+
+/// Like `Vec::retain`, but without a branch, which would be mispredicted half of the time.
+fn compact<T: Copy>(values: &mut Vec<T>, keep: &[bool]) {
+    let mut kept = 0;
+    for (place, &keep) in keep.iter().enumerate() {
+        values[kept] = values[place];
+        kept += usize::from(keep);
+    }
+    values.truncate(kept);
+}
+
+impl<T: Copy> Values<T> {
+    pub fn get(&self, place: usize) -> T {
+        match self {
+            Values::Same(value) => *value,
+            Values::Each(values) => values[place],
+        }
+    }
+
+    pub fn into_vec(self, len: usize) -> Vec<T> {
+        match self {
+            Values::Same(value) => vec![value; len],
+            Values::Each(values) => values,
+        }
+    }
+
+    pub fn map<U>(&self, f: impl Fn(T) -> U) -> Values<U> {
+        match self {
+            Values::Same(value) => Values::Same(f(*value)),
+            Values::Each(values) => Values::Each(values.iter().map(|&value| f(value)).collect()),
+        }
+    }
+
+    pub fn zip<U: Copy, V>(&self, other: &Values<U>, f: impl Fn(T, U) -> V) -> Values<V> {
+        match (self, other) {
+            (_, Values::Same(theirs)) => self.map(|ours| f(ours, *theirs)),
+            (Values::Same(ours), _) => other.map(|theirs| f(*ours, theirs)),
+            (Values::Each(ours), Values::Each(theirs)) => {
+                Values::Each(ours.iter().zip(theirs).map(|(&ours, &theirs)| f(ours, theirs)).collect())
+            }
+        }
+    }
+}

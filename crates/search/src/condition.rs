@@ -1,0 +1,186 @@
+//! Which documents match: a formula over lists and columns, kept in its simplest form.
+
+use crate::step::nested;
+use epochal_model::ColumnId;
+use serde::{Deserialize, Serialize};
+use std::ops::Bound;
+use std::sync::Arc;
+
+/// A list's place in its plan. A term that a query names twice is two lists, so each list has one place in the formula.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ListId(pub u32);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Condition {
+    /// The document is in this list.
+    In(ListId),
+    /// Some value in this column passes.
+    Column {
+        column: ColumnId,
+        predicate: Arc<Predicate>,
+        /// If not empty, the lists that together hold just the documents that pass. They give the planner a choice.
+        #[serde(skip)]
+        twins: Vec<ListId>,
+    },
+    Not(#[serde(deserialize_with = "nested")] Box<Condition>),
+    All(#[serde(deserialize_with = "nested")] Vec<Condition>),
+    AtLeast(usize, #[serde(deserialize_with = "nested")] Vec<Condition>),
+}
+
+/// A test of one value of a column.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Predicate {
+    Exists,
+    /// One of these, which ascend.
+    Numbers(Vec<i64>),
+    /// Both ends are included.
+    NumberRange(i64, i64),
+    /// One of these, which ascend.
+    Keywords(Vec<String>),
+    KeywordRange(Bound<String>, Bound<String>),
+}
+
+impl Condition {
+    pub const TRUE: Condition = Condition::All(Vec::new());
+    pub const FALSE: Condition = Condition::AtLeast(1, Vec::new());
+
+    pub fn column(column: ColumnId, predicate: Predicate, twins: Vec<ListId>) -> Condition {
+        Condition::Column { column, predicate: Arc::new(predicate), twins }
+    }
+
+    pub fn all(clauses: impl IntoIterator<Item = Condition>) -> Condition {
+        let mut kept = Vec::new();
+        for clause in clauses {
+            match clause {
+                Condition::All(inner) => kept.extend(inner),
+                _ if clause == Condition::FALSE => return Condition::FALSE,
+                _ => kept.push(clause),
+            }
+        }
+        if kept.len() == 1 { kept.remove(0) } else { Condition::All(kept) }
+    }
+
+    pub fn at_least(mut needed: usize, clauses: impl IntoIterator<Item = Condition>) -> Condition {
+        let mut kept = Vec::new();
+        for clause in clauses {
+            match clause {
+                Condition::AtLeast(1, inner) if needed == 1 => kept.extend(inner),
+                _ if clause == Condition::TRUE => needed = needed.saturating_sub(1),
+                _ if clause == Condition::FALSE => {}
+                _ => kept.push(clause),
+            }
+        }
+        match needed {
+            0 => Condition::TRUE,
+            _ if needed > kept.len() => Condition::FALSE,
+            _ if needed == kept.len() => Condition::all(kept),
+            _ => Condition::AtLeast(needed, kept),
+        }
+    }
+
+    pub fn in_any(lists: impl IntoIterator<Item = ListId>) -> Condition {
+        Condition::at_least(1, lists.into_iter().map(Condition::In))
+    }
+
+    /// Double negation is left alone: a list under a `Not` never drives, which is always safe.
+    pub fn negated(self) -> Condition {
+        match self {
+            _ if self == Condition::TRUE => Condition::FALSE,
+            _ if self == Condition::FALSE => Condition::TRUE,
+            Condition::AtLeast(1, clauses) => Condition::all(clauses.into_iter().map(Condition::negated)),
+            _ => Condition::Not(Box::new(self)),
+        }
+    }
+
+    /// What is left to decide about documents that are known to be in some lists and not in some others.
+    pub fn given(&self, known: &impl Fn(ListId) -> Option<bool>) -> Condition {
+        match self {
+            Condition::In(list) => match known(*list) {
+                Some(true) => Condition::TRUE,
+                Some(false) => Condition::FALSE,
+                None => self.clone(),
+            },
+            Condition::Column { twins, .. } if twins.iter().any(|&list| known(list) == Some(true)) => Condition::TRUE,
+            Condition::Column { twins, .. } if !twins.is_empty() && twins.iter().all(|&list| known(list).is_some()) => {
+                Condition::FALSE
+            }
+            Condition::Column { .. } => self.clone(),
+            Condition::Not(inner) => inner.given(known).negated(),
+            Condition::All(clauses) => Condition::all(clauses.iter().map(|clause| clause.given(known))),
+            Condition::AtLeast(needed, clauses) => {
+                Condition::at_least(*needed, clauses.iter().map(|clause| clause.given(known)))
+            }
+        }
+    }
+
+    /// The conditions that must all hold.
+    pub fn clauses(&self) -> &[Condition] {
+        match self {
+            Condition::All(clauses) => clauses,
+            _ => std::slice::from_ref(self),
+        }
+    }
+
+    /// The list that holds just the documents that meet this condition, if there is one.
+    pub fn as_list(&self) -> Option<ListId> {
+        match self {
+            Condition::In(list) => Some(*list),
+            Condition::Column { twins, .. } if twins.len() == 1 => Some(twins[0]),
+            _ => None,
+        }
+    }
+
+    /// Adds the lists that must be probed to decide this.
+    pub fn probed_lists(&self, out: &mut Vec<ListId>) {
+        match self {
+            Condition::In(list) => out.push(*list),
+            Condition::Column { .. } => {}
+            Condition::Not(inner) => inner.probed_lists(out),
+            Condition::All(clauses) | Condition::AtLeast(_, clauses) => {
+                clauses.iter().for_each(|clause| clause.probed_lists(out));
+            }
+        }
+    }
+
+    /// Adds the lists that could drive. Being in one of them never turns a match into a miss.
+    pub fn driving_lists(&self, out: &mut Vec<ListId>) {
+        match self {
+            Condition::In(list) => out.push(*list),
+            Condition::Column { twins, .. } => out.extend(twins),
+            Condition::Not(_) => {}
+            Condition::All(clauses) | Condition::AtLeast(_, clauses) => {
+                clauses.iter().for_each(|clause| clause.driving_lists(out));
+            }
+        }
+    }
+
+    /// The cheapest lists that between them hold every match, and their cost. `None` if no lists do.
+    pub fn cover(&self, cost: &impl Fn(ListId) -> u64) -> Option<(u64, Vec<ListId>)> {
+        match self {
+            Condition::In(list) => Some((cost(*list), vec![*list])),
+            Condition::Column { twins, .. } if !twins.is_empty() => {
+                Some((twins.iter().map(|&list| cost(list)).fold(0, u64::saturating_add), twins.clone()))
+            }
+            Condition::Column { .. } | Condition::Not(_) => None,
+            Condition::All(clauses) => clauses.iter().filter_map(|clause| clause.cover(cost)).min(),
+            Condition::AtLeast(needed, clauses) => {
+                // A match fails at most `len - needed` clauses, so it meets one of any `len - needed + 1`.
+                let enough = (clauses.len() + 1).saturating_sub(*needed);
+                let mut covers: Vec<_> = clauses.iter().filter_map(|clause| clause.cover(cost)).collect();
+                covers.sort_unstable();
+                let cheapest = covers.get(..enough)?;
+                let total = cheapest.iter().map(|(cost, _)| *cost).fold(0, u64::saturating_add);
+                Some((total, cheapest.iter().flat_map(|(_, lists)| lists).copied().collect()))
+            }
+        }
+    }
+
+    /// The number of tests in the formula, as a measure of the work for each candidate.
+    pub fn size(&self) -> usize {
+        match self {
+            Condition::In(_) | Condition::Column { .. } => 1,
+            Condition::Not(inner) => inner.size(),
+            Condition::All(clauses) | Condition::AtLeast(_, clauses) => clauses.iter().map(Condition::size).sum(),
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! Turns a query into a condition and a score over lists and columns.
+
+use super::dictionary::TermRange;
+use crate::condition::{Condition, ListId, Predicate};
+use crate::score::{Bm25, Score};
+use crate::step::Terms;
+use epochal_model::{Bool, Error, ErrorKind, Field, FieldId, FieldKind, GroupId, Index, Query, Term};
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+const MAX_DEPTH: usize = 120;
+/// Keeps every weight finite, so that no score is NaN.
+const MAX_BOOST: f32 = 1e30;
+
+/// A list, as the planner knows it.
+pub struct PlannedList {
+    pub group: GroupId,
+    pub terms: Terms,
+    /// Whether its frequencies go into the score.
+    pub scored: bool,
+    /// Set if it is a piece of a set in which no document is twice: the number of the first piece.
+    pub piece_of: Option<ListId>,
+    /// Set if these keywords in this field's column tell just who is in the list.
+    pub keywords: Option<(FieldId, Vec<String>)>,
+    /// Its live postings, once it has been measured.
+    pub length: Option<u64>,
+}
+
+pub struct Compiler<'a> {
+    index: &'a Index,
+    /// By [`ListId`].
+    pub lists: Vec<PlannedList>,
+    /// The ranges that only the dictionaries can resolve, in the order met.
+    pub ranges: Vec<TermRange>,
+    /// The terms of those ranges. A first compilation finds the ranges, and a second is given their terms.
+    expansions: std::vec::IntoIter<Vec<Term>>,
+}
+
+impl<'a> Compiler<'a> {
+    pub fn new(index: &'a Index, expansions: Vec<Vec<Term>>) -> Compiler<'a> {
+        Compiler { index, lists: Vec::new(), ranges: Vec::new(), expansions: expansions.into_iter() }
+    }
+
+    /// The condition is sure to have a cover. The score is zero unless `scored`.
+    pub fn compile(&mut self, query: &Query, scored: bool) -> Result<(Condition, Score), Error> {
+        let (mut condition, score) = self.query(query, scored.then_some(1.0), 0)?;
+        if condition.cover(&|_| 1).is_none() {
+            let shards = 0..self.index.shards.min(self.index.groups.into());
+            let pieces = shards.map(|shard| (self.index.group_of_shard(shard), Term::every_document()));
+            condition = Condition::all([self.disjoint_lists(pieces), condition]);
+        }
+        Ok((condition, score))
+    }
+
+    /// The score holds for documents that meet the condition. Without a `boost`, none is wanted.
+    fn query(&mut self, query: &Query, boost: Option<f32>, depth: usize) -> Result<(Condition, Score), Error> {
+        if depth > MAX_DEPTH {
+            return Err(ErrorKind::IllegalArgument.because(format!("the query is nested more than {MAX_DEPTH} deep")));
+        }
+        let index = self.index;
+        let column =
+            |id: FieldId, predicate| field(index, id).map(|_| Condition::column(id.column(), predicate, Vec::new()));
+        let condition = match query {
+            Query::All => Condition::TRUE,
+            Query::None => Condition::FALSE,
+            Query::Term(id, value) => match boost {
+                Some(boost) if field(index, *id)?.indexed => return self.scored_term(*id, value, boost),
+                _ => self.any_of(*id, vec![value])?,
+            },
+            Query::Terms(id, values) => self.any_of(*id, values.iter().collect())?,
+            Query::TermRange(id, from, to) => self.term_range(*id, from, to)?,
+            Query::Numbers(id, numbers) => {
+                let mut numbers = numbers.clone();
+                numbers.sort_unstable();
+                column(*id, Predicate::Numbers(numbers))?
+            }
+            Query::NumberRange(id, low, high) => column(*id, Predicate::NumberRange(*low, *high))?,
+            Query::Exists(id) => column(*id, Predicate::Exists)?,
+            Query::Ids(ids) => {
+                self.disjoint_lists(ids.iter().map(|id| Term::id(id)).map(|term| (index.group_of(&term), term)))
+            }
+            Query::Bool(clauses) => return self.combination(clauses, boost, depth + 1),
+            Query::Constant(inner) => self.query(inner, None, depth + 1)?.0,
+            Query::Boost(inner, factor) => {
+                return self.query(inner, boost.map(|boost| (boost * factor.abs()).min(MAX_BOOST)), depth + 1);
+            }
+        };
+        Ok((condition, Score::Constant(boost.unwrap_or(0.0))))
+    }
+
+    fn combination(&mut self, query: &Bool, boost: Option<f32>, depth: usize) -> Result<(Condition, Score), Error> {
+        let (mut clauses, mut scores) = (Vec::new(), Vec::new());
+        for (queries, boost) in [(&query.must, boost), (&query.filter, None)] {
+            for query in queries {
+                let (condition, score) = self.query(query, boost, depth)?;
+                clauses.push(condition);
+                scores.push(score);
+            }
+        }
+        match (boost, query.minimum_should_match) {
+            (None, 0) => {}
+            (None, 1) => clauses.push(self.disjunction(&query.should, depth)?),
+            (_, needed) => {
+                let mut options = Vec::new();
+                for query in &query.should {
+                    let (condition, score) = self.query(query, boost, depth)?;
+                    scores.push(score.when(condition.clone()));
+                    options.push(condition);
+                }
+                clauses.push(Condition::at_least(needed, options));
+            }
+        }
+        clauses.push(self.disjunction(&query.must_not, depth)?.negated());
+        Ok((Condition::all(clauses), Score::sum(scores)))
+    }
+
+    /// Any of the queries, unscored. Terms of one field that share a group become one list, and so one pass.
+    fn disjunction(&mut self, queries: &[Query], depth: usize) -> Result<Condition, Error> {
+        let mut values: BTreeMap<FieldId, Vec<&String>> = BTreeMap::new();
+        let mut options = Vec::new();
+        for query in queries {
+            match query {
+                Query::Term(id, value) => values.entry(*id).or_default().push(value),
+                Query::Terms(id, more) => values.entry(*id).or_default().extend(more),
+                _ => options.push(self.query(query, None, depth)?.0),
+            }
+        }
+        for (id, values) in values {
+            options.push(self.any_of(id, values)?);
+        }
+        Ok(Condition::at_least(1, options))
+    }
+
+    fn scored_term(&mut self, id: FieldId, value: &str, boost: f32) -> Result<(Condition, Score), Error> {
+        let is_text = field(self.index, id)?.kind == FieldKind::Text;
+        let term = Term::new(id, value.as_bytes());
+        let list = self.lists_of([(self.index.group_of(&term), term)])[0];
+        self.lists[list.0 as usize].scored = is_text;
+        Ok((Condition::In(list), Score::Term(Bm25 { list, field: id, is_text, weight: boost, mean_length: None })))
+    }
+
+    fn any_of(&mut self, id: FieldId, mut values: Vec<&String>) -> Result<Condition, Error> {
+        let (index, field) = (self.index, field(self.index, id)?);
+        if values.is_empty() {
+            return Ok(Condition::FALSE);
+        }
+        let terms = values.iter().filter(|_| field.indexed).map(|value| Term::new(id, value.as_bytes()));
+        let lists = self.lists_of(terms.map(|term| (index.group_of(&term), term)));
+        if !field.doc_values {
+            return Ok(Condition::in_any(lists));
+        }
+        let prefix = Term::new(id, b"").as_bytes().len();
+        for list in &lists {
+            let list = &mut self.lists[list.0 as usize];
+            let keywords = list.terms.iter().map(|term| String::from_utf8_lossy(&term.as_bytes()[prefix..]).into());
+            list.keywords = Some((id, keywords.collect()));
+        }
+        values.sort_unstable();
+        Ok(Condition::column(id.column(), Predicate::Keywords(values.into_iter().cloned().collect()), lists))
+    }
+
+    fn term_range(&mut self, id: FieldId, from: &Bound<String>, to: &Bound<String>) -> Result<Condition, Error> {
+        let index = self.index;
+        if field(index, id)?.doc_values {
+            return Ok(Condition::column(id.column(), Predicate::KeywordRange(from.clone(), to.clone()), Vec::new()));
+        }
+        self.ranges.push(TermRange::new(id, from, to));
+        let terms = self.expansions.next().unwrap_or_default();
+        Ok(Condition::in_any(self.lists_of(terms.into_iter().map(|term| (index.group_of(&term), term)))))
+    }
+
+    /// Any of some terms of which no document has two.
+    fn disjoint_lists(&mut self, terms: impl IntoIterator<Item = (GroupId, Term)>) -> Condition {
+        let pieces = self.lists_of(terms);
+        pieces.iter().for_each(|piece| self.lists[piece.0 as usize].piece_of = pieces.first().copied());
+        Condition::in_any(pieces)
+    }
+
+    /// Makes a list for each group that has some of the terms.
+    fn lists_of(&mut self, terms: impl IntoIterator<Item = (GroupId, Term)>) -> Vec<ListId> {
+        let mut terms: Vec<_> = terms.into_iter().collect();
+        terms.sort_unstable();
+        terms.dedup();
+        let first = self.lists.len() as u32;
+        self.lists.extend(terms.chunk_by(|a, b| a.0 == b.0).map(|same_group| PlannedList {
+            group: same_group[0].0,
+            terms: same_group.iter().map(|(_, term)| term.clone()).collect(),
+            scored: false,
+            piece_of: None,
+            keywords: None,
+            length: None,
+        }));
+        (first..self.lists.len() as u32).map(ListId).collect()
+    }
+}
+
+pub fn field(index: &Index, id: FieldId) -> Result<&Field, Error> {
+    let missing = || ErrorKind::IllegalArgument.because(format!("index [{}] has no field number {}", index.name, id.0));
+    index.schema.fields.get(usize::from(id.0)).ok_or_else(missing)
+}

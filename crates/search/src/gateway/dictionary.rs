@@ -1,0 +1,66 @@
+//! Finds the terms in a range, for fields that have no column to test.
+
+use super::{Groups, Pace, ask, unexpected};
+use crate::step::{Reply, Request};
+use epochal_model::{Error, ErrorKind, FieldId, GroupId, Index, Term};
+use futures::future::try_join_all;
+use std::ops::Bound;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+/// The most terms that a range may stand for. Each is looked up again in every step that reads its list.
+const MAX_TERMS: usize = 16 << 10;
+/// How many postings can be read in the time that it takes to find a term in every part, and count it.
+const TERM_COST: u32 = 32;
+
+pub struct TermRange {
+    field: FieldId,
+    from: Bound<Term>,
+    to: Bound<Term>,
+}
+
+impl TermRange {
+    pub fn new(field: FieldId, from: &Bound<String>, to: &Bound<String>) -> TermRange {
+        let within_field = |bound: &Bound<String>, end: &[u8]| match bound {
+            Bound::Unbounded => Bound::Included(Term::new(field, end)),
+            _ => bound.as_ref().map(|value| Term::new(field, value.as_bytes())),
+        };
+        // No UTF-8 string has the byte 0xff.
+        TermRange { field, from: within_field(from, b""), to: within_field(to, b"\xff") }
+    }
+
+    /// The terms in the range that some document has.
+    pub async fn expand(&self, pace: Pace, groups: &impl Groups, index: &Index) -> Result<Vec<Term>, Error> {
+        let found = AtomicUsize::new(0);
+        let shards = 0..index.shards.min(index.groups.into());
+        let each = shards.map(|shard| self.expand_in(pace, groups, index, index.group_of_shard(shard), &found));
+        Ok(try_join_all(each).await?.concat())
+    }
+
+    async fn expand_in(
+        &self,
+        pace: Pace,
+        groups: &impl Groups,
+        index: &Index,
+        group: GroupId,
+        found: &AtomicUsize,
+    ) -> Result<Vec<Term>, Error> {
+        let (mut all, mut from) = (Vec::new(), self.from.clone());
+        loop {
+            let request = Request::Expand { from, to: self.to.clone(), budget: pace.full_batch / TERM_COST };
+            let Reply::Expanded { terms, resume_after } = ask(groups, group, request).await? else {
+                return Err(unexpected(group));
+            };
+            if found.fetch_add(terms.len(), Ordering::Relaxed) + terms.len() > MAX_TERMS {
+                return Err(ErrorKind::IllegalArgument.because(format!(
+                    "the range on [{}] covers more than {MAX_TERMS} terms; narrow it, or use a keyword with doc_values",
+                    index.schema.field(self.field).name
+                )));
+            }
+            all.extend(terms);
+            match resume_after {
+                Some(term) => from = Bound::Excluded(term),
+                None => return Ok(all),
+            }
+        }
+    }
+}

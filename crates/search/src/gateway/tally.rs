@@ -1,0 +1,105 @@
+//! Adds harvests up to a result. The order in which they come makes no difference.
+
+use crate::order::Page;
+use crate::step::{Harvest, Progress};
+use epochal_model::{Bucket, BucketOrder, Found, Hit, Search, TermsAggregation, TermsResult, Total, Value};
+use foldhash::HashMap;
+
+pub struct Tally<'a> {
+    search: &'a Search,
+    count: u64,
+    /// Whether `count` came from statistics, and is complete.
+    is_counted: bool,
+    page: Page<'a>,
+    max_score: Option<f32>,
+    buckets: Vec<HashMap<Value, u64>>,
+}
+
+impl<'a> Tally<'a> {
+    pub fn new(search: &'a Search) -> Tally<'a> {
+        let page = Page::new(&search.sort, Tally::depth(search));
+        let buckets = vec![HashMap::default(); search.aggregations.len()];
+        Tally { search, count: 0, is_counted: false, page, max_score: None, buckets }
+    }
+
+    /// How many of the best hits it takes to know the page.
+    pub fn depth(search: &Search) -> usize {
+        if search.size == 0 { 0 } else { search.from.saturating_add(search.size) }
+    }
+
+    pub fn set_total(&mut self, total: u64) {
+        (self.count, self.is_counted) = (total, true);
+    }
+
+    /// Whether every match must still be seen.
+    pub fn is_counting(&self) -> bool {
+        self.uncounted() > 0
+    }
+
+    /// Whether no further match could change the result.
+    pub fn is_done(&self) -> bool {
+        !self.is_counting() && self.search.size == 0
+    }
+
+    pub fn bar(&self) -> Option<&Hit> {
+        self.page.bar()
+    }
+
+    pub fn progress(&self, name_below: usize) -> Progress {
+        Progress { uncounted: self.uncounted(), bar: self.bar().cloned(), name_below }
+    }
+
+    pub fn add(&mut self, harvest: Harvest) {
+        self.count = self.count.saturating_add(harvest.count);
+        self.page.merge(harvest.hits);
+        self.max_score = self.max_score.into_iter().chain(harvest.max_score).reduce(f32::max);
+        for (counts, buckets) in self.buckets.iter_mut().zip(harvest.buckets) {
+            for Bucket { value, count } in buckets {
+                let total = counts.entry(value).or_default();
+                *total = total.saturating_add(count);
+            }
+        }
+    }
+
+    pub fn finish(self) -> Found {
+        let Search { from, count_up_to, ref aggregations, .. } = *self.search;
+        let mut hits = self.page.into_hits();
+        hits.drain(..from.min(hits.len()));
+        Found {
+            total: if self.count > count_up_to { Total::MoreThan(count_up_to) } else { Total::Exactly(self.count) },
+            max_score: self.max_score.filter(|_| !hits.is_empty()),
+            hits,
+            aggregations: aggregations.iter().zip(self.buckets).map(first_buckets).collect(),
+        }
+    }
+
+    fn uncounted(&self) -> u64 {
+        if !self.search.aggregations.is_empty() {
+            u64::MAX
+        } else if self.is_counted {
+            0
+        } else {
+            // One past the limit tells "more than" from "exactly".
+            self.search.count_up_to.saturating_add(1).saturating_sub(self.count)
+        }
+    }
+}
+
+fn first_buckets((aggregation, counts): (&TermsAggregation, HashMap<Value, u64>)) -> TermsResult {
+    let all = counts.values().copied().fold(0, u64::saturating_add);
+    let large_enough = counts.into_iter().filter(|&(_, count)| count >= aggregation.min_count);
+    let mut buckets: Vec<Bucket> = large_enough.map(|(value, count)| Bucket { value, count }).collect();
+    let order = |a: &Bucket, b: &Bucket| match aggregation.order {
+        BucketOrder::CountDescending => b.count.cmp(&a.count).then_with(|| a.value.cmp(&b.value)),
+        BucketOrder::CountAscending => a.count.cmp(&b.count).then_with(|| a.value.cmp(&b.value)),
+        BucketOrder::ValueAscending => a.value.cmp(&b.value),
+        BucketOrder::ValueDescending => b.value.cmp(&a.value),
+    };
+    if buckets.len() > aggregation.size {
+        buckets.select_nth_unstable_by(aggregation.size, order);
+        buckets.truncate(aggregation.size);
+    }
+    buckets.sort_unstable_by(order);
+    let others = buckets.iter().fold(all, |others, bucket| others.saturating_sub(bucket.count));
+    TermsResult { buckets, others }
+}

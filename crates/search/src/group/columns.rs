@@ -1,0 +1,117 @@
+//! Reading the covered values of some rows of one part.
+
+use crate::condition::Predicate;
+use crate::order::{self, Merit};
+use epochal_model::{ColumnId, SortKey, SortMode, Value};
+use epochal_store::{Bounds, Keywords, Numbers, Part, RowId};
+use foldhash::HashMap;
+use std::ops::RangeBounds;
+
+/// Whether each row has a value that passes.
+pub fn test(part: Part, column: ColumnId, predicate: &Predicate, rows: &[RowId]) -> Vec<bool> {
+    match (predicate, part.numbers(column), part.keywords(column)) {
+        (Predicate::Exists, Some(numbers), _) => any_number(numbers, rows, |_| true),
+        (Predicate::Exists, _, Some(keywords)) => any_number(keywords.ordinals(), rows, |_| true),
+        (Predicate::Numbers(wanted), Some(numbers), _) => {
+            any_number(numbers, rows, |number| wanted.binary_search(&number).is_ok())
+        }
+        (&Predicate::NumberRange(low, high), Some(numbers), _) => {
+            any_number(numbers, rows, |number| (low <= number) & (number <= high))
+        }
+        // Look up the wanted keywords or the rows' own, whichever are fewer.
+        (Predicate::Keywords(wanted), _, Some(keywords)) if wanted.len() <= rows.len() => {
+            let ordinals = wanted.iter().filter_map(|keyword| keywords.ordinal(keyword.as_bytes()));
+            let mut ordinals: Vec<i64> = ordinals.map(i64::from).collect();
+            ordinals.sort_unstable();
+            any_number(keywords.ordinals(), rows, |ordinal| ordinals.binary_search(&ordinal).is_ok())
+        }
+        (Predicate::Keywords(wanted), _, Some(keywords)) => any_keyword(keywords, rows, |keyword| {
+            wanted.binary_search_by(|wanted| wanted.as_bytes().cmp(keyword)).is_ok()
+        }),
+        (Predicate::KeywordRange(from, to), _, Some(keywords)) => {
+            let range = (from.as_ref().map(String::as_bytes), to.as_ref().map(String::as_bytes));
+            any_keyword(keywords, rows, |keyword| RangeBounds::<[u8]>::contains(&range, keyword))
+        }
+        _ => vec![false; rows.len()],
+    }
+}
+
+fn any_number(numbers: Numbers, rows: &[RowId], passes: impl Fn(i64) -> bool) -> Vec<bool> {
+    if numbers.is_multi_valued() {
+        let mut passed = vec![false; rows.len()];
+        numbers.each(rows, |place, number| passed[place] |= passes(number));
+        passed
+    } else {
+        pick(numbers, SortMode::Min, rows).into_iter().map(|number| number.is_some_and(&passes)).collect()
+    }
+}
+
+fn any_keyword(keywords: Keywords, rows: &[RowId], passes: impl Fn(&[u8]) -> bool) -> Vec<bool> {
+    let mut ordinals = Vec::with_capacity(rows.len());
+    keywords.ordinals().each(rows, |place, ordinal| ordinals.push((place, ordinal)));
+    let mut verdict = once_for_each_keyword(keywords, passes);
+    let mut passed = vec![false; rows.len()];
+    ordinals.into_iter().for_each(|(place, ordinal)| passed[place] |= verdict(ordinal));
+    passed
+}
+
+/// Turns a function of keywords into one of ordinals that remembers its results.
+fn once_for_each_keyword<T: Copy>(keywords: Keywords, f: impl Fn(&[u8]) -> T) -> impl FnMut(i64) -> T {
+    let (mut results, mut keyword) = (HashMap::default(), Vec::new());
+    move |ordinal| {
+        *results.entry(ordinal).or_insert_with(|| {
+            keyword.clear();
+            keywords.keyword(ordinal as u32, &mut keyword);
+            f(&keyword)
+        })
+    }
+}
+
+/// Each row's lowest or highest number.
+pub fn numbers(part: Part, column: ColumnId, mode: SortMode, rows: &[RowId]) -> Vec<Option<i64>> {
+    part.numbers(column).map_or_else(|| vec![None; rows.len()], |numbers| pick(numbers, mode, rows))
+}
+
+fn pick(numbers: Numbers, mode: SortMode, rows: &[RowId]) -> Vec<Option<i64>> {
+    let mut picked = Vec::with_capacity(rows.len());
+    match mode {
+        SortMode::Min => numbers.lowest(rows, &mut picked),
+        SortMode::Max => numbers.highest(rows, &mut picked),
+    }
+    picked
+}
+
+/// Each row's lowest or highest value, of whichever kind the column holds.
+pub fn values(part: Part, column: ColumnId, mode: SortMode, rows: &[RowId]) -> Vec<Option<Value>> {
+    match part.keywords(column) {
+        Some(keywords) => {
+            let ordinals = pick(keywords.ordinals(), mode, rows);
+            ordinals.into_iter().map(|ordinal| Some(keyword_value(keywords, ordinal?))).collect()
+        }
+        None => numbers(part, column, mode, rows).into_iter().map(|number| number.map(Value::Number)).collect(),
+    }
+}
+
+pub fn keyword_value(keywords: Keywords, ordinal: i64) -> Value {
+    let mut bytes = Vec::new();
+    keywords.keyword(ordinal as u32, &mut bytes);
+    Value::Keyword(String::from_utf8(bytes).unwrap_or_else(|error| String::from_utf8_lossy(error.as_bytes()).into()))
+}
+
+/// The merits of [`values`].
+pub fn merits(part: Part, column: ColumnId, mode: SortMode, key: &SortKey, rows: &[RowId]) -> Vec<Merit> {
+    match part.keywords(column) {
+        Some(keywords) => {
+            let mut merit = once_for_each_keyword(keywords, |keyword| order::keyword_merit(key, keyword));
+            let ordinals = pick(keywords.ordinals(), mode, rows);
+            ordinals.into_iter().map(|ordinal| ordinal.map_or(order::number_merit(key, None), &mut merit)).collect()
+        }
+        None => numbers(part, column, mode, rows).into_iter().map(|number| order::number_merit(key, number)).collect(),
+    }
+}
+
+/// The highest merit of any row whose numbers are within these bounds.
+pub fn best_merit(key: &SortKey, bounds: Bounds) -> Merit {
+    let best = (bounds.min <= bounds.max).then_some(if key.descending { bounds.max } else { bounds.min });
+    order::number_merit(key, best.filter(|_| !(bounds.missing && key.missing_first)))
+}

@@ -1,0 +1,246 @@
+//! Evaluates a task over a batch, as far as the evidence goes.
+//!
+//! Whatever is not known yet, be it a list that has not been probed or a column that has not been read, makes a
+//! condition undecided and a score an upper bound. With everything known, the same code gives the exact answer.
+
+use super::columns;
+use crate::batch::{Batch, Values};
+use crate::condition::{Condition, ListId, Predicate};
+use crate::order::{self, Bar, Merit};
+use crate::score::{Bm25, Score};
+use crate::step::Task;
+use epochal_model::{FieldId, Seq, SortBy, SortKey, SortMode};
+use epochal_store::{BlockBounds, Part, Postings};
+
+/// In this order, so that "and" is the minimum.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Truth {
+    No,
+    Undecided,
+    Yes,
+}
+
+impl From<bool> for Truth {
+    fn from(holds: bool) -> Truth {
+        if holds { Truth::Yes } else { Truth::No }
+    }
+}
+
+/// Methods that take a `part` may assume that the candidates' rows are there, and read columns if the batch has them.
+pub struct Judge<'a> {
+    pub task: &'a Task,
+    /// The task's score, with all of its statistics.
+    pub score: Score,
+    /// The task's first sort key.
+    pub key: &'a SortKey,
+}
+
+impl<'a> Judge<'a> {
+    /// Drops the candidates that are sure not to match.
+    pub fn sift(&self, part: Option<Part>, batch: &mut Batch) {
+        // Probing has acted on the clauses that are just a list.
+        let clauses = self.task.condition.clauses().iter().filter(|clause| !matches!(clause, Condition::In(_)));
+        for clause in clauses {
+            match truth(clause, part, batch).map(|truth| truth != Truth::No) {
+                Values::Same(true) => {}
+                keep => batch.retain(&keep.into_vec(batch.len())),
+            }
+        }
+    }
+
+    /// Drops the candidates whose scores cannot clear the bar, without reading any row.
+    pub fn sift_by_score(&self, part: Option<Part>, batch: &mut Batch, bar: Bar) {
+        if self.score_can_fail(batch, bar) {
+            let merits = self.merits(part, batch);
+            let keep: Vec<bool> = merits.iter().zip(&batch.seqs).map(|(&merit, &seq)| bar.admits(merit, seq)).collect();
+            batch.retain(&keep);
+        }
+    }
+
+    /// False if scores do not lead the order, or if the lists that are still unknown could clear the bar alone.
+    pub fn score_can_fail(&self, batch: &Batch, bar: Bar) -> bool {
+        let unknown_share = |term: &Bm25| if batch.frequencies(term.list).is_none() { term.best_share() } else { 0.0 };
+        let is_conditional = self.score.is_conditional();
+        order::is_led_by_score(&self.task.sort)
+            && bar != Bar::NONE
+            && (is_conditional || !bar.admits(self.score_merit(self.score.bound(&unknown_share)), 0))
+    }
+
+    /// The candidates' merits, or upper bounds of them.
+    pub fn merits(&self, part: Option<Part>, batch: &Batch) -> Vec<Merit> {
+        match (self.key.by, part, &batch.rows) {
+            (SortBy::Score, ..) => self.scores(part, batch).map(|score| self.score_merit(score)).into_vec(batch.len()),
+            (SortBy::Seq, ..) => batch.seqs.iter().map(|&seq| self.seq_merit(seq)).collect(),
+            (SortBy::Field(field, mode), Some(part), Some(rows)) => {
+                columns::merits(part, field.column(), mode, self.key, rows)
+            }
+            (SortBy::Field(..), ..) => vec![Merit::MAX; batch.len()],
+        }
+    }
+
+    /// The candidates' scores, or upper bounds of them.
+    pub fn scores(&self, part: Option<Part>, batch: &Batch) -> Values<f64> {
+        Scoring { part, batch, densities: Vec::new() }.of(&self.score)
+    }
+
+    /// The highest merit of any version up to `newest`.
+    pub fn best_merit(&self, newest: Seq) -> Merit {
+        match self.key.by {
+            SortBy::Score if self.key.descending => self.score_merit(self.score.bound(&Bm25::best_share)),
+            SortBy::Seq if self.key.descending => self.seq_merit(newest),
+            _ => Merit::MAX,
+        }
+    }
+
+    /// Prepares to judge blocks of the driver's postings by their bounds.
+    pub fn block_filter(&'a self, driver: ListId, part: Part, postings: Postings<'a>, bar: Bar) -> BlockFilter<'a> {
+        let mut ranges = Vec::new();
+        for clause in self.task.condition.clauses() {
+            if let Condition::Column { column, predicate, .. } = clause
+                && let Predicate::NumberRange(low, high) = **predicate
+            {
+                ranges.push((postings.bounds(*column), low, high));
+            }
+        }
+        let mut bounded = None;
+        match self.key.by {
+            _ if bar == Bar::NONE => {}
+            SortBy::Field(field, _) if part.keywords(field.column()).is_none() => bounded = Some(field),
+            SortBy::Score if self.key.descending => self.score.for_each_term(&mut |term| {
+                bounded = bounded.or((term.list == driver).then_some(term.field));
+            }),
+            _ => {}
+        }
+        let bounds = bounded.map(|field| postings.bounds(field.column()));
+        BlockFilter { judge: self, driver, postings, ranges, bounds, bar }
+    }
+
+    fn score_merit(&self, score: f64) -> Merit {
+        order::number_merit(self.key, Some(order::score_number(score)))
+    }
+
+    fn seq_merit(&self, seq: Seq) -> Merit {
+        order::number_merit(self.key, Some(seq.try_into().unwrap_or(i64::MAX)))
+    }
+}
+
+/// Tells which blocks of one term's postings in one part are worth reading.
+pub struct BlockFilter<'a> {
+    judge: &'a Judge<'a>,
+    driver: ListId,
+    postings: Postings<'a>,
+    /// Columns in which a match needs a number between two others.
+    ranges: Vec<(BlockBounds<'a>, i64, i64)>,
+    /// Of the column on which the merit depends: the sort field, or the lengths of the driver's field.
+    bounds: Option<BlockBounds<'a>>,
+    bar: Bar,
+}
+
+impl BlockFilter<'_> {
+    /// `newest` is no older than any of the block's postings that are wanted.
+    pub fn admits(&self, block: usize, newest: Seq) -> bool {
+        let overlaps = |&(bounds, low, high): &(BlockBounds, i64, i64)| {
+            let bounds = bounds.get(block);
+            low <= bounds.max && bounds.min <= high
+        };
+        self.ranges.iter().all(overlaps) && self.bar.admits(self.best_merit(block, newest), newest)
+    }
+
+    fn best_merit(&self, block: usize, newest: Seq) -> Merit {
+        let judge = self.judge;
+        match (judge.key.by, self.bounds.map(|bounds| bounds.get(block))) {
+            _ if self.bar == Bar::NONE => Merit::MAX,
+            (SortBy::Score, Some(lengths)) => judge.score_merit(judge.score.bound(&|term| {
+                if term.list == self.driver {
+                    term.share(self.postings.max_frequency(block), term.density(lengths.min))
+                } else {
+                    term.best_share()
+                }
+            })),
+            (_, Some(bounds)) => columns::best_merit(judge.key, bounds),
+            (SortBy::Seq, None) if !judge.key.descending && block > 0 => judge.seq_merit(self.postings.last(block - 1)),
+            (_, None) => judge.best_merit(newest),
+        }
+    }
+}
+
+fn truth(condition: &Condition, part: Option<Part>, batch: &Batch) -> Values<Truth> {
+    match condition {
+        Condition::In(list) => match batch.frequencies(*list) {
+            Some(frequencies) => frequencies.map(|frequency| Truth::from(frequency > 0)),
+            None => Values::Same(Truth::Undecided),
+        },
+        Condition::Column { column, predicate, .. } => match (part, &batch.rows) {
+            (Some(part), Some(rows)) => Values::Each(columns::test(part, *column, predicate, rows)).map(Truth::from),
+            _ => Values::Same(Truth::Undecided),
+        },
+        Condition::Not(inner) => truth(inner, part, batch).map(|truth| match truth {
+            Truth::No => Truth::Yes,
+            Truth::Undecided => Truth::Undecided,
+            Truth::Yes => Truth::No,
+        }),
+        Condition::All(clauses) => {
+            clauses.iter().fold(Values::Same(Truth::Yes), |all, clause| all.zip(&truth(clause, part, batch), Ord::min))
+        }
+        Condition::AtLeast(1, clauses) => {
+            clauses.iter().fold(Values::Same(Truth::No), |any, clause| any.zip(&truth(clause, part, batch), Ord::max))
+        }
+        Condition::AtLeast(needed, clauses) => {
+            let tallies = clauses.iter().fold(Values::Same((0, 0)), |tallies, clause| {
+                tallies.zip(&truth(clause, part, batch), |(sure, possible), truth| {
+                    (sure + u32::from(truth == Truth::Yes), possible + u32::from(truth != Truth::No))
+                })
+            });
+            tallies.map(|(sure, possible)| match *needed {
+                needed if sure as usize >= needed => Truth::Yes,
+                needed if possible as usize >= needed => Truth::Undecided,
+                _ => Truth::No,
+            })
+        }
+    }
+}
+
+/// The scoring of one batch.
+struct Scoring<'a> {
+    part: Option<Part<'a>>,
+    batch: &'a Batch,
+    /// The terms of one field share these.
+    densities: Vec<(FieldId, Values<f32>)>,
+}
+
+impl Scoring<'_> {
+    fn of(&mut self, score: &Score) -> Values<f64> {
+        match score {
+            Score::Constant(score) => Values::Same(f64::from(*score)),
+            Score::Term(term) => match self.batch.frequencies(term.list) {
+                Some(frequencies) => {
+                    frequencies.zip(self.densities(term), |frequency, density| term.share(frequency, density).into())
+                }
+                None => Values::Same(term.best_share().into()),
+            },
+            Score::Sum(parts) => {
+                parts.iter().fold(Values::Same(0.0), |sum, part| sum.zip(&self.of(part), |sum, part| sum + part))
+            }
+            Score::When(condition, inner) => truth(condition, self.part, self.batch)
+                .zip(&self.of(inner), |truth, score| if truth == Truth::No { 0.0 } else { score }),
+        }
+    }
+
+    fn densities(&mut self, term: &Bm25) -> &Values<f32> {
+        let known = self.densities.iter().position(|(field, _)| *field == term.field);
+        let place = known.unwrap_or_else(|| {
+            let column = term.field.column();
+            let densities = match (self.part.filter(|_| term.is_text), &self.batch.rows) {
+                (Some(part), Some(rows)) => Values::Each(columns::numbers(part, column, SortMode::Min, rows))
+                    .map(|length| term.density(length.unwrap_or(i64::MAX))),
+                (part, _) => {
+                    let lengths = part.and_then(|part| part.numbers(column));
+                    Values::Same(term.density(lengths.map_or(0, |lengths| lengths.bounds().min)))
+                }
+            };
+            self.densities.push((term.field, densities));
+            self.densities.len() - 1
+        });
+        &self.densities[place].1
+    }
+}

@@ -1,0 +1,67 @@
+//! Probing a list for candidates.
+
+use crate::batch::{Batch, Values};
+use crate::condition::Condition;
+use crate::step::List;
+use epochal_store::{Key, Part, Postings};
+use smallvec::SmallVec;
+use std::cell::OnceCell;
+
+/// A list's postings in a snapshot. Each part's dictionary is consulted at most once, and only if it is needed.
+pub struct ListReader<'a> {
+    pub list: &'a List,
+    /// Whether matches must be in the list, or must not be, if the condition says so outright.
+    demand: Option<bool>,
+    keys: SmallVec<[Key<'a>; 1]>,
+    parts: &'a [Part<'a>],
+    postings: Vec<OnceCell<SmallVec<[Postings<'a>; 1]>>>,
+}
+
+impl<'a> ListReader<'a> {
+    pub fn new(list: &'a List, condition: &Condition, parts: &'a [Part<'a>]) -> ListReader<'a> {
+        let member = Condition::In(list.id);
+        let demand = condition.clauses().iter().find_map(|clause| match clause {
+            Condition::Not(inner) => (**inner == member).then_some(false),
+            _ => (*clause == member).then_some(true),
+        });
+        let keys = list.terms.iter().map(|term| Key::new(term.as_bytes())).collect();
+        ListReader { list, demand, keys, parts, postings: vec![OnceCell::new(); parts.len()] }
+    }
+
+    /// The postings in the `part`th part, for each of the terms that has any there.
+    pub fn postings(&self, part: usize) -> &[Postings<'a>] {
+        self.postings[part].get_or_init(|| self.keys.iter().filter_map(|&key| self.parts[part].postings(key)).collect())
+    }
+
+    /// Adds this list to the batch's evidence, and drops the candidates that it rules out by itself.
+    pub fn probe(&self, batch: &mut Batch) {
+        let mut frequencies = vec![0; if self.list.scored { batch.len() } else { 0 }];
+        let mut present = vec![false; batch.len()];
+        for (number, part) in self.parts.iter().enumerate() {
+            let places = batch.places(part.seqs());
+            if places.is_empty() {
+                continue;
+            }
+            let seqs = &batch.seqs[places.clone()];
+            for postings in self.postings(number) {
+                if self.list.scored {
+                    postings.probe(seqs, &mut frequencies[places.clone()]);
+                } else {
+                    postings.contains(seqs, &mut present[places.clone()]);
+                }
+            }
+        }
+        present.iter_mut().zip(&frequencies).for_each(|(present, &frequency)| *present = frequency > 0);
+
+        let evidence = match self.demand {
+            _ if self.list.scored => Values::Each(frequencies),
+            Some(demand) => Values::Same(demand.into()),
+            None => Values::Each(present.iter().map(|&present| present.into()).collect()),
+        };
+        batch.evidence.push((self.list.id, evidence));
+        if let Some(demand) = self.demand {
+            present.iter_mut().for_each(|present| *present = *present == demand);
+            batch.retain(&present);
+        }
+    }
+}

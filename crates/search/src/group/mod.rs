@@ -1,0 +1,64 @@
+//! The group's side of a search: one step against one snapshot.
+
+mod aggregate;
+mod columns;
+mod harvest;
+mod judge;
+mod list;
+mod scan;
+mod visit;
+
+use crate::score::FieldStatistics;
+use crate::step::{Answer, Reply, Request, Step};
+use epochal_model::{Error, FieldId, Term};
+use epochal_store::Snapshot;
+use std::ops::Bound;
+
+/// Does one step of a search. It keeps no state, and its work is bounded by a budget that the step carries.
+///
+/// Replicas of a group may get different distances on the same budget, but the search's result is the same.
+pub fn answer(snapshot: &Snapshot, step: &Step) -> Result<Answer, Error> {
+    Ok(Answer(match &step.0 {
+        Request::Measure { lists, fields } => Reply::Measured {
+            lengths: lists.iter().map(|terms| length(snapshot, terms)).collect(),
+            fields: fields.iter().map(|&field| field_statistics(snapshot, field)).collect(),
+        },
+        Request::Expand { from, to, budget } => expand(snapshot, from, to, *budget as usize),
+        Request::Visit(request) => visit::visit(snapshot, request)?,
+    }))
+}
+
+fn count(snapshot: &Snapshot, term: &Term) -> u64 {
+    snapshot.count(term.as_bytes()).try_into().unwrap_or(0)
+}
+
+/// The live postings of a list. A document counts once for each of the terms that it has.
+fn length(snapshot: &Snapshot, terms: &[Term]) -> u64 {
+    terms.iter().map(|term| count(snapshot, term)).sum()
+}
+
+fn field_statistics(snapshot: &Snapshot, field: FieldId) -> FieldStatistics {
+    FieldStatistics {
+        documents: count(snapshot, &Term::field_documents(field)),
+        length: count(snapshot, &Term::field_length(field)),
+    }
+}
+
+fn expand(snapshot: &Snapshot, from: &Bound<Term>, to: &Bound<Term>, budget: usize) -> Reply {
+    let budget = budget.max(1);
+    let mut terms = Vec::new();
+    for part in snapshot.parts() {
+        let enough = terms.len() + budget;
+        part.terms(from.as_ref().map(Term::as_bytes), to.as_ref().map(Term::as_bytes), |term| {
+            terms.push(Term::from_bytes(term));
+            terms.len() < enough
+        });
+    }
+    // The first terms of all are among the first of each part.
+    terms.sort();
+    terms.dedup();
+    terms.truncate(budget);
+    let resume_after = terms.get(budget - 1).cloned();
+    terms.retain(|term| count(snapshot, term) > 0);
+    Reply::Expanded { terms, resume_after }
+}

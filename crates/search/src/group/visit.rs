@@ -1,0 +1,167 @@
+//! One stop of a trip: get candidates, probe the lists that are here, then harvest them or send them on.
+//!
+//! Lists are sorted and cheap to intersect, while each row is a likely cache miss. So rows are read last, and only at
+//! the last stop, unless reading them at the driver keeps most of its candidates from moving at all.
+
+use super::harvest::{Harvester, find_rows};
+use super::judge::Judge;
+use super::list::ListReader;
+use super::scan::Scan;
+use super::{field_statistics, length};
+use crate::batch::Batch;
+use crate::order::{self, Bar};
+use crate::packing::PackedBatch;
+use crate::step::{Drive, List, Outcome, Reply, Source, Task, Visit};
+use epochal_model::{Error, ErrorKind, Seq, SortBy};
+use epochal_store::{Part, Snapshot};
+
+/// How many candidates are harvested before the bar is looked at again.
+const RUN: usize = 1024;
+
+pub fn visit(snapshot: &Snapshot, visit: &Visit) -> Result<Reply, Error> {
+    let judge = judge(snapshot, visit)?;
+    let parts: Vec<Part> = snapshot.parts().filter(|part| !part.seqs().is_empty()).collect();
+    let mut lists: Vec<&List> = visit.lists.iter().collect();
+    if let Source::Drive(drive) = &visit.source {
+        let rivals = lists.get_mut(..drive.rivals).filter(|rivals| !rivals.is_empty());
+        let rivals = rivals.ok_or_else(|| malformed("has no list to drive"))?;
+        rivals.sort_by_cached_key(|list| length(snapshot, &list.terms));
+        if drive.longest.is_some_and(|longest| length(snapshot, &rivals[0].terms) > longest) {
+            return Ok(Reply::Declined);
+        }
+    }
+    let lists: Vec<ListReader> =
+        lists.into_iter().map(|list| ListReader::new(list, &visit.task.condition, &parts)).collect();
+    let stop = Stop {
+        judge: &judge,
+        parts: &parts,
+        lists: &lists,
+        last: visit.last,
+        harvester: Harvester::new(&judge, &visit.progress),
+    };
+    Ok(match &visit.source {
+        Source::Drive(drive) => stop.drive(drive, &drive.skip.unpack()?),
+        Source::Carried(batch) => stop.carry(batch.unpack()?),
+    })
+}
+
+/// The gateway leaves out the statistics if all scored lists are here.
+fn judge<'a>(snapshot: &Snapshot, visit: &'a Visit) -> Result<Judge<'a>, Error> {
+    let task: &Task = &visit.task;
+    let key = task.sort.first().ok_or_else(|| malformed("has no sort key"))?;
+    let mut fields = Vec::new();
+    task.score.for_each_term(&mut |term| fields.push(term.field));
+    fields.extend(task.sort.iter().filter_map(|key| if let SortBy::Field(id, _) = key.by { Some(id) } else { None }));
+    if fields.iter().any(|field| field.0 == u16::MAX) {
+        return Err(malformed("names a field that cannot have a column"));
+    }
+    let mut score = task.score.clone();
+    score.weigh(&|term| {
+        let list = visit.lists.iter().find(|list| list.id == term.list);
+        (list.map_or(0, |list| length(snapshot, &list.terms)), field_statistics(snapshot, term.field))
+    });
+    Ok(Judge { task, score, key })
+}
+
+fn malformed(fault: &str) -> Error {
+    ErrorKind::IllegalArgument.because(format!("a search step {fault}"))
+}
+
+struct Stop<'a, 'list> {
+    judge: &'a Judge<'a>,
+    parts: &'a [Part<'a>],
+    /// The driver, if there is one, comes first.
+    lists: &'a [ListReader<'list>],
+    last: bool,
+    /// Takes nothing unless this is the last stop, but knows the bar.
+    harvester: Harvester<'a>,
+}
+
+impl Stop<'_, '_> {
+    fn drive(mut self, drive: &Drive, skip: &[Seq]) -> Reply {
+        let mut scan = Scan::new(&self.lists[0], self.parts, drive.range.clone(), drive.budget as usize);
+        let mut onward = Vec::new();
+        while let Some((part, mut batch)) = scan.next_run(self.run_size(), self.judge, self.harvester.bar_to_matter()) {
+            drop_skipped(&mut batch, skip);
+            self.probe(&self.lists[1..], &mut batch);
+            if self.last {
+                self.harvester.take(part, batch);
+            } else {
+                self.screen(part, &mut batch);
+                onward.extend(Some(batch).filter(|batch| !batch.is_empty()));
+            }
+            if self.harvester.is_done() {
+                scan.abandon();
+            }
+        }
+        let mut batch = Batch::default();
+        onward.into_iter().rev().for_each(|run| batch.append(run));
+        Reply::Visited { rest: scan.rest(), outcome: self.outcome(&batch) }
+    }
+
+    fn carry(mut self, mut batch: Batch) -> Reply {
+        self.probe(self.lists, &mut batch);
+        if self.last {
+            for &part in self.parts.iter().rev() {
+                let mut places = batch.places(part.seqs());
+                while !places.is_empty() && !self.harvester.is_done() {
+                    let start = places.end - places.len().min(self.run_size());
+                    self.harvester.take(part, batch.slice(start..places.end));
+                    places.end = start;
+                }
+            }
+        } else {
+            self.judge.sift_by_score(None, &mut batch, self.harvester.bar_to_matter());
+        }
+        Reply::Visited { rest: None, outcome: self.outcome(&batch) }
+    }
+
+    /// Short runs pay only if the harvest of one can save work on the next.
+    fn run_size(&self) -> usize {
+        if self.last && self.judge.task.aggregations.is_empty() { RUN } else { usize::MAX }
+    }
+
+    fn probe(&self, lists: &[ListReader], batch: &mut Batch) {
+        lists.iter().for_each(|list| list.probe(batch));
+        self.judge.sift(None, batch);
+    }
+
+    /// Keeps candidates that cannot enter the page from leaving the driver, which has their rows.
+    fn screen(&self, part: Part, batch: &mut Batch) {
+        let bar = self.harvester.bar_to_matter();
+        let ceiling = match self.judge.key.by {
+            _ if bar == Bar::NONE => return,
+            // Only upper bounds of scores are known here.
+            SortBy::Score if order::is_led_by_score(&self.judge.task.sort) => {
+                self.judge.sift_by_score(Some(part), batch, bar);
+                if !self.judge.score_can_fail(batch, bar) {
+                    return;
+                }
+                None
+            }
+            SortBy::Score => return,
+            SortBy::Seq | SortBy::Field(..) => self.harvester.ceiling(),
+        };
+        find_rows(part, batch);
+        let merits = self.judge.merits(Some(part), batch);
+        let may_enter = |(&merit, &seq)| bar.admits(merit, seq) && ceiling.is_none_or(|top| merit <= top);
+        let keep: Vec<bool> = merits.iter().zip(&batch.seqs).map(may_enter).collect();
+        batch.retain(&keep);
+        self.judge.sift(Some(part), batch);
+    }
+
+    fn outcome(self, batch: &Batch) -> Outcome {
+        if self.last { Outcome::Harvest(self.harvester.finish()) } else { Outcome::Onward(PackedBatch::new(batch)) }
+    }
+}
+
+fn drop_skipped(batch: &mut Batch, skip: &[Seq]) {
+    let Some(&first) = batch.seqs.first().filter(|_| !skip.is_empty()) else { return };
+    let mut skip = skip[skip.partition_point(|&seq| seq < first)..].iter().peekable();
+    let is_new = |&seq: &Seq| {
+        while skip.next_if(|&&skipped| skipped < seq).is_some() {}
+        skip.peek() != Some(&&seq)
+    };
+    let keep: Vec<bool> = batch.seqs.iter().map(is_new).collect();
+    batch.retain(&keep);
+}

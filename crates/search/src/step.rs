@@ -1,0 +1,161 @@
+//! What gateways and groups say to each other.
+
+use crate::condition::{Condition, ListId};
+use crate::packing::{PackedBatch, PackedSeqs};
+use crate::score::{FieldStatistics, Score};
+use epochal_model::{Bucket, ColumnId, FieldId, Hit, Seq, SortKey, Term, Value};
+use serde::{Deserialize, Deserializer, Serialize, de};
+use smallvec::SmallVec;
+use std::cell::Cell;
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+
+/// One request to one group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Step(pub(crate) Request);
+
+/// The reply to a [`Step`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Answer(pub(crate) Reply);
+
+/// The terms of a list: a document is in the list if it has any of them.
+pub type Terms = SmallVec<[Term; 1]>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// The statistics of these lists and fields.
+    Measure {
+        lists: Vec<Terms>,
+        fields: Vec<FieldId>,
+    },
+    /// The first terms between these bounds that some document has.
+    Expand {
+        from: Bound<Term>,
+        to: Bound<Term>,
+        budget: u32,
+    },
+    Visit(Visit),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Reply {
+    Measured {
+        lengths: Vec<u64>,
+        fields: Vec<FieldStatistics>,
+    },
+    Expanded {
+        terms: Vec<Term>,
+        resume_after: Option<Term>,
+    },
+    /// `rest` is the part of a drive's range that it did not get to.
+    Visited {
+        outcome: Outcome,
+        rest: Option<Range<Seq>>,
+    },
+    /// The driver is longer than [`Drive::longest`], so nothing was done.
+    Declined,
+}
+
+/// One stop on a trip.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Visit {
+    pub task: Arc<Task>,
+    pub progress: Progress,
+    pub source: Source,
+    /// The lists to consult here, in this order.
+    pub lists: Arc<[List]>,
+    /// Whether this is the last stop, which harvests the matches.
+    pub last: bool,
+}
+
+/// What all the visits of a pass have in common.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Task {
+    pub condition: Condition,
+    pub score: Score,
+    pub sort: Vec<SortKey>,
+    pub after: Option<Vec<Option<Value>>>,
+    /// How many of the best hits are wanted: the page and all before it.
+    pub depth: usize,
+    /// The columns whose values are counted over all matches.
+    pub aggregations: Vec<ColumnId>,
+}
+
+/// How far the search had come when the trip began.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Progress {
+    /// How many more matches must be counted. Past that, only the page matters.
+    pub uncounted: u64,
+    /// The hit to beat, once the page is full.
+    pub bar: Option<Hit>,
+    /// The harvest is to name its matches if there are fewer than this.
+    pub name_below: usize,
+}
+
+/// Where a visit's candidates come from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Source {
+    Drive(Drive),
+    Carried(PackedBatch),
+}
+
+/// Takes candidates from one of the visit's lists, the newest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Drive {
+    /// The driver is the shortest of this many of the first lists.
+    pub rivals: usize,
+    /// If set, a longer driver is declined, since another group may have a shorter one.
+    pub longest: Option<u64>,
+    pub range: Range<Seq>,
+    /// About how many postings to read.
+    pub budget: u32,
+    /// Matches of earlier passes, which are not candidates.
+    pub skip: PackedSeqs,
+}
+
+/// A list, as its group needs to know it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct List {
+    pub id: ListId,
+    pub terms: Terms,
+    /// Whether frequencies matter, and not only presence.
+    pub scored: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The candidates for the next stop.
+    Onward(PackedBatch),
+    Harvest(Harvest),
+}
+
+/// What one trip adds to the result.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Harvest {
+    /// The number of matches. It may fall short once it has reached [`Progress::uncounted`].
+    pub count: u64,
+    /// The best matches that clear the bar, in order.
+    pub hits: Vec<Hit>,
+    /// The best score that was seen, if scores lead the order.
+    pub max_score: Option<f32>,
+    /// For each aggregation, every value that a match has.
+    pub buckets: Vec<Vec<Bucket>>,
+    /// All the matches. See [`Progress::name_below`].
+    pub matches: Option<PackedSeqs>,
+}
+
+/// Decodes a field through which a type contains itself, so that evaluating it cannot overflow the stack.
+pub fn nested<'de, T: Deserialize<'de>, D: Deserializer<'de>>(deserializer: D) -> Result<T, D::Error> {
+    /// Above anything that a query within the gateway's own limit compiles to.
+    const MAX_DEPTH: u32 = 400;
+    thread_local!(static DEPTH: Cell<u32> = const { Cell::new(0) });
+
+    let depth = DEPTH.get();
+    if depth == MAX_DEPTH {
+        return Err(de::Error::custom("a search step is nested too deeply"));
+    }
+    DEPTH.set(depth + 1);
+    let value = T::deserialize(deserializer);
+    DEPTH.set(depth);
+    value
+}

@@ -1,0 +1,176 @@
+//! Groups of two replicas that hold the same epochs in different shapes.
+
+use super::naive::{self, Collection, Fields};
+use crate::gateway::{Pace, search_at};
+use crate::step::{Outcome, Reply};
+use crate::{Answer, Groups, Indexer, Step, answer};
+use epochal_model::{
+    Epoch, EpochHead, Error, FieldKind, Found, GroupId, Index, IndexId, LogTime, Schema, Search, Seq, Value,
+};
+use epochal_platform::Task;
+use epochal_platform::sim::World;
+use epochal_source::Analysis;
+use epochal_store::{Options, Snapshot, Store};
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How many epochs before the latest stay readable without a pin.
+const WINDOW: u64 = 2;
+
+pub struct Cluster {
+    world: World,
+    pub index: Index,
+    /// By group.
+    replicas: Vec<[Store; 2]>,
+    _maintenance: Vec<Task>,
+    /// By epoch.
+    history: Vec<Collection>,
+    pinned: Vec<Epoch>,
+    next_seq: Seq,
+}
+
+impl Cluster {
+    /// In each group, one replica flushes at every chance and the other when it has `memtable_bytes`.
+    pub async fn start(world: &World, schema: Schema, groups: u16, shards: u32, memtable_bytes: usize) -> Cluster {
+        let host = world.machine("node").boot();
+        let (mut replicas, mut maintenance) = (Vec::new(), Vec::new());
+        for group in 0..groups {
+            let mut open = async |memtable_bytes: usize| {
+                let dir = host.dir().subdir(&format!("{group}-{memtable_bytes}")).unwrap();
+                let options = Options { counts: true, memtable_bytes, memtable_age: Duration::from_secs(3600) };
+                let store = Store::open(&host, dir, options).await.unwrap();
+                let maintained = store.clone();
+                maintenance.push(host.spawn(async move { panic!("{}", maintained.maintain().await) }));
+                store
+            };
+            replicas.push([open(1).await, open(memtable_bytes).await]);
+        }
+        Cluster {
+            world: world.clone(),
+            index: Index { id: IndexId(3), name: "things".into(), shards, groups, schema },
+            replicas,
+            _maintenance: maintenance,
+            history: vec![Collection::new()],
+            pinned: Vec::new(),
+            next_seq: 0,
+        }
+    }
+
+    /// Applies an epoch of writes, in which `None` deletes.
+    pub async fn write(&mut self, writes: impl IntoIterator<Item = (String, Option<Fields>)>, pinned: bool) {
+        let mut collection = self.history[self.history.len() - 1].clone();
+        let (mut indexer, mut analysis) = (Indexer::new(&self.index), Analysis::default());
+        for (id, fields) in writes {
+            if let Some((seq, old)) = collection.remove(&id) {
+                analysis.read(&self.index.schema, &self.source(&old)).unwrap();
+                indexer.remove(seq, &id, &analysis);
+            }
+            if let Some(fields) = fields {
+                analysis.read(&self.index.schema, &self.source(&fields)).unwrap();
+                indexer.add(self.next_seq, &id, &analysis);
+                collection.insert(id, (self.next_seq, Arc::new(fields)));
+            }
+            self.next_seq += 1 + self.world.below(8) / 7;
+        }
+
+        let epoch = Epoch(self.history.len() as u64);
+        let horizon = Epoch(epoch.0.saturating_sub(WINDOW));
+        let head = EpochHead { epoch, time: LogTime(epoch.0), horizon, pinned, ..EpochHead::default() };
+        for (replicas, changes) in self.replicas.iter().zip(indexer.finish()) {
+            replicas.iter().for_each(|store| store.apply(&head, &[(self.index.id, changes.clone())]).unwrap());
+        }
+        self.history.push(collection);
+        self.pinned.extend(pinned.then_some(epoch));
+        // Simulated time, in which the replicas get some way with their flushes and merges.
+        tokio::time::sleep(Duration::from_millis(self.world.below(2000))).await;
+    }
+
+    pub fn latest(&self) -> Epoch {
+        Epoch(self.history.len() as u64 - 1)
+    }
+
+    pub fn readable_epochs(&self) -> Vec<Epoch> {
+        let Epoch(latest) = self.latest();
+        (latest.saturating_sub(WINDOW)..=latest).map(Epoch).chain(self.pinned.iter().copied()).collect()
+    }
+
+    /// One replica of a group, at random.
+    pub fn snapshot(&self, group: GroupId, epoch: Epoch) -> Snapshot {
+        let store = &self.replicas[usize::from(group.0)][self.world.below(2) as usize];
+        store.snapshot(self.index.id, epoch).unwrap_or_else(|_| panic!("epoch {epoch} should be readable"))
+    }
+
+    pub fn expected(&self, epoch: Epoch, search: &Search) -> Found {
+        naive::search(&self.index.schema, &self.history[epoch.0 as usize], search)
+    }
+
+    pub async fn search(&self, pace: Pace, epoch: Epoch, search: &Search) -> (Result<Found, Error>, Traffic) {
+        let wire = Wire { cluster: self, epoch, traffic: Mutex::default() };
+        (sendable(search_at(pace, &wire, &self.index, search)).await, wire.traffic.into_inner())
+    }
+
+    /// Checks a search against the naive evaluator.
+    pub async fn check(&self, pace: Pace, epoch: Epoch, search: &Search) -> (Found, Traffic) {
+        let (found, traffic) = self.search(pace, epoch, search).await;
+        let expected = self.expected(epoch, search);
+        assert_eq!(found.as_ref(), Ok(&expected), "at epoch {epoch}, {pace:?}, {search:?}, {:?}", self.index);
+        (expected, traffic)
+    }
+
+    fn source(&self, fields: &Fields) -> Vec<u8> {
+        let mut object = serde_json::Map::new();
+        for (field, values) in self.index.schema.fields.iter().zip(fields).filter(|(_, values)| !values.is_empty()) {
+            let values = values.iter().map(|value| match value {
+                Value::Number(number) => serde_json::Value::from(*number),
+                Value::Keyword(word) => word.as_str().into(),
+            });
+            let value = match field.kind {
+                FieldKind::Text => values.map(|word| format!("{} ", word.as_str().unwrap())).collect::<String>().into(),
+                _ => values.collect(),
+            };
+            object.insert(field.path.clone(), value);
+        }
+        serde_json::to_vec(&object).unwrap()
+    }
+}
+
+/// What a search sent.
+#[derive(Debug, Default)]
+pub struct Traffic {
+    pub steps: Vec<(GroupId, Step)>,
+    /// Candidates that left a group for another.
+    pub moved: usize,
+}
+
+struct Wire<'a> {
+    cluster: &'a Cluster,
+    epoch: Epoch,
+    traffic: Mutex<Traffic>,
+}
+
+impl Groups for Wire<'_> {
+    async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
+        // Answers come in any order.
+        for _ in 0..self.cluster.world.below(3) {
+            tokio::task::yield_now().await;
+        }
+        let answer = sent(&answer(&self.cluster.snapshot(group, self.epoch), &sent(&step))?);
+        let mut traffic = self.traffic.lock();
+        traffic.steps.push((group, step));
+        if let Reply::Visited { outcome: Outcome::Onward(batch), .. } = &answer.0 {
+            traffic.moved += batch.len();
+        }
+        Ok(answer)
+    }
+}
+
+/// A gateway runs searches on any of its threads.
+fn sendable<F: Future + Send>(future: F) -> F {
+    future
+}
+
+fn sent<T: Serialize + DeserializeOwned>(message: &T) -> T {
+    postcard::from_bytes(&postcard::to_stdvec(message).unwrap()).unwrap()
+}

@@ -1,0 +1,76 @@
+//! Random searches of random histories get just the naive evaluator's answers, scores included, to the last bit.
+
+use super::cluster::Cluster;
+use super::random::Random;
+use epochal_model::{Search, Term};
+use epochal_platform::sim::World;
+use proptest::prelude::*;
+
+/// Starts a cluster of random shape.
+pub async fn cluster(world: &World, random: &mut Random) -> Cluster {
+    let (groups, shards) = (random.rng.u16(1..=5), random.pick(&[2, 16, 240]));
+    Cluster::start(world, random.schema.clone(), groups, shards, random.pick(&[20_000, 300_000, 1 << 30])).await
+}
+
+/// Applies an epoch of up to so many writes.
+pub async fn edit(cluster: &mut Cluster, random: &mut Random, most: usize) {
+    let count = random.rng.usize(..=most);
+    let writes: Vec<_> =
+        (0..count).map(|_| (random.id(), (random.rng.usize(..8) > 0).then(|| random.document()))).collect();
+    cluster.write(writes, random.rng.usize(..5) == 0).await;
+}
+
+fn check_history(seed: u64, ids: usize, epochs: usize, searches_an_epoch: usize) {
+    World::run(seed, async |world| {
+        let mut random = Random::new(seed, ids);
+        let mut cluster = cluster(&world, &mut random).await;
+        for _ in 0..epochs {
+            edit(&mut cluster, &mut random, ids / 2).await;
+            for _ in 0..searches_an_epoch {
+                let (epoch, search) = (random.pick(&cluster.readable_epochs()), random.search());
+                let (found, _) = cluster.check(random.pace(), epoch, &search).await;
+                if !found.hits.is_empty() && random.rng.bool() {
+                    let next = Search { after: Some(random.pick(&found.hits).sort), ..search };
+                    cluster.check(random.pace(), epoch, &next).await;
+                }
+            }
+        }
+    });
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 100, max_shrink_iters: 0, ..ProptestConfig::default() })]
+
+    #[test]
+    fn searches_of_few_documents_with_many_edits_are_exact(seed: u64) {
+        check_history(seed, 60, 16, 8);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 12, max_shrink_iters: 0, ..ProptestConfig::default() })]
+
+    #[test]
+    fn searches_of_lists_with_many_blocks_are_exact(seed: u64) {
+        check_history(seed, 4000, 9, 15);
+    }
+}
+
+#[test]
+fn each_shard_counts_the_postings_added_to_it_and_removed_from_it() {
+    World::run(1, async |world| {
+        let mut random = Random::new(1, 1);
+        let mut cluster = Cluster::start(&world, random.schema.clone(), 3, 7, 1 << 20).await;
+        let mut document = vec![Vec::new(); random.schema.fields.len()];
+        document[0] = ["oak", "oak", "table"].map(|word| epochal_model::Value::Keyword(word.into())).into();
+        let id = random.id();
+        cluster.write([(id.clone(), Some(document)), (id, None)], false).await;
+
+        let written = |shard| {
+            let snapshot = cluster.snapshot(cluster.index.group_of_shard(shard), cluster.latest());
+            snapshot.count(Term::postings_written(shard).as_bytes())
+        };
+        // Two words, the id, and the term that every document has.
+        assert_eq!((0..7).map(written).sum::<i64>(), 2 * 4);
+    });
+}

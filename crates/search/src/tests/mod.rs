@@ -1,0 +1,8 @@
+//! The engine on real stores, against an evaluator that is too simple to be wrong.
+
+mod cluster;
+mod exactness;
+mod naive;
+mod random;
+mod robustness;
+mod thrift;

@@ -1,0 +1,161 @@
+//! Random schemas, documents and searches, over a vocabulary so small that they often meet.
+
+use super::naive::Fields;
+use crate::gateway::Pace;
+use epochal_model::{
+    Bool, BucketOrder, Field, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, SortMode, TermsAggregation,
+    Value,
+};
+use fastrand::Rng;
+use std::ops::Bound;
+
+pub fn field(number: usize, kind: FieldKind, indexed: bool, doc_values: bool) -> Field {
+    let name = format!("f{number}");
+    Field { path: name.clone(), name, kind, indexed, doc_values, ignore_above: None }
+}
+
+pub struct Random {
+    pub rng: Rng,
+    pub schema: Schema,
+    /// By field, the most values that a document has.
+    widths: Vec<usize>,
+    /// How many ids there are.
+    ids: usize,
+}
+
+impl Random {
+    pub fn new(seed: u64, ids: usize) -> Random {
+        use FieldKind::*;
+        let mut rng = Rng::with_seed(seed);
+        let kinds = [
+            (Text, true, false),
+            (Keyword, true, true),
+            (Long, true, true),
+            (Keyword, true, false),
+            (Keyword, false, true),
+            (Long, true, false),
+        ];
+        let more: Vec<_> = (0..rng.usize(1..5)).map(|_| kinds[rng.usize(..kinds.len())]).collect();
+        let fields = kinds[..3].iter().chain(&more).enumerate();
+        let fields: Vec<Field> = fields.map(|(number, kind)| field(number, kind.0, kind.1, kind.2)).collect();
+        let widths = fields.iter().map(|field| if field.kind == Text { [6, 60] } else { [1, 4] }[rng.usize(..2)]);
+        Random { widths: widths.collect(), schema: Schema { fields, ..Schema::default() }, rng, ids }
+    }
+
+    pub fn id(&mut self) -> String {
+        self.rng.usize(..self.ids).to_string()
+    }
+
+    pub fn document(&mut self) -> Fields {
+        let fields = 0..self.widths.len();
+        let values = |field: usize| {
+            let count = if self.rng.usize(..8) == 0 { 0 } else { self.rng.usize(1..=self.widths[field]) };
+            let is_number = self.schema.fields[field].kind == FieldKind::Long;
+            (0..count)
+                .map(|_| if is_number { Value::Number(self.number()) } else { Value::Keyword(self.word()) })
+                .collect()
+        };
+        fields.map(values).collect()
+    }
+
+    pub fn pace(&mut self) -> Pace {
+        let first_batch = self.pick(&[1, 130, 500, Pace::NORMAL.first_batch]);
+        let remembered = self.pick(&[0, 40, Pace::NORMAL.remembered]);
+        Pace { first_batch, full_batch: first_batch * 4, remembered, trips: self.pick(&[1, 2, 6]) }
+    }
+
+    pub fn search(&mut self) -> Search {
+        let depth = self.rng.usize(..4);
+        let aggregations = self.pick(&[0, 0, 0, 0, 1, 2]);
+        Search {
+            query: self.query(depth),
+            sort: (0..self.pick(&[1, 1, 1, 2, 3])).map(|_| self.sort_key()).collect(),
+            after: None,
+            from: self.pick(&[0, 0, 0, 3, 50]),
+            size: self.pick(&[0, 1, 3, 10, 10, 200]),
+            count_up_to: self.pick(&[0, 0, 5, 30, 300, u64::MAX]),
+            aggregations: (0..aggregations).map(|_| self.aggregation()).collect(),
+        }
+    }
+
+    fn query(&mut self, depth: usize) -> Query {
+        let words = self.field(|field| field.kind != FieldKind::Long);
+        let numbers = self.field(|field| field.kind == FieldKind::Long);
+        match if depth == 0 { self.rng.usize(..16) } else { self.rng.usize(14..26) } {
+            0 => self.pick(&[Query::All, Query::All, Query::None]),
+            1 => Query::Terms(words, (0..self.pick(&[0, 2, 5, 40])).map(|_| self.word()).collect()),
+            2 => Query::TermRange(words, self.bound(), self.bound()),
+            3 => Query::Numbers(numbers, (0..self.rng.usize(..30)).map(|_| self.number()).collect()),
+            4 => Query::NumberRange(numbers, self.number() / 2, self.number()),
+            5 => Query::Exists(self.field(|_| true)),
+            6 => Query::Ids((0..self.pick(&[1, 4, 90])).map(|_| self.id()).collect()),
+            7..16 => Query::Term(self.pick(&[words, FieldId(0)]), self.word()),
+            16 => Query::Constant(Box::new(self.query(depth - 1))),
+            17 => Query::Boost(Box::new(self.query(depth - 1)), self.pick(&[0.0, 0.3, 7.0])),
+            18..21 => {
+                let should = self.queries(&[2, 3, 6], depth - 1);
+                Query::Bool(Bool { should, minimum_should_match: self.pick(&[1, 1, 1, 2]), ..Bool::default() })
+            }
+            _ => {
+                let should = self.queries(&[0, 0, 1, 3], depth - 1);
+                Query::Bool(Bool {
+                    must: self.queries(&[0, 1, 1, 2], depth - 1),
+                    filter: self.queries(&[0, 0, 1], depth - 1),
+                    must_not: self.queries(&[0, 0, 0, 1, 2], depth - 1),
+                    minimum_should_match: self.rng.usize(..=should.len()),
+                    should,
+                })
+            }
+        }
+    }
+
+    fn queries(&mut self, counts: &[usize], depth: usize) -> Vec<Query> {
+        (0..self.pick(counts)).map(|_| self.query(depth)).collect()
+    }
+
+    fn sort_key(&mut self) -> SortKey {
+        let by_field = SortBy::Field(self.field(|field| field.doc_values), self.pick(&[SortMode::Min, SortMode::Max]));
+        let by = self.pick(&[SortBy::Score, SortBy::Score, SortBy::Score, SortBy::Seq, by_field, by_field, by_field]);
+        let descending = self.rng.bool() || by == SortBy::Score && self.rng.usize(..4) > 0;
+        SortKey { by, descending, missing_first: self.rng.usize(..4) == 0 }
+    }
+
+    fn aggregation(&mut self) -> TermsAggregation {
+        use BucketOrder::*;
+        TermsAggregation {
+            field: self.field(|field| field.doc_values),
+            size: self.pick(&[1, 5, 1000]),
+            min_count: self.pick(&[1, 1, 4]),
+            order: self.pick(&[CountDescending, CountAscending, ValueAscending, ValueDescending]),
+        }
+    }
+
+    fn field(&mut self, fits: impl Fn(&Field) -> bool) -> FieldId {
+        let fitting: Vec<FieldId> = self.schema.iter().filter(|(_, field)| fits(field)).map(|(id, _)| id).collect();
+        self.pick(&fitting)
+    }
+
+    /// A few are in most documents, and most are in few. Some differ only after more bytes than a merit holds.
+    fn word(&mut self) -> String {
+        let number = (200f64.powf(self.rng.f64().powi(2))) as u32;
+        if number.is_multiple_of(3) { format!("averylongcommonprefix{number}") } else { format!("w{number}") }
+    }
+
+    fn bound(&mut self) -> Bound<String> {
+        let bounds = [Bound::Included(self.word()), Bound::Excluded(self.word()), Bound::Unbounded];
+        self.pick(&bounds)
+    }
+
+    /// Mostly small, with many ties. The outliers give blocks bounds that differ.
+    fn number(&mut self) -> i64 {
+        match self.rng.usize(..1000) {
+            0 => self.pick(&[i64::MIN, i64::MAX]),
+            1..20 => self.rng.i64(-100_000..100_000),
+            _ => self.rng.i64(-10..30),
+        }
+    }
+
+    pub fn pick<T: Clone>(&mut self, options: &[T]) -> T {
+        options[self.rng.usize(..options.len())].clone()
+    }
+}

@@ -1,0 +1,141 @@
+//! Searches take few steps and move few postings.
+
+use super::cluster::{Cluster, Traffic};
+use super::random::field;
+use crate::gateway::Pace;
+use epochal_model::{
+    Bool, BucketOrder, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, SortMode, Term, TermsAggregation,
+    Value, number,
+};
+use epochal_platform::sim::World;
+
+const DOCUMENTS: usize = 20_000;
+const GROUPS: u16 = 30;
+const PACE: Pace = Pace { first_batch: 512, full_batch: 2048, ..Pace::NORMAL };
+
+const TEXT: FieldId = FieldId(0);
+const KEYWORD: FieldId = FieldId(1);
+/// Grows with each document.
+const TIME: FieldId = FieldId(2);
+const SCATTERED: FieldId = FieldId(3);
+
+/// Document `n` has the word `in<k>` for each of these that divides `n`.
+const PERIODS: [usize; 5] = [1, 2, 3, 700, 1000];
+
+fn with_cluster(test: impl AsyncFnOnce(&Cluster)) {
+    World::run(1, async |world| {
+        use FieldKind::*;
+        let fields = [(Text, false), (Keyword, true), (Long, true), (Long, true)].into_iter().enumerate();
+        let fields = fields.map(|(number, (kind, doc_values))| field(number, kind, true, doc_values)).collect();
+        let mut cluster = Cluster::start(&world, Schema { fields, ..Schema::default() }, GROUPS, 240, 2).await;
+        let document = |n: usize| {
+            let words = PERIODS.iter().filter(|&&period| n.is_multiple_of(period)).map(|period| format!("in{period}"));
+            let words = words.chain([format!("only{}", n % 4000)]).map(Value::Keyword).collect();
+            let numbers = [n, n * 7919 % 10_007].map(|number| vec![Value::Number(number as i64)]);
+            let fields = [words, vec![Value::Keyword(format!("k{}", n % 500))]].into_iter().chain(numbers);
+            (n.to_string(), Some(fields.collect()))
+        };
+        for start in (0..DOCUMENTS).step_by(DOCUMENTS / 5) {
+            cluster.write((start..start + DOCUMENTS / 5).map(document), false).await;
+        }
+        // Memtables keep no bounds for blocks, so let the horizon pass the writes, and have them flushed.
+        for _ in 0..4 {
+            cluster.write([], false).await;
+        }
+        let terms = PERIODS.map(|period| Term::new(TEXT, format!("in{period}").as_bytes()));
+        let mut groups = terms.map(|term| cluster.index.group_of(&term)).to_vec();
+        groups.sort();
+        assert!(groups.is_sorted_by(|a, b| a < b), "these tests need each word on a group of its own");
+        test(&cluster).await;
+    });
+}
+
+fn every(period: usize) -> Query {
+    Query::Term(TEXT, format!("in{period}"))
+}
+
+fn all(must: impl Into<Vec<Query>>) -> Query {
+    Query::Bool(Bool { must: must.into(), ..Bool::default() })
+}
+
+fn any(should: impl Into<Vec<Query>>) -> Query {
+    Query::Bool(Bool { should: should.into(), minimum_should_match: 1, ..Bool::default() })
+}
+
+fn by(field: FieldId) -> SortBy {
+    SortBy::Field(field, SortMode::Max)
+}
+
+fn page(query: Query, by: SortBy) -> Search {
+    let sort = vec![SortKey { by, descending: true, missing_first: false }];
+    Search { query, sort, after: None, from: 0, size: 10, count_up_to: 100, aggregations: Vec::new() }
+}
+
+async fn cost(cluster: &Cluster, search: Search) -> (usize, usize) {
+    let (_, Traffic { steps, moved }) = cluster.check(PACE, cluster.latest(), &search).await;
+    (steps.len(), moved)
+}
+
+#[test]
+fn the_rarest_required_term_drives() {
+    with_cluster(async |cluster| {
+        // Three steps measure the words, and the rare one's 20 postings visit the other two.
+        assert_eq!(cost(cluster, page(all([every(1), every(1000), every(2)]), SortBy::Score)).await, (6, 2 * 20));
+        assert_eq!(cost(cluster, page(all([every(1), every(5)]), SortBy::Score)).await.1, 0, "a word is missing");
+
+        let keyword = || Query::Term(KEYWORD, "k0".into());
+        assert_eq!(cost(cluster, page(all([every(1), keyword()]), by(TIME))).await.1, 40, "the keyword drives");
+        let filtered = all([every(700), keyword(), Query::NumberRange(TIME, 5, 15_000)]);
+        assert_eq!(cost(cluster, page(filtered, by(TIME))).await, (1, 0), "columns decide the filters on the spot");
+    });
+}
+
+#[test]
+fn once_counting_is_over_only_candidates_for_the_page_move() {
+    with_cluster(async |cluster| {
+        let (_, moved) = cost(cluster, page(all([every(2), every(3)]), by(SCATTERED))).await;
+        assert!(moved < 1000, "{moved} of 6,667 postings moved");
+        let (steps, moved) = cost(cluster, page(all([every(2), every(3)]), by(TIME))).await;
+        assert!(steps <= 6 && moved < 800, "older blocks should be skipped: {steps} steps moved {moved} postings");
+        assert_eq!(cost(cluster, page(every(1), by(TIME))).await.1, 0);
+    });
+}
+
+#[test]
+fn when_any_word_will_do_the_longest_list_stays_where_it_is() {
+    with_cluster(async |cluster| {
+        let query = || any([every(1), every(700), every(1000)]);
+        let facet = TermsAggregation { field: KEYWORD, size: 5, min_count: 1, order: BucketOrder::CountDescending };
+        for search in [
+            page(query(), by(SCATTERED)),
+            Search { count_up_to: 10, ..page(query(), SortBy::Score) },
+            Search { aggregations: vec![facet], ..page(query(), SortBy::Score) },
+        ] {
+            let (_, moved) = cost(cluster, search).await;
+            assert!(moved < 300, "{moved} postings moved");
+        }
+    });
+}
+
+#[test]
+fn hundreds_of_terms_take_one_step_for_each_group() {
+    with_cluster(async |cluster| {
+        let query = Query::Terms(TEXT, (0..300).map(|n| format!("only{n}")).collect());
+        assert_eq!(cost(cluster, Search { count_up_to: 10_000, ..page(query, by(TIME)) }).await, (GROUPS.into(), 0));
+        let count = Search { size: 0, count_up_to: u64::MAX, ..page(Query::All, SortBy::Score) };
+        assert_eq!(cost(cluster, count).await, (GROUPS.into(), 0));
+    });
+}
+
+#[test]
+fn scores_follow_the_textbook_formula() {
+    with_cluster(async |cluster| {
+        let (found, _) = cluster.check(PACE, cluster.latest(), &page(every(1000), SortBy::Score)).await;
+        let words: usize = PERIODS.iter().map(|period| DOCUMENTS.div_ceil(*period)).sum::<usize>() + DOCUMENTS;
+        let rarity = (1.0 + (DOCUMENTS as f64 - 20.0 + 0.5) / 20.5).ln();
+        // The shortest documents with the word have four.
+        let expected = rarity / (1.0 + 1.2 * (0.25 + 0.75 * 4.0 * DOCUMENTS as f64 / words as f64));
+        let Some(Value::Number(score)) = found.hits[0].sort[0] else { panic!("no score") };
+        assert!((number::to_f64(score) / expected - 1.0).abs() < 1e-6);
+    });
+}
