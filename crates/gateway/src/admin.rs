@@ -1,0 +1,83 @@
+//! Indexes and pins: one proposal each, answered once it is visible.
+
+use crate::{Gateway, Pin, PinInfo, Shared, deadline, no_majority, proposal_deadline};
+use epochal_coordinator::{Intent, Outcome, Proposal, Unanswered, Verdict};
+use epochal_model::{Error, ErrorKind, Schema};
+use std::time::Duration;
+use tokio::time::{Instant, timeout_at};
+
+impl Gateway {
+    /// Makes an index.
+    pub async fn create_index(&self, name: &str, shards: u32, schema: Schema, timeout: Duration) -> Result<(), Error> {
+        self.0.decide(Intent::CreateIndex(name.into(), shards, schema), deadline(timeout)).await.map(drop)
+    }
+
+    /// Deletes an index, and closes its points in time.
+    pub async fn delete_index(&self, name: &str, timeout: Duration) -> Result<(), Error> {
+        self.0.decide(Intent::DeleteIndex(name.into()), deadline(timeout)).await.map(drop)
+    }
+
+    /// Pins a fresh epoch for searches of an index.
+    pub async fn open_pin(&self, index: &str, keep_alive: Duration, timeout: Duration) -> Result<Pin, Error> {
+        self.0.open_pin(Some(index.into()), keep_alive, deadline(timeout)).await
+    }
+
+    /// Ends pins, and tells whether each was open.
+    pub async fn close_pins(&self, pins: Vec<Pin>, timeout: Duration) -> Result<Vec<bool>, Error> {
+        match self.0.decide(Intent::ClosePins(pins), deadline(timeout)).await? {
+            Outcome::Closed(were_open) => Ok(were_open),
+            _ => Err(outcome_unknown()),
+        }
+    }
+
+    /// The clients' open pins.
+    pub async fn pins(&self, timeout: Duration) -> Result<Vec<PinInfo>, Error> {
+        let view = timeout_at(deadline(timeout), self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
+        Ok(view
+            .catalog
+            .pins
+            .iter()
+            .filter(|info| info.index.is_some() && info.pin.epoch <= view.epoch)
+            .copied()
+            .collect())
+    }
+}
+
+impl Shared {
+    pub(crate) async fn open_pin(
+        &self,
+        index: Option<String>,
+        keep_alive: Duration,
+        by: Instant,
+    ) -> Result<Pin, Error> {
+        match self.decide(Intent::OpenPin(index, keep_alive), by).await {
+            Ok(Outcome::Opened(pin)) => Ok(pin),
+            Err(error) if error.kind != ErrorKind::OutcomeUnknown => Err(error),
+            // A pin that nobody knows of changes no answer, and expires by itself.
+            _ => Err(ErrorKind::Unavailable.because("no epoch could be pinned in time")),
+        }
+    }
+
+    pub(crate) async fn decide(&self, intent: Intent, deadline: Instant) -> Result<Outcome, Error> {
+        let view = timeout_at(deadline, self.watermarks.good_enough()).await.map_err(|_| no_majority())??;
+        let proposal = Proposal { id: self.new_id(), deadline: proposal_deadline(view.time), intent };
+        match self.coordinator.propose(proposal, deadline).await {
+            Ok(Verdict::Decided(decision)) => {
+                timeout_at(deadline, self.watermarks.confirm(decision.epoch)).await.map_err(|_| outcome_unknown())?;
+                decision.outcome
+            }
+            Ok(_) | Err(Unanswered::NeverSealed) => Err(not_sealed()),
+            Err(Unanswered::Unknown) => Err(outcome_unknown()),
+        }
+    }
+}
+
+pub(crate) fn not_sealed() -> Error {
+    ErrorKind::Unavailable.because("not applied: the coordinator has no leader, or a replica set has no majority")
+}
+
+pub(crate) fn outcome_unknown() -> Error {
+    let reason =
+        "the request was handed to the coordinator, but not confirmed in time; it may yet take effect, as a whole";
+    ErrorKind::OutcomeUnknown.because(reason)
+}

@@ -1,0 +1,202 @@
+//! The life of a batch of write requests: slice, stage, propose, wait for the watermark, answer.
+
+use crate::admin::{not_sealed, outcome_unknown};
+use crate::watermark::View;
+use crate::write::Request;
+use crate::{Shared, no_majority, proposal_deadline};
+use bytes::Bytes;
+use epochal_coordinator::{
+    Decision, Incarnation, Intent, Outcome, Proposal, ProposalId, RESULTS, Repeat, Share, Unanswered, Verdict, majority,
+};
+use epochal_model::{Epoch, Error, IndexId, LogTime, NodeId, PartitionId, ReplicaSet, Slot, WriteOutcome};
+use epochal_replica::Hedge;
+use epochal_replica::messages::{Item, ItemResult, ReadKeptResults, ReadResults, Slice, SliceRequest, Stage};
+use futures::future::{join, join_all};
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, sleep, timeout_at};
+
+const STAGE_AGAIN: Duration = Duration::from_millis(25);
+
+pub(crate) struct Batch {
+    gateway: Arc<Shared>,
+    requests: Vec<Request>,
+    /// The latest of the requests' deadlines.
+    deadline: Instant,
+    /// The requests that timed out before the first proposal. `None` until then.
+    withdrawn: Option<Vec<u32>>,
+}
+
+/// The batch cut up by partition, under one view of the indexes.
+struct Sliced {
+    id: ProposalId,
+    deadline: LogTime,
+    slices: BTreeMap<PartitionId, Bytes>,
+    shares: Vec<Share>,
+}
+
+impl Batch {
+    /// `turn` is given back as soon as the batch is sealed.
+    pub async fn run(gateway: Arc<Shared>, requests: Vec<Request>, turn: Option<OwnedSemaphorePermit>) {
+        let deadline = requests.iter().map(|request| request.deadline).max().unwrap_or_else(Instant::now);
+        let mut batch = Batch { gateway, requests, deadline, withdrawn: None };
+        let sealed = batch.seal().await;
+        drop(turn);
+        match sealed {
+            Ok((sliced, decision)) => {
+                // Dropping a request unanswered tells its client that the outcome is unknown.
+                let _ = timeout_at(deadline, batch.answer(sliced, decision)).await;
+            }
+            Err(error) => batch.requests.into_iter().for_each(|request| drop(request.reply.send(Err(error.clone())))),
+        }
+    }
+
+    async fn seal(&mut self) -> Result<(Sliced, Decision), Error> {
+        let mut sliced = self.slice(false).await?;
+        loop {
+            let stagers = timeout_at(self.deadline, self.stage(&sliced)).await.map_err(|_| not_sealed())?;
+            let proposal = self.proposal(&sliced, stagers);
+            match self.gateway.coordinator.propose(proposal, self.deadline).await {
+                Ok(Verdict::Decided(decision)) => return Ok((sliced, decision)),
+                Ok(Verdict::StagerRestarted) => {}
+                Ok(Verdict::IndexGone | Verdict::Expired) => sliced = self.slice(true).await?,
+                Err(Unanswered::NeverSealed) => return Err(not_sealed()),
+                Err(Unanswered::Unknown) => return Err(outcome_unknown()),
+            }
+        }
+    }
+
+    /// An index is said not to exist only on the word of a fresh view.
+    async fn view(&self, must_be_fresh: bool) -> Result<View, Error> {
+        let view = self.gateway.watermarks.good_enough().await?;
+        let known = |name: &str| view.catalog.current().any(|index| index.name == name);
+        let all_known = self.requests.iter().flat_map(|request| &request.writes).all(|write| known(&write.index));
+        if all_known && !must_be_fresh { Ok(view) } else { self.gateway.watermarks.fresh().await }
+    }
+
+    async fn slice(&self, must_be_fresh: bool) -> Result<Sliced, Error> {
+        let view = timeout_at(self.deadline, self.view(must_be_fresh)).await.map_err(|_| no_majority())??;
+        let roster = self.gateway.coordinator.roster();
+        let layout = roster.layout.as_ref().ok_or_else(no_majority)?;
+        let mut slices = BTreeMap::<PartitionId, Slice>::new();
+        let mut counts = BTreeMap::<(IndexId, PartitionId), u32>::new();
+        for (request, number) in self.requests.iter().zip(0..) {
+            let key = request.key.map(|key| key.key);
+            let mut items = BTreeMap::<PartitionId, Vec<Item>>::new();
+            for (write, position) in request.writes.iter().zip(0..) {
+                let Some(index) = view.catalog.current().find(|index| index.name == write.index) else { continue };
+                let id = write.id.clone().unwrap_or_default();
+                let partition = layout.partition_of(Slot::of(&id));
+                *counts.entry((index.id, partition)).or_default() += 1;
+                let item = Item { position, index: index.id, id, action: write.action.clone(), if_seq: write.if_seq };
+                items.entry(partition).or_default().push(item);
+            }
+            for (partition, items) in items {
+                slices.entry(partition).or_default().requests.push(SliceRequest { number, key, items });
+                if key.is_some() {
+                    *counts.entry((RESULTS, partition)).or_default() += 1;
+                }
+            }
+        }
+        Ok(Sliced {
+            id: self.gateway.new_id(),
+            deadline: proposal_deadline(view.time),
+            slices: slices.into_iter().map(|(partition, slice)| (partition, slice.encode())).collect(),
+            shares: counts.into_iter().map(|((index, partition), writes)| Share { index, partition, writes }).collect(),
+        })
+    }
+
+    /// Has every slice synced by a majority of its partition, however long that takes, and says by whom.
+    async fn stage(&self, sliced: &Sliced) -> Vec<Incarnation> {
+        let stages = sliced.slices.iter().map(|(&partition, slice)| {
+            self.stage_slice(Stage { partition, batch: sliced.id, deadline: sliced.deadline, slice: slice.clone() })
+        });
+        let mut stagers = join_all(stages.collect::<Vec<_>>()).await.concat();
+        stagers.sort();
+        stagers.dedup();
+        stagers
+    }
+
+    async fn stage_slice(&self, stage: Stage) -> Vec<Incarnation> {
+        let Shared { rpc, coordinator, .. } = &*self.gateway;
+        let (roster, stage) = (coordinator.roster(), &stage);
+        let replicas = roster.replicas(ReplicaSet::Partition(stage.partition));
+        let stage_on = |node: NodeId| async move {
+            for attempt in 1.. {
+                let call = rpc.call_bulk(coordinator.roster().address(node), stage);
+                if let Ok(Ok(stager)) = call.await {
+                    return stager;
+                }
+                sleep(STAGE_AGAIN * attempt.min(8)).await;
+            }
+            unreachable!("the batch's deadline comes first")
+        };
+        let attempts: FuturesUnordered<_> = replicas.iter().copied().map(stage_on).collect();
+        attempts.take(majority(replicas.len())).collect().await
+    }
+
+    fn proposal(&mut self, sliced: &Sliced, stagers: Vec<Incarnation>) -> Proposal {
+        let numbered = || self.requests.iter().zip(0..);
+        let claim_all = || numbered().filter(|(request, _)| !request.claim.take()).map(|(_, number)| number).collect();
+        let withdrawn = self.withdrawn.get_or_insert_with(claim_all).clone();
+        let keyed = numbered().filter(|(_, number)| !withdrawn.contains(number));
+        let keys = keyed.filter_map(|(request, number)| Some((number, request.key?))).collect();
+        let batch = epochal_coordinator::Batch { shares: sliced.shares.clone(), stagers, keys, withdrawn };
+        Proposal { id: sliced.id, deadline: sliced.deadline, intent: Intent::Write(batch) }
+    }
+
+    async fn answer(self, sliced: Sliced, Decision { epoch, outcome }: Decision) -> Option<()> {
+        let Ok(Outcome::Written(repeats)) = outcome else { return None };
+        let gateway = &*self.gateway;
+        let results = sliced.slices.into_keys().map(|partition| async move {
+            let request = ReadResults { partition, epoch, batch: sliced.id };
+            gateway.routes.ask(ReplicaSet::Partition(partition), &request, Hedge::Late).await
+        });
+        let (results, ()) = join(join_all(results.collect::<Vec<_>>()), gateway.watermarks.confirm(epoch)).await;
+
+        let mut by_request: Vec<Vec<ItemResult>> = vec![Vec::new(); self.requests.len()];
+        for result in results.into_iter().collect::<Option<Vec<_>>>()?.into_iter().flatten() {
+            by_request.get_mut(result.request as usize)?.push(result);
+        }
+        let mut repeats: BTreeMap<u32, Repeat> = repeats.into_iter().collect();
+        let replies = self.requests.into_iter().zip(by_request).zip(0..).map(|((request, results), number)| {
+            let repeat = repeats.remove(&number);
+            async move {
+                let (epoch, results) = match repeat {
+                    None => (epoch, results),
+                    Some(Repeat::Of(first)) => (first, kept_results(gateway, request.key?.key, first).await?),
+                    Some(Repeat::Refused(error)) => return request.reply.send(Err(error)).ok(),
+                };
+                request.answer(epoch, results)
+            }
+        });
+        join_all(replies.collect::<Vec<_>>()).await;
+        Some(())
+    }
+}
+
+/// Every partition is asked, as the indexes may have changed since the request was first sliced.
+async fn kept_results(gateway: &Shared, key: u128, epoch: Epoch) -> Option<Vec<ItemResult>> {
+    let partitions = gateway.coordinator.roster().layout.as_ref()?.partition_ids();
+    let results = partitions.map(|partition| async move {
+        let request = ReadKeptResults { partition, epoch, key };
+        gateway.routes.ask(ReplicaSet::Partition(partition), &request, Hedge::Late).await
+    });
+    Some(join_all(results.collect::<Vec<_>>()).await.into_iter().collect::<Option<Vec<_>>>()?.concat())
+}
+
+impl Request {
+    /// A write without a result was never sent to a partition, for want of an index.
+    fn answer(self, epoch: Epoch, results: Vec<ItemResult>) -> Option<()> {
+        let mut by_position = vec![None; self.writes.len()];
+        for ItemResult { position, result, .. } in results {
+            *by_position.get_mut(position as usize)? = Some(result);
+        }
+        let outcomes = self.writes.into_iter().zip(by_position).map(|(write, result)| {
+            let result = result.unwrap_or_else(|| Err(Error::no_such_index(&write.index)));
+            WriteOutcome { id: write.id.unwrap_or_default(), epoch, result }
+        });
+        self.reply.send(Ok(outcomes.collect())).ok()
+    }
+}

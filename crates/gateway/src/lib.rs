@@ -1,0 +1,96 @@
+//! Carries clients' reads and writes through the cluster. It keeps nothing on disk, and knows neither HTTP nor JSON.
+//!
+//! - A write is staged on the partitions, proposed to the coordinator, and acknowledged once the watermark covers the
+//!   epoch that it was sealed in.
+//! - A read learns the watermark, and then asks groups and partitions about that one epoch.
+//!
+//! Every call answers within its timeout.
+
+mod admin;
+mod batch;
+mod read;
+mod status;
+mod watermark;
+mod write;
+
+pub use epochal_coordinator::{Pin, PinInfo};
+pub use read::{PinUse, Read, ReadOptions, Reader};
+pub use status::{Health, ReadHealth};
+
+use epochal_coordinator::{Client, PROPOSAL_LIFE, ProposalId};
+use epochal_model::{Error, ErrorKind, LogTime};
+use epochal_platform::{Host, rpc::Rpc};
+use epochal_replica::Routes;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{collections::BTreeMap, time::Duration};
+use tokio::time::Instant;
+use watermark::Watermarks;
+
+/// A node's gateway. Clones share it.
+#[derive(Clone)]
+pub struct Gateway(Arc<Shared>);
+
+struct Shared {
+    host: Host,
+    rpc: Rpc,
+    coordinator: Arc<Client>,
+    routes: Arc<Routes>,
+    watermarks: Arc<Watermarks>,
+    queue: write::Queue,
+    /// When, and for how long, each recently used pin was renewed.
+    renewals: Mutex<BTreeMap<Pin, (Duration, Duration)>>,
+    name: u64,
+    ids_made: AtomicU64,
+}
+
+impl Gateway {
+    /// Starts a gateway, which runs for as long as its process does.
+    pub fn start(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>, routes: &Arc<Routes>) -> Gateway {
+        let gateway = Gateway(Arc::new(Shared {
+            host: host.clone(),
+            rpc: rpc.clone(),
+            coordinator: coordinator.clone(),
+            routes: routes.clone(),
+            watermarks: Watermarks::start(host, rpc, coordinator),
+            queue: write::Queue::default(),
+            renewals: Mutex::default(),
+            name: host.random(),
+            ids_made: AtomicU64::new(0),
+        }));
+        host.spawn(write::gather_batches(gateway.0.clone())).detach();
+        gateway
+    }
+
+    /// How many replicas there are of everything.
+    pub fn copies(&self) -> usize {
+        self.0.coordinator.members().len()
+    }
+
+    /// Whether it has lately been in touch with a majority of the coordinator.
+    pub fn is_connected(&self) -> bool {
+        self.0.watermarks.is_connected()
+    }
+}
+
+impl Shared {
+    /// Unique in the cluster, for all time.
+    fn new_id(&self) -> ProposalId {
+        ProposalId { gateway: self.name, number: self.ids_made.fetch_add(1, Relaxed) }
+    }
+}
+
+fn proposal_deadline(now: LogTime) -> LogTime {
+    now + PROPOSAL_LIFE
+}
+
+/// A little before the timeout, so that the error too arrives within it.
+fn deadline(timeout: Duration) -> Instant {
+    let timeout = timeout.min(Duration::from_secs(24 * 3600));
+    Instant::now() + timeout - (timeout / 20).min(Duration::from_millis(100))
+}
+
+fn no_majority() -> Error {
+    ErrorKind::Unavailable.because("no majority of the coordinator is in reach of this gateway; try another")
+}

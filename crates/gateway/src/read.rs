@@ -1,0 +1,273 @@
+//! Reads: choose one epoch, and ask everything at it.
+
+use crate::watermark::View;
+use crate::{Gateway, Pin, Shared, deadline};
+use epochal_coordinator::{Catalog, Intent};
+use epochal_model::{
+    Document, Epoch, Error, ErrorKind, Found, GroupId, Hit, Index, IndexId, PartitionId, ReplicaSet, Search, Slot,
+    SourceFilter,
+};
+use epochal_replica::Hedge;
+use epochal_replica::messages::{Fetch, Refusal, RunStep, Wanted};
+use epochal_search::{Answer, Groups, Step};
+use futures::future::try_join_all;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{collections::BTreeMap, time::Duration};
+use tokio::time::{Instant, timeout_at};
+
+/// A pin in steady use is renewed this often, and not by every search.
+const RENEWAL_GAP: Duration = Duration::from_secs(1);
+const HOUSEKEEPING_TIMEOUT: Duration = Duration::from_secs(5);
+/// Keeps each request's work, and the size of its reply, within bounds.
+const MOST_DOCUMENTS_IN_A_FETCH: usize = 256;
+
+/// Which epoch a read may use.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadOptions {
+    /// The highest epoch that the client has seen. Giving one also allows a stale answer on the minority side.
+    pub min_epoch: Option<Epoch>,
+    /// Read a pinned epoch, and not a fresh one.
+    pub pin: Option<PinUse>,
+    /// The time allowed.
+    pub timeout: Duration,
+}
+
+/// One use of a pin, which renews it.
+#[derive(Clone, Copy, Debug)]
+pub struct PinUse {
+    /// The pin.
+    pub pin: Pin,
+    /// For how long, if not as it was opened.
+    pub keep_alive: Option<Duration>,
+}
+
+/// What a read found, and where.
+#[derive(Clone, Debug)]
+pub struct Read<T> {
+    /// The one snapshot that was read.
+    pub epoch: Epoch,
+    /// Whether the gateway was cut off, so that the epoch may be up to five seconds old.
+    pub stale: bool,
+    /// What was found.
+    pub value: T,
+}
+
+/// The collection at one epoch.
+#[derive(Clone)]
+pub struct Reader {
+    gateway: Arc<Shared>,
+    epoch: Epoch,
+    catalog: Arc<Catalog>,
+    pinned_index: Option<IndexId>,
+    /// Set when a replica says that the epoch has been collected.
+    outlived: Arc<AtomicBool>,
+}
+
+impl Gateway {
+    /// Runs `body` at one epoch. If it takes so long that the epoch is collected, it is run again under a pin.
+    pub async fn read<T, F: Future<Output = Result<T, Error>> + Send>(
+        &self,
+        options: ReadOptions,
+        body: impl Fn(Reader) -> F + Send + Sync,
+    ) -> Result<Read<T>, Error> {
+        let deadline = deadline(options.timeout);
+        let read = async {
+            match options.pin {
+                Some(pin) => self.read_pinned(pin, options.min_epoch, &body).await,
+                None => self.read_newest(options.min_epoch, deadline, &body).await,
+            }
+        };
+        timeout_at(deadline, read).await.unwrap_or_else(|_| {
+            let goal = options.min_epoch.map(|epoch| format!(" at epoch {epoch} or later")).unwrap_or_default();
+            let cause = match self.is_connected() {
+                true => "a replica set may be out of reach or busy, or the epoch not yet visible",
+                false => "no majority of the coordinator is in reach",
+            };
+            Err(ErrorKind::Unavailable.because(format!("no answer{goal} within {:?}: {cause}", options.timeout)))
+        })
+    }
+
+    async fn read_newest<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        min_epoch: Option<Epoch>,
+        deadline: Instant,
+        body: impl Fn(Reader) -> F,
+    ) -> Result<Read<T>, Error> {
+        let watermarks = &self.0.watermarks;
+        let (mut view, stale) = watermarks.fresh_or_stale(min_epoch).await?;
+        if let Some(least) = min_epoch.filter(|&least| view.epoch < least) {
+            watermarks.confirm(least).await;
+            view = watermarks.fresh().await?;
+        }
+        match self.run(&view, view.epoch, None, &body).await {
+            Some(_) if stale && !watermarks.is_recent(&view) => Err(crate::no_majority()),
+            Some(value) => Ok(Read { epoch: view.epoch, stale, value: value? }),
+            None => self.read_under_own_pin(deadline, body).await,
+        }
+    }
+
+    async fn read_under_own_pin<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        deadline: Instant,
+        body: impl Fn(Reader) -> F,
+    ) -> Result<Read<T>, Error> {
+        let pin = self.0.open_pin(None, deadline - Instant::now(), deadline).await?;
+        let _closer = ClosesPin(self.clone(), pin);
+        let view = self.0.watermarks.fresh().await?;
+        let value = self.run(&view, pin.epoch, None, body).await.ok_or_else(collected)??;
+        Ok(Read { epoch: pin.epoch, stale: false, value })
+    }
+
+    async fn read_pinned<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        PinUse { pin, keep_alive }: PinUse,
+        min_epoch: Option<Epoch>,
+        body: impl Fn(Reader) -> F,
+    ) -> Result<Read<T>, Error> {
+        let epoch = pin.epoch;
+        if let Some(least) = min_epoch.filter(|&least| epoch < least) {
+            let reason = format!("min_epoch is {least}, but the point in time is at epoch {epoch}");
+            return Err(ErrorKind::IllegalArgument.because(reason));
+        }
+        let missing = || ErrorKind::PinMissing.because("the point in time has expired or was closed; open a new one");
+        let view = self.0.watermarks.fresh().await?;
+        let info =
+            view.catalog.pin(pin).filter(|info| info.index.is_some() && epoch <= view.epoch).ok_or_else(missing)?;
+        self.renew(pin, keep_alive.unwrap_or(info.keep_alive));
+        let value = self.run(&view, epoch, info.index, body).await.ok_or_else(missing)??;
+        Ok(Read { epoch, stale: false, value })
+    }
+
+    /// `None` if the epoch was collected on the way.
+    async fn run<F: Future>(
+        &self,
+        view: &View,
+        epoch: Epoch,
+        pinned_index: Option<IndexId>,
+        body: impl Fn(Reader) -> F,
+    ) -> Option<F::Output> {
+        let outlived = Arc::new(AtomicBool::new(false));
+        let (gateway, catalog) = (self.0.clone(), view.catalog.clone());
+        let output = body(Reader { gateway, epoch, catalog, pinned_index, outlived: outlived.clone() }).await;
+        (!outlived.load(Relaxed)).then_some(output)
+    }
+
+    fn renew(&self, pin: Pin, keep_alive: Duration) {
+        let (now, mut renewals) = (self.0.host.now(), self.0.renewals.lock());
+        renewals.retain(|_, (renewed, _)| now < *renewed + RENEWAL_GAP);
+        if renewals.get(&pin).is_none_or(|&(_, earlier)| earlier < keep_alive) {
+            renewals.insert(pin, (now, keep_alive));
+            self.decide_in_background(Intent::RenewPin(pin, keep_alive));
+        }
+    }
+
+    fn decide_in_background(&self, intent: Intent) {
+        let gateway = self.0.clone();
+        self.0.host.spawn(async move { drop(gateway.decide(intent, deadline(HOUSEKEEPING_TIMEOUT)).await) }).detach();
+    }
+}
+
+/// Closes a pin however its read ends. If that fails, the pin expires with the read's deadline.
+struct ClosesPin(Gateway, Pin);
+
+impl Drop for ClosesPin {
+    fn drop(&mut self) {
+        self.0.decide_in_background(Intent::ClosePins(vec![self.1]));
+    }
+}
+
+impl Reader {
+    /// The index of that name.
+    pub fn index(&self, name: &str) -> Result<Arc<Index>, Error> {
+        let index = self.catalog.indexes_at(self.epoch).find(|index| index.name == name);
+        index.cloned().ok_or_else(|| Error::no_such_index(name))
+    }
+
+    /// Every index.
+    pub fn indexes(&self) -> Vec<Arc<Index>> {
+        self.catalog.indexes_at(self.epoch).cloned().collect()
+    }
+
+    /// The index that the point in time was opened on, if this is one.
+    pub fn pinned_index(&self) -> Option<Arc<Index>> {
+        self.catalog.indexes_at(self.epoch).find(|index| Some(index.id) == self.pinned_index).cloned()
+    }
+
+    /// The best matches, without their documents.
+    pub async fn search(&self, index: &Index, search: &Search) -> Result<Found, Error> {
+        epochal_search::search(&IndexAtEpoch { reader: self, index: index.id }, index, search).await
+    }
+
+    /// The documents of some hits, in order.
+    pub async fn fetch(&self, index: &Index, hits: &[Hit], filter: &SourceFilter) -> Result<Vec<Document>, Error> {
+        let documents =
+            self.documents(index, hits.iter().map(|hit| (hit.slot, Wanted::Seq(hit.seq))).collect(), filter);
+        let lost = || ErrorKind::Unavailable.because(format!("a hit at epoch {} has no document", self.epoch));
+        documents.await?.into_iter().map(|document| document.ok_or_else(lost)).collect()
+    }
+
+    /// The documents with these ids, in order.
+    pub async fn get(
+        &self,
+        index: &Index,
+        ids: &[String],
+        filter: &SourceFilter,
+    ) -> Result<Vec<Option<Document>>, Error> {
+        self.documents(index, ids.iter().map(|id| (Slot::of(id), Wanted::Id(id.clone()))).collect(), filter).await
+    }
+
+    async fn documents(
+        &self,
+        index: &Index,
+        wanted: Vec<(Slot, Wanted)>,
+        filter: &SourceFilter,
+    ) -> Result<Vec<Option<Document>>, Error> {
+        let mut documents = vec![None; wanted.len()];
+        let roster = self.gateway.coordinator.roster();
+        let layout = roster.layout.as_ref().ok_or_else(crate::no_majority)?;
+        let mut shares = BTreeMap::<PartitionId, (Vec<usize>, Vec<Wanted>)>::new();
+        for (place, (slot, wanted)) in wanted.into_iter().enumerate() {
+            shares.entry(layout.partition_of(slot)).or_default().extend([(place, wanted)]);
+        }
+        let fetches = shares.into_iter().map(|(partition, (places, mut rest))| async move {
+            let mut found = Vec::new();
+            while !rest.is_empty() {
+                let wanted = rest.drain(..rest.len().min(MOST_DOCUMENTS_IN_A_FETCH)).collect();
+                let request = Fetch { partition, index: index.id, epoch: self.epoch, wanted, filter: filter.clone() };
+                found.extend(self.ask(ReplicaSet::Partition(partition), &request).await?);
+            }
+            Ok::<_, Error>(places.into_iter().zip(found))
+        });
+        for (place, document) in try_join_all(fetches.collect::<Vec<_>>()).await?.into_iter().flatten() {
+            documents[place] = document;
+        }
+        Ok(documents)
+    }
+
+    async fn ask<T, R>(&self, set: ReplicaSet, request: &R) -> Result<T, Error>
+    where
+        R: epochal_platform::rpc::Request<Reply = Result<T, Refusal>>,
+    {
+        self.gateway.routes.ask(set, request, Hedge::Soon).await.ok_or_else(|| {
+            self.outlived.store(true, Relaxed);
+            collected()
+        })
+    }
+}
+
+struct IndexAtEpoch<'a> {
+    reader: &'a Reader,
+    index: IndexId,
+}
+
+impl Groups for IndexAtEpoch<'_> {
+    async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
+        let request = RunStep { group, index: self.index, epoch: self.reader.epoch, step };
+        self.reader.ask(ReplicaSet::Group(group), &request).await?
+    }
+}
+
+fn collected() -> Error {
+    ErrorKind::Unavailable.because("the snapshot was collected before the read could finish")
+}

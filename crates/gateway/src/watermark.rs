@@ -1,0 +1,221 @@
+//! Learns the watermark, without the coordinator's leader.
+//!
+//! The watermark is a replicated maximum. An epoch is *confirmed* once a majority of the members hold it, and no
+//! client hears of an epoch before then. So whoever asks a majority afterwards meets a member that holds it:
+//!
+//! 1. Ask a majority, and take the highest answer.
+//! 2. If any answer was lower, have a majority adopt the highest.
+//!
+//! One such *round* serves all the reads that arrived before it began.
+
+use crate::no_majority;
+use epochal_coordinator::{Catalog, Client, ReadWatermark, Watermark, majority};
+use epochal_model::{Epoch, Error, LogTime};
+use epochal_platform::{Host, rpc::Rpc};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+/// Five seconds are promised. The rest allows for clocks whose rates differ, and for sending the answer.
+const MOST_STALE: Duration = Duration::from_millis(4900);
+/// Rounds go on while nobody reads, so that there is a recent view to fall back on if the gateway is cut off.
+const IDLE_ROUND: Duration = Duration::from_millis(400);
+/// Rounds start no closer together than this, so that under load each serves many reads.
+const SHORTEST_ROUND: Duration = Duration::from_micros(500);
+const HEDGE: Duration = Duration::from_millis(10);
+const HEDGE_WHEN_WAITING: Duration = Duration::from_millis(40);
+const LONGEST_HEDGE: Duration = Duration::from_millis(200);
+/// A fruitless round is timed by counting ticks, so that a pause of this process does not look like a cut.
+const TICK: Duration = Duration::from_millis(100);
+const TICKS_UNTIL_CUT_OFF: u32 = 10;
+const TICKS_UNTIL_REFUSING: u32 = 30;
+
+pub(crate) struct Watermarks {
+    host: Host,
+    rpc: Rpc,
+    coordinator: Arc<Client>,
+    heard: Mutex<Heard>,
+    rounds_begun: AtomicU64,
+    wanted: Notify,
+    latest: watch::Sender<Latest>,
+}
+
+/// The highest that any member has said, confirmed or not.
+#[derive(Clone, Default)]
+struct Heard {
+    epoch: Epoch,
+    time: LogTime,
+    catalog: Arc<Catalog>,
+}
+
+/// A confirmed epoch, which was the newest visible one at some moment after `asked`.
+#[derive(Clone)]
+pub(crate) struct View {
+    pub epoch: Epoch,
+    pub time: LogTime,
+    pub catalog: Arc<Catalog>,
+    asked: Duration,
+}
+
+#[derive(Default)]
+struct Latest {
+    round: u64,
+    view: Option<View>,
+    /// For how long the round after it has been going on.
+    ticks: u32,
+}
+
+impl Watermarks {
+    pub fn start(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>) -> Arc<Watermarks> {
+        let (heard, rounds_begun, wanted, latest) = Default::default();
+        let (rpc, coordinator) = (rpc.clone(), coordinator.clone());
+        let this = Arc::new(Watermarks { host: host.clone(), rpc, coordinator, heard, rounds_begun, wanted, latest });
+        host.spawn(this.clone().run_rounds()).detach();
+        this
+    }
+
+    pub fn is_connected(&self) -> bool {
+        let latest = self.latest.borrow();
+        latest.view.is_some() && latest.ticks < TICKS_UNTIL_CUT_OFF
+    }
+
+    /// A view of everything that was acknowledged or read before this call.
+    pub async fn fresh(&self) -> Result<View, Error> {
+        Ok(self.fresh_or_stale(None).await?.0)
+    }
+
+    /// A fresh view; or, if the gateway is cut off and the last view reaches `least`, that one and `true`.
+    pub async fn fresh_or_stale(&self, least: Option<Epoch>) -> Result<(View, bool), Error> {
+        // A round that has already begun may have had its answers before the request came.
+        let round = self.rounds_begun.load(SeqCst) + 1;
+        self.wanted.notify_one();
+        let mut changes = self.latest.subscribe();
+        loop {
+            {
+                let latest = changes.borrow_and_update();
+                let will_do = |view: &View| least.is_some_and(|least| view.epoch >= least) && self.is_recent(view);
+                match &latest.view {
+                    Some(view) if latest.round >= round => return Ok((view.clone(), false)),
+                    Some(view) if latest.ticks >= TICKS_UNTIL_CUT_OFF && will_do(view) => {
+                        return Ok((view.clone(), true));
+                    }
+                    _ if latest.ticks >= TICKS_UNTIL_REFUSING => return Err(no_majority()),
+                    _ => {}
+                }
+            }
+            let _ = changes.changed().await;
+        }
+    }
+
+    /// Whether an answer from this view may still be given, marked as stale.
+    pub fn is_recent(&self, view: &View) -> bool {
+        self.host.now() < view.asked + MOST_STALE
+    }
+
+    /// The last view if all is well, and otherwise a fresh one. Writes need no better, as the coordinator checks them.
+    pub async fn good_enough(&self) -> Result<View, Error> {
+        let last = self.latest.borrow().view.clone();
+        match last.filter(|view| self.is_connected() && self.is_recent(view)) {
+            Some(view) => Ok(view),
+            None => self.fresh().await,
+        }
+    }
+
+    /// Waits until an epoch is confirmed.
+    pub async fn confirm(&self, epoch: Epoch) {
+        if self.latest.borrow().view.as_ref().is_none_or(|view| view.epoch < epoch) {
+            self.ask_majority(epoch, HEDGE_WHEN_WAITING).await;
+        }
+    }
+
+    async fn run_rounds(self: Arc<Self>) {
+        loop {
+            let (round, asked) = (self.rounds_begun.fetch_add(1, SeqCst) + 1, self.host.now());
+            let count_ticks = async {
+                loop {
+                    sleep(TICK).await;
+                    self.latest.send_modify(|latest| latest.ticks += 1);
+                }
+            };
+            let Heard { epoch, time, catalog } = tokio::select! {
+                biased;
+                confirmed = self.round() => confirmed,
+                never = count_ticks => never,
+            };
+            self.latest.send_replace(Latest { round, view: Some(View { epoch, time, catalog, asked }), ticks: 0 });
+            let _ = timeout(IDLE_ROUND, self.wanted.notified()).await;
+            if let Some(rest) = (asked + SHORTEST_ROUND).checked_sub(self.host.now()) {
+                sleep(rest).await;
+            }
+        }
+    }
+
+    async fn round(&self) -> Heard {
+        loop {
+            let held_by_majority = self.ask_majority(Epoch(0), HEDGE).await;
+            let highest = self.heard.lock().clone();
+            if held_by_majority < highest.epoch {
+                self.ask_majority(highest.epoch, HEDGE).await;
+            }
+            if self.coordinator.roster().layout.is_some() {
+                return highest;
+            }
+            sleep(TICK).await;
+        }
+    }
+
+    /// Gets answers of `least` or more from a majority, however long that takes, and gives the lowest.
+    async fn ask_majority(&self, least: Epoch, mut patience: Duration) -> Epoch {
+        let members = self.coordinator.members();
+        let needed = majority(members.len());
+        // Gateways start at different members, to share the work out.
+        let first = self.host.random() as usize % members.len();
+        let mut silent: Vec<usize> = (0..members.len()).map(|step| (first + step) % members.len()).collect();
+        silent.sort_by_key(|&member| !self.rpc.is_responsive(&members[member]));
+        let (mut calls, mut lowest) = (FuturesUnordered::new(), Epoch(u64::MAX));
+        let mut to_ask = needed;
+        loop {
+            let request = self.request(least);
+            for &member in silent.iter().take(to_ask) {
+                calls.push(self.rpc.call(&members[member], &request).map(move |reply| (member, reply)));
+            }
+            let again = Instant::now() + patience;
+            loop {
+                let (member, reply) = tokio::select! {
+                    biased;
+                    Some(reply) = calls.next() => reply,
+                    () = sleep_until(again) => break,
+                };
+                let Ok(Some(watermark)) = reply else { continue };
+                lowest = lowest.min(watermark.epoch);
+                self.hear(watermark);
+                silent.retain(|&other| other != member);
+                if members.len() - silent.len() >= needed {
+                    return lowest;
+                }
+            }
+            silent.iter().for_each(|&member| self.rpc.suspect(&members[member]));
+            (to_ask, patience) = (members.len(), (patience * 2).min(LONGEST_HEDGE));
+        }
+    }
+
+    fn request(&self, wait_for: Epoch) -> ReadWatermark {
+        let roster = self.coordinator.roster().version;
+        let heard = self.heard.lock();
+        ReadWatermark { known: heard.epoch, wait_for, roster, catalog: heard.catalog.version }
+    }
+
+    /// The epoch and the catalog rise under one lock, so that the catalog always covers the epoch.
+    fn hear(&self, Watermark { epoch, time, roster, catalog }: Watermark) {
+        self.coordinator.learn_roster(roster);
+        let mut heard = self.heard.lock();
+        (heard.epoch, heard.time) = (heard.epoch.max(epoch), heard.time.max(time));
+        if let Some(catalog) = catalog.filter(|catalog| catalog.version > heard.catalog.version) {
+            heard.catalog = catalog;
+        }
+    }
+}

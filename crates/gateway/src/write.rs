@@ -1,0 +1,147 @@
+//! Takes write requests in, and gathers them into batches.
+
+use crate::admin::outcome_unknown;
+use crate::batch::Batch;
+use crate::{Gateway, Shared, deadline};
+use epochal_model::{Action, Error, ErrorKind, IdempotencyKey, Write, WriteOutcome};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::{collections::VecDeque, time::Duration};
+use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::time::{Instant, timeout_at};
+use xxhash_rust::xxh3::xxh3_128;
+
+/// Beyond this much in unanswered writes, more are refused. One request of any size is let in if it is alone.
+const MOST_BYTES: usize = 128 << 20;
+/// A batch this large gains nothing by growing, and small requests should not wait behind it.
+const FULL_BATCH_BYTES: usize = 512 << 10;
+/// While this many smaller batches are on their way to being sealed, the next one grows.
+const SMALL_BATCHES_AT_ONCE: usize = 1;
+const BYTES_FOR_EACH_WRITE: usize = 128;
+
+#[derive(Default)]
+pub(crate) struct Queue {
+    requests: Mutex<VecDeque<Request>>,
+    arrived: Notify,
+    unanswered_bytes: Arc<AtomicUsize>,
+}
+
+/// One client's writes. They are applied in one epoch or not at all.
+pub(crate) struct Request {
+    /// Each has an id by now.
+    pub writes: Vec<Write>,
+    pub key: Option<IdempotencyKey>,
+    pub deadline: Instant,
+    pub claim: Arc<Claim>,
+    pub reply: oneshot::Sender<Result<Vec<WriteOutcome>, Error>>,
+    size: Admitted,
+}
+
+/// Settles the race between a request's timeout, which wants to say "never applied", and its batch, which wants to
+/// propose it. Only the first to claim it may.
+#[derive(Default)]
+pub(crate) struct Claim(AtomicBool);
+
+impl Claim {
+    pub fn take(&self) -> bool {
+        !self.0.swap(true, SeqCst)
+    }
+}
+
+struct Admitted {
+    bytes: usize,
+    of: Arc<AtomicUsize>,
+}
+
+impl Drop for Admitted {
+    fn drop(&mut self) {
+        self.of.fetch_sub(self.bytes, SeqCst);
+    }
+}
+
+impl Gateway {
+    /// Applies writes in one epoch, and returns once they are durable and visible.
+    pub async fn write(
+        &self,
+        mut writes: Vec<Write>,
+        key: Option<IdempotencyKey>,
+        timeout: Duration,
+    ) -> Result<Vec<WriteOutcome>, Error> {
+        let (Shared { queue, .. }, deadline) = (&*self.0, deadline(timeout));
+        let size = queue.admit(writes.iter().map(size).sum())?;
+        self.make_up_ids(&mut writes, key);
+        let (claim, (reply, replied)) = (Arc::new(Claim::default()), oneshot::channel());
+        queue.requests.lock().push_back(Request { writes, key, deadline, claim: claim.clone(), reply, size });
+        queue.arrived.notify_one();
+        match timeout_at(deadline, replied).await {
+            Ok(Ok(outcomes)) => outcomes,
+            _ if claim.take() => Err(ErrorKind::Unavailable.because(format!(
+                "not applied: no majority of the coordinator or of a partition answered within {timeout:?}"
+            ))),
+            _ => Err(outcome_unknown()),
+        }
+    }
+
+    /// A retry must name the same documents, so with a key the ids are derived from it.
+    fn make_up_ids(&self, writes: &mut [Write], key: Option<IdempotencyKey>) {
+        let unique = self.0.new_id();
+        let seed = key.map_or(u128::from(unique.gateway) << 64 | u128::from(unique.number), |key| key.key);
+        for (write, position) in writes.iter_mut().zip(0u64..).filter(|(write, _)| write.id.is_none()) {
+            const DIGITS: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+            let hash = xxh3_128(&[&seed.to_le_bytes()[..], &position.to_le_bytes()].concat());
+            write.id = Some((0..20).map(|digit| char::from(DIGITS[(hash >> (6 * digit)) as usize % 64])).collect());
+        }
+    }
+}
+
+impl Queue {
+    fn admit(&self, bytes: usize) -> Result<Admitted, Error> {
+        let before = self.unanswered_bytes.fetch_add(bytes, SeqCst);
+        let admitted = Admitted { bytes, of: self.unanswered_bytes.clone() };
+        if before > 0 && before + bytes > MOST_BYTES {
+            return Err(ErrorKind::Overloaded.because(format!("{before} bytes of writes are waiting at this gateway")));
+        }
+        Ok(admitted)
+    }
+
+    /// The first requests, if there are any, and if `must_be_full` only if they fill a batch.
+    fn take(&self, must_be_full: bool) -> Option<Vec<Request>> {
+        let mut requests = self.requests.lock();
+        let mut bytes = 0;
+        let fills = requests.iter().position(|request| {
+            bytes += request.size.bytes;
+            bytes >= FULL_BATCH_BYTES
+        });
+        let count = fills.map(|last| last + 1).or((!must_be_full).then_some(requests.len()))?;
+        (count > 0).then(|| requests.drain(..count).collect())
+    }
+}
+
+/// Batches clock themselves: the longer one takes to be sealed, the more requests the next one holds.
+pub(crate) async fn gather_batches(gateway: Arc<Shared>) {
+    let (queue, turns) = (&gateway.queue, Arc::new(Semaphore::new(SMALL_BATCHES_AT_ONCE)));
+    let mut turn = None;
+    loop {
+        while let Some(requests) = queue.take(true) {
+            gateway.host.spawn(Batch::run(gateway.clone(), requests, None)).detach();
+        }
+        if let Some(requests) = turn.as_ref().and_then(|_| queue.take(false)) {
+            gateway.host.spawn(Batch::run(gateway.clone(), requests, turn.take())).detach();
+        }
+        tokio::select! {
+            biased;
+            granted = turns.clone().acquire_owned(), if turn.is_none() => turn = granted.ok(),
+            () = queue.arrived.notified() => {}
+        }
+    }
+}
+
+fn size(write: &Write) -> usize {
+    BYTES_FOR_EACH_WRITE
+        + match &write.action {
+            Action::Index(source) | Action::Create(source) => source.len(),
+            Action::Update(update) => update.patch.len() + update.upsert.as_ref().map_or(0, |upsert| upsert.len()),
+            Action::Delete => 0,
+        }
+}

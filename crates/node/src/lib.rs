@@ -1,0 +1,169 @@
+//! One process of a cluster: its roles put together, on a real host or a simulated one.
+//!
+//! A process goes through one or more *lives*. Each begins by registering with the coordinator, which from then on
+//! disregards whatever earlier lives promised. The node then catches up, and only then counts or answers. A life ends
+//! when the disk fails, and the next begins a moment later, so a node recovers by itself once there is room.
+
+use epochal_coordinator::{Client, Coordinator, Founding};
+use epochal_gateway::{Gateway, Health, ReadHealth};
+use epochal_model::{Member, NodeState};
+use epochal_platform::rpc::{Address, Rpc};
+use epochal_platform::{Host, is_damage};
+use epochal_replica::{Replicas, Routes, Stopped};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::{io, sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+const IDENTITY_FILE: &str = "identity";
+const BETWEEN_LIVES: Duration = Duration::from_secs(1);
+
+/// How to run a node.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Who it is.
+    pub member: Member,
+    /// Where it listens for other nodes, which may differ from the address that they reach it at.
+    pub listen: String,
+    /// The addresses of the coordinator's one or three members, in the same order on every node.
+    pub seeds: Vec<String>,
+    /// For a cluster's first start only: found it, and lay it out once this many nodes have registered.
+    pub found: Option<usize>,
+}
+
+/// A running node. It runs for as long as its process does.
+pub struct Node {
+    host: Host,
+    rpc: Rpc,
+    member: Member,
+    client: Arc<Client>,
+    coordinator: Option<Arc<Coordinator>>,
+    replicas: Arc<Replicas>,
+    gateway: Option<Gateway>,
+    /// Why the last life ended, and until when that explains the node's state.
+    failure: Mutex<Option<(String, Duration)>>,
+}
+
+/// Whose data directory this is, so that it is never mistaken for another node's or another cluster's.
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    cluster: u64,
+    name: String,
+}
+
+impl Node {
+    /// Returns once the node listens. It serves when it has registered and caught up.
+    pub async fn start(host: &Host, Config { member, listen, seeds, found }: Config) -> io::Result<Arc<Node>> {
+        let seat = check_seeds(&member, &seeds)?;
+        let identity = read_identity(host, &member.name).await?;
+        let rpc = Rpc::bind(host, &listen, &member.address).await?;
+        if let Some(identity) = &identity {
+            rpc.set_cluster(identity.cluster);
+        }
+        // A directory that has been in a cluster founds no other, whatever the flags say.
+        let found = found.filter(|_| identity.is_none());
+        let founding = found.map(|nodes| Founding { cluster: host.random().max(1), nodes, copies: seeds.len() });
+
+        let seeds: Vec<Address> = seeds.iter().map(|seed| seed.as_str().into()).collect();
+        let client = Client::new(&rpc, seeds.clone());
+        let routes = Routes::new(host, &rpc, &client, &member.zone);
+        let node = Arc::new(Node {
+            coordinator: seat.map(|seat| Coordinator::start(host, &rpc, seeds, seat, found.is_some())),
+            replicas: Replicas::new(host, &rpc, &client, &routes),
+            gateway: member.roles.gateway.then(|| Gateway::start(host, &rpc, &client, &routes)),
+            failure: Mutex::default(),
+            host: host.clone(),
+            rpc: rpc.clone(),
+            member,
+            client,
+        });
+        rpc.serve_with(&node, |node, ReadHealth| async move { node.health() });
+        host.spawn(node.clone().live_on(founding, identity.is_some())).detach();
+        Ok(node)
+    }
+
+    /// Its gateway, if it has that role.
+    pub fn gateway(&self) -> Option<Gateway> {
+        self.gateway.clone()
+    }
+
+    /// How it is doing.
+    pub fn health(&self) -> Health {
+        let (replicas, durable) = self.replicas.health();
+        let coordinator = self.coordinator.as_ref().map(|coordinator| coordinator.state());
+        let gateway = self.gateway.as_ref().filter(|gateway| !gateway.is_connected()).map(|_| NodeState::CatchingUp);
+        let failure = self.failure.lock().clone().filter(|(_, until)| self.host.now() < *until);
+        let failure = failure.map(|(reason, _)| NodeState::Failed(reason));
+        Health { state: [coordinator, gateway, failure].into_iter().flatten().fold(replicas, Ord::max), durable }
+    }
+
+    async fn live_on(self: Arc<Self>, founding: Option<Founding>, mut has_identity: bool) {
+        let reason = loop {
+            let joined = match self.client.register(&self.member, founding).await {
+                Ok(joined) => joined,
+                Err(reason) => break reason,
+            };
+            tracing::info!("life {} begins after epoch {}", joined.incarnation.number, joined.sealed);
+            self.rpc.set_cluster(joined.cluster);
+            if let Some(coordinator) = &self.coordinator {
+                coordinator.rejoined(&joined);
+            }
+            let (dir, identity) =
+                (self.host.dir(), Identity { cluster: joined.cluster, name: self.member.name.clone() });
+            let saved = if has_identity {
+                Ok(())
+            } else {
+                self.host.blocking(move || dir.save(IDENTITY_FILE, &identity)).await
+            };
+            has_identity = saved.is_ok();
+            let stopped = match saved {
+                Ok(()) => {
+                    let sets = self.client.laid_out().await.sets_of(joined.incarnation.node);
+                    self.replicas.live(joined, &sets).await
+                }
+                Err(error) => Stopped::Disk(error.to_string()),
+            };
+            match stopped {
+                Stopped::Disk(reason) => self.fail(reason, self.host.now() + 3 * BETWEEN_LIVES),
+                Stopped::Superseded => break format!("another process has registered as {}", self.member.name),
+            }
+            sleep(BETWEEN_LIVES).await;
+        };
+        self.fail(reason, Duration::MAX);
+    }
+
+    fn fail(&self, reason: String, until: Duration) {
+        tracing::error!("this node no longer counts as a replica: {reason}");
+        *self.failure.lock() = Some((reason, until));
+    }
+}
+
+/// The node's place among the coordinator's members, if it is one.
+fn check_seeds(member: &Member, seeds: &[String]) -> io::Result<Option<usize>> {
+    let Member { address, roles, .. } = member;
+    let seat = seeds.iter().position(|seed| seed == address);
+    let problem = match (seeds, seat) {
+        ([a, b, c], _) if a == b || b == c || a == c => "the seeds must differ".into(),
+        ([_] | [_, _, _], None) if roles.coordinator => format!("a coordinator's address, {address}, must be a seed"),
+        ([_] | [_, _, _], Some(_)) if !roles.coordinator => format!("{address} is a seed, so it must be a coordinator"),
+        ([_] | [_, _, _], _) => return Ok(seat),
+        _ => format!("there must be 3 seeds, or 1 for development, and not {}", seeds.len()),
+    };
+    Err(io::Error::new(io::ErrorKind::InvalidInput, problem))
+}
+
+async fn read_identity(host: &Host, name: &str) -> io::Result<Option<Identity>> {
+    let dir = host.dir();
+    match host.blocking(move || dir.load::<Identity>(IDENTITY_FILE)).await {
+        Ok(Some(identity)) if identity.name != name => {
+            let problem =
+                format!("the data directory belongs to {}, not to {name}; empty it to rebuild", identity.name);
+            Err(io::Error::new(io::ErrorKind::InvalidInput, problem))
+        }
+        Err(error) if is_damage(&error) => {
+            tracing::warn!("the identity will be written anew: {error}");
+            Ok(None)
+        }
+        loaded => loaded,
+    }
+}

@@ -1,0 +1,69 @@
+//! What all replicas of a node share, and how a replica asks its peers for something.
+
+use crate::messages::Refusal;
+use crate::routes::Routes;
+use epochal_coordinator::Client;
+use epochal_model::{NodeId, ReplicaSet};
+use epochal_platform::Host;
+use epochal_platform::rpc::{Address, Request, Rpc};
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::{sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+/// The second peer is asked this much later than the first, so that as a rule only one does the work.
+const STAGGER: Duration = Duration::from_millis(10);
+const PING: Duration = Duration::from_millis(150);
+
+pub(crate) struct Context {
+    pub host: Host,
+    pub rpc: Rpc,
+    pub coordinator: Arc<Client>,
+    pub routes: Arc<Routes>,
+}
+
+impl Context {
+    /// The other replicas of a set, most promising first.
+    pub fn peers(&self, set: ReplicaSet, me: NodeId) -> Vec<Address> {
+        self.routes.best_first(set).into_iter().filter(|(node, _)| *node != me).map(|(_, address)| address).collect()
+    }
+
+    /// Asks each peer at most once. Without an answer, the refusal is `Collected` if any peer's was.
+    pub async fn ask_peers<T, R>(&self, set: ReplicaSet, me: NodeId, request: &R) -> Result<T, Refusal>
+    where
+        R: Request<Reply = Result<T, Refusal>>,
+    {
+        let ask = |(peer, place): (Address, u32)| async move {
+            if place > 0 {
+                sleep(STAGGER).await;
+            }
+            tokio::select! {
+                biased;
+                reply = self.rpc.call_bulk(&peer, request) => reply.unwrap_or(Err(Refusal::Behind)),
+                () = self.falls_silent(&peer) => Err(Refusal::Behind),
+            }
+        };
+        let peers = self.peers(set, me).into_iter().filter(|peer| self.rpc.is_responsive(peer));
+        let mut replies: FuturesUnordered<_> = peers.zip(0..).map(ask).collect();
+        let mut refusal = Refusal::Behind;
+        while let Some(reply) = replies.next().await {
+            match reply {
+                Ok(answer) => return Ok(answer),
+                Err(Refusal::Collected) => refusal = Refusal::Collected,
+                Err(Refusal::Behind) => {}
+            }
+        }
+        Err(refusal)
+    }
+
+    /// A large answer may take long, so a peer is given up on only when it stops answering pings too.
+    async fn falls_silent(&self, peer: &Address) {
+        sleep(PING).await;
+        loop {
+            self.rpc.suspect(peer);
+            sleep(PING).await;
+            if !self.rpc.is_responsive(peer) {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,196 @@
+//! Keeps one replica up with the sealed epochs: fetch, log, apply, report.
+
+use crate::context::Context;
+use crate::messages::{ReadLog, Refusal};
+use crate::replica::Replica;
+use bytes::Bytes;
+use epochal_coordinator::{Incarnation, Report};
+use epochal_model::{Epoch, ReplicaSet};
+use epochal_platform::rpc::Address;
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+/// How many fetches may be applied before they are logged.
+const UNLOGGED_FETCHES: usize = 16;
+/// Larger records are applied on a thread of their own, so that searches need not wait.
+const INLINE_BYTES: usize = 256 << 10;
+/// How long an epoch that is known to exist may fail to come from upstream, before the peers' logs are tried.
+const UPSTREAM_PATIENCE: Duration = Duration::from_millis(500);
+const RETRY: Duration = Duration::from_millis(5);
+/// A restarted member of the coordinator knows nothing, so reports are repeated even when there is no news.
+const REPORT_AGAIN: Duration = Duration::from_millis(500);
+/// The log reaches this far behind the checkpoint, so that a short absence does not cost a peer a whole copy.
+const LOG_KEPT: Duration = Duration::from_secs(20);
+/// Not even a borrower makes it reach further than this.
+const LOG_KEPT_AT_MOST: Duration = Duration::from_secs(600);
+
+/// Where a replica's records normally come from.
+pub(crate) trait Upstream: Send {
+    /// Waits for the records from `first` on. `None` if only a peer can supply that one.
+    fn fetch(&mut self, first: Epoch) -> impl Future<Output = Option<Vec<Bytes>>> + Send;
+}
+
+/// Applies one record to a replica's store.
+pub(crate) type Apply = Arc<dyn Fn(&[u8]) -> io::Result<()> + Send + Sync>;
+
+/// Why a replica cannot be kept up any longer.
+pub(crate) enum Halt {
+    /// Nobody has the next record any more.
+    LeftBehind,
+    Superseded,
+    Disk(io::Error),
+}
+
+impl From<io::Error> for Halt {
+    fn from(error: io::Error) -> Halt {
+        Halt::Disk(error)
+    }
+}
+
+pub(crate) struct Keeper<'a> {
+    pub context: &'a Context,
+    pub incarnation: Incarnation,
+    pub set: ReplicaSet,
+    pub replica: &'a Replica,
+    pub apply: Apply,
+}
+
+/// Consecutive records, and the epoch of the first.
+type Run = (Epoch, Vec<Bytes>);
+
+impl Keeper<'_> {
+    pub async fn run(&self, upstream: impl Upstream) -> Halt {
+        let (to_log, unlogged) = mpsc::channel(UNLOGGED_FETCHES);
+        let mut reporters: FuturesUnordered<_> =
+            self.context.coordinator.members().iter().map(|member| self.report_to(member)).collect();
+        tokio::select! {
+            biased;
+            Err(halt) = self.follow(upstream, to_log) => halt,
+            Err(error) = self.write_log(unlogged) => error.into(),
+            _ = reporters.next() => Halt::Superseded,
+            error = self.replica.store.maintain() => error.into(),
+            Err(error) = self.trim_log() => error.into(),
+        }
+    }
+
+    fn next_epoch(&self) -> Epoch {
+        self.replica.progress.borrow().applied.next()
+    }
+
+    async fn follow(&self, mut upstream: impl Upstream, to_log: mpsc::Sender<Run>) -> Result<(), Halt> {
+        loop {
+            let records = self.replica.records(self.next_epoch()).await?;
+            if records.is_empty() {
+                break;
+            }
+            self.apply_all(records).await?;
+        }
+        loop {
+            let first = self.next_epoch();
+            let records = self.fetch(&mut upstream, first).await?;
+            // Records are derived from sealed epochs alone, so they are as true before their sync as after it.
+            let _ = to_log.send((first, records.clone())).await;
+            tokio::task::yield_now().await; // Lets the sync start, and run beside the work below.
+            self.apply_all(records).await?;
+        }
+    }
+
+    async fn fetch(&self, upstream: &mut impl Upstream, first: Epoch) -> Result<Vec<Bytes>, Halt> {
+        loop {
+            let from_peers_if_overdue = async {
+                let _ = self.context.coordinator.sealed().wait_for(|&sealed| sealed >= first).await;
+                loop {
+                    sleep(UPSTREAM_PATIENCE).await;
+                    if let Some(records) = self.fetch_from_peers(first).await? {
+                        return Ok(records);
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                fetched = upstream.fetch(first) => if let Some(records) = fetched { return Ok(records) },
+                records = from_peers_if_overdue => return records,
+            }
+            match self.fetch_from_peers(first).await? {
+                Some(records) => return Ok(records),
+                None => sleep(RETRY).await,
+            }
+        }
+    }
+
+    async fn fetch_from_peers(&self, first: Epoch) -> Result<Option<Vec<Bytes>>, Halt> {
+        match self.context.ask_peers(self.set, self.incarnation.node, &ReadLog { set: self.set, first }).await {
+            Ok(records) => Ok(Some(records)),
+            Err(Refusal::Behind) => Ok(None),
+            Err(Refusal::Collected) => Err(Halt::LeftBehind),
+        }
+    }
+
+    async fn apply_all(&self, records: Vec<Bytes>) -> io::Result<()> {
+        for record in records {
+            self.replica.store.room().await;
+            if record.len() <= INLINE_BYTES {
+                (self.apply)(&record)?;
+            } else {
+                let apply = self.apply.clone();
+                self.replica.blocking(move || apply(&record)).await?;
+            }
+            self.replica.progress.send_modify(|progress| progress.applied = progress.applied.next());
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Whatever has gathered during one sync shares the next.
+    async fn write_log(&self, mut unlogged: mpsc::Receiver<Run>) -> io::Result<()> {
+        while let Some((first, mut records)) = unlogged.recv().await {
+            while let Ok((_, more)) = unlogged.try_recv() {
+                records.extend(more);
+            }
+            let (log, last) = (self.replica.log.clone(), Epoch(first.0 + records.len() as u64 - 1));
+            self.replica.blocking(move || log.append(first.0, &records)).await?;
+            self.replica.progress.send_modify(|progress| progress.logged = last);
+        }
+        Ok(())
+    }
+
+    /// Returns once the node has been registered again by somebody else.
+    async fn report_to(&self, member: &Address) {
+        let (coordinator, mut progress) = (&self.context.coordinator, self.replica.progress.subscribe());
+        loop {
+            let durable = self.replica.durable();
+            let report =
+                Report { set: self.set, from: self.incarnation, durable, roster: coordinator.roster().version };
+            match coordinator.report(member, &report).await {
+                Ok(true) => return,
+                Ok(false) => {
+                    let news = async { while self.replica.durable() == durable && progress.changed().await.is_ok() {} };
+                    let _ = timeout(REPORT_AGAIN, news).await;
+                }
+                Err(_) => sleep(10 * RETRY).await,
+            }
+        }
+    }
+
+    async fn trim_log(&self) -> io::Result<()> {
+        let Replica { host, store, log, loans, .. } = self.replica;
+        let mut checkpoints = VecDeque::new();
+        loop {
+            let now = host.now();
+            checkpoints.push_back((now, store.checkpoint()));
+            let borrowed = loans.oldest_epoch(now);
+            let needless = |&(taken, checkpoint): &(Duration, Epoch)| {
+                let free = borrowed.is_none_or(|borrowed| checkpoint < borrowed);
+                now >= taken + if free { LOG_KEPT } else { LOG_KEPT_AT_MOST }
+            };
+            let count = checkpoints.iter().take_while(|sample| needless(sample)).count();
+            if let Some((_, checkpoint)) = checkpoints.drain(..count).next_back() {
+                let log = log.clone();
+                self.replica.blocking(move || log.trim(checkpoint.next().0)).await?;
+            }
+            sleep(Duration::from_secs(2)).await;
+        }
+    }
+}

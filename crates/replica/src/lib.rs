@@ -1,0 +1,43 @@
+//! Replicas of document partitions and of term groups.
+//!
+//! A replica has no leader and holds no elections. It is a function of the sealed epochs: for each one in turn it
+//! gets a *record*, appends that to its log, applies it to its store, and reports. The two kinds differ only in where
+//! records come from and what they mean:
+//!
+//! | | A record is | From | Applying it |
+//! | --- | --- | --- | --- |
+//! | Partition | a sealed epoch and its staged slices | the coordinator, gateways | stores documents, makes feeds |
+//! | Group | every partition's feed for the epoch | the partitions | stores postings |
+//!
+//! All replicas of a set get the same records, so one that has fallen behind reads a peer's log, and one that has
+//! fallen too far behind, or whose disk is damaged, copies a peer's checkpoint.
+//!
+//! [`Replicas`] runs those of one node. [`Routes`] sends the [`messages`] to the best replica of a set.
+
+mod context;
+mod copy;
+mod documents;
+mod group;
+mod keeper;
+pub mod messages;
+mod partition;
+mod replica;
+mod replicas;
+mod routes;
+mod staging;
+
+pub use replicas::{Replicas, Stopped};
+pub use routes::{Hedge, Routes};
+
+use bytes::Bytes;
+use serde::{Serialize, de::DeserializeOwned};
+use std::io;
+
+fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("records are plain data").into()
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    let undecodable = |error| format!("cannot decode a {}: {error}", std::any::type_name::<T>());
+    postcard::from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, undecodable(error)))
+}

@@ -1,0 +1,215 @@
+//! The requests that replicas answer.
+
+use bytes::Bytes;
+use epochal_coordinator::{Incarnation, ProposalId};
+use epochal_model::{
+    Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, LogTime, PartitionId, ReplicaSet, Seq, SourceFilter,
+    Written,
+};
+use epochal_platform::requests;
+use epochal_search::{Answer, Step};
+use serde::{Deserialize, Serialize};
+
+requests! {
+    300 => Stage -> Result<Incarnation, Refusal>,
+    301 => ReadSlice -> Result<Bytes, Refusal>,
+    302 => ReadFeed -> Result<Vec<Feed>, Refusal>,
+    303 => ReadResults -> Result<Vec<ItemResult>, Refusal>,
+    304 => ReadKeptResults -> Result<Vec<ItemResult>, Refusal>,
+    305 => Fetch -> Result<Vec<Option<Document>>, Refusal>,
+    306 => RunStep -> Result<Result<Answer, Error>, Refusal>,
+    307 => CountWritten -> Result<Vec<u64>, Refusal>,
+    308 => ReadLog -> Result<Vec<Bytes>, Refusal>,
+    309 => BeginCopy -> Result<CopyOffer, Refusal>,
+    310 => ReadCopy -> Result<Bytes, Refusal>,
+}
+
+/// Why a replica gives no answer. It never gives a short one instead.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// It has not got that far, or is out of action. Another replica may have.
+    Behind,
+    /// It no longer keeps that, which means that the horizon has passed it.
+    Collected,
+}
+
+/// One partition's part of a batch.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Slice {
+    /// In order. Requests with nothing for this partition are left out.
+    pub requests: Vec<SliceRequest>,
+}
+
+/// One partition's part of a client's request.
+#[derive(Serialize, Deserialize)]
+pub struct SliceRequest {
+    /// The request's place in the batch.
+    pub number: u32,
+    /// Its idempotency key, under which the results are to be kept.
+    pub key: Option<u128>,
+    /// In order.
+    pub items: Vec<Item>,
+}
+
+/// One write, with its names resolved.
+#[derive(Serialize, Deserialize)]
+pub struct Item {
+    /// Its place in the request.
+    pub position: u32,
+    /// The index.
+    pub index: IndexId,
+    /// The document.
+    pub id: String,
+    /// What to do.
+    pub action: Action,
+    /// Go ahead only if this is the present version.
+    pub if_seq: Option<Seq>,
+}
+
+impl Slice {
+    /// The form in which it is staged.
+    pub fn encode(&self) -> Bytes {
+        crate::encode(self)
+    }
+}
+
+/// What became of an [`Item`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ItemResult {
+    /// The request's place in the batch.
+    pub request: u32,
+    /// The item's place in the request.
+    pub position: u32,
+    /// Its result.
+    pub result: Result<Written, Error>,
+}
+
+/// Asks a partition's replica to sync a slice, which has no effect until it is sealed. The reply says who did.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Stage {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The batch.
+    pub batch: ProposalId,
+    /// The batch's deadline.
+    pub deadline: LogTime,
+    /// An encoded [`Slice`].
+    pub slice: Bytes,
+}
+
+/// Asks for the results of a recent batch.
+#[derive(Serialize, Deserialize)]
+pub struct ReadResults {
+    /// The partition.
+    pub partition: PartitionId,
+    /// Where the batch was sealed.
+    pub epoch: Epoch,
+    /// The batch.
+    pub batch: ProposalId,
+}
+
+/// Asks for the results of a request that had an idempotency key.
+#[derive(Serialize, Deserialize)]
+pub struct ReadKeptResults {
+    /// The partition.
+    pub partition: PartitionId,
+    /// Where the request was applied.
+    pub epoch: Epoch,
+    /// The key.
+    pub key: u128,
+}
+
+/// Asks for documents as they are at an epoch.
+#[derive(Serialize, Deserialize)]
+pub struct Fetch {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The index.
+    pub index: IndexId,
+    /// The snapshot.
+    pub epoch: Epoch,
+    /// The documents.
+    pub wanted: Vec<Wanted>,
+    /// What to return of each.
+    pub filter: SourceFilter,
+}
+
+/// Names a document.
+#[derive(Serialize, Deserialize)]
+pub enum Wanted {
+    /// By its id.
+    Id(String),
+    /// By its version.
+    Seq(Seq),
+}
+
+/// Asks a group to take one step of a search.
+#[derive(Serialize, Deserialize)]
+pub struct RunStep {
+    /// The group.
+    pub group: GroupId,
+    /// The index.
+    pub index: IndexId,
+    /// The snapshot.
+    pub epoch: Epoch,
+    /// The step.
+    pub step: Step,
+}
+
+/// Asks how many postings have been written to each of some shards.
+#[derive(Serialize, Deserialize)]
+pub struct CountWritten {
+    /// The group that stores them.
+    pub group: GroupId,
+    /// The shards.
+    pub shards: Vec<(IndexId, u32)>,
+}
+
+/// Asks a peer for a slice that this replica missed.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadSlice {
+    pub partition: PartitionId,
+    pub batch: ProposalId,
+}
+
+/// Asks a partition for a group's feed from an epoch on, and waits a while for the first.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadFeed {
+    pub partition: PartitionId,
+    pub group: GroupId,
+    pub first: Epoch,
+}
+
+/// What an epoch changes in one group. There is one for every epoch, since silence would not prove completeness.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Feed {
+    pub head: EpochHead,
+    pub changes: Vec<(IndexId, Bytes)>,
+}
+
+/// Asks a peer for its records from an epoch on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadLog {
+    pub set: ReplicaSet,
+    pub first: Epoch,
+}
+
+/// Asks a peer to hold its checkpoint, and its log from there on, for copying.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct BeginCopy(pub ReplicaSet);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CopyOffer {
+    pub id: u64,
+    pub epoch: Epoch,
+    /// Names and lengths, in the order in which to write them.
+    pub files: Vec<(String, usize)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadCopy {
+    pub set: ReplicaSet,
+    pub id: u64,
+    pub file: usize,
+    pub offset: usize,
+}

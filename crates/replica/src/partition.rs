@@ -1,0 +1,246 @@
+//! A replica of a document partition.
+
+use crate::context::Context;
+use crate::documents::{self, Editor, Scratch};
+use crate::keeper::Upstream;
+use crate::messages::*;
+use crate::replica::Replica;
+use crate::staging::Staging;
+use crate::{decode, encode};
+use bytes::Bytes;
+use epochal_coordinator::{Incarnation, KEY_LIFE, ProposalId, RESULTS, Sealed, SealedBatch};
+use epochal_model::{Document, Epoch, EpochHead, Error, IndexId, PartitionId, ReplicaSet, Seq};
+use epochal_store::ChangeWriter;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::{io, sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+const FEED_WAIT: Duration = Duration::from_secs(2);
+const FEED_BYTES: usize = 4 << 20;
+const RESULTS_WAIT: Duration = Duration::from_millis(500);
+/// The third replica's slice is often still on its way when the epoch arrives.
+const SLICE_WAIT: Duration = Duration::from_millis(5);
+
+pub(crate) struct Partition {
+    pub id: PartitionId,
+    pub replica: Arc<Replica>,
+    pub staging: Staging,
+    incarnation: Incarnation,
+    /// What came of the epochs above the horizon. A restart makes it again, by replaying the log.
+    recent: Mutex<VecDeque<Output>>,
+    scratch: Mutex<Scratch>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    sealed: Sealed,
+    /// One for each of the epoch's batches that touch this partition.
+    slices: Vec<Bytes>,
+}
+
+struct Output {
+    head: EpochHead,
+    /// For each index, its changes by group.
+    feeds: Vec<(IndexId, Vec<Bytes>)>,
+    results: Vec<(ProposalId, Vec<ItemResult>)>,
+}
+
+impl Partition {
+    pub fn new(id: PartitionId, replica: Arc<Replica>, staging: Staging, incarnation: Incarnation) -> Partition {
+        Partition { id, replica, staging, incarnation, recent: Mutex::default(), scratch: Mutex::default() }
+    }
+
+    fn batches<'a>(&self, sealed: &'a Sealed) -> impl Iterator<Item = &'a SealedBatch> + use<'a> {
+        let id = self.id;
+        sealed.batches.iter().filter(move |batch| batch.partitions.contains(&id))
+    }
+
+    pub fn apply(&self, record: &[u8]) -> io::Result<()> {
+        let Record { sealed, slices } = decode(record)?;
+        let head = &sealed.head;
+        let first_seq = |index| {
+            let allotment = sealed.allotments.iter().find(|at| (at.index, at.partition) == (index, self.id));
+            allotment.map(|allotment| allotment.first)
+        };
+        let editors = sealed.indexes.iter().filter_map(|index| {
+            let first = first_seq(index.id)?;
+            Some((index.id, Editor::new(index, head, self.replica.latest(index.id), first)))
+        });
+        let mut editors: BTreeMap<IndexId, Editor> = editors.collect();
+        let mut kept = KeptResults { next_seq: first_seq(RESULTS).unwrap_or(0), rows: ChangeWriter::default() };
+
+        let mut scratch = self.scratch.lock();
+        let mut results = Vec::new();
+        for (batch, slice) in self.batches(&sealed).zip(slices) {
+            let mut of_batch = Vec::new();
+            let Slice { requests } = decode(&slice)?;
+            for request in requests.into_iter().filter(|request| !batch.skipped.contains(&request.number)) {
+                let start = of_batch.len();
+                for item in request.items {
+                    let position = item.position;
+                    let result = match editors.get_mut(&item.index) {
+                        Some(editor) => editor.write(item, &mut scratch),
+                        None => Err(Error::no_such_index(&format!("number {}", item.index.0))),
+                    };
+                    of_batch.push(ItemResult { request: request.number, position, result });
+                }
+                if let Some(key) = request.key {
+                    kept.add(key, head, &of_batch[start..]);
+                }
+            }
+            results.push((batch.id, of_batch));
+        }
+
+        let (mut changes, mut feeds) = (Vec::new(), Vec::new());
+        if !kept.rows.is_empty() {
+            changes.push((RESULTS, kept.rows.finish()));
+        }
+        for (index, editor) in editors {
+            let (documents, postings) = editor.finish();
+            changes.push((index, documents));
+            feeds.push((index, postings));
+        }
+        self.replica.store.apply(head, &changes)?;
+
+        let mut recent = self.recent.lock();
+        let passed = recent.iter().take_while(|old| old.head.epoch <= head.horizon).count();
+        for old in recent.drain(..passed) {
+            self.staging.release(old.results.iter().map(|(batch, _)| *batch), old.head.time);
+        }
+        recent.push_back(Output { head: head.clone(), feeds, results });
+        Ok(())
+    }
+
+    /// Looks at the outputs from an applied epoch on.
+    fn recall<T>(&self, first: Epoch, look: impl FnOnce(&mut dyn Iterator<Item = &Output>) -> T) -> Result<T, Refusal> {
+        let recent = self.recent.lock();
+        let oldest = recent.front().ok_or(Refusal::Collected)?.head.epoch;
+        let skipped = first.0.checked_sub(oldest.0).ok_or(Refusal::Collected)?;
+        Ok(look(&mut recent.iter().skip(skipped as usize)))
+    }
+
+    pub async fn stage(&self, stage: Stage) -> Result<Incarnation, Refusal> {
+        // A replica that is catching up keeps the slice, for it will soon need it, but is not yet one to rely on.
+        let synced = self.staging.stage(stage).await;
+        (synced && self.replica.durable().is_some()).then_some(self.incarnation).ok_or(Refusal::Behind)
+    }
+
+    pub async fn read_feed(&self, ReadFeed { group, first, .. }: ReadFeed) -> Result<Vec<Feed>, Refusal> {
+        self.replica.reach(first, FEED_WAIT).await?;
+        self.recall(first, |outputs| {
+            let mut bytes = 0;
+            let feeds = outputs.map_while(|output| {
+                let of_group = output.feeds.iter().filter_map(|(index, by_group)| {
+                    Some((*index, by_group.get(usize::from(group.0)).filter(|changes| !changes.is_empty())?.clone()))
+                });
+                let feed =
+                    (bytes < FEED_BYTES).then(|| Feed { head: output.head.clone(), changes: of_group.collect() })?;
+                bytes += feed.changes.iter().map(|(_, changes)| changes.len()).sum::<usize>();
+                Some(feed)
+            });
+            feeds.collect()
+        })
+    }
+
+    pub async fn read_results(
+        &self,
+        ReadResults { epoch, batch, .. }: ReadResults,
+    ) -> Result<Vec<ItemResult>, Refusal> {
+        self.replica.reach(epoch, RESULTS_WAIT).await?;
+        let results = self.recall(epoch, |outputs| {
+            outputs.next()?.results.iter().find(|(id, _)| *id == batch).map(|(_, results)| results.clone())
+        });
+        results?.ok_or(Refusal::Collected)
+    }
+
+    /// Empty if the request had nothing for this partition.
+    pub async fn read_kept_results(&self, request: ReadKeptResults) -> Result<Vec<ItemResult>, Refusal> {
+        self.replica.reach(request.epoch, RESULTS_WAIT).await?;
+        let snapshot = self.replica.latest(RESULTS);
+        let Some(row) = snapshot.find(&KeptResults::term(request.key, request.epoch)) else { return Ok(Vec::new()) };
+        let mut blob = Vec::new();
+        row.blob(&mut blob);
+        decode(&blob).map_err(|_| Refusal::Behind)
+    }
+
+    pub async fn fetch(&self, request: Fetch) -> Result<Vec<Option<Document>>, Refusal> {
+        let snapshot = self.replica.snapshot(request.index, request.epoch).await?;
+        Ok(documents::fetch(&snapshot, &request.wanted, &request.filter))
+    }
+}
+
+/// One epoch's rows of the [`RESULTS`] index.
+struct KeptResults {
+    next_seq: Seq,
+    rows: ChangeWriter,
+}
+
+impl KeptResults {
+    /// The epoch tells apart the uses of a key that has expired in between.
+    fn term(key: u128, epoch: Epoch) -> Vec<u8> {
+        [&epoch.0.to_be_bytes()[..], &key.to_be_bytes()].concat()
+    }
+
+    fn add(&mut self, key: u128, head: &EpochHead, results: &[ItemResult]) {
+        self.rows.row(self.next_seq);
+        self.rows.term(&Self::term(key, head.epoch), 1);
+        self.rows.blob(&encode(&results));
+        // Well after the coordinator forgets the key, so that a retry that it recognises always finds its results.
+        self.rows.expires(head.time + 2 * KEY_LIFE);
+        self.next_seq += 1;
+    }
+}
+
+/// Makes a partition's records from the coordinator's epochs and the staged slices.
+pub(crate) struct SealedEpochs<'a> {
+    pub context: &'a Context,
+    pub partition: &'a Partition,
+}
+
+impl Upstream for SealedEpochs<'_> {
+    async fn fetch(&mut self, first: Epoch) -> Option<Vec<Bytes>> {
+        let mut records = Vec::new();
+        for sealed in self.context.coordinator.follow(first).await? {
+            let batches = || self.partition.batches(&sealed);
+            let staged: Option<Vec<Bytes>> = batches().map(|batch| self.partition.staging.slice(batch.id)).collect();
+            let slices = match staged {
+                Some(slices) => slices,
+                None if records.is_empty() => {
+                    let found = futures::future::join_all(batches().map(|batch| self.find_slice(batch.id))).await;
+                    found.into_iter().collect::<Option<_>>()?
+                }
+                None => break,
+            };
+            records.push(encode(&Record { sealed: Sealed::clone(&sealed), slices }));
+        }
+        Some(records)
+    }
+}
+
+impl SealedEpochs<'_> {
+    /// `None` if the peers do not have it staged either. Then they are long past it, and their logs have the record.
+    async fn find_slice(&self, batch: ProposalId) -> Option<Bytes> {
+        let Partition { id, staging, incarnation, .. } = self.partition;
+        let arrival = async {
+            loop {
+                let arrived = staging.arrived.notified();
+                match staging.slice(batch) {
+                    Some(slice) => return slice,
+                    None => arrived.await,
+                }
+            }
+        };
+        let from_peers = async {
+            sleep(SLICE_WAIT).await;
+            let request = ReadSlice { partition: *id, batch };
+            self.context.ask_peers(ReplicaSet::Partition(*id), incarnation.node, &request).await.ok()
+        };
+        tokio::select! {
+            biased;
+            slice = arrival => Some(slice),
+            slice = from_peers => slice,
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! What every replica has: a store, a log, and the rule for which epochs it may answer at.
+
+use crate::copy::Loans;
+use crate::messages::{BeginCopy, CopyOffer, ReadCopy, ReadLog, Refusal};
+use bytes::Bytes;
+use epochal_model::{Epoch, IndexId, ReplicaSet};
+use epochal_platform::{Dir, Host, Log};
+use epochal_store::{Options, Snapshot, Store, Unreadable};
+use std::{io, sync::Arc, time::Duration};
+use tokio::sync::{RwLock, watch};
+use tokio::time::timeout;
+
+const LOG_FILE_BYTES: u64 = 16 << 20;
+const LOG_READ_BYTES: usize = 4 << 20;
+/// The watermark moves when two replicas of three hold an epoch, so the third is often asked a moment too early.
+const BRIEF_WAIT: Duration = Duration::from_millis(12);
+
+pub(crate) struct Replica {
+    pub host: Host,
+    pub store: Store,
+    pub log: Log,
+    pub progress: watch::Sender<Progress>,
+    pub loans: Loans,
+    /// The last epoch sealed before this life of the node began.
+    joined_at: Epoch,
+    /// Shared by every job that runs on another thread.
+    jobs: Arc<RwLock<()>>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Progress {
+    pub applied: Epoch,
+    /// Recoverable from this disk, through the checkpoint and the log.
+    pub logged: Epoch,
+}
+
+/// Where one replica's files are.
+#[derive(Clone)]
+pub(crate) struct Home {
+    pub store: Dir,
+    pub log: Dir,
+    pub staging: Dir,
+}
+
+impl Home {
+    pub fn make(host: &Host, set: ReplicaSet) -> io::Result<Home> {
+        let dir = host.dir().subdir(&set.to_string())?;
+        Ok(Home { store: dir.subdir("store")?, log: dir.subdir("log")?, staging: dir.subdir("staging")? })
+    }
+}
+
+impl Replica {
+    /// Opens the last checkpoint. The log's records after it are still to be applied.
+    pub async fn open(host: &Host, home: &Home, set: ReplicaSet, joined_at: Epoch) -> io::Result<Replica> {
+        let counts = matches!(set, ReplicaSet::Group(_));
+        let options = Options { counts, memtable_bytes: 96 << 20, memtable_age: Duration::from_secs(20) };
+        let store = Store::open(host, home.store.clone(), options).await?;
+        let (checkpoint, dir) = (store.checkpoint(), home.log.clone());
+        let log = host.blocking(move || open_log(dir, checkpoint)).await?;
+        let logged = checkpoint.max(Epoch(log.range().end.saturating_sub(1)));
+        let progress = watch::Sender::new(Progress { applied: checkpoint, logged });
+        Ok(Replica {
+            host: host.clone(),
+            store,
+            log,
+            progress,
+            loans: Loans::default(),
+            joined_at,
+            jobs: Arc::default(),
+        })
+    }
+
+    /// Runs a job on another thread.
+    pub async fn blocking<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let running = self.jobs.clone().read_owned().await;
+        self.host.blocking(move || (job(), running).0).await
+    }
+
+    /// Waits out the jobs that were left running, so that the files can be opened again or removed.
+    pub async fn close(&self) {
+        drop(self.jobs.write().await);
+        self.store.close().await;
+    }
+
+    /// The epoch through which this replica counts towards a majority, once it has made up for its earlier lives.
+    pub fn durable(&self) -> Option<Epoch> {
+        let Progress { applied, logged } = *self.progress.borrow();
+        Some(applied.min(logged)).filter(|&durable| durable >= self.joined_at)
+    }
+
+    /// Waits, for no longer than `patience`, until the replica is caught up and has applied an epoch.
+    pub async fn reach(&self, epoch: Epoch, patience: Duration) -> Result<(), Refusal> {
+        self.durable().ok_or(Refusal::Behind)?;
+        if self.progress.borrow().applied >= epoch {
+            return Ok(());
+        }
+        let mut progress = self.progress.subscribe();
+        timeout(patience, progress.wait_for(|at| at.applied >= epoch)).await.map(drop).map_err(|_| Refusal::Behind)
+    }
+
+    /// An index exactly as it is at an epoch.
+    pub async fn snapshot(&self, index: IndexId, epoch: Epoch) -> Result<Snapshot, Refusal> {
+        self.reach(epoch, BRIEF_WAIT).await?;
+        self.store.snapshot(index, epoch).map_err(|unreadable| match unreadable {
+            Unreadable::NotYet => Refusal::Behind,
+            Unreadable::Collected => Refusal::Collected,
+        })
+    }
+
+    /// An index at the last epoch applied.
+    pub fn latest(&self, index: IndexId) -> Snapshot {
+        loop {
+            // This fails only if the checkpoint overtakes the epoch between the two calls.
+            if let Ok(snapshot) = self.store.snapshot(index, self.store.applied().0) {
+                return snapshot;
+            }
+        }
+    }
+
+    /// Some records from `first` on. None if the log does not hold that one.
+    pub async fn records(&self, first: Epoch) -> io::Result<Vec<Bytes>> {
+        let log = self.log.clone();
+        self.host.blocking(move || log.read(first.0, LOG_READ_BYTES)).await
+    }
+
+    /// A log is true however old it is, so a replica lends it even while it is catching up itself.
+    pub async fn read_log(&self, ReadLog { first, .. }: ReadLog) -> Result<Vec<Bytes>, Refusal> {
+        if self.log.range().contains(&first.0) {
+            self.loans.lend_log(first, self.host.now());
+            match self.records(first).await {
+                Ok(records) if !records.is_empty() => return Ok(records),
+                Ok(_) => {}
+                Err(error) => tracing::warn!("cannot lend the log from epoch {first}: {error}"),
+            }
+        }
+        Err(if first <= self.store.checkpoint() { Refusal::Collected } else { Refusal::Behind })
+    }
+
+    pub fn begin_copy(&self, _: BeginCopy) -> Result<CopyOffer, Refusal> {
+        self.durable().ok_or(Refusal::Behind)?;
+        Ok(self.loans.lend_checkpoint(self.host.random(), self.store.export(), self.host.now()))
+    }
+
+    pub fn read_copy(&self, request: ReadCopy) -> Result<Bytes, Refusal> {
+        self.loans.read(&request, self.host.now()).ok_or(Refusal::Collected)
+    }
+}
+
+fn open_log(dir: Dir, checkpoint: Epoch) -> io::Result<Log> {
+    let log = Log::open(dir.clone(), LOG_FILE_BYTES)?;
+    let held = log.range();
+    if held.is_empty() || (held.start..=held.end).contains(&checkpoint.next().0) {
+        return Ok(log);
+    }
+    if held.start > checkpoint.0 {
+        let gap = format!("the log starts at epoch {}, but the checkpoint is at {checkpoint}", held.start);
+        return Err(io::Error::new(io::ErrorKind::InvalidData, gap));
+    }
+    // While catching up, a checkpoint can reach the disk before the records that led to it. They are of no use now.
+    drop(log);
+    dir.clear()?;
+    Log::open(dir, LOG_FILE_BYTES)
+}

@@ -1,0 +1,142 @@
+//! Slices that gateways have sent, from their arrival until the horizon passes their epoch or their deadline.
+
+use crate::messages::Stage;
+use crate::replica::Replica;
+use crate::{decode, encode};
+use bytes::Bytes;
+use epochal_coordinator::ProposalId;
+use epochal_model::LogTime;
+use epochal_platform::{Dir, Log, is_damage};
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use tokio::sync::{Notify, mpsc, oneshot};
+
+const LOG_FILE_BYTES: u64 = 16 << 20;
+const MOST_UNSYNCED: usize = 1024;
+/// Slices that nobody seals must not fill the memory while they wait for their deadline.
+const MOST_BYTES: usize = 1 << 30;
+
+pub(crate) struct Staging {
+    held: Mutex<Held>,
+    to_sync: mpsc::Sender<Unsynced>,
+    pub arrived: Notify,
+}
+
+#[derive(Default)]
+struct Held {
+    slices: BTreeMap<ProposalId, (LogTime, Bytes)>,
+    bytes: usize,
+    /// The time of some epoch that the watermark covers. A slice with an earlier deadline will never be sealed, or
+    /// else is in the epoch logs of a majority.
+    settled: LogTime,
+}
+
+type Unsynced = (Stage, oneshot::Sender<()>);
+
+/// The half that writes to disk.
+pub(crate) struct StagingLog {
+    log: Log,
+    unsynced: mpsc::Receiver<Unsynced>,
+    /// For each append: the record after it, and its latest deadline.
+    appends: VecDeque<(u64, LogTime)>,
+}
+
+impl Staging {
+    /// Blocks. A damaged log is removed, and is still an error: only a new life of the node may start without it.
+    pub fn open(dir: &Dir) -> io::Result<(Staging, StagingLog)> {
+        Self::load(dir).or_else(|error| {
+            if is_damage(&error) {
+                dir.clear()?;
+            }
+            Err(error)
+        })
+    }
+
+    fn load(dir: &Dir) -> io::Result<(Staging, StagingLog)> {
+        let log = Log::open(dir.clone(), LOG_FILE_BYTES)?;
+        let (mut held, mut appends) = (Held::default(), VecDeque::new());
+        let mut next = log.range().start;
+        while next < log.range().end {
+            for record in log.read(next, LOG_FILE_BYTES as usize)? {
+                let stage: Stage = decode(&record)?;
+                next += 1;
+                appends.push_back((next, stage.deadline));
+                held.insert(&stage);
+            }
+        }
+        let (to_sync, unsynced) = mpsc::channel(MOST_UNSYNCED);
+        Ok((Staging { held: Mutex::new(held), to_sync, arrived: Notify::new() }, StagingLog { log, unsynced, appends }))
+    }
+
+    /// Tells whether the slice is now on disk.
+    pub async fn stage(&self, stage: Stage) -> bool {
+        let Ok(place) = self.to_sync.try_reserve() else { return false };
+        {
+            let mut held = self.held.lock();
+            if held.bytes > MOST_BYTES {
+                return false;
+            }
+            held.insert(&stage);
+        }
+        self.arrived.notify_waiters();
+        let (synced, when_synced) = oneshot::channel();
+        place.send((stage, synced));
+        when_synced.await.is_ok()
+    }
+
+    pub fn slice(&self, batch: ProposalId) -> Option<Bytes> {
+        self.held.lock().slices.get(&batch).map(|(_, slice)| slice.clone())
+    }
+
+    /// Frees the memory of these batches, of an epoch that the horizon has passed and that was sealed at `settled`,
+    /// and of slices whose deadline was earlier. The disk keeps every slice until its deadline.
+    pub fn release(&self, batches: impl Iterator<Item = ProposalId>, settled: LogTime) {
+        let mut held = self.held.lock();
+        batches.for_each(|batch| held.remove(batch));
+        // There are many after a restart, so they are looked through once a second and not once an epoch.
+        if settled.0 >= held.settled.0 + 1000 {
+            held.settled = settled;
+            held.slices.retain(|_, (deadline, _)| *deadline >= settled);
+            held.bytes = held.slices.values().map(|(_, slice)| slice.len()).sum();
+        }
+    }
+}
+
+impl Held {
+    fn insert(&mut self, stage: &Stage) {
+        self.remove(stage.batch);
+        self.bytes += stage.slice.len();
+        self.slices.insert(stage.batch, (stage.deadline, stage.slice.clone()));
+    }
+
+    fn remove(&mut self, batch: ProposalId) {
+        self.bytes -= self.slices.remove(&batch).map_or(0, |(_, slice)| slice.len());
+    }
+}
+
+impl StagingLog {
+    /// Syncs slices as they come, until the disk fails.
+    pub async fn run(mut self, replica: &Replica, staging: &Staging) -> io::Result<()> {
+        let mut gathered = Vec::new();
+        while self.unsynced.recv_many(&mut gathered, MOST_UNSYNCED).await > 0 {
+            let (stages, waiters): (Vec<Stage>, Vec<_>) = gathered.drain(..).unzip();
+            let first = self.log.range().end;
+            let deadline = stages.iter().map(|stage| stage.deadline).max().unwrap_or_default();
+            self.appends.push_back((first + stages.len() as u64, deadline));
+            let log = self.log.clone();
+            replica.blocking(move || log.append(first, &stages.iter().map(encode).collect::<Vec<_>>())).await?;
+            for waiter in waiters {
+                let _ = waiter.send(());
+            }
+
+            let settled = staging.held.lock().settled;
+            let expired = self.appends.iter().take_while(|(_, deadline)| *deadline < settled).count();
+            if let Some((before, _)) = self.appends.drain(..expired).next_back() {
+                let log = self.log.clone();
+                replica.blocking(move || log.trim(before)).await?;
+            }
+        }
+        Ok(())
+    }
+}
