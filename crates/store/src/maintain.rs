@@ -126,6 +126,7 @@ impl Claim {
             let candidate = |Settled { segment, dead }: &Settled| Candidate {
                 seqs: segment.rows.seqs(),
                 bytes: segment.bytes() as f64,
+                debt_bytes: segment.debt_bytes() as f64,
                 dead_share: f64::from(dead.len()) / f64::from(segment.rows.len().max(1)),
                 claimed: claimed.contains(&segment.id),
             };

@@ -2,21 +2,27 @@
 //!
 //! Bytes written are dearer than anything that a merge gains, and the longer a merge is put off, the more of its
 //! rows are dead by then. So nothing is merged until a table has too many segments or too much garbage.
+//!
+//! There are two kinds of garbage. Dead rows go whenever their segment is rewritten. A dead term leaves a count in
+//! the segment where it was born and a *debt* in the one where it died, and these go only when the two meet.
 
 use crate::segment::SPAN;
 use epochal_model::Seq;
 use std::ops::Range;
 
 const MOST_SEGMENTS: usize = 12;
-const MOST_SOURCES: usize = 10;
+const MOST_SOURCES: usize = 16;
 /// The share of a table's bytes that may be of dead rows.
-const MOST_GARBAGE: f64 = 0.3;
+const MOST_DEAD: f64 = 0.3;
+/// The share that may be debts. As much again is the counts that they cancel.
+const MOST_DEBT: f64 = 0.2;
 
 /// What the policy knows of a segment.
 #[derive(Clone)]
 pub struct Candidate {
     pub seqs: Range<Seq>,
     pub bytes: f64,
+    pub debt_bytes: f64,
     /// The share of its rows that are dead.
     pub dead_share: f64,
     /// Whether it is being merged already.
@@ -24,42 +30,57 @@ pub struct Candidate {
 }
 
 impl Candidate {
-    fn garbage(&self) -> f64 {
-        self.bytes * self.dead_share
+    fn dead_bytes(&self) -> f64 {
+        (self.bytes - self.debt_bytes) * self.dead_share
     }
 
-    /// About what merging it writes.
-    fn live(&self) -> f64 {
-        self.bytes - self.garbage() + 1.0
+    /// About what merging it writes. Never zero.
+    fn live_bytes(&self) -> f64 {
+        self.bytes - self.dead_bytes() + 1.0
     }
 }
 
-/// The neighbours to merge next, if any.
+/// The neighbours to merge next, if any. Each merge leaves fewer segments or fewer dead rows, so they come to an end.
 pub fn choose(table: &[Candidate]) -> Option<Range<usize>> {
     let free = || table.iter().filter(|segment| !segment.claimed);
-    let bytes: f64 = table.iter().map(|segment| segment.bytes).sum();
-    let crowded = free().count() + usize::from(free().count() < table.len()) > MOST_SEGMENTS;
-    let littered = free().map(Candidate::garbage).sum::<f64>() > MOST_GARBAGE * bytes;
+    let busy = free().count() < table.len();
+    let bytes = sum(table, |segment| segment.bytes);
+    // The oldest segment's debts have nothing left to cancel.
+    let debts = |sources: &[Candidate]| sum(&sources[1..], |source| source.debt_bytes);
 
-    let windows = (0..table.len())
-        .flat_map(|start| (start + 1..=table.len().min(start + MOST_SOURCES)).map(move |end| start..end))
-        .filter(|window| table[window.clone()].iter().all(|segment| !segment.claimed))
-        .filter(|window| table[window.end - 1].seqs.end - table[window.start].seqs.start <= SPAN);
-    let worth = |window: &Range<usize>| {
-        let sources = &table[window.clone()];
-        let written: f64 = sources.iter().map(Candidate::live).sum();
-        let freed = sources.iter().map(Candidate::garbage).sum::<f64>() / written;
-        // How many times the average byte's segment doubles. It is greatest for many sources of one size.
-        let doublings: f64 =
-            sources.iter().map(|source| source.live() / written).map(|share| -share * share.log2()).sum();
-        match (crowded, littered) {
-            (true, _) if sources.len() > 1 => Some((doublings + freed) / written.powf(0.1)),
-            (_, true) if freed > MOST_GARBAGE / (1.0 - MOST_GARBAGE) => Some((doublings + freed) / written.powf(0.1)),
-            _ => None,
+    if !busy && table.len() > 1 && debts(table) > MOST_DEBT * bytes {
+        let paying = best(table, |sources| (sources.len() > 1).then(|| debts(sources) + sources.len() as f64));
+        if paying.is_some() {
+            return paying;
         }
-    };
-    windows
-        .filter_map(|window| Some((worth(&window)?, window)))
+    }
+    let crowded = free().count() + usize::from(busy) > MOST_SEGMENTS;
+    let littered = free().map(Candidate::dead_bytes).sum::<f64>() > MOST_DEAD * bytes;
+    if !crowded && !littered {
+        return None;
+    }
+    best(table, |sources| {
+        let written = sum(sources, Candidate::live_bytes);
+        let freed = sum(sources, Candidate::dead_bytes) / written;
+        // How many times the average byte's segment doubles. It is greatest for many sources of one size.
+        let doublings = sum(sources, |source| source.live_bytes() / written * (written / source.live_bytes()).log2());
+        let helps = (crowded && sources.len() > 1) || (littered && freed > MOST_DEAD / (1.0 - MOST_DEAD));
+        // Between equal gains for each byte, the smaller merge wins.
+        helps.then(|| (doublings + freed) / written.powf(0.1))
+    })
+}
+
+/// Of the runs of segments that could be merged, the one that is worth most.
+fn best(table: &[Candidate], worth: impl Fn(&[Candidate]) -> Option<f64>) -> Option<Range<usize>> {
+    (0..table.len())
+        .flat_map(|start| (start + 1..=table.len().min(start + MOST_SOURCES)).map(move |end| start..end))
+        .filter(|run| table[run.clone()].iter().all(|segment| !segment.claimed))
+        .filter(|run| table[run.end - 1].seqs.end - table[run.start].seqs.start <= SPAN)
+        .filter_map(|run| Some((worth(&table[run.clone()])?, run)))
         .max_by(|a, b| a.0.total_cmp(&b.0))
-        .map(|(_, window)| window)
+        .map(|(_, run)| run)
+}
+
+fn sum(segments: &[Candidate], of: impl Fn(&Candidate) -> f64) -> f64 {
+    segments.iter().map(of).sum()
 }

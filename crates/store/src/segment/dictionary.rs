@@ -18,11 +18,13 @@ use serde::{Deserialize, Serialize};
 use std::{cmp::Ordering, io};
 
 const PAGE_ENTRIES: usize = 16;
+const SLOT_BYTES_PER_TERM: usize = 5;
 
 #[derive(Serialize, Deserialize)]
 struct Footer {
     pages: Array,
     slots: Array,
+    debt_bytes: u64,
 }
 
 pub struct Dictionary {
@@ -52,6 +54,11 @@ impl Dictionary {
         file::open(dir, name).map(|(file, footer)| Dictionary { file, footer })
     }
 
+    /// The bytes spent on terms that have no postings here and a negative net. Each cancels an older segment's entry.
+    pub fn debt_bytes(&self) -> u64 {
+        self.footer.debt_bytes
+    }
+
     /// Where in the file `find` looks first.
     #[inline]
     pub fn home(&self, key: Key<'_>) -> usize {
@@ -59,7 +66,7 @@ impl Dictionary {
     }
 
     pub fn find(&self, key: Key<'_>) -> Option<Entry<'_>> {
-        let Footer { pages, slots } = self.footer;
+        let Footer { pages, slots, .. } = self.footer;
         let (mask, mut at) = (page_mask(pages.len), home(key.hash, slots.len));
         loop {
             let slot = fixed_at(&self.file, slots.start + 4 * at, 4) as u32;
@@ -160,6 +167,7 @@ pub struct DictionaryWriter<'a> {
     out: Output<'a>,
     hashes: Vec<u64>,
     pages: Vec<u64>,
+    debt_bytes: u64,
     // The page that is being filled.
     entries: Vec<u8>,
     previous: Vec<u8>,
@@ -168,8 +176,8 @@ pub struct DictionaryWriter<'a> {
 
 impl<'a> DictionaryWriter<'a> {
     pub fn new(out: Output<'a>) -> DictionaryWriter<'a> {
-        let (hashes, pages, entries, previous) = Default::default();
-        DictionaryWriter { lists_start: out.position(), out, hashes, pages, entries, previous }
+        let (hashes, pages, debt_bytes, entries, previous) = Default::default();
+        DictionaryWriter { lists_start: out.position(), out, hashes, pages, debt_bytes, entries, previous }
     }
 
     /// Adds the next term, whose list `put_list` appends. A term with no postings and no net is left out.
@@ -179,10 +187,15 @@ impl<'a> DictionaryWriter<'a> {
         if shape == (Shape::List { len: 0, net: 0 }) {
             return Ok(());
         }
+        let entry_start = self.entries.len();
         put_term(&mut self.entries, &self.previous, term);
         shape.put(&mut self.entries);
-        if let Shape::List { len: 1.., .. } = shape {
-            put_varint(&mut self.entries, (self.out.position() - start) as u64);
+        match shape {
+            Shape::List { len: 1.., .. } => put_varint(&mut self.entries, (self.out.position() - start) as u64),
+            Shape::List { net: ..0, .. } => {
+                self.debt_bytes += (self.entries.len() - entry_start + SLOT_BYTES_PER_TERM) as u64
+            }
+            _ => {}
         }
         term.clone_into(&mut self.previous);
         self.hashes.push(Key::new(term).hash);
@@ -197,7 +210,7 @@ impl<'a> DictionaryWriter<'a> {
             self.end_page();
         }
         let mask = page_mask(self.pages.len());
-        let mut slots = vec![0; self.hashes.len() * 5 / 4 + 1];
+        let mut slots = vec![0; self.hashes.len() * SLOT_BYTES_PER_TERM / size_of::<u32>() + 1];
         for (place, &hash) in self.hashes.iter().enumerate() {
             if let Some(&ahead) = self.hashes.get(place + 16) {
                 prefetch(&slots, home(ahead, slots.len()));
@@ -210,7 +223,7 @@ impl<'a> DictionaryWriter<'a> {
         }
         let pages = self.out.array(self.out.position() as u64, self.pages)?;
         let slots = self.out.array(u32::MAX.into(), slots.into_iter().map(u64::from))?;
-        self.out.finish(&Footer { pages, slots })
+        self.out.finish(&Footer { pages, slots, debt_bytes: self.debt_bytes })
     }
 
     fn end_page(&mut self) {

@@ -65,6 +65,11 @@ impl Segment {
         (self.rows.file.len() + self.dictionary.file.len()) as u64
     }
 
+    /// See [`Dictionary::debt_bytes`].
+    pub fn debt_bytes(&self) -> u64 {
+        self.dictionary.debt_bytes()
+    }
+
     /// The checksums that its files end with.
     pub fn checksums(&self) -> [u64; 2] {
         [&self.rows.file, &self.dictionary.file].map(|bytes| file::checksum(bytes))

@@ -1,0 +1,105 @@
+//! The store through its public interface: against a model, under faults, on real threads, and rule by rule.
+
+mod faults;
+mod model;
+mod rules;
+mod threads;
+
+use epochal_model::Epoch;
+use epochal_platform::{Dir, Host, Task, sim::World};
+use epochal_store::{Export, Options, Store};
+use model::History;
+use std::{io::Write, time::Duration};
+
+const OPTIONS: Options = Options { counts: true, memtable_bytes: 16 << 10, memtable_age: Duration::from_millis(100) };
+
+async fn open(host: &Host) -> Store {
+    Store::open(host, host.dir(), OPTIONS).await.unwrap()
+}
+
+fn maintain(host: &Host, store: &Store) -> Task {
+    let store = store.clone();
+    host.spawn(async move { panic!("{}", store.maintain().await) })
+}
+
+fn import(export: &Export, dir: &Dir) {
+    for (name, bytes) in export.files() {
+        let mut file = dir.create(name).unwrap();
+        file.write_all(bytes).unwrap();
+        file.sync().unwrap();
+    }
+}
+
+/// Applies what a store lacks of the history, as its owner would after opening it.
+fn replay(store: &Store, history: &History) {
+    for (head, changes) in &history.epochs[store.applied().0.0 as usize..] {
+        store.apply(head, changes).unwrap();
+    }
+}
+
+/// Checks the first and last epochs that must be readable, and the pins.
+fn check_all(store: &Store, history: &History) {
+    let last = history.last();
+    for epoch in history.pins.iter().copied().chain([last.horizon, last.epoch]) {
+        history.indexes.iter().for_each(|&index| history.check(index, &store.snapshot(index, epoch).unwrap()));
+    }
+}
+
+async fn until(mut condition: impl FnMut() -> bool) {
+    let wait = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait).await.expect("the condition never held");
+}
+
+/// Set `SEEDS` to try more.
+#[test]
+fn every_snapshot_agrees_with_the_model() {
+    let seeds = std::env::var("SEEDS").map_or(18, |seeds| seeds.parse().unwrap());
+    (0..seeds).for_each(|seed| World::run(seed, |world| live_through_history(world, seed)));
+}
+
+async fn live_through_history(world: World, seed: u64) {
+    let mut history = History::new(seed);
+    let mut machine = world.machine("first");
+    // Slow jobs let epochs arrive while segments are written.
+    machine.set_disk_delay(Duration::from_millis(world.below(8)));
+    let host = machine.boot();
+    let mut store = open(&host).await;
+    let mut _maintenance = maintain(&host, &store);
+    let (mut held, mut exports) = (Vec::new(), Vec::new());
+    for round in 0..100 {
+        store.room().await;
+        let (head, changes) = history.extend();
+        store.apply(head, changes).unwrap();
+        tokio::time::sleep(Duration::from_millis(world.below(8))).await;
+
+        let (checkpoint, last) = (store.checkpoint(), history.last());
+        assert!(checkpoint <= last.horizon);
+        let index = history.indexes[world.below(2) as usize];
+        let epoch = Epoch(checkpoint.0 + world.below(last.epoch.0 - checkpoint.0 + 1));
+        match world.below(30) {
+            0..3 => history.check(index, &store.snapshot(index, epoch).unwrap()),
+            3..5 => held.push((index, store.snapshot(index, epoch).unwrap())),
+            5 => exports.push(store.export()),
+            event @ 6..8 => {
+                machine.power_cut();
+                let export = exports.pop().filter(|_| event == 7);
+                if export.is_some() {
+                    machine = world.machine(&format!("copy{round}"));
+                }
+                let host = machine.boot();
+                export.iter().for_each(|export| import(export, &host.dir()));
+                store = open(&host).await;
+                assert!(export.map_or(store.checkpoint() >= checkpoint, |export| store.checkpoint() == export.epoch()));
+                replay(&store, &history);
+                _maintenance = maintain(&host, &store);
+            }
+            _ => {}
+        }
+    }
+    check_all(&store, &history);
+    held.iter().for_each(|(index, snapshot)| history.check(*index, snapshot));
+}

@@ -1,0 +1,280 @@
+//! The store's slow twin: a random history, and a comparison of every read with what the history says.
+
+use bytes::Bytes;
+use epochal_model::{ColumnId, Epoch, EpochHead, IndexId, LogTime, Seq};
+use epochal_store::{BLOCK, Bounds, ChangeWriter, Key, Numbers, Part, Postings, Snapshot};
+use fastrand::Rng;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+
+const NUMBER_COLUMNS: u16 = 6;
+const KEYWORD_COLUMNS: u16 = 2;
+
+#[derive(Clone, Default)]
+struct Row {
+    born: Epoch,
+    died: Option<Epoch>,
+    terms: BTreeMap<Vec<u8>, u32>,
+    numbers: Vec<Vec<i64>>,
+    keywords: Vec<BTreeSet<Vec<u8>>>,
+    blob: Vec<u8>,
+}
+
+#[derive(Default)]
+struct Table {
+    rows: BTreeMap<Seq, Row>,
+    next_seq: Seq,
+    counts: BTreeMap<Vec<u8>, Vec<(Epoch, i64)>>,
+}
+
+pub struct History {
+    rng: Rng,
+    /// The most rows in one set of changes, and the widest usual gap between seqs.
+    scale: (usize, u64),
+    tables: BTreeMap<IndexId, Table>,
+    pub indexes: Vec<IndexId>,
+    pub pins: BTreeSet<Epoch>,
+    pub epochs: Vec<(EpochHead, Vec<(IndexId, Bytes)>)>,
+}
+
+impl History {
+    pub fn new(seed: u64) -> History {
+        let mut rng = Rng::with_seed(seed);
+        let scale = ([3, 30, 200][rng.usize(..3)], [1, 4, 300][rng.usize(..3)]);
+        let (tables, pins, epochs) = Default::default();
+        History { rng, scale, tables, indexes: vec![IndexId(0), IndexId(1)], pins, epochs }
+    }
+
+    pub fn last(&self) -> EpochHead {
+        self.epochs.last().map(|(head, _)| head.clone()).unwrap_or_default()
+    }
+
+    /// Makes up the next epoch.
+    pub fn extend(&mut self) -> &(EpochHead, Vec<(IndexId, Bytes)>) {
+        let last = self.last();
+        let (epoch, time) = (last.epoch.next(), LogTime(last.time.0 + self.rng.u64(..20)));
+        let horizon = last.horizon.max(Epoch(epoch.0.saturating_sub(self.rng.u64(..12))));
+        let mut head = EpochHead { epoch, time, horizon, pinned: self.rng.u8(..10) == 0, ..Default::default() };
+        head.unpinned = self.pins.iter().copied().filter(|_| self.rng.u8(..15) == 0).collect();
+        self.pins.retain(|pin| !head.unpinned.contains(pin));
+        self.pins.extend(head.pinned.then_some(epoch));
+        if self.rng.u8(..40) == 0 {
+            head.dropped.push(self.indexes[1]);
+            self.indexes[1].0 += 1;
+        }
+        let changes = (0..self.rng.usize(..4)).map(|_| {
+            let index = self.indexes[usize::from(self.rng.u8(..4) == 0)];
+            (index, self.changes(index, epoch))
+        });
+        let changes = changes.collect();
+        self.epochs.push((head, changes));
+        &self.epochs[self.epochs.len() - 1]
+    }
+
+    fn changes(&mut self, index: IndexId, epoch: Epoch) -> Bytes {
+        let (rng, table, mut writer) = (&mut self.rng, self.tables.entry(index).or_default(), ChangeWriter::default());
+        let mut counts = Vec::new();
+        // Some parts lack columns and blobs altogether.
+        let bare = rng.u8(..8) == 0;
+        for _ in 0..rng.usize(..self.scale.0) {
+            let leap = rng.usize(..100 * self.scale.0) == 0;
+            let seq = table.next_seq + if leap { 1 << rng.u32(23..34) } else { rng.u64(..self.scale.1) };
+            table.next_seq = seq + 1;
+            let row = Row { born: epoch, ..random_row(rng, seq, bare) };
+            writer.row(seq);
+            for (term, &frequency) in &row.terms {
+                writer.term(term, frequency);
+                counts.push((term.clone(), 1));
+            }
+            for (column, values) in (0..).map(ColumnId).zip(&row.numbers) {
+                values.iter().for_each(|&value| writer.number(column, value));
+            }
+            for (column, values) in (NUMBER_COLUMNS..).map(ColumnId).zip(&row.keywords) {
+                values.iter().for_each(|value| writer.keyword(column, value));
+            }
+            if !row.blob.is_empty() {
+                writer.blob(&row.blob);
+            }
+            table.rows.insert(seq, row);
+        }
+        let seqs: Vec<Seq> = table.rows.keys().copied().collect();
+        for _ in 0..rng.usize(..self.scale.0).min(seqs.len()) {
+            // Young rows die most. Some kills name the dead, and some name nobody.
+            let age = rng.usize(..seqs.len()) >> rng.u8(..4);
+            let seq = seqs[seqs.len() - 1 - age].saturating_sub(u64::from(rng.u8(..8) == 0));
+            writer.kill(seq);
+            if let Some(row) = table.rows.get_mut(&seq).filter(|row| row.died.is_none()) {
+                row.died = Some(epoch);
+                row.terms.keys().for_each(|term| writer.count(term, -1));
+                counts.extend(row.terms.keys().map(|term| (term.clone(), -1)));
+            }
+        }
+        if rng.bool() {
+            let (term, delta) = (random_term(rng), rng.i64(..) >> rng.u8(16..64));
+            writer.count(&term, delta);
+            counts.push((term, delta));
+        }
+        counts.into_iter().for_each(|(term, delta)| table.counts.entry(term).or_default().push((epoch, delta)));
+        writer.finish()
+    }
+
+    /// Panics unless the snapshot shows just what the index had at its epoch.
+    pub fn check(&self, index: IndexId, snapshot: &Snapshot) {
+        let (empty, epoch) = (Table::default(), snapshot.epoch());
+        let table = self.tables.get(&index).unwrap_or(&empty);
+        let is_alive = |row: &Row| row.born <= epoch && row.died.is_none_or(|died| died > epoch);
+        let alive: BTreeMap<Seq, &Row> =
+            table.rows.iter().filter(|(_, row)| is_alive(row)).map(|(&seq, row)| (seq, row)).collect();
+        let mut lists: BTreeMap<&[u8], Vec<(Seq, u32)>> = BTreeMap::new();
+        for (&seq, row) in &alive {
+            row.terms.iter().for_each(|(term, &frequency)| lists.entry(term).or_default().push((seq, frequency)));
+        }
+
+        for (seq, row) in &table.rows {
+            let found = snapshot.row(*seq);
+            assert_eq!(found.is_some(), alive.contains_key(seq), "row {seq} at epoch {epoch}");
+            let Some(found) = found else { continue };
+            let mut blob = vec![7];
+            found.blob(&mut blob);
+            assert_eq!((found.seq(), &blob[1..]), (*seq, &row.blob[..]));
+            assert_eq!(found.number(ColumnId(3)).as_ref(), row.numbers[3].first());
+        }
+        let seqs: Vec<Seq> =
+            BTreeSet::from_iter(table.rows.keys().flat_map(|&seq| [seq, seq + 1])).into_iter().collect();
+        assert!(snapshot.parts().map(|part| part.seqs()).is_sorted_by(|a, b| a.end <= b.start));
+        snapshot.parts().for_each(|part| check_part(part, &seqs, &alive));
+
+        for (term, deltas) in &table.counts {
+            let count: i64 = deltas.iter().filter(|(at, _)| *at <= epoch).map(|(_, delta)| delta).sum();
+            assert_eq!(snapshot.count(term), count, "the count of {term:?} at epoch {epoch}");
+            let expected = lists.remove(&term[..]).unwrap_or_default();
+            assert_eq!(snapshot.find(term).map(|row| row.seq()), expected.last().map(|&(seq, _)| seq));
+            let postings = snapshot.parts().filter_map(|part| part.postings(Key::new(term)));
+            let mut found: Vec<_> = postings.flat_map(|postings| check_postings(postings, table, &seqs)).collect();
+            assert!(
+                found.iter().all(|(seq, _)| table.rows[seq].born <= epoch && table.rows[seq].terms.contains_key(term))
+            );
+            found.retain(|(seq, _)| alive.contains_key(seq));
+            assert_eq!(found, expected, "the postings of {term:?} at epoch {epoch}");
+        }
+    }
+}
+
+fn random_term(rng: &mut Rng) -> Vec<u8> {
+    let number = rng.u32(..600) >> rng.u8(..10);
+    match number % 7 {
+        5 => format!("a prefix too long to be kept inline {number}").into_bytes(),
+        6 => vec![0; number as usize / 7],
+        _ => number.to_string().into_bytes(),
+    }
+}
+
+fn random_row(rng: &mut Rng, seq: Seq, bare: bool) -> Row {
+    let mut row = Row { numbers: vec![vec![]; NUMBER_COLUMNS.into()], ..Row::default() };
+    for _ in 0..rng.usize(..8) {
+        let frequency = if rng.u8(..60) == 0 { (rng.u32(..) >> rng.u8(..32)).max(2) } else { 1 };
+        row.terms.insert(random_term(rng), frequency);
+    }
+    row.keywords = vec![BTreeSet::new(); KEYWORD_COLUMNS.into()];
+    if !bare {
+        let optional = Vec::from_iter(rng.bool().then(|| rng.i64(-300..0)));
+        let several = BTreeSet::from_iter((0..rng.u8(..4)).map(|_| rng.i64(..) >> 20)).into_iter().collect();
+        let extreme = Vec::from_iter([None, Some(i64::MIN), Some(i64::MAX)][rng.usize(..3)]);
+        row.numbers = vec![vec![rng.i64(0..256)], vec![seq as i64], optional, several, extreme, vec![42]];
+        row.keywords = [1, rng.u8(..4)].map(|count| (0..count).map(|_| random_term(rng)).collect()).into();
+        row.blob = (0..rng.usize(..30)).flat_map(|_| random_term(rng)).collect();
+    }
+    row
+}
+
+fn check_part(part: Part<'_>, seqs: &[Seq], alive: &BTreeMap<Seq, &Row>) {
+    let mut found = vec![Some(9)];
+    part.rows(seqs, &mut found);
+    let expected = seqs.iter().map(|seq| part.seqs().contains(seq) && alive.contains_key(seq));
+    assert!(found.iter().map(Option::is_some).eq(expected));
+    let rows: Vec<u32> = found.into_iter().flatten().collect();
+    let expected: Vec<&Row> = alive.range(part.seqs()).map(|(_, row)| *row).collect();
+
+    for column in 0..NUMBER_COLUMNS {
+        let values = gather(part.numbers(ColumnId(column)), &rows);
+        assert!(values.iter().eq(expected.iter().map(|row| &row.numbers[usize::from(column)])), "column {column}");
+    }
+    for column in 0..KEYWORD_COLUMNS {
+        let keywords = part.keywords(ColumnId(NUMBER_COLUMNS + column));
+        for (ordinals, row) in gather(keywords.map(|keywords| keywords.ordinals()), &rows).iter().zip(&expected) {
+            let expected = &row.keywords[usize::from(column)];
+            assert_eq!(ordinals.len(), expected.len());
+            for (&ordinal, keyword) in ordinals.iter().zip(expected) {
+                let (keywords, mut text) = (keywords.unwrap(), Vec::new());
+                keywords.keyword(ordinal as u32, &mut text);
+                assert_eq!((&text, keywords.ordinal(keyword)), (keyword, Some(ordinal as u32)));
+                assert!((ordinal as usize) < keywords.distinct() && (ordinals.is_sorted() || !keywords.is_sorted()));
+            }
+        }
+        assert_eq!(keywords.and_then(|keywords| keywords.ordinal(b"2 is absent")), None);
+    }
+
+    let terms = |from, to| {
+        let mut terms = Vec::new();
+        part.terms(from, to, |term| {
+            terms.push(term.to_vec());
+            true
+        });
+        terms
+    };
+    let all = terms(Bound::Unbounded, Bound::Unbounded);
+    assert!(all.is_sorted_by(|a, b| a < b) && all.iter().all(|term| part.postings(Key::new(term)).is_some()));
+    assert!(expected.iter().flat_map(|row| row.terms.keys()).all(|term| all.binary_search(term).is_ok()));
+    let some = all.iter().filter(|term| term[..] > b"2"[..] && term[..] <= b"4"[..]);
+    assert!(terms(Bound::Excluded(b"2"), Bound::Included(b"4")).iter().eq(some));
+}
+
+/// Each row's values, on which all the ways of reading them must agree.
+fn gather(numbers: Option<Numbers<'_>>, rows: &[u32]) -> Vec<Vec<i64>> {
+    let mut values = vec![Vec::new(); rows.len()];
+    let Some(numbers) = numbers else { return values };
+    numbers.each(rows, |place, value| values[place].push(value));
+    let mut picked = Vec::new();
+    numbers.lowest(rows, &mut picked);
+    assert!(picked.iter().map(Option::as_ref).eq(values.iter().map(|values| values.first())));
+    numbers.highest(rows, &mut picked);
+    assert!(picked.iter().map(Option::as_ref).eq(values.iter().map(|values| values.last())));
+    let (bounds, multi_valued) = (numbers.bounds(), numbers.is_multi_valued());
+    assert!(values.iter().all(|values| covers(bounds, values) && (values.len() < 2 || multi_valued)));
+    values
+}
+
+fn covers(bounds: Bounds, values: &[i64]) -> bool {
+    (bounds.missing || !values.is_empty()) && values.iter().all(|value| (bounds.min..=bounds.max).contains(value))
+}
+
+/// Decodes a list, and compares its seeks, bounds and probes with that.
+fn check_postings(postings: Postings<'_>, table: &Table, seqs: &[Seq]) -> Vec<(Seq, u32)> {
+    let (mut decoded, mut frequencies) = (Vec::new(), Vec::new());
+    for block in 0..postings.blocks() {
+        postings.decode(block, &mut decoded);
+        postings.frequencies(block, &mut frequencies);
+        let (first, last) = (decoded[block * BLOCK], decoded[decoded.len() - 1]);
+        assert_eq!(postings.last(block), last);
+        assert_eq!([first, last, last + 1].map(|seq| postings.seek(seq)), [block, block, block + 1]);
+        assert!(frequencies[block * BLOCK..].iter().all(|&frequency| frequency <= postings.max_frequency(block)));
+        for column in 0..NUMBER_COLUMNS {
+            let bounds = postings.bounds(ColumnId(column)).get(block);
+            let mut rows = decoded[block * BLOCK..].iter().map(|seq| &table.rows[seq]);
+            assert!(rows.all(|row| covers(bounds, &row.numbers[usize::from(column)])));
+        }
+    }
+    assert_eq!((decoded.len(), frequencies.len()), (postings.len(), postings.len()));
+
+    // Every seq, for long lists, and few enough to skip blocks.
+    for step in [if decoded.len() > 50 { 1 } else { seqs.len() / 10 + 1 }, seqs.len() / 3 + 1] {
+        let asked = seqs.iter().step_by(step).chain(decoded.first()).chain(decoded.last());
+        let asked: Vec<Seq> = BTreeSet::from_iter(asked.copied()).into_iter().collect();
+        let (mut probed, mut contained) = (vec![0; asked.len()], vec![false; asked.len()]);
+        postings.probe(&asked, &mut probed);
+        postings.contains(&asked, &mut contained);
+        assert!(asked.iter().map(|seq| decoded.binary_search(seq).map_or(0, |at| frequencies[at])).eq(probed.clone()));
+        assert!(probed.iter().map(|&frequency| frequency > 0).eq(contained));
+    }
+    decoded.into_iter().zip(frequencies).collect()
+}

@@ -1,0 +1,232 @@
+//! One short story for each rule.
+
+use crate::{OPTIONS, maintain, open, until};
+use epochal_model::{ColumnId, Epoch, EpochHead, IndexId, LogTime};
+use epochal_platform::{Host, sim::World};
+use epochal_store::{Bounds, ChangeWriter, Key, Options, Store, Unreadable};
+use std::{io::ErrorKind, ops::Range};
+
+const INDEX: IndexId = IndexId(3);
+
+fn story<F: Future<Output = ()>>(tell: impl FnOnce(Host, Store) -> F) {
+    World::run(1, |world| async move {
+        let host = world.machine("a").boot();
+        let store = open(&host).await;
+        let _maintenance = maintain(&host, &store);
+        tell(host, store).await;
+    });
+}
+
+/// The next epoch, late enough to end a generation, with the horizon right behind.
+fn next(store: &Store) -> EpochHead {
+    let (epoch, time) = store.applied();
+    EpochHead { epoch: epoch.next(), time: time + OPTIONS.memtable_age, horizon: epoch.next(), ..Default::default() }
+}
+
+async fn flush(store: &Store, head: EpochHead, changes: ChangeWriter) {
+    store.apply(&head, &[(INDEX, changes.finish())]).unwrap();
+    until(|| store.checkpoint() == head.epoch).await;
+}
+
+fn rows(seqs: Range<u64>) -> ChangeWriter {
+    let mut writer = ChangeWriter::default();
+    for seq in seqs {
+        writer.row(seq);
+        writer.term(b"all", 1);
+        writer.term(&seq.to_be_bytes(), 1);
+        writer.number(ColumnId(1), seq as i64);
+    }
+    writer
+}
+
+fn kills(seqs: Range<u64>) -> ChangeWriter {
+    let mut writer = ChangeWriter::default();
+    for seq in seqs {
+        writer.kill(seq);
+        writer.count(b"all", -1);
+        writer.count(&seq.to_be_bytes(), -1);
+    }
+    writer
+}
+
+fn disk_bytes(host: &Host) -> u64 {
+    host.dir().list().unwrap().iter().map(|name| host.dir().len(name).unwrap()).sum()
+}
+
+#[test]
+fn a_pin_keeps_its_epoch_and_its_files_until_it_ends() {
+    story(|host, store| async move {
+        flush(&store, EpochHead { pinned: true, ..next(&store) }, rows(0..5000)).await;
+        flush(&store, next(&store), kills(0..4000)).await;
+        flush(&store, next(&store), kills(4000..5000)).await;
+        assert_eq!(store.snapshot(INDEX, Epoch(1)).unwrap().count(b"all"), 5000);
+        assert_eq!(store.snapshot(INDEX, Epoch(2)).err(), Some(Unreadable::Collected));
+        assert_eq!(store.snapshot(INDEX, Epoch(4)).err(), Some(Unreadable::NotYet));
+
+        let pinned_bytes = disk_bytes(&host);
+        store.apply(&EpochHead { unpinned: vec![Epoch(1)], ..next(&store) }, &[]).unwrap();
+        assert_eq!(store.snapshot(INDEX, Epoch(1)).err(), Some(Unreadable::Collected));
+        until(|| disk_bytes(&host) < pinned_bytes && !host.dir().list().unwrap().contains(&"pin-1".into())).await;
+    });
+}
+
+#[test]
+fn endless_edits_leave_parts_and_bytes_level() {
+    story(|host, store| async move {
+        flush(&store, next(&store), rows(0..2000)).await;
+        let loaded_bytes = disk_bytes(&host);
+        for first in (0..40_000).step_by(100) {
+            let head = next(&store);
+            let changes = [rows(first + 2000..first + 2100), kills(first..first + 100)];
+            store.apply(&head, &changes.map(|changes| (INDEX, changes.finish()))).unwrap();
+            until(|| store.checkpoint() == head.epoch).await;
+        }
+        let parts = || store.snapshot(INDEX, store.checkpoint()).unwrap().parts().len();
+        until(|| parts() <= 12 && disk_bytes(&host) < 4 * loaded_bytes).await;
+    });
+}
+
+#[test]
+fn a_dropped_index_leaves_the_disk() {
+    story(|host, store| async move {
+        flush(&store, next(&store), rows(0..100)).await;
+        flush(&store, EpochHead { dropped: vec![INDEX], ..next(&store) }, ChangeWriter::default()).await;
+        assert_eq!(store.snapshot(INDEX, Epoch(2)).unwrap().parts().len(), 0);
+        until(|| host.dir().list().unwrap() == ["manifest"]).await;
+    });
+}
+
+#[test]
+fn a_row_is_dropped_only_once_a_checkpoint_is_past_its_expiry() {
+    story(|_, store| async move {
+        let mut changes = ChangeWriter::default();
+        for (seq, expiry) in [(0, 99), (1, 100), (2, 200), (3, u64::MAX)] {
+            changes.row(seq);
+            changes.expires(LogTime(expiry));
+        }
+        changes.row(4);
+        let alive = |epoch| {
+            (0..5).filter(|&seq| store.snapshot(INDEX, Epoch(epoch)).unwrap().row(seq).is_some()).collect::<Vec<_>>()
+        };
+        flush(&store, next(&store), changes).await;
+        assert_eq!(alive(1), [1, 2, 3, 4]);
+        flush(&store, next(&store), rows(9..10)).await;
+        assert_eq!(alive(2), [2, 3, 4]);
+    });
+}
+
+#[test]
+fn the_checkpoint_of_an_idle_store_keeps_moving() {
+    story(|_, store| async move {
+        (0..10).for_each(|_| store.apply(&next(&store), &[]).unwrap());
+        until(|| store.checkpoint() == Epoch(8)).await;
+    });
+}
+
+#[test]
+fn room_waits_for_flushes_but_not_for_the_horizon() {
+    World::run(1, |world| async move {
+        let host = world.machine("a").boot();
+        let store = open(&host).await;
+        for first in (0..10_000).step_by(1000) {
+            let head = EpochHead { horizon: Epoch(0), ..next(&store) };
+            store.apply(&head, &[(INDEX, rows(first..first + 1000).finish())]).unwrap();
+            store.room().await;
+        }
+        store.apply(&next(&store), &[]).unwrap();
+        assert!(tokio::time::timeout(OPTIONS.memtable_age, store.room()).await.is_err());
+        let _maintenance = maintain(&host, &store);
+        store.room().await;
+    });
+}
+
+#[test]
+fn long_lists_have_exact_bounds_for_each_block() {
+    story(|_, store| async move {
+        flush(&store, next(&store), rows(0..1000)).await;
+        let snapshot = store.snapshot(INDEX, Epoch(1)).unwrap();
+        let postings = snapshot.parts().next().unwrap().postings(Key::new(b"all")).unwrap();
+        assert_eq!(postings.bounds(ColumnId(1)).get(2), Bounds { min: 256, max: 383, missing: false });
+    });
+}
+
+#[test]
+fn a_long_list_of_a_term_too_rare_for_a_bitmap_is_probed_by_block() {
+    story(|_, store| async move {
+        let mut changes = ChangeWriter::default();
+        for seq in 0..40_000 {
+            changes.row(seq);
+            changes.term(if seq % 100 == 50 { b"rare" } else { b"else" }, 1 + seq as u32 % 3);
+        }
+        flush(&store, next(&store), changes).await;
+        let snapshot = store.snapshot(INDEX, Epoch(1)).unwrap();
+        let postings = snapshot.parts().next().unwrap().postings(Key::new(b"rare")).unwrap();
+        for step in [1, 25, 13_050] {
+            let seqs: Vec<u64> = (0..41_000).step_by(step).collect();
+            let mut found = vec![0; seqs.len()];
+            postings.probe(&seqs, &mut found);
+            let expected = seqs.iter().map(|&seq| if seq % 100 == 50 && seq < 40_000 { 1 + seq as u32 % 3 } else { 0 });
+            assert!(expected.eq(found));
+        }
+    });
+}
+
+#[test]
+fn huge_terms_and_blobs_survive_a_flush() {
+    story(|_, store| async move {
+        let term = vec![b'x'; 32 << 10];
+        let blob: Vec<u8> = (0..2_000_000u32).flat_map(|n| n.wrapping_mul(n).to_le_bytes()).collect();
+        let mut changes = rows(0..1);
+        changes.term(&term, 1);
+        changes.blob(&blob);
+        flush(&store, next(&store), changes).await;
+        let mut found = Vec::new();
+        store.snapshot(INDEX, Epoch(1)).unwrap().find(&term).unwrap().blob(&mut found);
+        assert!(found == blob);
+    });
+}
+
+#[test]
+fn a_store_without_counts_keeps_none() {
+    World::run(1, |world| async move {
+        let host = world.machine("a").boot();
+        let store = Store::open(&host, host.dir(), Options { counts: false, ..OPTIONS }).await.unwrap();
+        store.apply(&next(&store), &[(INDEX, rows(0..5).finish())]).unwrap();
+        let snapshot = store.snapshot(INDEX, Epoch(1)).unwrap();
+        assert_eq!((snapshot.count(b"all"), snapshot.find(b"all").unwrap().seq()), (0, 4));
+    });
+}
+
+#[test]
+fn epochs_and_seqs_out_of_order_are_refused() {
+    story(|_, store| async move {
+        flush(&store, next(&store), rows(5..10)).await;
+        let skipped = EpochHead { epoch: Epoch(3), ..next(&store) };
+        assert_eq!(store.apply(&skipped, &[]).unwrap_err().kind(), ErrorKind::InvalidInput);
+        let error = store.apply(&next(&store), &[(INDEX, rows(9..11).finish())]).unwrap_err();
+        assert_eq!(error.to_string(), "epoch 2 has seq 9 of index 3 out of order");
+    });
+}
+
+#[test]
+fn a_term_that_an_edit_keeps_costs_no_more_than_a_new_one() {
+    let mut edit = rows(7..8);
+    edit.count(b"all", -1);
+    assert_eq!(edit.finish().len(), rows(7..8).finish().len());
+}
+
+#[test]
+fn a_closed_store_leaves_its_directory_alone() {
+    World::run(1, |world| async move {
+        let machine = world.machine("a");
+        machine.set_disk_delay(OPTIONS.memtable_age * 4);
+        let host = machine.boot();
+        let store = open(&host).await;
+        store.apply(&next(&store), &[(INDEX, rows(0..10).finish())]).unwrap();
+        assert!(tokio::time::timeout(OPTIONS.memtable_age, store.maintain()).await.is_err());
+        store.close().await;
+        host.dir().clear().unwrap();
+        tokio::time::sleep(OPTIONS.memtable_age * 100).await;
+        assert!(host.dir().list().unwrap().is_empty());
+    });
+}
