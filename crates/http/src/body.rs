@@ -1,0 +1,170 @@
+//! Receives request bodies, within a limit for each and a budget for all.
+
+use crate::failure::{Failure, Result};
+use crate::in_proportion_to;
+use crate::request::Deadline;
+use bytes::Bytes;
+use epochal_model::ErrorKind;
+use flate2::read::MultiGzDecoder;
+use http_body_util::BodyExt;
+use hyper::HeaderMap;
+use hyper::body::{Body, Incoming};
+use hyper::header::{CONTENT_ENCODING, EXPECT};
+use std::io::Read;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::time::timeout;
+
+const MAX_BODY_BYTES: usize = 100 << 20;
+const BUDGET_BYTES: usize = 512 << 20;
+/// This much of each body is free, like its connection's buffers, so that large uploads cannot starve searches.
+const FREE_BYTES: usize = 64 << 10;
+/// How long the rest of a refused body is read and thrown away.
+const LINGER: Duration = Duration::from_secs(10);
+
+/// Counts the bytes of the bodies in memory.
+#[derive(Default)]
+pub struct Budget(AtomicUsize);
+
+/// One body's share of the [`Budget`], returned when this is dropped.
+pub struct Charge<'a> {
+    budget: &'a Budget,
+    bytes: usize,
+}
+
+impl Charge<'_> {
+    /// Bytes are charged as they come, so a client that promises much and sends little holds little.
+    fn append(&mut self, body: &mut Vec<u8>, more: &[u8]) -> Result<()> {
+        let length = body.len() + more.len();
+        if length > MAX_BODY_BYTES {
+            return Err(too_large());
+        }
+        let due = more.len().min(length.saturating_sub(FREE_BYTES));
+        self.bytes += due;
+        if due > 0 && self.budget.0.fetch_add(due, Relaxed) + due > BUDGET_BYTES {
+            let reason = format!("this gateway already holds {} MB of request bodies", BUDGET_BYTES >> 20);
+            return Err(ErrorKind::Overloaded.because(reason).into());
+        }
+        body.extend_from_slice(more);
+        Ok(())
+    }
+}
+
+impl Drop for Charge<'_> {
+    fn drop(&mut self) {
+        if self.bytes > 0 {
+            self.budget.0.fetch_sub(self.bytes, Relaxed);
+        }
+    }
+}
+
+/// A body on its way in.
+pub struct Upload {
+    rest: Option<Incoming>,
+    /// False while the client waits for a `100 Continue`, which the first read sends.
+    under_way: bool,
+}
+
+impl Upload {
+    pub fn new(headers: &HeaderMap, body: Incoming) -> Upload {
+        Upload { rest: Some(body).filter(|body| !body.is_end_stream()), under_way: !headers.contains_key(EXPECT) }
+    }
+
+    /// The whole body, decompressed.
+    pub async fn receive<'a>(
+        mut self,
+        headers: &HeaderMap,
+        budget: &'a Budget,
+        deadline: &Deadline,
+    ) -> Result<(Bytes, Charge<'a>)> {
+        let gzip = is_gzip(headers)?;
+        let mut charge = Charge { budget, bytes: 0 };
+        let late = |_| ErrorKind::Unavailable.because("the request's body did not arrive within its [timeout]");
+        let mut body = timeout(deadline.left(), self.collect(&mut charge)).await.map_err(late)??;
+        if gzip && !body.is_empty() {
+            const BEST_RATIO: usize = 1000;
+            body = in_proportion_to(body.len().saturating_mul(BEST_RATIO), || gunzip(&body, &mut charge))?;
+        }
+        Ok((body.into(), charge))
+    }
+
+    async fn collect(&mut self, charge: &mut Charge<'_>) -> Result<Vec<u8>> {
+        let Some(rest) = &mut self.rest else { return Ok(Vec::new()) };
+        let declared = rest.size_hint().lower();
+        if declared > MAX_BODY_BYTES as u64 {
+            return Err(too_large());
+        }
+        self.under_way = true;
+        let mut body = Vec::with_capacity(declared as usize);
+        while let Some(frame) = rest.frame().await {
+            let frame = frame.map_err(|error| Failure::illegal(format!("the request's body is broken: {error}")))?;
+            charge.append(&mut body, frame.data_ref().map_or(&[], |data| data))?;
+        }
+        self.rest = None;
+        Ok(body)
+    }
+}
+
+impl Drop for Upload {
+    /// Closing a socket with unread bytes resets it, and a client that is still sending would never see its refusal.
+    fn drop(&mut self) {
+        if let Some(mut rest) = self.rest.take().filter(|_| self.under_way) {
+            tokio::spawn(timeout(LINGER, async move { while let Some(Ok(_)) = rest.frame().await {} }));
+        }
+    }
+}
+
+fn is_gzip(headers: &HeaderMap) -> Result<bool> {
+    let Some(encoding) = headers.get(CONTENT_ENCODING) else { return Ok(false) };
+    match String::from_utf8_lossy(encoding.as_bytes()).to_ascii_lowercase().as_str() {
+        "gzip" | "x-gzip" => Ok(true),
+        "identity" => Ok(false),
+        other => Err(Failure::illegal(format!("the Content-Encoding [{other}] is not supported; use gzip"))),
+    }
+}
+
+fn gunzip(compressed: &[u8], charge: &mut Charge<'_>) -> Result<Vec<u8>> {
+    let (mut decoder, mut body, mut buffer) = (MultiGzDecoder::new(compressed), Vec::new(), [0; 32 << 10]);
+    loop {
+        match decoder.read(&mut buffer) {
+            Ok(0) => return Ok(body),
+            Ok(length) => charge.append(&mut body, &buffer[..length])?,
+            Err(error) => return Err(Failure::illegal(format!("the request's body is not valid gzip: {error}"))),
+        }
+    }
+}
+
+fn too_large() -> Failure {
+    Failure::too_large(format!("the request's body is over the limit of {} MB", MAX_BODY_BYTES >> 20))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flate2::{Compression, write::GzEncoder};
+    use std::io::Write;
+
+    #[test]
+    fn a_spent_budget_refuses_large_bodies_only_until_it_is_returned() {
+        let budget = Budget::default();
+        let admit = |bytes| Charge { budget: &budget, bytes: 0 }.append(&mut Vec::new(), &vec![0; bytes]);
+        budget.0.store(BUDGET_BYTES, Relaxed);
+        let others = Charge { budget: &budget, bytes: BUDGET_BYTES };
+        assert_eq!(admit(FREE_BYTES + 1).unwrap_err().status, 429);
+        assert!(admit(FREE_BYTES).is_ok());
+        drop(others);
+        assert!(admit(FREE_BYTES + 1).is_ok());
+        assert_eq!(budget.0.load(Relaxed), 0);
+    }
+
+    #[test]
+    fn a_gzip_bomb_stops_at_the_limit() {
+        let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+        encoder.write_all(&vec![b' '; 1 << 20]).unwrap();
+        let megabyte = encoder.finish().unwrap();
+        let budget = Budget::default();
+        let inflate = |copies| gunzip(&megabyte.repeat(copies), &mut Charge { budget: &budget, bytes: 0 });
+        assert_eq!(inflate(2).unwrap().len(), 2 << 20);
+        assert_eq!(inflate(1000).unwrap_err().status, 413);
+    }
+}

@@ -1,0 +1,167 @@
+//! What the cluster says about itself.
+
+use crate::failure::Result;
+use crate::reply::Reply;
+use crate::request::Request;
+use epochal_model::{NodeState, NodeStatus, ShardStatus, Status};
+use serde_json::{Value as Json, json};
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+const CLUSTER_NAME: &str = "epochal";
+const PAUSE_BETWEEN_HEALTH_CHECKS: Duration = Duration::from_millis(50);
+
+/// Clients choose their dialect by the version here, so it is that of the API, and Epochal's own is beside it.
+pub fn greet(request: Request<'_>, node_name: &str) -> Result<Reply> {
+    request.finish_without_body()?;
+    Ok(Reply::ok(&json!({
+        "name": node_name,
+        "cluster_name": CLUSTER_NAME,
+        "cluster_uuid": "_na_",
+        "version": {
+            "distribution": "opensearch",
+            "number": "3.0.0",
+            "build_type": "epochal",
+            "build_hash": "unknown",
+            "build_date": "unknown",
+            "build_snapshot": false,
+            "lucene_version": "10.1.0",
+            "minimum_wire_compatibility_version": "3.0.0",
+            "minimum_index_compatibility_version": "3.0.0",
+            "epochal": env!("CARGO_PKG_VERSION"),
+        },
+        "tagline": "Every search reads one epoch",
+    })))
+}
+
+pub async fn status(request: Request<'_>) -> Result<Reply> {
+    request.finish_without_body()?;
+    let status = request.gateway.status().await;
+    Ok(Reply::ok(&json!({
+        "watermark": status.watermark,
+        "leader": status.leader,
+        "available": status.available,
+        "nodes": status.nodes.iter().map(describe_node).collect::<Json>(),
+        "shards": status.shards.iter().map(describe_shard).collect::<Json>(),
+    })))
+}
+
+fn describe_shard(ShardStatus { index, shard, postings_written }: &ShardStatus) -> Json {
+    json!({"index": index, "shard": shard, "postings_written": postings_written})
+}
+
+fn describe_node(NodeStatus { member, state, durable_epoch }: &NodeStatus) -> Json {
+    let has = member.roles;
+    let roles = [
+        ("gateway", has.gateway),
+        ("coordinator", has.coordinator),
+        ("documents", has.documents),
+        ("terms", has.terms),
+    ];
+    let mut node = json!({
+        "name": member.name,
+        "zone": member.zone,
+        "roles": roles.iter().filter(|(_, has)| *has).map(|(role, _)| *role).collect::<Json>(),
+        "state": match state {
+            NodeState::Serving => "serving",
+            NodeState::CatchingUp => "catching_up",
+            NodeState::Failed(_) => "failed",
+            NodeState::Unreachable => "unreachable",
+        },
+        "durable_epoch": durable_epoch,
+    });
+    if let NodeState::Failed(reason) = state {
+        node["reason"] = json!(reason);
+    }
+    node
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+enum Health {
+    /// Something lacks a majority.
+    Red,
+    /// Requests succeed, but some node is not serving.
+    Yellow,
+    Green,
+}
+
+impl Health {
+    fn of(status: &Status, index: Option<&str>) -> Health {
+        if !status.available || (index.is_some() && shards(status, index) == 0) {
+            Health::Red
+        } else if status.nodes.iter().all(|node| node.state == NodeState::Serving) {
+            Health::Green
+        } else {
+            Health::Yellow
+        }
+    }
+
+    fn name(self) -> &'static str {
+        match self {
+            Health::Red => "red",
+            Health::Yellow => "yellow",
+            Health::Green => "green",
+        }
+    }
+
+    fn parse(name: &str) -> Option<Health> {
+        [Health::Red, Health::Yellow, Health::Green].into_iter().find(|health| health.name() == name)
+    }
+}
+
+pub async fn health(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
+    let params = &mut request.params;
+    let mut wanted = params.parsed("wait_for_status", &"green, yellow or red", Health::parse)?.unwrap_or(Health::Red);
+    if params.flag("wait_for_no_initializing_shards")? == Some(true) {
+        wanted = Health::Green;
+    }
+    params.allow("level", &["cluster"])?;
+    params.ignore(&["local", "cluster_manager_timeout", "master_timeout", "wait_for_no_relocating_shards"]);
+    request.finish_without_body()?;
+
+    let mut status = Status::default();
+    let wait = async {
+        status = request.gateway.status().await;
+        while Health::of(&status, index) < wanted {
+            sleep(PAUSE_BETWEEN_HEALTH_CHECKS).await;
+            status = request.gateway.status().await;
+        }
+    };
+    let timed_out = timeout(request.deadline.left(), wait).await.is_err();
+    let body = describe_health(&status, index, request.gateway.copies(), timed_out);
+    Ok(Reply::new(if timed_out { 408 } else { 200 }, body.to_string().into_bytes()))
+}
+
+/// Replicas are not reported one by one, so their counts go by the share of the data nodes in each state.
+fn describe_health(status: &Status, index: Option<&str>, copies: usize, timed_out: bool) -> Json {
+    let is_running = |node: &&NodeStatus| node.state != NodeState::Unreachable;
+    let data_nodes = || status.nodes.iter().filter(|node| node.member.roles.documents || node.member.roles.terms);
+    let share =
+        |state| data_nodes().filter(|node| node.state == state).count() as f64 / data_nodes().count().max(1) as f64;
+    let replicas = shards(status, index) * copies;
+    let [active, initializing] =
+        [NodeState::Serving, NodeState::CatchingUp].map(|state| (replicas as f64 * share(state)) as usize);
+    json!({
+        "cluster_name": CLUSTER_NAME,
+        "status": Health::of(status, index).name(),
+        "timed_out": timed_out,
+        "number_of_nodes": status.nodes.iter().filter(is_running).count(),
+        "number_of_data_nodes": data_nodes().filter(is_running).count(),
+        "discovered_master": status.leader.is_some(),
+        "discovered_cluster_manager": status.leader.is_some(),
+        "active_primary_shards": shards(status, index),
+        "active_shards": active,
+        "relocating_shards": 0,
+        "initializing_shards": initializing,
+        "unassigned_shards": replicas.saturating_sub(active + initializing),
+        "delayed_unassigned_shards": 0,
+        "number_of_pending_tasks": 0,
+        "number_of_in_flight_fetch": 0,
+        "task_max_waiting_in_queue_millis": 0,
+        "active_shards_percent_as_number": 100.0 * share(NodeState::Serving),
+    })
+}
+
+fn shards(status: &Status, index: Option<&str>) -> usize {
+    status.shards.iter().filter(|shard| index.is_none_or(|index| shard.index == index)).count()
+}

@@ -1,0 +1,138 @@
+//! Errors, in OpenSearch's shapes and with its names for them.
+
+use crate::reply::{Quoted, Reply, emit};
+use epochal_model::{Error, ErrorKind};
+
+/// A reason may quote its input, which may be huge.
+const MAX_REASON_BYTES: usize = 2000;
+
+pub type Result<T> = std::result::Result<T, Failure>;
+
+/// Why a request, or one item of it, gets no answer.
+#[derive(Clone, Debug)]
+pub struct Failure {
+    pub status: u16,
+    /// OpenSearch's `error.type`.
+    pub name: &'static str,
+    pub reason: String,
+    index: Option<String>,
+    /// OpenSearch finds some mistakes only on the shards, and reports them inside an error of the whole search.
+    in_search_phase: bool,
+    /// Set if it came from below this crate.
+    kind: Option<ErrorKind>,
+}
+
+impl Failure {
+    pub fn new(status: u16, name: &'static str, reason: impl Into<String>) -> Failure {
+        let mut reason = reason.into();
+        if let Some(cut) = (MAX_REASON_BYTES..reason.len()).find(|&at| reason.is_char_boundary(at)) {
+            reason.replace_range(cut.., "...");
+        }
+        Failure { status, name, reason, index: None, in_search_phase: false, kind: None }
+    }
+
+    pub fn bad_request(name: &'static str, reason: impl Into<String>) -> Failure {
+        Failure::new(400, name, reason)
+    }
+
+    /// The request asks for something impossible or unsupported.
+    pub fn illegal(reason: impl Into<String>) -> Failure {
+        Failure::bad_request("illegal_argument_exception", reason)
+    }
+
+    /// The body is JSON, but has the wrong shape.
+    pub fn malformed(reason: impl Into<String>) -> Failure {
+        Failure::bad_request("parsing_exception", reason)
+    }
+
+    /// The request's parts do not go together.
+    pub fn invalid(reason: &str) -> Failure {
+        Failure::bad_request("action_request_validation_exception", format!("Validation Failed: 1: {reason};"))
+    }
+
+    /// A search does not fit its index's mapping.
+    pub fn against_mapping(reason: impl Into<String>) -> Failure {
+        Failure::bad_request("query_shard_exception", reason).in_search_phase()
+    }
+
+    pub fn too_large(reason: impl Into<String>) -> Failure {
+        Failure::new(413, "content_too_long_exception", reason)
+    }
+
+    pub fn panic() -> Failure {
+        let reason = "this request hit a bug, which the node has logged; if it was a write, its outcome is unknown";
+        Failure::new(500, "internal_server_error", reason)
+    }
+
+    pub fn in_search_phase(self) -> Failure {
+        Failure { in_search_phase: true, ..self }
+    }
+
+    pub fn about(self, index: &str) -> Failure {
+        Failure { index: Some(index.to_owned()), ..self }
+    }
+
+    /// Writes `{"type":…,"reason":…}`.
+    pub fn write_cause(&self, out: &mut Vec<u8>) {
+        out.push(b'{');
+        self.write_fields(self.name, out);
+        out.push(b'}');
+    }
+
+    /// Writes `"error":{"root_cause":…}`.
+    pub fn write_error(&self, out: &mut Vec<u8>) {
+        emit!(out, r#""error":{"root_cause":["#);
+        self.write_cause(out);
+        emit!(out, "],");
+        self.write_fields(if self.in_search_phase { "search_phase_execution_exception" } else { self.name }, out);
+        out.push(b'}');
+    }
+
+    fn write_fields(&self, name: &str, out: &mut Vec<u8>) {
+        emit!(out, r#""type":""#, name, r#"","reason":"#, Quoted(&self.reason));
+        if let Some(index) = &self.index {
+            emit!(out, r#","index":"#, Quoted(index));
+        }
+    }
+}
+
+/// Sorts the outcome of one part of a read. What is the part's own fault stays with it. Trouble in the cluster fails
+/// the whole read, so that the gateway can try again at another epoch, and no answer is ever partial.
+pub fn own_fault<T>(outcome: Result<T>) -> std::result::Result<Result<T>, Error> {
+    use ErrorKind::{Overloaded, PinMissing, Unavailable};
+    match outcome {
+        Err(Failure { kind: Some(kind @ (Unavailable | Overloaded | PinMissing)), reason, .. }) => {
+            Err(kind.because(reason))
+        }
+        outcome => Ok(outcome),
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(Error { kind, reason }: Error) -> Failure {
+        let (status, name) = match kind {
+            ErrorKind::IllegalArgument => (400, "illegal_argument_exception"),
+            ErrorKind::BadDocument => (400, "mapper_parsing_exception"),
+            ErrorKind::UnmappedField => (400, "strict_dynamic_mapping_exception"),
+            ErrorKind::IndexNotFound => (404, "index_not_found_exception"),
+            ErrorKind::IndexExists => (400, "resource_already_exists_exception"),
+            ErrorKind::DocumentMissing => (404, "document_missing_exception"),
+            ErrorKind::VersionConflict => (409, "version_conflict_engine_exception"),
+            ErrorKind::KeyReused => (422, "idempotency_key_reused_exception"),
+            ErrorKind::PinMissing => (404, "search_context_missing_exception"),
+            ErrorKind::Overloaded => (429, "rejected_execution_exception"),
+            ErrorKind::Unavailable => (503, "unavailable_exception"),
+            ErrorKind::OutcomeUnknown => (504, "outcome_unknown_exception"),
+        };
+        Failure { kind: Some(kind), ..Failure::new(status, name, reason) }
+    }
+}
+
+impl From<Failure> for Reply {
+    fn from(failure: Failure) -> Reply {
+        let mut out = vec![b'{'];
+        failure.write_error(&mut out);
+        emit!(&mut out, r#","status":"#, failure.status, "}");
+        Reply::new(failure.status, out)
+    }
+}

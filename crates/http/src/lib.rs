@@ -1,0 +1,36 @@
+//! OpenSearch 3's REST API, with epochs, over a [`Gateway`](epochal_gateway::Gateway). `docs/api.md` is the contract.
+//!
+//! This crate only translates: a request's JSON into the plain data of `epochal-model`, and results back. It decides
+//! nothing about consistency, and never looks inside a document, which it hands on and splices back as bytes.
+//!
+//! Nothing that a client sends is silently dropped. URL parameters and JSON objects are both read by *taking* the
+//! entries that are understood, and whatever is left over is refused by name before any work starts.
+
+mod body;
+mod cluster;
+mod failure;
+mod get;
+mod indexes;
+mod json;
+mod params;
+mod pins;
+mod reply;
+mod request;
+mod route;
+mod search;
+mod server;
+mod source_filter;
+mod write;
+
+pub use server::serve;
+
+/// Shards have no primaries here, so the primary term that OpenSearch's clients expect never changes.
+const PRIMARY_TERM: u64 = 1;
+
+/// Runs work that is proportional to `bytes`. If that is long, the thread's other tasks are first handed to another.
+fn in_proportion_to<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
+    use tokio::runtime::{Handle, RuntimeFlavor};
+    const ABOUT_A_MILLISECOND: usize = 512 << 10;
+    let has_other_threads = || Handle::try_current().is_ok_and(|it| it.runtime_flavor() == RuntimeFlavor::MultiThread);
+    if bytes > ABOUT_A_MILLISECOND && has_other_threads() { tokio::task::block_in_place(work) } else { work() }
+}

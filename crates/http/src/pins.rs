@@ -1,0 +1,99 @@
+//! Points in time, which the rest of Epochal calls pins.
+
+use crate::failure::{Failure, Result};
+use crate::json::{self, Object};
+use crate::params::parse_duration;
+use crate::reply::Reply;
+use crate::request::Request;
+use epochal_gateway::{Pin, PinInfo, PinUse};
+use epochal_model::Epoch;
+use serde_json::{Value as Json, json};
+use std::time::{Duration, UNIX_EPOCH};
+
+const LONGEST_KEEP_ALIVE: Duration = Duration::from_secs(24 * 60 * 60);
+
+pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
+    let keep_alive = request.params.take("keep_alive").ok_or_else(|| Failure::invalid("[keep_alive] is missing"))?;
+    let keep_alive = parse_keep_alive(&keep_alive)?;
+    request.params.flag("allow_partial_pit_creation")?;
+    let options = request.read_options(None)?;
+    request.finish_without_body()?;
+    if options.min_epoch.is_some() {
+        // The pin's epoch is fresh, so it is at least that of any read before it.
+        request.gateway.read(options, |_| async { Ok(()) }).await?;
+    }
+    let pin = request.gateway.open_pin(index, keep_alive, request.deadline.left()).await?;
+    Ok(Reply::ok(&json!({
+        "pit_id": encode(pin),
+        "_shards": {"total": 1, "successful": 1, "skipped": 0, "failed": 0},
+        "creation_time": UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        "epoch": pin.epoch,
+    })))
+}
+
+pub async fn close(request: Request<'_>) -> Result<Reply> {
+    let mut body = request.object("point_in_time")?;
+    let ids = json::strings("pit_id", body.require("pit_id")?)?;
+    body.finish()?;
+    request.params.finish()?;
+    close_these(&request, ids.iter().map(|id| decode(id)).collect::<Result<_>>()?).await
+}
+
+pub async fn close_all(request: Request<'_>) -> Result<Reply> {
+    request.finish_without_body()?;
+    let open = request.gateway.pins(request.deadline.left()).await?;
+    close_these(&request, open.iter().map(|info| info.pin).collect()).await
+}
+
+/// As in OpenSearch, closing what is already closed succeeds.
+async fn close_these(request: &Request<'_>, pins: Vec<Pin>) -> Result<Reply> {
+    let results: Vec<Json> = pins.iter().map(|&pin| json!({"successful": true, "pit_id": encode(pin)})).collect();
+    if !pins.is_empty() {
+        request.gateway.close_pins(pins, request.deadline.left()).await?;
+    }
+    Ok(Reply::ok(&json!({"pits": results})))
+}
+
+pub async fn list(request: Request<'_>) -> Result<Reply> {
+    request.finish_without_body()?;
+    let describe = |&PinInfo { pin, keep_alive, .. }: &PinInfo| {
+        let keep_alive_ms = keep_alive.as_millis() as u64;
+        json!({"pit_id": encode(pin), "keep_alive": keep_alive_ms, "epoch": pin.epoch})
+    };
+    let open = request.gateway.pins(request.deadline.left()).await?;
+    Ok(Reply::ok(&json!({"pits": open.iter().map(describe).collect::<Json>()})))
+}
+
+/// Reads a search's `pit`.
+pub fn parse_use(json: Json) -> Result<PinUse> {
+    let mut pit = Object::new("pit", json)?;
+    let pin = decode(&json::string("id", pit.require("id")?)?)?;
+    let keep_alive = pit.read("keep_alive", json::string)?.as_deref().map(parse_keep_alive).transpose()?;
+    pit.finish().map(|()| PinUse { pin, keep_alive })
+}
+
+fn parse_keep_alive(text: &str) -> Result<Duration> {
+    let keep_alive = parse_duration("keep_alive", text)?;
+    if keep_alive.is_zero() || keep_alive > LONGEST_KEEP_ALIVE {
+        return Err(Failure::illegal(format!("[keep_alive] must be above zero and at most 24h, not [{text}]")));
+    }
+    Ok(keep_alive)
+}
+
+pub fn encode(pin: Pin) -> String {
+    format!("{:016x}{:016x}", pin.epoch.0, pin.token)
+}
+
+fn decode(id: &str) -> Result<Pin> {
+    match u128::from_str_radix(id, 16) {
+        Ok(bits) if id.len() == 32 => Ok(Pin { epoch: Epoch((bits >> 64) as u64), token: bits as u64 }),
+        _ => Err(Failure::illegal(format!("[{id}] is not the id of a point in time"))),
+    }
+}
+
+#[test]
+fn an_id_holds_the_epoch_and_the_token() {
+    let pin = decode(&encode(Pin { epoch: Epoch(41), token: u64::MAX })).unwrap();
+    assert_eq!((pin.epoch, pin.token), (Epoch(41), u64::MAX));
+    assert!(decode("41").is_err());
+}

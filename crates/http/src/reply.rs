@@ -1,0 +1,169 @@
+//! Responses. Those of searches and writes are written straight into their buffer, piece by piece.
+
+use crate::failure::Result;
+use crate::in_proportion_to;
+use bytes::Bytes;
+use epochal_gateway::Read;
+use epochal_model::Epoch;
+use http_body_util::Full;
+use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
+use hyper::{Response, StatusCode};
+use serde::Serialize;
+use serde_json::Value as Json;
+
+pub struct Reply {
+    status: u16,
+    body: Vec<u8>,
+    epoch: Option<Epoch>,
+}
+
+impl Reply {
+    pub fn new(status: u16, body: Vec<u8>) -> Reply {
+        Reply { status, body, epoch: None }
+    }
+
+    pub fn ok(body: &Json) -> Reply {
+        Reply::new(200, body.to_string().into_bytes())
+    }
+
+    /// The reply to a read. It names its snapshot even if it is an error, such as that an index did not exist then.
+    pub fn of_read<T>(read: Read<Result<T>>, render: impl FnOnce(T, Snapshot) -> Reply) -> Reply {
+        let snapshot = Snapshot { epoch: read.epoch, stale: read.stale };
+        let reply = match read.value {
+            Ok(value) => render(value, snapshot),
+            Err(failure) => Reply::from(failure).extended(|out| emit!(out, snapshot)),
+        };
+        Reply { epoch: Some(read.epoch), ..reply }
+    }
+
+    /// Adds members, each with its leading comma, to a body that is an object with some already.
+    pub fn extended(mut self, write: impl FnOnce(&mut Vec<u8>)) -> Reply {
+        self.body.pop();
+        write(&mut self.body);
+        self.body.push(b'}');
+        self
+    }
+
+    pub fn indented(self) -> Reply {
+        Reply { body: in_proportion_to(self.body.len(), || indent(&self.body)), ..self }
+    }
+
+    pub fn into_response(self) -> Response<Full<Bytes>> {
+        let mut response = Response::new(Full::new(self.body.into()));
+        *response.status_mut() = StatusCode::from_u16(self.status).expect("every status is a constant");
+        let headers = response.headers_mut();
+        headers.insert(CONTENT_TYPE, const { HeaderValue::from_static("application/json; charset=UTF-8") });
+        if let Some(epoch) = self.epoch {
+            headers.insert(const { HeaderName::from_static("epochal-epoch") }, epoch.0.into());
+        }
+        if self.status == StatusCode::TOO_MANY_REQUESTS {
+            headers.insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        response
+    }
+}
+
+/// Appends [`Piece`]s to a buffer.
+macro_rules! emit {
+    ($out:expr, $($piece:expr),+ $(,)?) => {{
+        let out: &mut Vec<u8> = $out;
+        $($crate::reply::Piece::write_to($piece, out);)+
+    }};
+}
+pub(crate) use emit;
+
+/// A part of a JSON text. Strings and bytes are copied as they are.
+pub trait Piece {
+    fn write_to(self, out: &mut Vec<u8>);
+}
+
+/// A value that is written as JSON: in quotes and escaped, if it is a string.
+pub struct Quoted<T>(pub T);
+
+/// Which snapshot a read saw, written as the members `,"epoch":…,"stale":…`.
+#[derive(Clone, Copy)]
+pub struct Snapshot {
+    epoch: Epoch,
+    stale: bool,
+}
+
+impl Piece for &[u8] {
+    fn write_to(self, out: &mut Vec<u8>) {
+        out.extend_from_slice(self);
+    }
+}
+
+impl Piece for &str {
+    fn write_to(self, out: &mut Vec<u8>) {
+        out.extend_from_slice(self.as_bytes());
+    }
+}
+
+impl<T: Serialize> Piece for Quoted<T> {
+    fn write_to(self, out: &mut Vec<u8>) {
+        serde_json::to_writer(out, &self.0).expect("plain values serialize, and memory takes all writes");
+    }
+}
+
+impl Piece for Snapshot {
+    fn write_to(self, out: &mut Vec<u8>) {
+        emit!(out, r#","epoch":"#, self.epoch.0, r#","stale":"#, Quoted(self.stale));
+    }
+}
+
+macro_rules! integer_pieces {
+    ($($integer:ty),+) => {$(
+        impl Piece for $integer {
+            fn write_to(self, out: &mut Vec<u8>) {
+                itoa::Buffer::new().format(self).write_to(out);
+            }
+        }
+    )+};
+}
+integer_pieces!(u16, u32, u64, usize);
+
+/// Writes each item, with commas between them.
+pub fn separated<T>(out: &mut Vec<u8>, items: impl IntoIterator<Item = T>, mut write: impl FnMut(&mut Vec<u8>, T)) {
+    for (place, item) in items.into_iter().enumerate() {
+        if place > 0 {
+            out.push(b',');
+        }
+        write(out, item);
+    }
+}
+
+/// Lays JSON out as OpenSearch's `pretty` does. It works on the text, so a source's numbers keep every digit.
+fn indent(json: &[u8]) -> Vec<u8> {
+    let mut out = Vec::with_capacity(json.len() * 2);
+    let (mut depth, mut in_string, mut escaped, mut previous) = (0usize, false, false, 0);
+    for &byte in json {
+        if in_string {
+            out.push(byte);
+            in_string = escaped || byte != b'"';
+            escaped = !escaped && byte == b'\\';
+            continue;
+        }
+        if byte.is_ascii_whitespace() {
+            continue;
+        }
+        let (opened, closing) = (matches!(previous, b'{' | b'['), matches!(byte, b'}' | b']'));
+        depth = (depth + usize::from(opened)).saturating_sub(usize::from(closing));
+        if (opened && closing) || byte == b':' || previous == b':' {
+            out.push(b' ');
+        } else if opened || closing || previous == b',' {
+            out.push(b'\n');
+            out.resize(out.len() + 2 * depth, b' ');
+        }
+        out.push(byte);
+        (in_string, previous) = (byte == b'"', byte);
+    }
+    out.push(b'\n');
+    out
+}
+
+#[test]
+fn indenting_leaves_strings_and_numbers_alone() {
+    let indented = indent(br#"{"a\"{": [1.10, {}], "b" :"x,\\"}"#);
+    let expected = "{\n  \"a\\\"{\" : [\n    1.10,\n    { }\n  ],\n  \"b\" : \"x,\\\\\"\n}\n";
+    assert_eq!(String::from_utf8(indented).unwrap(), expected);
+}

@@ -1,0 +1,93 @@
+//! A request whose body has arrived, as the endpoints see it.
+
+use crate::failure::{Failure, Result};
+use crate::json::{self, Object};
+use crate::params::Params;
+use bytes::Bytes;
+use epochal_gateway::{Gateway, PinUse, ReadOptions};
+use epochal_model::{Epoch, IdempotencyKey};
+use hyper::HeaderMap;
+use std::time::{Duration, Instant};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(60 * 60);
+/// The most of a timeout that is kept back for writing the answer.
+const TIME_TO_REPLY: Duration = Duration::from_millis(10);
+
+pub struct Request<'a> {
+    pub gateway: &'a Gateway,
+    pub headers: &'a HeaderMap,
+    pub params: Params<'a>,
+    pub body: Bytes,
+    pub deadline: Deadline,
+}
+
+impl Request<'_> {
+    /// The body as a JSON object, which is empty if there is no body.
+    pub fn object(&self, name: &'static str) -> Result<Object> {
+        if self.body.trim_ascii().is_empty() {
+            return Ok(Object::empty(name));
+        }
+        Object::new(name, json::parse(&self.body)?)
+    }
+
+    /// The body, which must not be blank.
+    pub fn required_body(&self) -> Result<Bytes> {
+        match self.body.trim_ascii() {
+            [] => Err(Failure::bad_request("parse_exception", "request body is required")),
+            body => Ok(self.body.slice_ref(body)),
+        }
+    }
+
+    /// Refuses a body, and any parameter that was not taken.
+    pub fn finish_without_body(&self) -> Result<()> {
+        if !self.body.trim_ascii().is_empty() {
+            return Err(Failure::illegal("this request does not support having a body"));
+        }
+        self.params.finish()
+    }
+
+    /// Takes `min_epoch`. The result holds the time that is left now, so call this just before reading.
+    pub fn read_options(&mut self, pin: Option<PinUse>) -> Result<ReadOptions> {
+        // Every replica gives the same answer, and there is no cache of answers.
+        self.params.ignore(&["preference", "request_cache"]);
+        Ok(ReadOptions { min_epoch: self.params.number("min_epoch")?.map(Epoch), pin, timeout: self.deadline.left() })
+    }
+
+    /// The `Idempotency-Key`, bound to the parts that say what the request means.
+    pub fn idempotency_key(&self, meaning: &[&[u8]]) -> Result<Option<IdempotencyKey>> {
+        let mut keys = self.headers.get_all("idempotency-key").iter();
+        match (keys.next(), keys.next()) {
+            (None, _) => Ok(None),
+            (Some(key), None) if !key.is_empty() => Ok(Some(IdempotencyKey::new(key.as_bytes(), meaning))),
+            _ => Err(Failure::illegal("the header [Idempotency-Key] must have one value that is not empty")),
+        }
+    }
+}
+
+/// When a request must be answered, counted from the arrival of its head.
+pub struct Deadline {
+    arrived: Instant,
+    timeout: Option<Duration>,
+}
+
+impl Deadline {
+    pub fn start() -> Deadline {
+        Deadline { arrived: Instant::now(), timeout: None }
+    }
+
+    /// The first call wins, so that the URL overrides the body.
+    pub fn set(&mut self, timeout: Duration) {
+        self.timeout.get_or_insert(timeout.min(LONGEST_TIMEOUT));
+    }
+
+    /// How much longer the work may take.
+    pub fn left(&self) -> Duration {
+        let timeout = self.timeout.unwrap_or(DEFAULT_TIMEOUT);
+        timeout.saturating_sub(self.arrived.elapsed() + TIME_TO_REPLY.min(timeout / 10))
+    }
+
+    pub fn took_ms(&self) -> u64 {
+        self.arrived.elapsed().as_millis() as u64
+    }
+}

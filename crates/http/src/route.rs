@@ -1,0 +1,73 @@
+//! Which endpoint a method and a path lead to.
+
+use crate::failure::{Failure, Result};
+use crate::indexes::{self, Part};
+use crate::reply::Reply;
+use crate::request::Request;
+use crate::write::{self, Verb};
+use crate::{cluster, get, pins, search};
+use hyper::Method;
+use percent_encoding::percent_decode_str;
+use std::borrow::Cow;
+
+pub async fn route(method: &Method, path: &str, request: Request<'_>, node_name: &str) -> Result<Reply> {
+    let segments = segments(path)?;
+    let segments: Vec<&str> = segments.iter().map(Cow::as_ref).collect();
+    // An index's name never starts with an underscore, and an endpoint's always does.
+    let (index, rest) = match segments.split_first() {
+        Some((&first, rest)) if !first.starts_with('_') || first == "_all" => (Some(indexes::single(first)?), rest),
+        _ => (None, &segments[..]),
+    };
+    // hyper leaves out the body of a reply to HEAD.
+    match (method.as_str(), index, rest) {
+        ("GET" | "POST", _, ["_search"]) => search::search(request, index).await,
+        ("GET" | "POST", _, ["_count"]) => search::count(request, index).await,
+        ("GET" | "POST", _, ["_msearch"]) => search::multi_search(request, index).await,
+        ("GET" | "POST", _, ["_mget"]) => get::multi_get(request, index).await,
+        ("GET" | "HEAD", Some(index), ["_doc", id]) => get::document(request, index, id).await,
+        ("GET" | "HEAD", Some(index), ["_source", id]) => get::source(request, index, id).await,
+
+        ("POST" | "PUT", _, ["_bulk"]) => write::bulk(request, index).await,
+        ("POST", Some(index), ["_doc"]) => write::single(request, Verb::Index, index, None).await,
+        ("POST" | "PUT", Some(index), ["_doc", id]) => write::single(request, Verb::Index, index, Some(id)).await,
+        ("POST" | "PUT", Some(index), ["_create", id]) => write::single(request, Verb::Create, index, Some(id)).await,
+        ("POST", Some(index), ["_update", id]) => write::single(request, Verb::Update, index, Some(id)).await,
+        ("DELETE", Some(index), ["_doc", id]) => write::single(request, Verb::Delete, index, Some(id)).await,
+
+        ("POST", Some(index), ["_search", "point_in_time"]) => pins::open(request, index).await,
+        ("DELETE", None, ["_search", "point_in_time"]) => pins::close(request).await,
+        ("DELETE", None, ["_search", "point_in_time", "_all"]) => pins::close_all(request).await,
+        ("GET", None, ["_search", "point_in_time", "_all"]) => pins::list(request).await,
+
+        ("PUT", Some(index), []) => indexes::create(request, index).await,
+        ("DELETE", Some(index), []) => indexes::delete(request, index).await,
+        ("GET" | "HEAD", Some(_), []) => indexes::describe(request, index, Part::All).await,
+        ("GET", _, ["_mapping"]) => indexes::describe(request, index, Part::Mappings).await,
+        ("GET", _, ["_settings"]) => indexes::describe(request, index, Part::Settings).await,
+        ("GET" | "POST", _, ["_refresh" | "_flush"]) => indexes::refresh(request, index).await,
+
+        ("GET" | "HEAD", None, []) => cluster::greet(request, node_name),
+        ("GET", None, ["_cluster", "health"]) => cluster::health(request, None).await,
+        ("GET", None, ["_cluster", "health", index]) => cluster::health(request, Some(indexes::single(index)?)).await,
+        ("GET", None, ["_epochal", "status"]) => cluster::status(request).await,
+
+        _ => Err(Failure::illegal(format!("no handler found for uri [{path}] and method [{method}]"))),
+    }
+}
+
+/// Splits before it decodes, so that an id can hold a slash.
+fn segments(path: &str) -> Result<Vec<Cow<'_, str>>> {
+    let decode = |segment| match percent_decode_str(segment).decode_utf8() {
+        Ok(segment) if !segment.is_empty() => Ok(segment),
+        _ => Err(Failure::illegal(format!("the path [{path}] has a part that is empty or not UTF-8"))),
+    };
+    path.strip_prefix('/').unwrap_or(path).split_terminator('/').map(decode).collect()
+}
+
+#[test]
+fn paths_are_split_and_then_decoded() {
+    assert!(segments("/").unwrap().is_empty());
+    assert_eq!(segments("/shop/_doc/a%2Fb+%C3%A9/").unwrap(), ["shop", "_doc", "a/b+é"]);
+    assert!(segments("/shop/_doc/%FF").is_err());
+    assert!(segments("//_doc/1").is_err());
+}

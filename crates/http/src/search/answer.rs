@@ -1,0 +1,82 @@
+//! Writes a search's response.
+
+use super::aggregations::{self, Aggregation};
+use super::body::SearchBody;
+use super::sort::Order;
+use crate::reply::{Quoted, emit, separated};
+use crate::{PRIMARY_TERM, get, in_proportion_to, pins};
+use epochal_model::{Document, Found, Hit, Index, Total};
+use std::sync::Arc;
+
+/// Room for all but the hits.
+const ENVELOPE_BYTES: usize = 1024;
+
+pub struct Answer {
+    pub index: Arc<Index>,
+    pub order: Order,
+    pub aggregations: Vec<Aggregation>,
+    pub found: Found,
+    /// One for each hit.
+    pub documents: Vec<Document>,
+}
+
+impl Answer {
+    pub fn write_members(&self, out: &mut Vec<u8>, body: &SearchBody, took_ms: u64, typed_keys: bool) {
+        let bytes = ENVELOPE_BYTES + get::room_for(&self.documents);
+        out.reserve(bytes);
+        if let Some(pit) = body.pit() {
+            emit!(out, r#""pit_id":"#, Quoted(pins::encode(pit.pin)), ",");
+        }
+        emit!(out, r#""took":"#, took_ms, r#","timed_out":false"#);
+        self.write_shards(out);
+        emit!(out, r#","hits":{"#);
+        if body.count_up_to.is_some() {
+            let (value, relation) = self.total();
+            emit!(out, r#""total":{"value":"#, value, r#","relation":""#, relation, r#""},"#);
+        }
+        emit!(out, r#""max_score":"#, Quoted(self.found.max_score), r#","hits":["#);
+        let mut opening = Vec::new();
+        emit!(&mut opening, r#"{"_index":"#, Quoted(&self.index.name), r#","_id":"#);
+        in_proportion_to(bytes, || {
+            separated(out, self.found.hits.iter().zip(&self.documents), |out, (hit, document)| {
+                emit!(out, &opening[..], Quoted(&document.id));
+                self.write_hit(out, body, hit, document);
+            });
+        });
+        emit!(out, "]}");
+        aggregations::write(out, &self.aggregations, &self.found.aggregations, typed_keys);
+    }
+
+    pub fn write_count(&self, out: &mut Vec<u8>) {
+        emit!(out, r#""count":"#, self.total().0);
+        self.write_shards(out);
+    }
+
+    fn total(&self) -> (u64, &'static str) {
+        match self.found.total {
+            Total::Exactly(count) => (count, "eq"),
+            Total::MoreThan(count) => (count, "gte"),
+        }
+    }
+
+    fn write_shards(&self, out: &mut Vec<u8>) {
+        let shards = self.index.shards;
+        emit!(out, r#","_shards":{"total":"#, shards, r#","successful":"#, shards, r#","skipped":0,"failed":0}"#);
+    }
+
+    /// Writes what follows the id.
+    fn write_hit(&self, out: &mut Vec<u8>, body: &SearchBody, hit: &Hit, document: &Document) {
+        if body.show_version {
+            emit!(out, r#","_version":"#, document.version);
+        }
+        if body.show_seq_no {
+            emit!(out, r#","_seq_no":"#, document.seq, r#","_primary_term":"#, PRIMARY_TERM);
+        }
+        emit!(out, r#","_score":"#, Quoted(self.order.score(hit)));
+        if let Some(source) = &document.source {
+            emit!(out, r#","_source":"#, &source[..]);
+        }
+        self.order.write_values(out, hit);
+        out.push(b'}');
+    }
+}

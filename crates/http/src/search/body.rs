@@ -1,0 +1,175 @@
+//! The top level of a search's body, and the parameters that override it.
+
+use super::aggregations::{self, Aggregation};
+use super::sort::Order;
+use super::{Target, query};
+use crate::failure::{Failure, Result};
+use crate::json::{self, Object};
+use crate::params::{Params, parse_duration};
+use crate::{pins, source_filter};
+use epochal_gateway::PinUse;
+use epochal_model::{Query, Schema, Search, SourceFilter};
+use serde_json::{Value as Json, json};
+use std::time::Duration;
+
+const DEFAULT_SIZE: u64 = 10;
+const MAX_WINDOW: u64 = 10_000;
+const DEFAULT_COUNT_UP_TO: u64 = 10_000;
+const COUNT_ALL: u64 = i64::MAX as u64;
+
+/// A search whose field names have not been looked up yet.
+pub struct SearchBody {
+    pub target: Target,
+    pub timeout: Option<Duration>,
+    pub source: SourceFilter,
+    /// `None` leaves the total out.
+    pub count_up_to: Option<u64>,
+    pub track_scores: bool,
+    pub show_version: bool,
+    pub show_seq_no: bool,
+    from: usize,
+    size: usize,
+    query: Option<Json>,
+    sort: Vec<Json>,
+    search_after: Option<Vec<Json>>,
+    aggregations: Option<Json>,
+}
+
+/// A search for the engine, and what is needed to read its result.
+pub struct Plan {
+    pub search: Search,
+    pub order: Order,
+    pub aggregations: Vec<Aggregation>,
+}
+
+impl SearchBody {
+    pub fn parse(mut body: Object, index: Option<&str>, params: &mut Params<'_>) -> Result<SearchBody> {
+        for name in ["from", "size", "track_total_hits", "track_scores", "version", "seq_no_primary_term"] {
+            if let Some(value) = params.take(name) {
+                body.set(name, if value.is_empty() { true.into() } else { value.into() });
+            }
+        }
+        let mut search = SearchBody::parse_without_url(body, index)?;
+        if let Some(source) = source_filter::from_params(params)? {
+            search.source = source;
+        }
+        if let Some(keys) = params.take("sort") {
+            let key = |key: &str| key.rsplit_once(':').map_or(json!(key), |(field, order)| json!({field: order}));
+            search.sort.extend(keys.split(',').map(key));
+        }
+        Ok(search)
+    }
+
+    pub fn parse_count(mut body: Object, index: Option<&str>) -> Result<SearchBody> {
+        let query = body.take("query");
+        body.finish()?;
+        let search = SearchBody::parse_without_url(Object::empty("count"), index)?;
+        Ok(SearchBody { query, size: 0, count_up_to: Some(COUNT_ALL), ..search })
+    }
+
+    pub fn parse_without_url(mut body: Object, index: Option<&str>) -> Result<SearchBody> {
+        let target = match (index, body.take("pit")) {
+            (Some(index), None) => Target::Index(index.to_owned()),
+            (None, Some(pit)) => Target::Pit(pins::parse_use(pit)?),
+            (Some(_), Some(_)) => return Err(Failure::invalid("[indices] cannot be used with point in time")),
+            (None, None) => return Err(Failure::illegal("searching several indexes is not supported; name one")),
+        };
+        let from = body.read("from", json::count)?.unwrap_or(0);
+        let size = body.read("size", json::count)?.unwrap_or(DEFAULT_SIZE);
+        let window = from.saturating_add(size);
+        if window > MAX_WINDOW {
+            let reason = format!(
+                "Result window is too large, from + size must be less than or equal to: [{MAX_WINDOW}] but was \
+                 [{window}]. Page further with [search_after]."
+            );
+            return Err(Failure::illegal(reason).in_search_phase());
+        }
+        let search = SearchBody {
+            target,
+            timeout: body.read("timeout", |name, time| parse_duration(name, &json::string(name, time)?))?,
+            source: body.read("_source", source_filter::from_json)?.unwrap_or_default(),
+            count_up_to: body.read("track_total_hits", count_up_to)?.unwrap_or(Some(DEFAULT_COUNT_UP_TO)),
+            track_scores: body.read("track_scores", json::flag)?.unwrap_or(false),
+            show_version: body.read("version", json::flag)?.unwrap_or(false),
+            show_seq_no: body.read("seq_no_primary_term", json::flag)?.unwrap_or(false),
+            from: from as usize,
+            size: size as usize,
+            query: body.take("query"),
+            sort: body.take("sort").map(json::one_or_many).unwrap_or_default(),
+            search_after: body.read("search_after", json::array)?,
+            aggregations: body.take("aggs").or_else(|| body.take("aggregations")),
+        };
+        if search.search_after.is_some() && from > 0 {
+            return Err(Failure::illegal("[from] must be 0 when [search_after] is used").in_search_phase());
+        }
+        body.allow("explain", false)?;
+        body.allow("profile", false)?;
+        body.finish().map(|()| search)
+    }
+
+    pub fn pit(&self) -> Option<PinUse> {
+        match self.target {
+            Target::Pit(pit) => Some(pit),
+            Target::Index(_) => None,
+        }
+    }
+
+    /// Leaves the body whole, as a read that is tried again may meet another mapping.
+    pub fn plan(&self, schema: &Schema) -> Result<Plan> {
+        let query = self.query.clone().map_or(Ok(Query::All), |query| query::compile(schema, query))?;
+        let order = Order::parse(schema, self.sort.clone(), self.track_scores)?;
+        let after = self.search_after.as_deref().map(|values| order.after(values)).transpose()?;
+        let aggregations = self.aggregations.clone().map_or(Ok(Vec::new()), |all| aggregations::parse(schema, all))?;
+        let search = Search {
+            query,
+            sort: order.keys(),
+            after,
+            from: self.from,
+            size: self.size,
+            count_up_to: self.count_up_to.unwrap_or(0),
+            aggregations: aggregations.iter().filter_map(Aggregation::request).collect(),
+        };
+        Ok(Plan { search, order, aggregations })
+    }
+}
+
+fn count_up_to(name: &str, json: Json) -> Result<Option<u64>> {
+    match json::flag(name, json.clone()).ok() {
+        Some(all) => Ok(all.then_some(COUNT_ALL)),
+        None if json == -1 || json == "-1" => Ok(None),
+        None => json::count(name, json).map(|limit| Some(limit.min(COUNT_ALL))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse(body: Json, url: &str) -> Result<SearchBody> {
+        SearchBody::parse(Object::new("search", body)?, Some("shop"), &mut Params::parse(url)?)
+    }
+
+    #[test]
+    fn the_url_overrides_the_body() {
+        let body = json!({"size": 3, "from": 2, "track_total_hits": 5});
+        let search = parse(body, "size=7&track_total_hits=false&version&sort=a:desc,b").unwrap();
+        assert_eq!((search.from, search.size, search.count_up_to, search.show_version), (2, 7, None, true));
+        assert_eq!(search.sort, [json!({"a": "desc"}), json!("b")]);
+    }
+
+    #[test]
+    fn a_bad_body_names_its_fault() {
+        for (body, fault) in [
+            (json!({"highlight": {}}), "[highlight]"),
+            (json!({"explain": true}), "[explain]"),
+            (json!({"size": -1}), "[size]"),
+            (json!({"from": 9991}), "[10001]"),
+            (json!({"from": u64::MAX}), "too large"),
+            (json!({"from": 1, "search_after": [1]}), "[from]"),
+            (json!({"aggs": {}, "aggregations": {}}), "[aggregations]"),
+            (json!({"pit": {"id": "0".repeat(32)}}), "[indices]"),
+        ] {
+            assert!(parse(body, "").err().expect(fault).reason.contains(fault), "{fault}");
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! Searches: `_search`, `_count` and `_msearch`.
+//!
+//! A search is read in two steps. [`SearchBody`] checks all that does not depend on the index. The rest has to wait
+//! for the epoch, which decides the mapping, and becomes a [`Plan`].
+
+mod aggregations;
+mod answer;
+mod body;
+#[cfg(test)]
+mod fixture;
+mod minimum_should_match;
+mod query;
+mod sort;
+
+use crate::failure::{Failure, Result, own_fault};
+use crate::json::{self, Object};
+use crate::reply::{Reply, emit, separated};
+use crate::request::Request;
+use crate::{in_proportion_to, indexes};
+use answer::Answer;
+use body::{Plan, SearchBody};
+use epochal_gateway::{PinUse, Read, Reader};
+use epochal_model::{Error, ErrorKind, Index, Search};
+use futures::{StreamExt, TryStreamExt, stream};
+use std::sync::Arc;
+
+const MAX_SEARCHES: usize = 1024;
+/// How many searches of one `_msearch` run at once.
+const CONCURRENT_SEARCHES: usize = 8;
+
+pub async fn search(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
+    let body = SearchBody::parse(request.object("search")?, index, &mut request.params)?;
+    let typed_keys = take_common_params(&mut request)?;
+    Ok(Reply::of_read(read_one(&mut request, &body).await?, |answer, snapshot| {
+        let mut out = vec![b'{'];
+        answer.write_members(&mut out, &body, request.deadline.took_ms(), typed_keys);
+        emit!(&mut out, snapshot, "}");
+        Reply::new(200, out)
+    }))
+}
+
+pub async fn count(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
+    let body = SearchBody::parse_count(request.object("count")?, index)?;
+    Ok(Reply::of_read(read_one(&mut request, &body).await?, |answer, snapshot| {
+        let mut out = vec![b'{'];
+        answer.write_count(&mut out);
+        emit!(&mut out, snapshot, "}");
+        Reply::new(200, out)
+    }))
+}
+
+async fn read_one(request: &mut Request<'_>, body: &SearchBody) -> Result<Read<Result<Answer>>> {
+    if let Some(timeout) = body.timeout {
+        request.deadline.set(timeout);
+    }
+    let options = request.read_options(body.pit())?;
+    request.params.finish()?;
+    Ok(request.gateway.read(options, |reader| async move { own_fault(run(&reader, body).await) }).await?)
+}
+
+pub async fn multi_search(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
+    json::check_size(&request.body)?;
+    let bodies = &in_proportion_to(request.body.len() * 10, || parse_searches(&request.body, index))?;
+    let typed_keys = take_common_params(&mut request)?;
+    request.params.ignore(&["max_concurrent_searches"]);
+    if let Some(timeout) = bodies.iter().filter_map(|body| body.timeout).min() {
+        request.deadline.set(timeout);
+    }
+    let options = request.read_options(bodies[0].pit())?;
+    request.params.finish()?;
+
+    let run_all = |reader: Reader| async move {
+        let searches: Vec<_> = bodies.iter().map(|body| async { own_fault(run(&reader, body).await) }).collect();
+        Ok::<_, Error>(Ok(stream::iter(searches).buffered(CONCURRENT_SEARCHES).try_collect::<Vec<_>>().await?))
+    };
+    Ok(Reply::of_read(request.gateway.read(options, run_all).await?, |answers, snapshot| {
+        let (mut out, took_ms) = (Vec::new(), request.deadline.took_ms());
+        emit!(&mut out, r#"{"took":"#, took_ms, r#","responses":["#);
+        separated(&mut out, answers.iter().zip(bodies), |out, (answer, body)| {
+            out.push(b'{');
+            match answer {
+                Ok(answer) => answer.write_members(out, body, took_ms, typed_keys),
+                Err(failure) => failure.write_error(out),
+            }
+            emit!(out, snapshot, r#","status":"#, answer.as_ref().map_or_else(|failure| failure.status, |_| 200), "}");
+        });
+        emit!(&mut out, "]", snapshot, "}");
+        Reply::new(200, out)
+    }))
+}
+
+/// Ways to say how OpenSearch should go about a search. Scores are always global here, and results never partial.
+const HARMLESS_OPTIONS: &[&str] = &[
+    "allow_partial_search_results",
+    "batched_reduce_size",
+    "ccs_minimize_roundtrips",
+    "max_concurrent_shard_requests",
+    "pre_filter_shard_size",
+    "preference",
+    "request_cache",
+    "search_type",
+];
+
+/// Returns `typed_keys`.
+fn take_common_params(request: &mut Request<'_>) -> Result<bool> {
+    request.params.ignore(HARMLESS_OPTIONS);
+    request.params.allow("rest_total_hits_as_int", &["false"])?;
+    Ok(request.params.flag("typed_keys")?.unwrap_or(false))
+}
+
+/// At least one, and all under the same point in time or under none.
+fn parse_searches(text: &[u8], default_index: Option<&str>) -> Result<Vec<SearchBody>> {
+    let object = |name, line: &[u8]| match line {
+        [] => Ok(Object::empty(name)),
+        line => Object::new(name, json::parse(line)?),
+    };
+    let mut bodies = Vec::new();
+    let mut lines = json::lines("msearch", text)?;
+    while let Some((number, header_line)) = lines.next() {
+        let line = match lines.next() {
+            Some((_, line)) if !(header_line.is_empty() && line.is_empty()) => line,
+            _ if header_line.is_empty() => continue,
+            _ => return Err(Failure::illegal(format!("the header on line [{number}] has no search after it"))),
+        };
+        if bodies.len() == MAX_SEARCHES {
+            return Err(Failure::illegal(format!("[msearch] is limited to {MAX_SEARCHES} searches")));
+        }
+        let mut header = object("msearch header", header_line)?;
+        let index = header.read("index", json::strings)?.map(|names| names.join(",")).filter(|name| !name.is_empty());
+        header.ignore(HARMLESS_OPTIONS);
+        header.finish()?;
+        let index = index.as_deref().map(indexes::single).transpose()?.or(default_index);
+        bodies.push(SearchBody::parse_without_url(object("search", line)?, index)?);
+    }
+    let pin = |body: &SearchBody| body.pit().map(|pit| pit.pin);
+    let first = pin(bodies.first().ok_or_else(|| Failure::invalid("no requests added"))?);
+    if bodies.iter().any(|body| pin(body) != first) {
+        return Err(Failure::illegal(
+            "the searches of one [msearch] share an epoch, so all need the same [pit] or none",
+        ));
+    }
+    Ok(bodies)
+}
+
+/// What a search looks in.
+enum Target {
+    Index(String),
+    Pit(PinUse),
+}
+
+impl Target {
+    fn resolve(&self, reader: &Reader) -> Result<Arc<Index>> {
+        match self {
+            Target::Index(name) => indexes::find(reader, name),
+            Target::Pit(_) => {
+                Ok(reader.pinned_index().ok_or_else(|| ErrorKind::PinMissing.because("the point in time has ended"))?)
+            }
+        }
+    }
+}
+
+async fn run(reader: &Reader, body: &SearchBody) -> Result<Answer> {
+    let index = body.target.resolve(reader)?;
+    let Plan { search, order, aggregations } = body.plan(&index.schema)?;
+    let mut found = reader.search(&index, &search).await?;
+    aggregations::check_size(&found.aggregations)?;
+    if body.track_scores && found.max_score.is_none() && !found.hits.is_empty() {
+        // The best match need not be on a page that is sorted by something else.
+        let (sort, aggregations) = (vec![sort::BEST_FIRST], Vec::new());
+        let best = Search { query: search.query, sort, after: None, from: 0, size: 1, count_up_to: 0, aggregations };
+        found.max_score = reader.search(&index, &best).await?.max_score;
+    }
+    let documents =
+        if found.hits.is_empty() { Vec::new() } else { reader.fetch(&index, &found.hits, &body.source).await? };
+    Ok(Answer { index, order, aggregations, found, documents })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn indexes(text: &str) -> Result<Vec<String>> {
+        let name = |body: SearchBody| match body.target {
+            Target::Index(name) => name,
+            Target::Pit(_) => "pit".into(),
+        };
+        Ok(parse_searches(text.as_bytes(), Some("a"))?.into_iter().map(name).collect())
+    }
+
+    #[test]
+    fn a_header_may_be_blank_or_name_another_index() {
+        assert_eq!(indexes("\n{}\n{\"index\":[\"b\"]}\n{}\n{}\n{}\n\n").unwrap(), ["a", "b", "a"]);
+    }
+
+    #[test]
+    fn a_bad_msearch_names_its_fault() {
+        for (text, fault) in [
+            ("", "no requests"),
+            ("{}\n", "no search after it"),
+            ("{\"routing\":\"r\"}\n{}\n", "[routing]"),
+            ("{\"index\":[\"a\",\"b\"]}\n{}\n", "several indexes"),
+        ] {
+            assert!(indexes(text).unwrap_err().reason.contains(fault), "{text}");
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! The queries that look at a field. One that is not mapped matches nothing.
+
+use super::{Compiler, MAX_CLAUSES, require_optional};
+use crate::failure::{Failure, Result};
+use crate::in_proportion_to;
+use crate::json::{self, Object};
+use epochal_model::{Bool, Error, Field, FieldId, FieldKind, Query};
+use epochal_source::{parse_keyword, parse_range, parse_term, words};
+use serde_json::Value as Json;
+use std::ops::{Bound, RangeInclusive};
+
+const MAX_TERMS: usize = 65_536;
+/// OpenSearch can search these, so to treat them as unmapped would give another answer.
+const METADATA_FIELDS: &[&str] = &["_field_names", "_ignored", "_index", "_routing", "_seq_no", "_source", "_version"];
+/// Options of `match` that matter only with `fuzziness` or synonyms, which are refused.
+const IDLE_MATCH_OPTIONS: &[&str] =
+    &["auto_generate_synonyms_phrase_query", "fuzzy_transpositions", "max_expansions", "prefix_length"];
+
+/// What a field's name turns out to mean.
+#[derive(Clone, Copy)]
+enum Searched {
+    Unmapped,
+    Id,
+    Text(FieldId),
+    Keyword(FieldId),
+    Number(FieldId, FieldKind),
+}
+
+impl Compiler<'_> {
+    pub(super) fn term(&mut self, name: &str, options: &mut Object) -> Result<Query> {
+        options.allow("case_insensitive", false)?;
+        self.equal_to(name, self.look_up(name)?, &options.require("value")?)
+    }
+
+    pub(super) fn terms(&mut self, options: &mut Object) -> Result<Query> {
+        let (name, values) = std::mem::replace(options, Object::empty("terms")).only()?;
+        if values.is_object() {
+            return Err(Failure::malformed(format!("[terms] on [{name}] does not support a lookup; list the values")));
+        }
+        let values = limited("terms", json::array("terms", values)?)?;
+        let strings = distinct(values.iter().map(|value| text(&name, value)).collect::<Result<_>>()?);
+        Ok(match self.look_up(&name)? {
+            _ if values.is_empty() => Query::None,
+            Searched::Unmapped => Query::None,
+            Searched::Id => Query::Ids(strings),
+            Searched::Text(field) | Searched::Keyword(field) => Query::Terms(field, strings),
+            Searched::Number(field, kind) => {
+                let ranges = values.iter().filter_map(|value| parse_term(kind, value).transpose());
+                let ranges = ranges.collect::<std::result::Result<Vec<_>, _>>().map_err(unfit(&name))?;
+                // A date without a time stands for its whole day.
+                let (points, spans): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|it| it.start() == it.end());
+                let points = distinct(points.iter().map(|point| *point.start()).collect());
+                let points = (!points.is_empty()).then_some(Query::Numbers(field, points));
+                self.any_of(spans.into_iter().map(|span| between(field, span)).chain(points).collect())?
+            }
+        })
+    }
+
+    pub(super) fn ids(&mut self, options: &mut Object) -> Result<Query> {
+        let ids = limited("ids", options.read("values", json::strings)?.unwrap_or_default())?;
+        Ok(if ids.is_empty() { Query::None } else { Query::Ids(distinct(ids)) })
+    }
+
+    /// The `match` query.
+    pub(super) fn full_text(&mut self, name: &str, options: &mut Object) -> Result<Query> {
+        let value = options.require("query")?;
+        let needs_all = options.choice("operator", &[("or", false), ("and", true)])?.unwrap_or(false);
+        let rule = options.read("minimum_should_match", json::string)?;
+        let wordless_matches = options.choice("zero_terms_query", &[("none", false), ("all", true)])?.unwrap_or(false);
+        options.allow("lenient", false)?;
+        options.ignore(IDLE_MATCH_OPTIONS);
+        let field = match self.look_up(name)? {
+            Searched::Text(field) => field,
+            other => return self.equal_to(name, other, &value),
+        };
+
+        let (text, mut terms) = (text(name, &value)?, Vec::new());
+        in_proportion_to(text.len() * 10, || {
+            words(&text, |word| {
+                if terms.len() <= MAX_CLAUSES {
+                    terms.push(Query::Term(field, word.to_owned()));
+                }
+            });
+        });
+        self.add_clauses(terms.len())?;
+        match terms.len() {
+            0 => Ok(if wordless_matches { Query::All } else { Query::None }),
+            1 => Ok(terms.remove(0)),
+            _ if needs_all => require_optional(Bool { must: terms, ..Bool::default() }, rule.as_deref()),
+            _ => require_optional(Bool { should: terms, ..Bool::default() }, rule.as_deref()),
+        }
+    }
+
+    pub(super) fn range(&mut self, name: &str, options: &mut Object) -> Result<Query> {
+        let lower = bound(options, ["gte", "gt", "from", "include_lower"])?;
+        let upper = bound(options, ["lte", "lt", "to", "include_upper"])?;
+        Ok(match self.look_up(name)? {
+            Searched::Unmapped => Query::None,
+            Searched::Id => return Err(Failure::against_mapping("[range] is not supported on [_id]")),
+            Searched::Text(field) | Searched::Keyword(field) => {
+                let as_text = |bound: &Bound<Json>| match bound {
+                    Bound::Included(value) => text(name, value).map(Bound::Included),
+                    Bound::Excluded(value) => text(name, value).map(Bound::Excluded),
+                    Bound::Unbounded => Ok(Bound::Unbounded),
+                };
+                match (as_text(&lower)?, as_text(&upper)?) {
+                    (Bound::Unbounded, Bound::Unbounded) => Query::Exists(field),
+                    (lower, upper) => Query::TermRange(field, lower, upper),
+                }
+            }
+            Searched::Number(field, kind) => {
+                let range = parse_range(kind, lower.as_ref(), upper.as_ref()).map_err(unfit(name))?;
+                range.map_or(Query::None, |range| between(field, range))
+            }
+        })
+    }
+
+    /// An object exists if any field inside it does.
+    pub(super) fn exists(&mut self, options: &mut Object) -> Result<Query> {
+        let name = json::string("field", options.require("field")?)?;
+        if name == "_id" {
+            return Ok(Query::All);
+        }
+        if name.contains('*') || METADATA_FIELDS.contains(&name.as_str()) {
+            return Err(Failure::against_mapping(format!("[exists] is not supported on [{name}]; name one field")));
+        }
+        let is_meant = |field: &Field| match self.schema.find(&name) {
+            Some(_) => field.name == name,
+            None => field.name.strip_prefix(&name).is_some_and(|rest| rest.starts_with('.')),
+        };
+        let fields = self.schema.iter().filter(|(_, field)| is_searchable(field) && is_meant(field));
+        self.any_of(fields.map(|(field, _)| Query::Exists(field)).collect())
+    }
+
+    fn equal_to(&self, name: &str, searched: Searched, value: &Json) -> Result<Query> {
+        let text = text(name, value)?;
+        Ok(match searched {
+            Searched::Unmapped => Query::None,
+            Searched::Id => Query::Ids(vec![text]),
+            Searched::Text(field) => Query::Term(field, text),
+            // OpenSearch 3.9 gives every match of a keyword the same score.
+            Searched::Keyword(field) => self.constant(Query::Term(field, text)),
+            Searched::Number(field, kind) => match parse_term(kind, value).map_err(unfit(name))? {
+                None => Query::None,
+                Some(point) if point.start() == point.end() => Query::Numbers(field, vec![*point.start()]),
+                Some(span) => between(field, span),
+            },
+        })
+    }
+
+    /// Joins queries that each score 1 into one that does.
+    fn any_of(&mut self, mut queries: Vec<Query>) -> Result<Query> {
+        self.add_clauses(queries.len())?;
+        Ok(match queries.len() {
+            0 => Query::None,
+            1 => queries.remove(0),
+            _ => self.constant(Query::Bool(Bool { should: queries, minimum_should_match: 1, ..Bool::default() })),
+        })
+    }
+
+    fn look_up(&self, name: &str) -> Result<Searched> {
+        let refuse = |why| Err(Failure::against_mapping(format!("Cannot search on field [{name}] since {why}")));
+        match self.schema.find(name) {
+            None if name == "_id" => Ok(Searched::Id),
+            None if METADATA_FIELDS.contains(&name) => refuse("of the metadata fields only [_id] is supported"),
+            None => Ok(Searched::Unmapped),
+            Some((_, field)) if !is_searchable(field) => refuse("it is not indexed, and has no doc_values"),
+            Some((id, field)) => Ok(match field.kind {
+                FieldKind::Text => Searched::Text(id),
+                FieldKind::Keyword => Searched::Keyword(id),
+                kind => Searched::Number(id, kind),
+            }),
+        }
+    }
+}
+
+/// One end of a range, in any one of its three spellings.
+fn bound(options: &mut Object, [closed, open, old, old_is_closed]: [&str; 4]) -> Result<Bound<Json>> {
+    let mut take = |key| options.take(key).filter(|value| !value.is_null());
+    let (closed_at, open_at, old_at) = (take(closed), take(open), take(old));
+    let is_closed = options.read(old_is_closed, json::flag)?;
+    match (closed_at, open_at, old_at, is_closed) {
+        (None, None, None, _) => Ok(Bound::Unbounded),
+        (Some(at), None, None, None | Some(true)) | (None, None, Some(at), None | Some(true)) => {
+            Ok(Bound::Included(at))
+        }
+        (None, Some(at), None, None | Some(false)) | (None, None, Some(at), Some(false)) => Ok(Bound::Excluded(at)),
+        _ => Err(Failure::malformed(format!("[range] takes only one of [{closed}], [{open}] and [{old}]"))),
+    }
+}
+
+fn is_searchable(field: &Field) -> bool {
+    field.indexed || field.doc_values
+}
+
+fn between(field: FieldId, range: RangeInclusive<i64>) -> Query {
+    Query::NumberRange(field, *range.start(), *range.end())
+}
+
+fn text(field: &str, value: &Json) -> Result<String> {
+    let text = parse_keyword(value).map_err(|error| Failure::malformed(format!("field [{field}]: {error}")))?;
+    Ok(text.into_owned())
+}
+
+fn unfit(field: &str) -> impl Fn(Error) -> Failure {
+    move |error| Failure::against_mapping(format!("failed to create query on field [{field}]: {error}"))
+}
+
+fn limited<T>(query: &str, values: Vec<T>) -> Result<Vec<T>> {
+    if values.len() > MAX_TERMS {
+        return Err(Failure::against_mapping(format!(
+            "[{query}] is limited to {MAX_TERMS} values, not {}",
+            values.len()
+        )));
+    }
+    Ok(values)
+}
+
+fn distinct<T: Ord>(mut values: Vec<T>) -> Vec<T> {
+    values.sort_unstable();
+    values.dedup();
+    values
+}

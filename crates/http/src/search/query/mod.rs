@@ -1,0 +1,146 @@
+//! The query DSL. Every default of OpenSearch's is spelled out here, as the engine's [`Query`] has none.
+
+mod leaves;
+#[cfg(test)]
+mod tests;
+
+use super::minimum_should_match;
+use crate::failure::{Failure, Result};
+use crate::json::{self, Object};
+use epochal_model::{Bool, Query, Schema};
+use serde_json::Value as Json;
+
+const MAX_DEPTH: usize = 30;
+const MAX_CLAUSES: usize = 1024;
+
+pub fn compile(schema: &Schema, query: Json) -> Result<Query> {
+    Compiler { schema, depth: 0, clauses: 0, scoring: true }.query(query)
+}
+
+struct Compiler<'a> {
+    schema: &'a Schema,
+    depth: usize,
+    /// The leaves so far.
+    clauses: usize,
+    /// False inside a filter, where whatever only shapes the score is left out.
+    scoring: bool,
+}
+
+impl Compiler<'_> {
+    fn query(&mut self, json: Json) -> Result<Query> {
+        if self.depth > MAX_DEPTH {
+            return Err(Failure::illegal(format!("the query is nested too deeply: the limit is {MAX_DEPTH} levels")));
+        }
+        let (kind, body) = Object::new("query", json)?.only()?;
+        let clauses_before = self.clauses;
+        self.depth += 1;
+        let query = match kind.as_str() {
+            "bool" => self.with_options(Object::new("bool", body)?, Self::bool),
+            "constant_score" => self.with_options(Object::new("constant_score", body)?, Self::constant_score),
+            "match_all" => self.with_options(Object::new("match_all", body)?, |_, _| Ok(Query::All)),
+            "match_none" => self.with_options(Object::new("match_none", body)?, |_, _| Ok(Query::None)),
+            "exists" => self.with_options(Object::new("exists", body)?, Self::exists),
+            "ids" => self.with_options(Object::new("ids", body)?, Self::ids),
+            "terms" => self.with_options(Object::new("terms", body)?, Self::terms),
+            "term" => self.on_field("term", Some("value"), body, Self::term),
+            "match" => self.on_field("match", Some("query"), body, Self::full_text),
+            "range" => self.on_field("range", None, body, Self::range),
+            _ => Err(Failure::malformed(format!("unknown query [{kind}]: it is not supported"))),
+        }?;
+        self.depth -= 1;
+        self.add_clauses(usize::from(self.clauses == clauses_before))?;
+        Ok(query)
+    }
+
+    /// Applies the `boost` that any query may have, and refuses the options that `build` leaves.
+    fn with_options(
+        &mut self,
+        mut options: Object,
+        build: impl FnOnce(&mut Self, &mut Object) -> Result<Query>,
+    ) -> Result<Query> {
+        let boost = options.read("boost", boost)?.unwrap_or(1.0);
+        let query = build(self, &mut options)?;
+        options.finish()?;
+        Ok(if self.scoring && boost != 1.0 { Query::Boost(Box::new(query), boost) } else { query })
+    }
+
+    /// Reads `{field: {options}}`, or `{field: value}` as short for the one option named by `shorthand`.
+    fn on_field(
+        &mut self,
+        kind: &'static str,
+        shorthand: Option<&str>,
+        body: Json,
+        build: impl FnOnce(&mut Self, &str, &mut Object) -> Result<Query>,
+    ) -> Result<Query> {
+        let (field, value) = Object::new(kind, body)?.only()?;
+        let options = match shorthand {
+            Some(key) => Object::or_shorthand(kind, key, value)?,
+            None => Object::new(kind, value)?,
+        };
+        self.with_options(options, |compiler, options| build(compiler, &field, options))
+    }
+
+    fn bool(&mut self, options: &mut Object) -> Result<Query> {
+        let mut clauses = |key, scoring| match options.take(key) {
+            None | Some(Json::Null) => Ok(Vec::new()),
+            Some(queries) => json::one_or_many(queries).into_iter().map(|query| self.inner(query, scoring)).collect(),
+        };
+        let bool = Bool {
+            must: clauses("must", true)?,
+            filter: clauses("filter", false)?,
+            should: clauses("should", true)?,
+            must_not: clauses("must_not", false)?,
+            minimum_should_match: 0,
+        };
+        let rule = options.read("minimum_should_match", json::string)?;
+        options.allow("adjust_pure_negative", true)?;
+        if bool == Bool::default() {
+            return Ok(Query::All);
+        }
+        require_optional(bool, rule.as_deref())
+    }
+
+    fn constant_score(&mut self, options: &mut Object) -> Result<Query> {
+        let filter = self.inner(options.require("filter")?, false)?;
+        Ok(self.constant(filter))
+    }
+
+    fn inner(&mut self, json: Json, scoring: bool) -> Result<Query> {
+        let outer = self.scoring;
+        self.scoring &= scoring;
+        let query = self.query(json);
+        self.scoring = outer;
+        query
+    }
+
+    fn constant(&self, query: Query) -> Query {
+        if self.scoring { Query::Constant(Box::new(query)) } else { query }
+    }
+
+    fn add_clauses(&mut self, count: usize) -> Result<()> {
+        self.clauses += count;
+        if self.clauses > MAX_CLAUSES {
+            let reason = format!("the query has too many clauses: maxClauseCount is set to {MAX_CLAUSES}");
+            return Err(Failure::bad_request("too_many_clauses", reason).in_search_phase());
+        }
+        Ok(())
+    }
+}
+
+/// Settles how many of the `should` clauses must match. If nothing else is required, at least one must.
+fn require_optional(bool: Bool, rule: Option<&str>) -> Result<Query> {
+    let by_rule = rule.map_or(Ok(0), |rule| minimum_should_match::required(rule, bool.should.len()))?;
+    let only_optional = bool.must.is_empty() && bool.filter.is_empty() && !bool.should.is_empty();
+    let minimum_should_match = by_rule.max(usize::from(only_optional));
+    Ok(if minimum_should_match > bool.should.len() {
+        Query::None
+    } else {
+        Query::Bool(Bool { minimum_should_match, ..bool })
+    })
+}
+
+fn boost(name: &str, json: Json) -> Result<f32> {
+    let boost = json.as_f64().or_else(|| json.as_str()?.parse().ok()).map(|boost| boost as f32);
+    let boost = boost.filter(|boost| boost.is_finite() && boost.is_sign_positive());
+    boost.ok_or_else(|| json::expected(name, "a finite number that is not negative", &json))
+}

@@ -1,0 +1,120 @@
+use super::*;
+use crate::search::fixture::{field, schema};
+use serde_json::json;
+use std::ops::Bound;
+
+fn compiled(query: Json) -> Query {
+    compile(&schema(), query).unwrap()
+}
+
+fn word(word: &str) -> Query {
+    Query::Term(field("title"), word.into())
+}
+
+fn any(should: Vec<Query>, minimum_should_match: usize) -> Query {
+    Query::Bool(Bool { should, minimum_should_match, ..Bool::default() })
+}
+
+#[test]
+fn match_cuts_text_into_words_and_term_does_not() {
+    assert_eq!(compiled(json!({"match": {"title": "Oak!"}})), word("oak"));
+    assert_eq!(compiled(json!({"term": {"title": "Oak!"}})), word("Oak!"));
+    assert_eq!(compiled(json!({"match": {"title": "oak table"}})), any(vec![word("oak"), word("table")], 1));
+    assert_eq!(
+        compiled(json!({"match": {"title": {"query": "oak table", "operator": "AND"}}})),
+        Query::Bool(Bool { must: vec![word("oak"), word("table")], ..Bool::default() })
+    );
+    assert_eq!(
+        compiled(json!({"match": {"title": {"query": "a b c", "minimum_should_match": "-1"}}})),
+        any(vec![word("a"), word("b"), word("c")], 2)
+    );
+    assert_eq!(compiled(json!({"match": {"title": "?"}})), Query::None);
+    assert_eq!(compiled(json!({"match": {"title": {"query": "?", "zero_terms_query": "all"}}})), Query::All);
+}
+
+#[test]
+fn bool_has_opensearchs_defaults() {
+    let (oak, oaks) = (json!({"term": {"title": "oak"}}), || vec![word("oak")]);
+    assert_eq!(compiled(json!({"bool": {"minimum_should_match": 1}})), Query::All);
+    assert_eq!(compiled(json!({"bool": {"should": oak, "minimum_should_match": 0}})), any(oaks(), 1));
+    assert_eq!(compiled(json!({"bool": {"should": oak, "minimum_should_match": 2}})), Query::None);
+    assert_eq!(compiled(json!({"bool": {"must_not": oak}})), Query::Bool(Bool { must_not: oaks(), ..Bool::default() }));
+    assert_eq!(
+        compiled(json!({"bool": {"filter": [oak], "should": [oak]}})),
+        Query::Bool(Bool { filter: oaks(), should: oaks(), ..Bool::default() })
+    );
+}
+
+#[test]
+fn what_shapes_a_score_is_left_out_of_filters() {
+    let (boosted, sale) =
+        (json!({"term": {"tags": {"value": "sale", "boost": 2}}}), Query::Term(field("tags"), "sale".into()));
+    let constant = Query::Constant(Box::new(sale));
+    assert_eq!(compiled(boosted.clone()), Query::Boost(Box::new(constant.clone()), 2.0));
+    assert_eq!(compiled(json!({"constant_score": {"filter": boosted}})), constant);
+}
+
+#[test]
+fn values_are_read_by_their_fields_type() {
+    let price = field("price");
+    assert_eq!(compiled(json!({"match": {"price": "7"}})), Query::Numbers(price, vec![7]));
+    assert_eq!(compiled(json!({"terms": {"price": [9, 1.5, 7, 9]}})), Query::Numbers(price, vec![7, 9]));
+    assert_eq!(compiled(json!({"range": {"price": {"gt": 1, "lte": 5}}})), Query::NumberRange(price, 2, 5));
+    assert_eq!(
+        compiled(json!({"range": {"price": {"from": 1, "to": 5, "include_upper": false}}})),
+        Query::NumberRange(price, 1, 4)
+    );
+    assert_eq!(
+        compiled(json!({"range": {"tags": {"gte": "a", "lt": null}}})),
+        Query::TermRange(field("tags"), Bound::Included("a".into()), Bound::Unbounded)
+    );
+    assert_eq!(compiled(json!({"terms": {"_id": [2, "1"]}})), Query::Ids(vec!["1".into(), "2".into()]));
+}
+
+#[test]
+fn an_object_exists_if_a_field_in_it_does() {
+    let either = any(vec![Query::Exists(field("seller.city")), Query::Exists(field("seller.name"))], 1);
+    assert_eq!(compiled(json!({"exists": {"field": "seller"}})), Query::Constant(Box::new(either)));
+}
+
+#[test]
+fn an_unmapped_field_matches_nothing() {
+    for query in [
+        json!({"match": {"nothing": "a"}}),
+        json!({"term": {"nothing": "a"}}),
+        json!({"terms": {"nothing": ["a"]}}),
+        json!({"range": {"nothing": {"gt": 1}}}),
+        json!({"exists": {"field": "sell"}}),
+    ] {
+        assert_eq!(compiled(query), Query::None);
+    }
+}
+
+#[test]
+fn a_bad_query_names_its_fault() {
+    let nested = (0..=MAX_DEPTH).fold(json!({"match_all": {}}), |inner, _| json!({"bool": {"must": inner}}));
+    for (query, fault) in [
+        (json!({"fuzzy": {"title": "a"}}), "[fuzzy]"),
+        (json!({"match": {"title": {"query": "a", "fuzziness": 1}}}), "[fuzziness]"),
+        (json!({"match": {"title": "a", "tags": "b"}}), "[title, tags]"),
+        (json!({"match": {"title": {"query": "a", "operator": "xor"}}}), "xor"),
+        (json!({"term": {"tags": {"value": "a", "case_insensitive": true}}}), "[case_insensitive]"),
+        (json!({"term": {"tags": ["a"]}}), "[tags]"),
+        (json!({"term": {"price": "cheap"}}), "cheap"),
+        (json!({"term": {"rev": 1}}), "[rev]"),
+        (json!({"term": {"_index": "shop"}}), "[_index]"),
+        (json!({"terms": {"tags": {"index": "other"}}}), "lookup"),
+        (json!({"range": {"price": {"gt": 1, "gte": 2}}}), "[gte]"),
+        (json!({"range": {"listed": {"gt": 1, "time_zone": "+01:00"}}}), "[time_zone]"),
+        (json!({"match_all": {"boost": -1}}), "[boost]"),
+        (json!({"bool": {"_name": "a"}}), "[_name]"),
+        (json!({}), "exactly one key"),
+        (json!({"match": {"title": "a ".repeat(MAX_CLAUSES + 1)}}), "too many clauses"),
+        (json!({"bool": {"should": vec![json!({"bool": {}}); MAX_CLAUSES + 1]}}), "too many clauses"),
+        (nested, "nested too deeply"),
+    ] {
+        let reason = compile(&schema(), query).expect_err(fault).reason;
+        assert!(reason.contains(fault), "{reason}");
+    }
+    compiled(json!({"bool": {"must": {"match": {"title": "a ".repeat(MAX_CLAUSES)}}}}));
+}

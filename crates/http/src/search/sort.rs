@@ -1,0 +1,270 @@
+//! `sort`, the sort values of hits, and their way back in through `search_after`.
+
+use crate::failure::{Failure, Result};
+use crate::json::{self, Object};
+use crate::reply::{Quoted, emit, separated};
+use epochal_model::{Field, FieldKind, Hit, Schema, SortBy, SortKey, SortMode, Value, number};
+use epochal_source::{parse_keyword, parse_number, render_sort_value};
+use serde_json::Value as Json;
+
+const MAX_KEYS: usize = 32;
+pub const BEST_FIRST: SortKey = SortKey { by: SortBy::Score, descending: true, missing_first: false };
+const NEWEST_FIRST: SortKey = SortKey { by: SortBy::Seq, descending: true, missing_first: false };
+
+const DIRECTIONS: &[(&str, bool)] = &[("asc", false), ("desc", true)];
+const KINDS: &[(&str, FieldKind)] = &[
+    ("keyword", FieldKind::Keyword),
+    ("integer", FieldKind::Integer),
+    ("long", FieldKind::Long),
+    ("float", FieldKind::Float),
+    ("double", FieldKind::Double),
+    ("date", FieldKind::Date),
+    ("boolean", FieldKind::Boolean),
+];
+
+/// How the client asked for its hits to be ordered.
+pub struct Order {
+    /// Empty if it is by descending score alone, in which case hits show no sort values.
+    levels: Vec<Level>,
+    /// A last key that the client does not see: the score if it is to be shown, or else one where there would be none.
+    hidden: Option<SortKey>,
+}
+
+struct Level {
+    /// `None` for a field that is not mapped. Every hit lacks it, so the engine is not asked.
+    key: Option<SortKey>,
+    kind: FieldKind,
+    /// Whether a missing value sorts as if it were above all others.
+    missing_is_high: bool,
+}
+
+impl Order {
+    pub fn parse(schema: &Schema, sort: Vec<Json>, track_scores: bool) -> Result<Order> {
+        let mut levels = Vec::new();
+        for entry in sort {
+            match entry {
+                Json::String(name) => levels.push(Level::parse(schema, &name, Object::empty("sort"))?),
+                entry => {
+                    for (name, options) in json::members("sort", entry)? {
+                        levels.push(Level::parse(schema, &name, Object::or_shorthand("sort", "order", options)?)?);
+                    }
+                }
+            }
+        }
+        if levels.len() > MAX_KEYS {
+            return Err(Failure::illegal(format!("[sort] is limited to {MAX_KEYS} keys")));
+        }
+        if matches!(levels[..], [Level { key: Some(BEST_FIRST), .. }]) {
+            levels.clear();
+        }
+        let mut order = Order { levels, hidden: None };
+        if order.levels.is_empty() || (track_scores && order.place_of_score().is_none()) {
+            order.hidden = Some(BEST_FIRST);
+        } else if order.each_key().next().is_none() {
+            order.hidden = Some(NEWEST_FIRST);
+        }
+        Ok(order)
+    }
+
+    /// The engine's keys.
+    pub fn keys(&self) -> Vec<SortKey> {
+        self.each_key().cloned().collect()
+    }
+
+    fn each_key(&self) -> impl Iterator<Item = &SortKey> {
+        self.levels.iter().flat_map(|level| &level.key).chain(&self.hidden)
+    }
+
+    fn place_of_score(&self) -> Option<usize> {
+        self.each_key().position(|key| key.by == SortBy::Score)
+    }
+
+    /// Turns `search_after` into one value for each of the engine's keys.
+    pub fn after(&self, values: &[Json]) -> Result<Vec<Option<Value>>> {
+        let refuse = |reason| Err(Failure::illegal(reason).in_search_phase());
+        if self.levels.is_empty() {
+            return refuse("[search_after] needs a [sort] with more than the score, such as [_shard_doc]".into());
+        }
+        if values.len() != self.levels.len() {
+            return refuse(format!(
+                "[search_after] has {} value(s) but [sort] has {}",
+                values.len(),
+                self.levels.len()
+            ));
+        }
+        let mut after = Vec::new();
+        for (level, json) in self.levels.iter().zip(values) {
+            match (&level.key, level.parse_value(json)) {
+                (Some(_), Some(value)) => after.push(value),
+                (None, Some(None)) => {}
+                _ => return refuse(format!("[search_after] has [{json}], which its sort key cannot have")),
+            }
+        }
+        // A hidden key descends, and must not let through a hit that ties on all the others.
+        after.extend(self.hidden.as_ref().map(|key| match key.by {
+            SortBy::Score => Some(Value::Number(number::from_f64(-1.0))),
+            _ => Some(Value::Number(0)),
+        }));
+        Ok(after)
+    }
+
+    pub fn score(&self, hit: &Hit) -> Option<f32> {
+        match hit.sort[self.place_of_score()?] {
+            Some(Value::Number(score)) => Some(number::to_f64(score) as f32),
+            _ => None,
+        }
+    }
+
+    /// Writes `,"sort":[…]`, if hits show it.
+    pub fn write_values(&self, out: &mut Vec<u8>, hit: &Hit) {
+        if self.levels.is_empty() {
+            return;
+        }
+        let mut values = hit.sort.iter();
+        emit!(out, r#","sort":["#);
+        separated(out, &self.levels, |out, level| match level.key.as_ref().and_then(|_| values.next()?.as_ref()) {
+            Some(Value::Keyword(keyword)) => emit!(out, Quoted(keyword)),
+            Some(&Value::Number(number)) => emit!(out, Quoted(render_sort_value(level.kind, number))),
+            None => emit!(out, Quoted(level.stand_in().map(|number| render_sort_value(level.kind, number)))),
+        });
+        out.push(b']');
+    }
+}
+
+impl Level {
+    fn parse(schema: &Schema, name: &str, mut options: Object) -> Result<Level> {
+        let descending = options.choice("order", DIRECTIONS)?.unwrap_or(name == "_score");
+        let mut missing_first = false;
+        let (by, kind) = match name {
+            "_score" => (Some(SortBy::Score), FieldKind::Float),
+            "_doc" | "_shard_doc" => (Some(SortBy::Seq), FieldKind::Long),
+            "_id" | "_index" | "_seq_no" | "_script" | "_geo_distance" => {
+                return Err(Failure::illegal(format!(
+                    "sorting on [{name}] is not supported; [_shard_doc] breaks ties"
+                )));
+            }
+            _ => {
+                missing_first = options.choice("missing", &[("_last", false), ("_first", true)])?.unwrap_or(false);
+                let mode = options.choice("mode", &[("min", SortMode::Min), ("max", SortMode::Max)])?;
+                let mode = mode.unwrap_or(if descending { SortMode::Max } else { SortMode::Min });
+                match (schema.find(name), options.choice("unmapped_type", KINDS)?) {
+                    (Some((id, field)), _) => (Some(SortBy::Field(id, mode)), kind_with_doc_values(field)?),
+                    (None, Some(kind)) => (None, kind),
+                    (None, None) => {
+                        return Err(Failure::against_mapping(format!(
+                            "No mapping found for [{name}] in order to sort on"
+                        )));
+                    }
+                }
+            }
+        };
+        options.finish()?;
+        let key = by.map(|by| SortKey { by, descending, missing_first });
+        Ok(Level { key, kind, missing_is_high: descending == missing_first })
+    }
+
+    /// The number that OpenSearch shows for a missing value: the end of the type's range. A missing keyword is null.
+    fn stand_in(&self) -> Option<i64> {
+        let (low, high) = match self.kind {
+            FieldKind::Text | FieldKind::Keyword => return None,
+            FieldKind::Integer | FieldKind::Boolean => (i32::MIN.into(), i32::MAX.into()),
+            FieldKind::Long | FieldKind::Date => (i64::MIN, i64::MAX),
+            FieldKind::Float | FieldKind::Double => {
+                (number::from_f64(f64::NEG_INFINITY), number::from_f64(f64::INFINITY))
+            }
+        };
+        Some(if self.missing_is_high { high } else { low })
+    }
+
+    /// `None` if the value does not fit, and `Some(None)` if it stands for a missing one.
+    fn parse_value(&self, json: &Json) -> Option<Option<Value>> {
+        let can_be_missing = !matches!(self.key, Some(SortKey { by: SortBy::Score | SortBy::Seq, .. }));
+        let number = match self.kind {
+            _ if json.is_null() => return can_be_missing.then_some(None),
+            FieldKind::Keyword => return Some(Some(Value::Keyword(parse_keyword(json).ok()?.into_owned()))),
+            // The stand-ins are neither booleans nor dates.
+            FieldKind::Boolean | FieldKind::Date if json.is_i64() => json.as_i64()?,
+            kind => parse_number(kind, json).ok()??,
+        };
+        Some((!can_be_missing || Some(number) != self.stand_in()).then_some(Value::Number(number)))
+    }
+}
+
+/// The type of a field that is to be sorted or aggregated on.
+pub fn kind_with_doc_values(Field { name, kind, doc_values, .. }: &Field) -> Result<FieldKind> {
+    let why = match kind {
+        _ if *doc_values => return Ok(*kind),
+        FieldKind::Text => "it is text; use a keyword field",
+        _ => "it has no doc_values",
+    };
+    Err(Failure::illegal(format!("cannot sort or aggregate on [{name}]: {why}")).in_search_phase())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::search::fixture::{field, schema};
+    use epochal_model::Slot;
+    use serde_json::json;
+
+    fn order(sort: Json, track_scores: bool) -> Result<Order> {
+        Order::parse(&schema(), json::one_or_many(sort), track_scores)
+    }
+
+    /// Checks how a hit's values are shown, and that they come back as they were.
+    fn round_trip(sort: Json, values: Vec<Option<Value>>, shown: &str) {
+        let (order, mut out) = (order(sort, false).unwrap(), Vec::new());
+        order.write_values(&mut out, &Hit { seq: 1, slot: Slot(0), sort: values.clone() });
+        assert_eq!(String::from_utf8(out).unwrap(), format!(r#","sort":{shown}"#));
+        assert_eq!(order.after(&serde_json::from_str::<Vec<Json>>(shown).unwrap()).unwrap(), values);
+    }
+
+    #[test]
+    fn missing_values_are_shown_as_in_opensearch_and_come_back() {
+        let ascending = json!(["tags", "price", "weight", "listed"]);
+        round_trip(ascending, vec![None; 4], r#"[null,2147483647,"Infinity",9223372036854775807]"#);
+        let low = json!([{"price": {"missing": "_first"}}, {"weight": "desc", "listed": {"order": "desc"}}]);
+        round_trip(low, vec![None; 3], r#"[-2147483648,"-Infinity",-9223372036854775808]"#);
+        round_trip(
+            json!([{"nothing": {"unmapped_type": "keyword"}}, "_doc"]),
+            vec![Some(Value::Number(7))],
+            "[null,7]",
+        );
+    }
+
+    #[test]
+    fn floats_and_scores_come_back_exactly() {
+        let tenth = Some(Value::Number(number::from_f64(0.1f32.into())));
+        round_trip(json!(["_score", "weight"]), vec![tenth.clone(), tenth], "[0.1,0.1]");
+    }
+
+    #[test]
+    fn the_direction_chooses_among_several_values() {
+        let by = |sort| order(sort, false).unwrap().keys()[0].by;
+        assert_eq!(by(json!("price")), SortBy::Field(field("price"), SortMode::Min));
+        assert_eq!(by(json!({"price": "desc"})), SortBy::Field(field("price"), SortMode::Max));
+        assert_eq!(by(json!({"price": {"mode": "max"}})), SortBy::Field(field("price"), SortMode::Max));
+    }
+
+    #[test]
+    fn the_score_is_a_key_by_default_and_when_tracked() {
+        assert_eq!(order(json!([]), false).unwrap().keys(), [BEST_FIRST]);
+        assert_eq!(order(json!("_score"), true).unwrap().keys(), [BEST_FIRST]);
+        assert_eq!(order(json!("price"), true).unwrap().keys()[1], BEST_FIRST);
+    }
+
+    #[test]
+    fn a_bad_sort_names_its_fault() {
+        for (sort, fault) in [
+            (json!("title"), "text"),
+            (json!("seller.name"), "doc_values"),
+            (json!("nothing"), "[nothing]"),
+            (json!("_id"), "[_id]"),
+            (json!({"price": {"mode": "avg"}}), "avg"),
+            (json!({"price": {"missing": 0}}), "[missing]"),
+            (json!({"price": {"nested": {}}}), "[nested]"),
+        ] {
+            assert!(order(sort, false).err().expect(fault).reason.contains(fault), "{fault}");
+        }
+    }
+}

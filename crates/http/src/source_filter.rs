@@ -1,0 +1,62 @@
+//! The many spellings of `_source`.
+
+use crate::failure::{Failure, Result};
+use crate::json::{self, Object};
+use crate::params::Params;
+use epochal_model::SourceFilter;
+use serde_json::Value as Json;
+
+/// Each pattern is tried on each field of each hit.
+const MAX_PATTERNS: usize = 1024;
+
+pub fn from_json(name: &str, json: Json) -> Result<SourceFilter> {
+    match json {
+        Json::Bool(true) => Ok(SourceFilter::All),
+        Json::Bool(false) => Ok(SourceFilter::Nothing),
+        Json::Object(_) => {
+            let mut object = Object::new("_source", json)?;
+            let mut list = |plural, singular| match object.read(plural, json::strings)? {
+                Some(patterns) => Ok(patterns),
+                None => object.read(singular, json::strings).map(Option::unwrap_or_default),
+            };
+            let filter = paths(list("includes", "include")?, list("excludes", "exclude")?);
+            object.finish().and(filter)
+        }
+        patterns => paths(json::strings(name, patterns)?, Vec::new()),
+    }
+}
+
+/// `None` if the URL does not say.
+pub fn from_params(params: &mut Params<'_>) -> Result<Option<SourceFilter>> {
+    let given = ["_source", "_source_includes", "_source_excludes"].map(|name| params.take(name));
+    let split = |list: Option<&str>| list.unwrap_or_default().split_terminator(',').map(str::to_owned).collect();
+    match given.each_ref().map(Option::as_deref) {
+        [None, None, None] => Ok(None),
+        [Some("false"), ..] => Ok(Some(SourceFilter::Nothing)),
+        [Some("true"), includes, excludes] => paths(split(includes), split(excludes)).map(Some),
+        [source, includes, excludes] => paths(split(includes.or(source)), split(excludes)).map(Some),
+    }
+}
+
+fn paths(includes: Vec<String>, excludes: Vec<String>) -> Result<SourceFilter> {
+    match includes.len() + excludes.len() {
+        0 => Ok(SourceFilter::All),
+        1..=MAX_PATTERNS => Ok(SourceFilter::Paths { includes, excludes }),
+        _ => Err(Failure::illegal(format!("[_source] is limited to {MAX_PATTERNS} patterns"))),
+    }
+}
+
+#[test]
+fn the_body_and_the_url_can_say_the_same() {
+    use serde_json::json;
+    for (body, url) in [
+        (json!(false), "_source=false"),
+        (json!([]), "_source=true"),
+        (json!("a"), "_source=a"),
+        (json!(["a", "b.*"]), "_source_includes=a,b.*"),
+        (json!({"include": "a", "excludes": ["a.b"]}), "_source=a&_source_excludes=a.b"),
+    ] {
+        assert_eq!(from_json("_source", body).ok(), from_params(&mut Params::parse(url).unwrap()).unwrap(), "{url}");
+    }
+    assert!(from_json("_source", json!({"only": "a"})).unwrap_err().reason.contains("[only]"));
+}

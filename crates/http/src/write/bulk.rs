@@ -1,0 +1,135 @@
+//! Cuts a `_bulk` body into writes. Documents stay slices of the body: the partitions parse them.
+
+use super::item::{Item, Verb};
+use crate::failure::{Failure, Result};
+use crate::json;
+use bytes::Bytes;
+use epochal_model::Write;
+use serde::Deserialize;
+use serde_json::Value as Json;
+
+/// Far more than the longest id and index name take, even with every character escaped.
+const MAX_ACTION_BYTES: usize = 16 << 10;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum ActionLine {
+    Index(Metadata),
+    Create(Metadata),
+    Update(Metadata),
+    Delete(Metadata),
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Metadata {
+    #[serde(rename = "_index")]
+    index: Option<String>,
+    #[serde(rename = "_id")]
+    id: Option<Json>,
+    if_seq_no: Option<u64>,
+    if_primary_term: Option<u64>,
+    #[serde(rename = "retry_on_conflict")]
+    _retries: Option<u64>,
+}
+
+/// The verb and the index of each write, which its result repeats. They are kept as runs of equals.
+#[derive(Default)]
+pub struct Labels {
+    verbs: Vec<Verb>,
+    indexes: Vec<(String, usize)>,
+}
+
+impl Labels {
+    fn push(&mut self, item: &Item) {
+        self.verbs.push(item.verb);
+        match self.indexes.last_mut() {
+            Some((index, count)) if *index == item.index => *count += 1,
+            _ => self.indexes.push((item.index.clone(), 1)),
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Verb, &str)> {
+        let indexes = self.indexes.iter().flat_map(|(index, count)| std::iter::repeat_n(index.as_str(), *count));
+        self.verbs.iter().copied().zip(indexes)
+    }
+}
+
+/// As in OpenSearch, a fault in an action or in an update's wrapper fails the whole request.
+pub fn parse(body: &Bytes, default_index: Option<&str>) -> Result<(Vec<Write>, Labels)> {
+    let (mut writes, mut labels) = (Vec::new(), Labels::default());
+    let mut lines = json::lines("bulk", body)?;
+    while let Some((number, line)) = lines.find(|(_, line)| !line.is_empty()) {
+        let write = parse_action(line, default_index).and_then(|item| {
+            labels.push(&item);
+            let source = match item.verb {
+                Verb::Delete => &[],
+                _ => lines.next().ok_or_else(|| Failure::illegal("the action has no document after it"))?.1,
+            };
+            item.into_write(body.slice_ref(source))
+        });
+        writes.push(write.map_err(|it| Failure::bad_request(it.name, format!("line [{number}]: {}", it.reason)))?);
+    }
+    Ok((writes, labels))
+}
+
+fn parse_action(line: &[u8], default_index: Option<&str>) -> Result<Item> {
+    if line.len() > MAX_ACTION_BYTES {
+        return Err(Failure::illegal(format!("Malformed action/metadata line: over {MAX_ACTION_BYTES} bytes long")));
+    }
+    let malformed = |error| Failure::illegal(format!("Malformed action/metadata line: {error}"));
+    let (verb, metadata) = match serde_json::from_slice(line).map_err(malformed)? {
+        ActionLine::Index(metadata) => (Verb::Index, metadata),
+        ActionLine::Create(metadata) => (Verb::Create, metadata),
+        ActionLine::Update(metadata) => (Verb::Update, metadata),
+        ActionLine::Delete(metadata) => (Verb::Delete, metadata),
+    };
+    let Metadata { index, id, if_seq_no, if_primary_term, .. } = metadata;
+    let index =
+        index.or_else(|| default_index.map(str::to_owned)).ok_or_else(|| Failure::invalid("index is missing"))?;
+    Ok(Item { verb, index, id: id.map(|id| json::string("_id", id)).transpose()?, if_seq_no, if_primary_term })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use epochal_model::Action;
+
+    #[test]
+    fn documents_are_passed_on_unread() {
+        let lines = [
+            r#"{"index":{}}"#,
+            "not json\r",
+            "",
+            r#"{"delete":{"_id":7,"_index":"b"}}"#,
+            r#"{"create":{"_id":"x"}}"#,
+            "",
+        ];
+        let body = lines.join("\n") + "\n";
+        let (writes, labels) = parse(&body.into(), Some("a")).unwrap();
+        let seen: Vec<_> = writes.iter().map(|write| (write.id.as_deref(), write.action.clone())).collect();
+        let expected = [
+            (None, Action::Index("not json".into())),
+            (Some("7"), Action::Delete),
+            (Some("x"), Action::Create(Bytes::new())),
+        ];
+        assert_eq!(seen, expected);
+        assert!(labels.iter().eq([(Verb::Index, "a"), (Verb::Delete, "b"), (Verb::Create, "a")]));
+    }
+
+    #[test]
+    fn a_bad_action_names_its_line_and_its_fault() {
+        for (action, fault) in [
+            (r#"{"upsert":{}}"#, "`upsert`"),
+            (r#"{"delete":{"_id":"1","routing":"r"}}"#, "`routing`"),
+            (r#"{"delete":{}}"#, "id is missing"),
+            (r#"{"delete":{"_id":""}}"#, "must not be empty"),
+            (r#"{"index":{}}"#, "no document"),
+            (r#"{"delete":{"_id":"1"},"index":{}}"#, "Malformed"),
+        ] {
+            let body = format!("{{\"index\":{{}}}}\n{{}}\n{action}\n");
+            let reason = parse(&body.into(), Some("a")).err().expect(action).reason;
+            assert!(reason.starts_with("line [3]") && reason.contains(fault), "{reason}");
+        }
+    }
+}

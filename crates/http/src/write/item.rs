@@ -1,0 +1,160 @@
+//! One write, whether a URL or a line of a `_bulk` describes it.
+
+use crate::PRIMARY_TERM;
+use crate::failure::{Failure, Result};
+use bytes::Bytes;
+use epochal_model::{Action, Seq, Update, Write};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+const MAX_ID_BYTES: usize = 512;
+/// No version is ever given this number.
+const NO_SUCH_SEQ: Seq = i64::MAX as Seq;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Verb {
+    Index,
+    Create,
+    Update,
+    Delete,
+}
+
+impl Verb {
+    pub fn name(self) -> &'static str {
+        match self {
+            Verb::Index => "index",
+            Verb::Create => "create",
+            Verb::Update => "update",
+            Verb::Delete => "delete",
+        }
+    }
+
+    pub fn from_op_type(op_type: &str) -> Option<Verb> {
+        [Verb::Index, Verb::Create].into_iter().find(|verb| verb.name().eq_ignore_ascii_case(op_type))
+    }
+}
+
+/// All that is said about a write, apart from its body.
+pub struct Item {
+    pub verb: Verb,
+    pub index: String,
+    pub id: Option<String>,
+    pub if_seq_no: Option<u64>,
+    pub if_primary_term: Option<u64>,
+}
+
+impl Item {
+    pub fn into_write(self, body: Bytes) -> Result<Write> {
+        let action = match self.verb {
+            Verb::Index => Action::Index(body),
+            Verb::Create => Action::Create(body),
+            Verb::Update => Action::Update(parse_update(&body)?),
+            Verb::Delete => Action::Delete,
+        };
+        let if_seq = match (self.if_seq_no, self.if_primary_term) {
+            (None, None) => None,
+            (Some(seq), Some(PRIMARY_TERM)) => Some(seq),
+            (Some(_), None | Some(0)) => return Err(Failure::invalid("if_seq_no is set, but if_primary_term is not")),
+            (None, Some(_)) => return Err(Failure::invalid("if_primary_term is set, but if_seq_no is not")),
+            // It goes through the log all the same, to conflict in an epoch like any other.
+            (Some(_), Some(_)) => Some(NO_SUCH_SEQ),
+        };
+        let conditional = if_seq.is_some();
+        let mistake = match (&action, self.id.as_deref()) {
+            (_, Some("")) => "if _id is specified it must not be empty",
+            (_, Some(id)) if id.len() > MAX_ID_BYTES => "id is too long, must be no longer than 512 bytes",
+            (Action::Update(_) | Action::Delete, None) => "id is missing",
+            (_, None) if conditional => "an id must be provided if if_seq_no is set",
+            (Action::Create(_), _) if conditional => "create operations do not support if_seq_no; use index instead",
+            (Action::Update(Update { upsert: Some(_), .. }), _) if conditional => {
+                "if_seq_no can not be used with upsert"
+            }
+            _ => return Ok(Write { index: self.index, id: self.id, action, if_seq }),
+        };
+        Err(Failure::invalid(mistake))
+    }
+}
+
+/// The documents inside are only skipped over.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct UpdateBody<'a> {
+    #[serde(borrow)]
+    doc: Option<&'a RawValue>,
+    #[serde(borrow)]
+    upsert: Option<&'a RawValue>,
+    #[serde(borrow)]
+    script: Option<&'a RawValue>,
+    #[serde(borrow, rename = "_source")]
+    source: Option<&'a RawValue>,
+    doc_as_upsert: Option<bool>,
+    detect_noop: Option<bool>,
+}
+
+fn parse_update(body: &Bytes) -> Result<Update> {
+    let malformed = |reason: &dyn std::fmt::Display| {
+        Failure::bad_request("x_content_parse_exception", format!("the update is malformed: {reason}"))
+    };
+    // serde would also fill a struct from an array.
+    if !body.starts_with(b"{") {
+        return Err(malformed(&"it must be an object"));
+    }
+    let update: UpdateBody = serde_json::from_slice(body).map_err(|error| malformed(&error))?;
+    if update.script.is_some() {
+        return Err(Failure::illegal("[script] is not supported in an update; send the changed fields as [doc]"));
+    }
+    if update.source.is_some_and(|source| source.get() != "false") {
+        return Err(Failure::illegal("[_source] is not supported in an update; get the document afterwards"));
+    }
+    let object = |name, raw: &RawValue| match raw.get().as_bytes() {
+        object @ [b'{', ..] => Ok(body.slice_ref(object)),
+        _ => Err(malformed(&format_args!("[{name}] must be an object"))),
+    };
+    let patch = object("doc", update.doc.ok_or_else(|| Failure::invalid("script or doc is missing"))?)?;
+    let upsert = match update.doc_as_upsert {
+        Some(true) => Some(patch.clone()),
+        _ => update.upsert.map(|upsert| object("upsert", upsert)).transpose()?,
+    };
+    Ok(Update { patch, upsert, detect_noop: update.detect_noop.unwrap_or(true) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn update(body: &'static str) -> Result<Update> {
+        parse_update(&body.into())
+    }
+
+    #[test]
+    fn an_updates_documents_are_cut_out_as_they_are() {
+        let parsed = update(r#"{"doc": {"a": 1.10} , "upsert":{"b":2}, "detect_noop":false}"#).unwrap();
+        let expected = Update { patch: r#"{"a": 1.10}"#.into(), upsert: Some(r#"{"b":2}"#.into()), detect_noop: false };
+        assert_eq!(parsed, expected);
+        assert_eq!(update(r#"{"doc":{"a":1},"doc_as_upsert":true}"#).unwrap().upsert.unwrap(), r#"{"a":1}"#);
+    }
+
+    #[test]
+    fn a_bad_update_names_its_fault() {
+        for (body, fault) in [
+            (r#"{"script":"ctx._source.a++"}"#, "[script]"),
+            (r#"{"doc":{},"fields":[]}"#, "`fields`"),
+            (r#"{"doc":7}"#, "[doc]"),
+            (r#"{"upsert":{}}"#, "doc is missing"),
+            (r#"[{},null,null,null,null,null]"#, "an object"),
+        ] {
+            assert!(update(body).unwrap_err().reason.contains(fault), "{body}");
+        }
+    }
+
+    #[test]
+    fn another_primary_term_can_only_conflict() {
+        let condition = |if_seq_no, if_primary_term| {
+            let item = Item { verb: Verb::Delete, index: "a".into(), id: Some("1".into()), if_seq_no, if_primary_term };
+            item.into_write(Bytes::new()).map(|write| write.if_seq)
+        };
+        assert_eq!(condition(Some(7), Some(1)).unwrap(), Some(7));
+        assert_eq!(condition(Some(7), Some(2)).unwrap(), Some(NO_SUCH_SEQ));
+        assert!(condition(Some(7), None).is_err() && condition(None, Some(1)).is_err());
+    }
+}
