@@ -1,0 +1,144 @@
+//! The files of a cluster on one machine.
+//!
+//! ```text
+//! cluster.json        the nodes, for scripts and for later commands; it exists once the rest is complete
+//! founding            exists until the first start has succeeded
+//! lock                held while a command starts or stops nodes
+//! config/NAME.toml    for `epochal node --config`
+//! data/NAME/          the node's data and nothing else, so that an operator may empty or swap it
+//! logs/NAME.log
+//! run/NAME.pid
+//! ```
+
+use super::plan::Plan;
+use super::process::Process;
+use crate::settings::{Role, Settings};
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+const MANIFEST: &str = "cluster.json";
+const FOUNDING: &str = "founding";
+
+pub struct Directory(PathBuf);
+
+/// Proof that no other command is starting or stopping nodes.
+pub struct Lock {
+    _file: File,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Manifest {
+    nodes: Vec<Entry>,
+}
+
+/// A node in `cluster.json`. Scripts rely on these names.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Entry {
+    pub name: String,
+    zone: String,
+    pub roles: Vec<Role>,
+    pid: Option<i32>,
+    pub url: Option<String>,
+    dir: PathBuf,
+}
+
+impl Directory {
+    pub fn new(path: &Path) -> Result<Directory> {
+        Ok(Directory(std::path::absolute(path)?))
+    }
+
+    pub fn lock(&self) -> Result<Lock> {
+        let path = self.0.join("lock");
+        let file = fs::create_dir_all(&self.0).and_then(|()| File::create(&path));
+        let file = file.with_context(|| format!("creating {}", path.display()))?;
+        file.lock()?;
+        Ok(Lock { _file: file })
+    }
+
+    pub fn holds_cluster(&self) -> bool {
+        self.0.join(MANIFEST).exists()
+    }
+
+    /// Writes the files of a new cluster.
+    pub fn lay_out(&self, plan: &Plan, lock: &Lock) -> Result<()> {
+        ensure!(!self.0.join("data").exists(), "{} has data but no {MANIFEST}; use a new directory", self.0.display());
+        for folder in ["config", "logs", "run"] {
+            fs::create_dir_all(self.0.join(folder))?;
+        }
+        let address = |port| format!("127.0.0.1:{port}");
+        let coordinators = plan.nodes.iter().filter(|node| node.roles.contains(&Role::Coordinator));
+        let seeds: Vec<String> = coordinators.map(|node| address(node.peer_port)).collect();
+        let mut entries = Vec::new();
+        for node in &plan.nodes {
+            let (name, zone, roles) = (node.name.clone(), node.zone.to_string(), node.roles.clone());
+            let (http, dir) = (node.http_port.map(address), self.0.join("data").join(&name));
+            let url = http.as_ref().map(|address| format!("http://{address}"));
+            let settings = Settings {
+                name: Some(name.clone()),
+                zone: Some(zone.clone()),
+                roles: roles.clone(),
+                listen: Some(address(node.peer_port)),
+                advertise: None,
+                seeds: seeds.clone(),
+                http,
+                dir: Some(dir.clone()),
+                threads: Some(plan.threads),
+            };
+            write_synced(&self.config(&name), &toml::to_string(&settings)?)?;
+            entries.push(Entry { name, zone, roles, pid: None, url, dir });
+        }
+        File::open(self.0.join("config"))?.sync_all()?;
+        write_synced(&self.0.join(FOUNDING), "")?;
+        self.write_manifest(&entries, lock)
+    }
+
+    pub fn read_manifest(&self) -> Result<Vec<Entry>> {
+        ensure!(self.holds_cluster(), "there is no cluster in {}; `epochal cluster up` makes one", self.0.display());
+        let path = self.0.join(MANIFEST);
+        let manifest = serde_json::from_slice::<Manifest>(&fs::read(&path)?);
+        Ok(manifest.with_context(|| format!("reading {}", path.display()))?.nodes)
+    }
+
+    /// Replaces `cluster.json` atomically, with the pids of this moment.
+    pub fn write_manifest(&self, nodes: &[Entry], _: &Lock) -> Result<()> {
+        let nodes = nodes.iter().map(|node| Entry { pid: self.process(&node.name).pid(), ..node.clone() }).collect();
+        let draft = self.0.join("cluster.json.new");
+        write_synced(&draft, &(serde_json::to_string_pretty(&Manifest { nodes })? + "\n"))?;
+        fs::rename(draft, self.0.join(MANIFEST))?;
+        Ok(File::open(&self.0)?.sync_all()?)
+    }
+
+    pub fn is_founding(&self) -> bool {
+        self.0.join(FOUNDING).exists()
+    }
+
+    /// From now on no node is started with `--found`, whatever happens to its data.
+    pub fn end_founding(&self, _: &Lock) -> Result<()> {
+        if self.is_founding() {
+            fs::remove_file(self.0.join(FOUNDING))?;
+            File::open(&self.0)?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    pub fn config(&self, name: &str) -> PathBuf {
+        self.0.join(format!("config/{name}.toml"))
+    }
+
+    pub fn log(&self, name: &str) -> PathBuf {
+        self.0.join(format!("logs/{name}.log"))
+    }
+
+    pub fn process(&self, name: &str) -> Process {
+        Process { pid_file: self.0.join(format!("run/{name}.pid")) }
+    }
+}
+
+fn write_synced(path: &Path, text: &str) -> Result<()> {
+    let written =
+        File::create(path).and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()));
+    written.with_context(|| format!("writing {}", path.display()))
+}

@@ -1,0 +1,230 @@
+//! `epochal cluster`: a three-zone cluster of processes on this machine, on loopback only.
+//!
+//! Nothing supervises the nodes. Each command finds out from the [`directory`] what is running, acts, and exits.
+
+mod directory;
+mod plan;
+mod process;
+
+use crate::settings::{Role, Settings};
+use crate::status::Status;
+use anyhow::{Context, Result, bail, ensure};
+use directory::{Directory, Entry, Lock};
+use plan::Plan;
+use rustix::process::Signal;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+const DEFAULT_NODES: usize = 3;
+/// How long a process that was just told to stop may go on looking alive, or holding its ports.
+const MOMENT: Duration = Duration::from_secs(1);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
+const SERVE_TIMEOUT: Duration = Duration::from_secs(600);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start every node that is stopped, wait until all serve, and print the gateways' URLs
+    Up {
+        /// Where the cluster keeps its data, settings and logs
+        #[arg(long)]
+        dir: PathBuf,
+        /// How many processes a new cluster has [default: 3]
+        #[arg(long, value_name = "N")]
+        nodes: Option<usize>,
+        /// A new cluster's first port. It takes up to 2N from there on, the gateways' first [default: 9200]
+        #[arg(long)]
+        port: Option<u16>,
+    },
+    /// Start one node, without waiting for it to serve
+    Start {
+        /// Its name in cluster.json
+        name: String,
+        /// The cluster's directory
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Stop every node. The data stays
+    Down {
+        /// The cluster's directory
+        #[arg(long)]
+        dir: PathBuf,
+    },
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Up { dir, nodes, port } => {
+            let cluster = Cluster::open_or_create(&dir, nodes, port)?;
+            cluster.up(|| Ok(()))?;
+            println!("{}", cluster.urls().join(","));
+            Ok(())
+        }
+        Command::Start { name, dir } => Cluster::open(&dir)?.start_one(&name),
+        Command::Down { dir } => Cluster::open(&dir)?.down(),
+    }
+}
+
+pub struct Cluster {
+    dir: Directory,
+    nodes: Vec<Entry>,
+}
+
+impl Cluster {
+    pub fn open(path: &Path) -> Result<Cluster> {
+        let dir = Directory::new(path)?;
+        Ok(Cluster { nodes: dir.read_manifest()?, dir })
+    }
+
+    pub fn open_or_create(path: &Path, nodes: Option<usize>, port: Option<u16>) -> Result<Cluster> {
+        let dir = Directory::new(path)?;
+        let lock = dir.lock()?;
+        if !dir.holds_cluster() {
+            let cores = std::thread::available_parallelism()?.get();
+            let plan = Plan::new(nodes.unwrap_or(DEFAULT_NODES), port.unwrap_or(crate::DEFAULT_PORT), cores)?;
+            for port in plan.nodes.iter().flat_map(|node| node.http_port.into_iter().chain([node.peer_port])) {
+                ensure_free(&format!("127.0.0.1:{port}")).context("choose another --port")?;
+            }
+            dir.lay_out(&plan, &lock)?;
+        }
+        let cluster = Cluster::open(path)?;
+        let (count, first) = (cluster.nodes.len(), cluster.urls().into_iter().next().unwrap_or_default());
+        ensure!(
+            nodes.is_none_or(|nodes| nodes == count) && port.is_none_or(|port| first.ends_with(&format!(":{port}"))),
+            "{} already holds a cluster of {count} nodes at {first}; leave out --nodes and --port to start it",
+            path.display()
+        );
+        Ok(cluster)
+    }
+
+    pub fn urls(&self) -> Vec<String> {
+        self.nodes.iter().filter_map(|node| node.url.clone()).collect()
+    }
+
+    /// Starts the nodes that are stopped, and waits until all serve or `keep_waiting` fails.
+    pub fn up(&self, keep_waiting: impl Fn() -> Result<()>) -> Result<()> {
+        match self.start_until_serving(keep_waiting) {
+            Ok(()) => self.dir.end_founding(&self.dir.lock()?),
+            // Half of a cluster that has never served is of no use to anybody.
+            Err(error) if self.dir.is_founding() => self.down().and(Err(error)),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn start_until_serving(&self, keep_waiting: impl Fn() -> Result<()>) -> Result<()> {
+        let (began, urls) = (Instant::now(), self.urls());
+        let mut started = BTreeSet::new();
+        let mut next_report = Duration::from_secs(5);
+        loop {
+            // On every round, as a node that seemed to be running may have been on its way out.
+            let stopped: Vec<&Entry> = self.nodes.iter().filter(|node| self.needs_start(node)).collect();
+            if let Some(node) = stopped.iter().find(|node| !started.insert(&node.name)) {
+                self.dir.write_manifest(&self.nodes, &self.dir.lock()?)?;
+                bail!("{} exited. {}", node.name, self.log_tail(node));
+            }
+            if !stopped.is_empty() {
+                self.start(&stopped)?;
+            }
+            let Err(obstacle) = Status::from_any(&urls).and_then(|status| self.ensure_serving(&status)) else {
+                return Ok(());
+            };
+            keep_waiting()?;
+            ensure!(began.elapsed() < SERVE_TIMEOUT, "gave up after {SERVE_TIMEOUT:?}: {obstacle:#}");
+            if began.elapsed() > next_report {
+                eprintln!("waiting: {obstacle:#}");
+                next_report += Duration::from_secs(5);
+            }
+            std::thread::sleep(Duration::from_millis(50 + self.nodes.len() as u64));
+        }
+    }
+
+    fn ensure_serving(&self, status: &Status) -> Result<()> {
+        let state = |name| status.nodes.iter().find(|node| node.name == name).map_or("not joined", |node| &node.state);
+        let states = self.nodes.iter().map(|node| (&node.name, state(node.name.as_str())));
+        let behind: Vec<_> = states.filter(|&(_, state)| state != "serving").collect();
+        if let Some((name, state)) = behind.first() {
+            bail!("{} of {} nodes do not serve yet, such as {name} ({state})", behind.len(), self.nodes.len());
+        }
+        ensure!(status.leader.is_some(), "the coordinator has no leader");
+        Ok(())
+    }
+
+    fn start_one(&self, name: &str) -> Result<()> {
+        let node = self.nodes.iter().find(|node| node.name == name);
+        let node = node.with_context(|| format!("cluster.json has no node called {name}"))?;
+        if wait_until(MOMENT, || self.needs_start(node)) {
+            return self.start(&[node]);
+        }
+        eprintln!("{name} is already running");
+        Ok(())
+    }
+
+    fn needs_start(&self, node: &Entry) -> bool {
+        let process = self.dir.process(&node.name);
+        process.is_doomed() || !process.is_running()
+    }
+
+    fn start(&self, nodes: &[&Entry]) -> Result<()> {
+        let lock = self.dir.lock()?;
+        let spawn = |node: &&Entry| self.spawn(node, &lock).with_context(|| format!("starting {}", node.name));
+        let spawned = nodes.iter().try_for_each(spawn);
+        spawned.and(self.dir.write_manifest(&self.nodes, &lock))
+    }
+
+    fn spawn(&self, node: &Entry, _: &Lock) -> Result<()> {
+        if !self.needs_start(node) {
+            return Ok(()); // Another command was quicker.
+        }
+        let (process, config) = (self.dir.process(&node.name), self.dir.config(&node.name));
+        ensure!(wait_until(EXIT_TIMEOUT, || !process.is_running()), "its last process was killed but does not exit");
+        let Settings { listen, http, .. } = Settings::read(&config)?;
+        listen.iter().chain(&http).try_for_each(|address| ensure_free(address))?;
+
+        let mut command = std::process::Command::new(std::env::current_exe()?);
+        command.arg("node").arg("--config").arg(config);
+        if self.dir.is_founding() && node.roles.contains(&Role::Coordinator) {
+            command.arg("--found").arg(self.nodes.len().to_string());
+        }
+        process.spawn(command, File::options().create(true).append(true).open(self.dir.log(&node.name))?)
+    }
+
+    /// Returns once every node has let go of its ports and its data.
+    pub fn down(&self) -> Result<()> {
+        let lock = self.dir.lock()?;
+        let processes: Vec<_> = self.nodes.iter().map(|node| self.dir.process(&node.name)).collect();
+        // SIGKILL costs a node nothing that it has promised, and it also ends one that is frozen.
+        processes.iter().for_each(|process| process.signal(Signal::KILL));
+        let exited = wait_until(EXIT_TIMEOUT, || !processes.iter().any(process::Process::is_running));
+        self.dir.write_manifest(&self.nodes, &lock)?;
+        ensure!(exited, "some nodes do not exit; cluster.json has their pids");
+        Ok(())
+    }
+
+    fn log_tail(&self, node: &Entry) -> String {
+        let path = self.dir.log(&node.name);
+        let log = String::from_utf8_lossy(&fs::read(&path).unwrap_or_default()).into_owned();
+        let lines: Vec<&str> = log.lines().collect();
+        format!("{} ends:\n{}", path.display(), lines[lines.len().saturating_sub(15)..].join("\n"))
+    }
+}
+
+fn ensure_free(address: &str) -> Result<()> {
+    if !wait_until(MOMENT, || TcpListener::bind(address).is_ok()) {
+        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    }
+    Ok(())
+}
+
+/// Whether the condition came to hold in time.
+fn wait_until(timeout: Duration, condition: impl Fn() -> bool) -> bool {
+    let began = Instant::now();
+    while !condition() {
+        if began.elapsed() > timeout {
+            return false;
+        }
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    true
+}

@@ -1,0 +1,56 @@
+//! A detached process that later commands can find again.
+//!
+//! A pid alone proves nothing: it may belong to a zombie, or to a stranger by now. So the process is given its pid
+//! file, locked, as its standard input. The kernel holds that lock exactly as long as the process has files open.
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+pub struct Process {
+    pub pid_file: PathBuf,
+}
+
+impl Process {
+    /// Starts `command` in a session of its own, with both of its outputs going to `log`. It must not be running.
+    pub fn spawn(&self, mut command: Command, log: File) -> Result<()> {
+        let mut pid_file = File::create(&self.pid_file).with_context(|| self.pid_file.display().to_string())?;
+        pid_file.lock()?;
+        command.stdin(pid_file.try_clone()?).stdout(log.try_clone()?).stderr(log);
+        #[allow(unsafe_code)]
+        // SAFETY: between fork and exec the closure makes one system call, and neither allocates nor locks.
+        unsafe {
+            command.pre_exec(|| rustix::process::setsid().map(drop).map_err(io::Error::from));
+        }
+        let mut child = command.spawn()?;
+        // A process that cannot be found again must not be left running.
+        Ok(pid_file.write_all(child.id().to_string().as_bytes()).inspect_err(|_| drop(child.kill()))?)
+    }
+
+    pub fn is_running(&self) -> bool {
+        File::open(&self.pid_file).is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+
+    /// `None` unless it is running.
+    pub fn pid(&self) -> Option<i32> {
+        self.is_running().then(|| fs::read_to_string(&self.pid_file).ok()?.parse().ok())?
+    }
+
+    /// Whether it has been sent SIGKILL. Unmapping its memory, or finishing a sync, can still take it seconds.
+    pub fn is_doomed(&self) -> bool {
+        let status = self.pid().and_then(|pid| fs::read_to_string(format!("/proc/{pid}/status")).ok());
+        let pending = status.iter().flat_map(|status| status.lines()).find_map(|line| line.strip_prefix("ShdPnd:"));
+        let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+        pending.is_some_and(|mask| mask & (1 << (Signal::KILL.as_raw() - 1)) != 0)
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        if let Some(pid) = self.pid().and_then(Pid::from_raw) {
+            let _ = kill_process(pid, signal); // Callers wait for the effect, and report its absence.
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Turns this process into a node.
+//!
+//! There is no orderly shutdown. Whatever a node has promised is synced, so stopping is the same as crashing, and
+//! every restart exercises the one path that recovery has.
+
+use crate::settings::Settled;
+use anyhow::{Context, Result};
+use epochal_node::Node;
+use epochal_platform::Host;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
+use signal_hook::iterator::Signals;
+use std::io::{self, IsTerminal};
+use std::path::Path;
+use std::time::{Duration, Instant};
+use tokio::net::{TcpListener, TcpSocket};
+use tracing::{info, level_filters::LevelFilter, warn};
+use tracing_subscriber::EnvFilter;
+
+/// When a gateway fails, all of its clients connect to the others at once.
+const HTTP_BACKLOG: u32 = 4096;
+const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub fn run(settled: Settled) -> Result<()> {
+    log_to_stderr();
+    raise_open_file_limit();
+    // Catching SIGXFSZ makes a file size limit an error of the write, like a full disk, instead of sudden death.
+    let mut signals = Signals::new([SIGINT, SIGTERM, SIGXFSZ])?;
+
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    if let Some(threads) = settled.threads {
+        runtime.worker_threads(threads.get());
+    }
+    let runtime = runtime.enable_all().thread_name("worker").build()?;
+    let _node = runtime.block_on(start(settled))?;
+
+    signals.forever().find(|&signal| signal != SIGXFSZ);
+    info!("stopping");
+    std::process::exit(0)
+}
+
+async fn start(Settled { config, dir, http, .. }: Settled) -> Result<Node> {
+    let host = take_over(&dir).await?;
+    let listener = match &http {
+        Some(address) => Some(listen(address).await.with_context(|| format!("listening for clients on {address}"))?),
+        None => None,
+    };
+    let member = config.member.clone();
+    let node = Node::start(&host, config).await.with_context(|| format!("starting {}", member.name))?;
+    info!(member.name, member.zone, member.address, dir = %dir.display(), "started");
+    if let Some((listener, gateway)) = listener.zip(node.gateway()) {
+        info!("listening on http://{}", listener.local_addr()?);
+        tokio::spawn(epochal_http::serve(listener, gateway, member.name));
+    }
+    Ok(node)
+}
+
+/// A predecessor that was killed a moment ago may still hold the directory's lock.
+async fn take_over(dir: &Path) -> io::Result<Host> {
+    let deadline = Instant::now() + TAKE_OVER_TIMEOUT;
+    loop {
+        match Host::real(dir) {
+            Err(error) if error.kind() == io::ErrorKind::ResourceBusy && Instant::now() < deadline => {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+async fn listen(address: &str) -> io::Result<TcpListener> {
+    let address = tokio::net::lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(HTTP_BACKLOG)
+}
+
+/// `RUST_LOG` chooses what is logged.
+fn log_to_stderr() {
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy())
+        .with_ansi(io::stderr().is_terminal())
+        .with_writer(io::stderr)
+        .log_internal_errors(false) // Complaining of a full disk, to a log on that disk, would panic.
+        .init();
+}
+
+/// The usual 1,024 would not cover a gateway's clients, or a large cluster's peers.
+fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        warn!(%error, "could not raise the limit on open files");
+    }
+}

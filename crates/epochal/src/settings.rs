@@ -1,0 +1,198 @@
+//! What a node is told when it starts: by flags, by a TOML file with the same names, or by both.
+
+use anyhow::{Context, Result, ensure};
+use epochal_model::{Member, Roles};
+use serde::{Deserialize, Serialize};
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+/// Everything that a node needs, complete and consistent.
+pub struct Settled {
+    pub config: epochal_node::Config,
+    pub dir: PathBuf,
+    /// Present exactly if the node is a gateway.
+    pub http: Option<String>,
+    pub threads: Option<NonZeroUsize>,
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Options {
+    /// A TOML file with any of the settings below except `found`. Flags override it
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    #[command(flatten)]
+    settings: Settings,
+    // Never read from the file, which outlives the first start: a wiped coordinator must not found a second cluster.
+    /// Found a new cluster, and lay it out once N nodes have joined. For coordinators, on their first start only
+    #[arg(long, value_name = "N")]
+    found: Option<NonZeroUsize>,
+}
+
+#[derive(Debug, Default, clap::Args, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Unique in the cluster, and the same after a restart
+    #[arg(long)]
+    pub name: Option<String>,
+    /// One of three. Each zone holds one replica of everything
+    #[arg(long)]
+    pub zone: Option<String>,
+    /// What the node does, separated by commas
+    #[arg(long, value_delimiter = ',')]
+    pub roles: Vec<Role>,
+    /// Where to listen for other nodes
+    #[arg(long, value_name = "HOST:PORT")]
+    pub listen: Option<String>,
+    /// Where other nodes reach this one [default: the address it listens on]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+    /// The coordinators' addresses, separated by commas, in the same order on every node
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    pub seeds: Vec<String>,
+    /// Where a gateway listens for clients
+    #[arg(long, value_name = "HOST:PORT")]
+    pub http: Option<String>,
+    /// The data directory
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    /// Worker threads [default: one for each core]
+    #[arg(long)]
+    pub threads: Option<NonZeroUsize>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Gateway,
+    Coordinator,
+    Documents,
+    Terms,
+}
+
+impl Options {
+    pub fn settle(self) -> Result<Settled> {
+        let file = self.config.as_deref().map(Settings::read).transpose()?.unwrap_or_default();
+        self.settings.or(file).settle(self.found)
+    }
+}
+
+impl Settings {
+    pub fn read(path: &Path) -> Result<Settings> {
+        let read = || anyhow::Ok(toml::from_str(&std::fs::read_to_string(path)?)?);
+        read().with_context(|| format!("reading {}", path.display()))
+    }
+
+    fn or(self, other: Settings) -> Settings {
+        Settings {
+            name: self.name.or(other.name),
+            zone: self.zone.or(other.zone),
+            roles: if self.roles.is_empty() { other.roles } else { self.roles },
+            listen: self.listen.or(other.listen),
+            advertise: self.advertise.or(other.advertise),
+            seeds: if self.seeds.is_empty() { other.seeds } else { self.seeds },
+            http: self.http.or(other.http),
+            dir: self.dir.or(other.dir),
+            threads: self.threads.or(other.threads),
+        }
+    }
+
+    fn settle(self, found: Option<NonZeroUsize>) -> Result<Settled> {
+        let Settings { name, zone, roles, listen, advertise, seeds, http, dir, threads } = self;
+        let missing = |key| format!("give --{key}, or `{key}` in the file of --config");
+        let name = name.with_context(|| missing("name"))?;
+        let zone = zone.with_context(|| missing("zone"))?;
+        let listen = listen.with_context(|| missing("listen"))?;
+        let dir = dir.with_context(|| missing("dir"))?;
+        ensure!(!roles.is_empty(), missing("roles"));
+        let roles = Roles {
+            gateway: roles.contains(&Role::Gateway),
+            coordinator: roles.contains(&Role::Coordinator),
+            documents: roles.contains(&Role::Documents),
+            terms: roles.contains(&Role::Terms),
+        };
+
+        let address = advertise.unwrap_or_else(|| listen.clone());
+        let is_wildcard = address.parse().is_ok_and(|address: SocketAddr| address.ip().is_unspecified());
+        ensure!(!is_wildcard, "other nodes cannot reach {address}; give --advertise");
+        ensure!(matches!(seeds.len(), 1 | 3), "--seeds takes the 1 or 3 coordinators' addresses, not {}", seeds.len());
+        ensure!(
+            roles.coordinator == seeds.contains(&address),
+            "--seeds lists exactly the nodes with the role `coordinator`, and this node's address is {address}"
+        );
+        ensure!(roles.gateway == http.is_some(), "--http and the role `gateway` go together");
+        ensure!(roles.coordinator || found.is_none(), "--found needs the role `coordinator`");
+
+        let member = Member { name, zone, roles, address };
+        let config = epochal_node::Config { member, listen, seeds, found: found.map(NonZeroUsize::get) };
+        Ok(Settled { config, dir, http, threads })
+    }
+}
+
+/// The options of `epochal serve`.
+#[derive(clap::Args)]
+pub struct Standalone {
+    /// The data directory
+    #[arg(long, default_value = "data")]
+    dir: PathBuf,
+    /// The address to listen on for clients
+    #[arg(long, default_value = "127.0.0.1")]
+    host: IpAddr,
+    /// The port for clients. The next one is taken too, on loopback
+    #[arg(long, default_value_t = crate::DEFAULT_PORT, value_parser = clap::value_parser!(u16).range(1..65535))]
+    port: u16,
+}
+
+impl Standalone {
+    pub fn settle(self) -> Settled {
+        let address = format!("127.0.0.1:{}", self.port + 1);
+        let roles = Roles { gateway: true, coordinator: true, documents: true, terms: true };
+        let member = Member { name: "standalone".into(), zone: "a".into(), roles, address: address.clone() };
+        // With no peers there is no other cluster to be mistaken for, so an empty directory may always found one.
+        let config = epochal_node::Config { member, listen: address.clone(), seeds: vec![address], found: Some(1) };
+        let http = Some(SocketAddr::new(self.host, self.port).to_string());
+        Settled { config, dir: self.dir, http, threads: None }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: &str = r#"
+        name = "n1"
+        zone = "a"
+        roles = ["coordinator", "terms"]
+        listen = "0.0.0.0:9300"
+        advertise = "one:9300"
+        seeds = ["one:9300", "two:9300", "three:9300"]
+        dir = "/var/lib/epochal"
+    "#;
+
+    fn settle(overrides: &str) -> Result<Settled> {
+        toml::from_str::<Settings>(overrides)?.or(toml::from_str(FILE)?).settle(None)
+    }
+
+    #[test]
+    fn flags_override_the_file() {
+        let Member { name, zone, roles, address } = settle("zone = 'b'").unwrap().config.member;
+        assert_eq!([name, zone, address], ["n1", "b", "one:9300"]);
+        assert_eq!(roles, Roles { coordinator: true, terms: true, ..Roles::default() });
+    }
+
+    #[test]
+    fn a_contradiction_names_its_cure() {
+        for (overrides, cure) in [
+            ("advertise = '0.0.0.0:9300'", "--advertise"),
+            ("advertise = 'four:9300'", "--seeds lists exactly"),
+            ("roles = ['terms']", "--seeds lists exactly"),
+            ("seeds = ['one:9300', 'two:9300']", "1 or 3"),
+            ("http = 'one:9200'", "`gateway`"),
+            ("found = 3", "unknown field `found`"),
+        ] {
+            let error = settle(overrides).err().expect(overrides).to_string();
+            assert!(error.contains(cure), "{error}");
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! `epochal status`: a gateway's `/_epochal/status`, as a table.
+
+use crate::client::Client;
+use crate::cluster::Cluster;
+use anyhow::{Result, anyhow};
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::io::Write;
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Gateways, separated by commas. The first that answers is shown
+    #[arg(long, value_delimiter = ',', default_values_t = [format!("http://127.0.0.1:{}", crate::DEFAULT_PORT)])]
+    url: Vec<String>,
+    /// Ask the gateways of the cluster that `cluster up` made in this directory
+    #[arg(long, conflicts_with = "url")]
+    dir: Option<PathBuf>,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let urls = match &options.dir {
+        Some(dir) => Cluster::open(dir)?.urls(),
+        None => options.url.clone(),
+    };
+    Ok(std::io::stdout().write_all(Status::from_any(&urls)?.to_string().as_bytes())?)
+}
+
+#[derive(Deserialize)]
+pub struct Status {
+    watermark: u64,
+    pub leader: Option<String>,
+    pub nodes: Vec<Node>,
+    shards: Vec<Shard>,
+}
+
+#[derive(Deserialize)]
+pub struct Node {
+    pub name: String,
+    zone: String,
+    roles: Vec<String>,
+    pub state: String,
+    reason: Option<String>,
+    durable_epoch: u64,
+}
+
+#[derive(Deserialize)]
+struct Shard {
+    index: String,
+    postings_written: u64,
+}
+
+impl Status {
+    /// As the first gateway that answers sees it.
+    pub fn from_any(urls: &[String]) -> Result<Status> {
+        let mut failure = anyhow!("there is no gateway to ask");
+        for url in urls {
+            match Client::new(url).send("GET", "/_epochal/status", "") {
+                Ok(status) => return Ok(status),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "watermark {}, leader {}", self.watermark, self.leader.as_deref().unwrap_or("unknown"))?;
+        let nodes = self.nodes.iter().map(|Node { name, zone, roles, state, reason, durable_epoch }| {
+            let state = reason.as_ref().map_or(state.clone(), |reason| format!("{state}: {reason}"));
+            [name.clone(), zone.clone(), roles.join(","), durable_epoch.to_string(), state]
+        });
+        table(f, ["NODE", "ZONE", "ROLES", "DURABLE EPOCH", "STATE"], nodes.collect())?;
+
+        let mut indexes = BTreeMap::<&str, Vec<u64>>::new();
+        for shard in &self.shards {
+            indexes.entry(&shard.index).or_default().push(shard.postings_written);
+        }
+        let indexes = indexes.into_iter().map(|(index, written)| {
+            let (total, most) = (written.iter().sum::<u64>(), written.iter().max().copied().unwrap_or(0));
+            let skew = (most as f64 * written.len() as f64 / total.max(1) as f64).max(1.0);
+            [index.into(), written.len().to_string(), total.to_string(), format!("{skew:.1} x the mean")]
+        });
+        table(f, ["INDEX", "SHARDS", "POSTINGS WRITTEN", "BUSIEST SHARD"], indexes.collect())
+    }
+}
+
+fn table<const N: usize>(f: &mut fmt::Formatter<'_>, heads: [&str; N], mut rows: Vec<[String; N]>) -> fmt::Result {
+    if rows.is_empty() {
+        return Ok(());
+    }
+    rows.insert(0, heads.map(String::from));
+    let widths: [usize; N] = std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).fold(0, usize::max));
+    writeln!(f)?;
+    for row in &rows {
+        let line: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
+        writeln!(f, "{}", line.trim_end())?;
+    }
+    Ok(())
+}

@@ -1,0 +1,219 @@
+//! The commands that scripts rely on, and a real cluster's way through crashes.
+
+mod harness;
+
+use harness::{Client, Cluster, Ports, Server, Signal, epochal, read_nodes, signal, stdout, wait_until};
+use serde_json::json;
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+use std::process::{Child, Output, Stdio};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+#[test]
+fn up_start_status_and_down_keep_their_contract() {
+    let cluster = Cluster::unstarted();
+    let port = cluster.ports.first;
+    let urls: Vec<String> = (port..port + 4).map(|port| format!("http://127.0.0.1:{port}")).collect();
+    let printed = stdout(cluster.run(&["cluster", "up", "--nodes", "4", "--port", &port.to_string()]));
+    assert_eq!(printed.lines().last(), Some(urls.join(",").as_str()));
+
+    let nodes = cluster.nodes();
+    assert_eq!(nodes.iter().map(|node| &node.zone).collect::<Vec<_>>(), ["a", "b", "c", "a"]);
+    assert_eq!(nodes[0].roles, ["gateway", "coordinator", "documents", "terms"]);
+    assert_eq!(nodes[3].roles, ["gateway", "documents", "terms"]);
+    let table = stdout(cluster.run(&["status"]));
+    for (node, url) in nodes.iter().zip(&urls) {
+        assert!(node.url.as_ref() == Some(url) && node.pid.is_some() && node.dir.is_dir(), "{node:?}");
+        assert!(table.lines().any(|line| line.starts_with(&node.name) && line.ends_with("serving")), "{table}");
+    }
+
+    assert_eq!(stdout(cluster.run(&["cluster", "up"])), printed);
+    cluster.start_node(1);
+    assert_eq!(cluster.nodes(), nodes, "running nodes are left alone");
+    assert_refused(cluster.run(&["cluster", "up", "--nodes", "6"]), "a cluster of 4 nodes");
+    assert_refused(cluster.run(&["cluster", "start", "z9"]), "no node called z9");
+
+    cluster.kill(3);
+    cluster.start_node(3);
+    assert!(cluster.nodes()[3].pid.is_some_and(|pid| Some(pid) != nodes[3].pid));
+    cluster.wait_serving(0);
+
+    cluster.freeze(2);
+    stdout(cluster.run(&["cluster", "down"]));
+    assert!(cluster.nodes().iter().all(|node| node.pid.is_none()));
+    wait_until("the ports are free", || (port..port + 8).all(is_free));
+}
+
+#[test]
+fn up_names_what_stops_it() {
+    let cluster = Cluster::unstarted();
+    let port = cluster.ports.first;
+    let up = || cluster.run(&["cluster", "up", "--port", &port.to_string()]);
+    assert_refused(cluster.run(&["cluster", "up", "--nodes", "2"]), "at least 3 nodes");
+    let squatter = TcpListener::bind(("127.0.0.1", port + 1)).unwrap();
+    assert_refused(up(), &format!("cannot listen on 127.0.0.1:{}", port + 1));
+    drop(squatter);
+
+    stdout(up());
+    stdout(cluster.run(&["cluster", "down"]));
+    let node = &cluster.nodes()[1];
+    std::fs::remove_dir_all(&node.dir).unwrap();
+    std::fs::write(&node.dir, "a file in the way").unwrap();
+    assert_refused(up(), &format!("epochal: data directory {}", node.dir.display()));
+}
+
+#[test]
+fn a_stranger_with_a_recorded_pid_is_neither_trusted_nor_killed() {
+    let cluster = Cluster::start(3);
+    stdout(cluster.run(&["cluster", "down"]));
+    let mut stranger = Stopping(std::process::Command::new("sleep").arg("600").spawn().unwrap());
+    let pid_file = cluster.dir.path().join(format!("run/{}.pid", cluster.nodes()[0].name));
+    std::fs::write(pid_file, stranger.0.id().to_string()).unwrap();
+    stdout(cluster.run(&["cluster", "down"]));
+    cluster.up();
+    assert_eq!(stranger.0.try_wait().unwrap(), None);
+}
+
+#[test]
+fn acknowledged_writes_survive_killing_every_node() {
+    let cluster = Cluster::start(6);
+    let ledger = Ledger::create(&cluster.client(0));
+    for _ in 0..2 {
+        (0..6).for_each(|node| ledger.write_and_find(&cluster.client(node)));
+        (0..6).for_each(|node| cluster.kill(node));
+        cluster.up();
+        (0..6).for_each(|node| ledger.verify(&cluster.client(node)));
+    }
+}
+
+#[test]
+fn work_goes_on_without_any_one_node_and_it_catches_up() {
+    let cluster = Cluster::start(6);
+    let ledger = Ledger::create(&cluster.client(0));
+    // Whoever leads at the time goes first. Each round needs the previous round's victim for its majorities.
+    let leader = cluster.leader(0);
+    for victim in [leader].into_iter().chain(0..6) {
+        let others: Vec<Client> = (0..6).filter(|&node| node != victim).map(|node| cluster.client(node)).collect();
+        std::thread::scope(|scope| {
+            for client in &others {
+                scope.spawn(|| (0..5).for_each(|_| ledger.write_and_find(client)));
+            }
+            ledger.write_and_find(&others[0]);
+            cluster.kill(victim);
+        });
+        others.iter().for_each(|client| ledger.write_and_find(client));
+
+        cluster.start_node(victim);
+        cluster.wait_serving((victim + 1) % 6);
+        ledger.verify(&cluster.client(victim));
+    }
+}
+
+#[test]
+fn a_coordinator_with_an_emptied_directory_rejoins() {
+    let cluster = Cluster::start(3);
+    let ledger = Ledger::create(&cluster.client(0));
+    ledger.write_and_find(&cluster.client(0));
+    stdout(cluster.run(&["cluster", "down"]));
+    std::fs::remove_dir_all(&cluster.nodes()[0].dir).unwrap();
+    cluster.up();
+    cluster.kill(1);
+    ledger.write_and_find(&cluster.client(0));
+    ledger.verify(&cluster.client(0));
+}
+
+#[test]
+fn serve_keeps_its_data() {
+    let mut server = Server::start();
+    let ledger = Ledger::create(&server.client());
+    ledger.write_and_find(&server.client());
+    server.restart();
+    ledger.verify(&server.client());
+}
+
+#[test]
+fn the_demo_answers_its_own_example_and_leaves_nothing_behind() {
+    for stop in [Signal::INT, Signal::TERM] {
+        let (ports, temporary) = (Ports::claim(), tempfile::tempdir().unwrap());
+        let mut command = epochal();
+        command.args(["demo", "--port", &ports.first.to_string()]).env("TMPDIR", temporary.path());
+        let mut demo = Stopping(command.stdout(Stdio::piped()).spawn().unwrap());
+        let mut lines = BufReader::new(demo.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+        let invitation: String = lines.by_ref().take_while(|line| !line.contains("Ctrl-C")).collect();
+
+        let quoted: Vec<&str> = invitation.split('\'').collect();
+        let [_, url, _, _, _, body, ..] = quoted[..] else { panic!("no curl in {invitation}") };
+        let search = || Client::new(url).send("POST", "", body).ok();
+        let first = search();
+        let title = &first["hits"]["hits"][0]["_source"]["title"];
+        assert!(title.as_str().is_some_and(|title| title.contains("oak") && title.contains("table")), "{first}");
+        let client = Client::new(&format!("http://127.0.0.1:{}", ports.first));
+        let everything = || client.post("/listings/_search", json!({"size": 5000, "_source": ["price"]})).ok();
+        let before = everything();
+        wait_until("a listing is edited", || everything()["hits"] != before["hits"]);
+
+        let dir = temporary.path().read_dir().unwrap().next().unwrap().unwrap().path();
+        assert_eq!(read_nodes(&dir).len(), 3);
+        signal(demo.0.id() as i32, stop);
+        assert!(demo.0.wait().unwrap().success());
+        assert!(!dir.exists());
+        wait_until("the ports are free", || (ports.first..ports.first + 6).all(is_free));
+    }
+}
+
+/// An index of numbered documents, none of which may be missing.
+struct Ledger {
+    written: AtomicU64,
+}
+
+impl Ledger {
+    const DOCUMENTS_PER_WRITE: u64 = 20;
+
+    fn create(client: &Client) -> Ledger {
+        let properties = json!({"text": {"type": "text"}, "number": {"type": "long"}});
+        client.put("/ledger", json!({"mappings": {"properties": properties}})).ok();
+        Ledger { written: AtomicU64::new(0) }
+    }
+
+    /// One bulk, which the very next search must see whole.
+    fn write_and_find(&self, client: &Client) {
+        let first = self.written.fetch_add(Self::DOCUMENTS_PER_WRITE, Relaxed);
+        let lines = (first..first + Self::DOCUMENTS_PER_WRITE).flat_map(|number| {
+            let text = format!("entry bulk{first} word{number}");
+            [json!({"index": {"_id": number.to_string()}}), json!({"text": text, "number": number})]
+        });
+        assert_eq!(client.post_lines("/ledger/_bulk", lines).ok()["errors"], false);
+        let query = json!({"match": {"text": {"query": format!("entry bulk{first}"), "operator": "and"}}});
+        assert_eq!(client.post("/ledger/_count", json!({"query": query})).ok()["count"], Self::DOCUMENTS_PER_WRITE);
+    }
+
+    fn verify(&self, client: &Client) {
+        let search = json!({"query": {"match": {"text": "entry"}}, "sort": ["number"], "size": 10_000});
+        let answer = client.post("/ledger/_search", search).ok();
+        let hits = answer["hits"]["hits"].as_array().unwrap();
+        let numbers: Vec<u64> = hits.iter().map(|hit| hit["_source"]["number"].as_u64().unwrap()).collect();
+        assert_eq!(numbers, Vec::from_iter(0..self.written.load(Relaxed)));
+    }
+}
+
+/// A child that is asked to stop when the test ends, however that happens.
+struct Stopping(Child);
+
+impl Drop for Stopping {
+    fn drop(&mut self) {
+        if let Ok(None) = self.0.try_wait() {
+            signal(self.0.id() as i32, Signal::TERM);
+            let _ = self.0.wait();
+        }
+    }
+}
+
+#[track_caller]
+fn assert_refused(output: Output, cause: &str) {
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && message.contains(cause), "{}: {message}", output.status);
+}
+
+fn is_free(port: u16) -> bool {
+    TcpListener::bind(("127.0.0.1", port)).is_ok()
+}

@@ -1,0 +1,229 @@
+//! Real `epochal` processes for tests, on free ports and in temporary directories.
+//!
+//! [`Server`] is `epochal serve`, and [`Cluster`] is `epochal cluster up`. Dropping either stops its processes and
+//! removes its data, and shows the end of each log if the test is failing.
+
+#![allow(dead_code, unused_imports, reason = "each test file uses a part of this")]
+
+mod client;
+mod ports;
+
+pub use client::{Client, Reply};
+pub use ports::Ports;
+pub use rustix::process::Signal;
+
+use serde::Deserialize;
+use serde_json::Value;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output};
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The binary under test.
+pub fn epochal() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_epochal"))
+}
+
+/// Polls until the condition holds, and panics if it never does.
+#[track_caller]
+pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) {
+    let began = Instant::now();
+    while !condition() {
+        assert!(began.elapsed() < PATIENCE, "timed out waiting until {what}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub fn signal(pid: i32, signal: Signal) {
+    rustix::process::kill_process(rustix::process::Pid::from_raw(pid).unwrap(), signal).unwrap();
+}
+
+/// What a command printed, which must have succeeded.
+#[track_caller]
+pub fn stdout(output: Output) -> String {
+    assert!(output.status.success(), "{}: {}", output.status, String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// One process with every role.
+pub struct Server {
+    process: Child,
+    ports: Ports,
+    dir: TempDir,
+}
+
+impl Server {
+    /// Returns once it serves.
+    pub fn start() -> Server {
+        let (ports, dir) = (Ports::claim(), TempDir::new().unwrap());
+        let mut server = Server { process: Server::spawn(&ports, dir.path()), ports, dir };
+        server.wait_serving();
+        server
+    }
+
+    pub fn client(&self) -> Client {
+        Client::new(&format!("http://127.0.0.1:{}", self.ports.first))
+    }
+
+    /// Kills it, starts it on the same data, and returns once it serves.
+    pub fn restart(&mut self) {
+        self.kill();
+        self.process = Server::spawn(&self.ports, self.dir.path());
+        self.wait_serving();
+    }
+
+    fn spawn(ports: &Ports, dir: &Path) -> Child {
+        let log = File::options().create(true).append(true).open(dir.join("log")).unwrap();
+        let mut command = epochal();
+        command.args(["serve", "--port", &ports.first.to_string(), "--dir"]).arg(dir.join("data"));
+        command.env("TOKIO_WORKER_THREADS", "2").stderr(log).spawn().unwrap()
+    }
+
+    fn wait_serving(&mut self) {
+        let client = self.client();
+        wait_until("the server serves", || {
+            assert_eq!(self.process.try_wait().unwrap(), None, "the server exited");
+            status(&client).is_some_and(|status| serving(&status) == 1)
+        });
+    }
+
+    fn kill(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.kill();
+        show_if_failing(&self.dir.path().join("log"));
+    }
+}
+
+/// Processes in three zones. Nodes are numbered from 0 in the order of `cluster.json`; the first three coordinate.
+pub struct Cluster {
+    pub ports: Ports,
+    pub dir: TempDir,
+}
+
+/// An entry of `cluster.json`.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub zone: String,
+    pub roles: Vec<String>,
+    pub pid: Option<i32>,
+    pub url: Option<String>,
+    pub dir: PathBuf,
+}
+
+impl Cluster {
+    /// Returns once all of its nodes serve.
+    pub fn start(nodes: usize) -> Cluster {
+        let cluster = Cluster::unstarted();
+        let (nodes, port) = (nodes.to_string(), cluster.ports.first.to_string());
+        stdout(cluster.run(&["cluster", "up", "--nodes", &nodes, "--port", &port]));
+        cluster
+    }
+
+    /// Only the ports and the directory.
+    pub fn unstarted() -> Cluster {
+        Cluster { ports: Ports::claim(), dir: TempDir::new().unwrap() }
+    }
+
+    /// Runs `epochal` with these arguments and this cluster's `--dir`.
+    pub fn run(&self, arguments: &[&str]) -> Output {
+        epochal().args(arguments).arg("--dir").arg(self.dir.path()).output().unwrap()
+    }
+
+    pub fn nodes(&self) -> Vec<Node> {
+        read_nodes(self.dir.path())
+    }
+
+    pub fn client(&self, node: usize) -> Client {
+        Client::new(self.nodes()[node].url.as_ref().expect("a gateway"))
+    }
+
+    /// SIGKILL. Like `kill -9`, it does not wait for the process to exit.
+    pub fn kill(&self, node: usize) {
+        self.signal(node, Signal::KILL);
+    }
+
+    /// SIGSTOP.
+    pub fn freeze(&self, node: usize) {
+        self.signal(node, Signal::STOP);
+    }
+
+    /// SIGCONT.
+    pub fn thaw(&self, node: usize) {
+        self.signal(node, Signal::CONT);
+    }
+
+    fn signal(&self, node: usize, which: Signal) {
+        signal(self.nodes()[node].pid.expect("a running node"), which);
+    }
+
+    /// Starts one node, without waiting for it to serve.
+    #[track_caller]
+    pub fn start_node(&self, node: usize) {
+        stdout(self.run(&["cluster", "start", &self.nodes()[node].name]));
+    }
+
+    /// Starts every stopped node, and returns once all serve.
+    #[track_caller]
+    pub fn up(&self) {
+        stdout(self.run(&["cluster", "up"]));
+    }
+
+    /// Waits until this node's gateway sees every node serving.
+    #[track_caller]
+    pub fn wait_serving(&self, gateway: usize) {
+        let (client, count) = (self.client(gateway), self.nodes().len());
+        wait_until("every node serves", || status(&client).is_some_and(|status| serving(&status) == count));
+    }
+
+    /// The node that leads the coordinator, once this node's gateway knows of one.
+    #[track_caller]
+    pub fn leader(&self, gateway: usize) -> usize {
+        let (client, nodes, mut leader) = (self.client(gateway), self.nodes(), None);
+        wait_until("there is a leader", || {
+            leader = status(&client).and_then(|status| nodes.iter().position(|node| status["leader"] == *node.name));
+            leader.is_some()
+        });
+        leader.unwrap()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.run(&["cluster", "down"]);
+        for log in fs::read_dir(self.dir.path().join("logs")).into_iter().flatten().flatten() {
+            show_if_failing(&log.path());
+        }
+    }
+}
+
+/// The nodes in a directory's `cluster.json`.
+pub fn read_nodes(dir: &Path) -> Vec<Node> {
+    let mut manifest: Value = serde_json::from_slice(&fs::read(dir.join("cluster.json")).unwrap()).unwrap();
+    serde_json::from_value(manifest["nodes"].take()).unwrap()
+}
+
+fn status(client: &Client) -> Option<Value> {
+    client.try_send("GET", "/_epochal/status", "").ok().map(|reply| reply.json)
+}
+
+fn serving(status: &Value) -> usize {
+    status["nodes"].as_array().into_iter().flatten().filter(|node| node["state"] == "serving").count()
+}
+
+fn show_if_failing(log: &Path) {
+    if std::thread::panicking() {
+        let text = fs::read_to_string(log).unwrap_or_default();
+        let lines: Vec<&str> = text.lines().collect();
+        eprintln!("--- {} ---\n{}", log.display(), lines[lines.len().saturating_sub(30)..].join("\n"));
+    }
+}

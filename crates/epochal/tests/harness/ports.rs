@@ -1,0 +1,25 @@
+//! Ports that no other test will take, in this process or another, even while their node is down.
+
+use std::net::TcpListener;
+
+const BLOCK: u16 = 32;
+/// Below the range from which the kernel picks ports for outgoing connections.
+const RANGE: std::ops::Range<u16> = 24_000..32_000;
+
+/// Enough consecutive free ports for 15 nodes.
+pub struct Ports {
+    pub first: u16,
+    /// Holding the last port of a block is the claim to all of it.
+    _claim: TcpListener,
+}
+
+impl Ports {
+    pub fn claim() -> Ports {
+        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+        let claim = |first| {
+            let claim = bind(first + BLOCK - 1)?;
+            (first..first + BLOCK - 1).all(|port| bind(port).is_some()).then_some(Ports { first, _claim: claim })
+        };
+        RANGE.step_by(BLOCK.into()).find_map(claim).expect("a free block of ports")
+    }
+}
