@@ -57,7 +57,7 @@ impl Replica {
         let store = Store::open(host, home.store.clone(), options).await?;
         let (checkpoint, dir) = (store.checkpoint(), home.log.clone());
         let log = host.blocking(move || open_log(dir, checkpoint)).await?;
-        let logged = checkpoint.max(Epoch(log.range().end.saturating_sub(1)));
+        let logged = log.range().next_back().map_or(checkpoint, Epoch);
         let progress = watch::Sender::new(Progress { applied: checkpoint, logged });
         Ok(Replica {
             host: host.clone(),
