@@ -12,6 +12,7 @@ use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use std::io::{self, IsTerminal};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::net::{TcpListener, TcpSocket};
 use tracing::{info, level_filters::LevelFilter, warn};
@@ -39,7 +40,7 @@ pub fn run(settled: Settled) -> Result<()> {
     std::process::exit(0)
 }
 
-async fn start(Settled { config, dir, http, .. }: Settled) -> Result<Node> {
+async fn start(Settled { config, dir, http, .. }: Settled) -> Result<Arc<Node>> {
     let host = take_over(&dir).await?;
     let listener = match &http {
         Some(address) => Some(listen(address).await.with_context(|| format!("listening for clients on {address}"))?),
