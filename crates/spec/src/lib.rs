@@ -1,0 +1,73 @@
+//! Small models of Epochal's protocol, each checked in every state that it can reach. The crate is only tests.
+//!
+//! | Model | Its promise |
+//! | --- | --- |
+//! | `sealing` | A sealed batch has its slice somewhere, is applied once, and was not refused. |
+//! | `keys` | A request with an idempotency key is applied once, and a retry finds its result. |
+//! | `watermark` | A majority of every replica set has every visible epoch on disk, whole. |
+//! | `rejoining` | That stays so as disks are lost and logs trimmed, and no replica is ever stuck. |
+//! | `freshness` | A read sees all that any client was shown before it, whichever members restart. |
+//! | `staleness` | A gateway that is cut off gives no answer that is too old. |
+//! | `catalog` | A gateway knows the indexes of the epoch that it reads. |
+//! | `collection` | A replica answers exactly or not at all, and keeps what is recent or pinned. |
+//!
+//! Each model has an enum of the *safeguards* that its promise rests on, and each of those names the code that it
+//! stands for. One test shows that the promise holds with all of them, and one for each shows it broken without.
+//! To read the counterexamples: `cargo test -p epochal-spec -- --nocapture`.
+//!
+//! Any step may be put off for ever, which covers pauses, cuts and lost messages. Raft is taken on trust, as one log of
+//! committed entries. The models are written by hand, so they vouch for the design and not for the code: change one
+//! when the other changes.
+
+#![cfg(test)]
+
+mod catalog;
+mod collection;
+mod freshness;
+mod keys;
+mod rejoining;
+mod sealing;
+mod staleness;
+mod watermark;
+
+use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
+use std::{fmt::Debug, hash::Hash};
+
+type Epoch = u8;
+
+/// The replicas of a set, or the members of the coordinator.
+const THREE: [usize; 3] = [0, 1, 2];
+
+/// Rules a step out, unless the condition holds.
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+/// The highest epoch that two of three have reached.
+fn second_highest(mut epochs: [Epoch; 3]) -> Epoch {
+    epochs.sort_unstable();
+    epochs[1]
+}
+
+/// Visits every state. The `always` properties must hold in all, and each `sometimes` property in at least one, which
+/// shows that the model does get as far as the cases that matter.
+fn assert_holds<M>(builder: CheckerBuilder<M>)
+where
+    M: Model<State: Debug + Hash + Send + Sync + Clone + PartialEq, Action: Debug + Clone + PartialEq>,
+    M: Send + Sync + 'static,
+{
+    let checker = builder.spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+/// Finds and prints a short history that breaks a promise.
+fn assert_breaks<M>(model: M, promise: &'static str)
+where
+    M: Model<State: Debug + Hash + Send + Sync + Clone + PartialEq, Action: Debug + Clone + PartialEq>,
+    M: Debug + Send + Sync + 'static,
+{
+    let checker = model.checker().finish_when(HasDiscoveries::AllOf([promise].into())).spawn_bfs().join();
+    let history = checker.assert_any_discovery(promise).into_actions();
+    println!("{:?} breaks \"{promise}\": {history:?}", checker.model());
+}
