@@ -38,7 +38,8 @@ pub(crate) struct Feeds<'a> {
 }
 
 impl<'a> Feeds<'a> {
-    pub fn new(context: &'a Context, group: GroupId, partitions: usize) -> Feeds<'a> {
+    pub fn new(context: &'a Context, group: GroupId) -> Feeds<'a> {
+        let partitions = context.coordinator.roster().layout.as_ref().map_or(0, |layout| layout.partitions.len());
         Feeds { context, group, unmatched: vec![VecDeque::new(); partitions] }
     }
 }

@@ -135,7 +135,7 @@ impl Keeper<'_> {
                 (self.apply)(&record)?;
             } else {
                 let apply = self.apply.clone();
-                self.replica.blocking(move || apply(&record)).await?;
+                self.replica.jobs.run(move || apply(&record)).await?;
             }
             self.replica.progress.send_modify(|progress| progress.applied = progress.applied.next());
             tokio::task::yield_now().await;
@@ -150,7 +150,7 @@ impl Keeper<'_> {
                 records.extend(more);
             }
             let (log, last) = (self.replica.log.clone(), Epoch(first.0 + records.len() as u64 - 1));
-            self.replica.blocking(move || log.append(first.0, &records)).await?;
+            self.replica.jobs.run(move || log.append(first.0, &records)).await?;
             self.replica.progress.send_modify(|progress| progress.logged = last);
         }
         Ok(())
@@ -188,7 +188,7 @@ impl Keeper<'_> {
             let count = checkpoints.iter().take_while(|sample| needless(sample)).count();
             if let Some((_, checkpoint)) = checkpoints.drain(..count).next_back() {
                 let log = log.clone();
-                self.replica.blocking(move || log.trim(checkpoint.next().0)).await?;
+                self.replica.jobs.run(move || log.trim(checkpoint.next().0)).await?;
             }
             sleep(Duration::from_secs(2)).await;
         }

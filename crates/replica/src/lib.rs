@@ -18,7 +18,9 @@ mod context;
 mod copy;
 mod documents;
 mod group;
+mod jobs;
 mod keeper;
+mod life;
 pub mod messages;
 mod partition;
 mod replica;
@@ -26,7 +28,8 @@ mod replicas;
 mod routes;
 mod staging;
 
-pub use replicas::{Replicas, Stopped};
+pub use life::Stopped;
+pub use replicas::Replicas;
 pub use routes::{Hedge, Routes};
 
 use bytes::Bytes;

@@ -26,7 +26,7 @@ const SLICE_WAIT: Duration = Duration::from_millis(5);
 pub(crate) struct Partition {
     pub id: PartitionId,
     pub replica: Arc<Replica>,
-    pub staging: Staging,
+    staging: Arc<Staging>,
     incarnation: Incarnation,
     /// What came of the epochs above the horizon. A restart makes it again, by replaying the log.
     recent: Mutex<VecDeque<Output>>,
@@ -48,7 +48,7 @@ struct Output {
 }
 
 impl Partition {
-    pub fn new(id: PartitionId, replica: Arc<Replica>, staging: Staging, incarnation: Incarnation) -> Partition {
+    pub fn new(id: PartitionId, replica: Arc<Replica>, staging: Arc<Staging>, incarnation: Incarnation) -> Partition {
         Partition { id, replica, staging, incarnation, recent: Mutex::default(), scratch: Mutex::default() }
     }
 

@@ -1,14 +1,14 @@
 //! What every replica has: a store, a log, and the rule for which epochs it may answer at.
 
 use crate::copy::Loans;
+use crate::jobs::Jobs;
 use crate::messages::{BeginCopy, CopyOffer, ReadCopy, ReadLog, Refusal};
 use bytes::Bytes;
 use epochal_model::{Epoch, IndexId, ReplicaSet};
 use epochal_platform::{Dir, Host, Log};
 use epochal_store::{Options, Snapshot, Store, Unreadable};
-use std::{io, sync::Arc, time::Duration};
-use tokio::sync::{RwLock, watch};
-use tokio::time::timeout;
+use std::{io, time::Duration};
+use tokio::{sync::watch, time::timeout};
 
 const LOG_FILE_BYTES: u64 = 16 << 20;
 const LOG_READ_BYTES: usize = 4 << 20;
@@ -21,10 +21,9 @@ pub(crate) struct Replica {
     pub log: Log,
     pub progress: watch::Sender<Progress>,
     pub loans: Loans,
+    pub jobs: Jobs,
     /// The last epoch sealed before this life of the node began.
     joined_at: Epoch,
-    /// Shared by every job that runs on another thread.
-    jobs: Arc<RwLock<()>>,
 }
 
 #[derive(Clone, Copy)]
@@ -66,19 +65,13 @@ impl Replica {
             progress,
             loans: Loans::default(),
             joined_at,
-            jobs: Arc::default(),
+            jobs: Jobs::new(host),
         })
     }
 
-    /// Runs a job on another thread.
-    pub async fn blocking<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let running = self.jobs.clone().read_owned().await;
-        self.host.blocking(move || (job(), running).0).await
-    }
-
-    /// Waits out the jobs that were left running, so that the files can be opened again or removed.
+    /// Returns once nothing is writing to the files.
     pub async fn close(&self) {
-        drop(self.jobs.write().await);
+        self.jobs.finish().await;
         self.store.close().await;
     }
 

@@ -1,7 +1,7 @@
 //! Slices that gateways have sent, from their arrival until the horizon passes their epoch or their deadline.
 
+use crate::jobs::Jobs;
 use crate::messages::Stage;
-use crate::replica::Replica;
 use crate::{decode, encode};
 use bytes::Bytes;
 use epochal_coordinator::ProposalId;
@@ -117,7 +117,7 @@ impl Held {
 
 impl StagingLog {
     /// Syncs slices as they come, until the disk fails.
-    pub async fn run(mut self, replica: &Replica, staging: &Staging) -> io::Result<()> {
+    pub async fn run(mut self, jobs: &Jobs, staging: &Staging) -> io::Result<()> {
         let mut gathered = Vec::new();
         while self.unsynced.recv_many(&mut gathered, MOST_UNSYNCED).await > 0 {
             let (stages, waiters): (Vec<Stage>, Vec<_>) = gathered.drain(..).unzip();
@@ -125,7 +125,7 @@ impl StagingLog {
             let deadline = stages.iter().map(|stage| stage.deadline).max().unwrap_or_default();
             self.appends.push_back((first + stages.len() as u64, deadline));
             let log = self.log.clone();
-            replica.blocking(move || log.append(first, &stages.iter().map(encode).collect::<Vec<_>>())).await?;
+            jobs.run(move || log.append(first, &stages.iter().map(encode).collect::<Vec<_>>())).await?;
             for waiter in waiters {
                 let _ = waiter.send(());
             }
@@ -134,7 +134,7 @@ impl StagingLog {
             let expired = self.appends.iter().take_while(|(_, deadline)| *deadline < settled).count();
             if let Some((before, _)) = self.appends.drain(..expired).next_back() {
                 let log = self.log.clone();
-                replica.blocking(move || log.trim(before)).await?;
+                jobs.run(move || log.trim(before)).await?;
             }
         }
         Ok(())

@@ -1,0 +1,28 @@
+//! Work on other threads, which goes on even if whoever started it has stopped.
+
+use epochal_platform::Host;
+use std::sync::Arc;
+use tokio::sync::RwLock;
+
+/// The jobs that use one set of files.
+pub(crate) struct Jobs {
+    host: Host,
+    /// Shared by every job that is running.
+    running: Arc<RwLock<()>>,
+}
+
+impl Jobs {
+    pub fn new(host: &Host) -> Jobs {
+        Jobs { host: host.clone(), running: Arc::default() }
+    }
+
+    pub async fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let running = self.running.clone().read_owned().await;
+        self.host.blocking(move || (job(), running).0).await
+    }
+
+    /// Waits out the jobs that were left running, so that the files can be opened again or removed.
+    pub async fn finish(&self) {
+        drop(self.running.write().await);
+    }
+}

@@ -1,0 +1,181 @@
+//! One replica through one life of its node: opened, kept up, and copied anew whenever it has to be.
+
+use crate::context::Context;
+use crate::copy::copy;
+use crate::group::{self, Feeds};
+use crate::jobs::Jobs;
+use crate::keeper::{Halt, Keeper};
+use crate::partition::{Partition, SealedEpochs};
+use crate::replica::{Home, Replica};
+use crate::staging::Staging;
+use epochal_coordinator::Joined;
+use epochal_model::{NodeState, ReplicaSet};
+use epochal_platform::is_damage;
+use parking_lot::RwLock;
+use std::{io, sync::Arc, time::Duration};
+use tokio::{sync::watch, time::timeout};
+
+const COPY_RETRY: Duration = Duration::from_millis(500);
+
+/// Why a life of the node's replicas has ended.
+#[derive(Clone, Debug)]
+pub enum Stopped {
+    /// The disk failed, so nothing that this life promised can be relied on. A new life may try again.
+    Disk(String),
+    /// Another process has registered under this node's name.
+    Superseded,
+}
+
+/// Ends the life of all of a node's replicas at once, and keeps the first reason.
+#[derive(Clone, Default)]
+pub(crate) struct Ending(watch::Sender<Option<Stopped>>);
+
+impl Ending {
+    fn end(&self, why: Stopped) {
+        self.0.send_if_modified(|first| first.is_none() && first.replace(why).is_none());
+    }
+
+    pub async fn ended(&self) -> Stopped {
+        let mut reason = self.0.subscribe();
+        loop {
+            if let Some(why) = reason.borrow_and_update().clone() {
+                return why;
+            }
+            let _ = reason.changed().await;
+        }
+    }
+}
+
+/// What there is to answer requests with.
+#[derive(Clone)]
+pub(crate) enum Slot {
+    Closed(NodeState),
+    Partition(Arc<Partition>),
+    Group(Arc<Replica>),
+}
+
+impl Slot {
+    pub fn replica(&self) -> Option<&Arc<Replica>> {
+        match self {
+            Slot::Closed(_) => None,
+            Slot::Partition(partition) => Some(&partition.replica),
+            Slot::Group(replica) => Some(replica),
+        }
+    }
+}
+
+pub(crate) struct Life {
+    context: Arc<Context>,
+    set: ReplicaSet,
+    joined: Joined,
+    ending: Ending,
+    pub slot: RwLock<Slot>,
+    /// A partition's slices. They are promised for the whole life, so they stay, and are lent to peers, even while the
+    /// rest is being copied: the only peer that could be copied may be waiting for one of them.
+    pub staging: RwLock<Option<Arc<Staging>>>,
+}
+
+impl Life {
+    pub fn new(context: &Arc<Context>, set: ReplicaSet, joined: Joined, ending: &Ending) -> Life {
+        let slot = RwLock::new(Slot::Closed(NodeState::CatchingUp));
+        Life { context: context.clone(), set, joined, ending: ending.clone(), slot, staging: RwLock::default() }
+    }
+
+    /// Returns when the life has ended, and nothing is using the files any more.
+    pub async fn run(&self) {
+        if let Err(error) = self.run_with_staging().await {
+            self.fail(error);
+        }
+    }
+
+    fn fail(&self, error: io::Error) {
+        self.ending.end(Stopped::Disk(format!("{}: {error}", self.set)));
+    }
+
+    async fn run_with_staging(&self) -> io::Result<()> {
+        let (host, set, jobs) = (self.context.host.clone(), self.set, Jobs::new(&self.context.host));
+        let home = jobs.run(move || Home::make(&host, set)).await?;
+        if let ReplicaSet::Group(_) = set {
+            return self.keep_repaired(&home).await;
+        }
+        let dir = home.staging.clone();
+        let (staging, staging_log) = jobs.run(move || Staging::open(&dir)).await?;
+        let staging = Arc::new(staging);
+        *self.staging.write() = Some(staging.clone());
+        let write_staging = async {
+            tokio::select! {
+                biased;
+                _ = self.ending.ended() => {}
+                Err(error) = staging_log.run(&jobs, &staging) => self.fail(error),
+            }
+            jobs.finish().await;
+        };
+        tokio::join!(biased; write_staging, async { self.keep_repaired(&home).await.unwrap_or_else(|e| self.fail(e)) });
+        Ok(())
+    }
+
+    async fn keep_repaired(&self, home: &Home) -> io::Result<()> {
+        let set = self.set;
+        loop {
+            match Replica::open(&self.context.host, home, set, self.joined.sealed).await.map(Arc::new) {
+                Ok(replica) => {
+                    let halt = tokio::select! {
+                        biased;
+                        _ = self.ending.ended() => None,
+                        halt = self.keep(&replica) => Some(halt),
+                    };
+                    *self.slot.write() = Slot::Closed(NodeState::CatchingUp);
+                    replica.close().await;
+                    match halt {
+                        Some(Halt::LeftBehind) => {}
+                        Some(Halt::Disk(error)) => return Err(error),
+                        Some(Halt::Superseded) | None => {
+                            self.ending.end(Stopped::Superseded);
+                            return Ok(());
+                        }
+                    }
+                }
+                Err(error) if is_damage(&error) => {
+                    let reason = format!("{set} is damaged, and must be copied from a peer: {error}");
+                    tracing::error!("{reason}");
+                    *self.slot.write() = Slot::Closed(NodeState::Failed(reason));
+                }
+                Err(error) => return Err(error),
+            }
+            while !self.copy_from_a_peer(home).await? {
+                if timeout(COPY_RETRY, self.ending.ended()).await.is_ok() {
+                    return Ok(());
+                }
+            }
+        }
+    }
+
+    async fn copy_from_a_peer(&self, home: &Home) -> io::Result<bool> {
+        for peer in self.context.peers(self.set, self.joined.incarnation.node) {
+            if copy(&self.context, self.set, home, &peer).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn keep(&self, replica: &Arc<Replica>) -> Halt {
+        let (context, set, incarnation) = (&*self.context, self.set, self.joined.incarnation);
+        match set {
+            ReplicaSet::Group(id) => {
+                *self.slot.write() = Slot::Group(replica.clone());
+                let owned = replica.clone();
+                let apply = Arc::new(move |record: &[u8]| group::apply(&owned, record));
+                Keeper { context, incarnation, set, replica, apply }.run(Feeds::new(context, id)).await
+            }
+            ReplicaSet::Partition(id) => {
+                let staging = self.staging.read().clone().expect("a partition opens its staging first");
+                let partition = &Arc::new(Partition::new(id, replica.clone(), staging, incarnation));
+                *self.slot.write() = Slot::Partition(partition.clone());
+                let owned = partition.clone();
+                let apply = Arc::new(move |record: &[u8]| owned.apply(record));
+                Keeper { context, incarnation, set, replica, apply }.run(SealedEpochs { context, partition }).await
+            }
+        }
+    }
+}
