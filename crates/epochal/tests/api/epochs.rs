@@ -1,0 +1,121 @@
+//! What Epochal adds to OpenSearch's API.
+
+use crate::harness::Cluster;
+use crate::*;
+
+fn open_pit(client: &Client) -> Value {
+    client.send("POST", "/shop/_search/point_in_time?keep_alive=5m", "").ok()
+}
+
+#[test]
+fn every_read_names_a_fresh_epoch() {
+    let (_server, client) = shop();
+    let written = client.put("/shop/_doc/1", json!({"price": 1})).ok()["_epoch"].as_u64().unwrap();
+    for token in [String::new(), format!("?min_epoch={written}")] {
+        for reply in [
+            client.get(&format!("/shop/_search{token}")),
+            client.get(&format!("/shop/_count{token}")),
+            client.get(&format!("/shop/_doc/1{token}")),
+            client.get(&format!("/shop/_doc/2{token}")),
+            client.get(&format!("/nothing/_doc/1{token}")),
+            client.post(&format!("/shop/_mget{token}"), json!({"ids": ["1"]})),
+            client.post_lines(&format!("/shop/_msearch{token}"), [json!({}), json!({})]),
+        ] {
+            let epoch = reply.json["epoch"].as_u64().expect(&reply.text);
+            assert!(epoch >= written && reply.json["stale"] == false, "{}", reply.text);
+            assert_eq!(reply.header("Epochal-Epoch"), Some(&*epoch.to_string()));
+        }
+    }
+}
+
+#[test]
+fn an_epoch_that_does_not_come_is_a_503() {
+    let (_server, client) = shop();
+    refused(client.get("/shop/_count?min_epoch=1000000&timeout=100ms"), 503, "unavailable_exception", "");
+    let search = client.post("/shop/_search?min_epoch=18446744073709551615", json!({"timeout": "100ms"}));
+    refused(search, 503, "unavailable_exception", "");
+}
+
+#[test]
+fn the_searches_of_an_msearch_share_an_epoch_and_fail_alone() {
+    let (_server, client) = shop();
+    client.put("/shop/_doc/1", json!({"price": 1})).ok();
+    let lines = [
+        [json!({}), json!({"query": {"term": {"price": 1}}})],
+        [json!({"index": "nothing"}), json!({})],
+        [json!({}), json!({"sort": "title"})],
+        [json!({"index": "shop"}), json!({"size": 0})],
+    ];
+    let answer = client.post_lines("/shop/_msearch", lines.concat()).ok();
+    let responses = answer["responses"].as_array().unwrap();
+    assert_eq!(
+        responses.iter().map(|response| response["status"].clone()).collect::<Value>(),
+        json!([200, 404, 400, 200])
+    );
+    assert!(responses.iter().all(|response| response["epoch"] == answer["epoch"]));
+    assert_eq!(ids(&responses[0]), ["1"]);
+}
+
+#[test]
+fn a_point_in_time_holds_its_epoch_until_it_is_closed() {
+    let (mut server, client) = shop();
+    client.put("/shop/_doc/old", json!({"price": 1})).ok();
+    let pit = open_pit(&client);
+    client.delete("/shop/_doc/old").ok();
+    let newer = client.put("/shop/_doc/new", json!({"price": 2})).ok()["_epoch"].take();
+
+    server.restart();
+    let client = server.client();
+    let search = json!({"pit": {"id": pit["pit_id"], "keep_alive": "10m"}});
+    let answer = client.post("/_search", search.clone()).ok();
+    assert_eq!((ids(&answer), &answer["epoch"], &answer["pit_id"]), (vec!["old"], &pit["epoch"], &pit["pit_id"]));
+    assert_eq!(ids(&client.get("/shop/_search").ok()), ["new"]);
+    refused(client.post(&format!("/_search?min_epoch={newer}"), search.clone()), 400, "illegal_argument_exception", "");
+    assert_eq!(client.get("/_search/point_in_time/_all").ok()["pits"][0]["pit_id"], pit["pit_id"]);
+
+    let closed = client.send("DELETE", "/_search/point_in_time", json!({"pit_id": [pit["pit_id"]]}).to_string()).ok();
+    assert_eq!(closed, json!({"pits": [{"successful": true, "pit_id": pit["pit_id"]}]}));
+    refused(client.post("/_search", search), 404, "search_context_missing_exception", "");
+}
+
+#[test]
+fn points_in_time_expire_or_are_closed_together() {
+    let (_server, client) = shop();
+    let open = || client.get("/_search/point_in_time/_all").ok()["pits"].as_array().unwrap().len();
+    let brief = client.send("POST", "/shop/_search/point_in_time?keep_alive=1ms", "").ok();
+    harness::wait_until("the point in time expires", || open() == 0);
+    let search = client.post("/_search", json!({"pit": {"id": brief["pit_id"]}}));
+    refused(search, 404, "search_context_missing_exception", "");
+
+    assert_ne!(open_pit(&client)["pit_id"], open_pit(&client)["pit_id"]);
+    assert_eq!(open(), 2);
+    client.delete("/_search/point_in_time/_all").ok();
+    assert_eq!(open(), 0);
+    let long = client.send("POST", "/shop/_search/point_in_time?keep_alive=25h", "");
+    refused(long, 400, "illegal_argument_exception", "24h");
+}
+
+#[test]
+fn every_gateway_gives_the_same_answers() {
+    let cluster = Cluster::start(3);
+    let [a, b, c] = [0, 1, 2].map(|node| cluster.client(node));
+    let one_replica = a.put("/shop", json!({"settings": {"number_of_replicas": 1}}));
+    refused(one_replica, 400, "illegal_argument_exception", "number_of_replicas");
+    create_shop(&a);
+
+    let write = |client: &Client| client.with_header("Idempotency-Key", "k").post("/shop/_doc", json!({})).expect(201);
+    assert_eq!(write(&b), write(&c));
+    let pit = open_pit(&a);
+    for (round, (writer, reader)) in [(&a, &b), (&b, &c), (&c, &a)].into_iter().enumerate() {
+        writer.put("/shop/_doc/1", json!({"price": round})).ok();
+        assert_eq!(ids(&reader.post("/shop/_search", json!({"query": {"term": {"price": round}}})).ok()), ["1"]);
+        assert_eq!(hits(&reader.post("/_search", json!({"pit": {"id": pit["pit_id"]}})).ok()).len(), 1);
+    }
+
+    // Alone, a gateway refuses a client that knows nothing of epochs, and acknowledges nothing.
+    cluster.kill(1);
+    cluster.kill(2);
+    harness::wait_until("the gateway is alone", || a.get("/_cluster/health").json["status"] == "red");
+    refused(a.get("/shop/_count?timeout=300ms"), 503, "unavailable_exception", "");
+    assert!(matches!(a.put("/shop/_doc/2?timeout=300ms", json!({})).status, 503 | 504));
+}

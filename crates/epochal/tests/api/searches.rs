@@ -1,0 +1,121 @@
+//! Searches, compared with what OpenSearch answered for the same documents.
+//!
+//! `recorded/searches.ndjson` holds one search a line, and `recorded/answers.ndjson` OpenSearch's answer to each.
+//! After adding a search, start the benchmark's OpenSearch peer and run this module with `RECORD_FROM` set to its URL.
+
+use crate::*;
+use std::fs;
+
+const RECORDED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/api/recorded");
+
+fn read_lines(name: &str) -> Vec<Value> {
+    let text = fs::read_to_string(format!("{RECORDED}/{name}")).unwrap();
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+/// A document's id is its field `n`.
+fn load_furniture(client: &Client, shards: u32) {
+    let mappings: Value = serde_json::from_str(include_str!("recorded/mappings.json")).unwrap();
+    client.put("/furniture", json!({"settings": {"number_of_shards": shards}, "mappings": mappings})).ok();
+    let documents = read_lines("documents.ndjson").into_iter();
+    let lines = documents.flat_map(|document| [json!({"index": {"_id": document["n"]}}), document]);
+    assert_eq!(client.post_lines("/furniture/_bulk?refresh=true", lines).ok()["errors"], false);
+}
+
+/// The part of an answer that both servers promise. They break ties differently, so unsorted hits are put by id.
+fn ask(client: &Client, search: &Value) -> Value {
+    let mut search = search.clone();
+    for (key, default) in [("size", json!(50)), ("_source", json!(false))] {
+        search.as_object_mut().unwrap().entry(key).or_insert(default);
+    }
+    let Reply { status, json: mut answer, .. } = client.post("/furniture/_search?typed_keys", search.clone());
+    if status != 200 {
+        return json!({"status": status});
+    }
+    let hits = answer["hits"]["hits"].as_array_mut().unwrap();
+    hits.iter_mut()
+        .for_each(|hit| assert_eq!(hit.as_object_mut().unwrap().shift_remove("_index").unwrap(), "furniture"));
+    if search.get("sort").is_none() {
+        assert!(hits.is_sorted_by(|a, b| a["_score"].as_f64() >= b["_score"].as_f64()), "{search}");
+        hits.sort_by_key(|hit| hit["_id"].to_string());
+    }
+    answer.as_object_mut().unwrap().retain(|key, _| key == "hits" || key == "aggregations");
+    answer
+}
+
+/// Equal, but for the last digits of fractions.
+fn agree(a: &Value, b: &Value) -> bool {
+    match (a, b) {
+        (Value::Array(a), Value::Array(b)) => a.len() == b.len() && a.iter().zip(b).all(|(a, b)| agree(a, b)),
+        (Value::Object(a), Value::Object(b)) => {
+            a.len() == b.len() && a.iter().all(|(key, a)| b.get(key).is_some_and(|b| agree(a, b)))
+        }
+        _ => match (a.as_f64(), b.as_f64()) {
+            (Some(x), Some(y)) if a.is_f64() && b.is_f64() => (x - y).abs() <= 1e-4 * y.abs(),
+            _ => a == b,
+        },
+    }
+}
+
+#[test]
+fn answers_are_opensearchs() {
+    let searches = read_lines("searches.ndjson");
+    if let Ok(url) = std::env::var("RECORD_FROM") {
+        let opensearch = Client::new(&url);
+        opensearch.delete("/furniture");
+        // With more shards its scores would come from each shard's own statistics.
+        load_furniture(&opensearch, 1);
+        let answers: String = searches.iter().map(|search| format!("{}\n", ask(&opensearch, search))).collect();
+        fs::write(format!("{RECORDED}/answers.ndjson"), answers).unwrap();
+    }
+    let expected = read_lines("answers.ndjson");
+    assert_eq!(searches.len(), expected.len(), "record the answers again");
+
+    let server = Server::start();
+    let client = server.client();
+    load_furniture(&client, 240);
+    let differences = searches.iter().zip(expected).filter_map(|(search, expected)| {
+        let answer = ask(&client, search);
+        (!agree(&answer, &expected)).then(|| format!("{search}\n   Epochal: {answer}\nOpenSearch: {expected}\n\n"))
+    });
+    let differences: String = differences.collect();
+    assert!(differences.is_empty(), "{differences}");
+}
+
+#[test]
+fn paging_with_search_after_visits_every_hit_once() {
+    let server = Server::start();
+    let client = server.client();
+    load_furniture(&client, 240);
+    let query = json!({"bool": {"must": {"match_all": {}}, "should": {"match": {"title": "oak table"}}}});
+    for field in ["_score", "tags", "price", "sold", "weight", "rating", "listed", "used"] {
+        for order in ["asc", "desc"] {
+            let sort = json!([{field: order}, "_shard_doc"]);
+            let mut search = json!({"query": query, "sort": sort, "size": 50, "track_scores": order == "asc"});
+            let whole = client.post("/furniture/_search", search.clone()).ok();
+            search["size"] = json!(3);
+            let mut paged = Vec::new();
+            while paged.len() <= hits(&whole).len() {
+                let page = client.post("/furniture/_search", search.clone()).ok();
+                let Some(last) = hits(&page).last() else { break };
+                search["search_after"] = last["sort"].clone();
+                paged.extend_from_slice(hits(&page));
+            }
+            assert_eq!(paged, hits(&whole), "{sort}");
+        }
+    }
+}
+
+#[test]
+fn the_total_stops_at_ten_thousand_unless_asked() {
+    let (_server, client) = shop();
+    let lines = (0..10_001).flat_map(|price| [json!({"index": {"_id": price}}), json!({"price": price})]);
+    assert_eq!(client.post_lines("/shop/_bulk?timeout=25s", lines).ok()["errors"], false);
+    let total = |url| client.get(url).ok()["hits"]["total"].take();
+    assert_eq!(total("/shop/_search"), json!({"value": 10_000, "relation": "gte"}));
+    assert_eq!(total("/shop/_search?track_total_hits=true"), json!({"value": 10_001, "relation": "eq"}));
+    assert_eq!(count(&client), 10_001);
+    assert_eq!(client.post("/shop/_count", json!({"query": {"range": {"price": {"lt": 7}}}})).ok()["count"], 7);
+    assert_eq!(ids(&client.get("/shop/_search?from=9998&size=2&sort=price:desc").ok()), ["2", "1"]);
+    refused(client.get("/shop/_search?from=9999&size=2"), 400, "illegal_argument_exception", "Result window");
+}

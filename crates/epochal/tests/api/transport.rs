@@ -1,0 +1,108 @@
+//! What happens below the JSON: encodings, sizes, slow clients and plain garbage.
+
+use crate::*;
+use flate2::{Compression, write::GzEncoder};
+use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
+use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::time::Duration;
+
+const OVER_THE_LIMIT: usize = (100 << 20) + 1;
+
+fn address(client: &Client) -> SocketAddr {
+    client.url.trim_start_matches("http://").parse().unwrap()
+}
+
+fn connect(address: SocketAddr) -> TcpStream {
+    let stream = TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    stream
+}
+
+/// Sends the bytes, keeps the connection open, and returns the status of the reply.
+fn status_of(client: &Client, request: &str) -> u16 {
+    let (mut stream, mut line) = (connect(address(client)), String::new());
+    stream.write_all(request.as_bytes()).unwrap();
+    BufReader::new(stream).read_line(&mut line).unwrap();
+    line.split(' ').nth(1).and_then(|status| status.parse().ok()).expect(&line)
+}
+
+fn gzip(bytes: &[u8]) -> Vec<u8> {
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+    encoder.write_all(bytes).unwrap();
+    encoder.finish().unwrap()
+}
+
+#[test]
+fn bodies_may_be_compressed_or_chunked_and_answers_indented() {
+    let (_server, client) = shop();
+    let compressing = client.with_header("Content-Encoding", "gzip");
+    compressing.send("PUT", "/shop/_doc/1", gzip(br#"{"price":1}"#)).expect(201);
+    refused(compressing.send("PUT", "/shop/_doc/1", "{}"), 400, "illegal_argument_exception", "gzip");
+    let brotli = client.with_header("Content-Encoding", "br").send("PUT", "/shop/_doc/1", "{}");
+    refused(brotli, 400, "illegal_argument_exception", "[br]");
+    let chunked = "PUT /shop/_doc/2 HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n{\r\n1\r\n}\r\n0\r\n\r\n";
+    assert_eq!(status_of(&client, chunked), 201);
+    assert_eq!(client.get("/shop/_source/1?pretty").text, "{\n  \"price\" : 1\n}\n");
+}
+
+#[test]
+fn a_body_over_100_mb_is_a_413_however_it_is_sent() {
+    let (_server, client) = shop();
+    let head = format!("POST /shop/_bulk HTTP/1.1\r\nContent-Length: {OVER_THE_LIMIT}\r\n");
+    assert_eq!(status_of(&client, &format!("{head}\r\n")), 413);
+    assert_eq!(status_of(&client, &format!("{head}Expect: 100-continue\r\n\r\n")), 413);
+    // This client reads nothing until it has sent everything.
+    refused(
+        client.send("PUT", "/shop/_doc/1", vec![b' '; OVER_THE_LIMIT]),
+        413,
+        "content_too_long_exception",
+        "100 MB",
+    );
+    let bomb = gzip(&vec![b' '; 1 << 20]).repeat(1000);
+    let reply = client.with_header("Content-Encoding", "gzip").send("POST", "/shop/_bulk", bomb);
+    refused(reply, 413, "content_too_long_exception", "100 MB");
+    assert_still_serves(&client);
+}
+
+#[test]
+fn a_body_that_stalls_or_is_cut_short_applies_nothing() {
+    let (_server, client) = shop();
+    let half = "HTTP/1.1\r\nContent-Length: 32\r\n\r\n{\"index\":{}}\n{}\n";
+    assert_eq!(status_of(&client, &format!("POST /shop/_bulk?timeout=100ms {half}")), 503);
+
+    let (mut stream, mut reply) = (connect(address(&client)), String::new());
+    stream.write_all(format!("POST /shop/_bulk {half}").as_bytes()).unwrap();
+    stream.shutdown(Shutdown::Write).unwrap();
+    stream.read_to_string(&mut reply).unwrap();
+    assert!(reply.starts_with("HTTP/1.1 400"), "{reply}");
+    assert_eq!(count(&client), 0);
+}
+
+#[test]
+fn garbage_on_either_port_ends_only_its_own_connection() {
+    let (_server, client) = shop();
+    client.put("/shop/_doc/1", json!({"price": 1})).ok();
+    let for_clients = address(&client);
+    let for_peers = SocketAddr::new(for_clients.ip(), for_clients.port() + 1);
+    let noise: Vec<u8> = (0..10_000u32).map(|n| (n.wrapping_mul(2_654_435_761) >> 13) as u8).collect();
+    // A peer's greeting, so that what follows it is read as frames.
+    let mut hello = [0; 12];
+    connect(for_peers).read_exact(&mut hello).unwrap();
+
+    for (address, garbage) in [
+        (for_clients, noise.clone()),
+        (for_clients, hello.to_vec()),
+        (for_peers, noise.clone()),
+        (for_peers, b"GET / HTTP/1.1\r\n\r\n".to_vec()),
+        (for_peers, [&hello[..], &noise].concat()),
+        (for_peers, [&hello[..], &[0xff; 64]].concat()),
+        (for_peers, [&hello[..], &[0; 64]].concat()),
+    ] {
+        let mut stream = connect(address);
+        stream.write_all(&garbage).unwrap();
+        let hung_up = stream.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
+        assert!(matches!(hung_up, Ok(_) | Err(ErrorKind::ConnectionReset)), "{address}: {hung_up:?}");
+    }
+    assert_eq!(count(&client), 1);
+    assert_still_serves(&client);
+}

@@ -1,0 +1,151 @@
+//! Writing documents, and getting them back.
+
+use crate::*;
+
+fn summary(result: &Value) -> (&str, u64) {
+    (result["result"].as_str().unwrap(), result["_version"].as_u64().unwrap())
+}
+
+#[test]
+fn a_version_carries_on_across_a_delete() {
+    let (_server, client) = shop();
+    let created = client.put("/shop/_doc/1?refresh=wait_for", json!({"price": 1})).expect(201);
+    let updated = client.put("/shop/_doc/1", json!({"price": 2})).expect(200);
+    let got = client.get("/shop/_doc/1").ok();
+    assert_eq!((&got["found"], &got["_source"]), (&json!(true), &json!({"price": 2})));
+    for key in ["_index", "_id", "_version", "_seq_no", "_primary_term", "_epoch"] {
+        assert_eq!(got[key], updated[key], "{key}");
+    }
+    let deleted = client.delete("/shop/_doc/1").expect(200);
+    assert_eq!(client.get("/shop/_doc/1").expect(404)["found"], false);
+    assert_eq!(client.send("HEAD", "/shop/_doc/1", "").status, 404);
+    refused(client.get("/shop/_source/1"), 404, "resource_not_found_exception", "[1]");
+    let again = client.put("/shop/_create/1", json!({})).expect(201);
+
+    let results = [&created, &updated, &deleted, &again];
+    assert_eq!(results.map(summary), [("created", 1), ("updated", 2), ("deleted", 3), ("created", 4)]);
+    assert!(results.map(|result| result["_epoch"].as_u64().unwrap()).is_sorted_by(|a, b| a < b));
+    assert_eq!(client.delete("/shop/_doc/2").expect(404)["result"], "not_found");
+}
+
+#[test]
+fn ids_are_made_up_or_taken_as_they_are() {
+    let (_server, client) = shop();
+    let [first, second] =
+        [1, 2].map(|price| client.post("/shop/_doc", json!({"price": price})).expect(201)["_id"].take());
+    assert_ne!(first, second);
+    assert_eq!(client.get(&format!("/shop/_source/{}", second.as_str().unwrap())).ok(), json!({"price": 2}));
+
+    let source = "{ \"price\" : 10.0,\n\"title\":\"caf\\u00e9\" }";
+    assert_eq!(client.send("PUT", "/shop/_doc/a%2F%22%C3%A9+", source).ok()["_id"], "a/\"é+");
+    assert_eq!(client.get("/shop/_source/a%2F%22%C3%A9+").text, source);
+    assert_eq!(ids(&client.post("/shop/_search", json!({"query": {"match": {"title": "CAFÉ"}}})).ok()), ["a/\"é+"]);
+}
+
+#[test]
+fn conditions_are_checked_against_the_present_version() {
+    let (_server, client) = shop();
+    let seq = client.put("/shop/_doc/1", json!({"price": 1})).ok()["_seq_no"].take();
+    let conflict = |reply| {
+        let body = refused(reply, 409, "version_conflict_engine_exception", "version conflict");
+        assert!(body["_epoch"].is_u64());
+    };
+    conflict(client.put("/shop/_create/1", json!({})));
+    conflict(client.put("/shop/_doc/1?op_type=create", json!({})));
+    conflict(client.put(&format!("/shop/_doc/1?if_seq_no={seq}&if_primary_term=2"), json!({})));
+
+    let condition = format!("if_seq_no={seq}&if_primary_term=1");
+    conflict(client.put(&format!("/shop/_doc/2?{condition}"), json!({})));
+    client.put(&format!("/shop/_doc/1?{condition}"), json!({"price": 2})).ok();
+    conflict(client.put(&format!("/shop/_doc/1?{condition}"), json!({"price": 3})));
+    conflict(client.post(&format!("/shop/_update/1?{condition}"), json!({"doc": {"price": 3}})));
+    conflict(client.delete(&format!("/shop/_doc/1?{condition}")));
+    assert_eq!(client.get("/shop/_source/1").ok(), json!({"price": 2}));
+}
+
+#[test]
+fn an_update_merges_upserts_or_does_nothing() {
+    let (_server, client) = shop();
+    let update = |id, body| client.post(&format!("/shop/_update/{id}?retry_on_conflict=3"), body);
+    refused(update(1, json!({"doc": {"price": 1}})), 404, "document_missing_exception", "missing");
+    let upsert = json!({"doc": {"price": 2}, "upsert": {"title": "oak", "price": 1}});
+    assert_eq!(summary(&update(1, upsert.clone()).expect(201)), ("created", 1));
+    assert_eq!(summary(&update(1, upsert.clone()).expect(200)), ("updated", 2));
+    assert_eq!(summary(&update(1, upsert).expect(200)), ("noop", 2));
+    assert_eq!(summary(&update(1, json!({"doc": {}, "detect_noop": false})).ok()), ("updated", 3));
+    assert_eq!(client.get("/shop/_source/1").ok(), json!({"title": "oak", "price": 2}));
+
+    update(2, json!({"doc": {"price": 9}, "doc_as_upsert": true})).expect(201);
+    assert_eq!(client.get("/shop/_source/2").ok(), json!({"price": 9}));
+    refused(update(2, json!({"script": "ctx._source.price++"})), 400, "illegal_argument_exception", "[script]");
+}
+
+#[test]
+fn the_items_of_a_bulk_share_an_epoch_and_fail_alone() {
+    let (_server, client) = shop();
+    let body = r#"{"index":{"_id":"1"}}
+        {"price":1}
+        {"create":{"_id":"1"}}
+        {"price":2}
+        {"update":{"_id":"1"}}
+        {"doc":{"price":3}}
+        {"index":{"_id":"2"}}
+        {"price":"cheap"}
+        {"index":{"_id":"3"}}
+        {"price":
+        {"index":{"_index":"nothing"}}
+        {}
+        {"delete":{"_id":"4"}}
+        {"create":{}}
+        {"price":4}
+"#;
+    let answer = client.send("POST", "/shop/_bulk", body).ok();
+    assert_eq!(answer["errors"], true);
+    let items: Vec<_> = answer["items"].as_array().unwrap().iter().flat_map(|item| item.as_object().unwrap()).collect();
+    let seen = items.iter().map(|(verb, item)| json!([verb, item["status"], item["error"]["type"]]));
+    let expected = json!([
+        ["index", 201, null],
+        ["create", 409, "version_conflict_engine_exception"],
+        ["update", 200, null],
+        ["index", 400, "mapper_parsing_exception"],
+        ["index", 400, "mapper_parsing_exception"],
+        ["index", 404, "index_not_found_exception"],
+        ["delete", 404, null],
+        ["create", 201, null],
+    ]);
+    assert_eq!(seen.collect::<Value>(), expected);
+    let epoch = items[0].1["_epoch"].as_u64().unwrap();
+    assert!(items.iter().all(|(_, item)| item["_epoch"] == epoch), "{answer}");
+    assert_eq!((count(&client), client.get("/shop/_source/1").ok()), (2, json!({"price": 3})));
+}
+
+#[test]
+fn a_retry_with_an_idempotency_key_applies_once_even_after_a_restart() {
+    let (mut server, client) = shop();
+    let (single, bulk) = (client.with_header("Idempotency-Key", "one"), client.with_header("Idempotency-Key", "many"));
+    let lines = [json!({"index": {}}), json!({"price": 2}), json!({"create": {"_id": "x"}}), json!({"price": 3})];
+    let first = single.post("/shop/_doc", json!({"price": 1})).expect(201);
+    let items = bulk.post_lines("/shop/_bulk", lines.clone()).ok()["items"].take();
+    assert_eq!(single.post("/shop/_doc?timeout=9s&refresh=true", json!({"price": 1})).expect(201), first);
+    assert_eq!(bulk.post_lines("/shop/_bulk", lines).ok()["items"], items);
+    for other in [single.post("/shop/_doc", json!({"price": 7})), single.put("/shop/_doc/7", json!({"price": 1}))] {
+        refused(other, 422, "idempotency_key_reused_exception", "");
+    }
+
+    server.restart();
+    let client = server.client();
+    assert_eq!(client.with_header("Idempotency-Key", "one").post("/shop/_doc", json!({"price": 1})).expect(201), first);
+    assert_eq!(count(&client), 3);
+}
+
+#[test]
+fn mget_answers_each_document_in_its_own_way() {
+    let (_server, client) = shop();
+    let epoch = client.put("/shop/_doc/1", json!({"title": "oak", "price": 1})).ok()["_epoch"].take();
+    let docs = json!([{"_id": 1}, {"_id": "2"}, {"_id": "1", "_source": false}, {"_index": "nothing", "_id": "1"}]);
+    let docs = client.post("/shop/_mget?_source_excludes=title", json!({"docs": docs})).ok()["docs"].take();
+    assert_eq!((&docs[0]["_source"], &docs[0]["_epoch"]), (&json!({"price": 1}), &epoch));
+    assert_eq!(docs[1], json!({"_index": "shop", "_id": "2", "found": false}));
+    assert_eq!((&docs[2]["found"], docs[2].get("_source")), (&json!(true), None));
+    assert_eq!(docs[3]["error"]["type"], "index_not_found_exception");
+}
