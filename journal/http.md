@@ -31,11 +31,13 @@ refuses them, as OpenSearch does.
 
 ## Ask OpenSearch, and keep its answers
 
-The API tests replay about a hundred searches against answers recorded from OpenSearch 3.9. Asking corrected two guesses:
+The API tests replay about a hundred searches against answers recorded from OpenSearch 3.9. Asking corrected three guesses:
 
 - We expected BM25 for `term` on a keyword. Every match scores 1. A `boolean` field does get BM25, which we do not
   follow, as numbers have no postings here.
 - We expected `minimum_should_match` to be capped at the number of clauses. It is not, and nothing matches.
+- We counted the buckets below `min_doc_count` in `sum_other_doc_count`. OpenSearch does not. This was the one answer
+  that differed on the first replay.
 
 Its own answer was wrong once: for `exists` on a text field that is empty in one document, it returned seven hits and
 a total of six. The recorded search adds a filter, with which the two agree.

@@ -20,8 +20,11 @@ pub struct Aggregation {
 }
 
 impl Aggregation {
+    /// OpenSearch leaves the buckets below `min_doc_count` out of the sum of the others, and the engine does not. So
+    /// with that option it is asked for all that are large enough, and [`finish`] cuts them.
     pub fn request(&self) -> Option<TermsAggregation> {
-        self.terms.clone()
+        let terms = self.terms.clone()?;
+        Some(if terms.min_count > 1 { TermsAggregation { size: usize::MAX, ..terms } } else { terms })
     }
 }
 
@@ -86,7 +89,14 @@ fn parse_order(json: Json) -> Result<BucketOrder> {
     }
 }
 
-pub fn check_size(results: &[TermsResult]) -> Result<()> {
+/// Brings the engine's results to the sizes asked for, and checks that they are not too large together.
+pub fn finish(aggregations: &[Aggregation], results: &mut [TermsResult]) -> Result<()> {
+    for (terms, result) in aggregations.iter().flat_map(|aggregation| &aggregation.terms).zip(&mut *results) {
+        if terms.min_count > 1 {
+            result.others = result.buckets.iter().skip(terms.size).map(|bucket| bucket.count).sum();
+            result.buckets.truncate(terms.size);
+        }
+    }
     if results.iter().map(|result| result.buckets.len()).sum::<usize>() > MAX_BUCKETS {
         let reason = format!("a search is limited to {MAX_BUCKETS} buckets; lower the aggregations' [size]");
         return Err(Failure::bad_request("too_many_buckets_exception", reason).in_search_phase());
@@ -138,18 +148,18 @@ mod tests {
     use crate::search::fixture::{field, schema};
     use serde_json::json;
 
-    fn request(definition: Json) -> Result<Option<TermsAggregation>> {
-        Ok(parse(&schema(), json!({"a": definition}))?[0].request())
+    fn terms(definition: Json) -> Result<Option<TermsAggregation>> {
+        Ok(parse(&schema(), json!({"a": definition}))?[0].terms.clone())
     }
 
     #[test]
-    fn options_reach_the_engine() {
+    fn options_are_read() {
         let order = json!([{"_count": "asc"}, {"_key": "asc"}]);
-        let terms = request(json!({"terms": {"field": "tags", "size": 3, "min_doc_count": 2, "order": order}}));
+        let parsed = terms(json!({"terms": {"field": "tags", "size": 3, "min_doc_count": 2, "order": order}}));
         let expected =
             TermsAggregation { field: field("tags"), size: 3, min_count: 2, order: BucketOrder::CountAscending };
-        assert_eq!(terms.unwrap(), Some(expected));
-        assert_eq!(request(json!({"terms": {"field": "nothing"}})).unwrap(), None);
+        assert_eq!(parsed.unwrap(), Some(expected));
+        assert_eq!(terms(json!({"terms": {"field": "nothing"}})).unwrap(), None);
     }
 
     #[test]
@@ -163,7 +173,7 @@ mod tests {
             (json!({"terms": {"field": "tags", "order": [{"_count": "asc"}, {"_key": "desc"}]}}), "[order]"),
             (json!({"terms": {"field": "title"}}), "[title]"),
         ] {
-            assert!(request(definition).expect_err(fault).reason.contains(fault), "{fault}");
+            assert!(terms(definition).expect_err(fault).reason.contains(fault), "{fault}");
         }
     }
 }

@@ -163,7 +163,7 @@ async fn run(reader: &Reader, body: &SearchBody) -> Result<Answer> {
     let index = body.target.resolve(reader)?;
     let Plan { search, order, aggregations } = body.plan(&index.schema)?;
     let mut found = reader.search(&index, &search).await?;
-    aggregations::check_size(&found.aggregations)?;
+    aggregations::finish(&aggregations, &mut found.aggregations)?;
     if body.track_scores && found.max_score.is_none() && !found.hits.is_empty() {
         // The best match need not be on a page that is sorted by something else.
         let (sort, aggregations) = (vec![sort::BEST_FIRST], Vec::new());
