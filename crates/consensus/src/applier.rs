@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
+use epochal_platform::Host;
+
 use crate::StateMachine;
 use crate::image::{Image, Position, Snapshot};
 use crate::inbox::Proposer;
@@ -81,9 +83,10 @@ impl<S: StateMachine> Applier<S> {
         Ok(())
     }
 
-    pub fn snapshot_if_due(&mut self, previous: &Snapshot) -> Option<Snapshot> {
-        (self.tail_bytes > LEAST_TAIL_BYTES.max(previous.state.len())).then(|| {
+    pub fn snapshot_if_due(&mut self, host: &Host, previous: &Snapshot) -> Option<Snapshot> {
+        (self.tail_bytes > host.limit(LEAST_TAIL_BYTES).max(previous.state.len())).then(|| {
             self.tail_bytes = 0;
+            tracing::debug!(index = self.applied.index, "took a snapshot");
             Snapshot { last: self.applied, state: self.machine.snapshot().into() }
         })
     }

@@ -42,7 +42,7 @@ const STAGGER_TICKS: usize = 3;
 const CANDIDATE_PATIENCE: usize = 3;
 
 /// Entries kept from before a snapshot, so that a follower that is a moment behind does not need the snapshot.
-const KEPT_ENTRIES: u64 = 256;
+const KEPT_ENTRIES: usize = 256;
 
 const MAX_APPEND_BYTES: u64 = 256 << 10;
 const MAX_EVENTS_AT_ONCE: usize = 256;
@@ -263,9 +263,10 @@ impl<'a, S: StateMachine> Replica<'a, S> {
         log.applied = self.applier.applied().index;
 
         let image = &mut log.store.image;
-        if let Some(snapshot) = self.applier.snapshot_if_due(image.snapshot()) {
+        if let Some(snapshot) = self.applier.snapshot_if_due(&self.context.host, image.snapshot()) {
+            let kept = self.context.host.limit(KEPT_ENTRIES) as u64;
             // The library looks an entry up once more when it hears that it is durable.
-            image.compact(snapshot, log.applied.saturating_sub(KEPT_ENTRIES).min(log.persisted));
+            image.compact(snapshot, log.applied.saturating_sub(kept).min(log.persisted));
             self.writes.push(Write::Compact(image.clone()));
         }
         Ok(())

@@ -137,6 +137,7 @@ impl State {
         }
         // A gateway that heard nothing asks again, perhaps of another leader.
         if let Some(decision) = self.decisions.get(&(deadline, id)) {
+            tracing::debug!(?id, "a proposal was decided before");
             return Verdict::Decided(decision.clone());
         }
         let outcome = match intent {
@@ -162,6 +163,7 @@ impl State {
     fn write(&mut self, id: ProposalId, batch: Batch, draft: &mut Draft) -> Result<Vec<(u32, Repeat)>, Verdict> {
         // A stager that has restarted may have lost its slice, and will not fetch it as it catches up.
         if batch.stagers.iter().any(|stager| self.lives.get(usize::from(stager.node.0)) != Some(&stager.number)) {
+            tracing::debug!(?id, "a batch is turned away, as a stager has restarted");
             return Err(Verdict::StagerRestarted);
         }
         let written: BTreeSet<IndexId> = batch.shares.iter().map(|share| share.index).collect();

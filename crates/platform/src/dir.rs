@@ -49,6 +49,10 @@ impl Dir {
         naming(&path, || work(&path))
     }
 
+    pub(crate) fn limit(&self, usual: usize) -> usize {
+        self.disk.limit(usual)
+    }
+
     pub(crate) fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
         self.at(name, |path| self.disk.open(path))
     }

@@ -70,6 +70,12 @@ impl Host {
         self.process.random()
     }
 
+    /// A size at which something is rolled over, flushed or cut up. It is the usual one, unless a simulation has
+    /// shrunk it so that a small workload gets there.
+    pub fn limit(&self, usual: usize) -> usize {
+        self.dir.limit(usual)
+    }
+
     /// The data directory.
     pub fn dir(&self) -> Dir {
         self.dir.clone()

@@ -51,6 +51,10 @@ pub(crate) trait Disk: Send + Sync {
     fn open(&self, path: &Path) -> io::Result<Box<dyn File>>;
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn remove(&self, path: &Path) -> io::Result<()>;
+    /// See [`Host::limit`](crate::Host::limit).
+    fn limit(&self, usual: usize) -> usize {
+        usual
+    }
 }
 
 /// An open file. Changes to it are durable only after [`File::sync`].

@@ -78,8 +78,10 @@ pub(crate) async fn copy(context: &Context, set: ReplicaSet, home: &Home, peer: 
             writer = host.blocking(move || writer.write_all(&chunk).map(|()| writer)).await?;
         }
         let dir = home.store.clone();
+        tracing::debug!("{set}: copied {name}");
         let finish = move || writer.sync().and_then(|()| dir.rename("partial", &name)).and_then(|()| dir.sync());
         host.blocking(finish).await?;
     }
+    tracing::info!("{set}: copied a checkpoint");
     Ok(true)
 }

@@ -131,7 +131,7 @@ impl Keeper<'_> {
     async fn apply_all(&self, records: Vec<Bytes>) -> io::Result<()> {
         for record in records {
             self.replica.store.room().await;
-            if record.len() <= INLINE_BYTES {
+            if record.len() <= self.context.host.limit(INLINE_BYTES) {
                 (self.apply)(&record)?;
             } else {
                 let apply = self.apply.clone();

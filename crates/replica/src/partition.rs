@@ -135,8 +135,8 @@ impl Partition {
                 let of_group = output.feeds.iter().filter_map(|(index, by_group)| {
                     Some((*index, by_group.get(usize::from(group.0)).filter(|changes| !changes.is_empty())?.clone()))
                 });
-                let feed =
-                    (bytes < FEED_BYTES).then(|| Feed { head: output.head.clone(), changes: of_group.collect() })?;
+                let feed = (bytes < self.replica.host.limit(FEED_BYTES))
+                    .then(|| Feed { head: output.head.clone(), changes: of_group.collect() })?;
                 bytes += feed.changes.iter().map(|(_, changes)| changes.len()).sum::<usize>();
                 Some(feed)
             });

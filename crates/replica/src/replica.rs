@@ -52,7 +52,7 @@ impl Replica {
     /// Opens the last checkpoint. The log's records after it are still to be applied.
     pub async fn open(host: &Host, home: &Home, set: ReplicaSet, joined_at: Epoch) -> io::Result<Replica> {
         let counts = matches!(set, ReplicaSet::Group(_));
-        let options = Options { counts, memtable_bytes: 96 << 20, memtable_age: Duration::from_secs(20) };
+        let options = Options { counts, memtable_bytes: host.limit(96 << 20), memtable_age: Duration::from_secs(20) };
         let store = Store::open(host, home.store.clone(), options).await?;
         let (checkpoint, dir) = (store.checkpoint(), home.log.clone());
         let log = host.blocking(move || open_log(dir, checkpoint)).await?;
@@ -112,8 +112,8 @@ impl Replica {
 
     /// Some records from `first` on. None if the log does not hold that one.
     pub async fn records(&self, first: Epoch) -> io::Result<Vec<Bytes>> {
-        let log = self.log.clone();
-        self.host.blocking(move || log.read(first.0, LOG_READ_BYTES)).await
+        let (log, most_bytes) = (self.log.clone(), self.host.limit(LOG_READ_BYTES));
+        self.host.blocking(move || log.read(first.0, most_bytes)).await
     }
 
     /// A log is true however old it is, so a replica lends it even while it is catching up itself.

@@ -97,7 +97,14 @@ impl Staging {
         // There are many after a restart, so they are looked through once a second and not once an epoch.
         if settled.0 >= held.settled.0 + 1000 {
             held.settled = settled;
+            let before = held.slices.len();
             held.slices.retain(|_, (deadline, _)| *deadline >= settled);
+            if held.slices.len() < before {
+                tracing::debug!(
+                    count = before - held.slices.len(),
+                    "dropped staged slices that are past their deadline"
+                );
+            }
             held.bytes = held.slices.values().map(|(_, slice)| slice.len()).sum();
         }
     }

@@ -207,6 +207,7 @@ impl Shared {
             dropped: dead,
         });
         let merged = self.build(&inputs.collect::<Vec<_>>())?;
+        tracing::debug!(sources = claim.sources.len(), bytes = merged.bytes(), "merged segments");
         Ok((claim, merged))
     }
 
@@ -260,6 +261,7 @@ impl Shared {
         segment::check_open(closed)?;
         let export =
             checkpoint::save(&self.dir, &checkpoint, &pins, &before).inspect_err(|_| closed.store(true, Relaxed))?;
+        tracing::debug!(epoch = checkpoint.epoch.0, pins = pins.len(), "saved a checkpoint");
 
         hand_over_deaths();
         let writer = self.writer.lock();

@@ -44,6 +44,7 @@ impl Log {
     /// Verifies every record and drops a torn tail. Damage anywhere else is `InvalidData`. A new file is begun once
     /// the last has reached `file_bytes`.
     pub fn open(dir: Dir, file_bytes: u64) -> io::Result<Log> {
+        let file_bytes = dir.limit(file_bytes as usize) as u64;
         let mut formats = Vec::new();
         for name in dir.list()? {
             match Format::from_name(&name) {
@@ -192,6 +193,7 @@ impl Log {
             }
             // Closing the file frees its blocks, which is slow, so that happens after the lock is released.
             let _closed = self.0.files.lock().pop_front();
+            tracing::debug!(file = oldest.name(), "trimmed a log");
         }
     }
 }

@@ -89,6 +89,10 @@ impl Disk for SimDisk {
             Ok(())
         })
     }
+
+    fn limit(&self, usual: usize) -> usize {
+        (usual / *self.0.hardware.fate.shrinkage.lock()).max(1)
+    }
 }
 
 struct SimFile {

@@ -27,6 +27,13 @@ pub struct Drive {
 #[derive(Clone)]
 pub struct DiskCopy(BTreeMap<PathBuf, BTreeMap<String, Arc<Vec<u8>>>>);
 
+impl DiskCopy {
+    /// The sorted names of each directory's files.
+    pub fn names(&self) -> BTreeMap<PathBuf, Vec<String>> {
+        self.0.iter().map(|(path, files)| (path.clone(), files.keys().cloned().collect())).collect()
+    }
+}
+
 impl Drive {
     pub fn new() -> Drive {
         let mut drive = Drive::default();

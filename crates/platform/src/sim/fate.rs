@@ -11,6 +11,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 type Panic = Box<dyn Any + Send>;
 
 pub struct Fate {
+    /// What limits are divided by.
+    pub shrinkage: Mutex<usize>,
     began: Instant,
     dice: Mutex<fastrand::Rng>,
     digest: Mutex<u64>,
@@ -21,7 +23,8 @@ pub struct Fate {
 impl Fate {
     pub fn new(seed: u64) -> Fate {
         let (digest, panic, failed) = Default::default();
-        Fate { began: Instant::now(), dice: Mutex::new(fastrand::Rng::with_seed(seed)), digest, panic, failed }
+        let dice = Mutex::new(fastrand::Rng::with_seed(seed));
+        Fate { shrinkage: Mutex::new(1), began: Instant::now(), dice, digest, panic, failed }
     }
 
     pub fn elapsed(&self) -> Duration {

@@ -26,6 +26,8 @@ pub struct Machine {
 pub(super) struct Hardware {
     pub id: MachineId,
     pub name: String,
+    /// Says in the log whose task is running.
+    pub span: tracing::Span,
     pub fate: Arc<Fate>,
     pub network: Arc<Network>,
     pub drive: Mutex<Drive>,
@@ -34,8 +36,9 @@ pub(super) struct Hardware {
 impl Machine {
     pub(super) fn new(name: &str, fate: Arc<Fate>, network: Arc<Network>) -> Machine {
         let (id, drive) = (network.add_machine(name), Mutex::new(Drive::new()));
+        let span = tracing::info_span!(parent: None, "on", machine = name);
         Machine {
-            hardware: Arc::new(Hardware { id, name: name.into(), fate, network, drive }),
+            hardware: Arc::new(Hardware { id, name: name.into(), span, fate, network, drive }),
             process: Arc::default(),
         }
     }

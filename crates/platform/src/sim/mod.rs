@@ -73,6 +73,11 @@ impl World {
         self.machines.lock().entry(name.to_string()).or_insert_with(new).clone()
     }
 
+    /// Divides the size of log files, and every other [`Host::limit`](crate::Host::limit), by a factor.
+    pub fn shrink_limits(&self, factor: usize) {
+        *self.fate.shrinkage.lock() = factor;
+    }
+
     /// Holds back what machine `from` sends to machine `to`, in that direction only. No new connections are made
     /// between them.
     pub fn cut(&self, from: &str, to: &str) {

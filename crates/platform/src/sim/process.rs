@@ -113,6 +113,7 @@ impl SimProcess {
             return Poll::Pending;
         }
         drop(state);
+        let _running = self.hardware.span.enter();
         catch_unwind(AssertUnwindSafe(|| task.as_mut().poll(cx))).unwrap_or_else(|panic| {
             self.caught_panic(panic);
             Poll::Ready(())
