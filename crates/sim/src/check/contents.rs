@@ -1,0 +1,115 @@
+//! Rebuilds the true history from the witnesses, replays it on the reference, and compares every result with that.
+//!
+//! The witnesses are the cluster's own account, but it cannot cheat with them: they must agree with what each writer
+//! was told, and with what every read along the way saw.
+
+use crate::history::{Answer, Call, History, Question};
+use crate::listing::{Listing, MAIN_INDEX, Request};
+use crate::reference::Reference;
+use epochal_model::{Document, Epoch, ErrorKind, Written};
+use std::collections::BTreeMap;
+
+/// By request and part.
+type Witnesses<'a> = BTreeMap<(usize, usize), &'a Document>;
+/// By request and part: each item's id and result.
+type Results = BTreeMap<(usize, usize), Vec<(String, Result<Written, ErrorKind>)>>;
+
+pub(super) fn check(history: &History, documents: &[Document]) {
+    let mut witnesses = Witnesses::new();
+    for document in documents {
+        if let Some(part) = Listing::parse(&document.source).witnesses {
+            let twin = witnesses.insert(part, document);
+            assert!(document.version == 1 && twin.is_none(), "a request was applied twice: {document:?}");
+        }
+    }
+    let mut attempts = vec![Vec::new(); history.requests.len()];
+    for (number, call) in history.calls.iter().enumerate() {
+        if let Question::Write(request) = &call.question {
+            attempts[request.number].push((number, call));
+        }
+    }
+    let requests = || history.requests.iter().zip(&attempts);
+    requests().for_each(|(request, attempts)| check_fate(request, attempts, &witnesses));
+    let results = replay(history, &witnesses);
+    requests().for_each(|(request, attempts)| check_results(request, attempts, &results));
+}
+
+/// Whether a request was applied, and when, must agree with what its client was told.
+fn check_fate(request: &Request, attempts: &[(usize, &Call)], witnesses: &Witnesses) {
+    let epochs =
+        Vec::from_iter((0..request.parts.len()).map(|part| Some(witnesses.get(&(request.number, part))?.epoch)));
+    assert!(epochs.iter().all(|epoch| *epoch == epochs[0]), "a bulk was torn, over epochs {epochs:?}: {request:?}");
+    let applied = epochs[0];
+    assert!(applied.is_none() || !request.misuses_key, "a key was used for a second request: {request:?}");
+
+    for &(number, call) in attempts {
+        if let Some(Answer::Written(outcomes)) = call.answer() {
+            promise!(applied.is_some(), number, call, "an acknowledged write was lost");
+            promise!(outcomes.iter().all(|it| Some(it.epoch) == applied), number, call, "a write is in {applied:?}");
+        }
+    }
+    let is_refused = |call: &Call| call.error().is_some_and(|error| error.kind != ErrorKind::OutcomeUnknown);
+    let Some(&(number, first)) = attempts.iter().find(|(_, call)| !is_refused(call)) else {
+        assert!(applied.is_none(), "a refused write was applied in {applied:?}: {attempts:?}");
+        return tracing::debug!("checked a refused write");
+    };
+    promise!(applied.is_none_or(|epoch| epoch > first.shown), number, first, "a write went into visible {applied:?}");
+    match (first.answer(), applied) {
+        (Some(_), _) => tracing::debug!("checked an acknowledged write"),
+        (None, Some(_)) => tracing::debug!("checked an unanswered write that was applied"),
+        (None, None) => tracing::debug!("checked an unanswered write that was not applied"),
+    }
+}
+
+/// Applies the parts in their true order, and checks each read as its epoch goes by.
+fn replay(history: &History, witnesses: &Witnesses) -> Results {
+    let mut parts = Vec::from_iter(witnesses);
+    parts.sort_by_key(|(_, witness)| (witness.epoch, witness.seq));
+    let reads = history.calls.iter().enumerate().filter_map(|(number, call)| match (&call.question, call.answer()?) {
+        (Question::Read { lookup, .. }, Answer::Read(read)) if lookup.index == MAIN_INDEX => {
+            Some((number, lookup, read))
+        }
+        _ => None,
+    });
+    let mut reads = Vec::from_iter(reads);
+    reads.sort_by_key(|(.., read)| read.epoch);
+    let mut reads = reads.into_iter().peekable();
+    let mut check_reads_before = |epoch: Epoch, reference: &Reference| {
+        while let Some((number, lookup, read)) = reads.next_if(|(.., read)| read.epoch < epoch) {
+            if let Err(difference) = reference.compare(lookup, &read.value) {
+                panic!("a wrong answer at epoch {}: {difference}\ncall {number}: {lookup:?}", read.epoch);
+            }
+        }
+    };
+
+    let (mut reference, mut results) = (Reference::default(), Results::new());
+    for (&(request, part), witness) in parts {
+        check_reads_before(witness.epoch, &reference);
+        assert!(witness.seq >= reference.next_seq, "seqs do not ascend with the order of the writes: {witness:?}");
+        // A partition numbers the versions that one request makes consecutively.
+        reference.next_seq = witness.seq;
+        let apply = |item: &crate::listing::Item| {
+            let id = item.id.as_ref().unwrap_or(&witness.id);
+            (id.clone(), reference.apply(id, item, witness.epoch))
+        };
+        results.insert((request, part), history.requests[request].parts[part].iter().map(apply).collect());
+    }
+    check_reads_before(Epoch(u64::MAX), &reference);
+    results
+}
+
+fn check_results(request: &Request, attempts: &[(usize, &Call)], results: &Results) {
+    let mut first = None;
+    for &(number, call) in attempts {
+        let Some(Answer::Written(outcomes)) = call.answer() else { continue };
+        let right = Vec::from_iter((0..request.parts.len()).flat_map(|part| results[&(request.number, part)].clone()));
+        let told =
+            Vec::from_iter(outcomes.iter().map(|it| (it.id.clone(), it.result.clone().map_err(|error| error.kind))));
+        promise!(told.starts_with(&right), number, call, "the results should be {right:?}");
+        promise!(told.len() == request.writes().len(), number, call, "each item has one result");
+        if let Some(first) = first.replace(outcomes) {
+            promise!(first == outcomes, number, call, "an earlier attempt with this key got {first:?}");
+            tracing::debug!("checked a repeated key");
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! The promises about when: which epoch an answer may have, how soon it comes, and when it may be an error.
+
+use crate::Cluster;
+use crate::client::DEFAULT_TIMEOUT;
+use crate::history::{Answer, Call, History, Question};
+use crate::listing::MAIN_INDEX;
+use crate::timeline::Plight;
+use epochal_model::{Error, ErrorKind};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+const MOST_STALE: Duration = Duration::from_secs(5);
+
+pub(super) fn check(history: &History, cluster: &Cluster) {
+    let timeline = cluster.timeline();
+    for (number, call) in history.calls.iter().enumerate() {
+        let deadline = call.sent + call.timeout;
+        let span = call.sent..=call.reply.as_ref().map_or(deadline, |(at, _)| *at);
+        let out = timeline.ever(Plight::Out, &span);
+        let Some((finished, result)) = &call.reply else {
+            promise!(out.contains(&call.gateway), number, call, "a gateway without faults gave no answer");
+            continue;
+        };
+        let was_frozen = timeline.ever(Plight::Frozen, &span).contains(&call.gateway);
+        promise!(*finished <= deadline || was_frozen, number, call, "an answer came after its timeout");
+
+        let is_stale = matches!(result, Ok(Answer::Read(read)) if read.stale);
+        let failed = result.as_ref().is_err_and(is_failure);
+        if timeline.throughout(Plight::Minority, call.gateway, &span) {
+            promise!(failed || is_stale, number, call, "the minority side answered as if it were not");
+            tracing::debug!("checked a call on the minority side");
+        }
+        if call.timeout >= DEFAULT_TIMEOUT && is_spared(cluster, call.gateway, &out) {
+            promise!(
+                !failed && !is_stale,
+                number,
+                call,
+                "a call was not served, with only nodes {out:?} out of action"
+            );
+            if !out.is_empty() {
+                tracing::debug!("checked a call that had to succeed despite a fault");
+            }
+        }
+
+        match result {
+            Ok(answer) => check_epoch(history, number, call, answer, *finished),
+            Err(error) => promise!(failed || is_expected(call, error), number, call, "an error makes no sense"),
+        }
+    }
+}
+
+/// Whether the nodes that are out of action are all in one zone, and a gateway is not among them.
+fn is_spared(cluster: &Cluster, gateway: usize, out: &BTreeSet<usize>) -> bool {
+    let zone = out.first().map(|&node| cluster.shape.zone_of(node)).unwrap_or_default();
+    !out.contains(&gateway) && out.iter().all(|node| zone.contains(node))
+}
+
+fn is_failure(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)
+}
+
+/// Whether these errors were right is checked along with the pins, the keys and the side index.
+fn is_expected(call: &Call, error: &Error) -> bool {
+    match (&call.question, error.kind) {
+        (Question::Read { pin: Some(_), .. }, ErrorKind::PinMissing) => true,
+        (Question::Read { lookup, .. }, ErrorKind::IndexNotFound) => lookup.index != MAIN_INDEX,
+        (Question::Write(request), ErrorKind::KeyReused) => request.misuses_key,
+        _ => false,
+    }
+}
+
+fn check_epoch(history: &History, number: usize, call: &Call, answer: &Answer, finished: Duration) {
+    match (&call.question, answer) {
+        (Question::Read { min_epoch, pin: None, .. }, Answer::Read(read)) => {
+            promise!(
+                min_epoch.is_none_or(|least| read.epoch >= least),
+                number,
+                call,
+                "a read went back in its session"
+            );
+            if read.stale {
+                promise!(min_epoch.is_some(), number, call, "a stale answer was given unasked");
+                let least = history.shown_before(finished.saturating_sub(MOST_STALE));
+                promise!(read.epoch >= least, number, call, "a read is too stale: epoch {least} is 5 s old");
+                tracing::debug!("checked a stale read");
+            } else {
+                promise!(read.epoch >= call.shown, number, call, "a read is not fresh: it is at epoch {}", read.epoch);
+                tracing::debug!("checked a fresh read");
+            }
+        }
+        (_, Answer::Opened(pin)) => promise!(pin.epoch >= call.shown, number, call, "a new pin is not fresh"),
+        _ => {}
+    }
+}

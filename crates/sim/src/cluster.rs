@@ -1,0 +1,319 @@
+//! The nodes, each on a machine of its own, and what can be done to them.
+
+use crate::Shape;
+use crate::timeline::{Plight, Timeline};
+use epochal_gateway::Gateway;
+use epochal_model::NodeState;
+use epochal_node::{Config, Node};
+use epochal_platform::Host;
+use epochal_platform::sim::{DiskCopy, Machine, World};
+use parking_lot::{Mutex, MutexGuard};
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+
+const POLL: Duration = Duration::from_millis(100);
+/// A node says that it serves before its peers have all noticed: they drop a silent connection only after 3.5 s.
+const CONVALESCENCE: Duration = Duration::from_secs(4);
+/// How long a cluster without faults may take until every node serves.
+const RECOVERY: Duration = Duration::from_secs(30);
+
+/// A fault that lasts until it is lifted.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Condition {
+    /// The process is killed, and is not started again.
+    Down,
+    /// The process does not run.
+    Frozen,
+    /// Each disk job takes up to this much longer.
+    SlowDisk(Duration),
+    /// All that it sends or receives takes this much longer.
+    SlowNetwork(Duration),
+    /// Writes fail.
+    DiskFull,
+    /// Syncs fail.
+    SyncsFailing,
+    /// Nothing that it sends reaches these nodes.
+    Mute(Vec<usize>),
+    /// Nothing that these nodes send reaches it.
+    Deaf(Vec<usize>),
+}
+
+impl Condition {
+    /// Cut off from these nodes in both directions.
+    pub fn apart_from(nodes: &[usize]) -> [Condition; 2] {
+        [Condition::Mute(nodes.to_vec()), Condition::Deaf(nodes.to_vec())]
+    }
+}
+
+/// Names conditions that are in force.
+#[must_use = "conditions last until they are lifted"]
+pub struct Imposed(u64);
+
+/// The nodes of a [`Shape`]. One that is not kept [`Condition::Down`] is started again soon after it dies.
+pub struct Cluster {
+    /// Which nodes there are.
+    pub shape: Shape,
+    pub(crate) world: World,
+    machines: Vec<Machine>,
+    state: Mutex<State>,
+    timeline: Mutex<Timeline>,
+}
+
+#[derive(Default)]
+struct State {
+    processes: BTreeMap<usize, Process>,
+    conditions: BTreeMap<u64, Vec<(usize, Condition)>>,
+    impositions: u64,
+    /// When each node last had a fault.
+    harmed: BTreeMap<usize, Duration>,
+    /// Nodes whose disks have been tampered with, and that have not served since.
+    forgetful: BTreeSet<usize>,
+}
+
+#[derive(Clone)]
+struct Process {
+    host: Host,
+    node: Arc<OnceLock<Arc<Node>>>,
+}
+
+impl Cluster {
+    pub(crate) fn found(world: &World, shape: Shape) -> Cluster {
+        tracing::info!(
+            "founding {:?}",
+            Vec::from_iter(shape.members.iter().map(|member| (&member.name, member.roles)))
+        );
+        let machines = shape.members.iter().map(|member| world.machine(&member.name)).collect();
+        let (state, timeline) = Default::default();
+        let cluster = Cluster { shape, world: world.clone(), machines, state, timeline };
+        for node in cluster.shape.nodes() {
+            let found = cluster.shape.members[node].roles.coordinator.then_some(cluster.machines.len());
+            cluster.boot(node, found);
+            cluster.harm(node);
+        }
+        cluster
+    }
+
+    fn boot(&self, node: usize, found: Option<usize>) {
+        let (members, machine) = (&self.shape.members, self.machines[node].clone());
+        let seeds = self.shape.coordinators().into_iter().map(|seat| members[seat].address.clone()).collect();
+        let config = Config { member: members[node].clone(), listen: members[node].address.clone(), seeds, found };
+        let process = Process { host: machine.boot(), node: Arc::default() };
+        self.state.lock().processes.insert(node, process.clone());
+        let host = process.host.clone();
+        let start = async move {
+            match Node::start(&process.host, config).await {
+                Ok(started) => drop(process.node.set(started)),
+                Err(error) => {
+                    tracing::warn!("the process exits: {error}");
+                    machine.kill();
+                }
+            }
+        };
+        host.spawn(start).detach();
+    }
+
+    /// Restarts dead processes, and notes when nodes have got over their faults.
+    pub(crate) async fn supervise(&self) -> Infallible {
+        loop {
+            sleep(POLL).await;
+            if self.shape.nodes().any(|node| !self.machines[node].is_running() && !self.has(node, &Condition::Down)) {
+                self.enforce();
+            }
+            let now = self.world.elapsed();
+            for node in self.shape.nodes() {
+                if !self.timeline().holds(Plight::Out, node) || !self.conditions_of(node).is_empty() {
+                    continue;
+                }
+                if self.state_of(node) == NodeState::Serving {
+                    let mut state = self.state.lock();
+                    state.forgetful.remove(&node);
+                    self.timeline().set(Plight::Out, node, now < state.harmed[&node] + CONVALESCENCE, now);
+                }
+            }
+        }
+    }
+
+    /// Puts each of some nodes in some conditions.
+    pub fn impose(&self, nodes: &[usize], conditions: &[Condition]) -> Imposed {
+        let mut state = self.state.lock();
+        state.impositions += 1;
+        let number = state.impositions;
+        tracing::info!("fault {number} begins: nodes {nodes:?} are {conditions:?}");
+        let pairs = nodes.iter().flat_map(|&node| conditions.iter().map(move |condition| (node, condition.clone())));
+        state.conditions.insert(number, pairs.collect());
+        drop(state);
+        nodes.iter().for_each(|&node| self.harm(node));
+        self.enforce();
+        Imposed(number)
+    }
+
+    /// Ends conditions.
+    pub fn lift(&self, Imposed(number): Imposed) {
+        tracing::info!("fault {number} ends");
+        let lifted = self.state.lock().conditions.remove(&number);
+        lifted.into_iter().flatten().for_each(|(node, _)| self.harm(node));
+        self.enforce();
+    }
+
+    pub(crate) fn lift_all(&self) {
+        let numbers = Vec::from_iter(self.state.lock().conditions.keys().copied());
+        numbers.into_iter().for_each(|number| self.lift(Imposed(number)));
+    }
+
+    /// Imposes conditions for a while.
+    pub async fn hold(&self, nodes: &[usize], conditions: &[Condition], length: Duration) {
+        let imposed = self.impose(nodes, conditions);
+        sleep(length).await;
+        self.lift(imposed);
+    }
+
+    /// Makes the machines and the network match the conditions in force.
+    fn enforce(&self) {
+        let mut cuts = BTreeSet::new();
+        for (node, machine) in self.machines.iter().enumerate() {
+            let (mut disk_delay, mut network_delay) = Default::default();
+            for condition in self.conditions_of(node) {
+                match condition {
+                    Condition::SlowDisk(delay) => disk_delay = delay,
+                    Condition::SlowNetwork(delay) => network_delay = delay,
+                    Condition::Mute(others) => cuts.extend(others.into_iter().map(|other| (node, other))),
+                    Condition::Deaf(others) => cuts.extend(others.into_iter().map(|other| (other, node))),
+                    _ => {}
+                }
+            }
+            machine.set_disk_delay(disk_delay);
+            machine.set_network_delay(network_delay);
+            machine.set_disk_full(self.has(node, &Condition::DiskFull));
+            machine.set_syncs_failing(self.has(node, &Condition::SyncsFailing));
+            if self.has(node, &Condition::Down) {
+                machine.kill();
+            } else if !machine.is_running() {
+                self.harm(node);
+                self.boot(node, None);
+            }
+            let frozen = self.has(node, &Condition::Frozen);
+            if frozen {
+                machine.freeze()
+            } else {
+                machine.thaw()
+            }
+            self.timeline().set(Plight::Frozen, node, frozen, self.world.elapsed());
+        }
+
+        cuts.retain(|(from, to)| from != to);
+        self.world.heal();
+        cuts.iter().for_each(|&(from, to)| self.world.cut(self.machines[from].name(), self.machines[to].name()));
+        for node in self.shape.gateways() {
+            let beyond_reach = |&member: &usize| cuts.contains(&(node, member)) || cuts.contains(&(member, node));
+            let in_minority = self.shape.coordinators().into_iter().filter(beyond_reach).count() >= 2;
+            self.timeline().set(Plight::Minority, node, in_minority, self.world.elapsed());
+        }
+    }
+
+    fn conditions_of(&self, node: usize) -> Vec<Condition> {
+        let state = self.state.lock();
+        state.conditions.values().flatten().filter(|(of, _)| *of == node).map(|(_, it)| it.clone()).collect()
+    }
+
+    fn has(&self, node: usize, condition: &Condition) -> bool {
+        self.state.lock().conditions.values().flatten().any(|(of, it)| (*of, it) == (node, condition))
+    }
+
+    fn harm(&self, node: usize) {
+        let now = self.world.elapsed();
+        self.state.lock().harmed.insert(node, now);
+        self.timeline().set(Plight::Out, node, true, now);
+    }
+
+    /// A node's machine, in order to kill it, cut its power or set it up to crash. The node counts as out of action.
+    pub fn strike(&self, node: usize) -> &Machine {
+        self.harm(node);
+        &self.machines[node]
+    }
+
+    /// Whether the promises allow this node to lose its disk now. They do if all others that have are in its zone, so
+    /// that no two are replicas of the same thing.
+    pub fn may_forget(&self, node: usize) -> bool {
+        let zone = self.shape.zone_of(node);
+        self.state.lock().forgetful.iter().all(|other| zone.contains(other))
+    }
+
+    /// Like [`Cluster::strike`], in order to wipe, roll back or corrupt the disk. The process must be killed as well.
+    pub fn tamper(&self, node: usize) -> &Machine {
+        assert!(self.may_forget(node), "two replicas of one thing would have lost their disks");
+        tracing::info!("node {node} loses what was on its disk");
+        self.state.lock().forgetful.insert(node);
+        self.strike(node)
+    }
+
+    /// What is on a node's disk.
+    pub fn disk(&self, node: usize) -> DiskCopy {
+        self.machines[node].copy_disk()
+    }
+
+    /// What a node says of itself.
+    pub fn state_of(&self, node: usize) -> NodeState {
+        let process = self.process(node);
+        process.as_ref().and_then(|it| it.node.get()).map_or(NodeState::Unreachable, |node| node.health().state)
+    }
+
+    fn process(&self, node: usize) -> Option<Process> {
+        self.state.lock().processes.get(&node).filter(|_| self.machines[node].is_running()).cloned()
+    }
+
+    /// Waits until a node says that it serves, and tells whether it came to that in good time.
+    pub async fn comes_to_serve(&self, node: usize) -> bool {
+        within(RECOVERY, || !self.state.lock().forgetful.contains(&node) && self.state_of(node) == NodeState::Serving)
+            .await
+    }
+
+    /// Waits until every node has got over its faults, and tells whether they did in good time.
+    pub(crate) async fn recovers(&self) -> bool {
+        let is_well = |node| !self.timeline().holds(Plight::Out, node) && self.state_of(node) == NodeState::Serving;
+        within(RECOVERY, || self.shape.nodes().all(is_well)).await
+    }
+
+    /// Waits until every node has got over its faults. Panics if one does not.
+    pub async fn await_serving(&self) {
+        let states =
+            || Vec::from_iter(self.shape.nodes().map(|node| (self.machines[node].name(), self.state_of(node))));
+        assert!(self.recovers().await, "no recovery within {RECOVERY:?}: {:?}", states());
+    }
+
+    /// The node that leads the coordinator, as far as this gateway can tell.
+    pub async fn leader(&self, gateway: usize) -> Option<usize> {
+        let status = self.run_on(gateway, |gateway| async move { gateway.status().await })?;
+        let name = timeout(Duration::from_secs(1), status).await.ok()?.ok()?.leader?;
+        self.machines.iter().position(|machine| machine.name() == name)
+    }
+
+    /// Starts a call as a task of a gateway's process, so that it freezes and dies with it. `None` if it is not up.
+    pub(crate) fn run_on<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        node: usize,
+        call: impl FnOnce(Gateway) -> F,
+    ) -> Option<oneshot::Receiver<T>> {
+        let process = self.process(node)?;
+        let (call, (reply, replied)) = (call(process.node.get()?.gateway()?), oneshot::channel());
+        process.host.spawn(async move { drop(reply.send(call.await)) }).detach();
+        Some(replied)
+    }
+
+    pub(crate) fn timeline(&self) -> MutexGuard<'_, Timeline> {
+        self.timeline.lock()
+    }
+}
+
+/// Tells whether a condition came true in time.
+async fn within(limit: Duration, condition: impl Fn() -> bool) -> bool {
+    let wait = async {
+        while !condition() {
+            sleep(POLL).await;
+        }
+    };
+    timeout(limit, wait).await.is_ok()
+}

@@ -1,0 +1,108 @@
+//! Counts the rare things that a run comes across, since a check proves nothing about paths that were never taken.
+
+use epochal_platform::sim::World;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::fmt::{self, Debug};
+use std::sync::Arc;
+use tracing::field::Field;
+use tracing::subscriber::DefaultGuard;
+use tracing::{Event, Subscriber};
+use tracing_subscriber::fmt::{format::Writer, time::FormatTime};
+use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
+
+macro_rules! landmarks {
+    ($($name:ident => $words:literal,)*) => {
+        /// Something worth coming across. Each is known by some words in the log.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Landmark {
+            $(#[doc = $words] $name,)*
+        }
+
+        const LANDMARKS: &[(Landmark, &str)] = &[$((Landmark::$name, $words),)*];
+    };
+}
+
+landmarks! {
+    Checkpoint => "saved a checkpoint",
+    Merge => "merged segments",
+    LogTrimmed => "trimmed a log",
+    TornLog => "dropping the torn tail",
+    SlicesExpired => "dropped staged slices",
+    CoordinatorSnapshot => "took a snapshot",
+    CoordinatorDamaged => "the coordinator's files are damaged",
+    ReplicaDamaged => "is damaged, and must be copied",
+    CheckpointCopied => "copied a checkpoint",
+    PinCopied => "copied pin-",
+    DiskFailed => "no longer counts as a replica",
+    Resubmitted => "was decided before",
+    StagerRestarted => "a stager has restarted",
+    WriteAcknowledged => "checked an acknowledged write",
+    WriteRefused => "checked a refused write",
+    UnknownApplied => "checked an unanswered write that was applied",
+    UnknownDropped => "checked an unanswered write that was not applied",
+    KeyRepeated => "checked a repeated key",
+    FreshRead => "checked a fresh read",
+    StaleRead => "checked a stale read",
+    PinnedRead => "checked a pinned read",
+    MinorityCall => "checked a call on the minority side",
+    ServedDespiteFault => "checked a call that had to succeed despite a fault",
+    LeftoversCollected => "checked that leftovers are collected",
+}
+
+/// How often each [`Landmark`] was seen.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Coverage(BTreeMap<Landmark, u64>);
+
+impl Coverage {
+    /// How often one was seen.
+    pub fn of(&self, landmark: Landmark) -> u64 {
+        self.0.get(&landmark).copied().unwrap_or(0)
+    }
+
+    /// Every landmark, seen or not, with its count.
+    pub fn counts(&self) -> impl Iterator<Item = (Landmark, u64)> {
+        LANDMARKS.iter().map(|&(landmark, _)| (landmark, self.of(landmark)))
+    }
+
+    pub(crate) fn add(&mut self, other: &Coverage) {
+        other.0.iter().for_each(|(&landmark, count)| *self.0.entry(landmark).or_default() += count);
+    }
+}
+
+/// Reads the log of one thread.
+#[derive(Clone, Default)]
+pub(crate) struct Lookout(Arc<Mutex<Coverage>>);
+
+impl Lookout {
+    /// Reads for as long as the guard is held, and if `print` passes the log on to standard output.
+    pub fn start(world: &World, print: bool) -> (Lookout, DefaultGuard) {
+        let lookout = Lookout::default();
+        let printer = print.then(|| tracing_subscriber::fmt::layer().with_timer(SimulatedTime(world.clone())));
+        let subscriber = tracing_subscriber::registry().with(lookout.clone()).with(printer);
+        (lookout, tracing::subscriber::set_default(subscriber))
+    }
+
+    pub fn coverage(&self) -> Coverage {
+        self.0.lock().clone()
+    }
+}
+
+impl<S: Subscriber> Layer<S> for Lookout {
+    fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
+        event.record(&mut |field: &Field, value: &dyn Debug| {
+            let message = if field.name() == "message" { format!("{value:?}") } else { return };
+            if let Some(&(landmark, _)) = LANDMARKS.iter().find(|(_, words)| message.contains(words)) {
+                *self.0.lock().0.entry(landmark).or_default() += 1;
+            }
+        });
+    }
+}
+
+struct SimulatedTime(World);
+
+impl FormatTime for SimulatedTime {
+    fn format_time(&self, out: &mut Writer<'_>) -> fmt::Result {
+        write!(out, "{:8.3}", self.0.elapsed().as_secs_f64())
+    }
+}

@@ -1,0 +1,256 @@
+//! What befalls the cluster during a random run.
+//!
+//! Each seed picks a few kinds of fault and keeps to them, which meets rare combinations more often than an even mix
+//! would. One to three *lanes* then draw faults independently. A single lane lets the cluster recover after each, so
+//! those seeds test that it stays available; the others test that it stays right.
+
+use crate::dice::Dice;
+use crate::workload::Workload;
+use crate::{Cluster, Condition, Simulation};
+use epochal_platform::sim::DiskCopy;
+use futures::future::{join, join_all};
+use std::cell::RefCell;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+/// No fault begins after this. It is long enough for a replica's log to be trimmed past a node that is away.
+const LENGTH: Duration = Duration::from_secs(50);
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    KillGateway,
+    PowerCut,
+    Blackout,
+    CrashInDiskWork,
+    Freeze,
+    Slowness,
+    Cut,
+    Flicker,
+    Noise,
+    LoseDisk,
+    LoseDisksInTurn,
+    FailingDisk,
+    TwoZonesDown,
+    LongAbsence,
+}
+
+const FAULTS: [Fault; 15] = {
+    use Fault::*;
+    [
+        Kill,
+        KillGateway,
+        PowerCut,
+        Blackout,
+        CrashInDiskWork,
+        Freeze,
+        Slowness,
+        Cut,
+        Flicker,
+        Noise,
+        LoseDisk,
+        LoseDisksInTurn,
+        FailingDisk,
+        TwoZonesDown,
+        LongAbsence,
+    ]
+};
+
+struct Nemesis<'a> {
+    cluster: &'a Cluster,
+    dice: &'a Dice,
+    workload: &'a Workload<'a>,
+    /// Earlier states of each node's disk.
+    backups: RefCell<Vec<Vec<DiskCopy>>>,
+}
+
+/// Returns when the last fault has ended.
+pub(crate) async fn befall(Simulation { cluster, dice, .. }: &Simulation, workload: &Workload<'_>) {
+    let nemesis =
+        Nemesis { cluster, dice, workload, backups: RefCell::new(vec![Vec::new(); cluster.shape.nodes().len()]) };
+    let kinds = Vec::from_iter((0..dice.within(2..8)).map(|_| *dice.pick(&FAULTS)));
+    let (lanes, end) = (dice.within(1..4), Instant::now() + LENGTH);
+    let lane = async |_| {
+        while Instant::now() < end {
+            dice.pause(0..3000).await;
+            nemesis.inflict(*dice.pick(&kinds)).await;
+            if lanes == 1 {
+                cluster.await_serving().await;
+            }
+        }
+    };
+    join_all((0..lanes).map(lane)).await;
+}
+
+impl Nemesis<'_> {
+    async fn inflict(&self, fault: Fault) {
+        let (Nemesis { cluster, dice, .. }, shape) = (self, &self.cluster.shape);
+        let node = self.victim().await;
+        let victims = if dice.one_in(3) { shape.zone_of(node) } else { vec![node] };
+        shape.nodes().for_each(|node| self.backups.borrow_mut()[node].push(cluster.disk(node)));
+        self.catch_clients_at_work().await;
+        tracing::info!("{fault:?} befalls node {node}");
+        match fault {
+            Fault::Kill => self.hold(&victims, &[Condition::Down]).await,
+            Fault::KillGateway => self.hold(&[*dice.pick(&shape.gateways())], &[Condition::Down]).await,
+            Fault::PowerCut => self.cut_power(&victims).await,
+            Fault::Blackout => self.black_out(node).await,
+            Fault::CrashInDiskWork => self.crash_in_disk_work(node).await,
+            Fault::Freeze => self.hold(&victims, &[Condition::Frozen]).await,
+            Fault::Slowness => {
+                let slow = [Condition::SlowDisk(dice.millis(5..1500)), Condition::SlowNetwork(dice.millis(5..400))];
+                self.hold(&victims, self.some_of(&slow)).await;
+            }
+            Fault::Cut => {
+                let mut others = shape.except(&victims);
+                if dice.one_in(3) {
+                    others.retain(|_| dice.one_in(2));
+                }
+                self.hold(&victims, self.some_of(&Condition::apart_from(&others))).await;
+            }
+            Fault::Flicker => self.flicker().await,
+            Fault::Noise => self.make_noise().await,
+            Fault::LoseDisk => self.lose_disk(node),
+            Fault::LoseDisksInTurn => self.lose_disks_in_turn().await,
+            Fault::FailingDisk => {
+                self.hold(&victims, self.some_of(&[Condition::DiskFull, Condition::SyncsFailing])).await
+            }
+            Fault::TwoZonesDown => {
+                let mut down = shape.except(&shape.zone_of(node));
+                let spare_coordinators = dice.one_in(2);
+                down.retain(|other| !(spare_coordinators && shape.coordinators().contains(other)));
+                self.hold(&down, &[dice.pick(&[Condition::Down, Condition::Frozen]).clone()]).await;
+            }
+            Fault::LongAbsence => {
+                let away = [Condition::Down, Condition::Frozen, Condition::Deaf(shape.except(&[node]))];
+                cluster.hold(&[node], &[dice.pick(&away).clone()], dice.millis(25_000..55_000)).await;
+            }
+        }
+    }
+
+    /// Any node, and the coordinator's leader more often than others.
+    async fn victim(&self) -> usize {
+        let (shape, dice) = (&self.cluster.shape, self.dice);
+        let leader = if dice.one_in(3) { self.cluster.leader(*dice.pick(&shape.gateways())).await } else { None };
+        leader.unwrap_or_else(|| dice.within(shape.nodes()))
+    }
+
+    /// One of two conditions, or both.
+    fn some_of<'c>(&self, pair: &'c [Condition; 2]) -> &'c [Condition] {
+        &pair[self.dice.pick(&[0..1, 1..2, 0..2]).clone()]
+    }
+
+    async fn catch_clients_at_work(&self) {
+        self.workload.stir();
+        self.dice.pause(0..60).await;
+    }
+
+    async fn hold(&self, nodes: &[usize], conditions: &[Condition]) {
+        let imposed = self.cluster.impose(nodes, conditions);
+        self.dice.pause(self.dice.pick(&[0..30, 30..1000, 1000..6000, 6000..12_000]).clone()).await;
+        self.catch_clients_at_work().await;
+        self.cluster.lift(imposed);
+    }
+
+    async fn cut_power(&self, nodes: &[usize]) {
+        nodes.iter().for_each(|&node| self.cluster.strike(node).power_cut());
+        self.hold(nodes, &[Condition::Down]).await;
+    }
+
+    /// Every node loses power, perhaps while the disks are slow, and one may lose its disk besides.
+    async fn black_out(&self, unlucky: usize) {
+        let all = self.cluster.shape.except(&[]);
+        let slow = self.cluster.impose(&all, &[Condition::SlowDisk(self.dice.millis(0..60))]);
+        self.catch_clients_at_work().await;
+        self.dice.pause(0..200).await;
+        all.iter().for_each(|&node| self.cluster.strike(node).power_cut());
+        if self.dice.one_in(2) {
+            self.lose_disk(unlucky);
+        }
+        let down = self.cluster.impose(&all, &[Condition::Down]);
+        self.cluster.lift(slow);
+        self.dice.pause(0..1000).await;
+        self.cluster.lift(down);
+    }
+
+    /// Several times in a row, so that some crashes fall into the recovery from the one before.
+    async fn crash_in_disk_work(&self, node: usize) {
+        for _ in 0..self.dice.within(1..4) {
+            self.cluster.strike(node).crash_after(self.dice.within(0..60) as u64);
+            let doomed = self.cluster.impose(&[node], &[Condition::SlowDisk(Duration::ZERO)]);
+            let _ = timeout(Duration::from_secs(10), self.cluster.strike(node).stopped()).await;
+            let machine = self.cluster.strike(node);
+            if self.dice.one_in(2) {
+                machine.power_cut()
+            } else {
+                machine.kill()
+            }
+            self.cluster.lift(doomed);
+        }
+    }
+
+    /// Links come and go too fast for connections to break, so messages overtake each other by whole seconds.
+    /// Meanwhile members of the coordinator restart, and have to rebuild their watermarks from what little they hear.
+    async fn flicker(&self) {
+        let (Nemesis { cluster, dice, .. }, shape) = (self, &self.cluster.shape);
+        let odds = dice.within(2..6);
+        for _ in 0..dice.within(3..12) {
+            let mute = |node| {
+                let others = Vec::from_iter(shape.nodes().filter(|_| dice.one_in(odds)));
+                cluster.impose(&[node], &[Condition::Mute(others)])
+            };
+            let cuts = Vec::from_iter(shape.nodes().map(mute));
+            self.catch_clients_at_work().await;
+            if dice.one_in(4) {
+                cluster.strike(*dice.pick(&shape.coordinators())).kill();
+            }
+            dice.pause(0..500).await;
+            cuts.into_iter().for_each(|cut| cluster.lift(cut));
+        }
+    }
+
+    /// No node is to blame for these, so no request may fail because of them.
+    async fn make_noise(&self) {
+        for _ in 0..self.dice.within(1..30) {
+            if self.dice.one_in(2) {
+                self.cluster.world.reset_connection()
+            } else {
+                self.cluster.world.corrupt_transit()
+            }
+            self.dice.pause(0..10).await;
+        }
+    }
+
+    fn lose_disk(&self, node: usize) {
+        if !self.cluster.may_forget(node) {
+            return;
+        }
+        let machine = self.cluster.tamper(node);
+        match self.dice.within(0..3) {
+            0 => machine.wipe(),
+            1 => machine.restore_disk(self.dice.pick(&self.backups.borrow()[node])),
+            _ => {
+                machine.kill();
+                tracing::info!("corrupted {:?}", machine.corrupt_disk());
+            }
+        }
+    }
+
+    /// Each zone loses its disks as soon as the one before serves again, while a gateway is held up in mid-write.
+    async fn lose_disks_in_turn(&self) {
+        let (Nemesis { cluster, dice, .. }, shape) = (self, &self.cluster.shape);
+        let gateway = *dice.pick(&shape.gateways());
+        let mut members = shape.coordinators();
+        members.retain(|_| !shape.coordinators().contains(&gateway));
+        let held = cluster.impose(&[gateway], &[Condition::Mute(members)]);
+        self.catch_clients_at_work().await;
+        for member in shape.coordinators() {
+            let mut nodes = shape.zone_of(member);
+            nodes.retain(|&node| node != gateway);
+            nodes.iter().for_each(|&node| self.lose_disk(node));
+            let serving = join_all(nodes.iter().map(|&node| cluster.comes_to_serve(node)));
+            let _ = join(timeout(Duration::from_secs(5), serving), sleep(Duration::from_millis(100))).await;
+        }
+        cluster.lift(held);
+    }
+}

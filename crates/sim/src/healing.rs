@@ -1,0 +1,92 @@
+//! The end of a run: with all faults over, the cluster must serve again and tidy up, with no help from anyone.
+
+use crate::Simulation;
+use crate::client::everything;
+use crate::history::{Answer, Lookup, Question};
+use crate::listing::MAIN_INDEX;
+use epochal_gateway::Pin;
+use epochal_model::{Document, ErrorKind};
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// A log goes once a checkpoint has passed it (27 s, or 87 s in a store that nothing is written to) and 20 s more.
+const COLLECTION: Duration = Duration::from_secs(130);
+/// The merge policy's twelve segments, and one on its way, for each of three indexes; two files each, and a manifest.
+const MOST_STORE_FILES: usize = 13 * 3 * 2 + 1;
+
+/// Returns every document of the main index.
+pub(crate) async fn recover(simulation: &Simulation) -> Vec<Document> {
+    let (cluster, mut client) = (&simulation.cluster, simulation.client());
+    tracing::info!("all faults are over");
+    cluster.lift_all();
+    cluster.await_serving().await;
+
+    // A gateway prefers its own zone's replicas, so together they read every copy.
+    let gateways = cluster.shape.gateways();
+    let pins = pins(simulation);
+    for &gateway in &gateways {
+        client.write(gateway).await.expect("a healed cluster takes writes");
+        for &pin in pins.iter().rev().take(3) {
+            let read = client.read_pinned(gateway, pin).await.map(drop).map_err(|error| error.kind);
+            assert!(matches!(read, Ok(()) | Err(ErrorKind::PinMissing)), "a healed cluster reads {pin:?}: {read:?}");
+        }
+    }
+    // Waiting for the leftovers takes as long as all the rest.
+    if simulation.dice.one_in(4) {
+        await_collection(simulation).await;
+    }
+
+    let mut documents = Vec::new();
+    for &gateway in &gateways {
+        let lookup = Lookup { index: MAIN_INDEX.into(), ids: Vec::new(), search: Some(everything()) };
+        let read = client.look_up(gateway, lookup, None, None).await.expect("a healed cluster answers searches");
+        documents = read.value.found.map(|(_, documents)| documents).unwrap_or_default();
+    }
+    documents
+}
+
+fn pins(simulation: &Simulation) -> Vec<Pin> {
+    let history = simulation.history.lock();
+    let opened = |answer: &Answer| if let Answer::Opened(pin) = answer { Some(*pin) } else { None };
+    history.calls.iter().filter_map(|call| opened(call.answer()?)).collect()
+}
+
+/// Under a trickle of writes, whatever is now in the logs must go, as must all that was kept for pins.
+async fn await_collection(simulation: &Simulation) {
+    let (cluster, mut client) = (&simulation.cluster, simulation.client());
+    let gateway = cluster.shape.gateways()[0];
+    let list = |gateway: epochal_gateway::Gateway| async move { gateway.pins(Duration::from_secs(5)).await };
+    let open = cluster.run_on(gateway, list).expect("it serves").await.expect("it lives").expect("it lists pins");
+    for info in open {
+        client.ask(gateway, Question::ClosePin(info.pin)).await.expect("a healed cluster closes pins");
+    }
+
+    let (before, deadline) = (directories(simulation), Instant::now() + COLLECTION);
+    loop {
+        let mut leftovers = Vec::new();
+        for (place, files) in directories(simulation) {
+            // A log's last file stays until it is full, and the coordinator's log until it outweighs a snapshot.
+            let old = before.get(&place).and_then(|files| files.split_last()).map_or(&[][..], |(_, old)| old);
+            let is_log = |file: &String| file.ends_with(".log") && !place.1.starts_with("data/coordinator");
+            let is_left_over = |file: &&String| file.starts_with("pin-") || (is_log(file) && old.contains(file));
+            let crowded = place.1.ends_with("store") && files.len() > MOST_STORE_FILES;
+            leftovers.extend(
+                files.iter().filter(|file| crowded || is_left_over(file)).map(|it| (place.0, place.1.join(it))),
+            );
+        }
+        if leftovers.is_empty() {
+            return tracing::debug!("checked that leftovers are collected");
+        }
+        assert!(Instant::now() < deadline, "leftovers are still there after {COLLECTION:?}: {leftovers:?}");
+        client.write(gateway).await.expect("a healed cluster takes writes");
+        sleep(Duration::from_secs(3)).await;
+    }
+}
+
+/// The sorted names of the files, by node and directory.
+fn directories(Simulation { cluster, .. }: &Simulation) -> BTreeMap<(usize, PathBuf), Vec<String>> {
+    let of_node = |node| cluster.disk(node).names().into_iter().map(move |(path, names)| ((node, path), names));
+    cluster.shape.nodes().flat_map(of_node).collect()
+}

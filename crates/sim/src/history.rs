@@ -1,0 +1,143 @@
+//! What clients asked, and what they were told.
+
+use crate::listing::{Request, schema};
+use epochal_gateway::{Gateway, Pin, PinUse, Read, ReadOptions, Reader};
+use epochal_model::{Document, Epoch, Error, Found, Search, SourceFilter, WriteOutcome};
+use std::{sync::Arc, time::Duration};
+
+#[derive(Default)]
+pub(crate) struct History {
+    /// In the order in which they were sent.
+    pub calls: Vec<Call>,
+    /// By number.
+    pub requests: Vec<Arc<Request>>,
+    /// Each rise of the highest epoch that any client has been told of.
+    shown: Vec<(Duration, Epoch)>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Call {
+    pub gateway: usize,
+    pub sent: Duration,
+    pub timeout: Duration,
+    /// The highest epoch that any client had been told of by then.
+    pub shown: Epoch,
+    pub question: Question,
+    /// When the gateway finished it, and how. `None` if it died first.
+    pub reply: Option<(Duration, Result<Answer, Error>)>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Question {
+    Write(Arc<Request>),
+    Read { lookup: Arc<Lookup>, min_epoch: Option<Epoch>, pin: Option<Pin> },
+    OpenPin(String, Duration),
+    ClosePin(Pin),
+    CreateIndex(String, u32),
+    DeleteIndex(String),
+}
+
+/// What to read at one epoch.
+#[derive(Debug)]
+pub(crate) struct Lookup {
+    pub index: String,
+    pub ids: Vec<String>,
+    pub search: Option<Search>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Answer {
+    Written(Vec<WriteOutcome>),
+    Read(Read<Seen>),
+    Opened(Pin),
+    Done,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Seen {
+    /// One for each id.
+    pub documents: Vec<Option<Document>>,
+    /// With the document of each hit.
+    pub found: Option<(Found, Vec<Document>)>,
+}
+
+impl History {
+    /// Returns the call's number.
+    pub fn send(&mut self, gateway: usize, question: Question, timeout: Duration, now: Duration) -> usize {
+        self.calls.push(Call {
+            gateway,
+            sent: now,
+            timeout,
+            shown: self.shown_before(Duration::MAX),
+            question,
+            reply: None,
+        });
+        self.calls.len() - 1
+    }
+
+    pub fn reply(&mut self, call: usize, result: Result<Answer, Error>, now: Duration) {
+        let epoch = result.as_ref().ok().and_then(Answer::epoch);
+        if let Some(epoch) = epoch.filter(|&epoch| epoch > self.shown_before(Duration::MAX)) {
+            self.shown.push((now, epoch));
+        }
+        self.calls[call].reply = Some((now, result));
+    }
+
+    /// The highest epoch that any client had been told of before a moment.
+    pub fn shown_before(&self, moment: Duration) -> Epoch {
+        self.shown.iter().rfind(|(at, _)| *at < moment).map_or(Epoch(0), |&(_, epoch)| epoch)
+    }
+}
+
+impl Call {
+    pub fn answer(&self) -> Option<&Answer> {
+        self.reply.as_ref()?.1.as_ref().ok()
+    }
+
+    pub fn error(&self) -> Option<&Error> {
+        self.reply.as_ref()?.1.as_ref().err()
+    }
+}
+
+impl Answer {
+    pub fn epoch(&self) -> Option<Epoch> {
+        match self {
+            Answer::Written(outcomes) => Some(outcomes.first()?.epoch),
+            Answer::Read(read) => Some(read.epoch),
+            Answer::Opened(pin) => Some(pin.epoch),
+            Answer::Done => None,
+        }
+    }
+}
+
+impl Question {
+    pub async fn put_to(self, gateway: Gateway, timeout: Duration) -> Result<Answer, Error> {
+        Ok(match self {
+            Question::Write(request) => Answer::Written(gateway.write(request.writes(), request.key, timeout).await?),
+            Question::Read { lookup, min_epoch, pin } => {
+                let options = ReadOptions { min_epoch, pin: pin.map(|pin| PinUse { pin, keep_alive: None }), timeout };
+                Answer::Read(gateway.read(options, |reader| lookup.run(reader)).await?)
+            }
+            Question::OpenPin(index, keep_alive) => {
+                Answer::Opened(gateway.open_pin(&index, keep_alive, timeout).await?)
+            }
+            Question::ClosePin(pin) => gateway.close_pins(vec![pin], timeout).await.map(|_| Answer::Done)?,
+            Question::CreateIndex(name, shards) => {
+                gateway.create_index(&name, shards, schema(), timeout).await.map(|()| Answer::Done)?
+            }
+            Question::DeleteIndex(name) => gateway.delete_index(&name, timeout).await.map(|()| Answer::Done)?,
+        })
+    }
+}
+
+impl Lookup {
+    async fn run(&self, reader: Reader) -> Result<Seen, Error> {
+        let (index, mut found) = (reader.index(&self.index)?, None);
+        if let Some(search) = &self.search {
+            let page = reader.search(&index, search).await?;
+            let documents = reader.fetch(&index, &page.hits, &SourceFilter::All).await?;
+            found = Some((page, documents));
+        }
+        Ok(Seen { documents: reader.get(&index, &self.ids, &SourceFilter::All).await?, found })
+    }
+}

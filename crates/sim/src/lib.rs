@@ -1,0 +1,118 @@
+//! Runs a whole cluster of production nodes on one thread, under faults drawn from a seed, and checks every answer.
+//!
+//! A run has four parts:
+//!
+//! 1. A cluster of some [`Shape`] is founded.
+//! 2. A script plays: the random one of [`run_seed`], or a test's own through [`Simulation::run`]. [`Client`]s write
+//!    the same few documents and read them, while [`Condition`]s and crashes befall the nodes.
+//! 3. All faults end, and the cluster must recover by itself.
+//! 4. The true history is rebuilt, and everything that any client was told is held against it.
+//!
+//! A broken promise is a panic. To see how it came about, replay the seed with its logs:
+//!
+//! ```text
+//! cargo run --release -p epochal-sim -- --seeds 0..10000
+//! cargo run --release -p epochal-sim -- --seeds 17 --log
+//! ```
+
+mod check;
+mod client;
+mod cluster;
+mod coverage;
+mod dice;
+mod faults;
+mod healing;
+mod history;
+mod listing;
+mod reference;
+mod shape;
+mod sweep;
+mod timeline;
+mod workload;
+
+pub use client::Client;
+pub use cluster::{Cluster, Condition, Imposed};
+pub use coverage::{Coverage, Landmark};
+pub use shape::Shape;
+pub use sweep::{Sweep, sweep};
+
+use coverage::Lookout;
+use dice::Dice;
+use epochal_platform::sim::World;
+use history::History;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A cluster, and the record of its clients.
+pub struct Simulation {
+    /// The nodes, and the means to harm them.
+    pub cluster: Cluster,
+    dice: Dice,
+    history: Arc<Mutex<History>>,
+    lookout: Lookout,
+}
+
+/// What is left of a run that kept every promise.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Report {
+    /// A hash of every byte written to a disk or the network, and of when it was.
+    pub digest: u64,
+    /// The simulated time that it took.
+    pub length: Duration,
+    /// What it came across.
+    pub coverage: Coverage,
+}
+
+/// Runs the shape, workload and faults that a seed stands for. Panics if a promise is broken.
+pub fn run_seed(seed: u64, log: bool) -> Report {
+    Simulation::play(seed, log, Shape::draw, async |simulation| {
+        let workload = workload::Workload::new(simulation);
+        let faults = async {
+            faults::befall(simulation, &workload).await;
+            workload.finish();
+        };
+        futures::future::join(workload.run(), faults).await;
+    })
+}
+
+impl Simulation {
+    /// Plays a script on a new cluster, then heals it and checks the history. Panics if a promise is broken.
+    pub fn run(seed: u64, shape: Shape, script: impl AsyncFnOnce(&Simulation)) -> Report {
+        Self::play(seed, false, |_| shape, script)
+    }
+
+    fn play(seed: u64, log: bool, shape: impl FnOnce(&Dice) -> Shape, script: impl AsyncFnOnce(&Simulation)) -> Report {
+        World::run(seed, |world| async move {
+            let (lookout, _watching) = Lookout::start(&world, log);
+            let dice = Dice(world.clone());
+            // Small files, memtables and tails, so that a few hundred writes roll them over many times.
+            world.shrink_limits(*dice.pick(&[512, 4096, 16384]));
+            let cluster = Cluster::found(&world, shape(&dice));
+            let simulation = Simulation { cluster, dice, history: Arc::default(), lookout };
+            let run = async {
+                simulation.cluster.await_serving().await;
+                simulation.client().create_main_index().await;
+                script(&simulation).await;
+                healing::recover(&simulation).await
+            };
+            let witnesses = tokio::select! {
+                biased;
+                witnesses = run => witnesses,
+                never = simulation.cluster.supervise() => match never {},
+            };
+            check::check(&simulation, &witnesses);
+            Report { digest: world.digest(), length: world.elapsed(), coverage: simulation.coverage() }
+        })
+    }
+
+    /// A new client, whose calls will be checked.
+    pub fn client(&self) -> Client<'_> {
+        Client::new(self)
+    }
+
+    /// What the run has come across so far.
+    pub fn coverage(&self) -> Coverage {
+        self.lookout.coverage()
+    }
+}

@@ -1,0 +1,71 @@
+//! Which nodes a cluster has.
+
+use crate::dice::Dice;
+use epochal_model::{Member, Roles};
+
+const ZONES: [char; 3] = ['a', 'b', 'c'];
+
+/// The nodes of a cluster. They are numbered in the order given, zone by zone.
+#[derive(Clone, Debug)]
+pub struct Shape {
+    pub(crate) members: Vec<Member>,
+}
+
+impl Shape {
+    /// Each zone is a word for each of its nodes, made of the initials of its roles: `g`ateway, `c`oordinator,
+    /// `d`ocuments and `t`erms.
+    pub fn new(zones: [&str; 3]) -> Shape {
+        let mut members = Vec::new();
+        for (zone, nodes) in ZONES.into_iter().zip(zones) {
+            for (place, initials) in nodes.split(' ').enumerate() {
+                let [gateway, coordinator, documents, terms] = ['g', 'c', 'd', 't'].map(|role| initials.contains(role));
+                let (name, roles) = (format!("{zone}{place}"), Roles { gateway, coordinator, documents, terms });
+                members.push(Member { address: format!("{name}:9300"), name, zone: zone.into(), roles });
+            }
+        }
+        Shape { members }
+    }
+
+    pub(crate) fn draw(dice: &Dice) -> Shape {
+        const ZONE_KINDS: [&str; 9] =
+            ["gcdt", "gcdt gdt", "gc dt", "g cdt", "cd gt", "g c dt", "gc d t", "gcd dt t", "gcdt dt gdt"];
+        let zones = [(); 3].map(|()| *dice.pick(&ZONE_KINDS));
+        Shape::new(if dice.one_in(4) { zones } else { [zones[0]; 3] })
+    }
+
+    /// Every node's number.
+    pub fn nodes(&self) -> std::ops::Range<usize> {
+        0..self.members.len()
+    }
+
+    /// The nodes that have some role.
+    pub fn having(&self, role: impl Fn(Roles) -> bool) -> Vec<usize> {
+        self.nodes().filter(|&node| role(self.members[node].roles)).collect()
+    }
+
+    /// The nodes that take clients' requests.
+    pub fn gateways(&self) -> Vec<usize> {
+        self.having(|roles| roles.gateway)
+    }
+
+    /// The members of the coordinator.
+    pub fn coordinators(&self) -> Vec<usize> {
+        self.having(|roles| roles.coordinator)
+    }
+
+    /// The nodes in the same zone as this one, itself included.
+    pub fn zone_of(&self, node: usize) -> Vec<usize> {
+        self.nodes().filter(|&other| self.members[other].zone == self.members[node].zone).collect()
+    }
+
+    /// Every node but these.
+    pub fn except(&self, nodes: &[usize]) -> Vec<usize> {
+        self.nodes().filter(|node| !nodes.contains(node)).collect()
+    }
+
+    pub(crate) fn partitions(&self) -> usize {
+        let holders = self.having(|roles| roles.documents);
+        let in_zone_of = |&node: &usize| self.zone_of(node).iter().filter(|other| holders.contains(other)).count();
+        holders.iter().map(in_zone_of).max().unwrap_or(0)
+    }
+}
