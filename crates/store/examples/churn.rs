@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use epochal_model::{ColumnId, Epoch, EpochHead, FieldId, IndexId, LogTime, Seq, Term};
 use epochal_platform::Host;
-use epochal_store::{ChangeWriter, Key, Options, Snapshot, Store};
+use epochal_store::{ChangeWriter, Options, Snapshot, Store};
 use rayon::prelude::*;
 use referee::market::{Listing, Market, Word};
 use referee::{wire, workload::Workload};
@@ -208,41 +208,35 @@ fn read_group(market: &Market, snapshot: &Snapshot) {
     let pairs: Vec<_> = pairs.collect();
     time("count", &pairs, |(driver, _)| snapshot.count(driver.as_bytes()) as usize);
 
-    let (mut seqs, mut found, mut rows, mut ranks) = Default::default();
-    let mut drive = |driver: &Term, candidates: &mut Vec<Seq>| {
-        let (seqs, found, rows): (&mut Vec<_>, &mut Vec<_>, &mut Vec<_>) = (&mut seqs, &mut found, &mut rows);
+    let mut spent: BTreeMap<&str, (Duration, usize)> = BTreeMap::new();
+    let mut lap = Instant::now();
+    let mut done = |step, items| {
+        let (time, total) = spent.entry(step).or_default();
+        (*time, *total) = (*time + lap.elapsed(), *total + items);
+        lap = Instant::now();
+    };
+    let (mut seqs, mut found, mut rows, mut ranks) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    for (driver, other) in &pairs {
+        let keys = [driver, other].map(|term| snapshot.key(term.as_bytes()));
         for part in snapshot.parts() {
-            let Some(postings) = part.postings(Key::new(driver.as_bytes())) else { continue };
+            let lists = keys.map(|key| part.postings(key));
+            done("1. open a list in a part", 2);
+            let [Some(driver), Some(other)] = lists else { continue };
             seqs.clear();
-            (0..postings.blocks()).for_each(|block| postings.decode(block, seqs));
-            part.rows(seqs, found);
+            (0..driver.blocks()).for_each(|block| driver.decode(block, &mut seqs));
+            done("2. decode", seqs.len());
+            part.rows(&seqs, &mut found);
+            done("3. find living rows", seqs.len());
             rows.clear();
             rows.extend(found.iter().flatten());
-            part.numbers(RANK).inspect(|numbers| numbers.lowest(rows, &mut ranks));
-            candidates.extend(seqs.iter().zip(&*found).filter_map(|(seq, row)| row.and(Some(seq))));
+            part.numbers(RANK).inspect(|numbers| numbers.lowest(&rows, &mut ranks));
+            done("4. gather a column", rows.len());
+            other.contains(&seqs, &mut vec![false; seqs.len()]);
+            done("5. probe the other list", seqs.len());
         }
-        candidates.len()
-    };
-    let mut probes = Vec::new();
-    time("decode, check and gather living rows", &pairs, |(driver, other)| {
-        let mut candidates = Vec::with_capacity(12_000);
-        let len = drive(driver, &mut candidates);
-        probes.push((candidates, other.clone()));
-        len
-    });
-    let lists = |term| snapshot.parts().filter_map(move |part| part.postings(Key::new(Term::as_bytes(term))));
-    time("count of the other word", &probes, |(_, term)| snapshot.count(term.as_bytes()) as usize);
-    for (name, with_frequencies) in [("contains", false), ("probe", true)] {
-        let work = |place: &usize| {
-            let (seqs, term) = &probes[*place];
-            let (mut found, mut frequencies) = (vec![false; seqs.len()], vec![0; seqs.len()]);
-            lists(term).for_each(|list| match with_frequencies {
-                true => list.probe(seqs, &mut frequencies),
-                false => list.contains(seqs, &mut found),
-            });
-            seqs.len()
-        };
-        time(name, &Vec::from_iter(0..probes.len()), work);
+    }
+    for (step, (time, items)) in spent {
+        println!("{step}: {:.2?} for {}", time / pairs.len() as u32, items / pairs.len());
     }
 }
 

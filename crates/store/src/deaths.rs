@@ -4,9 +4,10 @@
 //! checkpoint. Later ones are in the part's [`Deaths`], which is only ever added to. A snapshot keeps both, so
 //! nothing that happens afterwards can change what it sees.
 
-use crate::{RowId, rank::ones};
+use crate::{RowId, codec::prefetch, rank::ones};
 use epochal_model::Epoch;
 use serde::{Deserialize, Serialize};
+use std::hint::select_unpredictable;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
@@ -73,6 +74,28 @@ impl Deaths {
     pub fn is_dead(&self, row: RowId, epoch: Epoch) -> bool {
         self.killed[row as usize / 64].load(Acquire) >> (row % 64) & 1 == 1
             && (epoch.0 as u32).wrapping_sub(self.epochs[row as usize].load(Relaxed)) as i32 >= 0
+    }
+
+    /// Clears the rows that were dead at an epoch. Which those are cannot be predicted, so there are no branches on it:
+    /// each wrong guess would throw away the cache misses in flight.
+    pub fn sift(&self, settled: &RowSet, epoch: Epoch, rows: &mut [Option<RowId>]) {
+        for rows in rows.chunks_mut(64) {
+            for &row in rows.iter().flatten() {
+                prefetch(&settled.words, row as usize / 64);
+                prefetch(&self.killed, row as usize / 64);
+            }
+            let mut unsettled = 0;
+            for (place, slot) in rows.iter_mut().enumerate() {
+                let Some(row) = *slot else { continue };
+                let is_settled = settled.contains(row);
+                let killed = self.killed[row as usize / 64].load(Relaxed) >> (row % 64) & 1;
+                unsettled |= (killed & u64::from(!is_settled)) << place;
+                *slot = select_unpredictable(is_settled, None, Some(row));
+            }
+            let unsettled = || ones(unsettled).map(|place| place as usize);
+            unsettled().for_each(|place| prefetch(&self.epochs, rows[place].unwrap_or(0) as usize));
+            unsettled().for_each(|place| rows[place] = rows[place].filter(|&row| !self.is_dead(row, epoch)));
+        }
     }
 
     /// Adds the rows that were dead at an epoch to those settled before.

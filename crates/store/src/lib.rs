@@ -5,6 +5,25 @@
 //! a blob. Rows never change: an epoch adds some and kills others. A [`ChangeWriter`] records that,
 //! [`Store::apply`] makes it readable, and a [`Snapshot`] shows exactly the rows that were alive at one epoch.
 //!
+//! ```
+//! # use epochal_model::{Epoch, EpochHead, IndexId};
+//! # use epochal_store::{ChangeWriter, Options, Store};
+//! # epochal_platform::sim::World::run(1, |world| async move {
+//! # let host = world.machine("a").boot();
+//! # let options = Options { counts: true, memtable_bytes: 1 << 20, memtable_age: std::time::Duration::from_secs(9) };
+//! let store = Store::open(&host, host.dir(), options).await?;
+//! let (index, mut first, mut second) = (IndexId(0), ChangeWriter::default(), ChangeWriter::default());
+//! first.row(7);
+//! first.term(b"lamp", 1);
+//! second.kill(7);
+//! for (epoch, changes) in [(Epoch(1), first), (Epoch(2), second)] {
+//!     store.apply(&EpochHead { epoch, ..EpochHead::default() }, &[(index, changes.finish())])?;
+//! }
+//! assert!(store.snapshot(index, Epoch(1))?.find(b"lamp").is_some());
+//! assert!(store.snapshot(index, Epoch(2))?.find(b"lamp").is_none());
+//! # anyhow::Ok(()) }).unwrap();
+//! ```
+//!
 //! # Parts
 //!
 //! Each index has a table, which is a list of [`Part`]s with ascending, disjoint ranges of seqs:

@@ -13,7 +13,7 @@ use std::ops::Range;
 const MOST_SEGMENTS: usize = 12;
 const MOST_SOURCES: usize = 16;
 /// The share of a table's bytes that may be of dead rows.
-const MOST_DEAD: f64 = 0.3;
+const MOST_DEAD: f64 = 0.35;
 /// The share that may be debts. As much again is the counts that they cancel.
 const MOST_DEBT: f64 = 0.2;
 
@@ -64,9 +64,12 @@ pub fn choose(table: &[Candidate]) -> Option<Range<usize>> {
         let freed = sum(sources, Candidate::dead_bytes) / written;
         // How many times the average byte's segment doubles. It is greatest for many sources of one size.
         let doublings = sum(sources, |source| source.live_bytes() / written * (written / source.live_bytes()).log2());
-        let helps = (crowded && sources.len() > 1) || (littered && freed > MOST_DEAD / (1.0 - MOST_DEAD));
-        // Between equal gains for each byte, the smaller merge wins.
-        helps.then(|| (doublings + freed) / written.powf(0.1))
+        if crowded {
+            // A small merge removes a segment as surely as a large one.
+            (sources.len() > 1).then(|| (doublings + freed) / written.powf(0.4))
+        } else {
+            (freed > MOST_DEAD / (1.0 - MOST_DEAD)).then_some(freed + 0.1 * doublings)
+        }
     })
 }
 

@@ -7,7 +7,7 @@ use crate::segment::{Cells, SourceColumn};
 use crate::{Key, RowId};
 
 /// How many rows ahead a gather starts its cache misses.
-const AHEAD: usize = 16;
+const AHEAD: usize = 32;
 
 /// One part's numbers in one column. A segment keeps a row's columns together, so that after one gather the same
 /// rows' other columns are in the cache.

@@ -12,6 +12,7 @@ pub use part::Part;
 pub use postings::{BlockBounds, Postings};
 
 use crate::memtable::Extent;
+use crate::segment::Segment;
 use crate::store::Table;
 use crate::{Key, RowId};
 use epochal_model::{ColumnId, Epoch, Seq};
@@ -68,10 +69,10 @@ impl Snapshot {
         Row::find(self.parts().find(|part| part.seqs().contains(&seq))?, seq)
     }
 
-    /// Hashes a term, and starts looking for it in all the segments at once.
-    fn key<'a>(&self, term: &'a [u8]) -> Key<'a> {
+    /// Hashes a term, and starts looking for it in all the segments at once. Opening it in each part is then quicker.
+    pub fn key<'a>(&self, term: &'a [u8]) -> Key<'a> {
         let key = Key::new(term);
-        self.table.segments.iter().for_each(|settled| settled.segment.prefetch(key));
+        Segment::warm(self.table.segments.iter().map(|settled| &*settled.segment), key);
         key
     }
 }

@@ -47,13 +47,12 @@ impl<'a> Part<'a> {
         match self.kind {
             Kind::Segment(segment, dead) => {
                 segment.rows.find_all(seqs, out);
-                for row in out {
-                    *row = row.filter(|&row| self.lives_in(segment, dead, row));
-                }
+                segment.deaths.sift(dead, self.epoch, out);
             }
             Kind::Memtable(memtable, _) => {
                 let contents = memtable.read();
                 out.extend(seqs.iter().map(|&seq| self.row_in(&contents, seq)));
+                contents.deaths.sift(&RowSet::default(), self.epoch, out);
             }
         }
     }
@@ -114,20 +113,20 @@ impl<'a> Part<'a> {
 
     pub(super) fn row(&self, seq: Seq) -> Option<RowId> {
         match self.kind {
-            Kind::Segment(segment, dead) => segment.rows.find(seq).filter(|&row| self.lives_in(segment, dead, row)),
-            Kind::Memtable(memtable, _) => self.row_in(&memtable.read(), seq),
+            Kind::Segment(segment, dead) => {
+                segment.rows.find(seq).filter(|&row| !dead.contains(row) && !segment.deaths.is_dead(row, self.epoch))
+            }
+            Kind::Memtable(memtable, _) => {
+                let contents = memtable.read();
+                self.row_in(&contents, seq).filter(|&row| !contents.deaths.is_dead(row, self.epoch))
+            }
         }
     }
 
-    #[inline]
-    fn lives_in(&self, segment: &Segment, dead: &RowSet, row: RowId) -> bool {
-        !dead.contains(row) && !segment.deaths.is_dead(row, self.epoch)
-    }
-
+    /// A row of this memtable that the snapshot has seen born.
     #[inline]
     fn row_in(&self, contents: &Contents, seq: Seq) -> Option<RowId> {
         let seqs = self.seqs();
-        let row = contents.ranks.row(seqs.contains(&seq).then(|| (seq - seqs.start) as u32)?)?;
-        (!contents.deaths.is_dead(row, self.epoch)).then_some(row)
+        contents.ranks.row(seqs.contains(&seq).then(|| (seq - seqs.start) as u32)?)
     }
 }

@@ -17,6 +17,8 @@ use epochal_platform::Dir;
 use serde::{Deserialize, Serialize};
 use std::{cmp::Ordering, io};
 
+/// A lookup reads a slot, then the position of a page, then the page.
+pub const LOOKUP_STEPS: usize = 3;
 const PAGE_ENTRIES: usize = 16;
 const SLOT_BYTES_PER_TERM: usize = 5;
 
@@ -59,25 +61,34 @@ impl Dictionary {
         self.footer.debt_bytes
     }
 
-    /// Where in the file `find` looks first.
-    #[inline]
-    pub fn home(&self, key: Key<'_>) -> usize {
-        self.footer.slots.start + 4 * home(key.hash, self.footer.slots.len)
+    pub fn find(&self, key: Key<'_>) -> Option<Entry<'_>> {
+        self.likely_pages(key).find_map(|page| self.page(page)?.find(key.bytes))
     }
 
-    pub fn find(&self, key: Key<'_>) -> Option<Entry<'_>> {
+    /// Starts one of the [`LOOKUP_STEPS`] cache misses of `find`, each of which needs the one before.
+    #[inline]
+    pub fn prefetch(&self, key: Key<'_>, step: usize) {
         let Footer { pages, slots, .. } = self.footer;
-        let (mask, mut at) = (page_mask(pages.len), home(key.hash, slots.len));
-        loop {
-            let slot = fixed_at(&self.file, slots.start + 4 * at, 4) as u32;
-            let page = (slot & mask).checked_sub(1)?;
-            if (slot ^ key.hash as u32) & !mask == 0
-                && let Some(entry) = self.page(page as usize).and_then(|page| page.find(key.bytes))
-            {
-                return Some(entry);
-            }
-            at = if at + 1 < slots.len { at + 1 } else { 0 };
+        let page = || self.likely_pages(key).next();
+        let (position, lines) = match step {
+            0 => (Some(slots.start + 4 * home(key.hash, slots.len)), 2),
+            1 => (page().map(|page| pages.start + page * pages.width), 1),
+            _ => (page().map(|page| pages.get(&self.file, page) as usize), 3),
+        };
+        if let Some(position) = position {
+            (0..lines).for_each(|line| prefetch(&self.file, position + 64 * line));
         }
+    }
+
+    /// The pages that have a term whose hash looks like this one's.
+    #[inline]
+    fn likely_pages(&self, key: Key<'_>) -> impl Iterator<Item = usize> {
+        let Footer { pages, slots, .. } = self.footer;
+        let (mask, home) = (page_mask(pages.len), home(key.hash, slots.len));
+        let probed =
+            (home..slots.len).chain(0..home).map(move |at| fixed_at(&self.file, slots.start + 4 * at, 4) as u32);
+        let alike = probed.take_while(|&slot| slot != 0).filter(move |slot| (slot ^ key.hash as u32) & !mask == 0);
+        alike.map(move |slot| (slot & mask) as usize - 1)
     }
 
     /// A cursor that will come to the first term at or after this one within a page.

@@ -302,7 +302,7 @@ impl<'a> ListWriter<'a> {
     }
 
     fn end_block(&mut self) {
-        if let Some((cells, _)) = self.columns.first() {
+        for (cells, _) in [self.columns.first(), self.columns.last()].into_iter().flatten() {
             self.block_rows.iter().for_each(|&row| cells.prefetch(row));
         }
         self.starts.push(self.blocks.len() as u32);

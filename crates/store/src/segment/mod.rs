@@ -21,12 +21,11 @@ pub use list::{List, ListBounds};
 pub use rows::Cells;
 
 use crate::RowId;
-use crate::codec::prefetch;
 use crate::column::ColumnKey;
 use crate::deaths::Deaths;
 use crate::interner::Key;
 use bytes::Bytes;
-use dictionary::{Cursor, Dictionary};
+use dictionary::{Cursor, Dictionary, LOOKUP_STEPS};
 use epochal_model::{Epoch, Seq};
 use epochal_platform::Dir;
 use rows::Rows;
@@ -87,10 +86,11 @@ impl Segment {
         rows.into_iter().flatten().for_each(|row| self.deaths.kill(row, epoch));
     }
 
-    /// Starts the first cache miss of a lookup.
-    #[inline]
-    pub fn prefetch(&self, key: Key<'_>) {
-        prefetch(&self.dictionary.file, self.dictionary.home(key));
+    /// Brings what a lookup will read in each of these segments into the cache, with their misses overlapping.
+    pub fn warm<'a>(segments: impl Iterator<Item = &'a Segment> + Clone, key: Key<'_>) {
+        for step in 0..LOOKUP_STEPS {
+            segments.clone().for_each(|segment| segment.dictionary.prefetch(key, step));
+        }
     }
 
     /// This segment's share of a term's count.

@@ -20,6 +20,8 @@ impl Ranks {
         if span / WORD_SPAN <= rows {
             let mut ranks = RankWords::default();
             offsets.for_each(|offset| ranks.push(offset));
+            // No word is to straddle two cache lines.
+            out.buffer.resize(out.buffer.len() + out.position().wrapping_neg() % 8, 0);
             return out.array(u64::MAX, ranks.words).map(Ranks::Dense);
         }
         // Four to eight rows to a bucket.

@@ -171,7 +171,9 @@ impl Cells<'_> {
 
     #[inline]
     pub fn prefetch(&self, row: RowId) {
+        // One load in nine straddles two cache lines, and to wait for those would cost more than all the rest.
         prefetch(self.fields, row as usize * self.record_bytes);
+        prefetch(self.fields, row as usize * self.record_bytes + 7);
     }
 
     pub fn ordinal(&self, keyword: &[u8]) -> Option<u32> {
