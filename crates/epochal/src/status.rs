@@ -68,7 +68,9 @@ impl Status {
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "watermark {}, leader {}", self.watermark, self.leader.as_deref().unwrap_or("unknown"))?;
-        let nodes = self.nodes.iter().map(|Node { name, zone, roles, state, reason, durable_epoch }| {
+        let mut nodes: Vec<&Node> = self.nodes.iter().collect();
+        nodes.sort_by_key(|node| (&node.zone, node.name.len(), &node.name)); // So a9 comes before a10.
+        let nodes = nodes.into_iter().map(|Node { name, zone, roles, state, reason, durable_epoch }| {
             let state = reason.as_ref().map_or(state.clone(), |reason| format!("{state}: {reason}"));
             [name.clone(), zone.clone(), roles.join(","), durable_epoch.to_string(), state]
         });

@@ -35,3 +35,20 @@ impl Clocks {
         self.dir.join(format!("clock-{node}"))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::UNIX_EPOCH;
+
+    #[test]
+    fn a_fitted_process_sees_the_false_time() {
+        let dir = tempfile::tempdir().unwrap();
+        let clocks = Clocks::build(dir.path(), 1).unwrap();
+        clocks.set(0, -86_400).unwrap();
+        let mut date = Command::new("date");
+        clocks.fit(0, date.arg("+%s"));
+        let seen: u64 = String::from_utf8(date.output().unwrap().stdout).unwrap().trim().parse().unwrap();
+        assert!(UNIX_EPOCH.elapsed().unwrap().as_secs().abs_diff(seen + 86_400) < 600);
+    }
+}

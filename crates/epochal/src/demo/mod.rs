@@ -114,8 +114,11 @@ Loaded {LISTINGS} listings, and their sellers keep editing them. In another term
   curl '{url}/listings/_search?pretty' -H 'Content-Type: application/json' -d '
     {{"query": {{"match": {{"title": {{"query": "oak table", "operator": "and"}}}}}}, "sort": ["price"], "size": 3}}'
 
-The answer's "epoch" names the one snapshot that it was read from. Any gateway will do:
-{}. Kill a node and ask another, then look at the cluster and bring the node back:
+The answer's "epoch" names the one snapshot that it was read from. Every node answers:
+
+  {}
+
+Try killing one, by its pid in cluster.json. Then look at the cluster, and bring the node back:
 
   cat {dir}/cluster.json
   {epochal} status --dir {dir}
@@ -123,7 +126,7 @@ The answer's "epoch" names the one snapshot that it was read from. Any gateway w
 
 Ctrl-C stops everything and removes the data.
 "#,
-        urls.join(", "),
+        urls.join("  "),
         epochal = epochal.display(),
     ))
 }
