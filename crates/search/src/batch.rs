@@ -87,9 +87,9 @@ impl Batch {
 
 /// Like `Vec::retain`, but without a branch, which would be mispredicted half of the time.
 fn compact<T: Copy>(values: &mut Vec<T>, keep: &[bool]) {
-    let mut kept = 0;
+    let (slice, mut kept) = (values.as_mut_slice(), 0);
     for (place, &keep) in keep.iter().enumerate() {
-        values[kept] = values[place];
+        slice[kept] = slice[place];
         kept += usize::from(keep);
     }
     values.truncate(kept);

@@ -104,6 +104,9 @@ impl<'a> Harvester<'a> {
         }
         let may_enter = |(merit, seq)| bar.admits(merit, seq) && ceiling.is_none_or(|top| merit <= top);
         let keep: Vec<bool> = standings().map(may_enter).collect();
+        if !keep.contains(&true) {
+            return;
+        }
         batch.retain(&keep);
 
         let mut hits = self.hits(part, &batch);
@@ -115,7 +118,7 @@ impl<'a> Harvester<'a> {
     }
 
     fn hits(&self, part: Part, batch: &Batch) -> Vec<Hit> {
-        let Some(rows) = batch.rows.as_deref().filter(|rows| !rows.is_empty()) else { return Vec::new() };
+        let rows = batch.rows.as_deref().unwrap_or_default();
         let sort = &self.judge.task.sort;
         let slots = columns::numbers(part, ColumnId::SLOT, SortMode::Min, rows);
         let hit = |(&seq, slot): (&Seq, Option<i64>)| Hit {

@@ -137,13 +137,14 @@ pub struct BlockFilter<'a> {
 }
 
 impl BlockFilter<'_> {
-    /// `newest` is no older than any of the block's postings that are wanted.
-    pub fn admits(&self, block: usize, newest: Seq) -> bool {
+    /// The best merit that a match in the block may have, unless none up to `newest` can clear the bar.
+    pub fn promise(&self, block: usize, newest: Seq) -> Option<Merit> {
         let overlaps = |&(bounds, low, high): &(BlockBounds, i64, i64)| {
             let bounds = bounds.get(block);
             low <= bounds.max && bounds.min <= high
         };
-        self.ranges.iter().all(overlaps) && self.bar.admits(self.best_merit(block, newest), newest)
+        let best = self.ranges.iter().all(overlaps).then(|| self.best_merit(block, newest));
+        best.filter(|&best| self.bar.admits(best, newest))
     }
 
     fn best_merit(&self, block: usize, newest: Seq) -> Merit {

@@ -1,31 +1,63 @@
-//! Reading the driver: a run of candidates at a time, from the newest to the oldest.
+//! Reading the driver, a run of candidates at a time.
+//!
+//! A step always takes the newest end off its range, so that one seq says how far it came. Within what it takes, it
+//! is free to read blocks in any order.
 
 use super::judge::Judge;
 use super::list::ListReader;
 use crate::batch::{Batch, Values};
-use crate::order::Bar;
+use crate::order::{Bar, Merit};
 use epochal_model::Seq;
-use epochal_store::{BLOCK, Part, Postings};
+use epochal_store::{BLOCK, Part};
 use smallvec::SmallVec;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
 /// What passing over a block costs, in postings.
 const SKIP_COST: usize = 4;
+/// How many of the most promising blocks are read before the bar is looked at again.
+const BEST_BLOCKS: usize = 3;
 
 pub struct Scan<'a, 'list> {
     driver: &'a ListReader<'list>,
     parts: &'a [Part<'a>],
-    /// What has not been read yet.
+    judge: &'a Judge<'a>,
+    /// What has not been taken yet.
     range: Range<Seq>,
-    /// How many more postings may be read.
+    /// How many more postings may be taken.
     budget: usize,
+    /// What [`Scan::best_run`] has taken and not yet read, with the most promising blocks last.
+    backlog: Vec<Window>,
+}
+
+/// Some seqs of one part, and the blocks that hold all the postings among them that may matter.
+struct Window {
+    part: usize,
+    seqs: Range<Seq>,
+    blocks: Vec<Block>,
+}
+
+/// The more promising of two is the greater.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Block {
+    best_merit: Merit,
+    newest: Seq,
+    term: usize,
+    number: usize,
+    cost: usize,
 }
 
 impl<'a, 'list> Scan<'a, 'list> {
-    pub fn new(driver: &'a ListReader<'list>, parts: &'a [Part<'a>], range: Range<Seq>, budget: usize) -> Self {
+    pub fn new(
+        driver: &'a ListReader<'list>,
+        parts: &'a [Part<'a>],
+        judge: &'a Judge<'a>,
+        range: Range<Seq>,
+        budget: usize,
+    ) -> Self {
         let oldest = parts.first().map_or(range.end, |part| part.seqs().start);
-        Scan { driver, parts, range: range.start.max(oldest)..range.end, budget: budget.max(1) }
+        let range = range.start.max(oldest)..range.end;
+        Scan { driver, parts, judge, range, budget: budget.max(1), backlog: Vec::new() }
     }
 
     /// What is left for a later step.
@@ -38,88 +70,106 @@ impl<'a, 'list> Scan<'a, 'list> {
         self.range.end = 0;
     }
 
-    /// About `size` postings from one part, leaving out blocks that cannot hold a match that clears the bar.
-    pub fn next_run(&mut self, size: usize, judge: &Judge, bar: Bar) -> Option<(Part<'a>, Batch)> {
+    /// About `size` of the newest postings, leaving out blocks that cannot hold a match that clears the bar.
+    pub fn newest_run(&mut self, size: usize, bar: Bar) -> Option<(Part<'a>, Batch)> {
+        self.take(size, bar).map(|window| self.read(window))
+    }
+
+    /// The postings of the few blocks with the best bounds. They tend to raise the bar so far that most other blocks
+    /// need no reading. A document that has several of the driver's terms may come more than once.
+    pub fn best_run(&mut self, bar: Bar) -> Option<(Part<'a>, Batch)> {
+        for Window { blocks, .. } in &mut self.backlog {
+            let beaten = blocks.partition_point(|block| !bar.admits(block.best_merit, block.newest));
+            self.budget += blocks.drain(..beaten).map(|block| block.cost.saturating_sub(SKIP_COST)).sum::<usize>();
+        }
+        self.backlog.retain(|window| !window.blocks.is_empty());
+        if self.backlog.is_empty() {
+            while let Some(mut window) = self.take(usize::MAX, bar) {
+                window.blocks.sort_unstable();
+                self.backlog.push(window);
+            }
+        }
+        let best = self.backlog.iter_mut().max_by(|a, b| a.blocks.last().cmp(&b.blocks.last()))?;
+        let blocks = best.blocks.split_off(best.blocks.len().saturating_sub(BEST_BLOCKS));
+        let window = Window { part: best.part, seqs: best.seqs.clone(), blocks };
+        Some(self.read(window))
+    }
+
+    /// The next window that has any blocks, if the budget reaches it.
+    fn take(&mut self, size: usize, bar: Bar) -> Option<Window> {
         while !self.range.is_empty() && self.budget > 0 {
-            let number = self.parts.iter().rposition(|part| part.seqs().start < self.range.end)?;
-            let part = self.parts[number];
-            let window = self.range.start.max(part.seqs().start)..self.range.end;
-            if !bar.admits(judge.best_merit(window.end - 1), window.end - 1) {
+            let newest = self.range.end - 1;
+            if !bar.admits(self.judge.best_merit(newest), newest) {
                 self.abandon();
                 break;
             }
-            // Each term may have a block across either end of a run, which is read for two runs.
-            let postings = self.driver.postings(number);
-            let size = size.max(postings.len() * BLOCK).min(self.budget);
-            let (blocks, start) = self.choose_blocks(part, postings, &window, size, judge, bar);
-            self.range.end = start;
-            if !blocks.is_empty() {
-                return Some((part, self.decode(postings, blocks, start..window.end)));
+            let part = self.parts.iter().rposition(|part| part.seqs().start <= newest)?;
+            let window = self.take_from(part, size, bar);
+            if !window.blocks.is_empty() {
+                return Some(window);
             }
         }
         None
     }
 
-    /// Picks blocks, as (term, block), in descending order of their last seqs. Returns them with the seq from which
-    /// on they hold all that is wanted of the window.
-    fn choose_blocks(
-        &mut self,
-        part: Part<'a>,
-        postings: &[Postings<'a>],
-        window: &Range<Seq>,
-        size: usize,
-        judge: &Judge,
-        bar: Bar,
-    ) -> (Vec<(usize, usize)>, Seq) {
-        let newest = window.end - 1;
-        let mut waiting: BinaryHeap<(Seq, usize, usize)> = BinaryHeap::with_capacity(postings.len());
-        for (term, postings) in postings.iter().enumerate() {
-            let block = postings.seek(newest).min(postings.blocks() - 1);
-            waiting.push((postings.last(block).min(newest), term, block));
+    /// Goes through the blocks of all terms in descending order of their last seqs. Wherever that stops, every
+    /// posting above the next block's last is in a block that was seen.
+    fn take_from(&mut self, part: usize, size: usize, bar: Bar) -> Window {
+        let (terms, newest) = (self.driver.postings(part), self.range.end - 1);
+        // Each term may have a block across either end of a window, which is read for two.
+        let size = size.max(terms.len() * BLOCK).min(self.budget);
+        let mut waiting = BinaryHeap::with_capacity(terms.len());
+        let mut filters = SmallVec::<[_; 1]>::new();
+        for (term, &postings) in terms.iter().enumerate() {
+            let number = postings.seek(newest).min(postings.blocks() - 1);
+            waiting.push((postings.last(number).min(newest), term, number));
+            filters.push(self.judge.block_filter(self.driver.list.id, self.parts[part], postings, bar));
         }
-        let filters: SmallVec<[_; 1]> =
-            postings.iter().map(|&postings| judge.block_filter(self.driver.list.id, part, postings, bar)).collect();
 
-        let (mut chosen, mut spent, mut start) = (Vec::new(), 0, window.start);
-        while let Some((last, term, block)) = waiting.pop().filter(|&(last, ..)| last >= window.start) {
-            if spent >= size && last < newest {
+        let (mut blocks, mut spent, mut start) = (Vec::new(), 0, self.range.start.max(self.parts[part].seqs().start));
+        while let Some((last, term, number)) = waiting.pop().filter(|&(last, ..)| last >= start) {
+            // The window before paid for the blocks that it left unfinished, and progress must not hang on them.
+            let is_paid_for = last == newest;
+            if spent >= size && !is_paid_for {
                 start = last + 1;
                 break;
             }
-            let cost = if filters[term].admits(block, last) {
-                chosen.push((term, block));
-                BLOCK.min(postings[term].len() - block * BLOCK)
-            } else {
-                SKIP_COST
-            };
-            // The run before paid for the blocks that it left unfinished, and progress must not hang on them.
-            spent += if last < newest { cost } else { 0 };
-            if let Some(block) = block.checked_sub(1) {
-                waiting.push((postings[term].last(block), term, block));
+            let cost = if is_paid_for { 0 } else { BLOCK.min(terms[term].len() - number * BLOCK) };
+            match filters[term].promise(number, last) {
+                Some(best_merit) => {
+                    blocks.push(Block { best_merit, newest: last, term, number, cost });
+                    spent += cost;
+                }
+                None => spent += cost.min(SKIP_COST),
+            }
+            if let Some(number) = number.checked_sub(1) {
+                waiting.push((terms[term].last(number), term, number));
             }
         }
         self.budget = self.budget.saturating_sub(spent.max(1));
-        (chosen, start)
+        self.range.end = start;
+        Window { part, seqs: start..newest + 1, blocks }
     }
 
-    fn decode(&self, postings: &[Postings<'a>], mut blocks: Vec<(usize, usize)>, window: Range<Seq>) -> Batch {
-        let with_frequencies = self.driver.list.scored && postings.len() == 1;
-        let (mut seqs, mut frequencies) = (Vec::with_capacity(blocks.len() * BLOCK), Vec::new());
-        blocks.sort_unstable();
-        for (term, block) in blocks {
-            postings[term].decode(block, &mut seqs);
+    fn read(&self, mut window: Window) -> (Part<'a>, Batch) {
+        let terms = self.driver.postings(window.part);
+        let with_frequencies = self.driver.list.scored && terms.len() == 1;
+        let (mut seqs, mut frequencies) = (Vec::with_capacity(window.blocks.len() * BLOCK), Vec::new());
+        window.blocks.sort_unstable_by_key(|block| (block.term, block.number));
+        for block in window.blocks {
+            terms[block.term].decode(block.number, &mut seqs);
             if with_frequencies {
-                postings[term].frequencies(block, &mut frequencies);
+                terms[block.term].frequencies(block.number, &mut frequencies);
             }
         }
-        if postings.len() > 1 {
+        if terms.len() > 1 {
             // The stable sort merges runs that are in order already.
             seqs.sort();
             seqs.dedup();
         }
         let frequencies = if with_frequencies { Values::Each(frequencies) } else { Values::Same(1) };
         let batch = Batch { seqs, evidence: vec![(self.driver.list.id, frequencies)], rows: None };
-        let places = batch.places(window);
-        if places.len() == batch.len() { batch } else { batch.slice(places) }
+        let places = batch.places(window.seqs);
+        (self.parts[window.part], if places.len() == batch.len() { batch } else { batch.slice(places) })
     }
 }

@@ -79,9 +79,14 @@ struct Stop<'a, 'list> {
 
 impl Stop<'_, '_> {
     fn drive(mut self, drive: &Drive, skip: &[Seq]) -> Reply {
-        let mut scan = Scan::new(&self.lists[0], self.parts, drive.range.clone(), drive.budget as usize);
+        let mut scan = Scan::new(&self.lists[0], self.parts, self.judge, drive.range.clone(), drive.budget as usize);
         let mut onward = Vec::new();
-        while let Some((part, mut batch)) = scan.next_run(self.run_size(), self.judge, self.harvester.bar_to_matter()) {
+        loop {
+            let run = match self.harvester.bar_to_matter() {
+                bar if self.last && bar != Bar::NONE => scan.best_run(bar),
+                bar => scan.newest_run(self.run_size(), bar),
+            };
+            let Some((part, mut batch)) = run else { break };
             drop_skipped(&mut batch, skip);
             self.probe(&self.lists[1..], &mut batch);
             if self.last {
