@@ -88,35 +88,49 @@ impl Bar {
     }
 }
 
-/// The best hits so far, in order.
+/// The best hits so far.
 pub struct Page<'a> {
     sort: &'a [SortKey],
     depth: usize,
     hits: Vec<Hit>,
+    /// How many of the first hits are in order. The others came later.
+    settled: usize,
 }
 
 impl<'a> Page<'a> {
+    /// A page of up to this depth is sorted after every change.
+    const SHALLOW: usize = 128;
+
     pub fn new(sort: &'a [SortKey], depth: usize) -> Page<'a> {
-        Page { sort, depth, hits: Vec::new() }
+        Page { sort, depth, hits: Vec::new(), settled: 0 }
     }
 
     /// Takes in more hits. One that is here already, as when two passes found it, is kept once.
     pub fn merge(&mut self, hits: impl IntoIterator<Item = Hit>) {
-        let before = self.hits.len();
         self.hits.extend(hits);
-        if self.hits.len() > before {
-            self.hits.sort_by(|a, b| compare_hits(self.sort, a, b));
-            self.hits.dedup_by_key(|hit| hit.seq);
-            self.hits.truncate(self.depth);
+        // Sorting a deep page for every few hits would take quadratic time, and a bar that lags is merely lenient.
+        if self.hits.len() - self.settled > self.depth.saturating_sub(Page::SHALLOW) / 2
+            && self.hits.len() >= self.depth
+        {
+            self.settle();
         }
     }
 
-    /// The last hit, if the page is full.
+    /// A hit that is known to have a full page at or before it.
     pub fn bar(&self) -> Option<&Hit> {
-        self.hits.last().filter(|_| self.hits.len() == self.depth)
+        self.hits[..self.settled].get(self.depth.checked_sub(1)?)
     }
 
-    pub fn into_hits(self) -> Vec<Hit> {
+    /// In order.
+    pub fn into_hits(mut self) -> Vec<Hit> {
+        self.settle();
         self.hits
+    }
+
+    fn settle(&mut self) {
+        self.hits.sort_by(|a, b| compare_hits(self.sort, a, b));
+        self.hits.dedup_by_key(|hit| hit.seq);
+        self.hits.truncate(self.depth);
+        self.settled = self.hits.len();
     }
 }
