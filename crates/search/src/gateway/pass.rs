@@ -3,8 +3,8 @@
 //! A document that is in several drivers' lists belongs to the first of their passes. A later pass keeps it out in
 //! the cheapest way that is right:
 //!
-//! 1. Not at all, if the lists are disjoint, or if counting is over and the earlier lists have no bearing on the
-//!    document's sort values. The page drops a hit that it gets twice.
+//! 1. Not at all, if the lists are disjoint, or if counting is over and the pass has no other need of the earlier
+//!    lists. The page drops a hit that it gets twice.
 //! 2. By skipping the earlier pass's matches, if they were few enough to remember.
 //! 3. By a column that tells who is in the earlier list.
 //! 4. By probing the earlier list.
@@ -179,8 +179,8 @@ impl Passes {
         let is_earlier = |list: ListId| earlier.binary_search(&list).is_ok();
 
         let mut skip = PackedSeqs::default();
-        let would_differ = || lists_to_probe(&condition, &score).into_iter().any(is_earlier);
-        if !earlier.is_empty() && !disjoint && (tally.is_counting() || would_differ()) {
+        let are_probed_anyway = || lists_to_probe(&condition, &score).into_iter().any(is_earlier);
+        if !earlier.is_empty() && !disjoint && (tally.is_counting() || are_probed_anyway()) {
             // This is untrue of candidates that a remembered pass rejected, but being in fewer of the lists that
             // drive cannot make them match now.
             let is_absent = |list| is_earlier(list).then_some(false);
