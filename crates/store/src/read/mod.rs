@@ -60,7 +60,8 @@ impl Snapshot {
 
     /// The newest living row that has a term.
     pub fn find(&self, term: &[u8]) -> Option<Row<'_>> {
-        let key = self.key(term);
+        let key = Key::new(term);
+        self.table.segments.iter().for_each(|settled| settled.segment.prefetch(key));
         self.parts().rev().find_map(|part| part.postings(key)?.find_last(|seq| Row::find(part, seq)))
     }
 

@@ -2,7 +2,7 @@
 //!
 //! `N.rows` is written first. It maps seqs to rows, and has the rows' columns ([`rows`]) and blobs ([`blobs`]).
 //! `N.terms` is written with its help, and has the dictionary ([`dictionary`]) and the postings ([`list`]). Both are
-//! framed as [`file`] describes.
+//! framed as [`mod@file`] describes.
 
 mod blobs;
 mod block;
@@ -84,6 +84,11 @@ impl Segment {
         let mut rows = Vec::new();
         self.rows.find_all(seqs, &mut rows);
         rows.into_iter().flatten().for_each(|row| self.deaths.kill(row, epoch));
+    }
+
+    /// Starts the first cache miss of a lookup, which is the only one if the term is absent.
+    pub fn prefetch(&self, key: Key<'_>) {
+        self.dictionary.prefetch(key, 0);
     }
 
     /// Brings what a lookup will read in each of these segments into the cache, with their misses overlapping.
