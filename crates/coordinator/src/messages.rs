@@ -96,11 +96,13 @@ pub struct ReadWatermark {
 pub struct Watermark {
     /// The watermark.
     pub epoch: Epoch,
-    /// The time of the newest sealed epoch.
+    /// The newest epoch that the member has seen sealed. It is lower than the watermark if it is behind with the log.
+    pub sealed: Epoch,
+    /// The time of that epoch.
     pub time: LogTime,
     /// Only if it is newer than the asker's.
     pub roster: Option<Arc<Roster>>,
-    /// Only if it is newer than the asker's. It covers `epoch`.
+    /// Only if it is newer than the asker's. Either way, the asker's then covers `sealed`.
     pub catalog: Option<Arc<Catalog>>,
 }
 

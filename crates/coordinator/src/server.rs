@@ -194,12 +194,11 @@ impl Coordinator {
     async fn read_watermark(self: Arc<Self>, asked: ReadWatermark) -> Option<Watermark> {
         self.ledger.raise_watermark(asked.known);
         self.ledger.wait_until(|progress| progress.remembers_all() && progress.watermark >= asked.wait_for).await?;
-        // The catalog must cover the epoch that it goes with.
-        let least = self.ledger.progress.borrow().watermark;
-        self.ledger.wait_until(|progress| progress.sealed >= least).await?;
+        // A member that cannot hear the leader falls behind with the log, and may still be all that makes a majority.
         let state = self.ledger.state.lock();
         Some(Watermark {
-            epoch: self.ledger.progress.borrow().watermark.min(state.sealed),
+            epoch: self.ledger.progress.borrow().watermark,
+            sealed: state.sealed,
             time: state.time(),
             roster: newer_roster(&state, asked.roster),
             catalog: (state.catalog.version > asked.catalog).then(|| state.catalog.clone()),

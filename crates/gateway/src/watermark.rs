@@ -29,6 +29,7 @@ const SHORTEST_ROUND: Duration = Duration::from_micros(500);
 const HEDGE: Duration = Duration::from_millis(10);
 const HEDGE_WHEN_WAITING: Duration = Duration::from_millis(40);
 const LONGEST_HEDGE: Duration = Duration::from_millis(200);
+const CATALOG_RETRY: Duration = Duration::from_millis(5);
 /// A fruitless round is timed by counting ticks, so that a pause of this process does not look like a cut.
 const TICK: Duration = Duration::from_millis(100);
 const TICKS_UNTIL_CUT_OFF: u32 = 10;
@@ -48,6 +49,8 @@ pub(crate) struct Watermarks {
 #[derive(Clone, Default)]
 struct Heard {
     epoch: Epoch,
+    /// The catalog covers every epoch up to this.
+    sealed: Epoch,
     time: LogTime,
     catalog: Arc<Catalog>,
 }
@@ -141,7 +144,7 @@ impl Watermarks {
                     self.latest.send_modify(|latest| latest.ticks += 1);
                 }
             };
-            let Heard { epoch, time, catalog } = tokio::select! {
+            let Heard { epoch, time, catalog, .. } = tokio::select! {
                 biased;
                 confirmed = self.round() => confirmed,
                 never = count_ticks => never,
@@ -157,12 +160,17 @@ impl Watermarks {
     async fn round(&self) -> Heard {
         loop {
             let held_by_majority = self.ask_majority(Epoch(0), HEDGE).await;
-            let highest = self.heard.lock().clone();
-            if held_by_majority < highest.epoch {
-                self.ask_majority(highest.epoch, HEDGE).await;
+            let epoch = self.heard.lock().epoch;
+            if held_by_majority < epoch {
+                self.ask_majority(epoch, HEDGE).await;
+            }
+            // One of any two members has the epoch in its log, and will soon have applied it.
+            while self.heard.lock().sealed < epoch {
+                sleep(CATALOG_RETRY).await;
+                self.ask_majority(epoch, HEDGE).await;
             }
             if self.coordinator.roster().layout.is_some() {
-                return highest;
+                return Heard { epoch, ..self.heard.lock().clone() };
             }
             sleep(TICK).await;
         }
@@ -209,11 +217,11 @@ impl Watermarks {
         ReadWatermark { known: heard.epoch, wait_for, roster, catalog: heard.catalog.version }
     }
 
-    /// The epoch and the catalog rise under one lock, so that the catalog always covers the epoch.
-    fn hear(&self, Watermark { epoch, time, roster, catalog }: Watermark) {
+    fn hear(&self, Watermark { epoch, sealed, time, roster, catalog }: Watermark) {
         self.coordinator.learn_roster(roster);
         let mut heard = self.heard.lock();
-        (heard.epoch, heard.time) = (heard.epoch.max(epoch), heard.time.max(time));
+        heard.epoch = heard.epoch.max(epoch);
+        (heard.sealed, heard.time) = (heard.sealed.max(sealed), heard.time.max(time));
         if let Some(catalog) = catalog.filter(|catalog| catalog.version > heard.catalog.version) {
             heard.catalog = catalog;
         }
