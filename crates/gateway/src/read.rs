@@ -102,6 +102,8 @@ impl Gateway {
         }
         match self.run(&view, view.epoch, None, &body).await {
             Some(_) if stale && !watermarks.is_recent(&view) => Err(crate::no_majority()),
+            // An error cannot be marked as stale, and the index may have been created since.
+            Some(Err(error)) if stale && error.kind == ErrorKind::IndexNotFound => Err(crate::no_majority()),
             Some(value) => Ok(Read { epoch: view.epoch, stale, value: value? }),
             None => self.read_under_own_pin(deadline, body).await,
         }
