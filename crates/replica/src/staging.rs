@@ -9,11 +9,14 @@ use epochal_model::LogTime;
 use epochal_platform::{Dir, Log, is_damage};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
-use std::io;
+use std::{io, time::Duration};
 use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::timeout;
 
 const LOG_FILE_BYTES: u64 = 16 << 20;
 const MOST_UNSYNCED: usize = 1024;
+/// How often the log is trimmed while no slices come.
+const IDLE_TRIM: Duration = Duration::from_secs(2);
 /// Slices that nobody seals must not fill the memory while they wait for their deadline.
 const MOST_BYTES: usize = 1 << 30;
 
@@ -126,13 +129,13 @@ impl StagingLog {
     /// Syncs slices as they come, until the disk fails.
     pub async fn run(mut self, jobs: &Jobs, staging: &Staging) -> io::Result<()> {
         let mut gathered = Vec::new();
-        while self.unsynced.recv_many(&mut gathered, MOST_UNSYNCED).await > 0 {
+        while timeout(IDLE_TRIM, self.unsynced.recv_many(&mut gathered, MOST_UNSYNCED)).await != Ok(0) {
             let (stages, waiters): (Vec<Stage>, Vec<_>) = gathered.drain(..).unzip();
-            let first = self.log.range().end;
-            let deadline = stages.iter().map(|stage| stage.deadline).max().unwrap_or_default();
-            self.appends.push_back((first + stages.len() as u64, deadline));
-            let log = self.log.clone();
-            jobs.run(move || log.append(first, &stages.iter().map(encode).collect::<Vec<_>>())).await?;
+            if let Some(deadline) = stages.iter().map(|stage| stage.deadline).max() {
+                let (log, first) = (self.log.clone(), self.log.range().end);
+                self.appends.push_back((first + stages.len() as u64, deadline));
+                jobs.run(move || log.append(first, &stages.iter().map(encode).collect::<Vec<_>>())).await?;
+            }
             for waiter in waiters {
                 let _ = waiter.send(());
             }
