@@ -2,7 +2,7 @@
 
 use crate::messages::*;
 use crate::proposal::{Admission, Registration};
-use crate::{Founding, Joined, Proposal, Roster, Sealed, Verdict};
+use crate::{Founding, Joined, Pin, Proposal, Roster, Sealed, Verdict};
 use epochal_model::{Epoch, Member};
 use epochal_platform::rpc::{self, Address, Rpc};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
@@ -122,6 +122,14 @@ impl Client {
         match self.petition(Matter::Proposal(proposal), deadline).await? {
             (Answer::Verdict(Verdict::Expired), Unanswered::Unknown) => Err(Unanswered::Unknown),
             (Answer::Verdict(verdict), _) => Ok(verdict),
+            _ => Err(Unanswered::Unknown),
+        }
+    }
+
+    /// Keeps a pin open for at least this long from now, and tells whether it was still open.
+    pub async fn renew(&self, pin: Pin, keep_alive: Duration, deadline: Instant) -> Result<bool, Unanswered> {
+        match self.petition(Matter::Renewal(pin, keep_alive), deadline).await? {
+            (Answer::Renewed(open), _) => Ok(open),
             _ => Err(Unanswered::Unknown),
         }
     }

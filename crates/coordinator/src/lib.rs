@@ -29,7 +29,7 @@ pub use proposal::{
 };
 pub use roster::Roster;
 pub use server::Coordinator;
-pub use state::KEY_LIFE;
+pub use state::{KEY_LIFE, PIN_GRACE};
 
 /// How many of `replicas` make a majority.
 pub fn majority(replicas: usize) -> usize {

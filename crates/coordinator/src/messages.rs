@@ -1,11 +1,11 @@
 //! The requests that a member answers.
 
 use crate::proposal::{Admission, Registration};
-use crate::{Catalog, Incarnation, Proposal, Roster, Sealed, Verdict};
+use crate::{Catalog, Incarnation, Pin, Proposal, Roster, Sealed, Verdict};
 use epochal_model::{Epoch, LogTime, ReplicaSet};
 use epochal_platform::requests;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 requests! {
     200 => Petition -> Ruling,
@@ -25,6 +25,7 @@ pub(crate) struct Petition {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Matter {
     Registration(Registration),
+    Renewal(Pin, Duration),
     Proposal(Proposal),
 }
 
@@ -38,6 +39,8 @@ pub(crate) struct Ruling {
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Answer {
     Admission(Admission),
+    /// Whether the pin was still open.
+    Renewed(bool),
     Verdict(Verdict),
     /// This attempt is certainly not in the log.
     NotTaken,

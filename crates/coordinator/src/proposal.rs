@@ -44,8 +44,6 @@ pub enum Intent {
     DeleteIndex(String),
     /// Pin the epoch that this is sealed in, for an index or for the gateway itself, with this keep-alive.
     OpenPin(Option<String>, Duration),
-    /// Keep a pin open for at least this long from now.
-    RenewPin(Pin, Duration),
     /// End these pins.
     ClosePins(Vec<Pin>),
 }

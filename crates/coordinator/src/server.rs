@@ -1,7 +1,6 @@
 //! One member of the coordinator.
 
 use crate::messages::*;
-use crate::proposal::Admission;
 use crate::sealer::Sealer;
 use crate::state::{Command, State};
 use crate::tally::Tally;
@@ -47,7 +46,7 @@ pub(crate) struct Progress {
 }
 
 pub(crate) enum Applied {
-    Admission(Admission),
+    Answer(Answer),
     Verdicts(Vec<Verdict>),
 }
 
@@ -88,7 +87,8 @@ impl StateMachine for Ledger {
     fn apply(&self, command: Command) -> Applied {
         let mut state = self.state.lock();
         let applied = match command {
-            Command::Register(registration) => Applied::Admission(state.register(registration)),
+            Command::Register(registration) => Applied::Answer(Answer::Admission(state.register(registration))),
+            Command::Renew(pin, keep_alive) => Applied::Answer(Answer::Renewed(state.renew(pin, keep_alive))),
             Command::Seal(seal) => Applied::Verdicts(state.seal(seal)),
         };
         self.advance(state.sealed, state.horizon);
@@ -152,14 +152,7 @@ impl Coordinator {
 
     async fn petition(self: Arc<Self>, Petition { matter, forwarded }: Petition) -> Ruling {
         let answer = match (self.leader(), matter) {
-            (Some(leader), Matter::Proposal(proposal)) if leader == self.me => self.sealer.submit(proposal).await,
-            (Some(leader), Matter::Registration(registration)) if leader == self.me => {
-                match self.consensus.propose(Command::Register(registration)).await {
-                    Ok(Applied::Admission(admission)) => Answer::Admission(admission),
-                    Err(ProposeError::NotLeader) => Answer::NotTaken,
-                    _ => Answer::Unknown,
-                }
-            }
+            (Some(leader), matter) if leader == self.me => self.grant(matter).await,
             (Some(leader), matter) if !forwarded => {
                 match self.rpc.call(&self.members[leader], &Petition { matter, forwarded: true }).await {
                     Ok(ruling) => ruling.answer,
@@ -170,6 +163,19 @@ impl Coordinator {
             _ => Answer::NotTaken,
         };
         Ruling { answer, leader: self.leader() }
+    }
+
+    async fn grant(&self, matter: Matter) -> Answer {
+        let command = match matter {
+            Matter::Proposal(proposal) => return self.sealer.submit(proposal).await,
+            Matter::Registration(registration) => Command::Register(registration),
+            Matter::Renewal(pin, keep_alive) => Command::Renew(pin, keep_alive),
+        };
+        match self.consensus.propose(command).await {
+            Ok(Applied::Answer(answer)) => answer,
+            Err(ProposeError::NotLeader) => Answer::NotTaken,
+            _ => Answer::Unknown,
+        }
     }
 
     async fn follow(self: Arc<Self>, Follow(first): Follow) -> Followed {

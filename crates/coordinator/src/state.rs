@@ -13,14 +13,16 @@ pub const KEY_LIFE: Duration = Duration::from_secs(11 * 60);
 const MOST_KEYS: usize = 1_000_000;
 const MOST_PINS: usize = 300;
 const MOST_INDEXES: usize = 10_000;
-/// Gateways renew a pin after its use, and at most once a second. This covers the difference.
-const PIN_GRACE: Duration = Duration::from_millis(1500);
+/// A pin outlives its keep-alive by this, so that one renewal stands for the uses that follow soon after.
+pub const PIN_GRACE: Duration = Duration::from_millis(1500);
 
 /// One entry of the log.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// Makes no epoch, because nodes must be able to come back while the watermark is stalled for want of them.
     Register(Registration),
+    /// Makes no epoch either, because a pin can be read, and so renewed, while writes are stalled.
+    Renew(Pin, Duration),
     Seal(Seal),
 }
 
@@ -50,6 +52,8 @@ pub(crate) struct State {
     keys: BTreeMap<u128, KeyUse>,
     keys_by_age: VecDeque<(LogTime, u128)>,
     pin_deadlines: BTreeMap<Pin, LogTime>,
+    /// They count from the next seal, since only a seal tells the time.
+    renewals: BTreeMap<Pin, Duration>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -105,11 +109,25 @@ impl State {
         Admission::Joined(Joined { cluster: founding.cluster, incarnation, sealed: self.sealed })
     }
 
+    /// Keeps a pin open for at least this long from now, and tells whether it was still open.
+    pub fn renew(&mut self, pin: Pin, keep_alive: Duration) -> bool {
+        let open = self.pin_deadlines.contains_key(&pin);
+        if open {
+            let longest = self.renewals.entry(pin).or_default();
+            *longest = keep_alive.max(*longest);
+        }
+        open
+    }
+
     /// Seals the next epoch, and gives a verdict on each proposal.
     pub fn seal(&mut self, Seal { elapsed, horizon, proposals }: Seal) -> Vec<Verdict> {
         self.horizon = self.horizon.max(horizon.min(self.sealed));
         self.sealed = self.sealed.next();
         self.clock += elapsed;
+        for (pin, keep_alive) in std::mem::take(&mut self.renewals) {
+            let renewed = self.time() + keep_alive + PIN_GRACE;
+            self.pin_deadlines.entry(pin).and_modify(|deadline| *deadline = renewed.max(*deadline));
+        }
         let pinned_before = self.pinned_epochs();
         self.forget_expired();
 
@@ -148,11 +166,6 @@ impl State {
             Intent::CreateIndex(name, shards, schema) => self.create_index(name, shards, schema),
             Intent::DeleteIndex(name) => self.delete_index(&name),
             Intent::OpenPin(index, keep_alive) => self.open_pin(id, index.as_deref(), keep_alive),
-            Intent::RenewPin(pin, keep_alive) => {
-                let renewed = self.time() + keep_alive + PIN_GRACE;
-                self.pin_deadlines.entry(pin).and_modify(|deadline| *deadline = renewed.max(*deadline));
-                Ok(Outcome::Done)
-            }
             Intent::ClosePins(pins) => Ok(Outcome::Closed(pins.into_iter().map(|pin| self.close_pin(pin)).collect())),
         };
         let decision = Decision { epoch: self.sealed, outcome };

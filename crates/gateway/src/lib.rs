@@ -9,6 +9,7 @@
 mod admin;
 mod batch;
 mod read;
+mod renewal;
 mod status;
 mod watermark;
 mod write;
@@ -39,8 +40,8 @@ struct Shared {
     routes: Arc<Routes>,
     watermarks: Arc<Watermarks>,
     queue: write::Queue,
-    /// When, and for how long, each recently used pin was renewed.
-    renewals: Mutex<BTreeMap<Pin, (Duration, Duration)>>,
+    /// The last renewal of each pin that is in use.
+    renewals: Mutex<BTreeMap<Pin, renewal::Renewal>>,
     name: u64,
     ids_made: AtomicU64,
 }

@@ -10,14 +10,12 @@ use epochal_model::{
 use epochal_replica::Hedge;
 use epochal_replica::messages::{Fetch, Refusal, RunStep, Wanted};
 use epochal_search::{Answer, Groups, Step};
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
-/// A pin in steady use is renewed this often, and not by every search.
-const RENEWAL_GAP: Duration = Duration::from_secs(1);
 const HOUSEKEEPING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Keeps each request's work, and the size of its reply, within bounds.
 const MOST_DOCUMENTS_IN_A_FETCH: usize = 256;
@@ -74,7 +72,7 @@ impl Gateway {
         let deadline = deadline(options.timeout);
         let read = async {
             match options.pin {
-                Some(pin) => self.read_pinned(pin, options.min_epoch, &body).await,
+                Some(pin) => self.read_pinned(pin, options.min_epoch, deadline, &body).await,
                 None => self.read_newest(options.min_epoch, deadline, &body).await,
             }
         };
@@ -125,6 +123,7 @@ impl Gateway {
         &self,
         PinUse { pin, keep_alive }: PinUse,
         min_epoch: Option<Epoch>,
+        deadline: Instant,
         body: impl Fn(Reader) -> F,
     ) -> Result<Read<T>, Error> {
         let epoch = pin.epoch;
@@ -136,8 +135,9 @@ impl Gateway {
         let view = self.0.watermarks.fresh().await?;
         let info =
             view.catalog.pin(pin).filter(|info| info.index.is_some() && epoch <= view.epoch).ok_or_else(missing)?;
-        self.renew(pin, keep_alive.unwrap_or(info.keep_alive));
-        let value = self.run(&view, epoch, info.index, body).await.ok_or_else(missing)??;
+        let renewal = self.0.renew(pin, keep_alive.unwrap_or(info.keep_alive), deadline);
+        let (open, value) = join(renewal, self.run(&view, epoch, info.index, body)).await;
+        let value = if open? { value.ok_or_else(missing)?? } else { return Err(missing()) };
         Ok(Read { epoch, stale: false, value })
     }
 
@@ -153,15 +153,6 @@ impl Gateway {
         let (gateway, catalog) = (self.0.clone(), view.catalog.clone());
         let output = body(Reader { gateway, epoch, catalog, pinned_index, outlived: outlived.clone() }).await;
         (!outlived.load(Relaxed)).then_some(output)
-    }
-
-    fn renew(&self, pin: Pin, keep_alive: Duration) {
-        let (now, mut renewals) = (self.0.host.now(), self.0.renewals.lock());
-        renewals.retain(|_, (renewed, _)| now < *renewed + RENEWAL_GAP);
-        if renewals.get(&pin).is_none_or(|&(_, earlier)| earlier < keep_alive) {
-            renewals.insert(pin, (now, keep_alive));
-            self.decide_in_background(Intent::RenewPin(pin, keep_alive));
-        }
     }
 
     fn decide_in_background(&self, intent: Intent) {

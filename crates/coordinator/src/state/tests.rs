@@ -116,9 +116,11 @@ fn a_pin_lasts_while_it_is_renewed() {
     let Ok(Outcome::Opened(pin)) = decide(&mut state, 1, Intent::OpenPin(None, minute)).outcome else { panic!() };
     assert!(state.history.back().unwrap().head.pinned);
     assert_eq!(pass(&mut state, minute).unpinned, []);
-    decide(&mut state, 2, Intent::RenewPin(pin, minute));
+    assert!(state.renew(pin, minute));
+    assert_eq!(pass(&mut state, minute).unpinned, []);
     assert_eq!(pass(&mut state, minute).unpinned, []);
     assert_eq!(pass(&mut state, minute).unpinned, [pin.epoch]);
+    assert!(!state.renew(pin, minute));
 }
 
 #[test]

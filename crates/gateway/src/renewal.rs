@@ -1,0 +1,51 @@
+//! Renews a pin by its use.
+//!
+//! A search that is answered tells its client that the pin will last another keep-alive, so the coordinator must have
+//! agreed by then. It adds [`PIN_GRACE`] to each renewal, which therefore stands for the uses that follow soon after.
+//! A pin in steady use is renewed ahead of need, and its searches never wait for the leader.
+
+use crate::{Pin, Shared};
+use epochal_coordinator::PIN_GRACE;
+use epochal_model::{Error, ErrorKind};
+use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
+
+/// How long a renewal stands for later uses. The rest of the grace allows for clocks whose rates differ.
+const COVER: Duration = PIN_GRACE.saturating_sub(Duration::from_millis(100));
+/// The next renewal is asked for this long after the last, which leaves it time for an election.
+const AHEAD: Duration = Duration::from_millis(400);
+
+/// One that the coordinator has granted.
+pub(crate) struct Renewal {
+    asked: Duration,
+    keep_alive: Duration,
+    has_successor: bool,
+}
+
+impl Shared {
+    /// Makes sure that a pin lasts this long from now, and tells whether it is still open.
+    pub(crate) async fn renew(self: &Arc<Self>, pin: Pin, keep_alive: Duration, by: Instant) -> Result<bool, Error> {
+        let now = self.host.now();
+        let covers = |last: &&mut Renewal| now < last.asked + COVER && last.keep_alive >= keep_alive;
+        if let Some(last) = self.renewals.lock().get_mut(&pin).filter(covers) {
+            if now >= last.asked + AHEAD && !std::mem::replace(&mut last.has_successor, true) {
+                let (this, by) = (self.clone(), Instant::now() + COVER);
+                self.host.spawn(async move { drop(this.ask_to_renew(pin, keep_alive, by).await) }).detach();
+            }
+            return Ok(true);
+        }
+        self.ask_to_renew(pin, keep_alive, by).await
+    }
+
+    async fn ask_to_renew(&self, pin: Pin, keep_alive: Duration, by: Instant) -> Result<bool, Error> {
+        let asked = self.host.now();
+        let no_leader = |_| ErrorKind::Unavailable.because("the coordinator has no leader to renew the point in time");
+        let open = self.coordinator.renew(pin, keep_alive, by).await.map_err(no_leader)?;
+        let mut renewals = self.renewals.lock();
+        renewals.retain(|_, last| asked < last.asked + COVER);
+        if open {
+            renewals.insert(pin, Renewal { asked, keep_alive, has_successor: false });
+        }
+        Ok(open)
+    }
+}
