@@ -208,9 +208,10 @@ impl Cluster {
         self.world.heal();
         cuts.iter().for_each(|&(from, to)| self.world.cut(self.machines[from].name(), self.machines[to].name()));
         for node in self.shape.gateways() {
-            let beyond_reach = |&member: &usize| cuts.contains(&(node, member)) || cuts.contains(&(member, node));
-            let in_minority = self.shape.coordinators().into_iter().filter(beyond_reach).count() >= 2;
-            self.timeline().set(Plight::Minority, node, in_minority, self.world.elapsed());
+            for (from, to) in self.shape.coordinators().into_iter().flat_map(|member| [(node, member), (member, node)])
+            {
+                self.timeline().set(Plight::Unheard(to), from, cuts.contains(&(from, to)), self.world.elapsed());
+            }
         }
     }
 

@@ -9,8 +9,8 @@ pub(crate) enum Plight {
     /// It has a fault, or has not yet got over one.
     Out,
     Frozen,
-    /// It cannot exchange messages with a majority of the coordinator.
-    Minority,
+    /// Nothing that it sends reaches this node. Only links between gateways and the coordinator are recorded.
+    Unheard(usize),
 }
 
 #[derive(Default)]
