@@ -1,0 +1,28 @@
+//! Random runs.
+
+use epochal_sim::{run_seed, sweep};
+
+/// Each takes about a second of one core.
+const SEEDS_FOR_EACH_CORE: usize = 50;
+const MOST_SEEDS: usize = 400;
+
+#[test]
+fn every_promise_holds_under_random_faults() {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let seeds = (SEEDS_FOR_EACH_CORE * cores.max(2)).min(MOST_SEEDS);
+    let sweep = sweep(0..seeds as u64, cores, 1);
+    assert!(sweep.failures.is_empty(), "replay with `--seeds N --log`: {:#?}", sweep.failures);
+    let unseen = Vec::from_iter(sweep.coverage.counts().filter(|&(_, count)| count == 0));
+    assert_eq!(unseen, [], "the runs never came across these");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    // A thread of its own has other keys for its hash maps, and other addresses.
+    let run = |seed| std::thread::spawn(move || run_seed(seed, false));
+    let reports = [1, 2, 3, 4].map(|seed| [run(seed), run(seed)].map(|thread| thread.join().expect("it passes")));
+    for [first, replay] in &reports {
+        assert_eq!(first, replay);
+    }
+    assert_ne!(reports[0][0].digest, reports[1][0].digest);
+}

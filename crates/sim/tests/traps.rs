@@ -1,0 +1,204 @@
+//! The traps that broke earlier drafts of the design, each played out on a whole cluster.
+//!
+//! Besides what a story asserts, every call in it is checked as in a random run.
+
+use epochal_model::ErrorKind::Unavailable;
+use epochal_sim::Condition::{self, Deaf, Down, Frozen, Mute};
+use epochal_sim::Landmark::{CheckpointCopied, PinCopied, Resubmitted, StagerRestarted};
+use epochal_sim::{Client, Shape, Simulation};
+use futures::future::join;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const GATEWAYS: [usize; 3] = [0, 3, 6];
+const MEMBERS: [usize; 3] = [1, 4, 7];
+const REPLICAS: [usize; 3] = [2, 5, 8];
+
+const SECOND: Duration = Duration::from_secs(1);
+const MOMENT: Duration = Duration::from_millis(50);
+
+/// Plays a story a few times, with each role on a node of its own.
+fn play(story: impl AsyncFn(&Simulation, &mut Client)) {
+    for seed in 0..4 {
+        Simulation::run(seed, Shape::new(["g c dt"; 3]), async |simulation| {
+            // A gateway that has not yet heard of the index would wait for the coordinator before it staged anything.
+            let mut client = simulation.client();
+            for gateway in GATEWAYS {
+                client.read(gateway).await.unwrap();
+            }
+            story(simulation, &mut client).await;
+        });
+    }
+}
+
+/// The coordinator's leader, and then the other two members.
+async fn members(simulation: &Simulation) -> [usize; 3] {
+    let (leader, mut members) = (simulation.cluster.leader(GATEWAYS[0]).await, MEMBERS);
+    members.sort_by_key(|&member| Some(member) != leader);
+    members
+}
+
+#[test]
+fn trap_2_a_restarted_member_gives_no_watermark_until_it_has_made_up_for_what_it_forgot() {
+    play(async |simulation @ Simulation { cluster, .. }, client| {
+        let ([writer, reader, _], [leader, forgetful, ignorant]) = (GATEWAYS, members(simulation).await);
+        let _reader_misses_the_leader = cluster.impose(&[reader], &Condition::apart_from(&[leader]));
+        let _one_hears_nothing =
+            cluster.impose(&[ignorant], &[Deaf(cluster.shape.except(&[leader, forgetful, reader]))]);
+        let asleep = cluster.impose(&[reader], &[Frozen]);
+        let written = client.write(writer).await.unwrap();
+
+        // Of the two members that the reader can ask, one never knew of the write, and the other forgets it.
+        let unreminded = cluster.impose(&[forgetful], &[Deaf(cluster.shape.except(&[leader, ignorant, reader]))]);
+        cluster.strike(forgetful).kill();
+        sleep(SECOND).await;
+        cluster.lift(asleep);
+        client.timeout = SECOND;
+        assert_eq!(client.read(reader).await.unwrap_err().kind, Unavailable);
+
+        cluster.lift(unreminded);
+        assert!(cluster.comes_to_serve(forgetful).await);
+        client.timeout = 5 * SECOND;
+        assert!(client.read(reader).await.unwrap().epoch >= written);
+    });
+}
+
+#[test]
+fn trap_3_a_batch_whose_stagers_have_all_been_wiped_is_staged_again() {
+    play(async |simulation @ Simulation { cluster, .. }, client| {
+        let proposal_is_held_up = cluster.impose(&[GATEWAYS[0]], &[Mute(MEMBERS.into())]);
+        let wipe_in_turn = async {
+            sleep(MOMENT).await;
+            for replica in REPLICAS {
+                cluster.tamper(replica).wipe();
+                assert!(cluster.comes_to_serve(replica).await);
+            }
+            cluster.lift(proposal_is_held_up);
+        };
+        client.timeout = 20 * SECOND;
+        join(client.write(GATEWAYS[0]), wipe_in_turn).await.0.unwrap();
+        assert!(simulation.coverage().of(StagerRestarted) > 0);
+    });
+}
+
+#[test]
+fn trap_4_a_batch_that_is_proposed_again_after_its_leader_died_is_applied_once() {
+    play(async |simulation @ Simulation { cluster, .. }, client| {
+        let [leader, ..] = members(simulation).await;
+        let verdict_is_held_up = cluster.impose(&[GATEWAYS[0]], &[Deaf(MEMBERS.into())]);
+        let kill_the_leader = async {
+            sleep(MOMENT).await;
+            cluster.strike(leader).power_cut();
+            let _stays_down = cluster.impose(&[leader], &[Down]);
+            cluster.lift(verdict_is_held_up);
+        };
+        join(client.write(GATEWAYS[0]), kill_the_leader).await.0.unwrap();
+        assert!(simulation.coverage().of(Resubmitted) > 0);
+    });
+}
+
+async fn keep_writing(client: &mut Client<'_>, length: Duration) {
+    let end = Instant::now() + length;
+    while Instant::now() < end {
+        client.write(GATEWAYS[1]).await.unwrap();
+        sleep(SECOND / 4).await;
+    }
+}
+
+#[test]
+fn trap_6_a_short_absence_costs_no_copy() {
+    play(async |simulation @ Simulation { cluster, .. }, client| {
+        keep_writing(client, 60 * SECOND).await;
+        join(keep_writing(client, 15 * SECOND), cluster.hold(&[REPLICAS[0]], &[Down], 15 * SECOND)).await;
+        cluster.await_serving().await;
+        assert_eq!(simulation.coverage().of(CheckpointCopied), 0);
+    });
+}
+
+#[test]
+fn trap_6_a_copy_brings_the_pinned_versions_along() {
+    play(async |simulation @ Simulation { cluster, .. }, client| {
+        let away = cluster.impose(&[REPLICAS[0]], &[Down]);
+        keep_writing(client, 5 * SECOND).await;
+        let pin = client.open_pin(GATEWAYS[1], 600 * SECOND).await.unwrap();
+        keep_writing(client, 60 * SECOND).await;
+        cluster.lift(away);
+        cluster.await_serving().await;
+        assert!(simulation.coverage().of(PinCopied) > 0);
+
+        // This also stalls all writes, which must not keep the pin from being read.
+        let _only_the_copy_is_left = cluster.impose(&REPLICAS[1..], &[Down]);
+        for _ in 0..10 {
+            client.read_pinned(GATEWAYS[0], pin).await.unwrap();
+            sleep(2 * SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn trap_8_a_leader_that_hears_nothing_is_replaced_within_a_second() {
+    play(async |simulation @ Simulation { cluster, .. }, client| {
+        let [leader, ..] = members(simulation).await;
+        let _deaf = cluster.impose(&[leader], &[Deaf(cluster.shape.except(&[]))]);
+        client.timeout = SECOND;
+        client.write(GATEWAYS[0]).await.unwrap();
+    });
+}
+
+#[test]
+fn trap_8_followers_forward_what_cannot_reach_the_leader() {
+    play(async |simulation @ Simulation { cluster, .. }, client| {
+        let [leader, ..] = members(simulation).await;
+        let _cut = cluster.impose(&[GATEWAYS[0]], &[Mute(vec![leader])]);
+        client.timeout = SECOND;
+        client.write(GATEWAYS[0]).await.unwrap();
+        assert_eq!(cluster.leader(GATEWAYS[1]).await, Some(leader));
+    });
+}
+
+#[test]
+fn trap_9_the_minority_side_answers_for_less_than_five_seconds() {
+    play(async |Simulation { cluster, .. }, client| {
+        let (gateway, zone) = (GATEWAYS[0], cluster.shape.zone_of(GATEWAYS[0]));
+        client.write(gateway).await.unwrap();
+        client.read(gateway).await.unwrap();
+        sleep(MOMENT).await;
+        let _cut_off = cluster.impose(&zone, &Condition::apart_from(&cluster.shape.except(&zone)));
+        let end = Instant::now() + 5 * SECOND;
+        assert!(client.read_in_session(gateway).await.unwrap().stale);
+        assert_eq!(client.read(gateway).await.unwrap_err().kind, Unavailable);
+        assert!(client.read_in_session(gateway).await.unwrap().stale);
+        tokio::time::sleep_until(end).await;
+        assert_eq!(client.read_in_session(gateway).await.unwrap_err().kind, Unavailable);
+    });
+}
+
+#[test]
+fn trap_9_a_gateway_that_was_frozen_in_a_stale_read_looks_at_the_clock_again() {
+    play(async |Simulation { cluster, .. }, client| {
+        let gateway = GATEWAYS[0];
+        let _cut_off = cluster.impose(&[gateway], &Condition::apart_from(&MEMBERS));
+        sleep(2 * SECOND).await;
+        let replies_are_held_up = cluster.impose(&[gateway], &[Deaf(REPLICAS.into())]);
+        let freeze = async {
+            sleep(MOMENT).await;
+            let frozen = cluster.impose(&[gateway], &[Frozen]);
+            cluster.lift(replies_are_held_up);
+            sleep(3 * SECOND).await;
+            cluster.lift(frozen);
+        };
+        assert_eq!(join(client.read_in_session(gateway), freeze).await.0.unwrap_err().kind, Unavailable);
+    });
+}
+
+#[test]
+fn a_member_that_cannot_hear_the_leader_still_makes_a_majority() {
+    play(async |simulation @ Simulation { cluster, .. }, client| {
+        let [leader, behind, _] = members(simulation).await;
+        let _cut = cluster.impose(&[leader], &[Mute(vec![behind, GATEWAYS[0]])]);
+        for _ in 0..5 {
+            client.write(GATEWAYS[0]).await.unwrap();
+            client.read(GATEWAYS[0]).await.unwrap();
+        }
+    });
+}
