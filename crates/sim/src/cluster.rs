@@ -40,6 +40,8 @@ pub enum Condition {
     Mute(Vec<usize>),
     /// Nothing that these nodes send reaches it.
     Deaf(Vec<usize>),
+    /// Nothing is wrong yet, but it does not count as well: it has been set up to crash, or has a corrupt file.
+    Doomed,
 }
 
 impl Condition {
@@ -90,16 +92,16 @@ impl Cluster {
         let (state, timeline) = Default::default();
         let cluster = Cluster { shape, world: world.clone(), machines, state, timeline };
         for node in cluster.shape.nodes() {
-            let found = cluster.shape.members[node].roles.coordinator.then_some(cluster.machines.len());
-            cluster.boot(node, found);
+            cluster.boot(node, true);
             cluster.harm(node);
         }
         cluster
     }
 
-    fn boot(&self, node: usize, found: Option<usize>) {
+    fn boot(&self, node: usize, may_found: bool) {
         let (members, machine) = (&self.shape.members, self.machines[node].clone());
         let seeds = self.shape.coordinators().into_iter().map(|seat| members[seat].address.clone()).collect();
+        let found = (may_found && members[node].roles.coordinator).then_some(members.len());
         let config = Config { member: members[node].clone(), listen: members[node].address.clone(), seeds, found };
         let process = Process { host: machine.boot(), node: Arc::default() };
         self.state.lock().processes.insert(node, process.clone());
@@ -193,7 +195,8 @@ impl Cluster {
                 machine.kill();
             } else if !machine.is_running() {
                 self.harm(node);
-                self.boot(node, None);
+                // Operators leave the flag in their scripts, and that must do no harm even to an empty disk.
+                self.boot(node, self.world.below(2) == 0);
             }
             let frozen = self.has(node, &Condition::Frozen);
             if frozen {

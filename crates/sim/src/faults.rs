@@ -22,6 +22,7 @@ enum Fault {
     KillGateway,
     PowerCut,
     Blackout,
+    StallThenPowerCut,
     CrashInDiskWork,
     Freeze,
     Slowness,
@@ -29,19 +30,21 @@ enum Fault {
     Flicker,
     Noise,
     LoseDisk,
+    Rot,
     LoseDisksInTurn,
     FailingDisk,
     TwoZonesDown,
     LongAbsence,
 }
 
-const FAULTS: [Fault; 15] = {
+const FAULTS: [Fault; 17] = {
     use Fault::*;
     [
         Kill,
         KillGateway,
         PowerCut,
         Blackout,
+        StallThenPowerCut,
         CrashInDiskWork,
         Freeze,
         Slowness,
@@ -49,6 +52,7 @@ const FAULTS: [Fault; 15] = {
         Flicker,
         Noise,
         LoseDisk,
+        Rot,
         LoseDisksInTurn,
         FailingDisk,
         TwoZonesDown,
@@ -95,6 +99,7 @@ impl Nemesis<'_> {
             Fault::KillGateway => self.hold(&[*dice.pick(&shape.gateways())], &[Condition::Down]).await,
             Fault::PowerCut => self.cut_power(&victims).await,
             Fault::Blackout => self.black_out(node).await,
+            Fault::StallThenPowerCut => self.stall_then_cut_power().await,
             Fault::CrashInDiskWork => self.crash_in_disk_work(node).await,
             Fault::Freeze => self.hold(&victims, &[Condition::Frozen]).await,
             Fault::Slowness => {
@@ -111,6 +116,7 @@ impl Nemesis<'_> {
             Fault::Flicker => self.flicker().await,
             Fault::Noise => self.make_noise().await,
             Fault::LoseDisk => self.lose_disk(node),
+            Fault::Rot => self.rot(node).await,
             Fault::LoseDisksInTurn => self.lose_disks_in_turn().await,
             Fault::FailingDisk => {
                 self.hold(&victims, self.some_of(&[Condition::DiskFull, Condition::SyncsFailing])).await
@@ -173,11 +179,20 @@ impl Nemesis<'_> {
         self.cluster.lift(down);
     }
 
+    /// Disks stall for longer than the coordinator remembers epochs, and then lose all that was waiting for them.
+    async fn stall_then_cut_power(&self) {
+        let nodes = self.cluster.shape.having(|roles| !roles.coordinator);
+        let stalled = self.cluster.impose(&nodes, &[Condition::SlowDisk(Duration::from_secs(30))]);
+        self.dice.pause(0..12_000).await;
+        self.cluster.lift(stalled);
+        self.cut_power(&nodes).await;
+    }
+
     /// Several times in a row, so that some crashes fall into the recovery from the one before.
     async fn crash_in_disk_work(&self, node: usize) {
         for _ in 0..self.dice.within(1..4) {
             self.cluster.strike(node).crash_after(self.dice.within(0..60) as u64);
-            let doomed = self.cluster.impose(&[node], &[Condition::SlowDisk(Duration::ZERO)]);
+            let doomed = self.cluster.impose(&[node], &[Condition::Doomed]);
             let _ = timeout(Duration::from_secs(10), self.cluster.strike(node).stopped()).await;
             let machine = self.cluster.strike(node);
             if self.dice.one_in(2) {
@@ -231,9 +246,25 @@ impl Nemesis<'_> {
             1 => machine.restore_disk(self.dice.pick(&self.backups.borrow()[node])),
             _ => {
                 machine.kill();
-                tracing::info!("corrupted {:?}", machine.corrupt_disk());
+                let file = machine.corrupt_disk();
+                tracing::info!("corrupted {file:?}");
             }
         }
+    }
+
+    /// Files go bad under a running process, which must not pass the damage on to its peers.
+    async fn rot(&self, node: usize) {
+        if !self.cluster.may_forget(node) {
+            return;
+        }
+        let doomed = self.cluster.impose(&[node], &[Condition::Doomed]);
+        for _ in 0..self.dice.within(1..8) {
+            let file = self.cluster.tamper(node).corrupt_disk();
+            tracing::info!("corrupted {file:?}");
+        }
+        self.dice.pause(0..15_000).await;
+        self.cluster.strike(node).kill();
+        self.cluster.lift(doomed);
     }
 
     /// Each zone loses its disks as soon as the one before serves again, while a gateway is held up in mid-write.
