@@ -1,0 +1,63 @@
+//! How many cases each check judged, and which it found wrong.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Result, ensure};
+
+const EXAMPLES_SHOWN: usize = 4;
+
+#[derive(Default)]
+pub struct Report {
+    checks: BTreeMap<&'static str, Tally>,
+}
+
+#[derive(Default)]
+struct Tally {
+    cases: usize,
+    violations: Vec<String>,
+}
+
+impl Report {
+    /// Counts one case of `check`, about a line of the history.
+    pub fn judge(&mut self, check: &'static str, line: usize, holds: bool, explain: impl FnOnce() -> String) {
+        let tally = self.checks.entry(check).or_default();
+        tally.cases += 1;
+        if !holds {
+            tally.violations.push(format!("line {line}: {:.600}", explain()));
+        }
+    }
+
+    pub fn judge_result(&mut self, check: &'static str, line: usize, result: Result<()>) {
+        self.judge(check, line, result.is_ok(), || result.err().map(|error| error.to_string()).unwrap_or_default());
+    }
+
+    pub fn broken(&self) -> Vec<&'static str> {
+        self.checks.iter().filter(|(_, tally)| !tally.violations.is_empty()).map(|(&check, _)| check).collect()
+    }
+
+    /// Whether every promise held. Silence from the server would break none, so that is an error.
+    pub fn verdict(&self) -> Result<bool> {
+        let held = self.broken().is_empty();
+        for check in ["exact search", "exact document", "write result"] {
+            ensure!(!held || self.checks.contains_key(check), "nothing was proved: no case of \"{check}\"");
+        }
+        Ok(held)
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "{:<32}{:>9}{:>12}", "check", "cases", "violations")?;
+        for (check, tally) in &self.checks {
+            writeln!(f, "{check:<32}{:>9}{:>12}", tally.cases, tally.violations.len())?;
+            for violation in tally.violations.iter().take(EXAMPLES_SHOWN) {
+                writeln!(f, "    {violation}")?;
+            }
+        }
+        match &self.broken()[..] {
+            [] => writeln!(f, "no violations"),
+            broken => writeln!(f, "BROKEN: {}", broken.join(", ")),
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! The clients. Each waits for one answer before it asks again, so every gateway has its own: a frozen gateway then
+//! holds up only those, and the rest keep up the load.
+
+mod generate;
+mod readers;
+mod writers;
+
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::{self, Scope};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use parking_lot::Mutex;
+
+use crate::history::{Call, Event, MILLISECOND, Outcome, Recorder, SECOND};
+use crate::http::{Connection, Request};
+use crate::op::{Op, Read};
+use readers::Token;
+
+pub const DEFAULT_TIMEOUT_MS: u64 = 5000;
+const SHORT_TIMEOUT_MS: u64 = 700;
+const WRITERS_PER_GATEWAY: usize = 3;
+
+/// What all clients share.
+pub struct Workload<'a> {
+    recorder: &'a Recorder,
+    gateways: Vec<SocketAddr>,
+    /// The index that is fought over and searched.
+    listings: String,
+    /// The index of documents that are written once: receipts, and those with made-up ids.
+    ledger: String,
+    /// Points in time that should last the whole run.
+    pins: Mutex<Vec<String>>,
+    stopping: AtomicBool,
+}
+
+impl<'a> Workload<'a> {
+    /// Creates the indexes. Their names are new each time, as somebody else's cluster may hold an earlier run's.
+    pub fn prepare(recorder: &'a Recorder, gateways: Vec<SocketAddr>) -> Result<Self> {
+        let run = fastrand::u32(..);
+        let (listings, ledger) = (format!("listings-{run:x}"), format!("ledger-{run:x}"));
+        for index in [&listings, &ledger] {
+            let request = Request::new("PUT", format!("/{index}"), generate::mappings());
+            let outcome = Connection::to(gateways[0]).send(&request, Duration::from_secs(10));
+            let created = matches!(&outcome, Outcome::Answered(reply) if reply.status == 200);
+            ensure!(created, "cannot create {index}: {}", serde_json::to_string(&outcome)?);
+        }
+        Ok(Self { recorder, gateways, listings, ledger, pins: Mutex::default(), stopping: AtomicBool::new(false) })
+    }
+
+    /// Keeps up the traffic for as long as `meanwhile` runs.
+    pub fn run<T>(&self, seed: u64, meanwhile: impl FnOnce() -> T) -> T {
+        let mut rng = Rng::with_seed(seed);
+        // Nobody uses this one until the read-back, by when it must have expired.
+        Client::new(self, 0, rng.fork()).open_pin(1);
+        thread::scope(|scope| {
+            scope.spawn(|| self.watch_own_stalls());
+            for home in 0..self.gateways.len() {
+                self.start_clients(scope, home, &mut rng);
+            }
+            let result = meanwhile();
+            self.stopping.store(true, Ordering::Relaxed);
+            result
+        })
+    }
+
+    fn start_clients<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, home: usize, rng: &mut Rng) {
+        let mut client = || Client::new(self, home, rng.fork());
+        for number in 0..WRITERS_PER_GATEWAY {
+            let client = client();
+            scope.spawn(move || writers::write(client, home * WRITERS_PER_GATEWAY + number));
+        }
+        for token in [Token::None, Token::Zero, Token::Highest] {
+            let client = client();
+            scope.spawn(move || readers::read(client, token));
+        }
+        let (keeper, user) = (client(), client());
+        scope.spawn(move || readers::cycle_pins(keeper));
+        scope.spawn(move || readers::read_lasting_pins(user));
+    }
+
+    /// Reads every document that was ever sent through every gateway, and tries old keys and pins again.
+    pub fn read_back(&self, seed: u64) {
+        let (mut receipts, mut keyed, mut pins) = (Vec::new(), Vec::new(), Vec::new());
+        for (_, call) in self.recorder.history.lock().calls() {
+            match &call.op {
+                Op::Write(write) if write.key.is_none() => receipts.extend(write.receipt().and_then(|r| r.id.clone())),
+                // A key is promised for 10 minutes; half of that leaves room for retries.
+                Op::Write(_) if call.decided() && call.sent + 300 * SECOND > self.recorder.now() => {
+                    keyed.push(call.op.clone());
+                }
+                Op::OpenPin { .. } => pins.extend(call.json()["pit_id"].as_str().map(String::from)),
+                _ => {}
+            }
+        }
+        let listings: Vec<_> = (0..generate::DOCUMENTS).map(|number| format!("d{number}")).collect();
+        let mut rng = Rng::with_seed(seed);
+        for home in 0..self.gateways.len() {
+            let mut client = Client::new(self, home, rng.fork());
+            for op in rng.choose_multiple(keyed.iter(), 20) {
+                client.insist(op);
+            }
+            let mut reads = vec![
+                (&self.listings, Read::MultiGet(listings.clone())),
+                (&self.ledger, Read::Count(serde_json::json!({"match_all": {}}))),
+            ];
+            reads.extend(receipts.chunks(2000).map(|ids| (&self.ledger, Read::MultiGet(ids.to_vec()))));
+            for (index, read) in reads {
+                client.insist(&Op::Read { index: index.clone(), read, min_epoch: None });
+            }
+            for pin in &pins {
+                client.search_pin(pin, None);
+            }
+        }
+    }
+
+    /// On a busy machine a late answer may be the witness's own lateness, which must not count against the server.
+    fn watch_own_stalls(&self) {
+        let mut before = self.recorder.now();
+        while self.running() {
+            thread::sleep(Duration::from_millis(5));
+            let now = self.recorder.now();
+            if now - before > 25 * MILLISECOND {
+                self.recorder.record(Event::Stall(before, now));
+            }
+            before = now;
+        }
+    }
+
+    fn running(&self) -> bool {
+        !self.stopping.load(Ordering::Relaxed)
+    }
+}
+
+struct Client<'a> {
+    workload: &'a Workload<'a>,
+    home: usize,
+    connections: Vec<Connection>,
+    rng: Rng,
+}
+
+impl<'a> Client<'a> {
+    fn new(workload: &'a Workload<'a>, home: usize, rng: Rng) -> Self {
+        Self { workload, home, connections: workload.gateways.iter().copied().map(Connection::to).collect(), rng }
+    }
+
+    /// Pauses for up to `most_ms`, and says whether to go on.
+    fn pace(&mut self, most_ms: u64) -> bool {
+        thread::sleep(Duration::from_millis(self.rng.u64(..most_ms)));
+        self.workload.running()
+    }
+
+    fn any_gateway(&mut self) -> usize {
+        self.rng.usize(..self.connections.len())
+    }
+
+    fn call(&mut self, gateway: usize, op: &Op) -> Call {
+        // Short timeouts make for more writes of unknown outcome, and keep a cut-off gateway's clients asking.
+        let timeout_ms = self.rng.bool().then_some(SHORT_TIMEOUT_MS);
+        let request = op.request().with("timeout", timeout_ms.map(|ms| format!("{ms}ms")));
+        let patience = Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS) + 8000);
+        let recorder = self.workload.recorder;
+        let sent = recorder.now();
+        let outcome = self.connections[gateway].send(&request, patience);
+        let call = Call { gateway, sent, ended: recorder.now(), timeout_ms, op: op.clone(), outcome };
+        recorder.record(Event::Call(call.clone()));
+        call
+    }
+
+    /// Tries at home and then anywhere until the request is decided, or for 90 s.
+    fn insist(&mut self, op: &Op) -> Call {
+        let mut call = self.call(self.home, op);
+        let deadline = call.sent + 90 * SECOND;
+        while !call.decided() && call.ended < deadline {
+            self.pace(200);
+            let gateway = self.any_gateway();
+            call = self.call(gateway, op);
+        }
+        call
+    }
+}

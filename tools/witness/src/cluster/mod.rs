@@ -1,0 +1,160 @@
+//! Six `epochal node` processes in three zones, each a gateway, which reach one another through [`Links`].
+//!
+//! Node `n` is in zone `n % 3`. Nodes 0 to 2 are the coordinator, and replicas of one another; so are nodes 3 to 5.
+
+mod disk;
+pub mod faults;
+mod links;
+
+use std::fs::{self, File};
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::history::Outcome;
+use crate::http::{Connection, Request};
+use links::Links;
+
+const NODES: usize = 6;
+const NAMES: [&str; NODES] = ["a1", "b1", "c1", "a2", "b2", "c2"];
+/// No document limits the time to catch up. This only tells "slow" from "never".
+const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Cluster {
+    binary: PathBuf,
+    first_port: u16,
+    data: TempDir,
+    logs: PathBuf,
+    links: Arc<Links>,
+    processes: [Option<Child>; NODES],
+}
+
+#[derive(Clone, Copy)]
+enum Port {
+    Http,
+    Peer,
+    Proxy,
+}
+
+impl Cluster {
+    /// Founds a cluster and waits until it serves. Its data lasts as long as it does; its logs stay in `out`.
+    pub fn found(binary: &Path, first_port: u16, out: &Path) -> Result<Self> {
+        let (binary, data, logs) = (binary.into(), TempDir::new_in(out)?, out.into());
+        let mut cluster = Self { binary, first_port, data, logs, links: Arc::default(), processes: Default::default() };
+        for node in 0..NODES {
+            let proxy = cluster.address(node, Port::Proxy);
+            let listener = TcpListener::bind(proxy).with_context(|| format!("cannot listen on {proxy}"))?;
+            cluster.links.clone().serve(listener, node, cluster.address(node, Port::Peer));
+            fs::create_dir(cluster.dir(node))?;
+            File::create(cluster.log(node))?;
+        }
+        for node in 0..NODES {
+            cluster.spawn(node, node < 3)?;
+        }
+        ensure!(cluster.wait_until_whole(), "the cluster did not start; see the logs in {}", out.display());
+        Ok(cluster)
+    }
+
+    pub fn gateways(&self) -> Vec<SocketAddr> {
+        (0..NODES).map(|node| self.address(node, Port::Http)).collect()
+    }
+
+    fn address(&self, node: usize, port: Port) -> SocketAddr {
+        ([127, 0, 0, 1], self.first_port + (port as usize * NODES + node) as u16).into()
+    }
+
+    fn dir(&self, node: usize) -> PathBuf {
+        self.data.path().join(NAMES[node])
+    }
+
+    fn log(&self, node: usize) -> PathBuf {
+        self.logs.join(NAMES[node]).with_extension("log")
+    }
+
+    fn start(&mut self, node: usize) -> Result<()> {
+        self.spawn(node, false)
+    }
+
+    fn spawn(&mut self, node: usize, founder: bool) -> Result<()> {
+        let roles = if node < 3 { "gateway,coordinator,documents,terms" } else { "gateway,documents,terms" };
+        let seeds = [0, 1, 2].map(|seed| self.address(seed, Port::Proxy).to_string()).join(",");
+        let log = File::options().append(true).open(self.log(node))?;
+        let mut command = Command::new(&self.binary);
+        command.args(["node", "--name", NAMES[node], "--zone", &NAMES[node][..1], "--roles", roles]);
+        command.args(["--seeds", &seeds, "--threads", "2", "--dir"]).arg(self.dir(node));
+        for (flag, port) in [("--http", Port::Http), ("--listen", Port::Peer), ("--advertise", Port::Proxy)] {
+            command.arg(flag).arg(self.address(node, port).to_string());
+        }
+        if founder {
+            command.arg("--found").arg(NODES.to_string());
+        }
+        let child = command.stdout(log.try_clone()?).stderr(log).spawn();
+        let child = child.with_context(|| format!("cannot run {}", self.binary.display()))?;
+        self.links.pids.lock()[node] = child.id();
+        self.processes[node] = Some(child);
+        Ok(())
+    }
+
+    fn signal(&self, node: usize, signal: Signal) -> Result<()> {
+        let child = self.processes[node].as_ref().context("the node is not running")?;
+        Ok(kill_process(Pid::from_child(child), signal)?)
+    }
+
+    /// Signals all before it waits for any, so that they die together.
+    fn kill(&mut self, nodes: &[usize]) -> Result<()> {
+        let mut children: Vec<_> = nodes.iter().filter_map(|&node| self.processes[node].take()).collect();
+        children.iter_mut().try_for_each(Child::kill)?;
+        Ok(children.iter_mut().try_for_each(|child| child.wait().map(drop))?)
+    }
+
+    fn status(&self, node: usize) -> Option<Value> {
+        let request = Request::new("GET", "/_epochal/status", "");
+        match Connection::to(self.address(node, Port::Http)).send(&request, Duration::from_secs(6)) {
+            Outcome::Answered(reply) if reply.status == 200 => serde_json::from_str(&reply.body).ok(),
+            _ => None,
+        }
+    }
+
+    fn leader(&self) -> Option<usize> {
+        (0..NODES).filter_map(|node| self.status(node)).find_map(|s| NAMES.iter().position(|&name| s["leader"] == name))
+    }
+
+    /// Waits until every gateway sees every node serve. Each must hold an epoch from after the wait began, since a
+    /// report from before a fault would also say "serving".
+    fn wait_until_whole(&self) -> bool {
+        let deadline = Instant::now() + RECOVERY_PATIENCE;
+        let mut watermark = None;
+        while Instant::now() < deadline {
+            let statuses: Option<Vec<_>> = (0..NODES).map(|node| self.status(node)).collect();
+            if let Some(statuses) = statuses {
+                watermark = watermark.or(statuses.iter().filter_map(|status| status["watermark"].as_u64()).max());
+                let serves = |node: &&Value| node["state"] == "serving" && node["durable_epoch"].as_u64() >= watermark;
+                let whole = |status: &Value| {
+                    status["available"] == true
+                        && status["nodes"].as_array().is_some_and(|nodes| nodes.iter().filter(serves).count() == NODES)
+                };
+                if statuses.iter().all(whole) {
+                    return true;
+                }
+            }
+            sleep(Duration::from_millis(100));
+        }
+        false
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if let Err(error) = self.kill(&Vec::from_iter(0..NODES)) {
+            eprintln!("could not stop the nodes: {error}");
+        }
+    }
+}

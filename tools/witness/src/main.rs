@@ -1,0 +1,114 @@
+//! Records what clients send and get back while a cluster fails under load, and checks the record against each
+//! promise. It knows Epochal only from its documents. `PROMISES.md` lists the promises and the check for each.
+
+mod check;
+mod clients;
+mod cluster;
+mod history;
+mod http;
+mod op;
+
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+use std::{fs, thread};
+
+use anyhow::{Context, Result};
+use clap::{Parser, ValueEnum};
+
+use clients::Workload;
+use cluster::Cluster;
+use cluster::faults::{self, Kind};
+use history::{Event, History, Recorder};
+
+/// Exit code 1: a promise was broken. 2: the run could not be made, or proves nothing.
+#[derive(Parser)]
+#[command(about)]
+struct Options {
+    /// Fixes the faults, their order and the clients' choices, but not how the processes interleave
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Only four faults, in under a minute
+    #[arg(long)]
+    short: bool,
+    /// Only these faults, separated by commas [default: all]
+    #[arg(long, value_delimiter = ',', conflicts_with = "short")]
+    faults: Vec<Kind>,
+    /// The server to run
+    #[arg(long, default_value = "target/release/epochal")]
+    binary: PathBuf,
+    /// The first of 18 loopback ports
+    #[arg(long, default_value_t = 14000)]
+    port: u16,
+    /// Where the history and the nodes' logs go
+    #[arg(long, default_value = "target/witness")]
+    out: PathBuf,
+    /// Use these gateways, separated by commas, of a cluster that somebody else runs and breaks
+    #[arg(long, value_delimiter = ',', value_parser = gateway_address, conflicts_with_all = ["short", "faults"])]
+    urls: Vec<SocketAddr>,
+    /// How long the traffic lasts with --urls. Heal the cluster before the end
+    #[arg(long, default_value_t = 120, requires = "urls")]
+    seconds: u64,
+    /// Only check this history, from an earlier run
+    #[arg(long, value_name = "FILE")]
+    check: Option<PathBuf>,
+}
+
+fn main() -> ExitCode {
+    match run(&Options::parse()) {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::from(1),
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}
+
+fn run(options: &Options) -> Result<bool> {
+    let history = match &options.check {
+        Some(path) => History::load(path)?,
+        None => record(options)?,
+    };
+    let report = check::check(&history);
+    print!("{report}");
+    report.verdict()
+}
+
+fn record(options: &Options) -> Result<History> {
+    fs::create_dir_all(&options.out)?;
+    let recorder = Recorder::new();
+    if options.urls.is_empty() {
+        break_own_cluster(options, &recorder)?;
+    } else {
+        recorder.record(Event::ForeignFaults);
+        let workload = Workload::prepare(&recorder, options.urls.clone())?;
+        eprintln!("traffic started");
+        workload.run(options.seed, || thread::sleep(Duration::from_secs(options.seconds)));
+        workload.read_back(options.seed);
+    }
+    let (history, path) = (recorder.history.into_inner(), options.out.join("history.jsonl"));
+    history.save(&path)?;
+    eprintln!("the history is in {}", path.display());
+    Ok(history)
+}
+
+fn break_own_cluster(options: &Options, recorder: &Recorder) -> Result<()> {
+    let kinds = match &options.faults[..] {
+        [] if options.short => &faults::SHORT,
+        [] => Kind::value_variants(),
+        chosen => chosen,
+    };
+    let mut cluster = Cluster::found(&options.binary, options.port, &options.out)?;
+    let workload = Workload::prepare(recorder, cluster.gateways())?;
+    let recovered = workload.run(options.seed, || faults::inject(&mut cluster, recorder, kinds, options.seed))?;
+    if recovered {
+        workload.read_back(options.seed);
+    }
+    Ok(())
+}
+
+fn gateway_address(url: &str) -> Result<SocketAddr> {
+    url.trim_start_matches("http://").trim_end_matches('/').to_socket_addrs()?.next().context("no such host")
+}
