@@ -70,6 +70,7 @@ struct State {
     processes: BTreeMap<usize, Process>,
     conditions: BTreeMap<u64, Vec<(usize, Condition)>>,
     impositions: u64,
+    has_served: bool,
     /// When each node last had a fault.
     harmed: BTreeMap<usize, Duration>,
     /// Nodes whose disks have been tampered with, and that have not served since.
@@ -92,15 +93,17 @@ impl Cluster {
         let (state, timeline) = Default::default();
         let cluster = Cluster { shape, world: world.clone(), machines, state, timeline };
         for node in cluster.shape.nodes() {
-            cluster.boot(node, true);
+            cluster.boot(node);
             cluster.harm(node);
         }
         cluster
     }
 
-    fn boot(&self, node: usize, may_found: bool) {
+    fn boot(&self, node: usize) {
         let (members, machine) = (&self.shape.members, self.machines[node].clone());
         let seeds = self.shape.coordinators().into_iter().map(|seat| members[seat].address.clone()).collect();
+        // Operators may leave the flag in their scripts, and that must do no harm even to an empty disk.
+        let may_found = !self.state.lock().has_served || self.world.below(2) == 0;
         let found = (may_found && members[node].roles.coordinator).then_some(members.len());
         let config = Config { member: members[node].clone(), listen: members[node].address.clone(), seeds, found };
         let process = Process { host: machine.boot(), node: Arc::default() };
@@ -132,6 +135,7 @@ impl Cluster {
                 }
                 if self.state_of(node) == NodeState::Serving {
                     let mut state = self.state.lock();
+                    state.has_served = true;
                     state.forgetful.remove(&node);
                     self.timeline().set(Plight::Out, node, now < state.harmed[&node] + CONVALESCENCE, now);
                 }
@@ -195,8 +199,7 @@ impl Cluster {
                 machine.kill();
             } else if !machine.is_running() {
                 self.harm(node);
-                // Operators leave the flag in their scripts, and that must do no harm even to an empty disk.
-                self.boot(node, self.world.below(2) == 0);
+                self.boot(node);
             }
             let frozen = self.has(node, &Condition::Frozen);
             if frozen {

@@ -68,6 +68,14 @@ struct Nemesis<'a> {
     backups: RefCell<Vec<Vec<DiskCopy>>>,
 }
 
+/// Now and then, machines lose power before the cluster has formed.
+pub(crate) async fn disturb_founding(Simulation { cluster, dice, .. }: &Simulation) {
+    for _ in 0..*dice.pick(&[0, 0, 0, 1, 5]) {
+        dice.pause(0..400).await;
+        cluster.strike(dice.within(cluster.shape.nodes())).power_cut();
+    }
+}
+
 /// Returns when the last fault has ended.
 pub(crate) async fn befall(Simulation { cluster, dice, .. }: &Simulation, workload: &Workload<'_>) {
     let nemesis =

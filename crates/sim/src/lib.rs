@@ -91,6 +91,7 @@ impl Simulation {
             let cluster = Cluster::found(&world, shape(&dice));
             let simulation = Simulation { cluster, dice, history: Arc::default(), lookout };
             let run = async {
+                faults::disturb_founding(&simulation).await;
                 simulation.cluster.await_serving().await;
                 simulation.client().create_main_index().await;
                 script(&simulation).await;

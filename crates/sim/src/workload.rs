@@ -69,7 +69,7 @@ impl<'a> Workload<'a> {
                 dice.pause(0..15).await;
                 client.timeout = match dice.within(0..10) {
                     0..2 => dice.millis(50..1500),
-                    2 => 4 * DEFAULT_TIMEOUT,
+                    2 => dice.millis(5000..60_000),
                     _ => DEFAULT_TIMEOUT,
                 };
                 // Whatever comes of a call is in the history.

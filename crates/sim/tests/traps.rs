@@ -1,4 +1,4 @@
-//! The traps that broke earlier drafts of the design, each played out on a whole cluster.
+//! The traps that broke earlier drafts of the design, and a few more stories, each played out on a whole cluster.
 //!
 //! Besides what a story asserts, every call in it is checked as in a random run.
 
@@ -199,6 +199,19 @@ fn a_member_that_cannot_hear_the_leader_still_makes_a_majority() {
         for _ in 0..5 {
             client.write(GATEWAYS[0]).await.unwrap();
             client.read(GATEWAYS[0]).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn with_two_replicas_down_writes_fail_and_searches_go_on() {
+    play(async |Simulation { cluster, .. }, client| {
+        let written = client.write(GATEWAYS[0]).await.unwrap();
+        sleep(MOMENT).await;
+        let _down = cluster.impose(&REPLICAS[1..], &[Down]);
+        for gateway in GATEWAYS {
+            assert_eq!(client.write(gateway).await.unwrap_err().kind, Unavailable);
+            assert!(client.read(gateway).await.unwrap().epoch >= written);
         }
     });
 }
