@@ -21,7 +21,7 @@ use readers::Token;
 
 pub const DEFAULT_TIMEOUT_MS: u64 = 5000;
 const SHORT_TIMEOUT_MS: u64 = 700;
-const WRITERS_PER_GATEWAY: usize = 3;
+const WRITERS_PER_GATEWAY: usize = 4;
 
 /// What all clients share.
 pub struct Workload<'a> {
@@ -69,7 +69,8 @@ impl<'a> Workload<'a> {
     fn start_clients<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, home: usize, rng: &mut Rng) {
         let mut client = || Client::new(self, home, rng.fork());
         for number in 0..WRITERS_PER_GATEWAY {
-            let client = client();
+            // Sooner or later all who roam wait for a frozen gateway, and then only this one keeps the writes coming.
+            let client = Client { roams: number > 0, ..client() };
             scope.spawn(move || writers::write(client, home * WRITERS_PER_GATEWAY + number));
         }
         for token in [Token::None, Token::Zero, Token::Highest] {
@@ -137,13 +138,21 @@ impl<'a> Workload<'a> {
 struct Client<'a> {
     workload: &'a Workload<'a>,
     home: usize,
+    /// Whether it also uses other gateways than its own.
+    roams: bool,
     connections: Vec<Connection>,
     rng: Rng,
 }
 
 impl<'a> Client<'a> {
     fn new(workload: &'a Workload<'a>, home: usize, rng: Rng) -> Self {
-        Self { workload, home, connections: workload.gateways.iter().copied().map(Connection::to).collect(), rng }
+        Self {
+            workload,
+            home,
+            roams: true,
+            connections: workload.gateways.iter().copied().map(Connection::to).collect(),
+            rng,
+        }
     }
 
     /// Pauses for up to `most_ms`, and says whether to go on.
@@ -152,8 +161,8 @@ impl<'a> Client<'a> {
         self.workload.running()
     }
 
-    fn any_gateway(&mut self) -> usize {
-        self.rng.usize(..self.connections.len())
+    fn pick_gateway(&mut self) -> usize {
+        if self.roams { self.rng.usize(..self.connections.len()) } else { self.home }
     }
 
     fn call(&mut self, gateway: usize, op: &Op) -> Call {
@@ -175,7 +184,7 @@ impl<'a> Client<'a> {
         let deadline = call.sent + 90 * SECOND;
         while !call.decided() && call.ended < deadline {
             self.pace(200);
-            let gateway = self.any_gateway();
+            let gateway = self.pick_gateway();
             call = self.call(gateway, op);
         }
         call

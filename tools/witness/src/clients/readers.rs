@@ -23,7 +23,7 @@ pub fn read(mut client: Client, token: Token) {
         let (gateway, min_epoch) = match token {
             Token::None => (client.home, None),
             Token::Zero => (client.home, Some(0)),
-            Token::Highest => (client.any_gateway(), Some(highest)),
+            Token::Highest => (client.pick_gateway(), Some(highest)),
         };
         let (index, rng) = (client.workload.listings.clone(), &mut client.rng);
         let read = match rng.u8(..10) {
@@ -80,7 +80,7 @@ impl Client<'_> {
     }
 
     pub(super) fn search_pin(&mut self, pin: &str, min_epoch: Option<u64>) {
-        let gateway = self.any_gateway();
+        let gateway = self.pick_gateway();
         self.search_pin_at(gateway, pin, min_epoch);
     }
 

@@ -52,7 +52,7 @@ impl Client<'_> {
         if !attempts.iter().any(Call::decided) && !self.insist(&op).decided() {
             return;
         }
-        let elsewhere = self.any_gateway();
+        let elsewhere = self.pick_gateway();
         match self.rng.u8(..20) {
             0 | 1 => drop(self.call(elsewhere, &op)),
             2 => {
@@ -66,7 +66,7 @@ impl Client<'_> {
 
     /// Sends the same request through two gateways at once.
     fn race(&mut self, op: &Op) -> Vec<Call> {
-        let mut twin = Client::new(self.workload, self.any_gateway(), self.rng.fork());
+        let mut twin = Client::new(self.workload, self.pick_gateway(), self.rng.fork());
         thread::scope(|scope| {
             let other = scope.spawn(|| twin.call(twin.home, op));
             vec![self.call(self.home, op), other.join().expect("a call does not panic")]
