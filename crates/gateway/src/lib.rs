@@ -22,6 +22,7 @@ use epochal_coordinator::{Client, PROPOSAL_LIFE, ProposalId};
 use epochal_model::{Error, ErrorKind, LogTime};
 use epochal_platform::{Host, rpc::Rpc};
 use epochal_replica::Routes;
+use epochal_search::Estimates;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -40,6 +41,7 @@ struct Shared {
     routes: Arc<Routes>,
     watermarks: Arc<Watermarks>,
     queue: write::Queue,
+    estimates: Estimates,
     /// The last renewal of each pin that is in use.
     renewals: Mutex<BTreeMap<Pin, renewal::Renewal>>,
     name: u64,
@@ -56,6 +58,7 @@ impl Gateway {
             routes: routes.clone(),
             watermarks: Watermarks::start(host, rpc, coordinator),
             queue: write::Queue::default(),
+            estimates: Estimates::default(),
             renewals: Mutex::default(),
             name: host.random(),
             ids_made: AtomicU64::new(0),

@@ -189,7 +189,8 @@ impl Reader {
 
     /// The best matches, without their documents.
     pub async fn search(&self, index: &Index, search: &Search) -> Result<Found, Error> {
-        epochal_search::search(&IndexAtEpoch { reader: self, index: index.id }, index, search).await
+        let groups = IndexAtEpoch { reader: self, index: index.id };
+        epochal_search::search(&groups, &self.gateway.estimates, index, search).await
     }
 
     /// The documents of some hits, in order.

@@ -10,7 +10,7 @@ use epochal_model::{
     SortMode, TermsAggregation,
 };
 use epochal_platform::Host;
-use epochal_search::{Answer, Groups, Indexer, Step, answer, search};
+use epochal_search::{Answer, Estimates, Groups, Indexer, Step, answer, search};
 use epochal_source::{Analysis, parse_mapping};
 use epochal_store::{Options, Snapshot, Store};
 use referee::market::{self, Market, Sort, Word};
@@ -44,11 +44,12 @@ async fn main() -> Result<()> {
     let snapshots = stores.iter().map(|store| store.snapshot(index.id, epoch).ok()).collect::<Option<_>>();
     let groups = Meter { snapshots: snapshots.context("the load was cut short")?, steps: 0.into(), bytes: 0.into() };
 
+    let estimates = Estimates::default();
     let mut costs: BTreeMap<&str, Vec<[usize; 3]>> = BTreeMap::new();
     for number in 0..argument(4)?.parse()? {
         let wanted = market.search(number);
         let (request, began) = (translate(&market, &index, &wanted), Instant::now());
-        search(&groups, &index, &request).await?;
+        search(&groups, &estimates, &index, &request).await?;
         let cost = [began.elapsed().as_micros() as usize, groups.steps.swap(0, Relaxed), groups.bytes.swap(0, Relaxed)];
         for kind in ["all", kind(&wanted)] {
             costs.entry(kind).or_default().push(cost);

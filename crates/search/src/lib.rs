@@ -44,7 +44,7 @@ mod step;
 #[cfg(test)]
 mod tests;
 
-pub use gateway::{Groups, search};
+pub use gateway::{Estimates, Groups, search};
 pub use group::answer;
 pub use indexer::Indexer;
 pub use step::{Answer, Step};

@@ -1,6 +1,7 @@
 //! The order of hits: exactly, and as one number that is cheap to compute and to bound.
 
 use epochal_model::{Hit, Seq, SortBy, SortKey, Value, number};
+use foldhash::{HashSet, HashSetExt};
 use std::cmp::Ordering;
 
 /// A document's first sort value, such that a higher merit always comes earlier. Equal merits mean equal values,
@@ -95,6 +96,8 @@ pub struct Page<'a> {
     hits: Vec<Hit>,
     /// How many of the first hits are in order. The others came later.
     settled: usize,
+    /// Whether a document may come again with other sort values.
+    has_revisions: bool,
 }
 
 impl<'a> Page<'a> {
@@ -102,7 +105,12 @@ impl<'a> Page<'a> {
     const SHALLOW: usize = 128;
 
     pub fn new(sort: &'a [SortKey], depth: usize) -> Page<'a> {
-        Page { sort, depth, hits: Vec::new(), settled: 0 }
+        Page { sort, depth, hits: Vec::new(), settled: 0, has_revisions: false }
+    }
+
+    /// A page on which a document that comes with different sort values keeps the best of them.
+    pub fn with_revisions(sort: &'a [SortKey], depth: usize) -> Page<'a> {
+        Page { has_revisions: true, ..Page::new(sort, depth) }
     }
 
     /// Takes in more hits. One that is here already, as when two passes found it, is kept once.
@@ -129,7 +137,12 @@ impl<'a> Page<'a> {
 
     fn settle(&mut self) {
         self.hits.sort_by(|a, b| compare_hits(self.sort, a, b));
-        self.hits.dedup_by_key(|hit| hit.seq);
+        if self.has_revisions {
+            let mut seen = HashSet::with_capacity(self.hits.len());
+            self.hits.retain(|hit| seen.insert(hit.seq));
+        } else {
+            self.hits.dedup_by_key(|hit| hit.seq);
+        }
         self.hits.truncate(self.depth);
         self.settled = self.hits.len();
     }

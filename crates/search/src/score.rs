@@ -5,7 +5,7 @@
 //! Every operation is monotonic even after rounding, so bounds that are computed in the same way are safe.
 
 use crate::condition::{Condition, ListId};
-use crate::step::nested;
+use crate::step::{List, nested};
 use epochal_model::{FieldId, length};
 use serde::{Deserialize, Serialize};
 
@@ -74,11 +74,12 @@ impl Score {
         }
     }
 
-    /// Completes the terms that lack their statistics: how many documents have the term, and its field's totals.
-    pub fn weigh(&mut self, statistics: &impl Fn(&Bm25) -> (u64, FieldStatistics)) {
+    /// Completes the terms that lack their statistics, if those are given: how many documents have the term, and its
+    /// field's totals.
+    pub fn weigh(&mut self, statistics: &impl Fn(&Bm25) -> Option<(u64, FieldStatistics)>) {
         match self {
             Score::Term(term) if term.mean_length.is_none() => {
-                let (holders, field) = statistics(term);
+                let Some((holders, field)) = statistics(term) else { return };
                 let (holders, documents) = (holders as f64, field.documents.max(1) as f64);
                 // The platform's own logarithm may round differently from one machine to the next.
                 term.weight *= libm::log(1.0 + (documents - holders + 0.5) / (holders + 0.5)) as f32;
@@ -88,6 +89,17 @@ impl Score {
             Score::Sum(parts) => parts.iter_mut().for_each(|part| part.weigh(statistics)),
             Score::When(_, inner) => inner.weigh(statistics),
         }
+    }
+
+    /// The fields whose totals it takes to weigh the terms of the lists that are being measured.
+    pub fn fields_to_measure(&self, lists: &[List]) -> Vec<FieldId> {
+        let mut fields = Vec::new();
+        self.for_each_term(&mut |term| {
+            if !fields.contains(&term.field) && lists.iter().any(|list| list.id == term.list && list.measure) {
+                fields.push(term.field);
+            }
+        });
+        fields
     }
 
     /// The highest possible score, given the highest share of each term.

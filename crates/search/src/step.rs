@@ -25,7 +25,7 @@ pub type Terms = SmallVec<[Term; 1]>;
 pub enum Request {
     /// The statistics of these lists and fields.
     Measure {
-        lists: Vec<Terms>,
+        lists: Vec<List>,
         fields: Vec<FieldId>,
     },
     /// The first terms between these bounds that some document has.
@@ -39,10 +39,7 @@ pub enum Request {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    Measured {
-        lengths: Vec<u64>,
-        fields: Vec<FieldStatistics>,
-    },
+    Measured(Statistics),
     Expanded {
         terms: Vec<Term>,
         resume_after: Option<Term>,
@@ -51,9 +48,33 @@ pub enum Reply {
     Visited {
         outcome: Outcome,
         rest: Option<Range<Seq>>,
+        statistics: Statistics,
     },
     /// The driver is longer than [`Drive::longest`], so nothing was done.
-    Declined,
+    Declined(Statistics),
+}
+
+/// What a group says of the lists that it was asked to measure. It is exact at the search's epoch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Statistics {
+    /// For each term of each list, how many documents have it.
+    pub lists: Vec<(ListId, SmallVec<[u64; 1]>)>,
+    /// The totals of the fields in which those lists are scored.
+    pub fields: Vec<(FieldId, FieldStatistics)>,
+}
+
+impl Statistics {
+    /// A list's live postings. A document counts once for each of the terms that it has.
+    pub fn length(&self, list: ListId) -> Option<u64> {
+        let (_, counts) = self.lists.iter().find(|(id, _)| *id == list)?;
+        Some(counts.iter().copied().fold(0, u64::saturating_add))
+    }
+
+    /// Completes the terms of a score that these statistics are about.
+    pub fn weigh(&self, score: &mut Score) {
+        let totals = |field| self.fields.iter().find(|(id, _)| *id == field).map(|(_, totals)| *totals);
+        score.weigh(&|term| self.length(term.list).zip(totals(term.field)));
+    }
 }
 
 /// One stop on a trip.
@@ -63,12 +84,12 @@ pub struct Visit {
     pub progress: Progress,
     pub source: Source,
     /// The lists to consult here, in this order.
-    pub lists: Arc<[List]>,
+    pub lists: Vec<List>,
     /// Whether this is the last stop, which harvests the matches.
     pub last: bool,
 }
 
-/// What all the visits of a pass have in common.
+/// What all the visits of a trip have in common. A scored term is weighed at the first that measures its list.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Task {
     pub condition: Condition,
@@ -102,7 +123,7 @@ pub enum Source {
 /// Takes candidates from one of the visit's lists, the newest first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Drive {
-    /// The driver is the shortest of this many of the first lists.
+    /// The driver is the shortest of this many of the first lists. Any that is not measured counts as empty.
     pub rivals: usize,
     /// If set, a longer driver is declined, since another group may have a shorter one.
     pub longest: Option<u64>,
@@ -120,6 +141,8 @@ pub struct List {
     pub terms: Terms,
     /// Whether frequencies matter, and not only presence.
     pub scored: bool,
+    /// Whether its [`Statistics`] are wanted.
+    pub measure: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

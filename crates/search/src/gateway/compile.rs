@@ -24,6 +24,8 @@ pub struct PlannedList {
     pub keywords: Option<(FieldId, Vec<String>)>,
     /// Its live postings, once it has been measured.
     pub length: Option<u64>,
+    /// About how many postings it had when other searches measured its terms.
+    pub estimate: Option<u64>,
 }
 
 pub struct Compiler<'a> {
@@ -189,6 +191,7 @@ impl<'a> Compiler<'a> {
             piece_of: None,
             keywords: None,
             length: None,
+            estimate: None,
         }));
         (first..self.lists.len() as u32).map(ListId).collect()
     }

@@ -2,13 +2,16 @@
 
 mod compile;
 mod dictionary;
+mod estimates;
 mod pass;
 mod plan;
+mod route;
 mod run;
 mod tally;
 
 use crate::step::{Answer, Reply, Request, Step};
 use epochal_model::{Error, ErrorKind, Found, GroupId, Index, Search};
+pub use estimates::Estimates;
 use plan::Plan;
 use tally::Tally;
 
@@ -32,42 +35,55 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub const NORMAL: Pace = Pace { first_batch: 8 << 10, full_batch: 32 << 10, remembered: 16 << 10, trips: 6 };
+    pub const NORMAL: Pace = Pace { first_batch: 8 << 10, full_batch: 32 << 10, remembered: 256 << 10, trips: 6 };
 }
 
-/// Answers a search exactly, from the epoch to which `groups` is bound.
-pub async fn search(groups: &impl Groups, index: &Index, search: &Search) -> Result<Found, Error> {
-    search_at(Pace::NORMAL, groups, index, search).await
+/// After this many drivers have turned out too long, it is quicker to measure all lists at once.
+const MOST_GUESSES: u32 = 2;
+
+/// Answers a search exactly, from the epoch to which `groups` is bound. The estimates only decide what that costs.
+pub async fn search(
+    groups: &impl Groups,
+    estimates: &Estimates,
+    index: &Index,
+    search: &Search,
+) -> Result<Found, Error> {
+    search_at(Pace::NORMAL, groups, estimates, index, search).await
 }
 
-pub async fn search_at(pace: Pace, groups: &impl Groups, index: &Index, search: &Search) -> Result<Found, Error> {
-    let plan = Plan::compile(pace, groups, index, search).await?;
-    if !(plan.has_optional_scores() && plan.counts_without_limit()) {
+pub async fn search_at(
+    pace: Pace,
+    groups: &impl Groups,
+    estimates: &Estimates,
+    index: &Index,
+    search: &Search,
+) -> Result<Found, Error> {
+    let plan = Plan::compile(pace, groups, estimates, index, search).await?;
+    if !plan.is_cheaper_in_two() {
         return execute(groups, plan).await;
     }
-    // Scoring a match takes a probe of every optional list, and counting it takes none. Apart, the count can leave
-    // the longest list where it is, and the page can skip most of it.
     let page = Search { count_up_to: 0, aggregations: Vec::new(), ..search.clone() };
     let counts = Search { size: 0, ..search.clone() };
-    let run = async |search| execute(groups, Plan::compile(pace, groups, index, search).await?).await;
+    let run = async |search| execute(groups, Plan::compile(pace, groups, estimates, index, search).await?).await;
     let (page, counts) = futures::future::try_join(run(&page), run(&counts)).await?;
     Ok(Found { hits: page.hits, max_score: page.max_score, ..counts })
 }
 
 async fn execute(groups: &impl Groups, mut plan: Plan<'_>) -> Result<Found, Error> {
     let mut tally = Tally::new(plan.search);
-    if let Some(pass) = plan.local_pass()
-        && run::run(groups, &plan, &mut tally, pass::Passes::only(pass)).await?
-    {
-        return Ok(tally.finish());
-    }
     if plan.needs_statistics() {
         plan.measure(groups).await?;
     }
     if let Some(total) = plan.total_from_statistics() {
         tally.set_total(total);
     }
-    run::run(groups, &plan, &mut tally, pass::Passes::new(plan.drivers())).await?;
+    let mut guesses = 0;
+    while !run::run(groups, &mut plan, &mut tally).await? {
+        guesses += 1;
+        if guesses == MOST_GUESSES {
+            plan.measure(groups).await?;
+        }
+    }
     Ok(tally.finish())
 }
 

@@ -1,116 +1,37 @@
-//! What is left of a search once a driver is chosen, and the route that its candidates take.
+//! What is left of a search once a driver is chosen. It is worked out anew for each trip, from all that is known.
 //!
-//! A document that is in several drivers' lists belongs to the first of their passes. A later pass keeps it out in
+//! A document that is in several drivers' lists belongs to the first of their passes. A later pass deals with it in
 //! the cheapest way that is right:
 //!
-//! 1. Not at all, if the lists are disjoint, or if counting is over and the pass has no other need of the earlier
-//!    lists. The page drops a hit that it gets twice.
+//! 1. Not at all, if the lists are disjoint or the counting is over. The pass takes it to be in no earlier list, which
+//!    can only lower its score, and the page keeps the better of two hits for one document.
 //! 2. By skipping the earlier pass's matches, if they were few enough to remember.
 //! 3. By a column that tells who is in the earlier list.
 //! 4. By probing the earlier list.
 
 use super::plan::Plan;
+use super::route::Route;
 use super::tally::Tally;
 use crate::condition::{Condition, ListId, Predicate};
 use crate::order::{self, Bar};
 use crate::packing::PackedSeqs;
 use crate::score::{Bm25, Score};
-use crate::step::{List, Task};
-use epochal_model::{Error, FieldId, GroupId, Seq};
+use epochal_model::{Error, FieldId, Search, Seq, SortBy};
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-/// Lists and columns up to this many are what [`Pace`](super::Pace)'s batch sizes allow for.
-const USUAL_TESTS: usize = 8;
-
-pub struct Pass {
-    pub task: Arc<Task>,
-    /// The groups to visit, each with the lists to consult there. The first drives and the last harvests.
-    pub route: Vec<(GroupId, Arc<[List]>)>,
-    /// These three are as in [`Drive`](crate::step::Drive).
+/// How a trip of some pass is to go.
+pub struct Course<'a> {
+    pub route: Route,
+    /// These three are as in [`Drive`](crate::step::Drive), but `skip` is for the whole pass.
     pub rivals: usize,
     pub longest: Option<u64>,
-    pub skip: PackedSeqs,
-    /// How many times the usual work each candidate takes.
-    pub effort: u32,
+    pub skip: &'a [Seq],
 }
 
-impl Pass {
-    /// A pass within the group of the `rivals`, which are all required.
-    pub fn local(plan: &Plan, rivals: Vec<ListId>, longest: Option<u64>) -> Pass {
-        Pass { longest, ..Pass::new(plan, &rivals, plan.condition.clone(), plan.score.clone()) }
-    }
-
-    fn new(plan: &Plan, rivals: &[ListId], condition: Condition, score: Score) -> Pass {
-        let home = plan.list(rivals[0]).group;
-        let mut probed = lists_to_probe(&condition, &score);
-
-        // In a group that is visited anyway, a keyword's postings are cheaper to consult than its column.
-        let mut visited: Vec<GroupId> = probed.iter().map(|&list| plan.list(list).group).chain([home]).collect();
-        visited.sort_unstable();
-        let condition = Condition::all(condition.clauses().iter().map(|clause| match clause.as_list() {
-            Some(list) if visited.binary_search(&plan.list(list).group).is_ok() => Condition::In(list),
-            _ => clause.clone(),
-        }));
-        let required: Vec<ListId> = (condition.clauses().iter())
-            .filter_map(|clause| if let Condition::In(list) = clause { Some(*list) } else { None })
-            .collect();
-        probed.extend(&required);
-        probed.retain(|list| !rivals.contains(list));
-        // Short required lists remove the most candidates, so they go first.
-        probed.sort_by_cached_key(|&list| (!required.contains(&list), plan.length(list), list));
-        probed.dedup();
-
-        let terms: usize = probed.iter().map(|&list| plan.list(list).terms.len()).sum();
-        let effort = terms.max(condition.size()).div_ceil(USUAL_TESTS).clamp(1, 32) as u32;
-        let search = plan.search;
-        let task = Task {
-            condition,
-            score,
-            sort: search.sort.clone(),
-            after: search.after.clone(),
-            depth: Tally::depth(search),
-            aggregations: search.aggregations.iter().map(|aggregation| aggregation.field.column()).collect(),
-        };
-        let route = route(plan, rivals.iter().chain(&probed).copied(), &required);
-        Pass { task: Arc::new(task), route, rivals: rivals.len(), longest: None, skip: PackedSeqs::default(), effort }
-    }
-}
-
-fn lists_to_probe(condition: &Condition, score: &Score) -> Vec<ListId> {
-    let mut lists = Vec::new();
-    condition.probed_lists(&mut lists);
-    score.probed_lists(&mut lists);
-    lists
-}
-
-/// Visits the lists' groups in order, but ends at one that is sure to have the row of every match: the last that has
-/// a required list, or failing that the driver's.
-fn route(plan: &Plan, lists: impl Iterator<Item = ListId>, required: &[ListId]) -> Vec<(GroupId, Arc<[List]>)> {
-    let mut stops: Vec<(GroupId, Vec<List>)> = Vec::new();
-    for id in lists {
-        let planned = plan.list(id);
-        let list = List { id, terms: planned.terms.clone(), scored: planned.scored };
-        match stops.iter_mut().find(|(group, _)| *group == planned.group) {
-            Some((_, lists)) => lists.push(list),
-            None => stops.push((planned.group, vec![list])),
-        }
-    }
-    if stops.len() > 1 {
-        let last = match stops.iter().rposition(|(_, lists)| required.contains(&lists[0].id)) {
-            Some(sure) if sure > 0 => stops.remove(sure),
-            _ => (stops[0].0, Vec::new()),
-        };
-        stops.push(last);
-    }
-    stops.into_iter().map(|(group, lists)| (group, lists.into())).collect()
-}
-
-/// Makes a search's passes one after another, since each depends on how the earlier ones went.
+/// A search's passes. They are known by their numbers, and begin in that order.
 pub struct Passes {
-    /// A pass that was made beforehand.
-    ready: Option<Pass>,
     drivers: Vec<ListId>,
+    are_disjoint: bool,
     /// For each pass that has begun, whether all of its matches are in `remembered`.
     begun: Vec<bool>,
     remembered: Vec<Seq>,
@@ -119,40 +40,32 @@ pub struct Passes {
 }
 
 impl Passes {
-    pub fn new(drivers: Vec<ListId>) -> Passes {
-        Passes { ready: None, drivers, begun: Vec::new(), remembered: Vec::new(), latest: None }
+    pub fn new(plan: &Plan) -> Passes {
+        let drivers = plan.drivers();
+        let are_disjoint = plan.are_disjoint(&drivers);
+        Passes { drivers, are_disjoint, begun: Vec::new(), remembered: Vec::new(), latest: None }
     }
 
-    pub fn only(pass: Pass) -> Passes {
-        Passes { ready: Some(pass), ..Passes::new(Vec::new()) }
+    pub fn driver(&self, pass: usize) -> ListId {
+        self.drivers[pass]
     }
 
-    /// The next pass that is worth making, if it should begin now. `idle` says that all earlier ones have ended.
-    pub fn next(&mut self, plan: &Plan, tally: &Tally, idle: bool) -> Option<Pass> {
-        if self.ready.is_some() {
-            return self.ready.take();
-        }
-        let disjoint = plan.are_disjoint(&self.drivers);
-        let gains_by_waiting = tally.is_counting() || !matches!(plan.score, Score::Constant(_));
-        if !idle && !disjoint && gains_by_waiting {
+    /// Begins the next pass, if it should begin now. `idle` says that all earlier ones have ended.
+    pub fn begin(&mut self, plan: &Plan, tally: &Tally, idle: bool) -> Option<usize> {
+        let pass = self.begun.len();
+        // The best scores are mostly found by the first pass, and they may spare the others.
+        let awaits_bar = !matches!(plan.score, Score::Constant(_)) && (pass == 1 || tally.bar().is_none());
+        if pass == self.drivers.len() || !idle && !self.are_disjoint && (tally.is_counting() || awaits_bar) {
             return None;
         }
         if let Some(matches) = self.latest.take().filter(|_| idle) {
             self.remembered.extend(matches);
             self.remembered.sort();
-            self.begun.pop();
-            self.begun.push(true);
+            self.begun[pass - 1] = true;
         }
-        while let Some(&driver) = self.drivers.get(self.begun.len()) {
-            let pass = self.pass(plan, tally, driver, disjoint);
-            self.begun.push(false);
-            if pass.is_some() {
-                let has_successor = self.begun.len() < self.drivers.len();
-                self.latest = (has_successor && !disjoint && tally.is_counting()).then(Vec::new);
-                return pass;
-            }
-        }
-        None
+        self.begun.push(false);
+        self.latest = (pass + 1 < self.drivers.len() && !self.are_disjoint && tally.is_counting()).then(Vec::new);
+        Some(pass)
     }
 
     /// How many more matches of the latest pass there is room for.
@@ -170,34 +83,66 @@ impl Passes {
         Ok(())
     }
 
-    /// `None` if the pass can add nothing.
-    fn pass(&self, plan: &Plan, tally: &Tally, driver: ListId, disjoint: bool) -> Option<Pass> {
-        let is_driver = |list| (list == driver).then_some(true);
-        let (mut condition, mut score) = (plan.condition.given(&is_driver), plan.score.given(&is_driver));
-        let mut earlier = self.drivers[..self.begun.len()].to_vec();
-        earlier.sort_unstable();
-        let is_earlier = |list: ListId| earlier.binary_search(&list).is_ok();
-
-        let mut skip = PackedSeqs::default();
-        let are_probed_anyway = || lists_to_probe(&condition, &score).into_iter().any(is_earlier);
-        if !earlier.is_empty() && !disjoint && (tally.is_counting() || are_probed_anyway()) {
-            // This is untrue of candidates that a remembered pass rejected, but being in fewer of the lists that
-            // drive cannot make them match now.
-            let is_absent = |list| is_earlier(list).then_some(false);
-            let forgotten = self.drivers.iter().zip(&self.begun).filter(|&(_, &remembered)| !remembered);
-            let in_forgotten = in_any(plan, forgotten.map(|(&list, _)| list));
-            condition = Condition::all([condition.given(&is_absent), in_forgotten.negated()]);
-            score = score.given(&is_absent);
-            skip = PackedSeqs::new(&self.remembered);
+    /// `None` if the pass can add nothing more.
+    pub fn course(&self, plan: &Plan, tally: &Tally, pass: usize) -> Option<Course<'_>> {
+        let driver = self.drivers[pass];
+        if plan.list(driver).length == Some(0) {
+            return None;
         }
+        let (rivals, longest) = if self.drivers.len() == 1 { plan.rivals(driver) } else { (vec![driver], None) };
+        let is_driver = |list| (rivals == [list]).then_some(true);
+        let (mut condition, mut score) = (plan.condition.given(&is_driver), plan.score.given(&is_driver));
 
-        let sort = &plan.search.sort;
-        let best = order::number_merit(&sort[0], Some(order::score_number(score.bound(&Bm25::best_share))));
-        let bar = tally.bar().filter(|_| !tally.is_counting() && order::is_led_by_score(sort));
-        let is_hopeless = bar.is_some_and(|bar| !Bar::of(sort, bar).admits(best, Seq::MAX));
-        (condition != Condition::FALSE && !is_hopeless)
-            .then(|| Pass { skip, ..Pass::new(plan, &[driver], condition, score) })
+        let mut skip = &[][..];
+        if pass > 0 && !self.are_disjoint {
+            let mut earlier = self.drivers[..pass].to_vec();
+            earlier.sort_unstable();
+            // This is untrue of some candidates, but being in fewer of the lists that drive cannot make one match.
+            let is_absent = |list| earlier.binary_search(&list).is_ok().then_some(false);
+            let full_score = std::mem::replace(&mut score, Score::ZERO);
+            (condition, score) = (condition.given(&is_absent), full_score.given(&is_absent));
+            if tally.is_counting() || score != full_score && !forgives_low_scores(plan.search) {
+                let forgotten = self.drivers[..pass].iter().zip(&self.begun).filter(|&(_, &remembered)| !remembered);
+                condition = Condition::all([condition, in_any(plan, forgotten.map(|(&list, _)| list)).negated()]);
+                skip = &self.remembered;
+            }
+        }
+        if !tally.is_counting() {
+            condition = Condition::all([condition, needed_for_page(plan, tally, &score, &rivals)]);
+        }
+        (condition != Condition::FALSE).then(|| Course {
+            route: Route::new(plan, &rivals, condition, score),
+            rivals: rivals.len(),
+            longest,
+            skip,
+        })
     }
+}
+
+/// Whether a hit that is scored too low can only come later for it, so that the right one displaces it.
+fn forgives_low_scores(search: &Search) -> bool {
+    search.after.is_none() && search.sort.iter().all(|key| key.by != SortBy::Score || key.descending)
+}
+
+/// Being in each list without which no score clears the bar. Such a list weeds out candidates, and can end the trip.
+fn needed_for_page(plan: &Plan, tally: &Tally, score: &Score, rivals: &[ListId]) -> Condition {
+    let sort = &plan.search.sort;
+    let Some(bar) = tally.bar().filter(|_| order::is_led_by_score(sort)) else { return Condition::TRUE };
+    let is_hopeless_without = |absent: Option<ListId>| {
+        let best = score.bound(&|term: &Bm25| if Some(term.list) == absent { 0.0 } else { term.best_share() });
+        !Bar::of(sort, bar).admits(order::number_merit(&sort[0], Some(order::score_number(best))), Seq::MAX)
+    };
+    if is_hopeless_without(None) {
+        return Condition::FALSE;
+    }
+    let mut needed = Vec::new();
+    score.for_each_term(&mut |&Bm25 { list, .. }| {
+        let is_required = rivals.contains(&list) || plan.condition.clauses().contains(&Condition::In(list));
+        if !is_required && is_hopeless_without(Some(list)) {
+            needed.push(Condition::In(list));
+        }
+    });
+    Condition::all(needed)
 }
 
 /// Being in any of the lists, as told by a column wherever one can.

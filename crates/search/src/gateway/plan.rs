@@ -1,25 +1,37 @@
 //! A compiled search, its statistics, and the choice of its drivers.
 
 use super::compile::{Compiler, PlannedList, field};
-use super::pass::Pass;
-use super::{Groups, Pace, ask, unexpected};
+use super::{Estimates, Groups, Pace, ask, unexpected};
 use crate::condition::{Condition, ListId};
 use crate::score::Score;
-use crate::step::{Reply, Request};
-use epochal_model::{Error, ErrorKind, Index, Search, SortBy};
+use crate::step::{List, Reply, Request, Statistics};
+use epochal_model::{Error, ErrorKind, GroupId, Index, IndexId, Search, SortBy};
 use futures::future::try_join_all;
 use std::cmp::Reverse;
+
+/// A limit on the count that most searches do not reach.
+const HIGH_LIMIT: u64 = 16 << 10;
 
 pub struct Plan<'a> {
     pub pace: Pace,
     pub search: &'a Search,
     pub condition: Condition,
     pub score: Score,
+    /// The statistics show that there are at least so many matches.
+    pub fewest_matches: u64,
     lists: Vec<PlannedList>,
+    index: IndexId,
+    estimates: &'a Estimates,
 }
 
 impl<'a> Plan<'a> {
-    pub async fn compile(pace: Pace, groups: &impl Groups, index: &Index, search: &'a Search) -> Result<Self, Error> {
+    pub async fn compile(
+        pace: Pace,
+        groups: &impl Groups,
+        estimates: &'a Estimates,
+        index: &Index,
+        search: &'a Search,
+    ) -> Result<Self, Error> {
         check(index, search)?;
         let scored = search.size > 0 && search.sort.iter().any(|key| key.by == SortBy::Score);
         let mut compiler = Compiler::new(index, Vec::new());
@@ -32,95 +44,100 @@ impl<'a> Plan<'a> {
             compiler = Compiler::new(index, expansions);
             (condition, score) = compiler.compile(&search.query, scored)?;
         }
-        Ok(Plan { pace, search, condition, score, lists: compiler.lists })
+        let mut lists = compiler.lists;
+        for list in &mut lists {
+            list.estimate = list.terms.iter().map(|term| estimates.get(index.id, list.group, term)).sum();
+        }
+        Ok(Plan { pace, search, condition, score, fewest_matches: 0, lists, index: index.id, estimates })
     }
 
     pub fn list(&self, id: ListId) -> &PlannedList {
         &self.lists[id.0 as usize]
     }
 
-    /// A list that has not been measured counts as longer than any that has.
+    /// A list, as a step names it. Whichever step comes to it first measures it.
+    pub fn list_to_send(&self, id: ListId) -> List {
+        let list = self.list(id);
+        List { id, terms: list.terms.clone(), scored: list.scored, measure: list.length.is_none() }
+    }
+
+    /// The best guess at a list's length. Terms that no search has named lately tend to be rare.
     pub fn length(&self, id: ListId) -> u64 {
-        self.list(id).length.unwrap_or(1 << 40)
+        let list = self.list(id);
+        list.length.or(list.estimate).unwrap_or(u64::from(self.pace.first_batch) / 4)
     }
 
-    /// Whether there may be more matches to count than the gateway can remember.
+    /// Whether the counting may well go on to the last match.
     pub fn counts_without_limit(&self) -> bool {
-        !self.search.aggregations.is_empty() || self.search.count_up_to >= self.pace.remembered as u64
+        !self.search.aggregations.is_empty() || self.search.count_up_to >= HIGH_LIMIT
     }
 
-    /// Whether the score depends on lists that a match need not be in.
-    pub fn has_optional_scores(&self) -> bool {
-        let mut lists = Vec::new();
-        self.score.probed_lists(&mut lists);
-        lists.iter().any(|&list| !self.condition.clauses().contains(&Condition::In(list)))
-    }
-
-    /// The one pass that does the whole search, if one group has every list that must be probed and can choose the
-    /// driver and weigh the score for itself. If another driver might be better, it declines any but a short one.
-    pub fn local_pass(&self) -> Option<Pass> {
-        if self.is_counted_by_statistics() {
-            return None;
-        }
-        let mut probed = Vec::new();
-        self.condition.probed_lists(&mut probed);
-        self.score.probed_lists(&mut probed);
-        let mut rivals: Vec<ListId> = self.condition.clauses().iter().filter_map(Condition::as_list).collect();
-        let home = self.list(*probed.first().or(rivals.first())?).group;
-        rivals.retain(|&list| self.list(list).group == home);
-        if rivals.is_empty() || probed.iter().any(|&list| self.list(list).group != home) {
-            return None;
-        }
-        let longest = (self.driving_lists().len() > rivals.len()).then_some(self.pace.first_batch.into());
-        Some(Pass::local(self, rivals, longest))
-    }
-
-    /// Whether a round of statistics is worth its steps.
-    pub fn needs_statistics(&self) -> bool {
-        let mut has_weights = false;
-        self.score.for_each_term(&mut |_| has_weights = true);
-        let cover = self.cover();
-        let has_choice = cover.len() < self.driving_lists().len();
-        let order_matters = !self.are_disjoint(&cover) && self.counts_without_limit();
-        !cover.is_empty() && (has_weights || has_choice || order_matters || self.is_counted_by_statistics())
-    }
-
-    /// Measures the lists that could drive or are scored, with one step to each of their groups.
-    pub async fn measure(&mut self, groups: &impl Groups) -> Result<(), Error> {
-        let (mut lists, mut fields) = (self.driving_lists(), Vec::new());
-        self.score.for_each_term(&mut |term| {
-            lists.push(term.list);
-            fields.push(term.field);
-        });
-        lists.sort_unstable_by_key(|&list| (self.list(list).group, list));
-        lists.dedup();
-        fields.sort_unstable();
-        fields.dedup();
-
-        let by_group: Vec<&[ListId]> = lists.chunk_by(|&a, &b| self.list(a).group == self.list(b).group).collect();
-        let steps = by_group.iter().enumerate().map(|(number, lists)| {
-            let terms = lists.iter().map(|&list| self.list(list).terms.clone()).collect();
-            // Every group knows the fields' totals, so only one is asked.
-            let fields = if number == 0 { fields.clone() } else { Vec::new() };
-            ask(groups, self.list(lists[0]).group, Request::Measure { lists: terms, fields })
-        });
-        let replies = try_join_all(steps).await?;
-
-        let mut totals = Vec::new();
-        for (lists, reply) in by_group.into_iter().zip(replies) {
-            let group = self.list(lists[0]).group;
-            let Reply::Measured { lengths, fields: more } = reply else { return Err(unexpected(group)) };
-            totals.extend(more);
-            if lengths.len() != lists.len() || totals.len() != fields.len() {
-                return Err(unexpected(group));
+    /// Whether the page and the counts are better found by a search each. Scoring a match takes a probe of every
+    /// optional list, and counting it takes none. Apart, the count moves fewer postings and the page can skip most.
+    pub fn is_cheaper_in_two(&self) -> bool {
+        let has_optional_scores = || {
+            let mut lists = Vec::new();
+            self.score.probed_lists(&mut lists);
+            lists.iter().any(|&list| !self.condition.clauses().contains(&Condition::In(list)))
+        };
+        let is_large = || match &self.cover()[..] {
+            &[driver] => self.length(driver) > 2 * u64::from(self.pace.full_batch),
+            cover => {
+                cover.iter().any(|&list| self.is_unknown(list) || self.length(list) > self.pace.first_batch.into())
             }
-            lists.iter().zip(lengths).for_each(|(list, length)| self.lists[list.0 as usize].length = Some(length));
-        }
+        };
+        self.counts_without_limit() && has_optional_scores() && is_large()
+    }
 
-        let is_empty = |list| (self.list(list).length == Some(0)).then_some(false);
-        let (condition, mut score) = (self.condition.given(&is_empty), self.score.given(&is_empty));
-        score.weigh(&|term| (self.length(term.list), totals[fields.partition_point(|&field| field < term.field)]));
-        (self.condition, self.score) = (condition, score);
+    /// Whether a round of statistics is worth its steps. Mostly it is not: the trips measure what they come by, and a
+    /// single driver that was a bad guess is declined.
+    pub fn needs_statistics(&self) -> bool {
+        let cover = self.cover();
+        let is_guess = cover.len() > 1 && cover.iter().any(|&list| self.is_unknown(list));
+        let has_choice = || cover.len() < self.driving_lists().len();
+        let order_matters = || !self.are_disjoint(&cover) && self.counts_without_limit();
+        is_guess && (has_choice() || order_matters()) || self.is_counted_by_statistics()
+    }
+
+    /// Measures the lists that could drive, with one step to each of their groups.
+    pub async fn measure(&mut self, groups: &impl Groups) -> Result<(), Error> {
+        let mut lists = self.driving_lists();
+        lists.retain(|&list| self.list(list).length.is_none());
+        lists.sort_unstable_by_key(|&list| (self.list(list).group, list));
+        let steps = lists.chunk_by(|&a, &b| self.list(a).group == self.list(b).group).map(|lists| {
+            let group = self.list(lists[0]).group;
+            let lists: Vec<List> = lists.iter().map(|&list| self.list_to_send(list)).collect();
+            let request = Request::Measure { fields: self.score.fields_to_measure(&lists), lists };
+            async move { Ok::<_, Error>((group, ask(groups, group, request).await?)) }
+        });
+        for (group, reply) in try_join_all(steps.collect::<Vec<_>>()).await? {
+            let Reply::Measured(statistics) = reply else { return Err(unexpected(group)) };
+            self.learn(group, &statistics)?;
+        }
+        Ok(())
+    }
+
+    /// Takes in a group's statistics, and keeps them as estimates for later searches.
+    pub fn learn(&mut self, group: GroupId, statistics: &Statistics) -> Result<(), Error> {
+        statistics.weigh(&mut self.score);
+        for (id, counts) in &statistics.lists {
+            let list = self.lists.get_mut(id.0 as usize).filter(|list| list.terms.len() == counts.len());
+            let list = list.ok_or_else(|| unexpected(group))?;
+            list.length = statistics.length(*id);
+            list.terms.iter().zip(counts).for_each(|(term, &count)| self.estimates.set(self.index, group, term, count));
+
+            let commonest = counts.iter().copied().max().unwrap_or(0);
+            let is_this = |holds| move |list| (list == *id).then_some(holds);
+            if commonest == 0 {
+                (self.condition, self.score) =
+                    (self.condition.given(&is_this(false)), self.score.given(&is_this(false)));
+            } else if self.fewest_matches <= self.search.count_up_to
+                && commonest > self.search.count_up_to
+                && self.condition.given(&is_this(true)) == Condition::TRUE
+            {
+                self.fewest_matches = commonest;
+            }
+        }
         Ok(())
     }
 
@@ -133,15 +150,33 @@ impl<'a> Plan<'a> {
     /// The lists that drive, in the order of their passes.
     pub fn drivers(&self) -> Vec<ListId> {
         let mut drivers = self.cover();
-        drivers.retain(|&list| self.length(list) > 0);
+        drivers.sort_by_key(|&list| self.length(list));
+        // If scores differ, rare terms score best, and may raise the bar above all that the common ones can offer.
         if matches!(self.score, Score::Constant(_)) {
-            // The first driver has no other to check its candidates against, so it had best be the longest.
-            drivers.sort_by_key(|&list| Reverse(self.length(list)));
-        } else {
-            // Rare terms score best, and may raise the bar above all that the common ones can offer.
-            drivers.sort_by_key(|&list| self.length(list));
+            // Lists that can be remembered cost later passes no probes. Of the others the longest goes first, since
+            // it is checked against none of them, and since it may well end the counting.
+            let mut room = if self.counts_without_limit() { self.pace.remembered as u64 } else { 0 };
+            let fits = |&&list: &&ListId| room.checked_sub(self.length(list)).map(|left| room = left).is_some();
+            let remembered = drivers.iter().take_while(fits).count();
+            drivers[remembered..].sort_by_key(|&list| Reverse(self.length(list)));
         }
         drivers
+    }
+
+    /// The lists among which the group of the only driver is to choose, having measured them: all that are required
+    /// there. With them comes the length above which it is better to start from another group.
+    pub fn rivals(&self, driver: ListId) -> (Vec<ListId>, Option<u64>) {
+        let home = self.list(driver).group;
+        let is_rival = |&list: &ListId| self.list(list).group == home && self.list(list).length.is_none();
+        let rivals: Vec<ListId> =
+            self.condition.clauses().iter().filter_map(Condition::as_list).filter(is_rival).collect();
+        if !rivals.contains(&driver) {
+            return (vec![driver], None);
+        }
+        let cost = self.cost_of_driving();
+        let elsewhere = self.condition.cover(&|list| if rivals.contains(&list) { u64::MAX } else { cost(list) });
+        let longest = elsewhere.map(|(cost, _)| cost.saturating_add(self.pace.first_batch.into()));
+        (rivals, longest.filter(|&longest| longest < u64::MAX))
     }
 
     /// Whether no document is in two of these lists.
@@ -150,8 +185,24 @@ impl<'a> Plan<'a> {
         lists.windows(2).all(|pair| set(pair[0]) == set(pair[1]))
     }
 
+    fn is_unknown(&self, id: ListId) -> bool {
+        self.list(id).length.or(self.list(id).estimate).is_none()
+    }
+
     fn cover(&self) -> Vec<ListId> {
-        self.condition.cover(&|list| self.length(list)).map(|(_, lists)| lists).unwrap_or_default()
+        self.condition.cover(&self.cost_of_driving()).map(|(_, lists)| lists).unwrap_or_default()
+    }
+
+    /// In postings. A list that a column could stand in for costs a step more, unless its group is visited anyway.
+    fn cost_of_driving(&self) -> impl Fn(ListId) -> u64 {
+        let mut probed = Vec::new();
+        self.condition.probed_lists(&mut probed);
+        self.score.probed_lists(&mut probed);
+        move |id| {
+            let list = self.list(id);
+            let is_detour = list.keywords.is_some() && probed.iter().all(|&other| self.list(other).group != list.group);
+            self.length(id).saturating_add(if is_detour { u64::from(self.pace.first_batch) / 2 } else { 0 })
+        }
     }
 
     fn driving_lists(&self) -> Vec<ListId> {

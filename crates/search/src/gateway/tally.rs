@@ -8,7 +8,7 @@ use foldhash::HashMap;
 pub struct Tally<'a> {
     search: &'a Search,
     count: u64,
-    /// Whether `count` came from statistics, and is complete.
+    /// Whether `count` came from statistics, and is complete or past the limit.
     is_counted: bool,
     page: Page<'a>,
     max_score: Option<f32>,
@@ -17,7 +17,7 @@ pub struct Tally<'a> {
 
 impl<'a> Tally<'a> {
     pub fn new(search: &'a Search) -> Tally<'a> {
-        let page = Page::new(&search.sort, Tally::depth(search));
+        let page = Page::with_revisions(&search.sort, Tally::depth(search));
         let buckets = vec![HashMap::default(); search.aggregations.len()];
         Tally { search, count: 0, is_counted: false, page, max_score: None, buckets }
     }
@@ -29,6 +29,13 @@ impl<'a> Tally<'a> {
 
     pub fn set_total(&mut self, total: u64) {
         (self.count, self.is_counted) = (total, true);
+    }
+
+    /// Ends the counting if so many matches are more than it asks about.
+    pub fn set_floor(&mut self, matches: u64) {
+        if matches > self.search.count_up_to {
+            self.set_total(matches);
+        }
     }
 
     /// Whether every match must still be seen.

@@ -9,7 +9,7 @@ mod scan;
 mod visit;
 
 use crate::score::FieldStatistics;
-use crate::step::{Answer, Reply, Request, Step};
+use crate::step::{Answer, List, Reply, Request, Statistics, Step};
 use epochal_model::{Error, FieldId, Term};
 use epochal_store::Snapshot;
 use std::ops::Bound;
@@ -19,10 +19,7 @@ use std::ops::Bound;
 /// Replicas of a group may get different distances on the same budget, but the search's result is the same.
 pub fn answer(snapshot: &Snapshot, step: &Step) -> Result<Answer, Error> {
     Ok(Answer(match &step.0 {
-        Request::Measure { lists, fields } => Reply::Measured {
-            lengths: lists.iter().map(|terms| length(snapshot, terms)).collect(),
-            fields: fields.iter().map(|&field| field_statistics(snapshot, field)).collect(),
-        },
+        Request::Measure { lists, fields } => Reply::Measured(measure(snapshot, lists, fields)),
         Request::Expand { from, to, budget } => expand(snapshot, from, to, *budget as usize),
         Request::Visit(request) => visit::visit(snapshot, request)?,
     }))
@@ -32,9 +29,12 @@ fn count(snapshot: &Snapshot, term: &Term) -> u64 {
     snapshot.count(term.as_bytes()).try_into().unwrap_or(0)
 }
 
-/// The live postings of a list. A document counts once for each of the terms that it has.
-fn length(snapshot: &Snapshot, terms: &[Term]) -> u64 {
-    terms.iter().map(|term| count(snapshot, term)).sum()
+fn measure(snapshot: &Snapshot, lists: &[List], fields: &[FieldId]) -> Statistics {
+    let counts = |list: &List| (list.id, list.terms.iter().map(|term| count(snapshot, term)).collect());
+    Statistics {
+        lists: lists.iter().filter(|list| list.measure).map(counts).collect(),
+        fields: fields.iter().map(|&field| (field, field_statistics(snapshot, field))).collect(),
+    }
 }
 
 fn field_statistics(snapshot: &Snapshot, field: FieldId) -> FieldStatistics {

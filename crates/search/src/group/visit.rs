@@ -6,28 +6,29 @@
 use super::harvest::{Harvester, find_rows};
 use super::judge::Judge;
 use super::list::ListReader;
+use super::measure;
 use super::scan::Scan;
-use super::{field_statistics, length};
 use crate::batch::Batch;
 use crate::order::{self, Bar};
 use crate::packing::PackedBatch;
-use crate::step::{Drive, List, Outcome, Reply, Source, Task, Visit};
+use crate::step::{Drive, List, Outcome, Reply, Source, Statistics, Task, Visit};
 use epochal_model::{Error, ErrorKind, Seq, SortBy};
 use epochal_store::{Part, Snapshot};
+use std::ops::Range;
 
 /// How many candidates are harvested before the bar is looked at again.
 const RUN: usize = 1024;
 
 pub fn visit(snapshot: &Snapshot, visit: &Visit) -> Result<Reply, Error> {
-    let judge = judge(snapshot, visit)?;
+    let (judge, statistics) = judge(snapshot, visit)?;
     let parts: Vec<Part> = snapshot.parts().filter(|part| !part.seqs().is_empty()).collect();
     let mut lists: Vec<&List> = visit.lists.iter().collect();
     if let Source::Drive(drive) = &visit.source {
         let rivals = lists.get_mut(..drive.rivals).filter(|rivals| !rivals.is_empty());
         let rivals = rivals.ok_or_else(|| malformed("has no list to drive"))?;
-        rivals.sort_by_cached_key(|list| length(snapshot, &list.terms));
-        if drive.longest.is_some_and(|longest| length(snapshot, &rivals[0].terms) > longest) {
-            return Ok(Reply::Declined);
+        rivals.sort_by_key(|list| statistics.length(list.id));
+        if drive.longest.is_some_and(|longest| statistics.length(rivals[0].id) > Some(longest)) {
+            return Ok(Reply::Declined(statistics));
         }
     }
     let lists: Vec<ListReader> =
@@ -39,14 +40,15 @@ pub fn visit(snapshot: &Snapshot, visit: &Visit) -> Result<Reply, Error> {
         last: visit.last,
         harvester: Harvester::new(&judge, &visit.progress),
     };
-    Ok(match &visit.source {
+    let (outcome, rest) = match &visit.source {
         Source::Drive(drive) => stop.drive(drive, &drive.skip.unpack()?),
-        Source::Carried(batch) => stop.carry(batch.unpack()?),
-    })
+        Source::Carried(batch) => (stop.carry(batch.unpack()?), None),
+    };
+    Ok(Reply::Visited { outcome, rest, statistics })
 }
 
-/// The gateway leaves out the statistics if all scored lists are here.
-fn judge<'a>(snapshot: &Snapshot, visit: &'a Visit) -> Result<Judge<'a>, Error> {
+/// Measures the lists that the gateway asks about, and weighs their terms in the score.
+fn judge<'a>(snapshot: &Snapshot, visit: &'a Visit) -> Result<(Judge<'a>, Statistics), Error> {
     let task: &Task = &visit.task;
     let key = task.sort.first().ok_or_else(|| malformed("has no sort key"))?;
     let mut fields = Vec::new();
@@ -55,12 +57,10 @@ fn judge<'a>(snapshot: &Snapshot, visit: &'a Visit) -> Result<Judge<'a>, Error> 
     if fields.iter().any(|field| field.0 == u16::MAX) {
         return Err(malformed("names a field that cannot have a column"));
     }
+    let statistics = measure(snapshot, &visit.lists, &task.score.fields_to_measure(&visit.lists));
     let mut score = task.score.clone();
-    score.weigh(&|term| {
-        let list = visit.lists.iter().find(|list| list.id == term.list);
-        (list.map_or(0, |list| length(snapshot, &list.terms)), field_statistics(snapshot, term.field))
-    });
-    Ok(Judge { task, score, key })
+    statistics.weigh(&mut score);
+    Ok((Judge { task, score, key }, statistics))
 }
 
 fn malformed(fault: &str) -> Error {
@@ -78,7 +78,7 @@ struct Stop<'a, 'list> {
 }
 
 impl Stop<'_, '_> {
-    fn drive(mut self, drive: &Drive, skip: &[Seq]) -> Reply {
+    fn drive(mut self, drive: &Drive, skip: &[Seq]) -> (Outcome, Option<Range<Seq>>) {
         let mut scan = Scan::new(&self.lists[0], self.parts, self.judge, drive.range.clone(), drive.budget as usize);
         let mut onward = Vec::new();
         loop {
@@ -101,10 +101,11 @@ impl Stop<'_, '_> {
         }
         let mut batch = Batch::default();
         onward.into_iter().rev().for_each(|run| batch.append(run));
-        Reply::Visited { rest: scan.rest(), outcome: self.outcome(&batch) }
+        let rest = scan.rest();
+        (self.outcome(&batch), rest)
     }
 
-    fn carry(mut self, mut batch: Batch) -> Reply {
+    fn carry(mut self, mut batch: Batch) -> Outcome {
         self.probe(self.lists, &mut batch);
         if self.last {
             for &part in self.parts.iter().rev() {
@@ -118,7 +119,7 @@ impl Stop<'_, '_> {
         } else {
             self.judge.sift_by_score(None, &mut batch, self.harvester.bar_to_matter());
         }
-        Reply::Visited { rest: None, outcome: self.outcome(&batch) }
+        self.outcome(&batch)
     }
 
     /// Short runs pay only if the harvest of one can save work on the next.

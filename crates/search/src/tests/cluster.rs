@@ -3,7 +3,7 @@
 use super::naive::{self, Collection, Fields};
 use crate::gateway::{Pace, search_at};
 use crate::step::{Outcome, Reply};
-use crate::{Answer, Groups, Indexer, Step, answer};
+use crate::{Answer, Estimates, Groups, Indexer, Step, answer};
 use epochal_model::{
     Epoch, EpochHead, Error, FieldKind, Found, GroupId, Index, IndexId, LogTime, Schema, Search, Seq, Value,
 };
@@ -22,6 +22,8 @@ const WINDOW: u64 = 2;
 pub struct Cluster {
     world: World,
     pub index: Index,
+    /// Shared by the searches of all epochs.
+    pub estimates: Estimates,
     /// By group.
     replicas: Vec<[Store; 2]>,
     _maintenance: Vec<Task>,
@@ -50,6 +52,7 @@ impl Cluster {
         Cluster {
             world: world.clone(),
             index: Index { id: IndexId(3), name: "things".into(), shards, groups, schema },
+            estimates: Estimates::default(),
             replicas,
             _maintenance: maintenance,
             history: vec![Collection::new()],
@@ -108,7 +111,7 @@ impl Cluster {
 
     pub async fn search(&self, pace: Pace, epoch: Epoch, search: &Search) -> (Result<Found, Error>, Traffic) {
         let wire = Wire { cluster: self, epoch, traffic: Mutex::default() };
-        (sendable(search_at(pace, &wire, &self.index, search)).await, wire.traffic.into_inner())
+        (sendable(search_at(pace, &wire, &self.estimates, &self.index, search)).await, wire.traffic.into_inner())
     }
 
     /// Checks a search against the naive evaluator.

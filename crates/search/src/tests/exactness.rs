@@ -1,7 +1,9 @@
 //! Random searches of random histories get just the naive evaluator's answers, scores included, to the last bit.
+//! That holds whether the estimates are missing, of another epoch or plain wrong.
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, Traffic};
 use super::random::Random;
+use crate::step::{Request, Step, Visit};
 use epochal_model::{Search, Term};
 use epochal_platform::sim::World;
 use proptest::prelude::*;
@@ -20,6 +22,16 @@ pub async fn edit(cluster: &mut Cluster, random: &mut Random, most: usize) {
     cluster.write(writes, random.rng.usize(..5) == 0).await;
 }
 
+/// Gives the terms that a search named estimates that have nothing to do with them.
+fn mislead(cluster: &Cluster, random: &mut Random, traffic: &Traffic) {
+    for (group, Step(request)) in &traffic.steps {
+        let (Request::Measure { lists, .. } | Request::Visit(Visit { lists, .. })) = request else { continue };
+        for term in lists.iter().flat_map(|list| &list.terms) {
+            cluster.estimates.set(cluster.index.id, *group, term, random.pick(&[0, 0, 1, 30, 2000, u64::MAX]));
+        }
+    }
+}
+
 fn check_history(seed: u64, ids: usize, epochs: usize, searches_an_epoch: usize) {
     World::run(seed, async |world| {
         let mut random = Random::new(seed, ids);
@@ -28,7 +40,11 @@ fn check_history(seed: u64, ids: usize, epochs: usize, searches_an_epoch: usize)
             edit(&mut cluster, &mut random, ids / 2).await;
             for _ in 0..searches_an_epoch {
                 let (epoch, search) = (random.pick(&cluster.readable_epochs()), random.search());
-                let (found, _) = cluster.check(random.pace(), epoch, &search).await;
+                let (found, traffic) = cluster.check(random.pace(), epoch, &search).await;
+                if random.rng.bool() {
+                    mislead(&cluster, &mut random, &traffic);
+                    cluster.check(random.pace(), epoch, &search).await;
+                }
                 if !found.hits.is_empty() && random.rng.bool() {
                     let next = Search { after: Some(random.pick(&found.hits).sort), ..search };
                     cluster.check(random.pace(), epoch, &next).await;

@@ -79,8 +79,10 @@ async fn cost(cluster: &Cluster, search: Search) -> (usize, usize) {
 #[test]
 fn the_rarest_required_term_drives() {
     with_cluster(async |cluster| {
-        // Three steps measure the words, and the rare one's 20 postings visit the other two.
-        assert_eq!(cost(cluster, page(all([every(1), every(1000), every(2)]), SortBy::Score)).await, (6, 2 * 20));
+        // The first guess is declined. Then the rare word's 20 postings visit the other two, and measure them.
+        let words = || page(all([every(1), every(1000), every(2)]), SortBy::Score);
+        assert_eq!(cost(cluster, words()).await, (4, 2 * 20));
+        assert_eq!(cost(cluster, words()).await, (3, 2 * 20), "the lengths are recalled");
         assert_eq!(cost(cluster, page(all([every(1), every(5)]), SortBy::Score)).await.1, 0, "a word is missing");
 
         let keyword = || Query::Term(KEYWORD, "k0".into());

@@ -1,0 +1,84 @@
+//! The groups that one trip visits, and what it asks of them.
+
+use super::plan::Plan;
+use super::tally::Tally;
+use crate::condition::{Condition, ListId};
+use crate::score::Score;
+use crate::step::{List, Task};
+use epochal_model::GroupId;
+
+/// Lists and columns up to this many are what [`Pace`](super::Pace)'s batch sizes allow for.
+const USUAL_TESTS: usize = 8;
+
+pub struct Route {
+    pub task: Task,
+    /// The groups to visit, each with the lists to consult there. The first drives and the last harvests.
+    pub stops: Vec<(GroupId, Vec<List>)>,
+    /// How many times the usual work each candidate takes.
+    pub effort: u32,
+}
+
+impl Route {
+    /// Starts from one of the `rivals`, which share a group.
+    pub fn new(plan: &Plan, rivals: &[ListId], condition: Condition, score: Score) -> Route {
+        let home = plan.list(rivals[0]).group;
+        let mut probed = lists_to_probe(&condition, &score);
+
+        // In a group that is visited anyway, a keyword's postings are cheaper to consult than its column.
+        let mut visited: Vec<GroupId> = probed.iter().map(|&list| plan.list(list).group).chain([home]).collect();
+        visited.sort_unstable();
+        let condition = Condition::all(condition.clauses().iter().map(|clause| match clause.as_list() {
+            Some(list) if visited.binary_search(&plan.list(list).group).is_ok() => Condition::In(list),
+            _ => clause.clone(),
+        }));
+        let required: Vec<ListId> = (condition.clauses().iter())
+            .filter_map(|clause| if let Condition::In(list) = clause { Some(*list) } else { None })
+            .collect();
+        probed.extend(&required);
+        probed.retain(|list| !rivals.contains(list));
+        // Short required lists remove the most candidates, so they go first.
+        probed.sort_by_cached_key(|&list| (!required.contains(&list), plan.length(list), list));
+        probed.dedup();
+
+        let terms: usize = probed.iter().map(|&list| plan.list(list).terms.len()).sum();
+        let effort = terms.max(condition.size()).div_ceil(USUAL_TESTS).clamp(1, 32) as u32;
+        let search = plan.search;
+        let task = Task {
+            condition,
+            score,
+            sort: search.sort.clone(),
+            after: search.after.clone(),
+            depth: Tally::depth(search),
+            aggregations: search.aggregations.iter().map(|aggregation| aggregation.field.column()).collect(),
+        };
+        Route { task, stops: stops(plan, rivals.iter().chain(&probed).copied(), &required), effort }
+    }
+}
+
+pub fn lists_to_probe(condition: &Condition, score: &Score) -> Vec<ListId> {
+    let mut lists = Vec::new();
+    condition.probed_lists(&mut lists);
+    score.probed_lists(&mut lists);
+    lists
+}
+
+/// Visits the lists' groups in order, but ends at one that is sure to have the row of every match: the last that has
+/// a required list, or failing that the driver's.
+fn stops(plan: &Plan, lists: impl Iterator<Item = ListId>, required: &[ListId]) -> Vec<(GroupId, Vec<List>)> {
+    let mut stops: Vec<(GroupId, Vec<List>)> = Vec::new();
+    for id in lists {
+        let (planned, list) = (plan.list(id), plan.list_to_send(id));
+        match stops.iter_mut().find(|(group, _)| *group == planned.group) {
+            Some((_, lists)) => lists.push(list),
+            None => stops.push((planned.group, vec![list])),
+        }
+    }
+    if stops.len() > 1 {
+        let last = match stops.iter().rposition(|(_, lists)| required.contains(&lists[0].id)) {
+            Some(sure) if sure > 0 => stops.remove(sure),
+            _ => (stops[0].0, Vec::new()),
+        };
+        stops.push(last);
+    }
+    stops
+}
