@@ -3,7 +3,7 @@
 use epochal_sim::{run_seed, sweep};
 
 /// Each takes about a second of one core.
-const SEEDS_FOR_EACH_CORE: usize = 50;
+const SEEDS_FOR_EACH_CORE: usize = 100;
 const MOST_SEEDS: usize = 400;
 
 #[test]
