@@ -33,6 +33,7 @@
 //! This crate does no I/O, and knows nothing of JSON, nodes or retries.
 
 mod batch;
+mod buckets;
 mod condition;
 mod gateway;
 mod group;

@@ -1,9 +1,10 @@
 //! What gateways and groups say to each other.
 
+use crate::buckets::Buckets;
 use crate::condition::{Condition, ListId};
 use crate::packing::{PackedBatch, PackedSeqs};
 use crate::score::{FieldStatistics, Score};
-use epochal_model::{Bucket, ColumnId, FieldId, Hit, Seq, SortKey, Term, Value};
+use epochal_model::{ColumnId, FieldId, Hit, Seq, SortKey, Term, Value};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use smallvec::SmallVec;
 use std::cell::Cell;
@@ -162,7 +163,7 @@ pub struct Harvest {
     /// The best score that was seen, if scores lead the order.
     pub max_score: Option<f32>,
     /// For each aggregation, every value that a match has.
-    pub buckets: Vec<Vec<Bucket>>,
+    pub buckets: Vec<Buckets>,
     /// All the matches. See [`Progress::name_below`].
     pub matches: Option<PackedSeqs>,
 }

@@ -1,9 +1,9 @@
 //! Adds harvests up to a result. The order in which they come makes no difference.
 
+use crate::buckets::Buckets;
 use crate::order::Page;
 use crate::step::{Harvest, Progress};
-use epochal_model::{Bucket, BucketOrder, Found, Hit, Search, TermsAggregation, TermsResult, Total, Value};
-use foldhash::HashMap;
+use epochal_model::{Found, Hit, Search, Total};
 
 pub struct Tally<'a> {
     search: &'a Search,
@@ -12,13 +12,13 @@ pub struct Tally<'a> {
     is_counted: bool,
     page: Page<'a>,
     max_score: Option<f32>,
-    buckets: Vec<HashMap<Value, u64>>,
+    buckets: Vec<Buckets>,
 }
 
 impl<'a> Tally<'a> {
     pub fn new(search: &'a Search) -> Tally<'a> {
         let page = Page::with_revisions(&search.sort, Tally::depth(search));
-        let buckets = vec![HashMap::default(); search.aggregations.len()];
+        let buckets = vec![Buckets::default(); search.aggregations.len()];
         Tally { search, count: 0, is_counted: false, page, max_score: None, buckets }
     }
 
@@ -60,12 +60,7 @@ impl<'a> Tally<'a> {
         self.count = self.count.saturating_add(harvest.count);
         self.page.merge(harvest.hits);
         self.max_score = self.max_score.into_iter().chain(harvest.max_score).reduce(f32::max);
-        for (counts, buckets) in self.buckets.iter_mut().zip(harvest.buckets) {
-            for Bucket { value, count } in buckets {
-                let total = counts.entry(value).or_default();
-                *total = total.saturating_add(count);
-            }
-        }
+        self.buckets.iter_mut().zip(harvest.buckets).for_each(|(sum, buckets)| sum.merge(buckets));
     }
 
     pub fn finish(self) -> Found {
@@ -76,7 +71,11 @@ impl<'a> Tally<'a> {
             total: if self.count > count_up_to { Total::MoreThan(count_up_to) } else { Total::Exactly(self.count) },
             max_score: self.max_score.filter(|_| !hits.is_empty()),
             hits,
-            aggregations: aggregations.iter().zip(self.buckets).map(first_buckets).collect(),
+            aggregations: aggregations
+                .iter()
+                .zip(self.buckets)
+                .map(|(aggregation, buckets)| buckets.first(aggregation))
+                .collect(),
         }
     }
 
@@ -90,23 +89,4 @@ impl<'a> Tally<'a> {
             self.search.count_up_to.saturating_add(1).saturating_sub(self.count)
         }
     }
-}
-
-fn first_buckets((aggregation, counts): (&TermsAggregation, HashMap<Value, u64>)) -> TermsResult {
-    let all = counts.values().copied().fold(0, u64::saturating_add);
-    let large_enough = counts.into_iter().filter(|&(_, count)| count >= aggregation.min_count);
-    let mut buckets: Vec<Bucket> = large_enough.map(|(value, count)| Bucket { value, count }).collect();
-    let order = |a: &Bucket, b: &Bucket| match aggregation.order {
-        BucketOrder::CountDescending => b.count.cmp(&a.count).then_with(|| a.value.cmp(&b.value)),
-        BucketOrder::CountAscending => a.count.cmp(&b.count).then_with(|| a.value.cmp(&b.value)),
-        BucketOrder::ValueAscending => a.value.cmp(&b.value),
-        BucketOrder::ValueDescending => b.value.cmp(&a.value),
-    };
-    if buckets.len() > aggregation.size {
-        buckets.select_nth_unstable_by(aggregation.size, order);
-        buckets.truncate(aggregation.size);
-    }
-    buckets.sort_unstable_by(order);
-    let others = buckets.iter().fold(all, |others, bucket| others.saturating_sub(bucket.count));
-    TermsResult { buckets, others }
 }

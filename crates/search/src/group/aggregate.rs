@@ -1,29 +1,17 @@
 //! Counting the values of a column over matches.
 
-use super::columns;
-use epochal_model::{Bucket, ColumnId, Value};
+use crate::buckets::Buckets;
+use epochal_model::ColumnId;
 use epochal_store::{Numbers, Part, RowId};
 
-/// Adds a bucket for each value that some of the rows have.
-pub fn count(part: Part, column: ColumnId, rows: &[RowId], buckets: &mut Vec<Bucket>) {
+/// Counts each value that some of the rows have.
+pub fn count(part: Part, column: ColumnId, rows: &[RowId], buckets: &mut Buckets) {
     if let Some(keywords) = part.keywords(column) {
         let counts = tally(distinct_in_each_row(keywords.ordinals(), rows), keywords.distinct());
-        let bucket = |(ordinal, count)| Bucket { value: columns::keyword_value(keywords, ordinal), count };
-        buckets.extend(counts.into_iter().map(bucket));
+        buckets.merge(Buckets::of_keywords(counts, |ordinal, key| keywords.keyword(ordinal as u32, key)));
     } else if let Some(numbers) = part.numbers(column) {
-        let counts = tally(distinct_in_each_row(numbers, rows), usize::MAX);
-        buckets.extend(counts.into_iter().map(|(number, count)| Bucket { value: Value::Number(number), count }));
+        buckets.merge(Buckets::of_numbers(tally(distinct_in_each_row(numbers, rows), usize::MAX)));
     }
-}
-
-/// Leaves one bucket for each value, in ascending order.
-pub fn combine(buckets: &mut Vec<Bucket>) {
-    buckets.sort_by(|a, b| a.value.cmp(&b.value));
-    buckets.dedup_by(|next, kept| {
-        let same = next.value == kept.value;
-        kept.count += if same { next.count } else { 0 };
-        same
-    });
 }
 
 /// A document that has a value twice counts once.

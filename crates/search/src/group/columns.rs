@@ -92,7 +92,7 @@ pub fn values(part: Part, column: ColumnId, mode: SortMode, rows: &[RowId]) -> V
     }
 }
 
-pub fn keyword_value(keywords: Keywords, ordinal: i64) -> Value {
+fn keyword_value(keywords: Keywords, ordinal: i64) -> Value {
     let mut bytes = Vec::new();
     keywords.keyword(ordinal as u32, &mut bytes);
     Value::Keyword(String::from_utf8(bytes).unwrap_or_else(|error| String::from_utf8_lossy(error.as_bytes()).into()))

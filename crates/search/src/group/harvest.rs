@@ -3,10 +3,11 @@
 use super::judge::Judge;
 use super::{aggregate, columns};
 use crate::batch::Batch;
+use crate::buckets::Buckets;
 use crate::order::{self, Bar, Merit, Page};
 use crate::packing::PackedSeqs;
 use crate::step::{Harvest, Progress};
-use epochal_model::{Bucket, ColumnId, Hit, Seq, Slot, SortBy, SortMode, Value, number};
+use epochal_model::{ColumnId, Hit, Seq, Slot, SortBy, SortMode, Value, number};
 use epochal_store::{Part, RowId};
 
 pub struct Harvester<'a> {
@@ -15,14 +16,14 @@ pub struct Harvester<'a> {
     count: u64,
     page: Page<'a>,
     best_merit: Option<Merit>,
-    buckets: Vec<Vec<Bucket>>,
+    buckets: Vec<Buckets>,
     matches: Vec<Seq>,
 }
 
 impl<'a> Harvester<'a> {
     pub fn new(judge: &'a Judge<'a>, progress: &'a Progress) -> Harvester<'a> {
         let page = Page::new(&judge.task.sort, judge.task.depth);
-        let buckets = vec![Vec::new(); judge.task.aggregations.len()];
+        let buckets = vec![Buckets::default(); judge.task.aggregations.len()];
         Harvester { judge, progress, count: 0, page, best_merit: None, buckets, matches: Vec::new() }
     }
 
@@ -69,7 +70,6 @@ impl<'a> Harvester<'a> {
     pub fn finish(mut self) -> Harvest {
         let has_all_matches = self.is_counting() && self.matches.len() < self.progress.name_below;
         self.matches.sort();
-        self.buckets.iter_mut().for_each(aggregate::combine);
         let best_score = self.best_merit.filter(|_| order::is_led_by_score(&self.judge.task.sort));
         Harvest {
             count: self.count,

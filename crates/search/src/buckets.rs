@@ -1,0 +1,125 @@
+//! How many matches have each value of a column.
+//!
+//! A facet may have thousands of values in every part and every step, of which the client gets a few. So they stay
+//! bytes in one sorted buffer, which merges without hashing or allocating, and only those few become [`Value`]s.
+
+use epochal_model::{Bucket, BucketOrder, TermsAggregation, TermsResult, Value};
+use serde::{Deserialize, Serialize};
+use std::cmp::Ordering;
+
+/// A key is one of these, and then bytes that sort as the value does.
+const NUMBER: u8 = 0;
+const KEYWORD: u8 = 1;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Buckets {
+    /// One after another, ascending.
+    keys: Vec<u8>,
+    /// The length of each key, and its count.
+    counts: Vec<(usize, u64)>,
+}
+
+impl Buckets {
+    /// From distinct numbers, which ascend.
+    pub fn of_numbers(counts: impl IntoIterator<Item = (i64, u64)>) -> Buckets {
+        let mut buckets = Buckets::default();
+        for (number, count) in counts {
+            buckets.push(count, |key| key.extend([NUMBER].into_iter().chain((number ^ i64::MIN).to_be_bytes())));
+        }
+        buckets
+    }
+
+    /// From distinct keywords in any order, each of which `spell` appends to a buffer.
+    pub fn of_keywords<K>(counts: impl IntoIterator<Item = (K, u64)>, spell: impl Fn(K, &mut Vec<u8>)) -> Buckets {
+        let mut buckets = Buckets::default();
+        for (keyword, count) in counts {
+            buckets.push(count, |key| {
+                key.push(KEYWORD);
+                spell(keyword, key);
+            });
+        }
+        if buckets.iter().is_sorted() {
+            return buckets;
+        }
+        let mut entries: Vec<_> = buckets.iter().collect();
+        entries.sort_unstable();
+        let mut sorted = Buckets::default();
+        entries.into_iter().for_each(|entry| sorted.copy(entry));
+        sorted
+    }
+
+    pub fn merge(&mut self, other: Buckets) {
+        if self.counts.is_empty() {
+            *self = other;
+            return;
+        }
+        let mut sum =
+            Buckets { keys: Vec::with_capacity(self.keys.len()), counts: Vec::with_capacity(self.counts.len()) };
+        let mut theirs = other.iter().peekable();
+        for (key, mut count) in self.iter() {
+            while let Some(&entry) = theirs.peek() {
+                match entry.0.cmp(key) {
+                    Ordering::Less => sum.copy(entry),
+                    Ordering::Equal => {
+                        count = count.saturating_add(entry.1);
+                        theirs.next();
+                        break;
+                    }
+                    Ordering::Greater => break,
+                }
+                theirs.next();
+            }
+            sum.copy((key, count));
+        }
+        theirs.for_each(|entry| sum.copy(entry));
+        *self = sum;
+    }
+
+    /// The buckets that the aggregation asks for.
+    pub fn first(&self, aggregation: &TermsAggregation) -> TermsResult {
+        let all = self.iter().map(|(_, count)| count).fold(0, u64::saturating_add);
+        let mut entries: Vec<_> =
+            self.iter().enumerate().filter(|(_, (_, count))| *count >= aggregation.min_count).collect();
+        let order =
+            |&(a_place, (_, a)): &(usize, (&[u8], u64)), &(b_place, (_, b)): &(usize, (&[u8], u64))| match aggregation
+                .order
+            {
+                BucketOrder::CountDescending => (b, a_place).cmp(&(a, b_place)),
+                BucketOrder::CountAscending => (a, a_place).cmp(&(b, b_place)),
+                BucketOrder::ValueAscending => a_place.cmp(&b_place),
+                BucketOrder::ValueDescending => b_place.cmp(&a_place),
+            };
+        if entries.len() > aggregation.size {
+            entries.select_nth_unstable_by(aggregation.size, order);
+            entries.truncate(aggregation.size);
+        }
+        entries.sort_unstable_by(order);
+        let buckets: Vec<_> =
+            entries.into_iter().map(|(_, (key, count))| Bucket { value: value(key), count }).collect();
+        let others = buckets.iter().fold(all, |others, bucket| others.saturating_sub(bucket.count));
+        TermsResult { buckets, others }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (&[u8], u64)> {
+        let mut keys = &self.keys[..];
+        self.counts.iter().map_while(move |&(len, count)| Some((keys.split_off(..len)?, count)))
+    }
+
+    fn push(&mut self, count: u64, write_key: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.keys.len();
+        write_key(&mut self.keys);
+        self.counts.push((self.keys.len() - start, count));
+    }
+
+    fn copy(&mut self, (key, count): (&[u8], u64)) {
+        self.push(count, |keys| keys.extend_from_slice(key));
+    }
+}
+
+fn value(key: &[u8]) -> Value {
+    let bytes = key.get(1..).unwrap_or_default();
+    match (key.first(), bytes.try_into()) {
+        (Some(&NUMBER), Ok(bytes)) => Value::Number(i64::from_be_bytes(bytes) ^ i64::MIN),
+        _ => Value::Keyword(String::from_utf8_lossy(bytes).into()),
+    }
+}
