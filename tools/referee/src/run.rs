@@ -42,6 +42,9 @@ pub struct Options {
     /// Write a CSV file with a row for each second.
     #[arg(long)]
     pub timeline: Option<PathBuf>,
+    /// Write a CSV file with a row for each request, to tell one gateway's failures and gaps from another's.
+    #[arg(long)]
+    pub requests: Option<PathBuf>,
     /// Send edits with refresh=wait_for, so that the peer too acknowledges only what is visible.
     #[arg(long)]
     pub wait_for_refresh: bool,
@@ -136,6 +139,9 @@ pub fn record(
     if let Some(path) = &options.timeline {
         // Not worth losing the state file for.
         std::fs::write(path, stats::timeline(&history)).unwrap_or_else(|e| eprintln!("--timeline: {e}"));
+    }
+    if let Some(path) = &options.requests {
+        std::fs::write(path, stats::requests(&history)).unwrap_or_else(|e| eprintln!("--requests: {e}"));
     }
     let [searches, edits] = Stats::of(&history, micros(options.warmup)..history.end, history.end).remove(0);
 

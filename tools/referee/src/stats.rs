@@ -1,6 +1,6 @@
 //! Rates and latencies. Latency counts from the time that an operation was due.
 
-use crate::history::{Failure, History, SECOND, Trip, Write};
+use crate::history::{Ask, Failure, History, SECOND, Trip, Write};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::fmt;
@@ -118,6 +118,26 @@ pub fn timeline(history: &History) -> String {
             format!("{},{},{p50},{p99},{max}", stats.succeeded, stats.failed())
         });
         csv += &format!("{second},{}\n", cells.join(","));
+    }
+    csv
+}
+
+/// CSV with a row for each request, probes included. `url` is the place in `--urls`.
+pub fn requests(history: &History) -> String {
+    let mut csv = "kind,url,scheduled,due_us,sent_us,done_us,outcome\n".to_string();
+    let mut row = |kind: &str, trip: Trip, failure: Option<Failure>, success: &str| {
+        let Trip { node, scheduled, due, sent, done } = trip;
+        let outcome = failure.map_or(success.to_string(), |failure| failure.to_string());
+        csv += &format!("{kind},{node},{scheduled},{due},{sent},{done},{outcome}\n");
+    };
+    for read in &history.reads {
+        let kind = if matches!(read.ask, Ask::Pinned(_)) { "pinned" } else { "search" };
+        let stale = read.result.is_ok_and(|snapshot| snapshot.stale);
+        row(kind, read.trip, read.result.err(), if stale { "stale" } else { "ok" });
+    }
+    for batch in &history.batches {
+        let dropped = (batch.dropped > 0).then_some(Failure::Backlog);
+        row("edit", batch.trip, dropped.or(batch.writes.iter().find_map(Write::failure)), "ok");
     }
     csv
 }
