@@ -1,4 +1,4 @@
-//! Asks around for an operator. Nothing here is needed for a read or a write.
+//! Asks around for an operator. Nothing here is needed for a fresh read or a write.
 
 use crate::{Gateway, Shared};
 use epochal_coordinator::{Roster, majority};

@@ -8,12 +8,14 @@
 //!
 //! One such *round* serves all the reads that arrived before it began.
 
-use crate::no_majority;
+use crate::{no_majority, status::ReadHealth};
 use epochal_coordinator::{Catalog, Client, ReadWatermark, Watermark, majority};
 use epochal_model::{Epoch, Error, LogTime};
 use epochal_platform::{Host, rpc::Rpc};
+use futures::future::{join, join_all};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -70,6 +72,8 @@ struct Latest {
     view: Option<View>,
     /// For how long the round after it has been going on.
     ticks: u32,
+    /// Once cut off, the newest view that the replicas in reach hold. They may have been the third, which is behind.
+    held: Option<View>,
 }
 
 impl Watermarks {
@@ -91,7 +95,7 @@ impl Watermarks {
         Ok(self.fresh_or_stale(None).await?.0)
     }
 
-    /// A fresh view; or, if the gateway is cut off and the last view reaches `least`, that one and `true`.
+    /// A fresh view; or, if the gateway is cut off and a recent view reaches `least`, that one and `true`.
     pub async fn fresh_or_stale(&self, least: Option<Epoch>) -> Result<(View, bool), Error> {
         // A round that has already begun may have had its answers before the request came.
         let round = self.rounds_begun.load(SeqCst) + 1;
@@ -101,11 +105,9 @@ impl Watermarks {
             {
                 let latest = changes.borrow_and_update();
                 let will_do = |view: &View| least.is_some_and(|least| view.epoch >= least) && self.is_recent(view);
-                match &latest.view {
-                    Some(view) if latest.round >= round => return Ok((view.clone(), false)),
-                    Some(view) if latest.ticks >= TICKS_UNTIL_CUT_OFF && will_do(view) => {
-                        return Ok((view.clone(), true));
-                    }
+                match (&latest.view, latest.held.iter().chain(&latest.view).find(|view| will_do(view))) {
+                    (Some(view), _) if latest.round >= round => return Ok((view.clone(), false)),
+                    (_, Some(view)) if latest.ticks >= TICKS_UNTIL_CUT_OFF => return Ok((view.clone(), true)),
                     _ if latest.ticks >= TICKS_UNTIL_REFUSING => return Err(no_majority()),
                     _ => {}
                 }
@@ -136,11 +138,18 @@ impl Watermarks {
     }
 
     async fn run_rounds(self: Arc<Self>) {
+        let mut recent = VecDeque::<View>::new();
         loop {
             let (round, asked) = (self.rounds_begun.fetch_add(1, SeqCst) + 1, self.host.now());
             let count_ticks = async {
                 loop {
-                    sleep(TICK).await;
+                    if self.latest.borrow().ticks + 1 == TICKS_UNTIL_CUT_OFF {
+                        let (epoch, ()) = join(self.held_within_reach(), sleep(TICK)).await;
+                        let held = recent.iter().rfind(|view| Some(view.epoch) <= epoch).cloned();
+                        self.latest.send_modify(|latest| latest.held = held);
+                    } else {
+                        sleep(TICK).await;
+                    }
                     self.latest.send_modify(|latest| latest.ticks += 1);
                 }
             };
@@ -149,12 +158,30 @@ impl Watermarks {
                 confirmed = self.round() => confirmed,
                 never = count_ticks => never,
             };
-            self.latest.send_replace(Latest { round, view: Some(View { epoch, time, catalog, asked }), ticks: 0 });
+            let view = View { epoch, time, catalog, asked };
+            if recent.back().is_some_and(|last| last.epoch == epoch) {
+                recent.pop_back();
+            }
+            recent.push_back(view.clone());
+            recent.drain(..recent.partition_point(|view| view.asked + MOST_STALE < asked));
+            self.latest.send_replace(Latest { round, view: Some(view), ticks: 0, held: None });
             let _ = timeout(IDLE_ROUND, self.wanted.notified()).await;
             if let Some(rest) = (asked + SHORTEST_ROUND).checked_sub(self.host.now()) {
                 sleep(rest).await;
             }
         }
+    }
+
+    /// The newest epoch that some replica of every set holds, among the nodes that answer within a tick.
+    async fn held_within_reach(&self) -> Option<Epoch> {
+        let roster = self.coordinator.roster();
+        let ask =
+            |node| timeout(TICK, self.rpc.call(roster.address(node), &ReadHealth)).map(move |reply| (node, reply));
+        let replies = join_all(roster.members().map(|(node, _)| ask(node)).collect::<Vec<_>>()).await;
+        let held: BTreeMap<_, _> =
+            replies.into_iter().filter_map(|(node, reply)| Some((node, reply.ok()?.ok()?.durable?))).collect();
+        let layout = roster.layout.as_ref()?;
+        layout.sets().map(|set| layout.replicas(set).iter().filter_map(|node| held.get(node)).max()).min()?.copied()
     }
 
     async fn round(&self) -> Heard {

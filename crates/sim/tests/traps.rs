@@ -174,6 +174,26 @@ fn trap_9_the_minority_side_answers_for_less_than_five_seconds() {
 }
 
 #[test]
+fn a_zone_that_was_behind_when_it_was_cut_off_answers_from_what_it_holds() {
+    play(async |simulation @ Simulation { cluster, .. }, client| {
+        let (gateway, zone) = (GATEWAYS[0], cluster.shape.zone_of(GATEWAYS[0]));
+        client.write(gateway).await.unwrap();
+        let held = client.read(gateway).await.unwrap().epoch;
+        sleep(MOMENT).await;
+        let _behind =
+            cluster.impose(&[REPLICAS[0]], &Condition::apart_from(&cluster.shape.except(&[gateway, REPLICAS[0]])));
+        let mut other = simulation.client();
+        let missed = other.write(GATEWAYS[1]).await.unwrap();
+        other.read(gateway).await.unwrap();
+        let _cut_off = cluster.impose(&zone, &Condition::apart_from(&cluster.shape.except(&zone)));
+        sleep(MOMENT).await;
+        let read = client.read_in_session(gateway).await.unwrap();
+        assert!(read.stale && (held..missed).contains(&read.epoch));
+        assert_eq!(other.read_in_session(gateway).await.unwrap_err().kind, Unavailable);
+    });
+}
+
+#[test]
 fn trap_9_a_gateway_that_was_frozen_in_a_stale_read_looks_at_the_clock_again() {
     play(async |Simulation { cluster, .. }, client| {
         let gateway = GATEWAYS[0];
