@@ -27,7 +27,7 @@ const TOMBSTONE_LIFE: Duration = Duration::from_secs(11 * 60);
 const MOST_SOURCE_BYTES: usize = 16 << 20;
 
 /// Applies one epoch's writes to one index.
-pub(crate) struct Editor<'a> {
+pub struct Editor<'a> {
     index: &'a Index,
     head: &'a EpochHead,
     before: Snapshot,
@@ -49,7 +49,7 @@ struct Version {
 
 /// Buffers for the version that goes and the one that comes.
 #[derive(Default)]
-pub(crate) struct Scratch {
+pub struct Scratch {
     old: Analysis,
     new: Analysis,
     blob: Vec<u8>,

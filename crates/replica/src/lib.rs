@@ -28,6 +28,7 @@ mod replicas;
 mod routes;
 mod staging;
 
+pub use documents::{Editor, Scratch};
 pub use life::Stopped;
 pub use replicas::Replicas;
 pub use routes::{Hedge, Routes};

@@ -57,19 +57,23 @@ fn fields(market: &Market, id: u64, rev: u32, kind: EditKind) -> Option<String> 
     })
 }
 
+/// The fields that a write sends, and whether they are a partial update. `None` if it deletes.
+pub fn edit(market: &Market, &Write { id, rev, before, .. }: &Write) -> Option<(String, bool)> {
+    let kind = market.edit_kind(id, rev);
+    let partial = kind != EditKind::Relist && before.map(|before| before + 1) == Some(rev);
+    Some((fields(market, id, rev, if partial { kind } else { EditKind::Relist })?, partial))
+}
+
 /// One `_bulk` request, or a single-document request for a single write.
 pub fn write_request(target: &Target, writes: &[Write]) -> Request {
     let market = &target.market;
     let mut lines = String::new();
-    for &Write { id, rev, before, .. } in writes {
-        let kind = market.edit_kind(id, rev);
-        let partial = kind != EditKind::Relist && before.map(|before| before + 1) == Some(rev);
-        let (action, method, endpoint, body) =
-            match fields(market, id, rev, if partial { kind } else { EditKind::Relist }) {
-                None => ("delete", "DELETE", "_doc", String::new()),
-                Some(changed) if partial => ("update", "POST", "_update", format!("{{\"doc\":{changed}}}\n")),
-                Some(whole) => ("index", "PUT", "_doc", whole + "\n"),
-            };
+    for write @ Write { id, .. } in writes {
+        let (action, method, endpoint, body) = match edit(market, write) {
+            None => ("delete", "DELETE", "_doc", String::new()),
+            Some((changed, true)) => ("update", "POST", "_update", format!("{{\"doc\":{changed}}}\n")),
+            Some((whole, false)) => ("index", "PUT", "_doc", whole + "\n"),
+        };
         if writes.len() == 1 {
             return target.request(method, &format!("/{endpoint}/{id}"), body);
         }

@@ -1,0 +1,155 @@
+//! Measures the CPU time and bytes that one zone's replicas spend on a write, without a network or a log.
+//!
+//! `cargo run --release -p epochal-replica --example edit_cost -- <listings> <edits> [<workload>]`
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use epochal_model::{Action, Epoch, EpochHead, Index, IndexId, LogTime, Seq, Slot, Update};
+use epochal_platform::Host;
+use epochal_replica::{Editor, Scratch, messages::Item};
+use epochal_source::parse_mapping;
+use epochal_store::{Options, Store};
+use rayon::prelude::*;
+use referee::{history::Write, market::Market, state::State, wire, workload::Workload};
+use rustix::time::{ClockId, clock_gettime};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const PEAK: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/referee/workloads/peak.toml");
+const NODES: usize = 4;
+/// As in a cluster: the writes and the milliseconds of an epoch, while loading and at the peak.
+const LOADING: (usize, u64) = (4000, 20);
+const EDITING: (usize, u64) = (480, 8);
+const HORIZON_MILLIS: u64 = 7000;
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let argument = |place| std::env::args().nth(place).context("expected <listings> <edits> [<workload>]");
+    let (listings, edits) = (argument(1)?.parse()?, argument(2)?.parse()?);
+    let workload = Workload::read(argument(3).unwrap_or(PEAK.into()).as_ref())?;
+    let market = Market { workload: Workload { listings, ..workload } };
+    rayon::ThreadPoolBuilder::new().num_threads(NODES).build_global()?;
+
+    let directory = tempfile::tempdir()?;
+    let mut zone = Zone::open(&Host::real(directory.path())?).await?;
+    let load = |id| item(id, Action::Index(wire::document(&market, id, 0).unwrap_or_default().into()));
+    zone.measure("load", (0..listings).into_par_iter().map(load).collect(), LOADING).await?;
+
+    let state = State::new(&market, 0);
+    let writes = (0..edits).map(|_: u64| state.claim(&market)).inspect(|write| state.release(write.id, write.after));
+    let edit = |write: Write| {
+        let action = match wire::edit(&market, &write) {
+            None => Action::Delete,
+            Some((patch, true)) => Action::Update(Update { patch: patch.into(), upsert: None, detect_noop: true }),
+            Some((source, false)) => Action::Index(source.into()),
+        };
+        item(write.id, action)
+    };
+    zone.measure("edit", writes.collect::<Vec<_>>().into_par_iter().map(edit).collect(), EDITING).await
+}
+
+fn item(id: u64, action: Action) -> Item {
+    Item { position: 0, index: IndexId(0), id: id.to_string(), action, if_seq: None }
+}
+
+struct Zone {
+    index: Index,
+    head: EpochHead,
+    next_seq: Seq,
+    partitions: Vec<(Store, Scratch)>,
+    groups: Vec<Store>,
+}
+
+impl Zone {
+    async fn open(host: &Host) -> Result<Zone> {
+        let open = async |name: String, counts| {
+            let options = Options { counts, memtable_bytes: 96 << 20, memtable_age: Duration::from_secs(20) };
+            let store = Store::open(host, host.dir().subdir(&name)?, options).await?;
+            let maintained = store.clone();
+            host.spawn(async move { eprintln!("{}", maintained.maintain().await) }).detach();
+            anyhow::Ok(store)
+        };
+        let (mut partitions, mut groups) = (Vec::new(), Vec::new());
+        for node in 0..NODES {
+            partitions.push((open(format!("partition-{node}"), false).await?, Scratch::default()));
+            groups.push(open(format!("group-{node}"), true).await?);
+        }
+        let schema = parse_mapping(&serde_json::from_str(wire::MAPPINGS)?)?;
+        let index = Index { id: IndexId(0), name: "listings".into(), shards: 240, groups: NODES as u16, schema };
+        Ok(Zone { index, head: EpochHead::default(), next_seq: 0, partitions, groups })
+    }
+
+    /// Applies the items, flushes them, and prints the cost of each.
+    async fn measure(&mut self, name: &str, items: Vec<Item>, (writes, millis): (usize, u64)) -> Result<()> {
+        let (count, meter, began) = (items.len() as f64, Meter::default(), cpu_nanos(ClockId::ProcessCPUTime));
+        let mut items = items.into_iter();
+        while items.len() > 0 {
+            let epoch = self.head.epoch.next();
+            let horizon = Epoch(epoch.0.saturating_sub(HORIZON_MILLIS / millis)).max(self.head.horizon);
+            self.head = EpochHead { epoch, horizon, time: LogTime(self.head.time.0 + millis), ..EpochHead::default() };
+            self.apply(items.by_ref().take(writes), &meter)?;
+        }
+        let (epoch, time) = (self.head.epoch.next(), self.head.time + Duration::from_secs(100));
+        self.head = EpochHead { epoch, horizon: epoch, time, ..EpochHead::default() };
+        self.apply([].into_iter(), &meter)?;
+        while self.groups.iter().chain(self.partitions.iter().map(|it| &it.0)).any(|it| it.checkpoint() < epoch) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        let all = (cpu_nanos(ClockId::ProcessCPUTime) - began) as f64 / count / 1e3;
+        let [partitions, groups] = [meter.partitions, meter.groups].map(|sum| sum.into_inner() as f64 / count / 1e3);
+        let (rest, bytes) = (all - partitions - groups, meter.feed_bytes.into_inner() as f64 / count);
+        println!("{name}: {all:.1} us = partitions {partitions:.1} + groups {groups:.1} + background {rest:.1}");
+        println!("{name}: {bytes:.0} bytes of feeds");
+        Ok(())
+    }
+
+    fn apply(&mut self, items: impl Iterator<Item = Item>, meter: &Meter) -> Result<()> {
+        let (index, head) = (&self.index, &self.head);
+        let mut slices: [(Seq, Vec<Item>); NODES] = Default::default();
+        items.for_each(|item| slices[usize::from(Slot::of(&item.id).0) % NODES].1.push(item));
+        for (first_seq, items) in &mut slices {
+            *first_seq = self.next_seq;
+            self.next_seq += items.len() as Seq;
+        }
+        let feeds = self.partitions.par_iter_mut().zip(slices).map(|((store, scratch), (first_seq, items))| {
+            timed(&meter.partitions, || {
+                let mut editor = Editor::new(index, head, store.snapshot(index.id, store.applied().0)?, first_seq);
+                for item in items {
+                    editor.write(item, scratch)?;
+                }
+                let (documents, feeds) = editor.finish();
+                store.apply(head, &[(index.id, documents)])?;
+                Ok(feeds)
+            })
+        });
+        let feeds: Vec<Vec<Bytes>> = feeds.collect::<Result<_>>()?;
+        meter.feed_bytes.fetch_add(feeds.iter().flatten().map(|feed| feed.len() as u64).sum(), Relaxed);
+        self.groups.par_iter().enumerate().try_for_each(|(group, store)| {
+            let changes: Vec<_> = feeds.iter().map(|feeds| (index.id, feeds[group].clone())).collect();
+            timed(&meter.groups, || Ok(store.apply(head, &changes)?))
+        })
+    }
+}
+
+/// Nanoseconds and bytes.
+#[derive(Default)]
+struct Meter {
+    partitions: AtomicU64,
+    groups: AtomicU64,
+    feed_bytes: AtomicU64,
+}
+
+fn timed<T>(sum: &AtomicU64, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let began = cpu_nanos(ClockId::ThreadCPUTime);
+    let outcome = work();
+    sum.fetch_add(cpu_nanos(ClockId::ThreadCPUTime) - began, Relaxed);
+    outcome
+}
+
+fn cpu_nanos(clock: ClockId) -> u64 {
+    let time = clock_gettime(clock);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
