@@ -5,6 +5,7 @@
 
 mod epoch;
 mod error;
+mod head;
 mod layout;
 pub mod length;
 mod query;
@@ -15,6 +16,7 @@ mod write;
 
 pub use epoch::{Epoch, EpochHead, LogTime, Seq};
 pub use error::{Error, ErrorKind};
+pub use head::Head;
 pub use layout::{GroupId, Layout, Member, NodeId, PartitionId, ReplicaSet, Roles, Slot};
 pub use query::{
     Bool, Bucket, BucketOrder, Found, Hit, Query, Search, SortBy, SortKey, SortMode, SourceFilter, TermsAggregation,

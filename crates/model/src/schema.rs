@@ -25,11 +25,13 @@ pub struct Index {
 
 impl Index {
     /// The shard of a term, given as [`Term::as_bytes`].
+    #[inline]
     pub fn shard_of(&self, term: &[u8]) -> u32 {
         (((xxh3_64(term) >> 32) * u64::from(self.shards)) >> 32) as u32
     }
 
     /// The group that stores a shard. Indexes start at different groups, so that small ones do not pile up on one.
+    #[inline]
     pub fn group_of_shard(&self, shard: u32) -> GroupId {
         GroupId((shard.wrapping_add(self.id.0) % u32::from(self.groups)) as u16)
     }

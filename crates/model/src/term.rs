@@ -24,12 +24,21 @@ const WIDE_FIELD: u8 = u8::MAX;
 impl Term {
     /// A word of a text field, or a value of a keyword field.
     pub fn new(field: FieldId, value: &[u8]) -> Term {
-        let mut term = match u8::try_from(field.0).ok().and_then(|id| id.checked_add(FIRST_FIELD)) {
-            Some(prefix) if prefix != WIDE_FIELD => Term::tagged(prefix, &[]),
-            _ => Term::tagged(WIDE_FIELD, &field.0.to_be_bytes()),
-        };
+        let (prefix, len) = Term::prefix(field);
+        let mut term = Term::from_bytes(&prefix[..len]);
         term.0.extend_from_slice(value);
         term
+    }
+
+    /// What a field's terms begin with: so many of these bytes.
+    #[inline]
+    pub fn prefix(field: FieldId) -> ([u8; 3], usize) {
+        let [high, low] = field.0.to_be_bytes();
+        if field.0 < u16::from(WIDE_FIELD - FIRST_FIELD) {
+            ([FIRST_FIELD + low, 0, 0], 1)
+        } else {
+            ([WIDE_FIELD, high, low], 3)
+        }
     }
 
     /// A document's id.
@@ -38,6 +47,7 @@ impl Term {
     }
 
     /// The term that all documents have. It is cut into pieces: a document's posting is in the group of its id.
+    #[inline]
     pub fn every_document() -> Term {
         Term::tagged(EVERY_DOCUMENT, &[])
     }
@@ -63,10 +73,12 @@ impl Term {
     }
 
     /// The key as it is stored and hashed.
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
 
+    #[inline]
     fn tagged(tag: u8, rest: &[u8]) -> Term {
         let mut bytes = SmallVec::new();
         bytes.push(tag);

@@ -1,12 +1,10 @@
 //! What one version of a document contributes to the index.
 
 use crate::document::{self, Buffers};
+use crate::terms::{Prefix, Terms};
 use crate::value::coerce;
 use crate::words::words_in;
-use epochal_model::{ColumnId, Error, ErrorKind, Field, FieldId, FieldKind, Schema, Term, length};
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
-use std::hash::BuildHasher;
+use epochal_model::{ColumnId, Error, ErrorKind, Field, FieldId, FieldKind, Schema, length};
 use std::ops::Range;
 
 /// Lucene's limit on a term.
@@ -52,11 +50,10 @@ impl Analysis {
         outcome
     }
 
-    /// The distinct terms, as [`Term::as_bytes`], each with its frequency, which is 1 for a keyword. They come in the
+    /// The distinct terms, as [`Term::as_bytes`](epochal_model::Term::as_bytes), each with its frequency, which is 1 for a keyword. They come in the
     /// order in which they were found.
     pub fn terms(&self) -> impl Iterator<Item = (&[u8], u32)> {
-        let terms = &self.findings.terms;
-        terms.found.iter().map(|(span, frequency)| (&terms.bytes[span.clone()], *frequency))
+        self.findings.terms.iter()
     }
 
     /// The distinct covered values, ascending by column and then by value.
@@ -96,6 +93,7 @@ impl Findings {
         self.keywords.clear();
     }
 
+    #[inline]
     fn add(&mut self, id: FieldId, field: &Field, text: &str) -> Result<(), Error> {
         match field.kind {
             FieldKind::Text if field.indexed => self.add_text(id, text),
@@ -110,14 +108,15 @@ impl Findings {
     }
 
     fn add_text(&mut self, id: FieldId, text: &str) {
-        let prefix = Term::new(id, b"");
+        let prefix = Prefix::of(id);
         let length = self.lengths[usize::from(id.0)].get_or_insert(0);
         words_in(text, &mut self.lower_cased, |word| {
-            *self.terms.frequency(prefix.as_bytes(), word) += 1;
+            *self.terms.frequency(prefix, word) += 1;
             *length += 1;
         });
     }
 
+    #[inline]
     fn add_keyword(&mut self, id: FieldId, field: &Field, keyword: &str) -> Result<(), Error> {
         // Java counts UTF-16 code units, of which there are never more than bytes.
         let exceeds = |limit: u32| keyword.len() > limit as usize && keyword.encode_utf16().count() > limit as usize;
@@ -132,7 +131,7 @@ impl Findings {
             )));
         }
         if field.indexed {
-            let frequency = self.terms.frequency(Term::new(id, b"").as_bytes(), keyword);
+            let frequency = self.terms.frequency(Prefix::of(id), keyword);
             *self.lengths[usize::from(id.0)].get_or_insert(0) += u32::from(*frequency == 0);
             *frequency = 1;
         }
@@ -168,47 +167,5 @@ impl Cell {
             Cell::Number(number) => Covered::Number(*number),
             Cell::Keyword(span) => Covered::Keyword(&keywords[span.clone()]),
         }
-    }
-}
-
-/// Distinct terms, in the order in which they were found. The hash table only finds repeats, so its random seed, which
-/// keeps a client from choosing collisions, has no effect on the outcome.
-#[derive(Default)]
-struct Terms {
-    bytes: Vec<u8>,
-    /// Each term's place in `bytes`, and its frequency.
-    found: Vec<(Range<usize>, u32)>,
-    /// Each term's hash, and its place in `found`.
-    table: HashTable<(u64, usize)>,
-    hasher: RandomState,
-}
-
-impl Terms {
-    fn clear(&mut self) {
-        self.bytes.clear();
-        self.found.clear();
-        self.table.clear();
-    }
-
-    /// The frequency of a term, which is added with 0 if it is new.
-    #[inline]
-    fn frequency(&mut self, prefix: &[u8], value: &str) -> &mut u32 {
-        // Hashing the term once it is put together would have to wait for those writes.
-        let hash = self.hasher.hash_one((prefix.last(), value));
-        let start = self.bytes.len();
-        self.bytes.extend(prefix.iter().copied());
-        self.bytes.extend_from_slice(value.as_bytes());
-
-        let is_repeat = |&(other, place): &(u64, usize)| {
-            other == hash && self.bytes[self.found[place].0.clone()] == self.bytes[start..]
-        };
-        if let Some(&(_, place)) = self.table.find(hash, is_repeat) {
-            self.bytes.truncate(start);
-            return &mut self.found[place].1;
-        }
-        let place = self.found.len();
-        self.table.insert_unique(hash, (hash, place), |&(hash, _)| hash);
-        self.found.push((start..self.bytes.len(), 0));
-        &mut self.found[place].1
     }
 }

@@ -29,6 +29,7 @@ mod json;
 mod mapping;
 mod merge;
 mod projection;
+mod terms;
 mod value;
 mod words;
 

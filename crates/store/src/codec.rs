@@ -8,6 +8,7 @@ pub fn damaged(what: impl Into<String>) -> io::Error {
 }
 
 /// Appends seven bits to a byte, lowest first. The top bit says that more follow.
+#[inline]
 pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         out.push(value as u8 | 0x80);
@@ -17,11 +18,13 @@ pub fn put_varint(out: &mut Vec<u8>, mut value: u64) {
 }
 
 /// Appends a varint with the sign in its lowest bit.
+#[inline]
 pub fn put_signed(out: &mut Vec<u8>, value: i64) {
     put_varint(out, ((value << 1) ^ (value >> 63)) as u64);
 }
 
 /// Appends the lowest `width` bytes of a value.
+#[inline]
 pub fn put_fixed(out: &mut Vec<u8>, value: u64, width: usize) {
     let end = out.len() + width;
     out.extend_from_slice(&value.to_le_bytes());
@@ -64,6 +67,7 @@ pub enum Shape {
 
 impl Shape {
     /// The shortest shape for `len` postings, the first of which has this place and frequency.
+    #[inline]
     pub fn new(len: u32, first: (u32, u32), net: i64) -> Shape {
         match (len, first, net) {
             (1, (posting, 1), 0 | 1) => Shape::One { posting, net },
@@ -71,11 +75,13 @@ impl Shape {
         }
     }
 
+    #[inline]
     pub fn net(self) -> i64 {
         let (Shape::One { net, .. } | Shape::List { net, .. }) = self;
         net
     }
 
+    #[inline]
     pub fn put(self, out: &mut Vec<u8>) {
         match self {
             Shape::One { posting, net } => put_varint(out, u64::from(posting) << 2 | net as u64),
@@ -103,7 +109,7 @@ impl<'a> Reader<'a> {
         self.0.split_off(..len)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn varint(&mut self) -> Option<u64> {
         let (mut value, mut shift) = (0, 0);
         while shift < 64 {

@@ -1,6 +1,8 @@
 //! A map from byte strings to dense ids, with no allocation for each string.
 
-use crate::codec::prefetch;
+use crate::codec::{prefetch, u64_at};
+use epochal_model::Head;
+use std::hint::select_unpredictable;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A term, hashed once for all the parts that it is looked up in.
@@ -29,31 +31,45 @@ pub struct Interner<T> {
     overflow: Vec<u8>,
 }
 
-const INLINE: usize = 16;
-
+/// With the value of a memtable's term, it is half a cache line.
+#[repr(align(32))]
 struct Entry<T> {
-    /// The string's first bytes, padded with zeros. Usually that is all of it.
-    head: [u8; INLINE],
-    len: u32,
-    overflow_at: u32,
+    text: Text,
     value: T,
 }
 
+/// The start of [`Head::to_bytes`]. If that is not the whole string, its first eight bytes are instead the string's
+/// place and length in the overflow.
+type Text = [u8; Head::BYTES + 1];
+
+#[inline]
+fn text_of(head: Head) -> Text {
+    *head.to_bytes().first_chunk().expect("a head has more bytes")
+}
+
 impl<T: Default> Interner<T> {
+    /// One that can hold as much as this, and a little more, before it has to grow.
+    pub fn successor(&self) -> Interner<T> {
+        let (slots, entries) = (vec![0; slots_for(self.len())], Vec::with_capacity(self.len() * 5 / 4));
+        Interner { slots, entries, overflow: Vec::new() }
+    }
+
     pub fn len(&self) -> usize {
         self.entries.len()
     }
 
-    /// The memory in use.
+    /// The memory in use, with an average share of the slots for each entry.
     pub fn bytes(&self) -> usize {
-        size_of_val(&self.slots[..]) + size_of_val(&self.entries[..]) + self.overflow.len()
+        self.len() * (size_of::<Entry<T>>() + 3 * size_of::<u64>()) + self.overflow.len()
     }
 
     #[inline]
     pub fn text(&self, id: u32) -> &[u8] {
-        let entry = &self.entries[id as usize];
-        let len = entry.len as usize;
-        entry.head.get(..len).unwrap_or_else(|| &self.overflow[entry.overflow_at as usize..][..len])
+        let text = &self.entries[id as usize].text;
+        text[..Head::BYTES].get(..usize::from(text[Head::BYTES])).unwrap_or_else(|| {
+            let place = u64_at(text, 0);
+            &self.overflow[(place >> 32) as usize..][..place as u32 as usize]
+        })
     }
 
     #[inline]
@@ -68,7 +84,7 @@ impl<T: Default> Interner<T> {
 
     #[inline]
     pub fn find(&self, key: Key<'_>) -> Option<u32> {
-        self.search(key.hash, |id| self.text(id) == key.bytes).ok()
+        self.search(key.hash, |id| self.is(id, key)).ok()
     }
 
     #[inline]
@@ -76,48 +92,53 @@ impl<T: Default> Interner<T> {
         if self.entries.len() * 2 >= self.slots.len() {
             self.grow();
         }
-        self.search(key.hash, |id| self.text(id) == key.bytes).unwrap_or_else(|free| {
-            let id = self.entries.len() as u32;
-            let mut head = [0; INLINE];
-            let inline = key.bytes.len().min(INLINE);
-            head[..inline].copy_from_slice(&key.bytes[..inline]);
-            let overflow_at = self.overflow.len() as u32;
-            if key.bytes.len() > INLINE {
+        self.search(key.hash, |id| self.is(id, key)).unwrap_or_else(|free| {
+            let (id, head) = (self.entries.len() as u32, Head::of(key.bytes));
+            let mut text = text_of(head);
+            if !head.is_whole() {
+                let place = (self.overflow.len() as u64) << 32 | key.bytes.len() as u64;
+                text[..8].copy_from_slice(&place.to_le_bytes());
                 self.overflow.extend_from_slice(key.bytes);
             }
-            self.entries.push(Entry { head, len: key.bytes.len() as u32, overflow_at, value: T::default() });
+            self.entries.push(Entry { text, value: T::default() });
             self.slots[free] = key.hash >> 32 << 32 | u64::from(id + 1);
             id
         })
     }
 
-    /// Brings what these lookups will need into the cache, with the misses of each step overlapping.
-    pub fn warm(&self, hashes: impl Iterator<Item = u64> + Clone) {
-        hashes.clone().for_each(|hash| prefetch(&self.slots, self.home(hash)));
-        for hash in hashes {
-            if let Ok(id) = self.search(hash, |_| true) {
-                self.prefetch_entry(id);
-            }
-        }
+    /// Starts the first of a lookup's two cache misses.
+    #[inline]
+    pub fn prefetch_slot(&self, hash: u64) {
+        prefetch(&self.slots, self.home(hash));
+    }
+
+    /// Starts the second. It looks only at the likeliest slots, because then it needs no branch.
+    #[inline]
+    pub fn prefetch_likely_entry(&self, hash: u64) {
+        let nearest = self.slots.get(self.home(hash)..).and_then(<[u64]>::first_chunk::<3>).unwrap_or(&[0; 3]);
+        let likely = |found, &slot: &u64| select_unpredictable(slot >> 32 == hash >> 32, slot as u32, found);
+        self.prefetch_entry(nearest.iter().fold(1, likely).wrapping_sub(1));
     }
 
     #[inline]
     pub fn prefetch_entry(&self, id: u32) {
-        // An entry may straddle two cache lines.
         prefetch(&self.entries, id as usize);
-        prefetch(&self.entries, id as usize + 1);
     }
 
     /// Every id, in the order of the strings.
     pub fn sorted(&self) -> Vec<u32> {
-        // Sorting plain integers settles all but the strings that begin with the same twelve bytes.
-        let prefixed = |(id, entry): (u128, &Entry<T>)| u128::from_be_bytes(entry.head) >> 32 << 32 | id;
-        let mut order: Vec<u128> = (0..).zip(&self.entries).map(prefixed).collect();
+        let mut order: Vec<u128> = (0..self.len() as u32).map(|id| Head::of(self.text(id)).numbered(id)).collect();
         order.sort_unstable();
         for ties in order.chunk_by_mut(|a, b| a >> 32 == b >> 32).filter(|ties| ties.len() > 1) {
             ties.sort_unstable_by_key(|&id| self.text(id as u32));
         }
         order.iter().map(|&id| id as u32).collect()
+    }
+
+    #[inline]
+    fn is(&self, id: u32, key: Key<'_>) -> bool {
+        let head = Head::of(key.bytes);
+        if head.is_whole() { self.entries[id as usize].text == text_of(head) } else { self.text(id) == key.bytes }
     }
 
     #[inline]
@@ -141,11 +162,15 @@ impl<T: Default> Interner<T> {
     /// Slots are in the order of their hashes, so this reads and writes memory in sequence.
     #[cold]
     fn grow(&mut self) {
-        let larger = vec![0; (self.slots.len() * 2).max(16)];
+        let larger = vec![0; slots_for(self.len() + 1)];
         for slot in std::mem::replace(&mut self.slots, larger).into_iter().filter(|&slot| slot != 0) {
             if let Err(free) = self.search(slot, |_| false) {
                 self.slots[free] = slot;
             }
         }
     }
+}
+
+fn slots_for(entries: usize) -> usize {
+    (entries * 2).next_power_of_two().max(16)
 }

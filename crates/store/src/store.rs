@@ -207,7 +207,8 @@ impl Store {
             let first = changes.seqs.get(done).copied();
             let memtables = writer.active.memtables.entry(index).or_default();
             if memtables.last().is_none_or(|last| first.is_some_and(|first| first - last.base >= memtable::SPAN)) {
-                let memtable = Arc::new(Memtable::new(first.unwrap_or(*next_seq)));
+                let previous = self.0.state.read().tables.get(&index).and_then(|table| table.memtables.last().cloned());
+                let memtable = Arc::new(Memtable::new(first.unwrap_or(*next_seq), previous.as_deref()));
                 Arc::make_mut(self.0.state.write().tables.entry(index).or_default()).memtables.push(memtable.clone());
                 memtables.push(memtable);
             }

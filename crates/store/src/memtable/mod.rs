@@ -21,7 +21,7 @@ use std::ops::Range;
 use terms::{FREQUENCY_BITS, Selection, Terms};
 
 /// The seqs that one memtable can cover.
-pub const SPAN: u64 = 1 << (u32::BITS - FREQUENCY_BITS);
+pub const SPAN: u64 = (1 << (u32::BITS - FREQUENCY_BITS)) - 1;
 
 /// Few enough that a reader who meets the writer waits only some tens of microseconds.
 const TERMS_PER_LOCK: usize = 512;
@@ -53,8 +53,10 @@ pub struct Extent {
 }
 
 impl Memtable {
-    pub fn new(base: Seq) -> Memtable {
-        Memtable { base, contents: RwLock::default() }
+    /// The one before it, if any, tells how large it is likely to grow.
+    pub fn new(base: Seq, previous: Option<&Memtable>) -> Memtable {
+        let terms = previous.map(|previous| previous.read().terms.successor()).unwrap_or_default();
+        Memtable { base, contents: RwLock::new(Contents { terms, ..Contents::default() }) }
     }
 
     pub fn read(&self) -> RwLockReadGuard<'_, Contents> {

@@ -10,8 +10,11 @@ pub const FREQUENCY_BITS: u32 = 8;
 /// This frequency stands for itself or any higher one.
 const SATURATED: u32 = (1 << FREQUENCY_BITS) - 1;
 
+/// This net stands for one that is kept elsewhere.
+const WIDE: i32 = i32::MIN;
+
 /// How many terms' cache misses are overlapped.
-const STRIDE: usize = 32;
+const STRIDE: usize = 64;
 
 #[derive(Default)]
 pub struct Terms {
@@ -24,22 +27,35 @@ pub struct Terms {
     high_frequencies: BTreeMap<(u32, u32), u32>,
     /// Oldest first, and at most one for a term in an epoch.
     undos: Vec<Undo>,
+    /// The nets that are too wide for their undos, by the number of those.
+    wide_nets: BTreeMap<u32, i64>,
 }
 
-#[derive(Default)]
+/// Twenty bytes, as there may be millions.
+#[derive(Clone, Copy, Default)]
+#[repr(Rust, packed(4))]
 pub struct Term {
     pub net: i64,
-    pub len: u32,
-    pub max_frequency: u32,
+    /// The length of the list, above the bits of its highest frequency.
+    summary: u32,
     /// Where the list starts in the arena. A list of one posting is kept here instead.
     list: u32,
     /// The number of the newest undo, counting from 1.
     undo: u32,
 }
 
+impl Term {
+    #[inline]
+    fn len(&self) -> usize {
+        (self.summary >> FREQUENCY_BITS) as usize
+    }
+}
+
 /// A term's net before an epoch changed it.
+#[derive(Clone, Copy)]
 struct Undo {
-    net: i64,
+    /// Or [`WIDE`].
+    net: i32,
     older: u32,
 }
 
@@ -54,14 +70,23 @@ pub struct Selection<'a> {
 }
 
 impl Terms {
+    /// An empty dictionary with room for as much as this one has. Growing would copy it while readers wait.
+    pub fn successor(&self) -> Terms {
+        let (arena, undos) =
+            (Vec::with_capacity(self.arena.len() * 5 / 4), Vec::with_capacity(self.undos.len() * 5 / 4));
+        Terms { dictionary: self.dictionary.successor(), arena, undos, ..Terms::default() }
+    }
+
     pub fn insert(&mut self, terms: &[TermChange], from: &Selection<'_>) {
         for terms in terms.chunks(STRIDE) {
-            self.dictionary.warm(terms.iter().map(|term| term.hash));
+            terms.iter().for_each(|term| self.dictionary.prefetch_slot(term.hash));
+            terms.iter().for_each(|term| self.dictionary.prefetch_likely_entry(term.hash));
             let mut ids = [0; STRIDE];
             for (id, change) in ids.iter_mut().zip(terms) {
                 *id = self.dictionary.intern(from.changes.key(change));
                 let term = self.dictionary.value(*id);
-                prefetch(&self.arena, if term.len > 1 { (term.list + term.len) as usize } else { 0 });
+                let appends = (term.len() > 1) & !from.changes.postings(change).is_empty();
+                prefetch(&self.arena, usize::from(appends) * (term.list as usize + term.len()));
             }
             for (id, change) in ids.into_iter().zip(terms) {
                 for &(row, frequency) in from.changes.postings(change) {
@@ -80,9 +105,9 @@ impl Terms {
     #[inline]
     pub fn list(&self, id: u32) -> &[u32] {
         let term = self.dictionary.value(id);
-        match term.len {
+        match term.len() {
             1 => std::slice::from_ref(&term.list),
-            len => &self.arena[term.list as usize..][..len as usize],
+            len => &self.arena[term.list as usize..][..len],
         }
     }
 
@@ -94,6 +119,14 @@ impl Terms {
         }
     }
 
+    /// The highest frequency among a term's postings.
+    pub fn max_frequency(&self, id: u32) -> u32 {
+        match self.dictionary.value(id).summary & SATURATED {
+            SATURATED => self.high_frequencies.range((id, 0)..=(id, u32::MAX)).map(|(_, &it)| it).fold(0, u32::max),
+            highest => highest,
+        }
+    }
+
     pub fn undos(&self) -> u32 {
         self.undos.len() as u32
     }
@@ -102,7 +135,8 @@ impl Terms {
     pub fn net(&self, id: u32, undos: u32) -> i64 {
         let Term { mut net, mut undo, .. } = *self.dictionary.value(id);
         while undo > undos {
-            Undo { net, older: undo } = self.undos[undo as usize - 1];
+            let Undo { net: narrow, older } = self.undos[undo as usize - 1];
+            (net, undo) = (if narrow == WIDE { self.wide_nets[&undo] } else { narrow.into() }, older);
         }
         net
     }
@@ -119,9 +153,8 @@ impl Terms {
         }
         let posting = offset << FREQUENCY_BITS | frequency.min(SATURATED);
         let term = self.dictionary.value_mut(id);
-        let (len, old) = (term.len as usize, term.list);
-        term.len += 1;
-        term.max_frequency = term.max_frequency.max(frequency);
+        let (len, old) = (term.len(), term.list);
+        term.summary = (len as u32 + 1) << FREQUENCY_BITS | (term.summary & SATURATED).max(posting & SATURATED);
         if len == 0 {
             term.list = posting;
             return;
@@ -147,8 +180,12 @@ impl Terms {
     fn count(&mut self, id: u32, delta: i64, earlier_undos: u32) {
         let term = self.dictionary.value_mut(id);
         if term.undo <= earlier_undos {
-            self.undos.push(Undo { net: term.net, older: term.undo });
+            let net = i32::try_from(term.net).unwrap_or(WIDE);
+            self.undos.push(Undo { net, older: term.undo });
             term.undo = self.undos.len() as u32;
+            if net == WIDE {
+                self.wide_nets.insert(term.undo, term.net);
+            }
         }
         term.net = term.net.wrapping_add(delta);
     }

@@ -36,7 +36,7 @@ impl<'a> Postings<'a> {
         let list = terms.list(term);
         // Snapshots are mostly fresh, so few postings are too new for them.
         let len = list.len() - gallop(0, list.len(), |back| offset(list[list.len() - 1 - back]) >= extent.span);
-        let of = Of::Memtable { memtable, term, max_frequency: terms.dictionary.value(term).max_frequency };
+        let of = Of::Memtable { memtable, term, max_frequency: terms.max_frequency(term) };
         (len > 0).then_some(Postings { of, base: memtable.base, end: memtable.base + Seq::from(extent.span), len })
     }
 

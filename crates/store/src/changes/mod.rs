@@ -4,7 +4,7 @@
 //! keeps a term pays for it once, and a memtable looks it up once. Numbers are varints unless noted.
 //!
 //! ```text
-//! changes  = version:u8 seqs(rows) seqs(kills) count term* count column* blobs      or nothing at all
+//! changes  = version:u8 seqs(rows) seqs(kills) count:u32 term* count column* blobs  or nothing at all
 //! seqs     = count (distance from the previous)*
 //! term     = front-coded-bytes shape posting*                  see `codec`; a posting names a row by its place
 //! posting  = (distance from the previous << 1 | has frequency) frequency?
@@ -15,15 +15,18 @@
 //! blobs    = count length* bytes
 //! ```
 
+mod mentions;
+
 use crate::RowId;
-use crate::codec::{Reader, Shape, damaged, put_signed, put_term, put_varint};
+use crate::codec::{Reader, Shape, damaged, put_signed, put_varint};
 use crate::column::{Column, ColumnKey};
-use crate::interner::{Interner, Key};
+use crate::interner::Key;
 use bytes::Bytes;
-use epochal_model::{ColumnId, LogTime, Seq};
+use epochal_model::{ColumnId, Head, LogTime, Seq};
+use mentions::Mentions;
 use std::{io, ops::Range};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const ONE_FOR_EACH_ROW: u64 = 1 << 2;
 const CONSTANT: u64 = 1 << 3;
 
@@ -32,25 +35,10 @@ const CONSTANT: u64 = 1 << 3;
 pub struct ChangeWriter {
     seqs: Vec<Seq>,
     kills: Vec<Seq>,
-    terms: Interner<Tally>,
-    postings: Vec<Link>,
+    terms: Mentions,
     columns: Vec<Column>,
     blob_lengths: Vec<usize>,
     blobs: Vec<u8>,
-}
-
-#[derive(Default)]
-struct Tally {
-    net: i64,
-    postings: u32,
-    newest: u32,
-}
-
-/// A posting, in a chain that leads back through those of its term.
-struct Link {
-    row: RowId,
-    frequency: u32,
-    older: u32,
 }
 
 impl ChangeWriter {
@@ -61,17 +49,13 @@ impl ChangeWriter {
     }
 
     /// Gives the row a term that it does not have yet, at least once, and adds 1 to the term's count.
+    #[inline]
     pub fn term(&mut self, term: &[u8], frequency: u32) {
-        let row = self.current();
-        let id = self.terms.intern(Key::new(term));
-        let tally = self.terms.value_mut(id);
-        let older = std::mem::replace(&mut tally.newest, self.postings.len() as u32);
-        self.postings.push(Link { row, frequency, older });
-        tally.postings += 1;
-        tally.net = tally.net.wrapping_add(1);
+        self.terms.push(term, self.current(), frequency.max(1), 1);
     }
 
     /// Gives the row a number. Several in one column ascend.
+    #[inline]
     pub fn number(&mut self, column: ColumnId, value: i64) {
         let row = self.current();
         Column::entry(&mut self.columns, ColumnKey::Numbers(column)).push(row, value);
@@ -105,10 +89,9 @@ impl ChangeWriter {
     }
 
     /// Changes a term's count.
+    #[inline]
     pub fn count(&mut self, term: &[u8], delta: i64) {
-        let id = self.terms.intern(Key::new(term));
-        let tally = self.terms.value_mut(id);
-        tally.net = tally.net.wrapping_add(delta);
+        self.terms.push(term, 0, 0, delta);
     }
 
     /// Whether nothing has been recorded.
@@ -121,13 +104,13 @@ impl ChangeWriter {
         if self.is_empty() {
             return Bytes::new();
         }
-        let estimate = 64 + 10 * self.terms.len() + 2 * self.postings.len() + 32 * self.seqs.len();
+        let estimate = 64 + 6 * self.terms.len() + 32 * self.seqs.len();
         let mut out = Vec::with_capacity(estimate + self.blobs.len());
         out.push(VERSION);
         self.kills.sort_unstable();
         put_seqs(&mut out, &self.seqs);
         put_seqs(&mut out, &self.kills);
-        self.put_terms(&mut out);
+        self.terms.put(&mut out);
         put_varint(&mut out, self.columns.len() as u64);
         for column in &self.columns {
             put_column(&mut out, column, self.seqs.len() as u32);
@@ -138,37 +121,9 @@ impl ChangeWriter {
         out.into()
     }
 
+    #[inline]
     fn current(&self) -> RowId {
         self.seqs.len().checked_sub(1).expect("a row has been started") as RowId
-    }
-
-    fn put_terms(&self, out: &mut Vec<u8>) {
-        put_varint(out, self.terms.len() as u64);
-        let mut previous: &[u8] = &[];
-        let mut chain = Vec::new();
-        for id in self.terms.sorted() {
-            let (term, tally) = (self.terms.text(id), self.terms.value(id));
-            put_term(out, std::mem::replace(&mut previous, term), term);
-            chain.clear();
-            let mut next = tally.newest;
-            for _ in 0..tally.postings {
-                let link = &self.postings[next as usize];
-                chain.push((link.row, link.frequency));
-                next = link.older;
-            }
-            let shape = Shape::new(tally.postings, chain.last().copied().unwrap_or_default(), tally.net);
-            shape.put(out);
-            if let Shape::List { .. } = shape {
-                let mut last = 0;
-                for &(row, frequency) in chain.iter().rev() {
-                    put_varint(out, u64::from(row - last) << 1 | u64::from(frequency > 1));
-                    if frequency > 1 {
-                        put_varint(out, frequency.into());
-                    }
-                    last = row;
-                }
-            }
-        }
     }
 }
 
@@ -223,8 +178,8 @@ pub struct Changes<'a> {
 pub struct TermChange {
     pub hash: u64,
     pub net: i64,
-    text: Range<usize>,
-    postings: Range<usize>,
+    text: Range<u32>,
+    postings: Range<u32>,
 }
 
 pub struct ColumnChange<'a> {
@@ -250,13 +205,15 @@ impl<'a> Changes<'a> {
         }
     }
 
+    #[inline]
     pub fn key(&self, term: &TermChange) -> Key<'_> {
-        Key { bytes: &self.text[term.text.clone()], hash: term.hash }
+        Key { bytes: &self.text[widen(&term.text)], hash: term.hash }
     }
 
     /// The rows that have the term, each with its frequency.
+    #[inline]
     pub fn postings(&self, term: &TermChange) -> &[(RowId, u32)] {
-        &self.postings[term.postings.clone()]
+        &self.postings[widen(&term.postings)]
     }
 
     fn read(&mut self, reader: &mut Reader<'a>, whole: &Bytes) -> Option<()> {
@@ -276,18 +233,25 @@ impl<'a> Changes<'a> {
     }
 
     fn read_terms(&mut self, reader: &mut Reader<'a>, rows: u32) -> Option<()> {
-        let count = reader.count()?;
+        let count = u32::from_le_bytes(reader.bytes(4)?.try_into().ok()?) as usize;
+        (count <= reader.0.len()).then_some(())?;
         self.terms.reserve(count);
-        self.postings.reserve(count);
+        self.postings.reserve(2 * count);
         self.text.reserve(count * 12);
-        let mut previous = 0..0;
+        let (mut previous, mut head) = (0..0, Head::default());
         for _ in 0..count {
             let (shared, rest) = reader.term()?;
             let ascends = rest.first() > self.text[previous.clone()].get(shared..)?.first();
             (ascends || self.terms.is_empty()).then_some(())?;
-            self.text.extend_from_within(previous.start..previous.start + shared);
-            self.text.extend_from_slice(rest);
-            let text = previous.end..self.text.len();
+            let text = previous.end..previous.end + shared + rest.len();
+            head = head.cut(shared).join(Head::of(rest));
+            if head.is_whole() {
+                self.text.extend_from_slice(&head.to_bytes());
+                self.text.truncate(text.end);
+            } else {
+                self.text.extend_from_within(previous.start..previous.start + shared);
+                self.text.extend_from_slice(rest);
+            }
             previous = text.clone();
 
             let first = self.postings.len();
@@ -297,12 +261,15 @@ impl<'a> Changes<'a> {
                 Shape::List { len, .. } => self.read_postings(reader, len)?,
             }
             self.postings.last().is_none_or(|&(row, _)| row < rows).then_some(())?;
-            let hash = Key::new(&self.text[text.clone()]).hash;
-            self.terms.push(TermChange { hash, net: shape.net(), text, postings: first..self.postings.len() });
+            let (text, postings) = (narrow(text)?, narrow(first..self.postings.len())?);
+            self.terms.push(TermChange { hash: 0, net: shape.net(), text, postings });
         }
+        // Hashing each term as soon as it is put together would have to wait for those writes.
+        self.terms.iter_mut().for_each(|term| term.hash = Key::new(&self.text[widen(&term.text)]).hash);
         Some(())
     }
 
+    #[inline]
     fn read_postings(&mut self, reader: &mut Reader<'a>, len: u32) -> Option<()> {
         let mut row: RowId = 0;
         for place in 0..len {
@@ -314,6 +281,16 @@ impl<'a> Changes<'a> {
         }
         Some(())
     }
+}
+
+#[inline]
+fn narrow(range: Range<usize>) -> Option<Range<u32>> {
+    Some(range.start as u32..u32::try_from(range.end).ok()?)
+}
+
+#[inline]
+fn widen(range: &Range<u32>) -> Range<usize> {
+    range.start as usize..range.end as usize
 }
 
 fn read_seqs(reader: &mut Reader<'_>) -> Option<Vec<Seq>> {

@@ -1,0 +1,87 @@
+//! Short strings as integers.
+
+/// A string's first bytes and its length, in an integer that sorts as the strings do.
+///
+/// Nearly every term fits whole. Copying or comparing one as a slice branches on its length, which the processor
+/// guesses wrongly so often that this costs more than all else that is done with it. A head needs no branch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Head(u128);
+
+impl Head {
+    /// The longest string that is whole in its head.
+    pub const BYTES: usize = 11;
+
+    /// The head of a string.
+    #[inline]
+    pub fn of(string: &[u8]) -> Head {
+        let kept = &string[..string.len().min(Head::BYTES)];
+        let bytes = match kept.len().checked_sub(4) {
+            // Three loads, which may overlap, cover any length from here on.
+            Some(last) => {
+                let load = |at: usize| u32::from_be_bytes(kept[at..at + 4].try_into().expect("four bytes"));
+                let place = |at: usize| u128::from(load(at)) << 96 >> (8 * at);
+                place(0) | place(last.min(4)) | place(last)
+            }
+            None => kept.iter().rev().fold(0, |bytes, &byte| bytes >> 8 | u128::from(byte) << 120),
+        };
+        Head(bytes | (string.len().min(Head::BYTES + 1) as u128) << 32)
+    }
+
+    /// The head of this one's string followed by another's.
+    #[inline]
+    pub fn join(self, rest: Head) -> Head {
+        let bytes = (self.0 | rest.0 >> 40 << 40 >> (8 * self.len())) >> 40 << 40;
+        Head(bytes | ((self.len() + rest.len()).min(Head::BYTES + 1) as u128) << 32)
+    }
+
+    /// The head of the string's first `len` bytes, of which it has at least so many.
+    #[inline]
+    pub fn cut(self, len: usize) -> Head {
+        let kept = !(u128::MAX >> (8 * len.min(Head::BYTES)));
+        Head(self.0 & kept | (len.min(Head::BYTES + 1) as u128) << 32)
+    }
+
+    /// The string's length, or one more than [`Head::BYTES`] if it is longer.
+    #[inline]
+    #[allow(clippy::len_without_is_empty, reason = "nobody asks")]
+    pub fn len(self) -> usize {
+        usize::from((self.0 >> 32) as u8)
+    }
+
+    /// Whether this is all of the string. Otherwise different strings may have this head.
+    #[inline]
+    pub fn is_whole(self) -> bool {
+        self.len() <= Head::BYTES
+    }
+
+    /// The bytes, padded with zeros, then the length, and four zeros.
+    #[inline]
+    pub fn to_bytes(self) -> [u8; 16] {
+        self.0.to_be_bytes()
+    }
+
+    /// An integer that sorts by the head, and then by the number.
+    #[inline]
+    pub fn numbered(self, number: u32) -> u128 {
+        self.0 | u128::from(number)
+    }
+
+    /// Undoes [`Head::numbered`].
+    #[inline]
+    pub fn split(numbered: u128) -> (Head, u32) {
+        (Head(numbered >> 32 << 32), numbered as u32)
+    }
+}
+
+#[test]
+fn heads_sort_and_join_as_their_strings_do() {
+    let patterns = [[0; 14], [255; 14], std::array::from_fn(|at| at as u8)];
+    let strings = || patterns.iter().flat_map(|pattern| (0..=14).map(|len| &pattern[..len]));
+    for (a, b) in strings().flat_map(|a| strings().map(move |b| (a, b))) {
+        let (head, other) = (Head::of(a), Head::of(b));
+        assert!(head.cmp(&other) == a.cmp(b) || (head == other && !head.is_whole()));
+        assert_eq!(head.join(other), Head::of(&[a, b].concat()));
+        assert_eq!(head.join(other).cut(a.len()), head);
+        assert!(!head.is_whole() || head.to_bytes()[..head.len()] == *a);
+    }
+}

@@ -1,0 +1,87 @@
+//! The distinct terms of one source.
+
+use epochal_model::{FieldId, Head, Term};
+use foldhash::fast::RandomState;
+use hashbrown::{HashTable, hash_table::Entry};
+use std::hash::BuildHasher;
+
+/// What the terms of one field begin with.
+#[derive(Clone, Copy)]
+pub struct Prefix(Head);
+
+impl Prefix {
+    #[inline]
+    pub fn of(field: FieldId) -> Prefix {
+        let (bytes, len) = Term::prefix(field);
+        Prefix(Head::of(&bytes[..len]))
+    }
+}
+
+/// Distinct terms, in the order in which they were found. The hash table only finds repeats, so its random seed, which
+/// keeps a client from choosing collisions, has no effect on the outcome.
+#[derive(Default)]
+pub struct Terms {
+    bytes: Vec<u8>,
+    found: Vec<Found>,
+    /// Places in `found`.
+    table: HashTable<u32>,
+    hasher: RandomState,
+}
+
+struct Found {
+    hash: u64,
+    start: usize,
+    len: u32,
+    frequency: u32,
+}
+
+impl Found {
+    #[inline]
+    fn term<'a>(&self, bytes: &'a [u8]) -> &'a [u8] {
+        &bytes[self.start..][..self.len as usize]
+    }
+}
+
+impl Terms {
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.found.clear();
+        self.table.clear();
+    }
+
+    /// Each term with its frequency.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], u32)> {
+        self.found.iter().map(|found| (found.term(&self.bytes), found.frequency))
+    }
+
+    /// The frequency of a term, which is added with 0 if it is new.
+    #[inline(always)]
+    pub fn frequency(&mut self, Prefix(prefix): Prefix, value: &str) -> &mut u32 {
+        let Terms { bytes, found, table, hasher } = self;
+        let (head, start) = (prefix.join(Head::of(value.as_bytes())), bytes.len());
+        bytes.extend_from_slice(&head.to_bytes());
+        let hash = if head.is_whole() {
+            bytes.truncate(start + head.len());
+            hasher.hash_one(head)
+        } else {
+            bytes.truncate(start + prefix.len());
+            bytes.extend_from_slice(value.as_bytes());
+            hasher.hash_one((prefix, value))
+        };
+
+        let is_repeat = |&place: &u32| found[place as usize].term(bytes) == &bytes[start..];
+        let place = match table.entry(hash, is_repeat, |&place| found[place as usize].hash) {
+            Entry::Occupied(repeat) => {
+                bytes.truncate(start);
+                *repeat.get() as usize
+            }
+            Entry::Vacant(vacant) => {
+                vacant.insert(found.len() as u32);
+                found.push(Found { hash, start, len: (bytes.len() - start) as u32, frequency: 0 });
+                found.len() - 1
+            }
+        };
+        &mut found[place].frequency
+    }
+}
