@@ -19,25 +19,27 @@ pub struct Write {
 }
 
 /// What a [`Write`] does. Sources are JSON that nobody has checked yet: a bad one becomes its item's error.
+///
+/// It can be decoded with `B = &[u8]`, which copies nothing.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Action {
+pub enum Action<B = Bytes> {
     /// Stores the source, replacing any document.
-    Index(Bytes),
+    Index(B),
     /// Stores the source, unless there is a document.
-    Create(Bytes),
+    Create(B),
     /// Changes part of the document.
-    Update(Update),
+    Update(Update<B>),
     /// Removes the document.
     Delete,
 }
 
 /// A partial update.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Update {
+pub struct Update<B = Bytes> {
     /// An object to merge into the document.
-    pub patch: Bytes,
+    pub patch: B,
     /// The source to store if there is no document.
-    pub upsert: Option<Bytes>,
+    pub upsert: Option<B>,
     /// Whether an update that changes nothing leaves the version alone.
     pub detect_noop: bool,
 }

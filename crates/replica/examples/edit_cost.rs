@@ -6,7 +6,10 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use epochal_model::{Action, Epoch, EpochHead, Index, IndexId, LogTime, Seq, Slot, Update};
 use epochal_platform::Host;
-use epochal_replica::{Editor, Scratch, messages::Item};
+use epochal_replica::{
+    Editor,
+    messages::{Item, ItemRef},
+};
 use epochal_source::parse_mapping;
 use epochal_store::{Options, Store};
 use rayon::prelude::*;
@@ -59,7 +62,7 @@ struct Zone {
     index: Index,
     head: EpochHead,
     next_seq: Seq,
-    partitions: Vec<(Store, Scratch)>,
+    partitions: Vec<(Store, Editor)>,
     groups: Vec<Store>,
 }
 
@@ -74,7 +77,7 @@ impl Zone {
         };
         let (mut partitions, mut groups) = (Vec::new(), Vec::new());
         for node in 0..NODES {
-            partitions.push((open(format!("partition-{node}"), false).await?, Scratch::default()));
+            partitions.push((open(format!("partition-{node}"), false).await?, Editor::default()));
             groups.push(open(format!("group-{node}"), true).await?);
         }
         let schema = parse_mapping(&serde_json::from_str(wire::MAPPINGS)?)?;
@@ -114,15 +117,15 @@ impl Zone {
             *first_seq = self.next_seq;
             self.next_seq += items.len() as Seq;
         }
-        let feeds = self.partitions.par_iter_mut().zip(slices).map(|((store, scratch), (first_seq, items))| {
+        let feeds = self.partitions.par_iter_mut().zip(slices).map(|((store, editor), (first_seq, items))| {
+            let slice = postcard::to_stdvec(&items)?;
             timed(&meter.partitions, || {
-                let mut editor = Editor::new(index, head, store.snapshot(index.id, store.applied().0)?, first_seq);
-                for item in items {
-                    editor.write(item, scratch)?;
-                }
-                let (documents, feeds) = editor.finish();
-                store.apply(head, &[(index.id, documents)])?;
-                Ok(feeds)
+                let (items, before) =
+                    (postcard::from_bytes::<Vec<ItemRef>>(&slice)?, store.snapshot(index.id, store.applied().0)?);
+                let edited = editor.edit(index, head, &before, first_seq, &items.iter().collect::<Vec<_>>());
+                edited.outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?;
+                store.apply(head, &[(index.id, edited.documents)])?;
+                Ok(edited.feeds)
             })
         });
         let feeds: Vec<Vec<Bytes>> = feeds.collect::<Result<_>>()?;

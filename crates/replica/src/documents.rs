@@ -3,7 +3,7 @@
 //! All of this runs on every replica of a partition. It must give the same result on each, and must not fail on any
 //! input, since a write that stops one replica would stop them all. Whatever is wrong becomes that item's error.
 
-use crate::messages::{Item, Wanted};
+use crate::messages::{ItemRef, Wanted};
 use bytes::Bytes;
 use epochal_model::{
     Action, Change, ColumnId, Document, EpochHead, Error, ErrorKind, Index, LogTime, Seq, SourceFilter, Written,
@@ -13,7 +13,7 @@ use epochal_search::Indexer;
 use epochal_source::{Analysis, Projection, merge};
 use epochal_store::{ChangeWriter, Row, Snapshot};
 use hashbrown::HashMap;
-use std::time::Duration;
+use std::{borrow::Cow, time::Duration};
 
 // A document is a row whose one term is its id. Its blob is the id, and then the source.
 const VERSION: ColumnId = ColumnId(0);
@@ -26,85 +26,123 @@ const DELETED_UNTIL: ColumnId = ColumnId(3);
 const TOMBSTONE_LIFE: Duration = Duration::from_secs(11 * 60);
 const MOST_SOURCE_BYTES: usize = 16 << 20;
 
-/// Applies one epoch's writes to one index.
-pub struct Editor<'a> {
+/// How many documents are looked up together, so that their cache misses overlap.
+const LOOKUPS: usize = 16;
+/// A blob buffer that a larger document has stretched is given up.
+const MOST_RETAINED_BYTES: usize = 1 << 20;
+
+/// Applies writes. It keeps nothing from one call to the next but its buffers.
+#[derive(Default)]
+pub struct Editor {
+    old: Analysis,
+    new: Analysis,
+    blob: Vec<u8>,
+}
+
+/// What came of one epoch's writes to one index.
+pub struct Edited {
+    /// By item.
+    pub outcomes: Vec<Result<Written, Error>>,
+    /// The changes to the partition's own store.
+    pub documents: Bytes,
+    /// The changes for each group.
+    pub feeds: Vec<Bytes>,
+}
+
+/// One epoch's writes to one index, so far.
+struct Edit<'a> {
     index: &'a Index,
     head: &'a EpochHead,
-    before: Snapshot,
-    /// What this epoch has written so far.
-    written: HashMap<String, Version>,
+    written: HashMap<&'a str, Version<'a>>,
     next_seq: Seq,
     documents: ChangeWriter,
     postings: Indexer,
 }
 
 /// The latest state of an id.
-#[derive(Clone)]
-struct Version {
+struct Version<'a> {
     seq: Seq,
     number: u64,
     /// `None` if it is deleted.
-    source: Option<Bytes>,
+    source: Option<Cow<'a, [u8]>>,
 }
 
-/// Buffers for the version that goes and the one that comes.
-#[derive(Default)]
-pub struct Scratch {
-    old: Analysis,
-    new: Analysis,
-    blob: Vec<u8>,
-}
-
-enum Effect {
-    Store(Bytes),
+enum Effect<'a> {
+    Store(Cow<'a, [u8]>),
     Delete,
     Leave(Written),
 }
 
-impl<'a> Editor<'a> {
-    pub fn new(index: &'a Index, head: &'a EpochHead, before: Snapshot, next_seq: Seq) -> Editor<'a> {
-        let (written, documents) = Default::default();
-        Editor { index, head, before, written, next_seq, documents, postings: Indexer::new(index) }
+impl Editor {
+    /// Applies one epoch's writes to an index that was as `before`. The new versions are numbered from `next_seq`.
+    pub fn edit(
+        &mut self,
+        index: &Index,
+        head: &EpochHead,
+        before: &Snapshot,
+        next_seq: Seq,
+        items: &[&ItemRef],
+    ) -> Edited {
+        let (written, documents) = (HashMap::with_capacity(items.len()), ChangeWriter::default());
+        let mut edit = Edit { index, head, written, next_seq, documents, postings: Indexer::new(index) };
+        let mut outcomes = Vec::with_capacity(items.len());
+        for items in items.chunks(LOOKUPS) {
+            let rows = before.find_all(items.iter().map(|item| item.id.as_bytes()));
+            outcomes.extend(items.iter().zip(rows).map(|(item, row)| edit.write(item, row, self)));
+        }
+        self.blob.clear();
+        self.blob.shrink_to(MOST_RETAINED_BYTES);
+        Edited { outcomes, documents: edit.documents.finish(), feeds: edit.postings.finish() }
     }
+}
 
-    pub fn write(&mut self, Item { id, action, if_seq, .. }: Item, scratch: &mut Scratch) -> Result<Written, Error> {
-        let old = self.written.get(&id).cloned().or_else(|| stored(&self.before, &id, self.head.time));
-        let live = old.as_ref().and_then(|old| Some((old, old.source.as_ref()?)));
-        let source = match decide(&id, action, if_seq, live)? {
+impl<'a> Edit<'a> {
+    /// `row` is the id's before this epoch.
+    fn write(&mut self, item: &ItemRef<'a>, row: Option<Row>, buffers: &mut Editor) -> Result<Written, Error> {
+        let (id, schema) = (item.id, &self.index.schema);
+        let old = match self.written.get(id) {
+            Some(old) => Some(Version { source: old.source.as_deref().map(Cow::Borrowed), ..*old }),
+            None => row.and_then(|row| stored(&row, id, self.head.time, &mut buffers.blob)),
+        };
+        let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
+        let source = match decide(item, live)? {
             Effect::Store(source) => Some(source),
             Effect::Delete => None,
             Effect::Leave(written) => return Ok(written),
         };
         if let Some(source) = &source {
             check_size(source)?;
-            scratch.new.read(&self.index.schema, source)?;
+            buffers.new.read(schema, source)?;
         }
-        if let Some((old, old_source)) = live {
-            scratch.old.read(&self.index.schema, old_source)?;
-            self.postings.remove(old.seq, &id, &scratch.old);
-        }
-        let change = match (live.is_some(), source.is_some()) {
-            (false, true) => Change::Created,
-            (true, true) => Change::Updated,
-            (true, false) => Change::Deleted,
-            (false, false) => Change::NotFound,
+        let seq = self.next_seq;
+        let change = match (live, &source) {
+            (None, Some(_)) => {
+                self.postings.add(seq, id, &buffers.new);
+                Change::Created
+            }
+            (Some((old, old_source)), Some(source)) => {
+                buffers.old.read_replaced(schema, old_source, (source, &buffers.new))?;
+                self.postings.replace(id, (old.seq, &buffers.old), (seq, &buffers.new));
+                Change::Updated
+            }
+            (Some((old, old_source)), None) => {
+                buffers.old.read(schema, old_source)?;
+                self.postings.remove(old.seq, id, &buffers.old);
+                Change::Deleted
+            }
+            (None, None) => Change::NotFound,
         };
 
-        let new = Version { seq: self.next_seq, number: old.as_ref().map_or(1, |old| old.number + 1), source };
-        self.next_seq += 1;
-        if let Some(old) = &old {
+        let number = old.as_ref().map_or(1, |old| old.number + 1);
+        if let Some(old) = old {
             self.documents.kill(old.seq);
         }
-        if new.source.is_some() {
-            self.postings.add(new.seq, &id, &scratch.new);
-        }
-        self.store(&id, &new, &mut scratch.blob);
-        let written = Written { change, version: new.number, seq: new.seq };
-        self.written.insert(id, new);
-        Ok(written)
+        self.store(id, Version { seq, number, source });
+        self.next_seq += 1;
+        Ok(Written { change, version: number, seq })
     }
 
-    fn store(&mut self, id: &str, version: &Version, blob: &mut Vec<u8>) {
+    fn store(&mut self, id: &'a str, version: Version<'a>) {
         self.documents.row(version.seq);
         self.documents.term(id.as_bytes(), 1);
         self.documents.number(VERSION, version.number as i64);
@@ -112,10 +150,8 @@ impl<'a> Editor<'a> {
         self.documents.number(ID_LENGTH, id.len() as i64);
         match &version.source {
             Some(source) => {
-                blob.clear();
-                blob.extend_from_slice(id.as_bytes());
-                blob.extend_from_slice(source);
-                self.documents.blob(blob);
+                self.documents.blob(id.as_bytes());
+                self.documents.blob(source);
             }
             None => {
                 let until = self.head.time + TOMBSTONE_LIFE;
@@ -123,18 +159,15 @@ impl<'a> Editor<'a> {
                 self.documents.expires(until);
             }
         }
-    }
-
-    /// The changes to the partition's own store, and those for each group.
-    pub fn finish(self) -> (Bytes, Vec<Bytes>) {
-        (self.documents.finish(), self.postings.finish())
+        self.written.insert(id, version);
     }
 }
 
-fn decide(id: &str, action: Action, if_seq: Option<Seq>, live: Option<(&Version, &Bytes)>) -> Result<Effect, Error> {
+fn decide<'a>(item: &ItemRef<'a>, live: Option<(&Version, &[u8])>) -> Result<Effect<'a>, Error> {
+    let id = item.id;
     let conflict =
         |reason: String| Err(ErrorKind::VersionConflict.because(format!("[{id}]: version conflict, {reason}")));
-    match (action, if_seq, live) {
+    match (item.action.clone(), item.if_seq, live) {
         (Action::Update(Update { upsert: None, .. }), _, None) => {
             Err(ErrorKind::DocumentMissing.because(format!("[{id}]: document missing")))
         }
@@ -146,12 +179,12 @@ fn decide(id: &str, action: Action, if_seq: Option<Seq>, live: Option<(&Version,
             conflict(format!("document already exists (current version [{}])", old.number))
         }
         (Action::Index(source) | Action::Create(source), ..)
-        | (Action::Update(Update { upsert: Some(source), .. }), _, None) => Ok(Effect::Store(source)),
+        | (Action::Update(Update { upsert: Some(source), .. }), _, None) => Ok(Effect::Store(source.into())),
         (Action::Update(update), _, Some((old, source))) => {
-            check_size(&update.patch)?;
-            Ok(match merge(source, &update.patch)? {
+            check_size(update.patch)?;
+            Ok(match merge(source, update.patch)? {
                 Some(merged) => Effect::Store(merged.into()),
-                None if !update.detect_noop => Effect::Store(source.clone()),
+                None if !update.detect_noop => Effect::Store(source.to_vec().into()),
                 None => Effect::Leave(Written { change: Change::Noop, version: old.number, seq: old.seq }),
             })
         }
@@ -167,19 +200,18 @@ fn check_size(source: &[u8]) -> Result<(), Error> {
     Err(ErrorKind::IllegalArgument.because(reason))
 }
 
-fn stored(snapshot: &Snapshot, id: &str, now: LogTime) -> Option<Version> {
-    let row = snapshot.find(id.as_bytes())?;
+fn stored<'a>(row: &Row, id: &str, now: LogTime, blob: &'a mut Vec<u8>) -> Option<Version<'a>> {
     let source = match row.number(DELETED_UNTIL) {
         // Replicas drop an expired tombstone at different times, so it must count for nothing while it is still here.
         Some(until) if LogTime(until as u64) <= now => return None,
         Some(_) => None,
         None => {
-            let mut blob = Vec::new();
-            row.blob(&mut blob);
-            Some(Bytes::from(blob).slice(id.len()..))
+            blob.clear();
+            row.blob(blob);
+            Some(Cow::Borrowed(&blob[id.len()..]))
         }
     };
-    Some(Version { seq: row.seq(), number: number(&row, VERSION), source })
+    Some(Version { seq: row.seq(), number: number(row, VERSION), source })
 }
 
 /// Each document, if it exists in the snapshot.

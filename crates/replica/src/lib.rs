@@ -28,20 +28,20 @@ mod replicas;
 mod routes;
 mod staging;
 
-pub use documents::{Editor, Scratch};
+pub use documents::{Edited, Editor};
 pub use life::Stopped;
 pub use replicas::Replicas;
 pub use routes::{Hedge, Routes};
 
 use bytes::Bytes;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use std::io;
 
 fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("records are plain data").into()
 }
 
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> io::Result<T> {
     let undecodable = |error| format!("cannot decode a {}: {error}", std::any::type_name::<T>());
     postcard::from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, undecodable(error)))
 }

@@ -34,36 +34,45 @@ pub enum Refusal {
 }
 
 /// One partition's part of a batch.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Slice {
+#[derive(Serialize, Deserialize)]
+pub struct Slice<I = Item> {
     /// In order. Requests with nothing for this partition are left out.
-    pub requests: Vec<SliceRequest>,
+    pub requests: Vec<SliceRequest<I>>,
 }
 
 /// One partition's part of a client's request.
 #[derive(Serialize, Deserialize)]
-pub struct SliceRequest {
+pub struct SliceRequest<I = Item> {
     /// The request's place in the batch.
     pub number: u32,
     /// Its idempotency key, under which the results are to be kept.
     pub key: Option<u128>,
     /// In order.
-    pub items: Vec<Item>,
+    pub items: Vec<I>,
 }
 
 /// One write, with its names resolved.
 #[derive(Serialize, Deserialize)]
-pub struct Item {
+pub struct Item<S = String, B = Bytes> {
     /// Its place in the request.
     pub position: u32,
     /// The index.
     pub index: IndexId,
     /// The document.
-    pub id: String,
+    pub id: S,
     /// What to do.
-    pub action: Action,
+    pub action: Action<B>,
     /// Go ahead only if this is the present version.
     pub if_seq: Option<Seq>,
+}
+
+/// An [`Item`] that is read where it lies in an encoded slice.
+pub type ItemRef<'a> = Item<&'a str, &'a [u8]>;
+
+impl Default for Slice {
+    fn default() -> Slice {
+        Slice { requests: Vec::new() }
+    }
 }
 
 impl Slice {

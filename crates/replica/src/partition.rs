@@ -1,7 +1,7 @@
 //! A replica of a document partition.
 
 use crate::context::Context;
-use crate::documents::{self, Editor, Scratch};
+use crate::documents::{self, Editor};
 use crate::keeper::Upstream;
 use crate::messages::*;
 use crate::replica::Replica;
@@ -30,14 +30,14 @@ pub(crate) struct Partition {
     incarnation: Incarnation,
     /// What came of the epochs above the horizon. A restart makes it again, by replaying the log.
     recent: Mutex<VecDeque<Output>>,
-    scratch: Mutex<Scratch>,
+    editor: Mutex<Editor>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Record {
+struct Record<B> {
     sealed: Sealed,
     /// One for each of the epoch's batches that touch this partition.
-    slices: Vec<Bytes>,
+    slices: Vec<B>,
 }
 
 struct Output {
@@ -49,7 +49,7 @@ struct Output {
 
 impl Partition {
     pub fn new(id: PartitionId, replica: Arc<Replica>, staging: Arc<Staging>, incarnation: Incarnation) -> Partition {
-        Partition { id, replica, staging, incarnation, recent: Mutex::default(), scratch: Mutex::default() }
+        Partition { id, replica, staging, incarnation, recent: Mutex::default(), editor: Mutex::default() }
     }
 
     fn batches<'a>(&self, sealed: &'a Sealed) -> impl Iterator<Item = &'a SealedBatch> + use<'a> {
@@ -58,49 +58,51 @@ impl Partition {
     }
 
     pub fn apply(&self, record: &[u8]) -> io::Result<()> {
-        let Record { sealed, slices } = decode(record)?;
+        let Record { sealed, slices } = decode::<Record<&[u8]>>(record)?;
         let head = &sealed.head;
         let first_seq = |index| {
             let allotment = sealed.allotments.iter().find(|at| (at.index, at.partition) == (index, self.id));
             allotment.map(|allotment| allotment.first)
         };
-        let editors = sealed.indexes.iter().filter_map(|index| {
-            let first = first_seq(index.id)?;
-            Some((index.id, Editor::new(index, head, self.replica.latest(index.id), first)))
-        });
-        let mut editors: BTreeMap<IndexId, Editor> = editors.collect();
-        let mut kept = KeptResults { next_seq: first_seq(RESULTS).unwrap_or(0), rows: ChangeWriter::default() };
-
-        let mut scratch = self.scratch.lock();
-        let mut results = Vec::new();
+        let (mut batches, mut items) = (Vec::new(), BTreeMap::<IndexId, Vec<&ItemRef>>::new());
         for (batch, slice) in self.batches(&sealed).zip(slices) {
-            let mut of_batch = Vec::new();
-            let Slice { requests } = decode(&slice)?;
-            for request in requests.into_iter().filter(|request| !batch.skipped.contains(&request.number)) {
+            let Slice::<ItemRef> { mut requests } = decode(slice)?;
+            requests.retain(|request| !batch.skipped.contains(&request.number));
+            batches.push((batch.id, requests));
+        }
+        for item in batches.iter().flat_map(|(_, requests)| requests).flat_map(|request| &request.items) {
+            items.entry(item.index).or_default().push(item);
+        }
+
+        let (mut changes, mut feeds, mut outcomes) = (Vec::new(), Vec::new(), BTreeMap::new());
+        for index in &sealed.indexes {
+            let Some((first_seq, items)) = first_seq(index.id).zip(items.get(&index.id)) else { continue };
+            let edited = self.editor.lock().edit(index, head, &self.replica.latest(index.id), first_seq, items);
+            changes.push((index.id, edited.documents));
+            feeds.push((index.id, edited.feeds));
+            outcomes.insert(index.id, edited.outcomes.into_iter());
+        }
+
+        let mut kept = KeptResults { next_seq: first_seq(RESULTS).unwrap_or(0), rows: ChangeWriter::default() };
+        let mut results = Vec::new();
+        for (batch, requests) in &batches {
+            let mut of_batch = Vec::with_capacity(requests.iter().map(|request| request.items.len()).sum());
+            for request in requests {
                 let start = of_batch.len();
-                for item in request.items {
-                    let position = item.position;
-                    let result = match editors.get_mut(&item.index) {
-                        Some(editor) => editor.write(item, &mut scratch),
-                        None => Err(Error::no_such_index(&format!("number {}", item.index.0))),
-                    };
-                    of_batch.push(ItemResult { request: request.number, position, result });
+                for item in &request.items {
+                    let outcome = outcomes.get_mut(&item.index).and_then(Iterator::next);
+                    let result =
+                        outcome.unwrap_or_else(|| Err(Error::no_such_index(&format!("number {}", item.index.0))));
+                    of_batch.push(ItemResult { request: request.number, position: item.position, result });
                 }
                 if let Some(key) = request.key {
                     kept.add(key, head, &of_batch[start..]);
                 }
             }
-            results.push((batch.id, of_batch));
+            results.push((*batch, of_batch));
         }
-
-        let (mut changes, mut feeds) = (Vec::new(), Vec::new());
         if !kept.rows.is_empty() {
             changes.push((RESULTS, kept.rows.finish()));
-        }
-        for (index, editor) in editors {
-            let (documents, postings) = editor.finish();
-            changes.push((index, documents));
-            feeds.push((index, postings));
         }
         self.replica.store.apply(head, &changes)?;
 

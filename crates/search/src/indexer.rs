@@ -13,7 +13,7 @@ pub struct Indexer {
     /// The index without its name and schema, which placing a term does not need.
     placement: Index,
     groups: Vec<GroupChanges>,
-    /// Numbers the calls of `add` and `remove`.
+    /// Numbers the calls of `add`, `remove` and `replace`.
     call: u64,
     /// By [`FieldId`].
     totals: Vec<FieldTotals>,
@@ -24,8 +24,9 @@ pub struct Indexer {
 #[derive(Default)]
 struct GroupChanges {
     writer: ChangeWriter,
-    /// The last call that had a term here.
-    last_call: u64,
+    /// The last calls that started a row here, and that killed one.
+    last_row: u64,
+    last_kill: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -48,25 +49,22 @@ impl Indexer {
 
     /// Adds a version, whose `seq` is above that of every version added before.
     pub fn add(&mut self, seq: Seq, id: &str, analysis: &Analysis) {
-        let slot = Slot::of(id);
-        let start_row = |writer: &mut ChangeWriter| {
-            writer.row(seq);
-            writer.number(ColumnId::SLOT, slot.0.into());
-            for (column, value) in analysis.covered() {
-                match value {
-                    Covered::Number(number) => writer.number(column, number),
-                    Covered::Keyword(keyword) => writer.keyword(column, keyword),
-                }
-            }
-        };
-        self.spread(id, analysis, start_row, |writer, term, frequency| writer.term(term, frequency));
-        self.adjust_totals(analysis, 1);
+        self.add_row(seq, id, analysis, None);
     }
 
     /// Removes a version, given the analysis with which it was added.
     pub fn remove(&mut self, seq: Seq, id: &str, analysis: &Analysis) {
-        self.spread(id, analysis, |writer| writer.kill(seq), |writer, term, _| writer.count(term, -1));
-        self.adjust_totals(analysis, -1);
+        self.call += 1;
+        let (home, id) = self.home(id);
+        self.remove_term(seq, home, id.as_bytes());
+        self.remove_term(seq, home, Term::every_document().as_bytes());
+        self.remove_fields(seq, analysis);
+    }
+
+    /// Removes a version and adds the next. The old one's analysis may be from [`Analysis::read_replaced`].
+    pub fn replace(&mut self, id: &str, old: (Seq, &Analysis), (seq, analysis): (Seq, &Analysis)) {
+        self.add_row(seq, id, analysis, Some(old));
+        self.remove_fields(old.0, old.1);
     }
 
     /// The changes by [`GroupId`]. They are empty for a group that has none.
@@ -84,39 +82,80 @@ impl Indexer {
         self.groups.into_iter().map(|group| group.writer.finish()).collect()
     }
 
-    /// Calls `for_term` with each of a version's terms and its group's writer, after `for_group` if it is the
-    /// version's first term there.
-    fn spread(
-        &mut self,
-        id: &str,
-        analysis: &Analysis,
-        for_group: impl Fn(&mut ChangeWriter),
-        for_term: impl Fn(&mut ChangeWriter, &[u8], u32),
-    ) {
-        self.call += 1;
-        let mut post = |shard: u32, term: &[u8], frequency: u32| {
-            let group = &mut self.groups[usize::from(self.placement.group_of_shard(shard).0)];
-            if group.last_call != self.call {
-                group.last_call = self.call;
-                for_group(&mut group.writer);
-            }
-            for_term(&mut group.writer, term, frequency);
-            self.postings_written[shard as usize] += 1;
-        };
+    /// The id's term, and its shard.
+    fn home(&self, id: &str) -> (u32, Term) {
         let id = Term::id(id);
-        let home = self.placement.shard_of(id.as_bytes());
-        post(home, id.as_bytes(), 1);
-        post(home, Term::every_document().as_bytes(), 1);
-        for (term, frequency) in analysis.terms() {
-            post(self.placement.shard_of(term), term, frequency);
-        }
+        (self.placement.shard_of(id.as_bytes()), id)
     }
 
-    fn adjust_totals(&mut self, analysis: &Analysis, sign: i64) {
-        for (field, length) in analysis.lengths() {
+    /// A term that the new version inherits from the old one is a removal as well, but changes no count.
+    fn add_row(&mut self, seq: Seq, id: &str, analysis: &Analysis, old: Option<(Seq, &Analysis)>) {
+        self.call += 1;
+        let (slot, (home, id)) = (Slot::of(id), self.home(id));
+        let Indexer { placement, groups, call, postings_written, .. } = self;
+        let mut post = |shard: u32, term: &[u8], frequency: u32, inherited_from: Option<Seq>| {
+            let group = &mut groups[usize::from(placement.group_of_shard(shard).0)];
+            if std::mem::replace(&mut group.last_row, *call) != *call {
+                start_row(&mut group.writer, seq, slot, analysis);
+            }
+            match inherited_from {
+                Some(old) => group.kill(old, *call).inherited_term(term, frequency),
+                None => group.writer.term(term, frequency),
+            }
+            postings_written[shard as usize] += 1 + i64::from(inherited_from.is_some());
+        };
+        let kept = |field| old.filter(|(_, old)| old.kept(field)).map(|(seq, _)| seq);
+        let every_document = Term::every_document();
+        let own = [&id, &every_document].map(|term| (home, term.as_bytes(), 1, old.map(|(seq, _)| seq)));
+        let of_fields = analysis
+            .fields_terms()
+            .map(|(field, term, frequency)| (placement.shard_of(term), term, frequency, kept(field)));
+        for (shard, term, frequency, inherited_from) in own.into_iter().chain(of_fields) {
+            post(shard, term, frequency, inherited_from);
+        }
+        self.adjust_totals(analysis.lengths().filter(|&(field, _)| kept(field).is_none()), 1);
+    }
+
+    fn remove_fields(&mut self, seq: Seq, analysis: &Analysis) {
+        for (term, _) in analysis.terms() {
+            self.remove_term(seq, self.placement.shard_of(term), term);
+        }
+        self.adjust_totals(analysis.lengths(), -1);
+    }
+
+    #[inline(always)]
+    fn remove_term(&mut self, seq: Seq, shard: u32, term: &[u8]) {
+        self.groups[usize::from(self.placement.group_of_shard(shard).0)].kill(seq, self.call).count(term, -1);
+        self.postings_written[shard as usize] += 1;
+    }
+
+    fn adjust_totals(&mut self, lengths: impl Iterator<Item = (FieldId, u32)>, sign: i64) {
+        for (field, length) in lengths {
             let totals = &mut self.totals[usize::from(field.0)];
             totals.documents += sign;
             totals.length += sign * i64::from(length);
+        }
+    }
+}
+
+impl GroupChanges {
+    /// Kills the call's old version, unless that has been done.
+    #[inline]
+    fn kill(&mut self, seq: Seq, call: u64) -> &mut ChangeWriter {
+        if std::mem::replace(&mut self.last_kill, call) != call {
+            self.writer.kill(seq);
+        }
+        &mut self.writer
+    }
+}
+
+fn start_row(writer: &mut ChangeWriter, seq: Seq, slot: Slot, analysis: &Analysis) {
+    writer.row(seq);
+    writer.number(ColumnId::SLOT, slot.0.into());
+    for (column, value) in analysis.covered() {
+        match value {
+            Covered::Number(number) => writer.number(column, number),
+            Covered::Keyword(keyword) => writer.keyword(column, keyword),
         }
     }
 }

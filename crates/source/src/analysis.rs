@@ -1,6 +1,6 @@
 //! What one version of a document contributes to the index.
 
-use crate::document::{self, Buffers};
+use crate::document::{self, Buffers, Known};
 use crate::terms::{Prefix, Terms};
 use crate::value::coerce;
 use crate::words::words_in;
@@ -33,6 +33,22 @@ pub enum Covered<'a> {
 impl Analysis {
     /// Replaces the contents with those of a source, if it is valid and fits the schema, and otherwise with nothing.
     pub fn read(&mut self, schema: &Schema, source: &[u8]) -> Result<(), Error> {
+        self.read_beside(schema, source, Known::default())
+    }
+
+    /// Reads a source that the `next` one replaces, whose analysis is given. Fields that are written exactly alike in
+    /// both may be left out, which [`kept`](Self::kept) then tells.
+    pub fn read_replaced(&mut self, schema: &Schema, source: &[u8], next: (&[u8], &Analysis)) -> Result<(), Error> {
+        self.read_beside(schema, source, Known { source: next.0, spans: &next.1.buffers.spans })
+    }
+
+    /// Whether a field was left out, because the next source has the same values.
+    #[inline]
+    pub fn kept(&self, field: FieldId) -> bool {
+        self.buffers.passed.get(usize::from(field.0)) == Some(&true)
+    }
+
+    fn read_beside(&mut self, schema: &Schema, source: &[u8], known: Known<'_>) -> Result<(), Error> {
         if self.source_bytes > MAX_RETAINED_BYTES {
             *self = Analysis::default();
         }
@@ -42,10 +58,10 @@ impl Analysis {
         findings.clear();
         findings.lengths.resize(schema.fields.len(), None);
         let outcome =
-            document::walk(schema, source, &mut self.buffers, |id, field, text| findings.add(id, field, text));
+            document::walk(schema, source, known, &mut self.buffers, |id, field, text| findings.add(id, field, text));
         match outcome {
             Ok(()) => findings.finish(schema),
-            Err(_) => findings.clear(),
+            Err(_) => *self = Analysis::default(),
         }
         outcome
     }
@@ -53,6 +69,11 @@ impl Analysis {
     /// The distinct terms, as [`Term::as_bytes`](epochal_model::Term::as_bytes), each with its frequency, which is 1 for a keyword. They come in the
     /// order in which they were found.
     pub fn terms(&self) -> impl Iterator<Item = (&[u8], u32)> {
+        self.fields_terms().map(|(_, term, frequency)| (term, frequency))
+    }
+
+    /// The same, each after its field.
+    pub fn fields_terms(&self) -> impl Iterator<Item = (FieldId, &[u8], u32)> {
         self.findings.terms.iter()
     }
 

@@ -4,6 +4,7 @@ use crate::excerpt;
 use crate::json::{Cursor, Scalar, Shape};
 use crate::mapping::{is_metadata, type_name};
 use epochal_model::{Error, ErrorKind, Field, FieldId, Schema, UnknownFields};
+use std::ops::Range;
 
 /// The buffers of a walk, kept for the next.
 #[derive(Default)]
@@ -11,24 +12,42 @@ pub struct Buffers {
     /// The dotted path of the value under the cursor.
     path: String,
     unescaped: String,
+    /// By field, where its value is in the source, if it has just one, at the top level, that is a string or an array.
+    pub spans: Vec<Range<usize>>,
+    /// By field, whether it was passed over.
+    pub passed: Vec<bool>,
+}
+
+/// A valid source that has been walked, and its [`Buffers::spans`].
+#[derive(Clone, Copy, Default)]
+pub struct Known<'a> {
+    pub source: &'a [u8],
+    pub spans: &'a [Range<usize>],
 }
 
 /// Checks a source, and gives `visit` every value but null of every mapped field, in the order of the source.
-/// A value is given as text, whether it was a string, a number or a boolean.
+/// A value is given as text, whether it was a string, a number or a boolean. Fields that are written exactly as
+/// in the `known` source may be passed over.
 pub fn walk(
     schema: &Schema,
     source: &[u8],
+    known: Known<'_>,
     buffers: &mut Buffers,
     visit: impl FnMut(FieldId, &Field, &str) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let mut cursor = Cursor::at_object(source)?;
     buffers.path.clear();
-    Walk { schema, buffers, visit }.members(&mut cursor)?;
+    buffers.spans.clear();
+    buffers.spans.resize(schema.fields.len(), 0..0);
+    buffers.passed.clear();
+    buffers.passed.resize(schema.fields.len(), false);
+    Walk { schema, known, buffers, visit }.members(&mut cursor)?;
     cursor.finish()
 }
 
 struct Walk<'a, V> {
     schema: &'a Schema,
+    known: Known<'a>,
     buffers: &'a mut Buffers,
     visit: V,
 }
@@ -53,8 +72,18 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
         if let Some(first) = fields.next() {
             // A multi-field reads the same value again. Few fields have any, so they are looked for just once.
             let others: smallvec::SmallVec<[_; 4]> = fields.collect();
-            let start = cursor.clone();
+            let (start, FieldId(place)) = (cursor.clone(), first.0);
+            let known = self.known.spans.get(usize::from(place)).map_or(&[][..], |at| &self.known.source[at.clone()]);
+            if cursor.pass_over(known) {
+                others.iter().chain([&first]).for_each(|(id, _)| self.buffers.passed[usize::from(id.0)] = true);
+                return Ok(());
+            }
+            // A dotted path can be spelled in several ways, so other members may have values for the same field.
+            let is_only = !path.contains('.');
             self.values(cursor, first)?;
+            if is_only {
+                self.buffers.spans[usize::from(place)] = cursor.closed_span(&start);
+            }
             others.into_iter().try_for_each(|other| self.values(&mut start.clone(), other))
         } else if schema.objects.contains(path) {
             self.objects(cursor)

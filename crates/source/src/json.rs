@@ -4,7 +4,7 @@
 use crate::excerpt;
 use epochal_model::{Error, ErrorKind};
 use smallvec::SmallVec;
-use std::borrow::Cow;
+use std::{borrow::Cow, ops::Range};
 
 /// How deep objects and arrays may nest. All recursion over a source goes through a [`Cursor`], so this bounds it.
 const MAX_DEPTH: usize = 100;
@@ -61,6 +61,7 @@ impl<'a> Cursor<'a> {
     }
 
     /// The sort of the next value.
+    #[inline]
     pub fn shape(&self) -> Shape {
         match self.peek() {
             Some(b'{') => Shape::Object,
@@ -155,6 +156,22 @@ impl<'a> Cursor<'a> {
         }
     }
 
+    /// Where the value is that was read since `start`, if it is a string or an array. Other spans are empty.
+    pub fn closed_span(&self, start: &Cursor) -> Range<usize> {
+        let is_closed = matches!(start.peek(), Some(b'"' | b'['));
+        if is_closed { start.at..self.text[..self.at].trim_ascii_end().len() } else { 0..0 }
+    }
+
+    /// Passes over the next value if it has this text, which is from a [`closed_span`](Self::closed_span).
+    pub fn pass_over(&mut self, value: &[u8]) -> bool {
+        let found = !value.is_empty() && self.rest().starts_with(value);
+        if found {
+            self.at += value.len();
+            self.skip_space();
+        }
+        found
+    }
+
     /// Reads from an opening bracket to just after the one that closes it.
     fn list(&mut self, close: u8, mut item: impl FnMut(&mut Self) -> Result<(), Error>) -> Result<(), Error> {
         if self.depth == MAX_DEPTH {
@@ -225,6 +242,7 @@ impl<'a> Cursor<'a> {
         if count > 0 { Ok(()) } else { Err(self.expected("a digit")) }
     }
 
+    #[inline]
     fn take_one_of(&mut self, bytes: &[u8]) -> bool {
         let found = self.peek().is_some_and(|next| bytes.contains(&next));
         self.at += usize::from(found);
@@ -232,6 +250,7 @@ impl<'a> Cursor<'a> {
     }
 
     /// Takes this punctuation, if it is next, and the space after it.
+    #[inline]
     fn eat(&mut self, byte: u8) -> bool {
         let found = self.peek() == Some(byte);
         if found {
@@ -249,16 +268,19 @@ impl<'a> Cursor<'a> {
         found
     }
 
+    #[inline]
     fn skip_space(&mut self) {
         while let Some(b' ' | b'\n' | b'\r' | b'\t') = self.peek() {
             self.at += 1;
         }
     }
 
+    #[inline]
     fn peek(&self) -> Option<u8> {
         self.text.as_bytes().get(self.at).copied()
     }
 
+    #[inline]
     fn rest(&self) -> &'a [u8] {
         &self.text.as_bytes()[self.at..]
     }
@@ -303,6 +325,7 @@ impl<'a> Quoted<'a> {
 }
 
 /// Appends a member's key to an object that is being written, after a comma unless it is the first.
+#[inline]
 pub fn write_key(out: &mut Vec<u8>, key: Quoted) {
     if out.last() != Some(&b'{') {
         out.push(b',');

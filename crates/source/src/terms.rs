@@ -7,13 +7,13 @@ use std::hash::BuildHasher;
 
 /// What the terms of one field begin with.
 #[derive(Clone, Copy)]
-pub struct Prefix(Head);
+pub struct Prefix(FieldId, Head);
 
 impl Prefix {
     #[inline]
     pub fn of(field: FieldId) -> Prefix {
         let (bytes, len) = Term::prefix(field);
-        Prefix(Head::of(&bytes[..len]))
+        Prefix(field, Head::of(&bytes[..len]))
     }
 }
 
@@ -31,7 +31,9 @@ pub struct Terms {
 struct Found {
     hash: u64,
     start: usize,
-    len: u32,
+    /// No keyword or word is longer than this can say.
+    len: u16,
+    field: FieldId,
     frequency: u32,
 }
 
@@ -49,15 +51,15 @@ impl Terms {
         self.table.clear();
     }
 
-    /// Each term with its frequency.
+    /// Each term with its field and frequency.
     #[inline]
-    pub fn iter(&self) -> impl Iterator<Item = (&[u8], u32)> {
-        self.found.iter().map(|found| (found.term(&self.bytes), found.frequency))
+    pub fn iter(&self) -> impl Iterator<Item = (FieldId, &[u8], u32)> {
+        self.found.iter().map(|found| (found.field, found.term(&self.bytes), found.frequency))
     }
 
     /// The frequency of a term, which is added with 0 if it is new.
     #[inline(always)]
-    pub fn frequency(&mut self, Prefix(prefix): Prefix, value: &str) -> &mut u32 {
+    pub fn frequency(&mut self, Prefix(field, prefix): Prefix, value: &str) -> &mut u32 {
         let Terms { bytes, found, table, hasher } = self;
         let (head, start) = (prefix.join(Head::of(value.as_bytes())), bytes.len());
         bytes.extend_from_slice(&head.to_bytes());
@@ -78,7 +80,7 @@ impl Terms {
             }
             Entry::Vacant(vacant) => {
                 vacant.insert(found.len() as u32);
-                found.push(Found { hash, start, len: (bytes.len() - start) as u32, frequency: 0 });
+                found.push(Found { hash, start, len: (bytes.len() - start) as u16, field, frequency: 0 });
                 found.len() - 1
             }
         };

@@ -54,7 +54,7 @@ impl Column {
     #[inline]
     pub fn entry(columns: &mut Vec<Column>, key: ColumnKey) -> &mut Column {
         let place = columns.iter().position(|column| column.key == key).unwrap_or_else(|| {
-            let (keywords, values, starts) = Default::default();
+            let (keywords, values, starts) = (Interner::default(), Vec::with_capacity(256), Vec::new());
             columns.push(Column { key, keywords, values, starts, bounds: Bounds::EMPTY, rows_with_values: 0 });
             columns.len() - 1
         });

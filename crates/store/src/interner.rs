@@ -31,6 +31,8 @@ pub struct Interner<T> {
     overflow: Vec<u8>,
 }
 
+const LEAST_SLOTS: usize = 256;
+
 /// With the value of a memtable's term, it is half a cache line.
 #[repr(align(32))]
 struct Entry<T> {
@@ -162,6 +164,7 @@ impl<T: Default> Interner<T> {
     /// Slots are in the order of their hashes, so this reads and writes memory in sequence.
     #[cold]
     fn grow(&mut self) {
+        self.entries.reserve(LEAST_SLOTS / 2);
         let larger = vec![0; slots_for(self.len() + 1)];
         for slot in std::mem::replace(&mut self.slots, larger).into_iter().filter(|&slot| slot != 0) {
             if let Err(free) = self.search(slot, |_| false) {
@@ -172,5 +175,5 @@ impl<T: Default> Interner<T> {
 }
 
 fn slots_for(entries: usize) -> usize {
-    (entries * 2).next_power_of_two().max(16)
+    (entries * 2).next_power_of_two().max(LEAST_SLOTS)
 }

@@ -64,17 +64,25 @@ impl Cluster {
     /// Applies an epoch of writes, in which `None` deletes.
     pub async fn write(&mut self, writes: impl IntoIterator<Item = (String, Option<Fields>)>, pinned: bool) {
         let mut collection = self.history[self.history.len() - 1].clone();
-        let (mut indexer, mut analysis) = (Indexer::new(&self.index), Analysis::default());
+        let (mut indexer, mut before, mut after) =
+            (Indexer::new(&self.index), Analysis::default(), Analysis::default());
         for (id, fields) in writes {
-            if let Some((seq, old)) = collection.remove(&id) {
-                analysis.read(&self.index.schema, &self.source(&old)).unwrap();
-                indexer.remove(seq, &id, &analysis);
+            let old = collection.remove(&id).map(|(seq, old)| (seq, self.source(&old)));
+            let (schema, new) = (&self.index.schema, fields.as_ref().map(|fields| self.source(fields)));
+            new.iter().for_each(|new| after.read(schema, new).unwrap());
+            match (old, new) {
+                (Some((seq, old)), Some(new)) => {
+                    before.read_replaced(schema, &old, (&new, &after)).unwrap();
+                    indexer.replace(&id, (seq, &before), (self.next_seq, &after));
+                }
+                (Some((seq, old)), None) => {
+                    before.read(schema, &old).unwrap();
+                    indexer.remove(seq, &id, &before);
+                }
+                (None, Some(_)) => indexer.add(self.next_seq, &id, &after),
+                (None, None) => {}
             }
-            if let Some(fields) = fields {
-                analysis.read(&self.index.schema, &self.source(&fields)).unwrap();
-                indexer.add(self.next_seq, &id, &analysis);
-                collection.insert(id, (self.next_seq, Arc::new(fields)));
-            }
+            collection.extend(fields.map(|fields| (id, (self.next_seq, Arc::new(fields)))));
             self.next_seq += 1 + self.world.below(8) / 7;
         }
 

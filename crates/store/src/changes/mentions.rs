@@ -8,21 +8,41 @@ use crate::codec::{Shape, put_term, put_varint};
 use epochal_model::Head;
 use std::ops::Range;
 
+/// Room that is never used costs nothing, and growing in small steps would copy cold memory.
+const FIRST_CAPACITY: usize = 4096;
+
 #[derive(Default)]
 pub struct Mentions {
-    /// Each mention's head, numbered with its place in `details`.
+    /// Each mention's head, numbered with the mention itself if that can be packed, and else with its place in `unusual`.
     order: Vec<u128>,
-    details: Vec<Mention>,
-    /// The terms that are not whole in their heads.
+    /// Each with its place in `long`.
+    unusual: Vec<(Mention, Range<usize>)>,
+    /// Their terms, which need not be whole in their heads.
     long: Vec<u8>,
 }
 
-struct Mention {
-    row: RowId,
-    /// Zero if it is no posting.
-    frequency: u32,
-    delta: i64,
-    long: Range<u32>,
+/// A change to a term's count, and a posting unless the frequency and the row are zero.
+#[derive(Clone, Copy)]
+pub struct Mention {
+    pub row: RowId,
+    pub frequency: u32,
+    pub delta: i64,
+}
+
+/// The lowest two bits of a number that is no packed mention.
+const UNUSUAL: u32 = 3;
+
+impl Mention {
+    #[inline]
+    fn pack(self) -> Option<u32> {
+        let fits = self.row < 1 << 26 && self.frequency < 16 && (-1..=1).contains(&self.delta);
+        fits.then(|| self.row << 6 | self.frequency << 2 | (self.delta + 1) as u32)
+    }
+
+    #[inline]
+    fn unpack(number: u32) -> Mention {
+        Mention { row: number >> 6, frequency: number >> 2 & 15, delta: i64::from(number & 3) - 1 }
+    }
 }
 
 impl Mentions {
@@ -30,15 +50,21 @@ impl Mentions {
         self.order.len()
     }
 
-    /// Notes a change to a term's count, and a posting unless the frequency is zero.
-    #[inline]
-    pub fn push(&mut self, term: &[u8], row: RowId, frequency: u32, delta: i64) {
-        let (head, start) = (Head::of(term), self.long.len() as u32);
-        if !head.is_whole() {
-            self.long.extend_from_slice(term);
+    #[inline(always)]
+    pub fn push(&mut self, term: &[u8], mention: Mention) {
+        let head = Head::of(term);
+        let number = mention.pack().filter(|_| head.is_whole()).unwrap_or_else(|| self.push_unusual(term, mention));
+        if self.order.len() == self.order.capacity() {
+            self.order.reserve(FIRST_CAPACITY);
         }
-        self.order.push(head.numbered(self.details.len() as u32));
-        self.details.push(Mention { row, frequency, delta, long: start..self.long.len() as u32 });
+        self.order.push(head.numbered(number));
+    }
+
+    fn push_unusual(&mut self, term: &[u8], mention: Mention) -> u32 {
+        let start = self.long.len();
+        self.long.extend_from_slice(term);
+        self.unusual.push((mention, start..self.long.len()));
+        (self.unusual.len() as u32 - 1) << 2 | UNUSUAL
     }
 
     pub fn put(mut self, out: &mut Vec<u8>) {
@@ -56,7 +82,7 @@ impl Mentions {
                 continue;
             }
             alike.sort_by_key(|&mention| self.long(mention));
-            for same in alike.chunk_by(|&a, &b| self.long(a) == self.long(b)) {
+            for same in alike.chunk_by_mut(|&a, &b| self.long(a) == self.long(b)) {
                 let short = &previous.to_bytes()[..previous.len()];
                 put_term(out, if previous.is_whole() { short } else { previous_long }, self.long(same[0]));
                 self.put_postings(out, same);
@@ -67,36 +93,42 @@ impl Mentions {
     }
 
     #[inline]
-    fn detail(&self, mention: u128) -> &Mention {
-        &self.details[Head::split(mention).1 as usize]
+    fn mention(&self, numbered: u128) -> Mention {
+        match Head::split(numbered).1 {
+            number if number & UNUSUAL == UNUSUAL => self.unusual[number as usize >> 2].0,
+            number => Mention::unpack(number),
+        }
     }
 
-    fn long(&self, mention: u128) -> &[u8] {
-        let Range { start, end } = self.detail(mention).long;
-        &self.long[start as usize..end as usize]
+    /// The term of an unusual mention.
+    fn long(&self, numbered: u128) -> &[u8] {
+        &self.long[self.unusual[Head::split(numbered).1 as usize >> 2].1.clone()]
     }
 
     /// Appends what follows a term, given all of its mentions.
     #[inline(always)]
-    fn put_postings(&self, out: &mut Vec<u8>, mentions: &[u128]) {
-        let details = || mentions.iter().map(|&mention| self.detail(mention));
+    fn put_postings(&self, out: &mut Vec<u8>, mentions: &mut [u128]) {
         let (mut len, mut net, mut only) = (0, 0_i64, (0, 0));
-        for mention in details() {
+        for mention in mentions.iter().map(|&it| self.mention(it)) {
             len += u32::from(mention.frequency > 0);
             net = net.wrapping_add(mention.delta);
             only = (only.0 | mention.row, only.1 | mention.frequency);
         }
         let shape = Shape::new(len, only, net);
         shape.put(out);
-        if let Shape::List { len: 1.., .. } = shape {
-            let mut last = 0;
-            for &Mention { row, frequency, .. } in details().filter(|mention| mention.frequency > 0) {
-                put_varint(out, u64::from(row - last) << 1 | u64::from(frequency > 1));
-                if frequency > 1 {
-                    put_varint(out, frequency.into());
-                }
-                last = row;
+        let Shape::List { len: 1.., .. } = shape else { return };
+        // They are in this order already, unless some are packed and some are not.
+        if !mentions.is_sorted_by_key(|&it| self.mention(it).row) {
+            mentions.sort_by_key(|&it| self.mention(it).row);
+        }
+        let mut last = 0;
+        for Mention { row, frequency, .. } in mentions.iter().map(|&it| self.mention(it)).filter(|it| it.frequency > 0)
+        {
+            put_varint(out, u64::from(row - last) << 1 | u64::from(frequency > 1));
+            if frequency > 1 {
+                put_varint(out, frequency.into());
             }
+            last = row;
         }
     }
 }

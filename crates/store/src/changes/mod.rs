@@ -23,12 +23,14 @@ use crate::column::{Column, ColumnKey};
 use crate::interner::Key;
 use bytes::Bytes;
 use epochal_model::{ColumnId, Head, LogTime, Seq};
-use mentions::Mentions;
+use mentions::{Mention, Mentions};
 use std::{io, ops::Range};
 
 const VERSION: u8 = 2;
 const ONE_FOR_EACH_ROW: u64 = 1 << 2;
 const CONSTANT: u64 = 1 << 3;
+/// Room that is never used costs nothing, and growing in small steps would copy cold memory.
+const FIRST_BLOB_BYTES: usize = 96 << 10;
 
 /// Builds one index's changes for one epoch.
 #[derive(Default)]
@@ -42,7 +44,7 @@ pub struct ChangeWriter {
 }
 
 impl ChangeWriter {
-    /// Starts a row, to which the next five methods add. Seqs ascend.
+    /// Starts a row, to which the next six methods add. Seqs ascend.
     pub fn row(&mut self, seq: Seq) {
         assert!(self.seqs.last().is_none_or(|&last| last < seq), "seqs ascend");
         self.seqs.push(seq);
@@ -51,7 +53,13 @@ impl ChangeWriter {
     /// Gives the row a term that it does not have yet, at least once, and adds 1 to the term's count.
     #[inline]
     pub fn term(&mut self, term: &[u8], frequency: u32) {
-        self.terms.push(term, self.current(), frequency.max(1), 1);
+        self.terms.push(term, Mention { row: self.current(), frequency: frequency.max(1), delta: 1 });
+    }
+
+    /// As [`term`](Self::term), but the row takes it over from one that is killed, so the count stays.
+    #[inline]
+    pub fn inherited_term(&mut self, term: &[u8], frequency: u32) {
+        self.terms.push(term, Mention { row: self.current(), frequency: frequency.max(1), delta: 0 });
     }
 
     /// Gives the row a number. Several in one column ascend.
@@ -74,6 +82,9 @@ impl ChangeWriter {
         let row = self.current() as usize;
         self.blob_lengths.resize(row + 1, 0);
         self.blob_lengths[row] += bytes.len();
+        if self.blobs.is_empty() {
+            self.blobs.reserve(FIRST_BLOB_BYTES);
+        }
         self.blobs.extend_from_slice(bytes);
     }
 
@@ -91,7 +102,7 @@ impl ChangeWriter {
     /// Changes a term's count.
     #[inline]
     pub fn count(&mut self, term: &[u8], delta: i64) {
-        self.terms.push(term, 0, 0, delta);
+        self.terms.push(term, Mention { row: 0, frequency: 0, delta });
     }
 
     /// Whether nothing has been recorded.

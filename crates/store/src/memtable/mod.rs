@@ -112,6 +112,12 @@ impl Contents {
         self.blobs.get(row as usize).cloned().unwrap_or_default()
     }
 
+    /// Starts loading the front of a row's blob.
+    pub fn prefetch_blob(&self, row: RowId) {
+        let blob = self.blobs.get(row as usize).map_or(&[][..], |blob| blob);
+        (0..blob.len()).step_by(64).take(8).for_each(|line| crate::codec::prefetch(blob, line));
+    }
+
     fn insert_rows(&mut self, base: Seq, changes: &Changes<'_>, rows: Range<u32>) {
         let first = self.ranks.rows;
         for row in rows.clone() {

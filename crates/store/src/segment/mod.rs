@@ -91,6 +91,13 @@ impl Segment {
         self.dictionary.prefetch(key, 0);
     }
 
+    /// Brings what many lookups will read into the cache, with their misses overlapping.
+    pub fn warm_all(segments: &[&Segment], keys: &[Key<'_>]) {
+        for step in 0..LOOKUP_STEPS {
+            segments.iter().for_each(|segment| keys.iter().for_each(|&key| segment.dictionary.prefetch(key, step)));
+        }
+    }
+
     /// Brings what a lookup will read in each of these segments into the cache, with their misses overlapping.
     pub fn warm<'a>(segments: impl Iterator<Item = &'a Segment> + Clone, key: Key<'_>) {
         for step in 0..LOOKUP_STEPS {

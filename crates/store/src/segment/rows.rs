@@ -129,15 +129,21 @@ impl Rows {
 
     /// Appends a row's blob.
     pub fn blob(&self, row: RowId, out: &mut Vec<u8>) {
+        let stored = self.stored_blob(row);
+        if !stored.is_empty() {
+            self.blobs.append(stored, out);
+        }
+    }
+
+    /// A row's blob as it is stored. It is on its way into the cache.
+    pub fn stored_blob(&self, row: RowId) -> &[u8] {
         let Footer { records_start, record_bytes, blob_field, blobs_start, .. } = self.footer;
         let [start, end] = [row as usize, row as usize + 1].map(|row| {
             blobs_start
                 + fixed_at(&self.file, records_start + row * record_bytes + blob_field.at, blob_field.width) as usize
         });
-        if start < end {
-            (start..end).step_by(64).take(8).for_each(|line| prefetch(&self.file, line));
-            self.blobs.append(&self.file[start..end], out);
-        }
+        (start..end).step_by(64).take(8).for_each(|line| prefetch(&self.file, line));
+        &self.file[start..end]
     }
 
     #[inline]
