@@ -17,6 +17,7 @@ const EVERY_DOCUMENT: u8 = 1;
 const FIELD_DOCUMENTS: u8 = 2;
 const FIELD_LENGTH: u8 = 3;
 const POSTINGS_WRITTEN: u8 = 4;
+const REPEATED: u8 = 5;
 const FIRST_FIELD: u8 = 8;
 /// Fields that one byte cannot number follow this byte with two more.
 const WIDE_FIELD: u8 = u8::MAX;
@@ -39,6 +40,11 @@ impl Term {
         } else {
             ([WIDE_FIELD, high, low], 3)
         }
+    }
+
+    /// The term of the documents that have the word `term` more than once. It is kept in the word's own shard.
+    pub fn repeated(term: &[u8]) -> Term {
+        Term::tagged(REPEATED, term)
     }
 
     /// A document's id.

@@ -98,9 +98,9 @@ impl Indexer {
             if std::mem::replace(&mut group.last_row, *call) != *call {
                 start_row(&mut group.writer, seq, slot, analysis);
             }
-            match inherited_from {
-                Some(old) => group.kill(old, *call).inherited_term(term, frequency),
-                None => group.writer.term(term, frequency),
+            group.post(term, frequency, inherited_from, *call);
+            if frequency > 1 {
+                group.post(Term::repeated(term).as_bytes(), frequency, inherited_from, *call);
             }
             postings_written[shard as usize] += 1 + i64::from(inherited_from.is_some());
         };
@@ -117,16 +117,21 @@ impl Indexer {
     }
 
     fn remove_fields(&mut self, seq: Seq, analysis: &Analysis) {
-        for (term, _) in analysis.terms() {
-            self.remove_term(seq, self.placement.shard_of(term), term);
+        for (term, frequency) in analysis.terms() {
+            let writer = self.remove_term(seq, self.placement.shard_of(term), term);
+            if frequency > 1 {
+                writer.count(Term::repeated(term).as_bytes(), -1);
+            }
         }
         self.adjust_totals(analysis.lengths(), -1);
     }
 
     #[inline(always)]
-    fn remove_term(&mut self, seq: Seq, shard: u32, term: &[u8]) {
-        self.groups[usize::from(self.placement.group_of_shard(shard).0)].kill(seq, self.call).count(term, -1);
+    fn remove_term(&mut self, seq: Seq, shard: u32, term: &[u8]) -> &mut ChangeWriter {
         self.postings_written[shard as usize] += 1;
+        let writer = self.groups[usize::from(self.placement.group_of_shard(shard).0)].kill(seq, self.call);
+        writer.count(term, -1);
+        writer
     }
 
     fn adjust_totals(&mut self, lengths: impl Iterator<Item = (FieldId, u32)>, sign: i64) {
@@ -139,6 +144,14 @@ impl Indexer {
 }
 
 impl GroupChanges {
+    #[inline(always)]
+    fn post(&mut self, term: &[u8], frequency: u32, inherited_from: Option<Seq>, call: u64) {
+        match inherited_from {
+            Some(old) => self.kill(old, call).inherited_term(term, frequency),
+            None => self.writer.term(term, frequency),
+        }
+    }
+
     /// Kills the call's old version, unless that has been done.
     #[inline]
     fn kill(&mut self, seq: Seq, call: u64) -> &mut ChangeWriter {
