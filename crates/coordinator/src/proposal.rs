@@ -51,6 +51,8 @@ pub enum Intent {
 /// Write requests that a gateway has staged under the proposal's id. They are numbered from 0.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Batch {
+    /// How many there are.
+    pub requests: u32,
     /// How many writes each partition holds for each index.
     pub shares: Vec<Share>,
     /// The replicas whose word it is that the slices are on disk.

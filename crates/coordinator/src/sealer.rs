@@ -1,9 +1,9 @@
 //! The leader's clockwork: when to seal an epoch, and how far the horizon may move.
 
-use crate::Proposal;
 use crate::messages::Answer;
 use crate::server::{Applied, Ledger};
 use crate::state::{Command, Seal};
+use crate::{Intent, Proposal};
 use epochal_consensus::{Consensus, ProposeError, Standing};
 use epochal_model::Epoch;
 use epochal_platform::Host;
@@ -16,8 +16,12 @@ use tokio::time::{sleep, timeout};
 /// How far sealing may run ahead of the watermark. Beyond this, proposals wait and epochs grow.
 const MOST_EPOCHS_AHEAD: u64 = 6;
 const MOST_SEALS_UNCOMMITTED: usize = 2;
-/// An epoch costs a sync on every replica, so even an idle pipeline takes them no faster than this.
+/// An epoch costs a sync on every replica and a message between each pair of nodes, however little it holds. So the
+/// pause after one grows from the first of these to the second with the number of requests that could share the next.
 const SHORTEST_EPOCH: Duration = Duration::from_millis(3);
+const BUSY_EPOCH: Duration = Duration::from_millis(25);
+/// The requests a second at which the pause is longest.
+const BUSY_RATE: f64 = 3000.0;
 /// Empty epochs keep log time moving, so that pins expire and old versions are collected.
 const LONGEST_EPOCH: Duration = Duration::from_secs(1);
 /// How long an epoch stays readable after the watermark has passed it: a stale read's 5 s, and some slack.
@@ -55,7 +59,7 @@ impl Sealer {
     async fn run(self: Arc<Self>, consensus: Consensus<Ledger>, ledger: Arc<Ledger>) {
         let (standing, mut progress) = (consensus.standing(), ledger.progress.subscribe());
         let uncommitted = Arc::new(Semaphore::new(MOST_SEALS_UNCOMMITTED));
-        let mut horizon = Horizon::default();
+        let (mut horizon, mut load) = (Horizon::default(), Load::default());
         let mut last_seal = self.host.now();
         loop {
             let now = self.host.now();
@@ -81,13 +85,14 @@ impl Sealer {
             last_seal = now;
             let waiting = std::mem::take(&mut *self.queue.lock());
             let (proposals, answers): (Vec<_>, Vec<_>) = waiting.into_iter().map(|w| (w.proposal, w.answer)).unzip();
+            load.observe(elapsed, &proposals);
             let committed = consensus.propose(Command::Seal(Seal { elapsed, horizon: horizon.epoch, proposals }));
             let tell = async move {
                 tell(answers, committed.await);
                 drop(permit);
             };
             self.host.spawn(tell).detach();
-            sleep(SHORTEST_EPOCH).await;
+            sleep(load.pause()).await;
         }
     }
 
@@ -109,6 +114,24 @@ fn tell(answers: Vec<oneshot::Sender<Answer>>, committed: Result<Applied, Propos
         }
         Err(ProposeError::NotLeader) => answers.into_iter().for_each(|answer| drop(answer.send(Answer::NotTaken))),
         _ => drop(answers),
+    }
+}
+
+/// Write requests a second, over about the last second.
+#[derive(Default)]
+struct Load(f64);
+
+impl Load {
+    fn observe(&mut self, elapsed: Duration, proposals: &[Proposal]) {
+        let requests = proposals.iter().map(|proposal| match &proposal.intent {
+            Intent::Write(batch) => f64::from(batch.requests),
+            _ => 0.0,
+        });
+        self.0 = self.0 / (1.0 + elapsed.as_secs_f64()) + requests.sum::<f64>();
+    }
+
+    fn pause(&self) -> Duration {
+        BUSY_EPOCH.mul_f64((self.0 / BUSY_RATE).min(1.0)).max(SHORTEST_EPOCH)
     }
 }
 

@@ -142,7 +142,8 @@ impl Batch {
         let withdrawn = self.withdrawn.get_or_insert_with(claim_all).clone();
         let keyed = numbered().filter(|(_, number)| !withdrawn.contains(number));
         let keys = keyed.filter_map(|(request, number)| Some((number, request.key?))).collect();
-        let batch = epochal_coordinator::Batch { shares: sliced.shares.clone(), stagers, keys, withdrawn };
+        let (requests, shares) = (self.requests.len() as u32, sliced.shares.clone());
+        let batch = epochal_coordinator::Batch { requests, shares, stagers, keys, withdrawn };
         Proposal { id: sliced.id, deadline: sliced.deadline, intent: Intent::Write(batch) }
     }
 

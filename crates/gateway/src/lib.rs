@@ -7,6 +7,7 @@
 //! Every call answers within its timeout.
 
 mod admin;
+mod admission;
 mod batch;
 mod read;
 mod renewal;
@@ -42,6 +43,7 @@ struct Shared {
     watermarks: Arc<Watermarks>,
     queue: write::Queue,
     estimates: Estimates,
+    reads: admission::Turns,
     /// The last renewal of each pin that is in use.
     renewals: Mutex<BTreeMap<Pin, renewal::Renewal>>,
     name: u64,
@@ -59,6 +61,7 @@ impl Gateway {
             watermarks: Watermarks::start(host, rpc, coordinator),
             queue: write::Queue::default(),
             estimates: Estimates::default(),
+            reads: admission::Turns::default(),
             renewals: Mutex::default(),
             name: host.random(),
             ids_made: AtomicU64::new(0),

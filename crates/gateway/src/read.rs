@@ -142,13 +142,17 @@ impl Gateway {
     }
 
     /// `None` if the epoch was collected on the way.
-    async fn run<F: Future>(
+    async fn run<T, F: Future<Output = Result<T, Error>>>(
         &self,
         view: &View,
         epoch: Epoch,
         pinned_index: Option<IndexId>,
         body: impl Fn(Reader) -> F,
     ) -> Option<F::Output> {
+        let _turn = match self.0.reads.take().await {
+            Ok(turn) => turn,
+            Err(overloaded) => return Some(Err(overloaded)),
+        };
         let outlived = Arc::new(AtomicBool::new(false));
         let (gateway, catalog) = (self.0.clone(), view.catalog.clone());
         let output = body(Reader { gateway, epoch, catalog, pinned_index, outlived: outlived.clone() }).await;

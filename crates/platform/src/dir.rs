@@ -1,6 +1,6 @@
 //! Files.
 
-use std::io::{self, BufWriter, Write};
+use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -12,9 +12,9 @@ use crate::envelope::Envelope;
 use crate::system::{Disk, File};
 
 const SAVED: Envelope = Envelope { magic: *b"EPOCHVAL", version: 1 };
-const BUFFER_BYTES: usize = 256 << 10;
-/// The most that one writer leaves unsynced, and so the most of its bytes that a log's sync can queue behind.
-const STEP_BYTES: u64 = 1 << 20;
+/// Files are written in aligned steps of one huge page. Linux then caches and maps them in such pages, which spares
+/// random reads most of their TLB misses. A step is also the most that a log's sync can queue behind.
+const STEP_BYTES: usize = 2 << 20;
 
 /// Whether an error means that stored data is corrupt, cut short or missing, rather than that the disk is failing.
 pub fn is_damage(error: &io::Error) -> bool {
@@ -74,8 +74,8 @@ impl Dir {
     /// Starts an empty file, in place of any of that name. It is durable after [`FileWriter::sync`] and [`Dir::sync`].
     pub fn create(&self, name: &str) -> io::Result<FileWriter> {
         self.at(name, |path| {
-            let file = PacedFile { file: self.disk.create(path)?, path: path.into(), len: 0, synced: 0, failure: None };
-            Ok(FileWriter(BufWriter::with_capacity(BUFFER_BYTES, file)))
+            let file = self.disk.create(path)?;
+            Ok(FileWriter { file, path: path.into(), written: 0, step: Vec::new(), failure: None })
         })
     }
 
@@ -165,76 +165,49 @@ impl Dir {
     }
 }
 
-/// Appends to a new file through a buffer. After an error, all further writing and syncing fails.
-pub struct FileWriter(BufWriter<PacedFile>);
+/// Appends to a new file, and sends it to the disk in steps instead of in one burst at the end. After an error, all
+/// further writing and syncing fails.
+pub struct FileWriter {
+    file: Box<dyn File>,
+    path: Box<Path>,
+    written: u64,
+    /// The bytes after those written.
+    step: Vec<u8>,
+    failure: Option<io::ErrorKind>,
+}
 
 impl FileWriter {
     /// Makes everything written so far durable. The file's name also needs [`Dir::sync`].
     pub fn sync(&mut self) -> io::Result<()> {
-        self.0.flush()?;
-        self.0.get_mut().sync()
+        // A failed sync may have dropped the pages that it could not write, so a retry's success would mean nothing.
+        naming(&self.path, || match self.failure {
+            Some(kind) => Err(io::Error::new(kind, "an earlier write failed")),
+            None => (self.file.write_at(self.written, &self.step).and_then(|()| self.file.sync()))
+                .inspect_err(|error| self.failure = Some(error.kind())),
+        })?;
+        self.written += self.step.len() as u64;
+        self.step.clear();
+        Ok(())
     }
 
     /// The number of bytes written so far.
     pub fn position(&self) -> u64 {
-        self.0.get_ref().len + self.0.buffer().len() as u64
+        self.written + self.step.len() as u64
     }
 }
 
 impl Write for FileWriter {
     #[inline]
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes)
-    }
-
-    #[inline]
-    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all(bytes)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
-    }
-}
-
-/// Sends a file to the disk in steps as it is written, instead of in one burst at the end.
-struct PacedFile {
-    file: Box<dyn File>,
-    path: Box<Path>,
-    len: u64,
-    synced: u64,
-    failure: Option<io::ErrorKind>,
-}
-
-impl PacedFile {
-    fn sync(&mut self) -> io::Result<()> {
-        self.attempt(|file| file.sync())?;
-        self.synced = self.len;
-        Ok(())
-    }
-
-    /// A failed sync may have dropped the pages that it could not write, so a retry's success would mean nothing.
-    fn attempt(&mut self, work: impl FnOnce(&dyn File) -> io::Result<()>) -> io::Result<()> {
-        naming(&self.path, || match self.failure {
-            Some(kind) => Err(io::Error::new(kind, "an earlier write failed")),
-            None => work(&*self.file).inspect_err(|error| self.failure = Some(error.kind())),
-        })
-    }
-}
-
-impl Write for PacedFile {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.len - self.synced == STEP_BYTES {
+        if self.step.len() == STEP_BYTES || self.failure.is_some() {
             self.sync()?;
         }
-        let offset = self.len;
-        let taken = bytes.len().min((self.synced + STEP_BYTES - offset) as usize);
-        self.attempt(|file| file.write_at(offset, &bytes[..taken]))?;
-        self.len += taken as u64;
+        let taken = bytes.len().min(STEP_BYTES - self.step.len());
+        self.step.extend_from_slice(&bytes[..taken]);
         Ok(taken)
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        self.sync()
     }
 }

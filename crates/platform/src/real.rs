@@ -211,7 +211,11 @@ impl File for fs::File {
     fn map(&self) -> io::Result<Bytes> {
         // SAFETY: the mapped bytes never change. Only finished files are mapped, `create` makes a new file rather than
         // reuse one, and the directory's lock keeps other nodes out.
-        Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(self) }?))
+        let map = unsafe { memmap2::Mmap::map(self) }?;
+        // Only a hint, so that what is read back from the disk is cached in huge pages too.
+        #[cfg(target_os = "linux")]
+        let _ = map.advise(memmap2::Advice::HugePage);
+        Ok(Bytes::from_owner(map))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 /// How many fetches may be applied before they are logged.
 const UNLOGGED_FETCHES: usize = 16;
 /// Larger records are applied on a thread of their own, so that searches need not wait.
-const INLINE_BYTES: usize = 256 << 10;
+const INLINE_BYTES: usize = 24 << 10;
 /// How long an epoch that is known to exist may fail to come from upstream, before the peers' logs are tried.
 const UPSTREAM_PATIENCE: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(5);

@@ -59,9 +59,9 @@ impl Routes {
     where
         R: Request<Reply = Result<T, Refusal>>,
     {
-        let mut patience = match hedge {
-            Hedge::Soon => Duration::from_millis(20),
-            Hedge::Late => Duration::from_millis(50),
+        let (mut patience, rounds_for_the_busy) = match hedge {
+            Hedge::Soon => (Duration::from_millis(20), 4),
+            Hedge::Late => (Duration::from_millis(50), 1),
         };
         let mut idle = self.best_first(set);
         let mut untried = idle.len();
@@ -80,7 +80,7 @@ impl Routes {
             }
             let overdue = async {
                 due().await;
-                tokio::time::sleep(patience).await;
+                self.lose_patience(&waiting, patience, rounds_for_the_busy).await;
             };
             tokio::select! {
                 biased;
@@ -101,10 +101,22 @@ impl Routes {
                     }
                 }
                 () = overdue => {
-                    waiting.iter().for_each(|(_, address)| self.rpc.suspect(address));
                     // If a second replica is slow as well, then probably the request is, and more copies only add load.
                     patience = (patience * 2).min(SHUN);
                 }
+            }
+        }
+    }
+
+    /// Waits for one round of `patience` if the replicas that were asked fall silent, and for `rounds` if they are
+    /// only busy. When all are busy, a second copy of each slow request would make them busier still.
+    async fn lose_patience(&self, waiting: &[(NodeId, Address)], patience: Duration, rounds: u32) {
+        for _ in 0..rounds {
+            tokio::time::sleep(patience / 2).await;
+            waiting.iter().for_each(|(_, address)| self.rpc.suspect(address));
+            tokio::time::sleep(patience / 2).await;
+            if !waiting.iter().any(|(_, address)| self.rpc.is_responsive(address)) {
+                return;
             }
         }
     }
