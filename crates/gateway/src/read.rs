@@ -93,7 +93,7 @@ impl Gateway {
         body: impl Fn(Reader) -> F,
     ) -> Result<Read<T>, Error> {
         let watermarks = &self.0.watermarks;
-        let (mut view, stale) = watermarks.fresh_or_stale(min_epoch).await?;
+        let (mut view, stale) = watermarks.fresh_or_stale(min_epoch, deadline - Instant::now()).await?;
         if let Some(least) = min_epoch.filter(|&least| view.epoch < least) {
             watermarks.confirm(least).await;
             view = watermarks.fresh().await?;

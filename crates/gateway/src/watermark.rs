@@ -35,6 +35,7 @@ const CATALOG_RETRY: Duration = Duration::from_millis(5);
 /// A fruitless round is timed by counting ticks, so that a pause of this process does not look like a cut.
 const TICK: Duration = Duration::from_millis(100);
 const TICKS_UNTIL_CUT_OFF: u32 = 10;
+const FEWEST_TICKS_UNTIL_CUT_OFF: u32 = 3;
 const TICKS_UNTIL_REFUSING: u32 = 30;
 
 pub(crate) struct Watermarks {
@@ -92,11 +93,13 @@ impl Watermarks {
 
     /// A view of everything that was acknowledged or read before this call.
     pub async fn fresh(&self) -> Result<View, Error> {
-        Ok(self.fresh_or_stale(None).await?.0)
+        Ok(self.fresh_or_stale(None, Duration::MAX).await?.0)
     }
 
     /// A fresh view; or, if the gateway is cut off and a recent view reaches `least`, that one and `true`.
-    pub async fn fresh_or_stale(&self, least: Option<Epoch>) -> Result<(View, bool), Error> {
+    /// A read that has less time than it takes to be sure of a cut waits for half of that time.
+    pub async fn fresh_or_stale(&self, least: Option<Epoch>, time: Duration) -> Result<(View, bool), Error> {
+        let patience = (time.div_duration_f32(2 * TICK) as u32).clamp(FEWEST_TICKS_UNTIL_CUT_OFF, TICKS_UNTIL_CUT_OFF);
         // A round that has already begun may have had its answers before the request came.
         let round = self.rounds_begun.load(SeqCst) + 1;
         self.wanted.notify_one();
@@ -107,7 +110,7 @@ impl Watermarks {
                 let will_do = |view: &View| least.is_some_and(|least| view.epoch >= least) && self.is_recent(view);
                 match (&latest.view, latest.held.iter().chain(&latest.view).find(|view| will_do(view))) {
                     (Some(view), _) if latest.round >= round => return Ok((view.clone(), false)),
-                    (_, Some(view)) if latest.ticks >= TICKS_UNTIL_CUT_OFF => return Ok((view.clone(), true)),
+                    (_, Some(view)) if latest.ticks >= patience => return Ok((view.clone(), true)),
                     _ if latest.ticks >= TICKS_UNTIL_REFUSING => return Err(no_majority()),
                     _ => {}
                 }

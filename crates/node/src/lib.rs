@@ -16,6 +16,8 @@ use std::{io, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 const IDENTITY_FILE: &str = "identity";
+/// Raised whenever what the logs and checkpoints hold changes its form or its meaning.
+const DATA_FORMAT: u32 = 2;
 const BETWEEN_LIVES: Duration = Duration::from_secs(1);
 
 /// How to run a node.
@@ -47,6 +49,7 @@ pub struct Node {
 /// Whose data directory this is, so that it is never mistaken for another node's or another cluster's.
 #[derive(Serialize, Deserialize)]
 struct Identity {
+    format: u32,
     cluster: u64,
     name: String,
 }
@@ -108,8 +111,10 @@ impl Node {
             if let Some(coordinator) = &self.coordinator {
                 coordinator.rejoined(&joined);
             }
-            let (dir, identity) =
-                (self.host.dir(), Identity { cluster: joined.cluster, name: self.member.name.clone() });
+            let (dir, identity) = (
+                self.host.dir(),
+                Identity { format: DATA_FORMAT, cluster: joined.cluster, name: self.member.name.clone() },
+            );
             let saved = if has_identity {
                 Ok(())
             } else {
@@ -155,6 +160,10 @@ fn check_seeds(member: &Member, seeds: &[String]) -> io::Result<Option<usize>> {
 async fn read_identity(host: &Host, name: &str) -> io::Result<Option<Identity>> {
     let dir = host.dir();
     match host.blocking(move || dir.load::<Identity>(IDENTITY_FILE)).await {
+        Ok(Some(Identity { format, .. })) if format != DATA_FORMAT => {
+            let problem = format!("the data directory has format {format}, and this build reads format {DATA_FORMAT}");
+            Err(io::Error::new(io::ErrorKind::Unsupported, problem))
+        }
         Ok(Some(identity)) if identity.name != name => {
             let problem =
                 format!("the data directory belongs to {}, not to {name}; empty it to rebuild", identity.name);
