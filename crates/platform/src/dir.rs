@@ -179,15 +179,17 @@ pub struct FileWriter {
 impl FileWriter {
     /// Makes everything written so far durable. The file's name also needs [`Dir::sync`].
     pub fn sync(&mut self) -> io::Result<()> {
-        // A failed sync may have dropped the pages that it could not write, so a retry's success would mean nothing.
-        naming(&self.path, || match self.failure {
+        self.flush()?;
+        self.attempt(|this| this.file.sync())
+    }
+
+    /// A failed sync may have dropped the pages that it could not write, so a retry's success would mean nothing.
+    fn attempt(&mut self, work: impl FnOnce(&FileWriter) -> io::Result<()>) -> io::Result<()> {
+        let done = naming(&self.path, || match self.failure {
             Some(kind) => Err(io::Error::new(kind, "an earlier write failed")),
-            None => (self.file.write_at(self.written, &self.step).and_then(|()| self.file.sync()))
-                .inspect_err(|error| self.failure = Some(error.kind())),
-        })?;
-        self.written += self.step.len() as u64;
-        self.step.clear();
-        Ok(())
+            None => work(self),
+        });
+        done.inspect_err(|error| self.failure = Some(error.kind()))
     }
 
     /// The number of bytes written so far.
@@ -208,6 +210,11 @@ impl Write for FileWriter {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.sync()
+        if !self.step.is_empty() {
+            self.attempt(|this| this.file.write_at(this.written, &this.step))?;
+            self.written += self.step.len() as u64;
+            self.step.clear();
+        }
+        Ok(())
     }
 }
