@@ -13,15 +13,21 @@ use epochal_platform::Host;
 use epochal_search::{Answer, Estimates, Groups, Indexer, Step, answer, search};
 use epochal_source::{Analysis, parse_mapping};
 use epochal_store::{Options, Snapshot, Store};
+use rayon::prelude::*;
 use referee::market::{self, Market, Sort, Word};
 use referee::{wire, workload::Workload};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/referee/workloads/peak.toml");
 const WRITES_AN_EPOCH: usize = 10_000;
+/// So many other searches come before each one that is measured.
+const WARM_UP: u64 = 2;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[tokio::main]
 async fn main() -> Result<()> {
@@ -40,17 +46,26 @@ async fn main() -> Result<()> {
     if stores[0].applied().0 == Epoch(0) {
         load(&host, &market, &index, &stores).await?;
     }
-    let epoch = stores.iter().map(|store| store.applied().0).max().context("there are no groups")?;
+    // At the peak, about one posting in ten is in a memtable, and searches read a little behind the last epoch.
+    let listings = market.workload.listings;
+    let edits = (1..listings).step_by(10).map(|id| (id, 1)).zip(listings + listings.div_ceil(5)..);
+    write(&market, &index, &stores, edits.collect(), false).await?;
+    let epoch = Epoch(stores[0].applied().0.0 - 1);
     let snapshots = stores.iter().map(|store| store.snapshot(index.id, epoch).ok()).collect::<Option<_>>();
     let groups = Meter { snapshots: snapshots.context("the load was cut short")?, steps: 0.into(), bytes: 0.into() };
 
     let estimates = Estimates::default();
     let mut costs: BTreeMap<&str, Vec<[usize; 3]>> = BTreeMap::new();
-    for number in 0..argument(4)?.parse()? {
+    let searches: u64 = argument(4)?.parse()?;
+    for number in (0..(1 + WARM_UP) * searches).rev() {
+        if number + 1 == searches {
+            costs.clear();
+        }
         let wanted = market.search(number);
-        let (request, began) = (translate(&market, &index, &wanted), Instant::now());
+        let (request, began) = (translate(&market, &index, &wanted), cpu_time());
         search(&groups, &estimates, &index, &request).await?;
-        let cost = [began.elapsed().as_micros() as usize, groups.steps.swap(0, Relaxed), groups.bytes.swap(0, Relaxed)];
+        let cost =
+            [(cpu_time() - began).as_micros() as usize, groups.steps.swap(0, Relaxed), groups.bytes.swap(0, Relaxed)];
         for kind in ["all", kind(&wanted)] {
             costs.entry(kind).or_default().push(cost);
         }
@@ -71,42 +86,62 @@ async fn load(host: &Host, market: &Market, index: &Index, stores: &[Store]) -> 
     let maintain = |store: Store| host.spawn(async move { panic!("{}", store.maintain().await) });
     let _maintenance: Vec<_> = stores.iter().cloned().map(maintain).collect();
     let listings = market.workload.listings;
-    let writes: Vec<(u64, u32)> =
-        (0..listings).map(|id| (id, 0)).chain((0..listings).step_by(5).map(|id| (id, 1))).collect();
-    let (mut analysis, mut seq, mut indexing) = (Analysis::default(), 0, Duration::ZERO);
-    let mut head = EpochHead::default();
-    for writes in writes.chunks(WRITES_AN_EPOCH) {
-        let mut indexer = Indexer::new(index);
-        for &(id, revision) in writes {
+    let writes = (0..listings).map(|id| (id, 0)).chain((0..listings).step_by(5).map(|id| (id, 1)));
+    write(market, index, stores, writes.zip(0..).collect(), true).await?;
+
+    // An empty epoch that comes much later has every store flush what it holds.
+    let epoch = stores[0].applied().0.next();
+    for store in stores {
+        store.apply(&EpochHead { epoch, horizon: epoch, time: LogTime(1 << 40), ..EpochHead::default() }, &[])?;
+        while store.checkpoint() < epoch {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+    Ok(())
+}
+
+/// Applies revisions of listings, each with its seq. Unless they are `settled`, the horizon stays behind them all.
+async fn write(
+    market: &Market,
+    index: &Index,
+    stores: &[Store],
+    writes: Vec<((u64, u32), u64)>,
+    settled: bool,
+) -> Result<()> {
+    let changes = |writes: &[((u64, u32), u64)]| {
+        let (mut indexer, mut analysis) = (Indexer::new(index), Analysis::default());
+        for &((id, revision), seq) in writes {
             if let Some(old) = revision.checked_sub(1).and_then(|revision| wire::document(market, id, revision)) {
                 analysis.read(&index.schema, old.as_bytes())?;
                 indexer.remove(id, &id.to_string(), &analysis);
             }
             if let Some(new) = wire::document(market, id, revision) {
                 analysis.read(&index.schema, new.as_bytes())?;
-                let began = Instant::now();
                 indexer.add(seq, &id.to_string(), &analysis);
-                indexing += began.elapsed();
             }
-            seq += 1;
         }
-        head = EpochHead { epoch: head.epoch.next(), horizon: head.epoch.next(), ..head };
-        for (store, changes) in stores.iter().zip(indexer.finish()) {
-            store.room().await;
-            store.apply(&head, &[(index.id, changes)])?;
-        }
-    }
-    println!("adding a listing took the indexer {:.1?}", indexing.div_f64(seq as f64));
-
-    // An empty epoch that comes much later has every store flush what it holds.
-    head = EpochHead { epoch: head.epoch.next(), horizon: head.epoch.next(), time: LogTime(1 << 40), ..head };
-    for store in stores {
-        store.apply(&head, &[])?;
-        while store.checkpoint() < head.epoch {
-            tokio::time::sleep(Duration::from_millis(50)).await;
+        anyhow::Ok(indexer.finish())
+    };
+    for writes in writes.chunks(8 * WRITES_AN_EPOCH) {
+        for changes in writes.par_chunks(WRITES_AN_EPOCH).map(changes).collect::<Result<Vec<_>>>()? {
+            let (last, time) = stores[0].applied();
+            let horizon = if settled { last.next() } else { Epoch(0) };
+            let head = EpochHead { epoch: last.next(), horizon, time, ..EpochHead::default() };
+            for store in stores {
+                store.room().await;
+            }
+            stores
+                .par_iter()
+                .zip(changes)
+                .try_for_each(|(store, changes)| store.apply(&head, &[(index.id, changes)]))?;
         }
     }
     Ok(())
+}
+
+/// This thread's CPU time, which other work on the machine disturbs less than it does the clock.
+fn cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
 fn kind(search: &market::Search) -> &'static str {

@@ -1,8 +1,9 @@
 //! Candidates, and what is known about them, stored by column.
 
 use crate::condition::ListId;
-use epochal_model::Seq;
+use epochal_model::{ColumnId, Seq};
 use epochal_store::RowId;
+use smallvec::SmallVec;
 use std::ops::Range;
 
 /// Versions that may match.
@@ -14,6 +15,24 @@ pub struct Batch {
     pub evidence: Vec<(ListId, Values<u32>)>,
     /// The candidates' rows, once they have been looked up in one part of the store. They never leave the step.
     pub rows: Option<Vec<RowId>>,
+    pub notes: Notes,
+}
+
+/// What the columns beside the driver's postings told about the candidates. It never leaves the step either.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Notes {
+    /// The places among the condition's clauses of those that all candidates pass.
+    pub passed: SmallVec<[usize; 2]>,
+    /// If known, the only seqs that may enter the page, ascending.
+    pub hopefuls: Option<Vec<Seq>>,
+    /// For some columns of keywords, one more than each candidate's ordinal, or 0 if it has none.
+    pub ordinals: Vec<(ColumnId, Vec<u32>)>,
+}
+
+impl Notes {
+    pub fn ordinals(&self, column: ColumnId) -> Option<&[u32]> {
+        self.ordinals.iter().find(|(id, _)| *id == column).map(|(_, ordinals)| &ordinals[..])
+    }
 }
 
 /// A value for each candidate of a batch. Often it is the same for all, and then it costs nothing.
@@ -38,7 +57,7 @@ impl Batch {
 
     /// Drops the candidates that are not marked.
     pub fn retain(&mut self, keep: &[bool]) {
-        if keep.iter().all(|&keep| keep) {
+        if keep.iter().fold(true, |all, &keep| all & keep) {
             return;
         }
         compact(&mut self.seqs, keep);
@@ -50,6 +69,19 @@ impl Batch {
         if let Some(rows) = &mut self.rows {
             compact(rows, keep);
         }
+        self.notes.ordinals.iter_mut().for_each(|(_, ordinals)| compact(ordinals, keep));
+    }
+
+    /// Those of a few ascending seqs that are candidates.
+    pub fn only(&self, seqs: &[Seq]) -> Batch {
+        let places: Vec<usize> = seqs.iter().filter_map(|seq| self.seqs.binary_search(seq).ok()).collect();
+        let pick = |values: &Vec<u32>| places.iter().map(|&place| values[place]).collect();
+        Batch {
+            seqs: places.iter().map(|&place| self.seqs[place]).collect(),
+            evidence: self.evidence_by(pick),
+            rows: self.rows.as_ref().map(pick),
+            notes: Notes::default(),
+        }
     }
 
     /// The places of the candidates within a range.
@@ -60,18 +92,14 @@ impl Batch {
 
     /// A copy of some candidates.
     pub fn slice(&self, places: Range<usize>) -> Batch {
-        let slice = |frequencies: &Values<u32>| match frequencies {
-            Values::Same(frequency) => Values::Same(*frequency),
-            Values::Each(each) => Values::Each(each[places.clone()].to_vec()),
-        };
-        let evidence = self.evidence.iter().map(|(list, frequencies)| (*list, slice(frequencies))).collect();
-        Batch { seqs: self.seqs[places].to_vec(), evidence, rows: None }
+        let evidence = self.evidence_by(|each| each[places.clone()].to_vec());
+        Batch { seqs: self.seqs[places].to_vec(), evidence, ..Batch::default() }
     }
 
     /// Adds newer candidates, which have been through the same lists.
     pub fn append(&mut self, newer: Batch) {
         if self.is_empty() {
-            *self = Batch { rows: None, ..newer };
+            *self = Batch { seqs: newer.seqs, evidence: newer.evidence, ..Batch::default() };
             return;
         }
         for ((_, ours), (_, theirs)) in self.evidence.iter_mut().zip(newer.evidence) {
@@ -82,6 +110,14 @@ impl Batch {
             }
         }
         self.seqs.extend(newer.seqs);
+    }
+
+    fn evidence_by(&self, choose: impl Fn(&Vec<u32>) -> Vec<u32>) -> Vec<(ListId, Values<u32>)> {
+        let chosen = |frequencies: &Values<u32>| match frequencies {
+            Values::Same(frequency) => Values::Same(*frequency),
+            Values::Each(each) => Values::Each(choose(each)),
+        };
+        self.evidence.iter().map(|(list, frequencies)| (*list, chosen(frequencies))).collect()
     }
 }
 

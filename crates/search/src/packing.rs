@@ -1,8 +1,8 @@
 //! Candidates as they travel: one or two bytes each.
 //!
 //! Everything is a sequence of 32-bit numbers in blocks of 128, each block a byte that gives its width in bits and
-//! then the packed numbers. Seqs are two such sequences: the low halves of their gaps, then the high halves, which are
-//! nearly always zero and so take a byte a block.
+//! then the packed numbers. A block of seqs is two such blocks: the low halves of their gaps, then the high halves,
+//! which are nearly always zero and so take one byte.
 
 use crate::batch::{Batch, Values};
 use crate::condition::ListId;
@@ -37,24 +37,33 @@ enum PackedFrequencies {
 impl PackedSeqs {
     pub fn new(seqs: &[Seq]) -> PackedSeqs {
         let [first, ..] = *seqs else { return PackedSeqs::default() };
-        let gaps = || seqs.iter().zip(&seqs[1..]).map(|(earlier, later)| later - earlier - 1);
         let mut bytes = Vec::with_capacity(2 * seqs.len());
-        pack(&gaps().map(|gap| gap as u32).collect::<Vec<_>>(), &mut bytes);
-        pack(&gaps().map(|gap| (gap >> 32) as u32).collect::<Vec<_>>(), &mut bytes);
+        for start in (1..seqs.len()).step_by(BLOCK) {
+            let (mut low, mut high) = ([0; BLOCK], [0; BLOCK]);
+            for ((low, high), (earlier, later)) in
+                low.iter_mut().zip(&mut high).zip(seqs[start - 1..].iter().zip(&seqs[start..]))
+            {
+                let gap = later - earlier - 1;
+                (*low, *high) = (gap as u32, (gap >> 32) as u32);
+            }
+            pack(&low, &mut bytes);
+            pack(&high, &mut bytes);
+        }
         PackedSeqs { len: seqs.len(), first, gaps: bytes.into() }
     }
 
     pub fn unpack(&self) -> Result<Vec<Seq>, Error> {
         let Some(gaps) = self.len.checked_sub(1) else { return Ok(Vec::new()) };
         let mut bytes = &self.gaps[..];
-        let (low, high) = (unpack(&mut bytes, gaps)?, unpack(&mut bytes, gaps)?);
-        let mut seqs = Vec::with_capacity(self.len);
-        let mut seq = u128::from(self.first);
+        let (mut seqs, mut seq) = (room(self.len, bytes)?, u128::from(self.first));
         seqs.push(self.first);
-        seqs.extend(low.iter().zip(&high).map(|(&low, &high)| {
-            seq += (u128::from(high) << 32 | u128::from(low)) + 1;
-            seq as Seq
-        }));
+        for start in (0..gaps).step_by(BLOCK) {
+            let (low, high) = (unpack(&mut bytes)?, unpack(&mut bytes)?);
+            seqs.extend(low.iter().zip(&high).take(gaps - start).map(|(&low, &high)| {
+                seq += u128::from(u64::from(high) << 32 | u64::from(low)) + 1;
+                seq as Seq
+            }));
+        }
         if seq > u128::from(Seq::MAX) { Err(damaged()) } else { Ok(seqs) }
     }
 }
@@ -73,9 +82,15 @@ impl PackedBatch {
         let seqs = self.seqs.unpack()?;
         let evidence = self.evidence.iter().map(|(list, frequencies)| match frequencies {
             PackedFrequencies::Same(frequency) => Ok((*list, Values::Same(*frequency))),
-            PackedFrequencies::Each(bytes) => Ok((*list, Values::Each(unpack(&mut &bytes[..], seqs.len())?))),
+            PackedFrequencies::Each(bytes) => {
+                let (mut each, mut bytes) = (room(seqs.len(), bytes)?, &bytes[..]);
+                while each.len() < seqs.len() {
+                    each.extend_from_slice(&unpack(&mut bytes)?[..BLOCK.min(seqs.len() - each.len())]);
+                }
+                Ok((*list, Values::Each(each)))
+            }
         });
-        Ok(Batch { evidence: evidence.collect::<Result<_, Error>>()?, seqs, rows: None })
+        Ok(Batch { evidence: evidence.collect::<Result<_, Error>>()?, seqs, ..Batch::default() })
     }
 }
 
@@ -85,40 +100,37 @@ impl PackedFrequencies {
             Values::Same(frequency) => PackedFrequencies::Same(*frequency),
             Values::Each(each) => {
                 let mut bytes = Vec::new();
-                pack(each, &mut bytes);
+                for chunk in each.chunks(BLOCK) {
+                    let mut block = [0; BLOCK];
+                    block[..chunk.len()].copy_from_slice(chunk);
+                    pack(&block, &mut bytes);
+                }
                 PackedFrequencies::Each(bytes.into())
             }
         }
     }
 }
 
-fn pack(numbers: &[u32], out: &mut Vec<u8>) {
+fn pack(block: &[u32; BLOCK], out: &mut Vec<u8>) {
     let packer = BitPacker4x::new();
-    for chunk in numbers.chunks(BLOCK) {
-        let mut block = [0; BLOCK];
-        block[..chunk.len()].copy_from_slice(chunk);
-        let width = packer.num_bits(&block);
-        out.push(width);
-        let start = out.len();
-        out.resize(start + BitPacker4x::compressed_block_size(width), 0);
-        packer.compress(&block, &mut out[start..], width);
-    }
+    let width = packer.num_bits(block);
+    out.push(width);
+    let start = out.len();
+    out.resize(start + BitPacker4x::compressed_block_size(width), 0);
+    packer.compress(block, &mut out[start..], width);
 }
 
-fn unpack(bytes: &mut &[u8], len: usize) -> Result<Vec<u32>, Error> {
-    // Checked before allocating, since `len` comes from a peer.
-    if len.div_ceil(BLOCK) > bytes.len() {
-        return Err(damaged());
-    }
-    let packer = BitPacker4x::new();
-    let mut numbers = vec![0; len.next_multiple_of(BLOCK)];
-    for block in numbers.chunks_mut(BLOCK) {
-        let &width = bytes.split_off_first().filter(|&&width| width <= 32).ok_or_else(damaged)?;
-        let packed = bytes.split_off(..BitPacker4x::compressed_block_size(width)).ok_or_else(damaged)?;
-        packer.decompress(packed, block, width);
-    }
-    numbers.truncate(len);
-    Ok(numbers)
+fn unpack(bytes: &mut &[u8]) -> Result<[u32; BLOCK], Error> {
+    let &width = bytes.split_off_first().filter(|&&width| width <= 32).ok_or_else(damaged)?;
+    let packed = bytes.split_off(..BitPacker4x::compressed_block_size(width)).ok_or_else(damaged)?;
+    let mut block = [0; BLOCK];
+    BitPacker4x::new().decompress(packed, &mut block, width);
+    Ok(block)
+}
+
+/// Room for `len` numbers. That comes from a peer, so it is believed only if the bytes could hold as many.
+fn room<T>(len: usize, bytes: &[u8]) -> Result<Vec<T>, Error> {
+    if len / BLOCK > bytes.len() { Err(damaged()) } else { Ok(Vec::with_capacity(len)) }
 }
 
 fn damaged() -> Error {
@@ -135,7 +147,7 @@ mod tests {
         fn any_batch_survives_packing(seqs in prop::collection::btree_set(prop_oneof![0..999u64, any::<u64>()], 0..400)) {
             let frequencies = Values::Each(seqs.iter().map(|&seq| seq as u32).collect());
             let evidence = vec![(ListId(7), frequencies), (ListId(2), Values::Same(1))];
-            let batch = Batch { seqs: seqs.into_iter().collect(), evidence, rows: None };
+            let batch = Batch { seqs: seqs.into_iter().collect(), evidence, ..Batch::default() };
             prop_assert_eq!(PackedBatch::new(&batch).unpack(), Ok(batch));
         }
     }

@@ -172,6 +172,7 @@ impl Record {
                 if segment.checksums() != checksums {
                     return Err(damaged(format!("segment {id} is not the one that epoch {} had", self.epoch)));
                 }
+                segment.settle(&dead, self.epoch);
                 checkpoint.tables.entry(index).or_default().push(Settled { segment, dead });
             }
         }

@@ -5,7 +5,7 @@ use epochal_model::ColumnId;
 use serde::{Deserialize, Serialize};
 
 /// Names a column. Whatever its kind, it holds numbers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ColumnKey {
     Numbers(ColumnId),
     /// The numbers are ordinals in the column's own list of keywords.

@@ -4,7 +4,7 @@
 //! checkpoint. Later ones are in the part's [`Deaths`], which is only ever added to. A snapshot keeps both, so
 //! nothing that happens afterwards can change what it sees.
 
-use crate::{RowId, codec::prefetch, rank::ones};
+use crate::{RowId, codec::prefetch, rank::ones, segment::Segment};
 use epochal_model::Epoch;
 use serde::{Deserialize, Serialize};
 use std::hint::select_unpredictable;
@@ -129,11 +129,11 @@ impl<'a> Handover<'a> {
 
     /// Carries over the deaths since the last call. One call does the bulk while kills go on; a second, with the
     /// writer locked out, is then brief.
-    pub fn catch_up(&mut self, from: &Deaths, to: &Deaths) {
+    pub fn catch_up(&mut self, from: &Deaths, to: &Segment) {
         let killed: Vec<u64> = from.killed.iter().map(|word| word.load(Acquire)).collect();
         self.carried.resize(killed.len(), 0);
         let new = killed.iter().zip(&self.carried).map(|(killed, carried)| killed & !carried);
-        self.renumber(new, |old, row| to.kill(row, Epoch(from.epochs[old as usize].load(Relaxed).into())));
+        self.renumber(new, |old, row| to.inherit_death(row, Epoch(from.epochs[old as usize].load(Relaxed).into())));
         self.carried = killed;
     }
 

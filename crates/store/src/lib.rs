@@ -63,11 +63,14 @@ pub use changes::ChangeWriter;
 pub use checkpoint::Export;
 pub use column::Bounds;
 pub use interner::Key;
-pub use read::{BlockBounds, Keywords, Numbers, Part, Postings, Row, Snapshot};
+pub use read::{BlockBounds, Inline, Keywords, Numbers, Part, Postings, Row, Snapshot};
 pub use store::{Options, Store, Unreadable};
 
 /// A row's place in its [`Part`]. It ascends with the row's seq.
 pub type RowId = u32;
+
+/// A bit for each posting of a block.
+pub type Mask = u128;
 
 /// The postings in each block of a list but the last.
 pub const BLOCK: usize = 128;

@@ -174,6 +174,7 @@ impl Shared {
             let dead = Arc::make_mut(dead);
             segment.deaths.settle(generation.epoch, dead);
             expire(&**segment, segment.rows.len(), generation.time, dead);
+            segment.settle(dead, generation.epoch);
         }
         let mut handovers = Vec::new();
         for (index, segment, _, dropped) in &segments {
@@ -186,7 +187,7 @@ impl Shared {
         }
         self.commit(manifest, checkpoint, Some(&generation), || {
             for (handover, (_, segment, memtable, _)) in handovers.iter_mut().zip(&segments) {
-                handover.catch_up(&memtable.read().deaths, &segment.deaths);
+                handover.catch_up(&memtable.read().deaths, segment);
             }
         })
     }
@@ -226,10 +227,11 @@ impl Shared {
             handovers.push(handover);
             first_row += source.segment.rows.len() - source.dead.len();
         }
+        merged.settle(&dead, checkpoint.epoch);
         table.splice(start..start + claim.sources.len(), [Settled { segment: merged.clone(), dead: Arc::new(dead) }]);
         self.commit(manifest, checkpoint, None, || {
             for (handover, source) in handovers.iter_mut().zip(&claim.sources) {
-                handover.catch_up(&source.segment.deaths, &merged.deaths);
+                handover.catch_up(&source.segment.deaths, &merged);
             }
         })
     }

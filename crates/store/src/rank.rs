@@ -34,8 +34,14 @@ impl RankWords {
 /// The row at an offset, given the word that covers it.
 #[inline]
 pub fn row_in_word(word: u64, offset: u32) -> Option<RowId> {
-    let (present, bit) = (word as u32, 1 << (offset % WORD_SPAN));
-    (present & bit != 0).then_some((word >> 32) as u32 + (present & (bit - 1)).count_ones())
+    let bit = offset % WORD_SPAN;
+    (word >> bit & 1 == 1).then_some(rows_before(word, bit))
+}
+
+/// How many rows come before one of a word's offsets.
+#[inline]
+pub fn rows_before(word: u64, bit: u32) -> RowId {
+    (word >> 32) as u32 + (word as u32 & ((1 << bit) - 1)).count_ones()
 }
 
 /// The offsets that are present in these words, ascending.

@@ -1,38 +1,100 @@
 //! Counting the values of a column over matches.
 
+use crate::batch::Batch;
 use crate::buckets::Buckets;
 use epochal_model::ColumnId;
-use epochal_store::{Numbers, Part, RowId};
+use epochal_store::{Keywords, Part};
 
-/// Counts each value that some of the rows have.
-pub fn count(part: Part, column: ColumnId, rows: &[RowId], buckets: &mut Buckets) {
-    if let Some(keywords) = part.keywords(column) {
-        let counts = tally(distinct_in_each_row(keywords.ordinals(), rows), keywords.distinct());
-        buckets.merge(Buckets::of_keywords(counts, |ordinal, key| keywords.keyword(ordinal as u32, key)));
-    } else if let Some(numbers) = part.numbers(column) {
-        buckets.merge(Buckets::of_numbers(tally(distinct_in_each_row(numbers, rows), usize::MAX)));
+/// Ordinals are counted in an array once there is a match for so many of its places. Until then they are gathered.
+const PLACES_PER_MATCH: usize = 16;
+
+/// One aggregation's counts in one step.
+pub struct Counter<'a> {
+    column: ColumnId,
+    numbers: Vec<i64>,
+    buckets: Buckets,
+    /// Keywords are counted by ordinal for as long as the part stays the same.
+    current: Option<Ordinals<'a>>,
+}
+
+/// Counts of *codes*: one more than an ordinal, or 0 for no keyword.
+struct Ordinals<'a> {
+    part: Part<'a>,
+    keywords: Keywords<'a>,
+    /// By code.
+    counts: Vec<u32>,
+    /// Each occurrence, while `counts` is empty.
+    codes: Vec<u32>,
+}
+
+impl<'a> Counter<'a> {
+    pub fn new(column: ColumnId) -> Counter<'a> {
+        Counter { column, numbers: Vec::new(), buckets: Buckets::default(), current: None }
+    }
+
+    /// Whether [`add`](Self::add) can do without the batch's rows.
+    pub fn is_noted(&self, batch: &Batch) -> bool {
+        batch.notes.ordinals(self.column).is_some()
+    }
+
+    /// Counts matches of one part. A document that has a value twice counts once.
+    pub fn add(&mut self, part: Part<'a>, batch: &Batch) {
+        let rows = batch.rows.as_deref().unwrap_or_default();
+        if let Some(keywords) = part.keywords(self.column) {
+            let column = self.column;
+            let ordinals = self.ordinals(part, keywords);
+            match batch.notes.ordinals(column) {
+                Some(codes) => ordinals.add(codes),
+                None => {
+                    let mut codes = Vec::with_capacity(rows.len());
+                    keywords.ordinals().each_distinct(rows, |ordinal| codes.push(ordinal as u32 + 1));
+                    ordinals.add(&codes);
+                }
+            }
+        } else if let Some(numbers) = part.numbers(self.column) {
+            numbers.each_distinct(rows, |number| self.numbers.push(number));
+        }
+    }
+
+    pub fn finish(mut self) -> Buckets {
+        self.leave_part();
+        if !self.numbers.is_empty() {
+            self.buckets.merge(Buckets::of_numbers(tally(&mut self.numbers)));
+        }
+        self.buckets
+    }
+
+    fn ordinals(&mut self, part: Part<'a>, keywords: Keywords<'a>) -> &mut Ordinals<'a> {
+        if self.current.as_ref().is_some_and(|current| current.part.seqs() != part.seqs()) {
+            self.leave_part();
+        }
+        self.current.get_or_insert(Ordinals { part, keywords, counts: Vec::new(), codes: Vec::new() })
+    }
+
+    fn leave_part(&mut self) {
+        let Some(Ordinals { keywords, counts, mut codes, .. }) = self.current.take() else { return };
+        let counts = (0..).zip(counts.into_iter().map(u64::from)).chain(tally(&mut codes));
+        let counts = counts.filter(|&(code, count)| code > 0 && count > 0);
+        self.buckets.merge(Buckets::of_keywords(counts, |code, key| keywords.keyword(code - 1, key)));
     }
 }
 
-/// A document that has a value twice counts once.
-fn distinct_in_each_row(numbers: Numbers, rows: &[RowId]) -> Vec<i64> {
-    let (mut values, mut previous) = (Vec::with_capacity(rows.len()), None);
-    numbers.each(rows, |place, value| {
-        if previous.replace((place, value)) != Some((place, value)) {
-            values.push(value);
-        }
-    });
-    values
+/// How often each value occurs, in ascending order.
+fn tally<T: Copy + Ord>(values: &mut [T]) -> impl Iterator<Item = (T, u64)> {
+    values.sort_unstable();
+    values.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as u64))
 }
 
-/// How often each value occurs. If `limit` is small, all values lie in `0..limit`.
-fn tally(mut values: Vec<i64>, limit: usize) -> Vec<(i64, u64)> {
-    if limit <= 8 * values.len() {
-        let mut counts = vec![0; limit];
-        values.iter().for_each(|&value| counts[value as usize] += 1);
-        (0..).zip(counts).filter(|&(_, count)| count > 0).collect()
-    } else {
-        values.sort_unstable();
-        values.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as u64)).collect()
+impl Ordinals<'_> {
+    fn add(&mut self, codes: &[u32]) {
+        if self.counts.is_empty() {
+            let distinct = self.keywords.distinct();
+            if distinct > PLACES_PER_MATCH * (self.codes.len() + codes.len()) {
+                return self.codes.extend(codes);
+            }
+            self.counts = vec![0; distinct + 1];
+        }
+        let counts = &mut self.counts[..];
+        std::mem::take(&mut self.codes).iter().chain(codes).for_each(|&code| counts[code as usize] += 1);
     }
 }

@@ -1,9 +1,10 @@
 //! The last stop of a trip, where candidates that have been through all lists become counts, hits and buckets.
 
+use super::aggregate::Counter;
+use super::columns;
 use super::judge::Judge;
-use super::{aggregate, columns};
+use super::sieve::Aim;
 use crate::batch::Batch;
-use crate::buckets::Buckets;
 use crate::order::{self, Bar, Merit, Page};
 use crate::packing::PackedSeqs;
 use crate::step::{Harvest, Progress};
@@ -16,15 +17,15 @@ pub struct Harvester<'a> {
     count: u64,
     page: Page<'a>,
     best_merit: Option<Merit>,
-    buckets: Vec<Buckets>,
+    counters: Vec<Counter<'a>>,
     matches: Vec<Seq>,
 }
 
 impl<'a> Harvester<'a> {
     pub fn new(judge: &'a Judge<'a>, progress: &'a Progress) -> Harvester<'a> {
         let page = Page::new(&judge.task.sort, judge.task.depth);
-        let buckets = vec![Buckets::default(); judge.task.aggregations.len()];
-        Harvester { judge, progress, count: 0, page, best_merit: None, buckets, matches: Vec::new() }
+        let counters = judge.task.aggregations.iter().copied().map(Counter::new).collect();
+        Harvester { judge, progress, count: 0, page, best_merit: None, counters, matches: Vec::new() }
     }
 
     /// Whether every match must still be seen.
@@ -47,35 +48,56 @@ impl<'a> Harvester<'a> {
         self.judge.task.after.as_ref()?.first().map(|value| order::value_merit(self.judge.key, value))
     }
 
-    /// Takes candidates of one part.
-    pub fn take(&mut self, part: Part, mut batch: Batch) {
+    /// What the driver's next run is to be read for.
+    pub fn aim(&self, is_last: bool) -> Aim {
+        Aim { bar: self.bar(), ceiling: self.ceiling(), is_counting: self.is_counting(), is_last }
+    }
+
+    /// Takes candidates of one part. Those that are only counted may never have their rows read.
+    pub fn take(&mut self, part: Part<'a>, mut batch: Batch) {
         self.judge.sift_by_score(Some(part), &mut batch, self.bar_to_matter());
-        find_rows(part, &mut batch);
+        if batch.is_empty() {
+            return;
+        }
+        let is_noted = (batch.notes.hopefuls.is_some() || self.judge.task.depth == 0)
+            && self.counters.iter().all(|counter| counter.is_noted(&batch));
+        if is_noted && !self.judge.needs_rows(&batch) {
+            let mut alive = Vec::new();
+            part.alive(&batch.seqs, &mut alive);
+            batch.retain(&alive);
+        } else {
+            find_rows(part, &mut batch);
+        }
         self.judge.sift(Some(part), &mut batch);
-        let Some(rows) = batch.rows.as_deref().filter(|rows| !rows.is_empty()) else { return };
         if self.is_counting() {
-            self.count += rows.len() as u64;
-            for (&column, buckets) in self.judge.task.aggregations.iter().zip(&mut self.buckets) {
-                aggregate::count(part, column, rows, buckets);
-            }
+            self.count += batch.len() as u64;
+            self.counters.iter_mut().for_each(|counter| counter.add(part, &batch));
             if self.matches.len() < self.progress.name_below {
                 self.matches.extend(&batch.seqs);
             }
         }
-        if self.judge.task.depth > 0 {
+        if let Some(hopefuls) = &batch.notes.hopefuls {
+            batch = batch.only(hopefuls);
+        }
+        if self.judge.task.depth > 0 && !batch.is_empty() {
+            if batch.rows.is_none() {
+                find_rows(part, &mut batch);
+            }
             self.rank(part, batch);
         }
     }
 
     pub fn finish(mut self) -> Harvest {
         let has_all_matches = self.is_counting() && self.matches.len() < self.progress.name_below;
-        self.matches.sort();
+        if has_all_matches {
+            self.matches.sort();
+        }
         let best_score = self.best_merit.filter(|_| order::is_led_by_score(&self.judge.task.sort));
         Harvest {
             count: self.count,
             hits: self.page.into_hits(),
             max_score: best_score.map(|merit| number::to_f64(merit as i64) as f32),
-            buckets: self.buckets,
+            buckets: self.counters.into_iter().map(Counter::finish).collect(),
             matches: has_all_matches.then(|| PackedSeqs::new(&self.matches)),
         }
     }

@@ -38,14 +38,22 @@ pub struct Judge<'a> {
 impl<'a> Judge<'a> {
     /// Drops the candidates that are sure not to match.
     pub fn sift(&self, part: Option<Part>, batch: &mut Batch) {
-        // Probing has acted on the clauses that are just a list.
-        let clauses = self.task.condition.clauses().iter().filter(|clause| !matches!(clause, Condition::In(_)));
-        for clause in clauses {
+        for (place, clause) in self.task.condition.clauses().iter().enumerate() {
+            // Probing has acted on the clauses that are just a list.
+            if matches!(clause, Condition::In(_)) || batch.notes.passed.contains(&place) {
+                continue;
+            }
             match truth(clause, part, batch).map(|truth| truth != Truth::No) {
                 Values::Same(true) => {}
                 keep => batch.retain(&keep.into_vec(batch.len())),
             }
         }
+    }
+
+    /// Whether it takes their rows to tell which candidates match.
+    pub fn needs_rows(&self, batch: &Batch) -> bool {
+        let mut clauses = self.task.condition.clauses().iter().enumerate();
+        clauses.any(|(place, clause)| reads_columns(clause) && !batch.notes.passed.contains(&place))
     }
 
     /// Drops the candidates whose scores cannot clear the bar, without reading any row.
@@ -115,7 +123,7 @@ impl<'a> Judge<'a> {
         BlockFilter { judge: self, driver, postings, ranges, bounds, bar }
     }
 
-    fn score_merit(&self, score: f64) -> Merit {
+    pub fn score_merit(&self, score: f64) -> Merit {
         order::number_merit(self.key, Some(order::score_number(score)))
     }
 
@@ -162,6 +170,15 @@ impl BlockFilter<'_> {
             (SortBy::Seq, None) if !judge.key.descending && block > 0 => judge.seq_merit(self.postings.last(block - 1)),
             (_, None) => judge.best_merit(newest),
         }
+    }
+}
+
+fn reads_columns(condition: &Condition) -> bool {
+    match condition {
+        Condition::In(_) => false,
+        Condition::Column { .. } => true,
+        Condition::Not(inner) => reads_columns(inner),
+        Condition::All(clauses) | Condition::AtLeast(_, clauses) => clauses.iter().any(reads_columns),
     }
 }
 

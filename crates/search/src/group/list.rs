@@ -3,7 +3,7 @@
 use crate::batch::{Batch, Values};
 use crate::condition::Condition;
 use crate::step::List;
-use epochal_store::{Key, Part, Postings};
+use epochal_store::{Key, Part, Postings, Snapshot};
 use smallvec::SmallVec;
 use std::cell::OnceCell;
 
@@ -18,13 +18,13 @@ pub struct ListReader<'a> {
 }
 
 impl<'a> ListReader<'a> {
-    pub fn new(list: &'a List, condition: &Condition, parts: &'a [Part<'a>]) -> ListReader<'a> {
+    pub fn new(list: &'a List, condition: &Condition, snapshot: &Snapshot, parts: &'a [Part<'a>]) -> ListReader<'a> {
         let member = Condition::In(list.id);
         let demand = condition.clauses().iter().find_map(|clause| match clause {
             Condition::Not(inner) => (**inner == member).then_some(false),
             _ => (*clause == member).then_some(true),
         });
-        let keys = list.terms.iter().map(|term| Key::new(term.as_bytes())).collect();
+        let keys = list.terms.iter().map(|term| snapshot.key(term.as_bytes())).collect();
         ListReader { list, demand, keys, parts, postings: vec![OnceCell::new(); parts.len()] }
     }
 

@@ -6,6 +6,7 @@ mod harvest;
 mod judge;
 mod list;
 mod scan;
+mod sieve;
 mod visit;
 
 use crate::score::FieldStatistics;

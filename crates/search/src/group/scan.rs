@@ -5,6 +5,7 @@
 
 use super::judge::Judge;
 use super::list::ListReader;
+use super::sieve::{Aim, Sieve};
 use crate::batch::{Batch, Values};
 use crate::order::{Bar, Merit};
 use epochal_model::Seq;
@@ -14,7 +15,11 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 
 /// What passing over a block costs, in postings.
-const SKIP_COST: usize = 4;
+const SKIP_COST: usize = 1;
+/// What sieving a block costs, in postings, besides the candidates that come of it.
+const SIEVE_COST: usize = 6;
+/// So many candidates that are only counted, by what lies beside their postings, cost as much as one of the others.
+const COUNTED_FOR_ONE: usize = 4;
 /// How many of the most promising blocks are read before the bar is looked at again.
 const BEST_BLOCKS: usize = 3;
 
@@ -24,8 +29,10 @@ pub struct Scan<'a, 'list> {
     judge: &'a Judge<'a>,
     /// What has not been taken yet.
     range: Range<Seq>,
-    /// How many more postings may be taken.
-    budget: usize,
+    /// How many more postings may be taken. Most turn out cheaper than that, and are then paid back.
+    budget: isize,
+    /// By part, if the driver has just one term there.
+    sieves: Vec<Option<Sieve<'a>>>,
     /// What [`Scan::best_run`] has taken and not yet read, with the most promising blocks last.
     backlog: Vec<Window>,
 }
@@ -57,7 +64,8 @@ impl<'a, 'list> Scan<'a, 'list> {
     ) -> Self {
         let oldest = parts.first().map_or(range.end, |part| part.seqs().start);
         let range = range.start.max(oldest)..range.end;
-        Scan { driver, parts, judge, range, budget: budget.max(1), backlog: Vec::new() }
+        let sieves = parts.iter().map(|_| None).collect();
+        Scan { driver, parts, judge, range, budget: budget.max(1) as isize, sieves, backlog: Vec::new() }
     }
 
     /// What is left for a later step.
@@ -71,16 +79,18 @@ impl<'a, 'list> Scan<'a, 'list> {
     }
 
     /// About `size` of the newest postings, leaving out blocks that cannot hold a match that clears the bar.
-    pub fn newest_run(&mut self, size: usize, bar: Bar) -> Option<(Part<'a>, Batch)> {
-        self.take(size, bar).map(|window| self.read(window))
+    pub fn newest_run(&mut self, size: usize, aim: Aim) -> Option<(Part<'a>, Batch)> {
+        self.take(size, aim.bar_to_matter()).map(|window| self.read(window, aim))
     }
 
     /// The postings of the few blocks with the best bounds. They tend to raise the bar so far that most other blocks
     /// need no reading. A document that has several of the driver's terms may come more than once.
-    pub fn best_run(&mut self, bar: Bar) -> Option<(Part<'a>, Batch)> {
+    pub fn best_run(&mut self, aim: Aim) -> Option<(Part<'a>, Batch)> {
+        let bar = aim.bar;
         for Window { blocks, .. } in &mut self.backlog {
             let beaten = blocks.partition_point(|block| !bar.admits(block.best_merit, block.newest));
-            self.budget += blocks.drain(..beaten).map(|block| block.cost.saturating_sub(SKIP_COST)).sum::<usize>();
+            self.budget +=
+                blocks.drain(..beaten).map(|block| block.cost.saturating_sub(SKIP_COST)).sum::<usize>() as isize;
         }
         self.backlog.retain(|window| !window.blocks.is_empty());
         if self.backlog.is_empty() {
@@ -92,7 +102,7 @@ impl<'a, 'list> Scan<'a, 'list> {
         let best = self.backlog.iter_mut().max_by(|a, b| a.blocks.last().cmp(&b.blocks.last()))?;
         let blocks = best.blocks.split_off(best.blocks.len().saturating_sub(BEST_BLOCKS));
         let window = Window { part: best.part, seqs: best.seqs.clone(), blocks };
-        Some(self.read(window))
+        Some(self.read(window, aim))
     }
 
     /// The next window that has any blocks, if the budget reaches it.
@@ -117,7 +127,7 @@ impl<'a, 'list> Scan<'a, 'list> {
     fn take_from(&mut self, part: usize, size: usize, bar: Bar) -> Window {
         let (terms, newest) = (self.driver.postings(part), self.range.end - 1);
         // Each term may have a block across either end of a window, which is read for two.
-        let size = size.max(terms.len() * BLOCK).min(self.budget);
+        let size = size.max(terms.len() * BLOCK).min(self.budget as usize);
         let mut waiting = BinaryHeap::with_capacity(terms.len());
         let mut filters = SmallVec::<[_; 1]>::new();
         for (term, &postings) in terms.iter().enumerate() {
@@ -146,30 +156,33 @@ impl<'a, 'list> Scan<'a, 'list> {
                 waiting.push((terms[term].last(number), term, number));
             }
         }
-        self.budget = self.budget.saturating_sub(spent.max(1));
+        self.budget -= spent.max(1) as isize;
         self.range.end = start;
         Window { part, seqs: start..newest + 1, blocks }
     }
 
-    fn read(&self, mut window: Window) -> (Part<'a>, Batch) {
-        let terms = self.driver.postings(window.part);
-        let with_frequencies = self.driver.list.scored && terms.len() == 1;
-        let (mut seqs, mut frequencies) = (Vec::with_capacity(window.blocks.len() * BLOCK), Vec::new());
+    fn read(&mut self, mut window: Window, aim: Aim) -> (Part<'a>, Batch) {
+        let (part, terms) = (self.parts[window.part], self.driver.postings(window.part));
         window.blocks.sort_unstable_by_key(|block| (block.term, block.number));
-        for block in window.blocks {
-            terms[block.term].decode(block.number, &mut seqs);
-            if with_frequencies {
-                terms[block.term].frequencies(block.number, &mut frequencies);
-            }
-        }
-        if terms.len() > 1 {
+        let &[postings] = terms else {
+            let mut seqs = Vec::with_capacity(window.blocks.len() * BLOCK);
+            window.blocks.iter().for_each(|block| terms[block.term].decode(block.number, &mut seqs));
+            seqs.retain(|seq| window.seqs.contains(seq));
             // The stable sort merges runs that are in order already.
             seqs.sort();
             seqs.dedup();
-        }
-        let frequencies = if with_frequencies { Values::Each(frequencies) } else { Values::Same(1) };
-        let batch = Batch { seqs, evidence: vec![(self.driver.list.id, frequencies)], rows: None };
-        let places = batch.places(window.seqs);
-        (self.parts[window.part], if places.len() == batch.len() { batch } else { batch.slice(places) })
+            return (part, Batch { seqs, evidence: vec![(self.driver.list.id, Values::Same(1))], ..Batch::default() });
+        };
+        let sieve =
+            self.sieves[window.part].get_or_insert_with(|| Sieve::new(self.judge, self.driver.list, part, postings));
+        let batch = sieve.read(window.blocks.iter().map(|block| (block.number, block.newest)), window.seqs, aim);
+
+        let charged: usize = window.blocks.iter().map(|block| block.cost).sum();
+        let is_cheap =
+            batch.notes.hopefuls.is_some() && batch.notes.ordinals.len() == self.judge.task.aggregations.len();
+        let candidates = batch.len() / if is_cheap { COUNTED_FOR_ONE } else { 1 };
+        let spent = charged.min(SIEVE_COST * window.blocks.len() + candidates) + sieve.take_gathered() / 2;
+        self.budget += charged as isize - spent as isize;
+        (part, batch)
     }
 }

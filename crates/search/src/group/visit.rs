@@ -13,7 +13,7 @@ use crate::order::{self, Bar};
 use crate::packing::PackedBatch;
 use crate::step::{Drive, List, Outcome, Reply, Source, Statistics, Task, Visit};
 use epochal_model::{Error, ErrorKind, Seq, SortBy};
-use epochal_store::{Part, Snapshot};
+use epochal_store::{BLOCK, Part, Snapshot};
 use std::ops::Range;
 
 /// How many candidates are harvested before the bar is looked at again.
@@ -32,7 +32,7 @@ pub fn visit(snapshot: &Snapshot, visit: &Visit) -> Result<Reply, Error> {
         }
     }
     let lists: Vec<ListReader> =
-        lists.into_iter().map(|list| ListReader::new(list, &visit.task.condition, &parts)).collect();
+        lists.into_iter().map(|list| ListReader::new(list, &visit.task.condition, snapshot, &parts)).collect();
     let stop = Stop {
         judge: &judge,
         parts: &parts,
@@ -80,13 +80,16 @@ struct Stop<'a, 'list> {
 impl Stop<'_, '_> {
     fn drive(mut self, drive: &Drive, skip: &[Seq]) -> (Outcome, Option<Range<Seq>>) {
         let mut scan = Scan::new(&self.lists[0], self.parts, self.judge, drive.range.clone(), drive.budget as usize);
-        let mut onward = Vec::new();
+        let (mut onward, mut run_sizes) = (Vec::new(), self.run_sizes());
         loop {
-            let run = match self.harvester.bar_to_matter() {
-                bar if self.last && bar != Bar::NONE => scan.best_run(bar),
-                bar => scan.newest_run(self.run_size(), bar),
+            let run = match self.harvester.aim(self.last) {
+                aim if self.last && aim.bar_to_matter() != Bar::NONE => scan.best_run(aim),
+                aim => scan.newest_run(run_sizes.next().unwrap_or(usize::MAX), aim),
             };
             let Some((part, mut batch)) = run else { break };
+            if batch.is_empty() {
+                continue;
+            }
             drop_skipped(&mut batch, skip);
             self.probe(&self.lists[1..], &mut batch);
             if self.last {
@@ -108,10 +111,11 @@ impl Stop<'_, '_> {
     fn carry(mut self, mut batch: Batch) -> Outcome {
         self.probe(self.lists, &mut batch);
         if self.last {
+            let mut run_sizes = self.run_sizes().skip(2);
             for &part in self.parts.iter().rev() {
                 let mut places = batch.places(part.seqs());
                 while !places.is_empty() && !self.harvester.is_done() {
-                    let start = places.end - places.len().min(self.run_size());
+                    let start = places.end - places.len().min(run_sizes.next().unwrap_or(usize::MAX));
                     self.harvester.take(part, batch.slice(start..places.end));
                     places.end = start;
                 }
@@ -122,9 +126,10 @@ impl Stop<'_, '_> {
         self.outcome(&batch)
     }
 
-    /// Short runs pay only if the harvest of one can save work on the next.
-    fn run_size(&self) -> usize {
-        if self.last && self.judge.task.aggregations.is_empty() { RUN } else { usize::MAX }
+    /// Short runs pay only if the harvest of one can save work on the next. The first are there to set the bar.
+    fn run_sizes(&self) -> impl Iterator<Item = usize> + use<> {
+        let longest = if self.judge.task.aggregations.is_empty() { RUN } else { 4 * RUN };
+        std::iter::successors(self.last.then_some(BLOCK), move |size| Some(longest.min(2 * size)))
     }
 
     fn probe(&self, lists: &[ListReader], batch: &mut Batch) {

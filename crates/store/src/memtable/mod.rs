@@ -14,6 +14,7 @@ use crate::column::{Column, ColumnKey};
 use crate::deaths::Deaths;
 use crate::interner::Key;
 use crate::rank::RankWords;
+use crate::read::InlineCache;
 use bytes::Bytes;
 use epochal_model::{Epoch, Seq};
 use parking_lot::{RwLock, RwLockReadGuard};
@@ -23,11 +24,15 @@ use terms::{FREQUENCY_BITS, Selection, Terms};
 /// The seqs that one memtable can cover.
 pub const SPAN: u64 = (1 << (u32::BITS - FREQUENCY_BITS)) - 1;
 
+/// About how many rows a memtable has when it is full.
+const USUAL_ROWS: u32 = 1 << 20;
+
 /// Few enough that a reader who meets the writer waits only some tens of microseconds.
 const TERMS_PER_LOCK: usize = 512;
 
 pub struct Memtable {
     pub base: Seq,
+    pub inline: InlineCache,
     contents: RwLock<Contents>,
 }
 
@@ -56,7 +61,11 @@ impl Memtable {
     /// The one before it, if any, tells how large it is likely to grow.
     pub fn new(base: Seq, previous: Option<&Memtable>) -> Memtable {
         let terms = previous.map(|previous| previous.read().terms.successor()).unwrap_or_default();
-        Memtable { base, contents: RwLock::new(Contents { terms, ..Contents::default() }) }
+        Memtable {
+            base,
+            inline: InlineCache::new(USUAL_ROWS),
+            contents: RwLock::new(Contents { terms, ..Contents::default() }),
+        }
     }
 
     pub fn read(&self) -> RwLockReadGuard<'_, Contents> {

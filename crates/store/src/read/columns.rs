@@ -7,7 +7,7 @@ use crate::segment::{Cells, SourceColumn};
 use crate::{Key, RowId};
 
 /// How many rows ahead a gather starts its cache misses.
-const AHEAD: usize = 32;
+const AHEAD: usize = 24;
 
 /// One part's numbers in one column. A segment keeps a row's columns together, so that after one gather the same
 /// rows' other columns are in the cache.
@@ -70,6 +70,27 @@ impl<'a> Numbers<'a> {
                 }
             }
         }
+    }
+
+    /// Visits each of these rows' numbers, but only once for a row that has it twice.
+    pub fn each_distinct(&self, rows: &[RowId], mut each: impl FnMut(i64)) {
+        match self.0 {
+            Of::Segment(cells) if cells.layout.list.is_none() => {
+                prefetched(cells, rows).filter_map(|row| cells.single(row)).for_each(each);
+            }
+            _ => {
+                let mut previous = None;
+                self.each(rows, |place, value| {
+                    if previous.replace((place, value)) != Some((place, value)) {
+                        each(value);
+                    }
+                });
+            }
+        }
+    }
+
+    pub(super) fn key(&self) -> ColumnKey {
+        self.either(|cells| cells.layout.key, |column| column.key)
     }
 
     fn pick(&self, rows: &[RowId], out: &mut Vec<Option<i64>>, last: bool) {

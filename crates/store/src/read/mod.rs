@@ -4,11 +4,13 @@
 //! during a callback, which therefore must not call the store.
 
 mod columns;
+mod inline;
 mod lookup;
 mod part;
 mod postings;
 
 pub use columns::{Keywords, Numbers};
+pub use inline::{Inline, InlineCache};
 pub use part::Part;
 pub use postings::{BlockBounds, Postings};
 

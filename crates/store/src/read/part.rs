@@ -7,6 +7,7 @@ use crate::memtable::{Contents, Extent, Memtable, offset};
 use crate::segment::Segment;
 use crate::{Key, RowId};
 use epochal_model::{ColumnId, Epoch, Seq};
+use std::hint::select_unpredictable;
 use std::ops::{Bound, Range, RangeBounds};
 
 /// The rows of a snapshot in one range of seqs.
@@ -43,6 +44,9 @@ impl<'a> Part<'a> {
 
     /// Replaces `out` with the row of each seq, where it is in this part and alive.
     pub fn rows(&self, seqs: &[Seq], out: &mut Vec<Option<RowId>>) {
+        if self.ask_census(seqs, |row, is_alive| select_unpredictable(is_alive, Some(row), None), out) {
+            return;
+        }
         out.clear();
         match self.kind {
             Kind::Segment(segment, dead) => {
@@ -54,6 +58,16 @@ impl<'a> Part<'a> {
                 out.extend(seqs.iter().map(|&seq| self.row_in(&contents, seq)));
                 contents.deaths.sift(&RowSet::default(), self.epoch, out);
             }
+        }
+    }
+
+    /// Replaces `out` with whether each seq is in this part and alive.
+    pub fn alive(&self, seqs: &[Seq], out: &mut Vec<bool>) {
+        if !self.ask_census(seqs, |_, is_alive| is_alive, out) {
+            let mut rows = Vec::new();
+            self.rows(seqs, &mut rows);
+            out.clear();
+            out.extend(rows.iter().map(Option::is_some));
         }
     }
 
@@ -121,6 +135,24 @@ impl<'a> Part<'a> {
                 self.row_in(&contents, seq).filter(|&row| !contents.deaths.is_dead(row, self.epoch))
             }
         }
+    }
+
+    /// The rows of some postings.
+    pub(super) fn rows_dead_or_alive(&self, seqs: &[Seq]) -> Vec<RowId> {
+        let mut rows = Vec::with_capacity(seqs.len());
+        match self.kind {
+            Kind::Segment(segment, _) => segment.rows.find_all(seqs, &mut rows),
+            Kind::Memtable(memtable, _) => {
+                let contents = memtable.read();
+                rows.extend(seqs.iter().map(|&seq| self.row_in(&contents, seq)));
+            }
+        }
+        rows.into_iter().map(|row| row.expect("every posting has a row")).collect()
+    }
+
+    fn ask_census<T>(&self, seqs: &[Seq], make: impl Fn(RowId, bool) -> T, out: &mut Vec<T>) -> bool {
+        let Kind::Segment(Segment { census: Some(census), deaths, .. }, dead) = self.kind else { return false };
+        census.look_up(seqs, self.epoch, |row| dead.contains(row) || deaths.is_dead(row, self.epoch), make, out)
     }
 
     /// A row of this memtable that the snapshot has seen born.

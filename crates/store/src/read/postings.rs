@@ -4,9 +4,13 @@ use crate::codec::{bisect, gallop};
 use crate::column::{Bounds, ColumnKey};
 use crate::memtable::{Extent, Memtable, offset};
 use crate::segment::{Decoded, List, ListBounds};
-use crate::{BLOCK, Key};
+use crate::{BLOCK, Key, Mask};
 use epochal_model::{ColumnId, Seq};
+use std::hint::select_unpredictable;
 use std::ops::Range;
+
+/// How many seqs are looked for at once in a memtable.
+const STRIDE: usize = 16;
 
 /// One term's postings in one part, in blocks of [`BLOCK`]. There is at least one.
 #[derive(Clone, Copy)]
@@ -80,10 +84,23 @@ impl<'a> Postings<'a> {
     /// Appends a block's frequencies.
     pub fn frequencies(&self, block: usize, out: &mut Vec<u32>) {
         match self.of {
-            Of::Segment(list) => out.extend(list.frequencies(block)),
+            Of::Segment(list) => list.append_frequencies(block, out),
             Of::Memtable { memtable, term, .. } => {
                 let terms = &memtable.read().terms;
                 out.extend(terms.list(term)[self.places(block)].iter().map(|&posting| terms.frequency(term, posting)));
+            }
+        }
+    }
+
+    /// The postings of a block whose frequency is above 1.
+    pub fn repeating(&self, block: usize) -> Mask {
+        let mask = |mask: Mask, frequency: u32| mask << 1 | Mask::from(frequency > 1);
+        match self.of {
+            Of::Segment(list) => list.repeating(block),
+            Of::Memtable { memtable, term, .. } => {
+                let terms = &memtable.read().terms;
+                let postings = terms.list(term)[self.places(block)].iter();
+                postings.rev().map(|&posting| terms.frequency(term, posting)).fold(0, mask)
             }
         }
     }
@@ -110,21 +127,28 @@ impl<'a> Postings<'a> {
         BlockBounds { blocks, part: part.unwrap_or(Bounds::ABSENT) }
     }
 
-    /// For each of these ascending seqs that is in the list, dead or alive, sets the same place of `out` to its
+    /// For each of these ascending seqs that is in the list, dead or alive, raises the same place of `out` to its
     /// frequency. Other places are left alone, so one buffer serves for all parts.
     pub fn probe(&self, seqs: &[Seq], out: &mut [u32]) {
         let within = self.within(seqs);
-        let out = &mut out[within.clone()];
-        self.search(&seqs[within], |place, frequency| out[place] = frequency);
+        let (seqs, out) = (&seqs[within.clone()], &mut out[within]);
+        match self.of {
+            Of::Segment(list) => list.probe(seqs, out),
+            Of::Memtable { memtable, term, .. } => {
+                self.search(memtable, term, seqs, |place, frequency| out[place] = out[place].max(frequency));
+            }
+        }
     }
 
-    /// Like [`probe`](Self::probe), but only sets `true`, which is much faster for a very common term.
+    /// Like [`probe`](Self::probe), but only sets `true`.
     pub fn contains(&self, seqs: &[Seq], out: &mut [bool]) {
         let within = self.within(seqs);
         let (seqs, out) = (&seqs[within.clone()], &mut out[within]);
         match self.of {
-            Of::Segment(list) => list.contains(seqs, |place| out[place] = true),
-            Of::Memtable { .. } => self.search(seqs, |place, _| out[place] = true),
+            Of::Segment(list) => list.contains(seqs, out),
+            Of::Memtable { memtable, term, .. } => {
+                self.search(memtable, term, seqs, |place, frequency| out[place] |= frequency > 0);
+            }
         }
     }
 
@@ -135,22 +159,35 @@ impl<'a> Postings<'a> {
         blocks.find_map(|block| self.offsets(block, &mut decoded).iter().rev().find_map(|&at| each(self.seq(at))))
     }
 
-    fn search(&self, seqs: &[Seq], mut found: impl FnMut(usize, u32)) {
+    /// What tells this list from the part's others.
+    pub(super) fn id(&self) -> usize {
         match self.of {
-            _ if seqs.is_empty() => {}
-            Of::Segment(list) => list.probe(seqs, found),
-            Of::Memtable { memtable, term, .. } => {
-                let terms = &memtable.read().terms;
-                let (list, mut at) = (&terms.list(term)[..self.len], 0);
-                for (place, wanted) in seqs.iter().map(|seq| (seq - self.base) as u32).enumerate() {
-                    at = gallop(at, list.len(), |at| offset(list[at]) < wanted);
-                    match list.get(at) {
-                        Some(&posting) if offset(posting) == wanted => found(place, terms.frequency(term, posting)),
-                        Some(_) => {}
-                        None => break,
-                    }
+            Of::Segment(list) => list.id(),
+            Of::Memtable { term, .. } => term as usize,
+        }
+    }
+
+    /// Reports the frequencies of seqs in a memtable's list. Those that are absent get 0, if they are reported at all.
+    fn search(&self, memtable: &Memtable, term: u32, seqs: &[Seq], mut report: impl FnMut(usize, u32)) {
+        let terms = &memtable.read().terms;
+        let (list, mut start) = (&terms.list(term)[..self.len], 0);
+        // Bisecting a stretch for several seqs in step has no branches, and lets their cache misses overlap.
+        for (seqs, first) in seqs.chunks(STRIDE).zip((0..).step_by(STRIDE)) {
+            let wanted: [u32; STRIDE] =
+                std::array::from_fn(|place| (seqs[place.min(seqs.len() - 1)] - self.base) as u32);
+            let end = gallop(start, list.len() - 1, |at| offset(list[at]) < wanted[STRIDE - 1]);
+            let (mut places, mut len) = ([start; STRIDE], end + 1 - start);
+            while len > 1 {
+                let half = len / 2;
+                for (at, &wanted) in places.iter_mut().zip(&wanted) {
+                    *at = select_unpredictable(offset(list[*at + half - 1]) < wanted, *at + half, *at);
                 }
+                len -= half;
             }
+            for (place, (&at, &wanted)) in (first..first + seqs.len()).zip(places.iter().zip(&wanted)) {
+                report(place, select_unpredictable(offset(list[at]) == wanted, terms.frequency(term, list[at]), 0));
+            }
+            start = end;
         }
     }
 
@@ -171,7 +208,9 @@ impl<'a> Postings<'a> {
         seqs.partition_point(|&seq| seq < self.base)..seqs.partition_point(|&seq| seq < self.end)
     }
 
-    fn places(&self, block: usize) -> Range<usize> {
+    /// The places of a block's postings in the list.
+    #[inline]
+    pub fn places(&self, block: usize) -> Range<usize> {
         block * BLOCK..self.len.min((block + 1) * BLOCK)
     }
 

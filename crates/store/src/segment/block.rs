@@ -7,8 +7,8 @@
 //! A gap is the number of offsets skipped since the previous posting. A full block's gaps are packed for SIMD, in
 //! the layout of `BitPacker4x`. A shorter block's gaps, and all frequencies (less one), are packed lowest bit first.
 
-use crate::BLOCK;
 use crate::codec::u64_at;
+use crate::{BLOCK, Mask};
 use bitpacking::{BitPacker, BitPacker4x};
 
 const HAS_FREQUENCIES: u8 = 1 << 7;
@@ -74,8 +74,41 @@ impl<'a> Block<'a> {
     pub fn frequency(&self, place: usize) -> u32 {
         match self.frequency_bits {
             0 => 1,
-            bits => 1 + unpack(&self.bytes[(self.len * usize::from(self.gap_bits)).div_ceil(8)..], place, bits),
+            bits => 1 + unpack(self.repeats(), place, bits),
         }
+    }
+
+    pub fn append_frequencies(&self, out: &mut Vec<u32>) {
+        let start = out.len();
+        out.resize(start + self.len, 1);
+        self.each_repeat(|place, repeats| out[start + place] += repeats);
+    }
+
+    /// The postings whose frequency is above 1.
+    pub fn repeating(&self) -> Mask {
+        let mut mask = 0;
+        self.each_repeat(|place, _| mask |= 1 << place);
+        mask
+    }
+
+    /// Visits the few postings whose frequency is above 1, with how much it is above.
+    #[inline]
+    fn each_repeat(&self, mut each: impl FnMut(usize, u32)) {
+        let (bits, mut next) = (usize::from(self.frequency_bits), 0);
+        while bits > 0 && next < self.len {
+            // A load has at least 56 bits from the place on.
+            let zeros = (u64_at(self.repeats(), next * bits / 8) >> (next * bits % 8)).trailing_zeros().min(56);
+            next += (zeros / u32::from(self.frequency_bits)) as usize;
+            if zeros < 56 && next < self.len {
+                each(next, unpack(self.repeats(), next, self.frequency_bits));
+                next += 1;
+            }
+        }
+    }
+
+    #[inline]
+    fn repeats(&self) -> &'a [u8] {
+        &self.bytes[(self.len * usize::from(self.gap_bits)).div_ceil(8)..]
     }
 }
 

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 const MAGIC: &[u8; 4] = b"EPSG";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const HEADER: usize = 8;
 const TRAILER: usize = 16;
 const BUFFER: usize = 256 << 10;

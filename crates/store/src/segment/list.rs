@@ -4,29 +4,29 @@
 //! have an item for each block, so that a search can judge a block without reading it:
 //!
 //! ```text
-//! list   = (last offset:u32)* (start:u32)* (highest frequency:u8)* bounds* bitmap? block*
+//! list   = (last offset:u32)* (start:u32)* (highest frequency:u8)* bounds* map? block*
 //! bounds = (lowest highest (some row has none:u8)?)*          for each bounded column, as distances from its minimum
 //! ```
 //!
-//! A very common term also has a bit for each row, because nearly every probe of it would decode another block.
+//! A very common term also has a [`map`].
 
 use super::SourceColumn;
 use super::block::{self, Block, Decoded};
 use super::dictionary::Entry;
+use super::map::{self, MapWriter};
 use super::rows::{Cells, Layout, Rows};
-use crate::codec::{Shape, bisect, fixed_at, gallop, prefetch, put_fixed};
+use crate::codec::{Shape, fixed_at, gallop, prefetch, put_fixed};
 use crate::column::{Bounds, ColumnKey};
-use crate::{BLOCK, RowId};
+use crate::{BLOCK, Mask, RowId};
 use epochal_model::Seq;
+use smallvec::SmallVec;
+use std::hint::select_unpredictable;
+use std::ops::Range;
 
-/// A term has a bitmap if it is in one of so many rows.
-const BITMAP_DENSITY: usize = 64;
+/// How many blocks a search finds, and starts loading, before it reads any.
+const BLOCKS_AHEAD: usize = 8;
 /// The last offset, the start and the highest frequency.
 const SKIP_BYTES: usize = 9;
-
-fn has_bitmap(len: usize, rows: &Rows) -> bool {
-    len > BLOCK && len * BITMAP_DENSITY >= rows.len() as usize
-}
 
 fn bounds_bytes(layout: &Layout) -> usize {
     2 * layout.value_width() + usize::from(layout.bounds.missing)
@@ -75,9 +75,17 @@ impl<'a> List<'a> {
         &out[..packed.len]
     }
 
-    pub fn frequencies(&self, block: usize) -> impl Iterator<Item = u32> {
-        let packed = self.inline.is_none().then(|| self.block(block));
-        (0..packed.map_or(1, |packed| packed.len)).map(move |place| packed.map_or(1, |packed| packed.frequency(place)))
+    pub fn repeating(&self, block: usize) -> Mask {
+        self.block(block).repeating()
+    }
+
+    pub fn append_frequencies(&self, block: usize, out: &mut Vec<u32>) {
+        self.block(block).append_frequencies(out);
+    }
+
+    fn frequencies(&self, block: usize) -> impl Iterator<Item = u32> {
+        let packed = self.block(block);
+        (0..packed.len).map(move |place| packed.frequency(place))
     }
 
     #[inline]
@@ -116,81 +124,77 @@ impl<'a> List<'a> {
         None
     }
 
-    /// Reports the places of the seqs that are in the list. They ascend, and are within the segment's range.
-    pub fn contains(&self, seqs: &[Seq], mut found: impl FnMut(usize)) {
-        if !has_bitmap(self.len, self.rows) {
-            return self.search(self.offsets(seqs), |place, _| found(place));
-        }
-        let before = SKIP_BYTES + self.rows.bounded_columns().map(|cells| bounds_bytes(cells.layout)).sum::<usize>();
-        let bitmap = &self.bytes[before * self.blocks()..];
-        let mut rows = [None; 64];
-        for (seqs, first) in seqs.chunks(rows.len()).zip((0..).step_by(rows.len())) {
-            seqs.iter().for_each(|&seq| self.rows.prefetch_rank(seq));
-            for (row, &seq) in rows.iter_mut().zip(seqs) {
-                *row = self.rows.find(seq);
-                prefetch(bitmap, row.unwrap_or(0) as usize / 8);
-            }
-            for (place, row) in (first..).zip(&rows[..seqs.len()]) {
-                if row.is_some_and(|row| bitmap[row as usize / 8] >> (row % 8) & 1 == 1) {
-                    found(place);
-                }
-            }
+    /// What tells this list from the segment's others, unless it has only one posting.
+    pub fn id(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Sets the places of the seqs that are in the list. They ascend, and are within the segment's range.
+    pub fn contains(&self, seqs: &[Seq], out: &mut [bool]) {
+        match self.map() {
+            Some(map) => map::probe(map, self.rows.seqs().start, seqs, out, |out, code| *out |= code > 0),
+            None => self.search(seqs, out, |out, is_present, _, _| *out |= is_present),
         }
     }
 
-    /// Like `contains`, but reports frequencies too.
-    pub fn probe(&self, seqs: &[Seq], found: impl FnMut(usize, u32)) {
-        if !has_bitmap(self.len, self.rows) {
-            return self.search(self.offsets(seqs), found);
-        }
-        let (base, mut hits) = (self.rows.seqs().start, Vec::with_capacity(seqs.len()));
-        self.contains(seqs, |place| hits.push((place, (seqs[place] - base) as u32)));
-        self.search(hits.into_iter(), found);
+    /// Like `contains`, but raises the places to the frequencies.
+    pub fn probe(&self, seqs: &[Seq], out: &mut [u32]) {
+        let raise = |out: &mut u32, is_present: bool, block: &Block, at: usize| {
+            *out = (u32::from(is_present) * block.frequency(at)).max(*out);
+        };
+        let Some(map) = self.map() else { return self.search(seqs, out, raise) };
+        map::probe(map, self.rows.seqs().start, seqs, out, |out, code| *out = code.max(*out));
+        let saturated: Vec<usize> = (0..seqs.len()).filter(|&place| out[place] >= map::SATURATED).collect();
+        let mut frequencies = vec![0; saturated.len()];
+        self.search(&saturated.iter().map(|&place| seqs[place]).collect::<Vec<_>>(), &mut frequencies, raise);
+        saturated.into_iter().zip(frequencies).for_each(|(place, frequency)| out[place] = frequency.max(out[place]));
     }
 
-    fn offsets(&self, seqs: &[Seq]) -> impl Iterator<Item = (usize, u32)> {
-        let base = self.rows.seqs().start;
-        seqs.iter().map(move |seq| (seq - base) as u32).enumerate()
+    fn map(&self) -> Option<&'a [u8]> {
+        let bounds = self.rows.bounded_columns().map(|cells| bounds_bytes(cells.layout));
+        map::is_kept(self.len, self.rows.seqs())
+            .then(|| &self.bytes[(SKIP_BYTES + bounds.sum::<usize>()) * self.blocks()..])
     }
 
-    /// Looks for ascending offsets, decoding only the blocks that could have them.
-    fn search(&self, mut wanted: impl Iterator<Item = (usize, u32)>, mut found: impl FnMut(usize, u32)) {
-        if let Some(only) = self.inline {
-            return wanted.filter(|&(_, offset)| offset == only).for_each(|(place, _)| found(place, 1));
-        }
-        let mut decoded = [0; BLOCK];
-        let (mut block, mut current) = (0, None);
-        // Finding the blocks of several offsets before reading any lets their cache misses overlap.
-        let mut batch = [(0, 0, 0); 32];
-        loop {
-            let mut len = 0;
-            for (place, offset) in wanted.by_ref().take(batch.len()) {
-                if self.len > BLOCK && (current.is_none() || self.word(block) < offset) {
-                    block = gallop(block, self.blocks() - 1, |block| self.word(block) < offset);
-                    let start = self.word(self.blocks() + block) as usize;
-                    (0..3).for_each(|line| prefetch(self.bytes, start + 64 * line));
-                }
-                batch[len] = (place, offset, block);
-                len += 1;
-            }
-            for &(place, offset, block) in &batch[..len] {
-                let packed = match current {
-                    Some((decoded_block, packed)) if decoded_block == block => packed,
-                    _ => {
-                        let len = self.decode(block, &mut decoded).len();
-                        decoded[len..].fill(u32::MAX);
-                        current.insert((block, self.block(block))).1
-                    }
+    /// Looks for seqs, decoding only the blocks that could have them. Whether one is present cannot be predicted, so
+    /// every one is reported, with the block and the place where it would be.
+    fn search<T>(&self, seqs: &[Seq], out: &mut [T], report: impl Fn(&mut T, bool, &Block, usize)) {
+        let offset = |place: usize| (seqs[place] - self.rows.seqs().start) as u32;
+        let (mut decoded, mut block, mut next) = ([0; BLOCK], 0, 0);
+        while next < seqs.len() {
+            let mut stretches = SmallVec::<[(usize, Range<usize>); BLOCKS_AHEAD]>::new();
+            while next < seqs.len() && stretches.len() < BLOCKS_AHEAD {
+                let first = next;
+                block = gallop(block, self.blocks() - 1, |block| self.word(block) < offset(first));
+                next = match block + 1 < self.blocks() {
+                    true => gallop(first + 1, seqs.len(), |place| offset(place) <= self.word(block)),
+                    false => seqs.len(),
                 };
-                let at = bisect(0, BLOCK - 1, |at| decoded[at % BLOCK] < offset);
-                if decoded[at % BLOCK] == offset {
-                    found(place, packed.frequency(at));
+                self.prefetch_block(block);
+                stretches.push((block, first..next));
+            }
+            for (block, places) in stretches {
+                let (len, packed) = (self.decode(block, &mut decoded).len(), self.block(block));
+                decoded[len..].fill(u32::MAX);
+                for (wanted, out) in places.clone().map(offset).zip(&mut out[places]) {
+                    let step =
+                        |at: usize, half: usize| select_unpredictable(decoded[at + half - 1] < wanted, at + half, at);
+                    let at = [64, 32, 16, 8, 4, 2, 1].into_iter().fold(0, step);
+                    report(out, decoded[at] == wanted, &packed, at.min(len - 1));
                 }
             }
-            if len < batch.len() {
-                return;
-            }
         }
+    }
+
+    #[inline]
+    fn prefetch_block(&self, block: usize) {
+        let start = self.start(block);
+        (0..4).for_each(|line| prefetch(self.bytes, start + 64 * line));
+    }
+
+    #[inline]
+    fn start(&self, block: usize) -> usize {
+        if self.len > BLOCK { self.word(self.blocks() + block) as usize } else { 0 }
     }
 
     #[inline]
@@ -200,8 +204,10 @@ impl<'a> List<'a> {
 
     #[inline]
     fn block(&self, block: usize) -> Block<'a> {
-        let start = if self.len > BLOCK { self.word(self.blocks() + block) as usize } else { 0 };
-        Block::new(&self.bytes[start..], BLOCK.min(self.len - block * BLOCK))
+        match self.inline {
+            Some(_) => Block::new(&[0], 1),
+            None => Block::new(&self.bytes[self.start(block)..], BLOCK.min(self.len - block * BLOCK)),
+        }
     }
 }
 
@@ -332,31 +338,29 @@ impl<'a> ListWriter<'a> {
     }
 
     fn put_long(&mut self, len: usize, out: &mut Vec<u8>) {
-        let bitmap = if has_bitmap(len, self.rows) { self.bitmap(len) } else { Vec::new() };
+        let map = if map::is_kept(len, self.rows.seqs()) { self.map(len) } else { Vec::new() };
         let bounds: usize = self.columns.iter().map(|(_, bounds)| bounds.len()).sum();
-        let blocks_start = (SKIP_BYTES * self.lasts.len() + bounds + bitmap.len()) as u32;
+        let blocks_start = (SKIP_BYTES * self.lasts.len() + bounds + map.len()) as u32;
         out.extend(self.lasts.drain(..).flat_map(u32::to_le_bytes));
         out.extend(self.starts.drain(..).flat_map(|start| (blocks_start + start).to_le_bytes()));
         out.append(&mut self.highest_frequencies);
         self.columns.iter_mut().for_each(|(_, bounds)| out.append(bounds));
-        out.extend(bitmap);
+        out.extend(map);
         out.append(&mut self.blocks);
     }
 
-    /// Few lists turn out to need a bitmap, so it is made from the finished blocks.
-    fn bitmap(&mut self, len: usize) -> Vec<u8> {
-        let mut bitmap = vec![0; self.rows.len().div_ceil(8) as usize];
-        let (base, end, mut decoded) = (self.rows.seqs().start, self.blocks.len(), [0; BLOCK]);
+    /// Few lists turn out to need a map, so it is made from the finished blocks.
+    fn map(&mut self, len: usize) -> Vec<u8> {
+        let mut map = MapWriter::new(self.rows.seqs(), self.highest_frequencies.iter().any(|&highest| highest > 1));
+        let (end, mut decoded) = (self.blocks.len(), [0; BLOCK]);
         // Decoding reads a little beyond a block.
         self.blocks.extend([0; 8]);
         for (place, &start) in self.starts.iter().enumerate() {
             let block = Block::new(&self.blocks[start as usize..], BLOCK.min(len - place * BLOCK));
             block.decode(self.lasts[..place].last().copied(), &mut decoded);
-            for row in decoded[..block.len].iter().filter_map(|&offset| self.rows.find(base + Seq::from(offset))) {
-                bitmap[row as usize / 8] |= 1 << (row % 8);
-            }
+            (0..block.len).for_each(|place| map.set(decoded[place], block.frequency(place)));
         }
         self.blocks.truncate(end);
-        bitmap
+        map.0
     }
 }

@@ -7,9 +7,11 @@
 mod blobs;
 mod block;
 mod build;
+mod census;
 mod dictionary;
 mod file;
 mod list;
+mod map;
 mod ranks;
 mod rows;
 mod rows_writer;
@@ -22,9 +24,11 @@ pub use rows::Cells;
 
 use crate::RowId;
 use crate::column::ColumnKey;
-use crate::deaths::Deaths;
+use crate::deaths::{Deaths, RowSet};
 use crate::interner::Key;
+use crate::read::InlineCache;
 use bytes::Bytes;
+use census::Census;
 use dictionary::{Cursor, Dictionary, LOOKUP_STEPS};
 use epochal_model::{Epoch, Seq};
 use epochal_platform::Dir;
@@ -38,6 +42,9 @@ pub struct Segment {
     pub id: u64,
     pub rows: Rows,
     pub deaths: Deaths,
+    /// Unless the rows are very far apart.
+    pub census: Option<Census>,
+    pub inline: InlineCache,
     dictionary: Dictionary,
 }
 
@@ -51,7 +58,8 @@ impl Segment {
     fn new(id: u64, rows: Rows, dictionary: Dictionary) -> Segment {
         let mut deaths = Deaths::default();
         deaths.grow(rows.len());
-        Segment { id, rows, deaths, dictionary }
+        let census = rows.rank_words().map(|words| Census::new(rows.seqs().start, words));
+        Segment { id, inline: InlineCache::new(rows.len()), rows, deaths, census, dictionary }
     }
 
     /// The names and contents of its files.
@@ -81,9 +89,22 @@ impl Segment {
 
     /// Kills those of these rows that are here.
     pub fn kill(&self, seqs: &[Seq], epoch: Epoch) {
-        let mut rows = Vec::new();
-        self.rows.find_all(seqs, &mut rows);
-        rows.into_iter().flatten().for_each(|row| self.deaths.kill(row, epoch));
+        let rows = match &self.census {
+            Some(census) => census.kill(seqs, epoch),
+            None => seqs.iter().filter_map(|&seq| self.rows.find(seq)).collect(),
+        };
+        rows.into_iter().for_each(|row| self.deaths.kill(row, epoch));
+    }
+
+    /// Takes over a death from a part that this segment replaces.
+    pub fn inherit_death(&self, row: RowId, epoch: Epoch) {
+        self.deaths.kill(row, epoch);
+        self.census.iter().for_each(|census| census.doubt(row));
+    }
+
+    /// Must be told of each checkpoint's dead rows before that is read.
+    pub fn settle(&self, dead: &RowSet, epoch: Epoch) {
+        self.census.iter().for_each(|census| census.settle(dead, epoch));
     }
 
     /// Starts the first cache miss of a lookup, which is the only one if the term is absent.

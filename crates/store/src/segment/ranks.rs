@@ -61,6 +61,12 @@ impl Ranks {
         }
     }
 
+    /// The rank words, if there are any.
+    pub fn words<'a>(&'a self, file: &'a [u8]) -> Option<impl Iterator<Item = u64>> {
+        let Ranks::Dense(words) = self else { return None };
+        Some((0..words.len).map(|index| words.get(file, index)))
+    }
+
     /// Each row's offset.
     pub fn offsets<'a>(&'a self, file: &'a [u8]) -> Box<dyn Iterator<Item = u32> + 'a> {
         let all = |array: &'a Array| (0..array.len).map(move |index| array.get(file, index));

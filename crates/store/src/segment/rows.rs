@@ -94,6 +94,10 @@ impl Rows {
         self.footer.ranks.offsets(&self.file)
     }
 
+    pub fn rank_words(&self) -> Option<impl Iterator<Item = u64>> {
+        self.footer.ranks.words(&self.file)
+    }
+
     #[inline]
     pub fn find(&self, seq: Seq) -> Option<RowId> {
         self.footer.ranks.row(&self.file, self.offset(seq)?)

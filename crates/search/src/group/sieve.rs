@@ -1,0 +1,238 @@
+//! Reading blocks of one term's postings together with the columns that lie beside them.
+//!
+//! A posting that fails a filter or cannot clear the bar never becomes a candidate, and one that is only counted never
+//! has its row read. All of this is a short cut: what it leaves undecided, the [`Judge`] decides from the rows.
+
+use super::judge::Judge;
+use crate::batch::{Batch, Notes, Values};
+use crate::condition::{Condition, Predicate};
+use crate::order::{self, Bar, Merit};
+use crate::score::Bm25;
+use crate::step::List;
+use epochal_model::{ColumnId, Seq, SortBy};
+use epochal_store::{BLOCK, Inline, Mask, Part, Postings};
+use std::ops::{Range, RangeInclusive};
+
+const LONGEST_CODE: i64 = u8::MAX as i64;
+
+/// What a run of the driver is read for.
+#[derive(Clone, Copy)]
+pub struct Aim {
+    /// What it takes to enter the page.
+    pub bar: Bar,
+    /// The merit above which a match comes before `after`.
+    pub ceiling: Option<Merit>,
+    /// Whether matches that cannot enter the page are wanted too.
+    pub is_counting: bool,
+    /// Whether the candidates are harvested in this step.
+    pub is_last: bool,
+}
+
+impl Aim {
+    /// What a candidate needs to be of any interest.
+    pub fn bar_to_matter(&self) -> Bar {
+        if self.is_counting { Bar::NONE } else { self.bar }
+    }
+}
+
+pub struct Sieve<'a> {
+    judge: &'a Judge<'a>,
+    list: &'a List,
+    postings: Postings<'a>,
+    filters: Vec<Filter<'a>>,
+    /// The column on which the merit depends: the sort field, or the lengths of the term's field.
+    lead: Option<Inline<'a>>,
+    facets: Vec<(ColumnId, Inline<'a>)>,
+    /// What [`Sieve::longest`] has worked out, for the bar's merit and a frequency.
+    longest: Vec<((Merit, u32), i64)>,
+}
+
+/// A clause of the condition that asks for a value in a range.
+struct Filter<'a> {
+    clause: usize,
+    values: Inline<'a>,
+    range: RangeInclusive<i64>,
+}
+
+impl<'a> Sieve<'a> {
+    pub fn new(judge: &'a Judge<'a>, list: &'a List, part: Part<'a>, postings: Postings<'a>) -> Sieve<'a> {
+        let numbers = |column| part.inline(postings, part.numbers(column)?);
+        let ordinals = |column| part.inline(postings, part.keywords(column)?.ordinals());
+        let filter = |(clause, condition): (usize, &Condition)| {
+            let Condition::Column { column, predicate, .. } = condition else { return None };
+            let (values, range) = match &**predicate {
+                &Predicate::NumberRange(low, high) => (numbers(*column)?, low..=high),
+                Predicate::Numbers(wanted) if wanted.len() == 1 => (numbers(*column)?, wanted[0]..=wanted[0]),
+                Predicate::Keywords(wanted) if wanted.len() == 1 => {
+                    let values = ordinals(*column)?;
+                    let ordinal = part.keywords(*column)?.ordinal(wanted[0].as_bytes()).map_or(-1, i64::from);
+                    (values, ordinal..=ordinal)
+                }
+                _ => return None,
+            };
+            Some(Filter { clause, values, range })
+        };
+        let mut lead = None;
+        match judge.key.by {
+            SortBy::Field(field, _) => lead = numbers(field.column()),
+            SortBy::Score if judge.key.descending && list.scored => judge.score.for_each_term(&mut |term| {
+                if term.list == list.id && term.is_text {
+                    lead = numbers(term.field.column());
+                }
+            }),
+            _ => {}
+        }
+        Sieve {
+            judge,
+            list,
+            postings,
+            filters: judge.task.condition.clauses().iter().enumerate().filter_map(filter).collect(),
+            lead,
+            facets: judge.task.aggregations.iter().filter_map(|&column| Some((column, ordinals(column)?))).collect(),
+            longest: Vec::new(),
+        }
+    }
+
+    /// The postings `within` a range that may matter, of some ascending blocks, each given with its newest seq.
+    pub fn read(&mut self, blocks: impl ExactSizeIterator<Item = (usize, Seq)>, within: Range<Seq>, aim: Aim) -> Batch {
+        let is_harvest = aim.is_counting && aim.is_last;
+        let wants_page = self.judge.task.depth > 0;
+        let notes_hopefuls = is_harvest && (!wants_page || (self.lead.is_some() && aim.bar != Bar::NONE));
+        let room = if aim.is_counting { blocks.len() * BLOCK } else { 0 };
+        let mut notes = Notes {
+            passed: self.filters.iter().map(|filter| filter.clause).collect(),
+            hopefuls: None,
+            ordinals: self
+                .facets
+                .iter()
+                .filter(|_| is_harvest)
+                .map(|facet| (facet.0, Vec::with_capacity(room)))
+                .collect(),
+        };
+        let (mut seqs, mut frequencies, mut hopefuls) = (Vec::with_capacity(room), Vec::new(), Vec::new());
+        for (block, newest) in blocks {
+            let all = Mask::MAX >> (BLOCK - self.postings.places(block).len());
+            let mut wanted = if aim.is_counting { all } else { self.hopeful(block, newest, aim, all) };
+            for Filter { clause, values, range } in &mut self.filters {
+                if wanted != 0 {
+                    let (passing, is_exact) = values.within(block, range, false);
+                    wanted &= passing;
+                    notes.passed.retain(|passed| is_exact || passed != clause);
+                }
+            }
+            if wanted == 0 {
+                continue;
+            }
+
+            let start = seqs.len();
+            self.postings.decode(block, &mut seqs);
+            wanted &= places_within(&seqs[start..], &within);
+            if notes_hopefuls && wants_page {
+                hopefuls.extend(ones(self.hopeful(block, newest, aim, wanted)).map(|place| seqs[start + place]));
+            }
+            keep(&mut seqs, start, wanted);
+            if self.list.scored {
+                self.postings.frequencies(block, &mut frequencies);
+                keep(&mut frequencies, start, wanted);
+            }
+            for ((_, ordinals), (_, inline)) in notes.ordinals.iter_mut().zip(&mut self.facets) {
+                ordinals.extend(inline.ordinals(block));
+                keep(ordinals, start, wanted);
+            }
+        }
+        notes.hopefuls = notes_hopefuls.then_some(hopefuls);
+        let frequencies = if self.list.scored { Values::Each(frequencies) } else { Values::Same(1) };
+        Batch { seqs, evidence: vec![(self.list.id, frequencies)], rows: None, notes }
+    }
+
+    /// How many rows had to be read since the last call, because their values were not yet beside the postings.
+    pub fn take_gathered(&mut self) -> usize {
+        let filters = self.filters.iter_mut().map(|filter| &mut filter.values);
+        let facets = self.facets.iter_mut().map(|(_, inline)| inline);
+        filters.chain(facets).chain(&mut self.lead).map(Inline::take_gathered).sum()
+    }
+
+    /// Those of a block's `wanted` postings that may enter the page.
+    fn hopeful(&mut self, block: usize, newest: Seq, aim: Aim, wanted: Mask) -> Mask {
+        if aim.bar == Bar::NONE || self.lead.is_none() {
+            return wanted;
+        }
+        let key = self.judge.key;
+        let least = aim.bar.merit.saturating_add((newest < aim.bar.seq).into());
+        if key.by != SortBy::Score {
+            let most = aim.ceiling.unwrap_or(Merit::MAX);
+            let ends = if key.descending { [least, most] } else { [most, least].map(Merit::saturating_neg) };
+            let [low, high] = ends.map(|end| end.clamp(i64::MIN.into(), i64::MAX.into()) as i64);
+            return wanted & self.lead_within(block, low..=high, order::number_merit(key, None) >= least);
+        }
+
+        let once = wanted & self.short_enough(block, least, 1);
+        let repeating = if once == wanted { 0 } else { wanted & self.postings.repeating(block) };
+        once | if repeating == 0 {
+            0
+        } else {
+            repeating & self.short_enough(block, least, self.postings.max_frequency(block))
+        }
+    }
+
+    /// The postings of a block that could reach a merit, if they had this frequency.
+    fn short_enough(&mut self, block: usize, merit: Merit, frequency: u32) -> Mask {
+        match self.longest(merit, frequency) {
+            LONGEST_CODE => Mask::MAX,
+            longest => self.lead_within(block, i64::MIN..=longest, false),
+        }
+    }
+
+    fn lead_within(&mut self, block: usize, range: RangeInclusive<i64>, or_missing: bool) -> Mask {
+        self.lead.as_mut().map_or(Mask::MAX, |lead| lead.within(block, &range, or_missing).0)
+    }
+
+    /// The highest code of a length at which the term can reach a merit with this frequency, or -1.
+    fn longest(&mut self, merit: Merit, frequency: u32) -> i64 {
+        if let Some(&(_, known)) = self.longest.iter().rev().take(8).find(|(key, _)| *key == (merit, frequency)) {
+            return known;
+        }
+        let reaches = |code: i64| {
+            let share = |term: &Bm25| match term.list == self.list.id {
+                true => term.share(frequency, term.density(code)),
+                false => term.best_share(),
+            };
+            self.judge.score_merit(self.judge.score.bound(&share)) >= merit
+        };
+        let step = |longest: i64, half: i64| if reaches(longest + half) { longest + half } else { longest };
+        let longest =
+            if reaches(LONGEST_CODE) { LONGEST_CODE } else { [128, 64, 32, 16, 8, 4, 2, 1].into_iter().fold(-1, step) };
+        self.longest.push(((merit, frequency), longest));
+        longest
+    }
+}
+
+fn places_within(block: &[Seq], within: &Range<Seq>) -> Mask {
+    if within.contains(&block[0]) && within.contains(&block[block.len() - 1]) {
+        return Mask::MAX;
+    }
+    let below = |end: Seq| !Mask::MAX.unbounded_shl(block.partition_point(|&seq| seq < end) as u32);
+    below(within.end) & !below(within.start)
+}
+
+/// Of the block that `values` has from `start` on, keeps those in the mask.
+fn keep<T: Copy>(values: &mut Vec<T>, start: usize, mask: Mask) {
+    let (block, mut kept) = (&mut values[start..], mask.trailing_ones() as usize);
+    for place in ones(mask & Mask::MAX.unbounded_shl(kept as u32)) {
+        block[kept] = block[place];
+        kept += 1;
+    }
+    values.truncate(start + kept);
+}
+
+fn ones(mask: Mask) -> impl Iterator<Item = usize> {
+    let (mut word, mut later, mut first) = (mask as u64, (mask >> 64) as u64, 0);
+    std::iter::from_fn(move || {
+        if word == 0 {
+            (word, first) = (std::mem::take(&mut later), 64);
+        }
+        let place = first + word.trailing_zeros() as usize;
+        word &= word.checked_sub(1)?;
+        Some(place)
+    })
+}

@@ -1,0 +1,155 @@
+//! What one cache miss can tell about a seq: its row, and nearly always whether that is alive.
+//!
+//! [`Deaths`](crate::deaths::Deaths) are exact for every epoch, but they go by row, and a recent one takes another
+//! look to find its epoch. Yet nearly all snapshots are fresh. So a census keeps a copy of the rank words in memory,
+//! and beside each of them two bits an offset: the row is *doubtful* if it has died at all, and *gone* if that was a
+//! while ago. Only rows that are doubtful and not gone need the exact answer.
+
+use crate::RowId;
+use crate::codec::{bisect, prefetch};
+use crate::deaths::RowSet;
+use crate::rank::{self, WORD_SPAN, ones};
+use epochal_model::{Epoch, Seq};
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+/// A row is gone so many epochs after its death. The census is of no use to a snapshot that is further behind.
+const DOUBTFUL_EPOCHS: u64 = 64;
+/// How many seqs ahead a lookup starts its cache misses.
+const AHEAD: usize = 24;
+
+pub struct Census {
+    base: Seq,
+    words: Vec<Word>,
+    /// The epoch by which all rows that are gone had died. It rises before their bits are set.
+    gone_by: AtomicU64,
+    /// The offsets that recent epochs killed, oldest first.
+    recent: Mutex<VecDeque<(Epoch, Vec<u32>)>>,
+}
+
+#[repr(align(16))]
+struct Word {
+    /// See [`RankWords`](crate::rank::RankWords).
+    ranks: u64,
+    /// The doubtful in the low half, and the gone in the high.
+    fates: AtomicU64,
+}
+
+impl Census {
+    pub fn new(base: Seq, rank_words: impl Iterator<Item = u64>) -> Census {
+        // The last word stands for all seqs outside the segment.
+        let words = rank_words.chain([0]).map(|ranks| Word { ranks, fates: 0.into() }).collect();
+        Census { base, words, gone_by: 0.into(), recent: Mutex::default() }
+    }
+
+    /// Replaces `out` with `make(row, is_alive)` for each seq, or returns false if the epoch is too old for the census.
+    /// `is_dead` decides the doubtful.
+    #[inline]
+    pub fn look_up<T>(
+        &self,
+        seqs: &[Seq],
+        epoch: Epoch,
+        is_dead: impl Fn(RowId) -> bool,
+        make: impl Fn(RowId, bool) -> T,
+        out: &mut Vec<T>,
+    ) -> bool {
+        let is_of_use = || self.gone_by.load(Relaxed) <= epoch.0;
+        if !is_of_use() {
+            return false;
+        }
+        out.clear();
+        seqs.iter().take(AHEAD).for_each(|&seq| prefetch(&self.words, self.place(seq)));
+        out.extend(seqs.iter().enumerate().map(|(place, &seq)| {
+            if let Some(&ahead) = seqs.get(place + AHEAD) {
+                prefetch(&self.words, self.place(ahead));
+            }
+            let (word, bit) = (&self.words[self.place(seq)], seq.wrapping_sub(self.base) as u32 % WORD_SPAN);
+            let fates = word.fates.load(Acquire);
+            let standing = word.ranks & !(fates >> WORD_SPAN);
+            let row = || rank::rows_before(word.ranks, bit);
+            // Deaths cannot be predicted, so the only branch is on the rare doubt.
+            let is_alive = if (standing & fates) >> bit & 1 == 1 { !is_dead(row()) } else { standing >> bit & 1 == 1 };
+            make(row(), is_alive)
+        }));
+        is_of_use()
+    }
+
+    /// Takes note of an epoch's kills, and returns their rows.
+    pub fn kill(&self, seqs: &[Seq], epoch: Epoch) -> Vec<RowId> {
+        let mut recent = self.recent.lock();
+        while recent.front().is_some_and(|(died, _)| died.0 + DOUBTFUL_EPOCHS <= epoch.0) {
+            let (died, offsets) = recent.pop_front().expect("it has a front");
+            self.gone_by.fetch_max(died.0, Relaxed);
+            for offsets in offsets.chunks(AHEAD) {
+                offsets.iter().for_each(|offset| prefetch(&self.words, (offset / WORD_SPAN) as usize));
+                offsets.iter().for_each(|&offset| self.mark(offset, WORD_SPAN));
+            }
+        }
+        let (mut offsets, mut rows) = (Vec::with_capacity(seqs.len()), Vec::with_capacity(seqs.len()));
+        for seqs in seqs.chunks(AHEAD) {
+            seqs.iter().for_each(|&seq| prefetch(&self.words, self.place(seq)));
+            for &seq in seqs {
+                let offset = seq.wrapping_sub(self.base) as u32;
+                if let Some(row) = rank::row_in_word(self.words[self.place(seq)].ranks, offset) {
+                    self.mark(offset, 0);
+                    offsets.push(offset);
+                    rows.push(row);
+                }
+            }
+        }
+        recent.push_back((epoch, offsets));
+        rows
+    }
+
+    /// Makes a row doubtful until a checkpoint settles its death.
+    pub fn doubt(&self, row: RowId) {
+        let place = bisect(1, self.words.len() - 1, |place| rank::rows_before(self.words[place].ranks, 0) <= row) - 1;
+        let ranks = self.words[place].ranks;
+        let bit = ones(ranks).nth((row - rank::rows_before(ranks, 0)) as usize).expect("the row is in this word");
+        self.mark(place as u32 * WORD_SPAN + bit, 0);
+    }
+
+    /// Takes note of the rows that were dead at a checkpoint.
+    pub fn settle(&self, dead: &RowSet, epoch: Epoch) {
+        self.gone_by.fetch_max(epoch.0, Relaxed);
+        for Word { ranks, fates } in &self.words {
+            let rows = ones(ranks & u64::from(u32::MAX)).zip(rank::rows_before(*ranks, 0)..);
+            let gone = rows.fold(0, |gone, (bit, row)| gone | u64::from(dead.contains(row)) << (WORD_SPAN + bit));
+            if gone & !fates.load(Relaxed) != 0 {
+                fates.fetch_or(gone, Release);
+            }
+        }
+    }
+
+    /// Sets an offset's bit in the half of its fates that starts at `half`.
+    fn mark(&self, offset: u32, half: u32) {
+        self.words[(offset / WORD_SPAN) as usize].fates.fetch_or(1 << (half + offset % WORD_SPAN), Release);
+    }
+
+    #[inline]
+    fn place(&self, seq: Seq) -> usize {
+        (seq.wrapping_sub(self.base) / u64::from(WORD_SPAN)).min(self.words.len() as u64 - 1) as usize
+    }
+}
+
+#[test]
+fn a_death_is_doubtful_for_a_while_and_then_only_fresh_snapshots_are_served() {
+    let mut ranks = rank::RankWords::default();
+    [0, 5, 100].into_iter().for_each(|offset| ranks.push(offset));
+    let census = Census::new(1000, ranks.words.into_iter());
+    let living = |epoch, exactly_dead: &[RowId]| {
+        let (seqs, mut rows) = ([999, 1000, 1001, 1005, 1100, 5000], Vec::new());
+        let make = |row, is_alive: bool| is_alive.then_some(row);
+        let served = census.look_up(&seqs, Epoch(epoch), |row| exactly_dead.contains(&row), make, &mut rows);
+        served.then(|| rows.into_iter().flatten().collect::<Vec<_>>())
+    };
+    assert_eq!(census.kill(&[1001, 1005], Epoch(10)), [1]);
+    census.doubt(2);
+    assert_eq!(living(9, &[]), Some(vec![0, 1, 2]));
+    assert_eq!(living(10, &[0, 1, 2]), Some(vec![0]), "only the doubtful are asked about");
+
+    census.kill(&[], Epoch(10 + DOUBTFUL_EPOCHS));
+    assert_eq!((living(9, &[]), living(10, &[])), (None, Some(vec![0, 2])));
+}

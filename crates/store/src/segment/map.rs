@@ -1,0 +1,54 @@
+//! A very common term's frequency at every offset, because nearly every probe of its blocks would decode another.
+//!
+//! ```text
+//! map = (bits for an offset):u8 code*          packed lowest bit first
+//! ```
+//!
+//! A code is the frequency, or 0. It has one bit if that is enough, and otherwise two.
+
+use crate::BLOCK;
+use crate::codec::prefetch;
+use epochal_model::Seq;
+use std::ops::Range;
+
+/// This code stands for itself or any higher frequency.
+pub const SATURATED: u32 = 3;
+/// A term has a map if it is at one of so many offsets.
+const DENSITY: u64 = 64;
+/// How many seqs ahead a probe starts its cache misses.
+const AHEAD: usize = 24;
+
+/// Whether a list of so many postings has a map, in a segment of these seqs.
+pub fn is_kept(len: usize, seqs: Range<Seq>) -> bool {
+    len > BLOCK && len as u64 * DENSITY >= seqs.end - seqs.start
+}
+
+/// Reports the code of each seq to its place in `out`. The seqs are within the segment, which starts at `base`.
+#[inline]
+pub fn probe<T>(map: &[u8], base: Seq, seqs: &[Seq], out: &mut [T], mut report: impl FnMut(&mut T, u32)) {
+    let (bits, codes) = (usize::from(map[0]), &map[1..]);
+    let position = |seq: Seq| (seq - base) as usize * bits;
+    seqs.iter().take(AHEAD).for_each(|&seq| prefetch(codes, position(seq) / 8));
+    for (place, (&seq, out)) in seqs.iter().zip(out).enumerate() {
+        if let Some(&ahead) = seqs.get(place + AHEAD) {
+            prefetch(codes, position(ahead) / 8);
+        }
+        report(out, u32::from(codes[position(seq) / 8]) >> (position(seq) % 8) & ((1 << bits) - 1));
+    }
+}
+
+pub struct MapWriter(pub Vec<u8>);
+
+impl MapWriter {
+    pub fn new(seqs: Range<Seq>, has_frequencies: bool) -> MapWriter {
+        let bits = 1 + u8::from(has_frequencies);
+        let mut map = vec![0; 1 + ((seqs.end - seqs.start) as usize * usize::from(bits)).div_ceil(8)];
+        map[0] = bits;
+        MapWriter(map)
+    }
+
+    pub fn set(&mut self, offset: u32, frequency: u32) {
+        let position = offset as usize * usize::from(self.0[0]);
+        self.0[1 + position / 8] |= (frequency.min(SATURATED) as u8) << (position % 8);
+    }
+}
