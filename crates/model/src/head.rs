@@ -18,27 +18,14 @@ impl Head {
         let bytes = match kept.len().checked_sub(4) {
             // Three loads, which may overlap, cover any length from here on.
             Some(last) => {
-                let load = |at: usize| u32::from_be_bytes(kept[at..at + 4].try_into().expect("four bytes"));
-                let place = |at: usize| u128::from(load(at)) << 96 >> (8 * at);
-                place(0) | place(last.min(4)) | place(last)
+                let load = |at: usize| u64::from(u32::from_be_bytes(kept[at..at + 4].try_into().expect("four bytes")));
+                let high = load(0) << 32 | load(last.min(4)) << (32 - 8 * last.min(4));
+                let low = load(last) << 32 << (64 - 8 * last.max(4));
+                u128::from(high) << 64 | u128::from(low)
             }
             None => kept.iter().rev().fold(0, |bytes, &byte| bytes >> 8 | u128::from(byte) << 120),
         };
         Head(bytes | (string.len().min(Head::BYTES + 1) as u128) << 32)
-    }
-
-    /// The head of this one's string followed by another's.
-    #[inline]
-    pub fn join(self, rest: Head) -> Head {
-        let bytes = (self.0 | rest.0 >> 40 << 40 >> (8 * self.len())) >> 40 << 40;
-        Head(bytes | ((self.len() + rest.len()).min(Head::BYTES + 1) as u128) << 32)
-    }
-
-    /// The head of the string's first `len` bytes, of which it has at least so many.
-    #[inline]
-    pub fn cut(self, len: usize) -> Head {
-        let kept = !(u128::MAX >> (8 * len.min(Head::BYTES)));
-        Head(self.0 & kept | (len.min(Head::BYTES + 1) as u128) << 32)
     }
 
     /// The string's length, or one more than [`Head::BYTES`] if it is longer.
@@ -74,14 +61,12 @@ impl Head {
 }
 
 #[test]
-fn heads_sort_and_join_as_their_strings_do() {
+fn heads_sort_as_their_strings_do() {
     let patterns = [[0; 14], [255; 14], std::array::from_fn(|at| at as u8)];
     let strings = || patterns.iter().flat_map(|pattern| (0..=14).map(|len| &pattern[..len]));
     for (a, b) in strings().flat_map(|a| strings().map(move |b| (a, b))) {
         let (head, other) = (Head::of(a), Head::of(b));
         assert!(head.cmp(&other) == a.cmp(b) || (head == other && !head.is_whole()));
-        assert_eq!(head.join(other), Head::of(&[a, b].concat()));
-        assert_eq!(head.join(other).cut(a.len()), head);
         assert!(!head.is_whole() || head.to_bytes()[..head.len()] == *a);
     }
 }

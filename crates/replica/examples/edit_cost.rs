@@ -1,6 +1,8 @@
 //! Measures the CPU time and bytes that one zone's replicas spend on a write, without a network or a log.
 //!
 //! `cargo run --release -p epochal-replica --example edit_cost -- <listings> <edits> [<workload>]`
+//!
+//! With `MIMALLOC_PURGE_DELAY=30000` it keeps freed memory as a node does.
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -25,7 +27,7 @@ const PEAK: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/referee/wor
 const NODES: usize = 4;
 /// As in a cluster: the writes and the milliseconds of an epoch, while loading and at the peak.
 const LOADING: (usize, u64) = (4000, 20);
-const EDITING: (usize, u64) = (480, 8);
+const EDITING: (usize, u64) = (1500, 25);
 const HORIZON_MILLIS: u64 = 7000;
 
 #[tokio::main]

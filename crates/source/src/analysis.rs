@@ -1,7 +1,7 @@
 //! What one version of a document contributes to the index.
 
 use crate::document::{self, Buffers, Known};
-use crate::terms::{Prefix, Terms};
+use crate::terms::Terms;
 use crate::value::coerce;
 use crate::words::words_in;
 use epochal_model::{ColumnId, Error, ErrorKind, Field, FieldId, FieldKind, Schema, length};
@@ -129,10 +129,9 @@ impl Findings {
     }
 
     fn add_text(&mut self, id: FieldId, text: &str) {
-        let prefix = Prefix::of(id);
         let length = self.lengths[usize::from(id.0)].get_or_insert(0);
         words_in(text, &mut self.lower_cased, |word| {
-            *self.terms.frequency(prefix, word) += 1;
+            *self.terms.frequency(id, word) += 1;
             *length += 1;
         });
     }
@@ -152,7 +151,7 @@ impl Findings {
             )));
         }
         if field.indexed {
-            let frequency = self.terms.frequency(Prefix::of(id), keyword);
+            let frequency = self.terms.frequency(id, keyword);
             *self.lengths[usize::from(id.0)].get_or_insert(0) += u32::from(*frequency == 0);
             *frequency = 1;
         }

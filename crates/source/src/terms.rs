@@ -5,18 +5,6 @@ use foldhash::fast::RandomState;
 use hashbrown::{HashTable, hash_table::Entry};
 use std::hash::BuildHasher;
 
-/// What the terms of one field begin with.
-#[derive(Clone, Copy)]
-pub struct Prefix(FieldId, Head);
-
-impl Prefix {
-    #[inline]
-    pub fn of(field: FieldId) -> Prefix {
-        let (bytes, len) = Term::prefix(field);
-        Prefix(field, Head::of(&bytes[..len]))
-    }
-}
-
 /// Distinct terms, in the order in which they were found. The hash table only finds repeats, so its random seed, which
 /// keeps a client from choosing collisions, has no effect on the outcome.
 #[derive(Default)]
@@ -59,17 +47,19 @@ impl Terms {
 
     /// The frequency of a term, which is added with 0 if it is new.
     #[inline(always)]
-    pub fn frequency(&mut self, Prefix(field, prefix): Prefix, value: &str) -> &mut u32 {
+    pub fn frequency(&mut self, field: FieldId, value: &str) -> &mut u32 {
         let Terms { bytes, found, table, hasher } = self;
-        let (head, start) = (prefix.join(Head::of(value.as_bytes())), bytes.len());
-        bytes.extend_from_slice(&head.to_bytes());
+        let ((prefix, prefix_len), head, start) = (Term::prefix(field), Head::of(value.as_bytes()), bytes.len());
+        // Writing too much and taking some back is quicker than copying a length that varies.
+        bytes.extend_from_slice(&prefix);
+        bytes.truncate(start + prefix_len);
         let hash = if head.is_whole() {
-            bytes.truncate(start + head.len());
-            hasher.hash_one(head)
+            bytes.extend_from_slice(&head.to_bytes());
+            bytes.truncate(start + prefix_len + head.len());
+            hasher.hash_one(head.numbered(field.0.into()))
         } else {
-            bytes.truncate(start + prefix.len());
             bytes.extend_from_slice(value.as_bytes());
-            hasher.hash_one((prefix, value))
+            hasher.hash_one((field, value))
         };
 
         let is_repeat = |&place: &u32| found[place as usize].term(bytes) == &bytes[start..];

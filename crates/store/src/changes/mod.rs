@@ -22,13 +22,15 @@ use crate::codec::{Reader, Shape, damaged, put_signed, put_varint};
 use crate::column::{Column, ColumnKey};
 use crate::interner::Key;
 use bytes::Bytes;
-use epochal_model::{ColumnId, Head, LogTime, Seq};
+use epochal_model::{ColumnId, LogTime, Seq};
 use mentions::{Mention, Mentions};
 use std::{io, ops::Range};
 
 const VERSION: u8 = 2;
 const ONE_FOR_EACH_ROW: u64 = 1 << 2;
 const CONSTANT: u64 = 1 << 3;
+/// Copying so many bytes of a short term, whatever its length, is quicker than copying just those that it has.
+const OVERSHOOT: usize = 16;
 /// Room that is never used costs nothing, and growing in small steps would copy cold memory.
 const FIRST_BLOB_BYTES: usize = 96 << 10;
 
@@ -183,14 +185,22 @@ pub struct Changes<'a> {
     /// By row. Those past the end are empty.
     pub blobs: Vec<Bytes>,
     text: Vec<u8>,
-    postings: Vec<(RowId, u32)>,
+    /// In the order of their terms.
+    postings: Vec<Posting>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Posting {
+    /// Its place in [`Changes::terms`].
+    pub term: u32,
+    pub row: RowId,
+    pub frequency: u32,
 }
 
 pub struct TermChange {
     pub hash: u64,
     pub net: i64,
     text: Range<u32>,
-    postings: Range<u32>,
 }
 
 pub struct ColumnChange<'a> {
@@ -221,10 +231,10 @@ impl<'a> Changes<'a> {
         Key { bytes: &self.text[widen(&term.text)], hash: term.hash }
     }
 
-    /// The rows that have the term, each with its frequency.
-    #[inline]
-    pub fn postings(&self, term: &TermChange) -> &[(RowId, u32)] {
-        &self.postings[widen(&term.postings)]
+    /// The postings of a run of terms.
+    pub fn postings(&self, terms: Range<usize>) -> &[Posting] {
+        let start = |term| self.postings.partition_point(|posting| (posting.term as usize) < term);
+        &self.postings[start(terms.start)..start(terms.end)]
     }
 
     fn read(&mut self, reader: &mut Reader<'a>, whole: &Bytes) -> Option<()> {
@@ -248,32 +258,41 @@ impl<'a> Changes<'a> {
         (count <= reader.0.len()).then_some(())?;
         self.terms.reserve(count);
         self.postings.reserve(2 * count);
-        self.text.reserve(count * 12);
-        let (mut previous, mut head) = (0..0, Head::default());
-        for _ in 0..count {
+        let mut previous = 0..0;
+        for term in 0..count as u32 {
+            let whole = reader.0;
             let (shared, rest) = reader.term()?;
             let ascends = rest.first() > self.text[previous.clone()].get(shared..)?.first();
-            (ascends || self.terms.is_empty()).then_some(())?;
+            (ascends || term == 0).then_some(())?;
             let text = previous.end..previous.end + shared + rest.len();
-            head = head.cut(shared).join(Head::of(rest));
-            if head.is_whole() {
-                self.text.extend_from_slice(&head.to_bytes());
-                self.text.truncate(text.end);
-            } else {
-                self.text.extend_from_within(previous.start..previous.start + shared);
-                self.text.extend_from_slice(rest);
+            if self.text.len() < text.end + OVERSHOOT {
+                self.text.resize(text.end + OVERSHOOT + 8 * (count - term as usize), 0);
             }
-            previous = text.clone();
+            // A short term's lengths take one byte.
+            match whole[1..].first_chunk::<OVERSHOOT>().filter(|_| text.len() < OVERSHOOT - 1) {
+                Some(from_rest) => {
+                    self.text.copy_within(previous.start..previous.start + OVERSHOOT, text.start);
+                    self.text[text.start + shared..][..OVERSHOOT].copy_from_slice(from_rest);
+                }
+                None => {
+                    self.text.copy_within(previous.start..previous.start + shared, text.start);
+                    self.text[text.start + shared..text.end].copy_from_slice(rest);
+                }
+            }
 
-            let first = self.postings.len();
             let shape = reader.shape()?;
             match shape {
-                Shape::One { posting, .. } => self.postings.push((posting, 1)),
-                Shape::List { len, .. } => self.read_postings(reader, len)?,
+                Shape::One { posting: row, .. } => {
+                    (row < rows).then(|| self.postings.push(Posting { term, row, frequency: 1 }))?
+                }
+                Shape::List { len, .. } => self.read_postings(reader, term, len, rows)?,
             }
-            self.postings.last().is_none_or(|&(row, _)| row < rows).then_some(())?;
-            let (text, postings) = (narrow(text)?, narrow(first..self.postings.len())?);
-            self.terms.push(TermChange { hash: 0, net: shape.net(), text, postings });
+            self.terms.push(TermChange {
+                hash: 0,
+                net: shape.net(),
+                text: text.start as u32..text.end.try_into().ok()?,
+            });
+            previous = text;
         }
         // Hashing each term as soon as it is put together would have to wait for those writes.
         self.terms.iter_mut().for_each(|term| term.hash = Key::new(&self.text[widen(&term.text)]).hash);
@@ -281,22 +300,17 @@ impl<'a> Changes<'a> {
     }
 
     #[inline]
-    fn read_postings(&mut self, reader: &mut Reader<'a>, len: u32) -> Option<()> {
+    fn read_postings(&mut self, reader: &mut Reader<'a>, term: u32, len: u32, rows: u32) -> Option<()> {
         let mut row: RowId = 0;
         for place in 0..len {
             let tagged = reader.varint()?;
             let distance = u32::try_from(tagged >> 1).ok().filter(|&distance| distance > 0 || place == 0)?;
-            row = row.checked_add(distance)?;
+            row = row.checked_add(distance).filter(|&row| row < rows)?;
             let frequency = if tagged & 1 == 1 { u32::try_from(reader.varint()?).ok()?.max(1) } else { 1 };
-            self.postings.push((row, frequency));
+            self.postings.push(Posting { term, row, frequency });
         }
         Some(())
     }
-}
-
-#[inline]
-fn narrow(range: Range<usize>) -> Option<Range<u32>> {
-    Some(range.start as u32..u32::try_from(range.end).ok()?)
 }
 
 #[inline]

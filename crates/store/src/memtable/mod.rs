@@ -19,16 +19,13 @@ use bytes::Bytes;
 use epochal_model::{Epoch, Seq};
 use parking_lot::{RwLock, RwLockReadGuard};
 use std::ops::Range;
-use terms::{FREQUENCY_BITS, Selection, Terms};
+use terms::{FREQUENCY_BITS, Selection, TERMS_PER_LOCK, Terms};
 
 /// The seqs that one memtable can cover.
 pub const SPAN: u64 = (1 << (u32::BITS - FREQUENCY_BITS)) - 1;
 
 /// About how many rows a memtable has when it is full.
 const USUAL_ROWS: u32 = 1 << 20;
-
-/// Few enough that a reader who meets the writer waits only some tens of microseconds.
-const TERMS_PER_LOCK: usize = 512;
 
 pub struct Memtable {
     pub base: Seq,
@@ -86,8 +83,8 @@ impl Memtable {
         drop(contents);
 
         let selection = Selection { changes, rows, base: self.base, counts, earlier_undos };
-        for terms in changes.terms.chunks(TERMS_PER_LOCK) {
-            self.contents.write().terms.insert(terms, &selection);
+        for first in (0..changes.terms.len()).step_by(TERMS_PER_LOCK) {
+            self.contents.write().terms.insert(first..changes.terms.len().min(first + TERMS_PER_LOCK), &selection);
         }
 
         let mut contents = self.contents.write();

@@ -1,9 +1,9 @@
 //! A memtable's dictionary: for each term, its postings and the history of its count.
 
-use crate::changes::{Changes, TermChange};
+use crate::changes::{Changes, Posting};
 use crate::codec::prefetch;
 use crate::interner::Interner;
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, hint::select_unpredictable, ops::Range};
 
 /// The low bits of a posting are its frequency, and the others its offset.
 pub const FREQUENCY_BITS: u32 = 8;
@@ -13,8 +13,12 @@ const SATURATED: u32 = (1 << FREQUENCY_BITS) - 1;
 /// This net stands for one that is kept elsewhere.
 const WIDE: i32 = i32::MIN;
 
-/// How many terms' cache misses are overlapped.
-const STRIDE: usize = 64;
+/// How many terms ahead a cache miss is started.
+const LEAD: usize = 12;
+/// The most terms to insert at once: few enough that a reader who meets the writer waits some tens of microseconds.
+pub const TERMS_PER_LOCK: usize = 512;
+/// The room for a list when its second posting comes.
+const FIRST_ROOM: usize = 4;
 
 #[derive(Default)]
 pub struct Terms {
@@ -77,27 +81,29 @@ impl Terms {
         Terms { dictionary: self.dictionary.successor(), arena, undos, ..Terms::default() }
     }
 
-    pub fn insert(&mut self, terms: &[TermChange], from: &Selection<'_>) {
-        for terms in terms.chunks(STRIDE) {
-            terms.iter().for_each(|term| self.dictionary.prefetch_slot(term.hash));
-            terms.iter().for_each(|term| self.dictionary.prefetch_likely_entry(term.hash));
-            let mut ids = [0; STRIDE];
-            for (id, change) in ids.iter_mut().zip(terms) {
-                *id = self.dictionary.intern(from.changes.key(change));
-                let term = self.dictionary.value(*id);
-                let appends = (term.len() > 1) & !from.changes.postings(change).is_empty();
-                prefetch(&self.arena, usize::from(appends) * (term.list as usize + term.len()));
+    /// Inserts a run of the terms. Each loop does one thing for all of them, since a loop that did everything for one
+    /// term would be mostly wrongly guessed branches.
+    pub fn insert(&mut self, run: Range<usize>, from: &Selection<'_>) {
+        let (terms, mut ids) = (&from.changes.terms[run.clone()], [0; TERMS_PER_LOCK]);
+        terms.iter().take(2 * LEAD).for_each(|term| self.dictionary.prefetch_slot(term.hash));
+        terms.iter().take(LEAD).for_each(|term| self.dictionary.prefetch_likely_entry(term.hash));
+        for (place, change) in terms.iter().enumerate() {
+            terms.get(place + 2 * LEAD).inspect(|far| self.dictionary.prefetch_slot(far.hash));
+            terms.get(place + LEAD).inspect(|near| self.dictionary.prefetch_likely_entry(near.hash));
+            ids[place] = self.dictionary.intern(from.changes.key(change));
+        }
+
+        let (postings, id) = (from.changes.postings(run.clone()), |term: u32| ids[term as usize - run.start]);
+        postings.iter().take(2 * LEAD).for_each(|posting| self.prefetch_end(id(posting.term)));
+        for (place, &Posting { term, row, frequency }) in postings.iter().enumerate() {
+            postings.get(place + 2 * LEAD).inspect(|ahead| self.prefetch_end(id(ahead.term)));
+            if from.rows.contains(&row) {
+                self.push(id(term), (from.changes.seqs[row as usize] - from.base) as u32, frequency);
             }
-            for (id, change) in ids.into_iter().zip(terms) {
-                for &(row, frequency) in from.changes.postings(change) {
-                    if from.rows.contains(&row) {
-                        self.push(id, (from.changes.seqs[row as usize] - from.base) as u32, frequency);
-                    }
-                }
-                if from.counts && change.net != 0 {
-                    self.count(id, change.net, from.earlier_undos);
-                }
-            }
+        }
+
+        if from.counts {
+            ids.iter().zip(terms).for_each(|(&id, change)| self.count(id, change.net, from.earlier_undos));
         }
     }
 
@@ -147,6 +153,12 @@ impl Terms {
     }
 
     #[inline]
+    fn prefetch_end(&self, id: u32) {
+        let term = self.dictionary.value(id);
+        prefetch(&self.arena, select_unpredictable(term.len() > 1, term.list as usize + term.len(), 0));
+    }
+
+    #[inline]
     fn push(&mut self, id: u32, offset: u32, frequency: u32) {
         if frequency >= SATURATED {
             self.high_frequencies.insert((id, offset), frequency);
@@ -159,11 +171,11 @@ impl Terms {
             term.list = posting;
             return;
         }
-        if len.is_power_of_two() {
-            let size = len.ilog2() as usize;
-            term.list = self.vacant[size + 1].pop().unwrap_or_else(|| {
+        if len.is_power_of_two() & (len != FIRST_ROOM / 2) {
+            let (size, room) = (len.ilog2() as usize, FIRST_ROOM.max(2 * len));
+            term.list = self.vacant[room.ilog2() as usize].pop().unwrap_or_else(|| {
                 let start = self.arena.len();
-                self.arena.resize(start + 2 * len, 0);
+                self.arena.resize(start + room, 0);
                 start as u32
             });
             if len == 1 {
@@ -179,13 +191,13 @@ impl Terms {
     #[inline]
     fn count(&mut self, id: u32, delta: i64, earlier_undos: u32) {
         let term = self.dictionary.value_mut(id);
-        if term.undo <= earlier_undos {
-            let net = i32::try_from(term.net).unwrap_or(WIDE);
-            self.undos.push(Undo { net, older: term.undo });
-            term.undo = self.undos.len() as u32;
-            if net == WIDE {
-                self.wide_nets.insert(term.undo, term.net);
-            }
+        let (is_first, net) = ((term.undo <= earlier_undos) & (delta != 0), i32::try_from(term.net).unwrap_or(WIDE));
+        // Pushing and taking back costs less than a branch.
+        self.undos.push(Undo { net, older: term.undo });
+        self.undos.truncate(self.undos.len() - usize::from(!is_first));
+        term.undo = select_unpredictable(is_first, self.undos.len() as u32, term.undo);
+        if net == WIDE && is_first {
+            self.wide_nets.insert(term.undo, term.net);
         }
         term.net = term.net.wrapping_add(delta);
     }
