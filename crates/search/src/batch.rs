@@ -122,8 +122,8 @@ impl Batch {
 }
 
 /// Like `Vec::retain`, but without a branch, which would be mispredicted half of the time.
-fn compact<T: Copy>(values: &mut Vec<T>, keep: &[bool]) {
-    let (slice, mut kept) = (values.as_mut_slice(), 0);
+pub fn compact<T: Copy>(values: &mut Vec<T>, keep: &[bool]) {
+    let (slice, mut kept) = (&mut values[..keep.len()], 0);
     for (place, &keep) in keep.iter().enumerate() {
         slice[kept] = slice[place];
         kept += usize::from(keep);

@@ -3,9 +3,11 @@
 use crate::batch::{Batch, Values};
 use crate::condition::Condition;
 use crate::step::List;
+use epochal_model::Seq;
 use epochal_store::{Key, Part, Postings, Snapshot};
 use smallvec::SmallVec;
 use std::cell::OnceCell;
+use std::ops::Range;
 
 /// A list's postings in a snapshot. Each part's dictionary is consulted at most once, and only if it is needed.
 pub struct ListReader<'a> {
@@ -30,11 +32,24 @@ impl<'a> ListReader<'a> {
 
     /// The postings in the `part`th part, for each of the terms that has any there.
     pub fn postings(&self, part: usize) -> &[Postings<'a>] {
-        self.postings[part].get_or_init(|| self.keys.iter().filter_map(|&key| self.parts[part].postings(key)).collect())
+        let open = |&key: &Key| self.parts[part].postings(key).inspect(Postings::prefetch);
+        self.postings[part].get_or_init(|| self.keys.iter().filter_map(open).collect())
+    }
+
+    /// Starts loading the postings of all the parts that some seqs reach, so that their cache misses overlap.
+    pub fn open(&self, seqs: Range<Seq>) {
+        let reached =
+            |&part: &usize| self.parts[part].seqs().start < seqs.end && seqs.start < self.parts[part].seqs().end;
+        if self.keys.len() == 1 {
+            (0..self.parts.len()).filter(reached).for_each(|part| _ = self.postings(part));
+        }
     }
 
     /// Adds this list to the batch's evidence, and drops the candidates that it rules out by itself.
     pub fn probe(&self, batch: &mut Batch) {
+        if let (Some(&first), Some(&last)) = (batch.seqs.first(), batch.seqs.last()) {
+            self.open(first..last);
+        }
         let mut frequencies = vec![0; if self.list.scored { batch.len() } else { 0 }];
         let mut present = vec![false; batch.len()];
         for (number, part) in self.parts.iter().enumerate() {

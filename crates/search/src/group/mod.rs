@@ -2,6 +2,7 @@
 
 mod aggregate;
 mod columns;
+mod contest;
 mod harvest;
 mod judge;
 mod list;

@@ -175,7 +175,8 @@ impl<'a, 'list> Scan<'a, 'list> {
         };
         let sieve =
             self.sieves[window.part].get_or_insert_with(|| Sieve::new(self.judge, self.driver.list, part, postings));
-        let batch = sieve.read(window.blocks.iter().map(|block| (block.number, block.newest)), window.seqs, aim);
+        let blocks: Vec<_> = window.blocks.iter().map(|block| (block.number, block.newest)).collect();
+        let batch = sieve.read(&blocks, window.seqs, aim);
 
         let charged: usize = window.blocks.iter().map(|block| block.cost).sum();
         let is_cheap =

@@ -13,6 +13,8 @@ use epochal_model::{ColumnId, Seq, SortBy};
 use epochal_store::{BLOCK, Inline, Mask, Part, Postings};
 use std::ops::{Range, RangeInclusive};
 
+/// How many blocks ahead a read starts its cache misses.
+const AHEAD: usize = 3;
 const LONGEST_CODE: i64 = u8::MAX as i64;
 
 /// What a run of the driver is read for.
@@ -94,10 +96,11 @@ impl<'a> Sieve<'a> {
     }
 
     /// The postings `within` a range that may matter, of some ascending blocks, each given with its newest seq.
-    pub fn read(&mut self, blocks: impl ExactSizeIterator<Item = (usize, Seq)>, within: Range<Seq>, aim: Aim) -> Batch {
+    pub fn read(&mut self, blocks: &[(usize, Seq)], within: Range<Seq>, aim: Aim) -> Batch {
         let is_harvest = aim.is_counting && aim.is_last;
         let wants_page = self.judge.task.depth > 0;
         let notes_hopefuls = is_harvest && (!wants_page || (self.lead.is_some() && aim.bar != Bar::NONE));
+        let reads_lead = aim.bar != Bar::NONE && (is_harvest || !aim.is_counting) && self.judge.key.by != SortBy::Score;
         let room = if aim.is_counting { blocks.len() * BLOCK } else { 0 };
         let mut notes = Notes {
             passed: self.filters.iter().map(|filter| filter.clause).collect(),
@@ -110,7 +113,14 @@ impl<'a> Sieve<'a> {
                 .collect(),
         };
         let (mut seqs, mut frequencies, mut hopefuls) = (Vec::with_capacity(room), Vec::new(), Vec::new());
-        for (block, newest) in blocks {
+        for (place, &(block, newest)) in blocks.iter().enumerate() {
+            for &(ahead, _) in blocks.iter().take(place + AHEAD + 1).skip(if place == 0 { 0 } else { place + AHEAD }) {
+                self.postings.prefetch_block(ahead);
+                let lead = self.lead.iter_mut().filter(|_| reads_lead);
+                let facets = self.facets.iter_mut().filter(|_| is_harvest).map(|(_, inline)| inline);
+                let filters = self.filters.iter_mut().map(|filter| &mut filter.values);
+                lead.chain(facets).chain(filters).for_each(|inline| inline.prefetch(block, ahead));
+            }
             let all = Mask::MAX >> (BLOCK - self.postings.places(block).len());
             let mut wanted = if aim.is_counting { all } else { self.hopeful(block, newest, aim, all) };
             for Filter { clause, values, range } in &mut self.filters {

@@ -80,6 +80,7 @@ struct Stop<'a, 'list> {
 impl Stop<'_, '_> {
     fn drive(mut self, drive: &Drive, skip: &[Seq]) -> (Outcome, Option<Range<Seq>>) {
         let mut scan = Scan::new(&self.lists[0], self.parts, self.judge, drive.range.clone(), drive.budget as usize);
+        self.lists[0].open(drive.range.clone());
         let (mut onward, mut run_sizes) = (Vec::new(), self.run_sizes());
         loop {
             let run = match self.harvester.aim(self.last) {
@@ -151,7 +152,7 @@ impl Stop<'_, '_> {
                 None
             }
             SortBy::Score => return,
-            SortBy::Seq | SortBy::Field(..) => self.harvester.ceiling(),
+            SortBy::Seq | SortBy::Field(..) => self.harvester.aim(false).ceiling,
         };
         find_rows(part, batch);
         let merits = self.judge.merits(Some(part), batch);

@@ -95,6 +95,12 @@ impl Chunk {
         }
     }
 
+    /// Starts loading the heads and the first values together, which is all that a short list has.
+    fn prefetch(&self) {
+        (0..self.heads.len()).step_by(2).for_each(|block| prefetch(&self.heads, block));
+        (0..self.packed.len().min(768)).step_by(64).for_each(|line| prefetch(&self.packed, line));
+    }
+
     fn codes(&self, head: &Head) -> [u32; BLOCK] {
         let mut codes = [0; BLOCK];
         BitPacker4x::new().decompress(&self.packed[head.start as usize..], &mut codes, head.bits);
@@ -145,6 +151,16 @@ impl Inline<'_> {
         chunk.codes(head).map(|code| if code == 0 { 0 } else { code + head.min as u32 })
     }
 
+    /// Starts loading a block's values, unless they lie in another chunk than the block that is being read.
+    pub fn prefetch(&mut self, reading: usize, block: usize) {
+        let (chunk, _) = self.block(reading);
+        if block / CHUNK_BLOCKS == reading / CHUNK_BLOCKS {
+            let Head { start, bits, .. } = chunk.heads[block % CHUNK_BLOCKS];
+            let bytes = 0..BitPacker4x::compressed_block_size(bits) + 63;
+            bytes.step_by(64).for_each(|line| prefetch(&chunk.packed, start as usize + line));
+        }
+    }
+
     /// How many rows had to be read since the last call.
     pub fn take_gathered(&mut self) -> usize {
         std::mem::take(&mut self.gathered)
@@ -157,9 +173,7 @@ impl Inline<'_> {
             _ => self.fetch(number),
         };
         let chunk = &*self.chunk.insert((number, chunk)).1;
-        let head = &chunk.heads[block % CHUNK_BLOCKS];
-        (0..8).for_each(|line| prefetch(&chunk.packed, head.start as usize + 64 * line));
-        (chunk, head)
+        (chunk, &chunk.heads[block % CHUNK_BLOCKS])
     }
 
     fn fetch(&mut self, number: usize) -> Arc<Chunk> {
@@ -170,6 +184,7 @@ impl Inline<'_> {
         let (key, first) = ((self.postings.id(), self.numbers.key(), number), number * CHUNK_BLOCKS);
         let blocks = first..self.postings.blocks().min(first + CHUNK_BLOCKS);
         let cached = cache.lock().get(&key).cloned();
+        cached.iter().for_each(|chunk| chunk.prefetch());
         let mut chunk = match cached {
             Some(chunk) if first * BLOCK + chunk.len >= self.postings.places(blocks.end - 1).end => return chunk,
             outgrown => outgrown.map(Arc::unwrap_or_clone).unwrap_or_default(),

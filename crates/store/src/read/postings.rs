@@ -7,7 +7,7 @@ use crate::segment::{Decoded, List, ListBounds};
 use crate::{BLOCK, Key, Mask};
 use epochal_model::{ColumnId, Seq};
 use std::hint::select_unpredictable;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 /// How many seqs are looked for at once in a memtable.
 const STRIDE: usize = 16;
@@ -74,6 +74,21 @@ impl<'a> Postings<'a> {
             Of::Segment(list) => list.last(block),
             Of::Memtable { memtable, term, .. } => offset(memtable.read().terms.list(term)[self.places(block).end - 1]),
         })
+    }
+
+    /// Starts loading what is needed to find and judge blocks. For a list of a few blocks, that is all of it.
+    pub fn prefetch(&self) {
+        if let Of::Segment(list) = self.of {
+            list.prefetch();
+        }
+    }
+
+    /// Starts loading a block.
+    #[inline]
+    pub fn prefetch_block(&self, block: usize) {
+        if let Of::Segment(list) = self.of {
+            list.prefetch_block(block);
+        }
     }
 
     /// Appends a block's seqs.
@@ -171,23 +186,19 @@ impl<'a> Postings<'a> {
     fn search(&self, memtable: &Memtable, term: u32, seqs: &[Seq], mut report: impl FnMut(usize, u32)) {
         let terms = &memtable.read().terms;
         let (list, mut start) = (&terms.list(term)[..self.len], 0);
-        // Bisecting a stretch for several seqs in step has no branches, and lets their cache misses overlap.
-        for (seqs, first) in seqs.chunks(STRIDE).zip((0..).step_by(STRIDE)) {
-            let wanted: [u32; STRIDE] =
-                std::array::from_fn(|place| (seqs[place.min(seqs.len() - 1)] - self.base) as u32);
-            let end = gallop(start, list.len() - 1, |at| offset(list[at]) < wanted[STRIDE - 1]);
-            let (mut places, mut len) = ([start; STRIDE], end + 1 - start);
-            while len > 1 {
-                let half = len / 2;
-                for (at, &wanted) in places.iter_mut().zip(&wanted) {
-                    *at = select_unpredictable(offset(list[*at + half - 1]) < wanted, *at + half, *at);
+        let wanted = |seqs: &[Seq], place: usize| (seqs[place.min(seqs.len() - 1)] - self.base) as u32;
+        // Finding the last seq of each stride first leaves the others only a short stretch to search.
+        for (seqs, first) in seqs.chunks(STRIDE * STRIDE).zip((0..).step_by(STRIDE * STRIDE)) {
+            let lasts = std::array::from_fn(|stride| wanted(seqs, (stride + 1) * STRIDE - 1));
+            let ends = bisect_all(list, start..=list.len() - 1, &lasts);
+            for ((seqs, first), end) in seqs.chunks(STRIDE).zip((first..).step_by(STRIDE)).zip(ends) {
+                let wanted = std::array::from_fn(|place| wanted(seqs, place));
+                let places = bisect_all(list, start..=end, &wanted);
+                for (place, (at, wanted)) in (first..first + seqs.len()).zip(places.into_iter().zip(wanted)) {
+                    report(place, select_unpredictable(offset(list[at]) == wanted, terms.frequency(term, list[at]), 0));
                 }
-                len -= half;
+                start = end;
             }
-            for (place, (&at, &wanted)) in (first..first + seqs.len()).zip(places.iter().zip(&wanted)) {
-                report(place, select_unpredictable(offset(list[at]) == wanted, terms.frequency(term, list[at]), 0));
-            }
-            start = end;
         }
     }
 
@@ -218,6 +229,21 @@ impl<'a> Postings<'a> {
     fn seq(&self, offset: u32) -> Seq {
         self.base + Seq::from(offset)
     }
+}
+
+/// For each offset, the first place in a stretch of a memtable's list that is not before it, or else the last place.
+/// Bisecting for all in step has no branches, and lets their cache misses overlap.
+#[inline]
+fn bisect_all(list: &[u32], stretch: RangeInclusive<usize>, wanted: &[u32; STRIDE]) -> [usize; STRIDE] {
+    let (mut places, mut len) = ([*stretch.start(); STRIDE], stretch.end() + 1 - stretch.start());
+    while len > 1 {
+        let half = len / 2;
+        for (at, &wanted) in places.iter_mut().zip(wanted) {
+            *at = select_unpredictable(offset(list[*at + half - 1]) < wanted, *at + half, *at);
+        }
+        len -= half;
+    }
+    places
 }
 
 /// The bounds of a list's blocks in one column.

@@ -84,6 +84,12 @@ impl<'a> Block<'a> {
         self.each_repeat(|place, repeats| out[start + place] += repeats);
     }
 
+    pub fn max_frequency(&self) -> u32 {
+        let mut most = 0;
+        self.each_repeat(|_, repeats| most = repeats.max(most));
+        1 + most
+    }
+
     /// The postings whose frequency is above 1.
     pub fn repeating(&self) -> Mask {
         let mut mask = 0;

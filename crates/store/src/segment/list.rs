@@ -25,6 +25,8 @@ use std::ops::Range;
 
 /// How many blocks a search finds, and starts loading, before it reads any.
 const BLOCKS_AHEAD: usize = 8;
+/// How much of its start is loaded when a list is opened. A posting takes about two bytes.
+const PREFETCHED_BYTES: usize = 512;
 /// The last offset, the start and the highest frequency.
 const SKIP_BYTES: usize = 9;
 
@@ -83,18 +85,13 @@ impl<'a> List<'a> {
         self.block(block).append_frequencies(out);
     }
 
-    fn frequencies(&self, block: usize) -> impl Iterator<Item = u32> {
-        let packed = self.block(block);
-        (0..packed.len).map(move |place| packed.frequency(place))
-    }
-
     #[inline]
     pub fn max_frequency(&self, block: usize) -> u32 {
         if self.len <= BLOCK {
-            return self.frequencies(0).fold(1, u32::max);
+            return self.block(0).max_frequency();
         }
         match self.bytes[8 * self.blocks() + block] {
-            u8::MAX => self.frequencies(block).fold(1, u32::max),
+            u8::MAX => self.block(block).max_frequency(),
             highest => highest.into(),
         }
     }
@@ -186,8 +183,12 @@ impl<'a> List<'a> {
         }
     }
 
+    pub fn prefetch(&self) {
+        (0..self.len.min(PREFETCHED_BYTES / 2) * 2).step_by(64).for_each(|line| prefetch(self.bytes, line));
+    }
+
     #[inline]
-    fn prefetch_block(&self, block: usize) {
+    pub fn prefetch_block(&self, block: usize) {
         let start = self.start(block);
         (0..4).for_each(|line| prefetch(self.bytes, start + 64 * line));
     }
