@@ -33,6 +33,10 @@ pub struct Bm25 {
     pub weight: f32,
     /// Set by [`Score::weigh`].
     pub mean_length: Option<f32>,
+    /// Likewise. No document that has the term has a lower length code.
+    pub shortest: u8,
+    /// Whether the documents that repeat the term are seen to elsewhere, so that bounds may leave them out.
+    pub is_clipped: bool,
 }
 
 /// A field's totals over the live documents that have it.
@@ -40,6 +44,8 @@ pub struct Bm25 {
 pub struct FieldStatistics {
     pub documents: u64,
     pub length: u64,
+    /// No row in the group that says this has a lower length code.
+    pub shortest: u8,
 }
 
 impl Score {
@@ -84,10 +90,21 @@ impl Score {
                 // The platform's own logarithm may round differently from one machine to the next.
                 term.weight *= libm::log(1.0 + (documents - holders + 0.5) / (holders + 0.5)) as f32;
                 term.mean_length = Some((field.length.max(1) as f64 / documents) as f32);
+                term.shortest = field.shortest;
             }
             Score::Term(_) | Score::Constant(_) => {}
             Score::Sum(parts) => parts.iter_mut().for_each(|part| part.weigh(statistics)),
             Score::When(_, inner) => inner.weigh(statistics),
+        }
+    }
+
+    /// See [`Bm25::is_clipped`].
+    pub fn clip(&mut self, is_clipped: &impl Fn(ListId) -> bool) {
+        match self {
+            Score::Constant(_) => {}
+            Score::Term(term) => term.is_clipped = is_clipped(term.list),
+            Score::Sum(parts) => parts.iter_mut().for_each(|part| part.clip(is_clipped)),
+            Score::When(_, inner) => inner.clip(is_clipped),
         }
     }
 
@@ -157,10 +174,15 @@ impl Bm25 {
 
     /// The highest share that any document can have.
     pub fn best_share(&self) -> f32 {
+        self.best_share_at(0)
+    }
+
+    /// The same, among documents whose length code is at least this.
+    pub fn best_share_at(&self, length_code: i64) -> f32 {
         match self.mean_length {
             None => f32::INFINITY,
-            Some(_) if self.is_text => self.weight,
-            Some(_) => self.share(1, self.density(1)),
+            Some(_) if self.is_text && !self.is_clipped => self.weight,
+            Some(_) => self.share(1, self.density(length_code.max(self.shortest.into()))),
         }
     }
 }

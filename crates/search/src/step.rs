@@ -144,6 +144,8 @@ pub struct List {
     pub scored: bool,
     /// Whether its [`Statistics`] are wanted.
     pub measure: bool,
+    /// If set, the postings of this term are read in place of the list's, of which they are a part.
+    pub narrowed_to: Option<Term>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! Turns a query into a condition and a score over lists and columns.
 
 use super::dictionary::TermRange;
+use super::{Estimates, Pace};
 use crate::condition::{Condition, ListId, Predicate};
 use crate::score::{Bm25, Score};
 use crate::step::Terms;
@@ -30,6 +31,9 @@ pub struct PlannedList {
 
 pub struct Compiler<'a> {
     index: &'a Index,
+    estimates: &'a Estimates,
+    /// A term that is thought to have more postings than this gets a list to itself.
+    shortest_alone: u64,
     /// By [`ListId`].
     pub lists: Vec<PlannedList>,
     /// The ranges that only the dictionaries can resolve, in the order met.
@@ -39,8 +43,9 @@ pub struct Compiler<'a> {
 }
 
 impl<'a> Compiler<'a> {
-    pub fn new(index: &'a Index, expansions: Vec<Vec<Term>>) -> Compiler<'a> {
-        Compiler { index, lists: Vec::new(), ranges: Vec::new(), expansions: expansions.into_iter() }
+    pub fn new(pace: Pace, estimates: &'a Estimates, index: &'a Index, expansions: Vec<Vec<Term>>) -> Compiler<'a> {
+        let (shortest_alone, expansions) = (u64::from(pace.first_batch) / 4, expansions.into_iter());
+        Compiler { index, estimates, shortest_alone, lists: Vec::new(), ranges: Vec::new(), expansions }
     }
 
     /// The condition is sure to have a cover. The score is zero unless `scored`.
@@ -138,7 +143,8 @@ impl<'a> Compiler<'a> {
         let term = Term::new(id, value.as_bytes());
         let list = self.lists_of([(self.index.group_of(&term), term)])[0];
         self.lists[list.0 as usize].scored = is_text;
-        Ok((Condition::In(list), Score::Term(Bm25 { list, field: id, is_text, weight: boost, mean_length: None })))
+        let term = Bm25 { list, field: id, is_text, weight: boost, mean_length: None, shortest: 0, is_clipped: false };
+        Ok((Condition::In(list), Score::Term(term)))
     }
 
     fn any_of(&mut self, id: FieldId, mut values: Vec<&String>) -> Result<Condition, Error> {
@@ -178,20 +184,29 @@ impl<'a> Compiler<'a> {
         Condition::in_any(pieces)
     }
 
-    /// Makes a list for each group that has some of the terms.
+    /// Makes a list for each group that has some of the terms, since that saves steps. But long terms stay alone,
+    /// which lets their groups sieve them by the values beside their postings.
     fn lists_of(&mut self, terms: impl IntoIterator<Item = (GroupId, Term)>) -> Vec<ListId> {
+        let place = |(group, term): (GroupId, Term)| {
+            let estimate = self.estimates.get(self.index.id, group, &term);
+            (group, estimate > Some(self.shortest_alone), term, estimate)
+        };
         let mut terms: Vec<_> = terms.into_iter().collect();
         terms.sort_unstable();
         terms.dedup();
+        let mut terms: Vec<_> = terms.into_iter().map(place).collect();
+        terms.sort_by_key(|&(group, is_alone, ..)| (group, is_alone));
         let first = self.lists.len() as u32;
-        self.lists.extend(terms.chunk_by(|a, b| a.0 == b.0).map(|same_group| PlannedList {
-            group: same_group[0].0,
-            terms: same_group.iter().map(|(_, term)| term.clone()).collect(),
-            scored: false,
-            piece_of: None,
-            keywords: None,
-            length: None,
-            estimate: None,
+        self.lists.extend(terms.chunk_by(|a, &(group, is_alone, ..)| a.0 == group && !is_alone).map(|together| {
+            PlannedList {
+                group: together[0].0,
+                terms: together.iter().map(|(_, _, term, _)| term.clone()).collect(),
+                scored: false,
+                piece_of: None,
+                keywords: None,
+                length: None,
+                estimate: together.iter().map(|&(.., estimate)| estimate).sum(),
+            }
         }));
         (first..self.lists.len() as u32).map(ListId).collect()
     }

@@ -35,7 +35,7 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub const NORMAL: Pace = Pace { first_batch: 8 << 10, full_batch: 32 << 10, remembered: 256 << 10, trips: 6 };
+    pub const NORMAL: Pace = Pace { first_batch: 16 << 10, full_batch: 64 << 10, remembered: 256 << 10, trips: 6 };
 }
 
 /// After this many drivers have turned out too long, it is quicker to measure all lists at once.
@@ -60,17 +60,19 @@ pub async fn search_at(
 ) -> Result<Found, Error> {
     let plan = Plan::compile(pace, groups, estimates, index, search).await?;
     if !plan.is_cheaper_in_two() {
-        return execute(groups, plan).await;
+        return execute(groups, plan, Tally::new(search)).await;
     }
     let page = Search { count_up_to: 0, aggregations: Vec::new(), ..search.clone() };
     let counts = Search { size: 0, ..search.clone() };
-    let run = async |search| execute(groups, Plan::compile(pace, groups, estimates, index, search).await?).await;
-    let (page, counts) = futures::future::try_join(run(&page), run(&counts)).await?;
+    let run = async |search, tally| {
+        execute(groups, Plan::compile(pace, groups, estimates, index, search).await?, tally).await
+    };
+    let (page, counts) =
+        futures::future::try_join(run(&page, Tally::of_page(&page)), run(&counts, Tally::new(&counts))).await?;
     Ok(Found { hits: page.hits, max_score: page.max_score, ..counts })
 }
 
-async fn execute(groups: &impl Groups, mut plan: Plan<'_>) -> Result<Found, Error> {
-    let mut tally = Tally::new(plan.search);
+async fn execute(groups: &impl Groups, mut plan: Plan<'_>, mut tally: Tally<'_>) -> Result<Found, Error> {
     if plan.needs_statistics() {
         plan.measure(groups).await?;
     }

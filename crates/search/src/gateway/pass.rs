@@ -8,15 +8,19 @@
 //! 2. By skipping the earlier pass's matches, if they were few enough to remember.
 //! 3. By a column that tells who is in the earlier list.
 //! 4. By probing the earlier list.
+//!
+//! Most documents have a word once, and then it is worth about half of the most that it could be. So a search with
+//! many postings to score makes short passes over the documents that repeat each word, after which the word is
+//! *clipped*: its bound is that of one occurrence. That tends to leave the long lists no hope.
 
-use super::plan::Plan;
+use super::plan::{Driver, Plan};
 use super::route::Route;
 use super::tally::Tally;
 use crate::condition::{Condition, ListId, Predicate};
 use crate::order::{self, Bar};
 use crate::packing::PackedSeqs;
 use crate::score::{Bm25, Score};
-use epochal_model::{Error, FieldId, Search, Seq, SortBy};
+use epochal_model::{Error, FieldId, Search, Seq, SortBy, Term};
 use std::collections::BTreeMap;
 
 /// How a trip of some pass is to go.
@@ -30,7 +34,7 @@ pub struct Course<'a> {
 
 /// A search's passes. They are known by their numbers, and begin in that order.
 pub struct Passes {
-    drivers: Vec<ListId>,
+    drivers: Vec<Driver>,
     are_disjoint: bool,
     /// For each pass that has begun, whether all of its matches are in `remembered`.
     begun: Vec<bool>,
@@ -40,22 +44,29 @@ pub struct Passes {
 }
 
 impl Passes {
-    pub fn new(plan: &Plan) -> Passes {
-        let drivers = plan.drivers();
-        let are_disjoint = plan.are_disjoint(&drivers);
+    pub fn new(plan: &Plan, tally: &Tally) -> Passes {
+        let drivers = plan.drivers(tally.is_counting());
+        let lists: Vec<ListId> = drivers.iter().map(|driver| driver.list).collect();
+        let are_disjoint = plan.are_disjoint(&lists) && !drivers.iter().any(|driver| driver.repeaters);
         Passes { drivers, are_disjoint, begun: Vec::new(), remembered: Vec::new(), latest: None }
     }
 
-    pub fn driver(&self, pass: usize) -> ListId {
+    pub fn driver(&self, pass: usize) -> Driver {
         self.drivers[pass]
     }
 
     /// Begins the next pass, if it should begin now. `idle` says that all earlier ones have ended.
     pub fn begin(&mut self, plan: &Plan, tally: &Tally, idle: bool) -> Option<usize> {
         let pass = self.begun.len();
-        // The best scores are mostly found by the first pass, and they may spare the others.
-        let awaits_bar = !matches!(plan.score, Score::Constant(_)) && (pass == 1 || tally.bar().is_none());
-        if pass == self.drivers.len() || !idle && !self.are_disjoint && (tally.is_counting() || awaits_bar) {
+        if plan.scores_differ() {
+            // The trips so far have measured lists whose lengths were guesses.
+            self.drivers[pass..].sort_by_key(|&driver| plan.postings(driver));
+        }
+        let driver = *self.drivers.get(pass)?;
+        // A higher bar may spare a pass altogether. Waiting for one is worth it at first, and before a long pass.
+        let is_long = plan.postings(driver) > plan.pace.first_batch.into();
+        let awaits_bar = plan.scores_differ() && (pass == 1 || tally.bar().is_none() || is_long);
+        if !idle && !self.are_disjoint && (tally.is_counting() || awaits_bar) {
             return None;
         }
         if let Some(matches) = self.latest.take().filter(|_| idle) {
@@ -83,39 +94,55 @@ impl Passes {
         Ok(())
     }
 
+    /// The length above which one of several drivers is declined. A common word that went first by mistake would be
+    /// scored in full.
+    fn longest(&self, plan: &Plan, pass: usize) -> Option<u64> {
+        let [first, second, ..] = self.drivers[..] else { return None };
+        let is_guess = !first.repeaters && plan.list(first.list).length.is_none();
+        (pass == 0 && is_guess && !self.are_disjoint && plan.scores_differ())
+            .then(|| plan.postings(second).saturating_add(plan.pace.first_batch.into()))
+    }
+
     /// `None` if the pass can add nothing more.
     pub fn course(&self, plan: &Plan, tally: &Tally, pass: usize) -> Option<Course<'_>> {
-        let driver = self.drivers[pass];
+        let (Driver { list: driver, repeaters }, earlier) = (self.drivers[pass], &self.drivers[..pass]);
         if plan.list(driver).length == Some(0) {
             return None;
         }
-        let (rivals, longest) = if self.drivers.len() == 1 { plan.rivals(driver) } else { (vec![driver], None) };
+        let (rivals, longest) =
+            if self.drivers.len() == 1 { plan.rivals(driver) } else { (vec![driver], self.longest(plan, pass)) };
         let is_driver = |list| (rivals == [list]).then_some(true);
         let (mut condition, mut score) = (plan.condition.given(&is_driver), plan.score.given(&is_driver));
 
         let mut skip = &[][..];
         if pass > 0 && !self.are_disjoint {
-            let mut earlier = self.drivers[..pass].to_vec();
-            earlier.sort_unstable();
+            let mut passed: Vec<_> = earlier.iter().map(|driver| (driver.list, driver.repeaters)).collect();
+            passed.sort_unstable();
             // This is untrue of some candidates, but being in fewer of the lists that drive cannot make one match.
-            let is_absent = |list| earlier.binary_search(&list).is_ok().then_some(false);
+            let is_absent = |list| passed.binary_search(&(list, false)).is_ok().then_some(false);
             let full_score = std::mem::replace(&mut score, Score::ZERO);
             (condition, score) = (condition.given(&is_absent), full_score.given(&is_absent));
             if tally.is_counting() || score != full_score && !forgives_low_scores(plan.search) {
-                let forgotten = self.drivers[..pass].iter().zip(&self.begun).filter(|&(_, &remembered)| !remembered);
-                condition = Condition::all([condition, in_any(plan, forgotten.map(|(&list, _)| list)).negated()]);
+                let forgotten =
+                    earlier.iter().zip(&self.begun).filter(|&(driver, &remembered)| !remembered && !driver.repeaters);
+                condition =
+                    Condition::all([condition, in_any(plan, forgotten.map(|(driver, _)| driver.list)).negated()]);
                 skip = &self.remembered;
             }
+            score.clip(&|list| passed.binary_search(&(list, true)).is_ok());
         }
         if !tally.is_counting() {
             condition = Condition::all([condition, needed_for_page(plan, tally, &score, &rivals)]);
         }
-        (condition != Condition::FALSE).then(|| Course {
-            route: Route::new(plan, &rivals, condition, score),
-            rivals: rivals.len(),
-            longest,
-            skip,
-        })
+        if condition == Condition::FALSE {
+            return None;
+        }
+        let mut route = Route::new(plan, &rivals, condition, score);
+        if repeaters {
+            let list = &mut route.stops[0].1[0];
+            list.narrowed_to = Some(Term::repeated(list.terms[0].as_bytes()));
+        }
+        Some(Course { route, rivals: rivals.len(), longest, skip })
     }
 }
 

@@ -3,6 +3,7 @@
 use super::compile::{Compiler, PlannedList, field};
 use super::{Estimates, Groups, Pace, ask, unexpected};
 use crate::condition::{Condition, ListId};
+use crate::order;
 use crate::score::Score;
 use crate::step::{List, Reply, Request, Statistics};
 use epochal_model::{Error, ErrorKind, GroupId, Index, IndexId, Search, SortBy};
@@ -11,6 +12,17 @@ use std::cmp::Reverse;
 
 /// A limit on the count that most searches do not reach.
 const HIGH_LIMIT: u64 = 16 << 10;
+
+/// A guess at how many times as many documents have a word as repeat it.
+const HOLDERS_TO_A_REPEATER: u64 = 32;
+
+/// Where a pass takes its candidates from.
+#[derive(Clone, Copy)]
+pub struct Driver {
+    pub list: ListId,
+    /// Only the documents that have the list's word more than once.
+    pub repeaters: bool,
+}
 
 pub struct Plan<'a> {
     pub pace: Pace,
@@ -34,20 +46,17 @@ impl<'a> Plan<'a> {
     ) -> Result<Self, Error> {
         check(index, search)?;
         let scored = search.size > 0 && search.sort.iter().any(|key| key.by == SortBy::Score);
-        let mut compiler = Compiler::new(index, Vec::new());
+        let mut compiler = Compiler::new(pace, estimates, index, Vec::new());
         let (mut condition, mut score) = compiler.compile(&search.query, scored)?;
         if !compiler.ranges.is_empty() {
             let mut expansions = Vec::new();
             for range in &compiler.ranges {
                 expansions.push(range.expand(pace, groups, index).await?);
             }
-            compiler = Compiler::new(index, expansions);
+            compiler = Compiler::new(pace, estimates, index, expansions);
             (condition, score) = compiler.compile(&search.query, scored)?;
         }
-        let mut lists = compiler.lists;
-        for list in &mut lists {
-            list.estimate = list.terms.iter().map(|term| estimates.get(index.id, list.group, term)).sum();
-        }
+        let lists = compiler.lists;
         Ok(Plan { pace, search, condition, score, fewest_matches: 0, lists, index: index.id, estimates })
     }
 
@@ -58,13 +67,18 @@ impl<'a> Plan<'a> {
     /// A list, as a step names it. Whichever step comes to it first measures it.
     pub fn list_to_send(&self, id: ListId) -> List {
         let list = self.list(id);
-        List { id, terms: list.terms.clone(), scored: list.scored, measure: list.length.is_none() }
+        List { id, terms: list.terms.clone(), scored: list.scored, measure: list.length.is_none(), narrowed_to: None }
     }
 
     /// The best guess at a list's length. Terms that no search has named lately tend to be rare.
     pub fn length(&self, id: ListId) -> u64 {
         let list = self.list(id);
         list.length.or(list.estimate).unwrap_or(u64::from(self.pace.first_batch) / 4)
+    }
+
+    /// Whether the order of the passes matters to the bar.
+    pub fn scores_differ(&self) -> bool {
+        !matches!(self.score, Score::Constant(_))
     }
 
     /// Whether the counting may well go on to the last match.
@@ -74,6 +88,7 @@ impl<'a> Plan<'a> {
 
     /// Whether the page and the counts are better found by a search each. Scoring a match takes a probe of every
     /// optional list, and counting it takes none. Apart, the count moves fewer postings and the page can skip most.
+    /// Nor can a search count while it clips, since the passes then overlap.
     pub fn is_cheaper_in_two(&self) -> bool {
         let has_optional_scores = || {
             let mut lists = Vec::new();
@@ -86,7 +101,16 @@ impl<'a> Plan<'a> {
                 cover.iter().any(|&list| self.is_unknown(list) || self.length(list) > self.pace.first_batch.into())
             }
         };
-        self.counts_without_limit() && has_optional_scores() && is_large()
+        self.is_worth_clipping() || self.counts_without_limit() && has_optional_scores() && is_large()
+    }
+
+    /// Whether the page is better found by first going through the few documents that repeat a word. That
+    /// tightens the bounds of words that are yet to be probed, so one word alone gains nothing.
+    fn is_worth_clipping(&self) -> bool {
+        let postings = || self.cover().into_iter().map(|list| self.length(list)).fold(0, u64::saturating_add);
+        order::is_led_by_score(&self.search.sort)
+            && self.lists.iter().filter(|list| list.scored).count() > 1
+            && postings() > 3 * u64::from(self.pace.full_batch)
     }
 
     /// Whether a round of statistics is worth its steps. Mostly it is not: the trips measure what they come by, and a
@@ -147,12 +171,32 @@ impl<'a> Plan<'a> {
         lists.into_iter().try_fold(0, |total: u64, list| Some(total.saturating_add(self.list(list).length?)))
     }
 
-    /// The lists that drive, in the order of their passes.
-    pub fn drivers(&self) -> Vec<ListId> {
+    /// The drivers, in the order of their passes.
+    pub fn drivers(&self, is_counting: bool) -> Vec<Driver> {
+        let cover = self.ordered_cover();
+        let mut drivers: Vec<Driver> = cover.iter().map(|&list| Driver { list, repeaters: false }).collect();
+        if !is_counting && self.is_worth_clipping() {
+            let longest = cover.last().map_or(0, |&list| self.length(list));
+            self.score.for_each_term(&mut |term| {
+                let driver = Driver { list: term.list, repeaters: true };
+                let is_long = self.length(term.list) > u64::from(self.pace.first_batch) / 2;
+                drivers.extend(Some(driver).filter(|_| term.is_text && is_long && self.postings(driver) < longest));
+            });
+            drivers.sort_by_key(|&driver| self.postings(driver));
+        }
+        drivers
+    }
+
+    /// About how many postings a driver has.
+    pub fn postings(&self, driver: Driver) -> u64 {
+        self.length(driver.list) / if driver.repeaters { HOLDERS_TO_A_REPEATER } else { 1 }
+    }
+
+    fn ordered_cover(&self) -> Vec<ListId> {
         let mut drivers = self.cover();
         drivers.sort_by_key(|&list| self.length(list));
         // If scores differ, rare terms score best, and may raise the bar above all that the common ones can offer.
-        if matches!(self.score, Score::Constant(_)) {
+        if !self.scores_differ() {
             // Lists that can be remembered cost later passes no probes. Of the others the longest goes first, since
             // it is checked against none of them, and since it may well end the counting.
             let mut room = if self.counts_without_limit() { self.pace.remembered as u64 } else { 0 };

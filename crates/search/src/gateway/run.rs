@@ -36,7 +36,7 @@ struct Report {
 
 /// Runs the passes into the tally. Returns false, with nothing harvested, if the driver was declined.
 pub async fn run(groups: &impl Groups, plan: &mut Plan<'_>, tally: &mut Tally<'_>) -> Result<bool, Error> {
-    let mut passes = Passes::new(plan);
+    let mut passes = Passes::new(plan, tally);
     let mut under_way = FuturesUnordered::new();
     let mut legs = Vec::new();
     loop {
@@ -52,7 +52,9 @@ pub async fn run(groups: &impl Groups, plan: &mut Plan<'_>, tally: &mut Tally<'_
             };
             let Some(Course { route, rivals, longest, skip }) = passes.course(plan, tally, leg.pass) else { continue };
             let budget = budget(plan, tally, &route, &leg);
-            let (skip, older) = leg.fit_skip(skip, budget, plan.length(passes.driver(leg.pass)));
+            // Dead postings use up the budget too, while those that are counted on the spot use up less.
+            let reach = u64::from(budget) * if route.stops.len() == 1 { 8 } else { 3 } / 4;
+            let (skip, older) = leg.fit_skip(skip, reach, plan.postings(passes.driver(leg.pass)));
             legs.extend(older);
             let longest = longest.filter(|_| leg.trips == 0);
             let drive = Drive { rivals, longest, range: leg.range.clone(), budget, skip: PackedSeqs::new(skip) };
@@ -90,16 +92,15 @@ impl Leg {
         older
     }
 
-    /// Picks the seqs to skip in this leg. So that each is sent about once, it first splits off what one trip will
-    /// not reach, supposing that they are spread as the driver's postings are.
-    fn fit_skip<'a>(&mut self, skip: &'a [Seq], budget: u32, length: u64) -> (&'a [Seq], Option<Leg>) {
-        // Dead postings use up the budget too.
-        let reach = (skip.len() as u64 * u64::from(budget) * 3 / 4 / length.max(1)).max(SHORT_SKIP as u64) as usize;
+    /// Picks the seqs to skip in this leg. So that each is sent about once, it first splits off what lies beyond
+    /// the trip's `reach`, supposing that they are spread as the driver's `postings` are.
+    fn fit_skip<'a>(&mut self, skip: &'a [Seq], reach: u64, postings: u64) -> (&'a [Seq], Option<Leg>) {
+        let most = (skip.len() as u64 * reach / postings.max(1)).max(SHORT_SKIP as u64) as usize;
         let [start, end] = [self.range.start, self.range.end].map(|bound| skip.partition_point(|&seq| seq < bound));
-        if end - start <= reach {
+        if end - start <= most {
             return (&skip[start..end], None);
         }
-        (&skip[end - reach..end], Some(self.split_off_older(skip[end - reach])))
+        (&skip[end - most..end], Some(self.split_off_older(skip[end - most])))
     }
 }
 

@@ -22,6 +22,11 @@ impl<'a> Tally<'a> {
         Tally { search, count: 0, is_counted: false, page, max_score: None, buckets }
     }
 
+    /// One that counts nothing.
+    pub fn of_page(search: &'a Search) -> Tally<'a> {
+        Tally { is_counted: true, ..Tally::new(search) }
+    }
+
     /// How many of the best hits it takes to know the page.
     pub fn depth(search: &Search) -> usize {
         if search.size == 0 { 0 } else { search.from.saturating_add(search.size) }

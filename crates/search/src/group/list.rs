@@ -26,7 +26,8 @@ impl<'a> ListReader<'a> {
             Condition::Not(inner) => (**inner == member).then_some(false),
             _ => (*clause == member).then_some(true),
         });
-        let keys = list.terms.iter().map(|term| snapshot.key(term.as_bytes())).collect();
+        let terms = list.narrowed_to.as_ref().map_or(&list.terms[..], std::slice::from_ref);
+        let keys = terms.iter().map(|term| snapshot.key(term.as_bytes())).collect();
         ListReader { list, demand, keys, parts, postings: vec![OnceCell::new(); parts.len()] }
     }
 

@@ -40,7 +40,10 @@ fn measure(snapshot: &Snapshot, lists: &[List], fields: &[FieldId]) -> Statistic
 }
 
 fn field_statistics(snapshot: &Snapshot, field: FieldId) -> FieldStatistics {
+    // A garbled step may name a field that cannot have a column.
+    let lengths = snapshot.parts().filter(|_| field.0 < u16::MAX).filter_map(|part| part.numbers(field.column()));
     FieldStatistics {
+        shortest: lengths.map(|lengths| lengths.bounds().min.clamp(0, 255) as u8).min().unwrap_or(0),
         documents: count(snapshot, &Term::field_documents(field)),
         length: count(snapshot, &Term::field_length(field)),
     }

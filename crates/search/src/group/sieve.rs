@@ -202,9 +202,12 @@ impl<'a> Sieve<'a> {
         if let Some(&(_, known)) = self.longest.iter().rev().take(8).find(|(key, _)| *key == (merit, frequency)) {
             return known;
         }
+        let mut field = None;
+        self.judge.score.for_each_term(&mut |term| field = field.or((term.list == self.list.id).then_some(term.field)));
         let reaches = |code: i64| {
             let share = |term: &Bm25| match term.list == self.list.id {
                 true => term.share(frequency, term.density(code)),
+                false if Some(term.field) == field => term.best_share_at(code),
                 false => term.best_share(),
             };
             self.judge.score_merit(self.judge.score.bound(&share)) >= merit

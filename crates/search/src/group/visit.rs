@@ -9,7 +9,7 @@ use super::list::ListReader;
 use super::measure;
 use super::scan::Scan;
 use crate::batch::Batch;
-use crate::order::{self, Bar};
+use crate::order::Bar;
 use crate::packing::PackedBatch;
 use crate::step::{Drive, List, Outcome, Reply, Source, Statistics, Task, Visit};
 use epochal_model::{Error, ErrorKind, Seq, SortBy};
@@ -141,19 +141,11 @@ impl Stop<'_, '_> {
     /// Keeps candidates that cannot enter the page from leaving the driver, which has their rows.
     fn screen(&self, part: Part, batch: &mut Batch) {
         let bar = self.harvester.bar_to_matter();
-        let ceiling = match self.judge.key.by {
-            _ if bar == Bar::NONE => return,
-            // Only upper bounds of scores are known here.
-            SortBy::Score if order::is_led_by_score(&self.judge.task.sort) => {
-                self.judge.sift_by_score(Some(part), batch, bar);
-                if !self.judge.score_can_fail(batch, bar) {
-                    return;
-                }
-                None
-            }
-            SortBy::Score => return,
-            SortBy::Seq | SortBy::Field(..) => self.harvester.aim(false).ceiling,
-        };
+        if bar == Bar::NONE || self.judge.key.by == SortBy::Score {
+            // Rows would tighten the bounds of scores too little to pay for reading them.
+            return self.judge.sift_by_score(Some(part), batch, bar);
+        }
+        let ceiling = self.harvester.aim(false).ceiling;
         find_rows(part, batch);
         let merits = self.judge.merits(Some(part), batch);
         let may_enter = |(&merit, &seq)| bar.admits(merit, seq) && ceiling.is_none_or(|top| merit <= top);

@@ -120,6 +120,16 @@ fn when_any_word_will_do_the_longest_list_stays_where_it_is() {
 }
 
 #[test]
+fn common_words_that_nobody_repeats_are_not_scored_in_full() {
+    with_cluster(async |cluster| {
+        let search = || page(all([every(1), every(2)]), SortBy::Score);
+        cost(cluster, search()).await;
+        let (_, moved) = cost(cluster, search()).await;
+        assert!(moved < 1500, "{moved} of 10,000 postings moved");
+    });
+}
+
+#[test]
 fn hundreds_of_terms_take_one_step_for_each_group() {
     with_cluster(async |cluster| {
         let query = Query::Terms(TEXT, (0..300).map(|n| format!("only{n}")).collect());
