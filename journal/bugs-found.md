@@ -28,3 +28,17 @@ trims while idle.
 **A mistake in the checker** (2 in 1,000). It counted a gateway as on the minority side if at every moment of a call
 *some* two members were out of its reach. When cuts take turns, the gateway hears from one member and later from
 another, which is a majority, and its fresh answer was right. The check now requires the same two links to stay cut.
+
+## On separate machines
+
+The runs are in [docs/separate-machines.md](../docs/separate-machines.md).
+
+**A zone that was cut off gave no stale answers** (one or both gateways, in 2 of 11 cuts). The watermark needs two
+replicas of three, so a gateway often knows an epoch that its own zone does not hold yet. Cut off at that moment, it
+waited for that epoch until the request timed out. No answer was wrong, so the referee passed the run; it was found by
+counting each gateway's stale answers. Now a gateway keeps its views of the last five seconds, and once cut off asks the
+nodes in reach what they hold. Test: `a_zone_that_was_behind_when_it_was_cut_off_answers_from_what_it_holds`.
+
+**Searches stopped for 401 ms when the leader's zone went mute.** By the code, this is the first bug above in another
+form: a follower that had missed the last commit gave no watermark until there was a new leader. That build predates the
+fix, and the five later cuts of the leader's zone did not show it.
