@@ -15,6 +15,7 @@ use std::{collections::VecDeque, io};
 /// A group's record is a [`Feed`] that holds the changes of all partitions, in their order.
 pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
     let Feed { head, changes } = decode(record)?;
+    replica.digests.record(head.epoch, changes.iter().map(|(_, changes)| changes));
     replica.store.apply(&head, &changes)
 }
 

@@ -39,6 +39,8 @@ pub(crate) type Apply = Arc<dyn Fn(&[u8]) -> io::Result<()> + Send + Sync>;
 pub(crate) enum Halt {
     /// Nobody has the next record any more.
     LeftBehind,
+    /// Both peers got something else out of this epoch.
+    Outvoted(Epoch),
     Superseded,
     Disk(io::Error),
 }
@@ -70,6 +72,9 @@ impl Keeper<'_> {
             Err(halt) = self.follow(upstream, to_log) => halt,
             Err(error) = self.write_log(unlogged) => error.into(),
             _ = reporters.next() => Halt::Superseded,
+            epoch = self.replica.digests.until_outvoted(self.context, self.set, self.incarnation.node) => {
+                Halt::Outvoted(epoch)
+            }
             error = self.replica.store.maintain() => error.into(),
             Err(error) = self.trim_log() => error.into(),
         }

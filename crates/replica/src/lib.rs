@@ -16,6 +16,7 @@
 
 mod context;
 mod copy;
+mod digests;
 mod documents;
 mod group;
 mod jobs;

@@ -12,7 +12,7 @@ use epochal_coordinator::Joined;
 use epochal_model::{NodeState, ReplicaSet};
 use epochal_platform::is_damage;
 use parking_lot::RwLock;
-use std::{io, sync::Arc, time::Duration};
+use std::{fmt::Display, io, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::timeout};
 
 const COPY_RETRY: Duration = Duration::from_millis(500);
@@ -128,6 +128,13 @@ impl Life {
                     replica.close().await;
                     match halt {
                         Some(Halt::LeftBehind) => {}
+                        Some(Halt::Outvoted(epoch)) => {
+                            let reason = format!("its result for epoch {epoch} differs from that of both peers");
+                            self.condemn(&reason);
+                            self.copy_until_done(home).await?;
+                            // The copy may end before what this life has reported.
+                            return Err(io::Error::other(reason));
+                        }
                         Some(Halt::Disk(error)) => return Err(error),
                         Some(Halt::Superseded) | None => {
                             self.ending.end(Stopped::Superseded);
@@ -135,19 +142,29 @@ impl Life {
                         }
                     }
                 }
-                Err(error) if is_damage(&error) => {
-                    let reason = format!("{set} is damaged, and must be copied from a peer: {error}");
-                    tracing::error!("{reason}");
-                    *self.slot.write() = Slot::Closed(NodeState::Failed(reason));
-                }
+                Err(error) if is_damage(&error) => self.condemn(&error),
                 Err(error) => return Err(error),
             }
-            while !self.copy_from_a_peer(home).await? {
-                if timeout(COPY_RETRY, self.ending.ended()).await.is_ok() {
-                    return Ok(());
-                }
+            if !self.copy_until_done(home).await? {
+                return Ok(());
             }
         }
+    }
+
+    fn condemn(&self, cause: impl Display) {
+        let reason = format!("{} is damaged, and must be copied from a peer: {cause}", self.set);
+        tracing::error!("{reason}");
+        *self.slot.write() = Slot::Closed(NodeState::Failed(reason));
+    }
+
+    /// False if the life ended first.
+    async fn copy_until_done(&self, home: &Home) -> io::Result<bool> {
+        while !self.copy_from_a_peer(home).await? {
+            if timeout(COPY_RETRY, self.ending.ended()).await.is_ok() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     async fn copy_from_a_peer(&self, home: &Home) -> io::Result<bool> {

@@ -1,5 +1,6 @@
 //! The requests that replicas answer.
 
+use crate::digests::ByEpoch;
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, ProposalId};
 use epochal_model::{
@@ -22,6 +23,7 @@ requests! {
     308 => ReadLog -> Result<Vec<Bytes>, Refusal>,
     309 => BeginCopy -> Result<CopyOffer, Refusal>,
     310 => ReadCopy -> Result<Bytes, Refusal>,
+    311 => ReadDigests -> Result<ByEpoch, Refusal>,
 }
 
 /// Why a replica gives no answer. It never gives a short one instead.
@@ -202,6 +204,10 @@ pub(crate) struct ReadLog {
     pub set: ReplicaSet,
     pub first: Epoch,
 }
+
+/// Asks a peer what came of its latest epochs.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadDigests(pub ReplicaSet);
 
 /// Asks a peer to hold its checkpoint, and its log from there on, for copying.
 #[derive(Serialize, Deserialize)]

@@ -105,6 +105,8 @@ impl Partition {
             changes.push((RESULTS, kept.rows.finish()));
         }
         self.replica.store.apply(head, &changes)?;
+        let postings = feeds.iter().flat_map(|(_, by_group)| by_group);
+        self.replica.digests.record(head.epoch, changes.iter().map(|(_, documents)| documents).chain(postings));
 
         let mut recent = self.recent.lock();
         let passed = recent.iter().take_while(|old| old.head.epoch <= head.horizon).count();

@@ -1,6 +1,7 @@
 //! What every replica has: a store, a log, and the rule for which epochs it may answer at.
 
 use crate::copy::Loans;
+use crate::digests::Digests;
 use crate::jobs::Jobs;
 use crate::messages::{BeginCopy, CopyOffer, ReadCopy, ReadLog, Refusal};
 use bytes::Bytes;
@@ -22,6 +23,7 @@ pub(crate) struct Replica {
     pub progress: watch::Sender<Progress>,
     pub loans: Loans,
     pub jobs: Jobs,
+    pub digests: Digests,
     /// The last epoch sealed before this life of the node began.
     joined_at: Epoch,
 }
@@ -66,6 +68,7 @@ impl Replica {
             loans: Loans::default(),
             joined_at,
             jobs: Jobs::new(host),
+            digests: Digests::default(),
         })
     }
 
