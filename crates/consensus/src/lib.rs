@@ -65,6 +65,8 @@ pub struct Config {
     pub me: usize,
     /// Whether to found a new cluster if no replica has any state. One replica with this set is enough.
     pub may_found: bool,
+    /// An operator's override: recover without this peer. It is safe only if our own disk has not been rolled back.
+    pub absent: Option<usize>,
 }
 
 /// What a replica is doing.

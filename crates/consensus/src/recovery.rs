@@ -30,9 +30,12 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// Returns the image to take part with, given the one on our disk. Waits for as long as a peer is out of reach.
 pub async fn recover(context: &Context, own: &Image) -> Image {
     let config = &context.config;
-    ask_others(context, &Fence { from: config.me }).await;
+    // Whatever the operator says, an empty disk is known to have forgotten.
+    let absent = config.absent.filter(|_| own.ballot.term > 0);
+    let peers: Vec<usize> = context.others().filter(|&peer| Some(peer) != absent).collect();
+    ask(context, &peers, &Fence { from: config.me }).await;
     loop {
-        let reports = ask_others(context, &Survey { last: own.last() }).await;
+        let reports = ask(context, &peers, &Survey { last: own.last() }).await;
         let highest_term = reports.iter().map(|report| report.term).fold(own.ballot.term, u64::max);
         if highest_term == 0 {
             if !config.may_found {
@@ -50,7 +53,7 @@ pub async fn recover(context: &Context, own: &Image) -> Image {
     }
 }
 
-async fn ask_others<R: Request<Reply = Option<T>>, T>(context: &Context, request: &R) -> Vec<T> {
+async fn ask<R: Request<Reply = Option<T>>, T>(context: &Context, peers: &[usize], request: &R) -> Vec<T> {
     let ask = |peer: usize| async move {
         let address = &context.config.peers[peer];
         loop {
@@ -62,5 +65,5 @@ async fn ask_others<R: Request<Reply = Option<T>>, T>(context: &Context, request
             sleep(RETRY_PAUSE).await;
         }
     };
-    join_all(context.others().map(ask)).await
+    join_all(peers.iter().copied().map(ask)).await
 }

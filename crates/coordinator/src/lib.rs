@@ -22,6 +22,7 @@ mod tally;
 
 pub use catalog::{Catalog, Pin, PinInfo};
 pub use client::{Client, Unanswered};
+pub use epochal_consensus::Config as Seat;
 pub use messages::{Overview, ReadWatermark, Report, Watermark};
 pub use proposal::{
     Allotment, Batch, Decision, Founding, Incarnation, Intent, Joined, Outcome, PROPOSAL_LIFE, Proposal, ProposalId,

@@ -4,8 +4,8 @@ use crate::messages::*;
 use crate::sealer::Sealer;
 use crate::state::{Command, State};
 use crate::tally::Tally;
-use crate::{Joined, Roster, Verdict};
-use epochal_consensus::{Config, Consensus, ProposeError, Standing, StateMachine};
+use crate::{Joined, Roster, Seat, Verdict};
+use epochal_consensus::{Consensus, ProposeError, Standing, StateMachine};
 use epochal_model::{Epoch, NodeState};
 use epochal_platform::Host;
 use epochal_platform::rpc::{self, Address, Rpc};
@@ -109,10 +109,11 @@ impl StateMachine for Ledger {
 }
 
 impl Coordinator {
-    /// Starts member number `me`. With empty disks all round, a cluster is founded only if `may_found`.
-    pub fn start(host: &Host, rpc: &Rpc, members: Vec<Address>, me: usize, may_found: bool) -> Arc<Coordinator> {
+    /// Starts a member.
+    pub fn start(host: &Host, rpc: &Rpc, seat: Seat) -> Arc<Coordinator> {
+        let (members, me) = (seat.peers.clone(), seat.me);
         let ledger = Arc::new(Ledger::default());
-        let consensus = Consensus::start(host, rpc, Config { peers: members.clone(), me, may_found }, ledger.clone());
+        let consensus = Consensus::start(host, rpc, seat, ledger.clone());
         let sealer = Sealer::start(host, &consensus, &ledger);
         let (standing, tally) = (consensus.standing(), Mutex::default());
         let this = Arc::new(Coordinator { rpc: rpc.clone(), members, me, ledger, consensus, standing, sealer, tally });

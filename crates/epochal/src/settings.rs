@@ -19,7 +19,7 @@ pub struct Settled {
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Options {
-    /// A TOML file with any of the settings below except `found`. Flags override it
+    /// A TOML file with any of the settings below except the last two. Flags override it
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     #[command(flatten)]
@@ -28,6 +28,9 @@ pub struct Options {
     /// Found a new cluster, and lay it out once N nodes have joined. For coordinators, on their first start only
     #[arg(long, value_name = "N")]
     found: Option<NonZeroUsize>,
+    /// Start a coordinator although this seed is down. Acknowledged writes can be lost if --dir is an older copy
+    #[arg(long, value_name = "HOST:PORT")]
+    without_seed: Option<String>,
 }
 
 #[derive(Debug, Default, clap::Args, Serialize, Deserialize)]
@@ -74,7 +77,9 @@ pub enum Role {
 impl Options {
     pub fn settle(self) -> Result<Settled> {
         let file = self.config.as_deref().map(Settings::read).transpose()?.unwrap_or_default();
-        self.settings.or(file).settle(self.found)
+        let mut settled = self.settings.or(file).settle(self.found)?;
+        settled.config.without = self.without_seed;
+        Ok(settled)
     }
 }
 
@@ -125,7 +130,7 @@ impl Settings {
         ensure!(roles.coordinator || found.is_none(), "--found needs the role `coordinator`");
 
         let member = Member { name, zone, roles, address };
-        let config = epochal_node::Config { member, listen, seeds, found: found.map(NonZeroUsize::get) };
+        let config = epochal_node::Config { member, listen, seeds, found: found.map(NonZeroUsize::get), without: None };
         Ok(Settled { config, dir, http, threads })
     }
 }
@@ -150,7 +155,13 @@ impl Standalone {
         let roles = Roles { gateway: true, coordinator: true, documents: true, terms: true };
         let member = Member { name: "standalone".into(), zone: "a".into(), roles, address: address.clone() };
         // With no peers there is no other cluster to be mistaken for, so an empty directory may always found one.
-        let config = epochal_node::Config { member, listen: address.clone(), seeds: vec![address], found: Some(1) };
+        let config = epochal_node::Config {
+            member,
+            listen: address.clone(),
+            seeds: vec![address],
+            found: Some(1),
+            without: None,
+        };
         let http = Some(SocketAddr::new(self.host, self.port).to_string());
         Settled { config, dir: self.dir, http, threads: None }
     }

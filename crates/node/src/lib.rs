@@ -4,7 +4,7 @@
 //! disregards whatever earlier lives promised. The node then catches up, and only then counts or answers. A life ends
 //! when the disk fails, and the next begins a moment later, so a node recovers by itself once there is room.
 
-use epochal_coordinator::{Client, Coordinator, Founding};
+use epochal_coordinator::{Client, Coordinator, Founding, Seat};
 use epochal_gateway::{Gateway, Health, ReadHealth};
 use epochal_model::{Member, NodeState};
 use epochal_platform::rpc::{Address, Rpc};
@@ -31,6 +31,9 @@ pub struct Config {
     pub seeds: Vec<String>,
     /// For a cluster's first start only: found it, and lay it out once this many nodes have registered.
     pub found: Option<usize>,
+    /// An operator's override for a coordinator: start without waiting for this seed. It vouches that the data
+    /// directory is not an older copy.
+    pub without: Option<String>,
 }
 
 /// A running node. It runs for as long as its process does.
@@ -56,8 +59,9 @@ struct Identity {
 
 impl Node {
     /// Returns once the node listens. It serves when it has registered and caught up.
-    pub async fn start(host: &Host, Config { member, listen, seeds, found }: Config) -> io::Result<Arc<Node>> {
+    pub async fn start(host: &Host, Config { member, listen, seeds, found, without }: Config) -> io::Result<Arc<Node>> {
         let seat = check_seeds(&member, &seeds)?;
+        let absent = without.map(|seed| place_of_absent(&seed, &seeds)).transpose()?;
         let identity = read_identity(host, &member.name).await?;
         let rpc = Rpc::bind(host, &listen, &member.address).await?;
         if let Some(identity) = &identity {
@@ -71,7 +75,9 @@ impl Node {
         let client = Client::new(&rpc, seeds.clone());
         let routes = Routes::new(host, &rpc, &client, &member.zone);
         let node = Arc::new(Node {
-            coordinator: seat.map(|seat| Coordinator::start(host, &rpc, seeds, seat, found.is_some())),
+            coordinator: seat.map(|me| {
+                Coordinator::start(host, &rpc, Seat { peers: seeds, me, may_found: found.is_some(), absent })
+            }),
             replicas: Replicas::new(host, &rpc, &client, &routes),
             gateway: member.roles.gateway.then(|| Gateway::start(host, &rpc, &client, &routes)),
             failure: Mutex::default(),
@@ -155,6 +161,11 @@ fn check_seeds(member: &Member, seeds: &[String]) -> io::Result<Option<usize>> {
         _ => format!("there must be 3 seeds, or 1 for development, and not {}", seeds.len()),
     };
     Err(io::Error::new(io::ErrorKind::InvalidInput, problem))
+}
+
+fn place_of_absent(absent: &str, seeds: &[String]) -> io::Result<usize> {
+    let unknown = || io::Error::new(io::ErrorKind::InvalidInput, format!("{absent} is not one of the seeds"));
+    seeds.iter().position(|seed| seed == absent).ok_or_else(unknown)
 }
 
 async fn read_identity(host: &Host, name: &str) -> io::Result<Option<Identity>> {

@@ -105,7 +105,13 @@ impl Cluster {
         // Operators may leave the flag in their scripts, and that must do no harm even to an empty disk.
         let may_found = !self.state.lock().has_served || self.world.below(2) == 0;
         let found = (may_found && members[node].roles.coordinator).then_some(members.len());
-        let config = Config { member: members[node].clone(), listen: members[node].address.clone(), seeds, found };
+        let config = Config {
+            member: members[node].clone(),
+            listen: members[node].address.clone(),
+            seeds,
+            found,
+            without: None,
+        };
         let process = Process { host: machine.boot(), node: Arc::default() };
         self.state.lock().processes.insert(node, process.clone());
         let host = process.host.clone();

@@ -101,12 +101,20 @@ impl Cluster {
     }
 
     pub async fn start_with(&self, me: usize, may_found: bool) {
+        self.boot(me, may_found, None).await;
+    }
+
+    pub async fn start_without(&self, me: usize, absent: usize) {
+        self.boot(me, false, Some(absent)).await;
+    }
+
+    async fn boot(&self, me: usize, may_found: bool, absent: Option<usize>) {
         let peers: Vec<Address> = self.machines.iter().map(|machine| format!("{}:1", machine.name()).into()).collect();
         let host = self.machines[me].boot();
         let rpc = Rpc::bind(&host, &peers[me], &peers[me]).await.unwrap();
         let (applied, restores) = Default::default();
         let ledger = Arc::new(Ledger { history: self.history.clone(), applied, restores });
-        let consensus = Consensus::start(&host, &rpc, Config { peers, me, may_found }, ledger.clone());
+        let consensus = Consensus::start(&host, &rpc, Config { peers, me, may_found, absent }, ledger.clone());
         self.processes.lock()[me] = Some(Process { host, consensus, ledger });
     }
 
