@@ -145,21 +145,23 @@ impl Drop for Claim {
 }
 
 impl Shared {
-    fn build<S: Source>(&self, inputs: &[Input<'_, S>]) -> io::Result<Arc<Segment>> {
+    fn build<S: Source>(&self, inputs: &[Input<'_, S>], relative: Option<&Segment>) -> io::Result<Arc<Segment>> {
         let id = self.maintenance.next_segment.fetch_add(1, Relaxed);
-        segment::build(&self.dir, id, inputs, &self.maintenance.closed).map(Arc::new)
+        segment::build(&self.dir, id, inputs, relative, &self.maintenance.closed).map(Arc::new)
     }
 
     fn flush(&self, generation: Generation) -> io::Result<Flushed> {
         let mut segments = Vec::new();
         for (&index, memtables) in generation.memtables.iter().filter(|(index, _)| !generation.dropped.contains(index))
         {
+            let checkpoint = self.state.read().checkpoint.clone();
+            let newest = checkpoint.tables.get(&index).and_then(|table| table.last()).map(|it| &*it.segment);
             for memtable in memtables {
                 let contents = memtable.read();
                 let (source, rows, mut dropped) = (&*contents, contents.ranks.rows, RowSet::default());
                 contents.deaths.settle(generation.epoch, &mut dropped);
                 expire(source, rows, generation.time, &mut dropped);
-                let segment = self.build(&[Input { source, base: memtable.base, rows, dropped: &dropped }])?;
+                let segment = self.build(&[Input { source, base: memtable.base, rows, dropped: &dropped }], newest)?;
                 segments.push((index, segment, memtable.clone(), dropped));
             }
         }
@@ -207,7 +209,8 @@ impl Shared {
             rows: segment.rows.len(),
             dropped: dead,
         });
-        let merged = self.build(&inputs.collect::<Vec<_>>())?;
+        let largest = claim.sources.iter().map(|source| &*source.segment).max_by_key(|segment| segment.bytes());
+        let merged = self.build(&inputs.collect::<Vec<_>>(), largest)?;
         tracing::debug!(sources = claim.sources.len(), bytes = merged.bytes(), "merged segments");
         Ok((claim, merged))
     }

@@ -17,6 +17,10 @@ pub trait Source {
     fn column_keys(&self) -> impl Iterator<Item = ColumnKey>;
     fn source_column(&self, key: ColumnKey) -> Option<impl SourceColumn<'_>>;
     fn append_blob(&self, row: RowId, out: &mut Vec<u8>);
+    /// Its rows, if their blobs are stored with these symbols.
+    fn stored_blobs(&self, _symbols: &[(u64, u8)]) -> Option<&Rows> {
+        None
+    }
     fn source_terms(&self) -> impl SourceTerms;
 }
 
@@ -51,10 +55,21 @@ impl<S> Input<'_, S> {
     }
 }
 
-/// Writes and syncs a segment's files, but not their directory. There is at least one input.
-pub fn build<S: Source>(dir: &Dir, id: u64, inputs: &[Input<'_, S>], closed: &AtomicBool) -> io::Result<Segment> {
+/// Writes and syncs a segment's files, but not their directory. There is at least one input. Blobs are likely
+/// to resemble those of the `relative`.
+pub fn build<S: Source>(
+    dir: &Dir,
+    id: u64,
+    inputs: &[Input<'_, S>],
+    relative: Option<&Segment>,
+    closed: &AtomicBool,
+) -> io::Result<Segment> {
     let [rows_name, terms_name] = file_names(id);
-    rows_writer::write(Output::create(dir, &rows_name, closed)?, inputs)?;
+    rows_writer::write(
+        Output::create(dir, &rows_name, closed)?,
+        inputs,
+        relative.map_or(&[], |it| it.rows.blob_symbols()),
+    )?;
     let rows = Rows::open(dir, &rows_name)?;
     write_terms(DictionaryWriter::new(Output::create(dir, &terms_name, closed)?), inputs, &rows)?;
     Ok(Segment::new(id, rows, Dictionary::open(dir, &terms_name)?))

@@ -163,6 +163,10 @@ impl Source for Segment {
         self.rows.blob(row, out);
     }
 
+    fn stored_blobs(&self, symbols: &[(u64, u8)]) -> Option<&Rows> {
+        (self.rows.blob_symbols() == symbols).then_some(&self.rows)
+    }
+
     fn source_terms(&self) -> impl SourceTerms {
         SegmentTerms { rows: &self.rows, cursor: self.dictionary.cursor_near(&[]) }
     }

@@ -139,6 +139,10 @@ impl Rows {
         }
     }
 
+    pub fn blob_symbols(&self) -> &[(u64, u8)] {
+        &self.footer.blob_symbols
+    }
+
     /// A row's blob as it is stored. It is on its way into the cache.
     pub fn stored_blob(&self, row: RowId) -> &[u8] {
         let Footer { records_start, record_bytes, blob_field, blobs_start, .. } = self.footer;

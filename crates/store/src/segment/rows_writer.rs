@@ -13,16 +13,16 @@ use std::{collections::BTreeSet, io};
 
 /// Each column that is bounded costs bytes in every block, and time for every posting written.
 const MOST_BOUNDED_COLUMNS: usize = 16;
-const SAMPLED_BLOBS: usize = 128;
+const SAMPLED_BLOBS: usize = 256;
 const SAMPLED_BYTES_PER_BLOB: usize = 4 << 10;
 
-pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>]) -> io::Result<()> {
+pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symbols: &[(u64, u8)]) -> io::Result<()> {
     let rows: u32 = inputs.iter().map(Input::kept_len).sum();
     let start = kept_seqs(inputs).next().unwrap_or(inputs[0].base);
     let end = kept_seqs(inputs).last().map_or(start, |last| last + 1);
 
     let blobs_start = out.position();
-    let blobs = train(inputs, rows);
+    let blobs = BlobWriter::train(&sample_blobs(inputs, rows), usual_symbols);
     let blob_ends = write_blobs(&mut out, inputs, &blobs)?;
     let blob_field = Field { at: 0, width: width_of((out.position() - blobs_start) as u64) };
 
@@ -84,23 +84,29 @@ fn kept_seqs<S: Source>(inputs: &[Input<'_, S>]) -> impl Iterator<Item = Seq> {
     })
 }
 
-fn train<S: Source>(inputs: &[Input<'_, S>], rows: u32) -> BlobWriter {
+fn sample_blobs<S: Source>(inputs: &[Input<'_, S>], rows: u32) -> Vec<Vec<u8>> {
     let sample = kept_rows(inputs).step_by(rows as usize / SAMPLED_BLOBS + 1).map(|(input, row)| {
         let mut blob = Vec::new();
         inputs[input].source.append_blob(row, &mut blob);
         blob[..blob.len().min(SAMPLED_BYTES_PER_BLOB)].to_vec()
     });
-    BlobWriter::train(&sample.collect::<Vec<_>>())
+    sample.collect()
 }
 
 /// Returns where each row's blob ends, or nothing if all are empty.
 fn write_blobs<S: Source>(out: &mut Output<'_>, inputs: &[Input<'_, S>], blobs: &BlobWriter) -> io::Result<Vec<u64>> {
     let start = out.position();
     let (mut blob, mut ends) = (Vec::new(), Vec::new());
+    let symbols = blobs.symbols();
+    let copyable: Vec<_> = inputs.iter().map(|input| input.source.stored_blobs(&symbols)).collect();
     for (place, (input, row)) in kept_rows(inputs).enumerate() {
-        blob.clear();
-        inputs[input].source.append_blob(row, &mut blob);
-        blobs.append(&blob, &mut out.buffer);
+        if let Some(rows) = copyable[input] {
+            out.buffer.extend_from_slice(rows.stored_blob(row));
+        } else {
+            blob.clear();
+            inputs[input].source.append_blob(row, &mut blob);
+            blobs.append(&blob, &mut out.buffer);
+        }
         if out.position() > start {
             ends.resize(place, 0);
             ends.push((out.position() - start) as u64);
