@@ -27,7 +27,7 @@ const TOMBSTONE_LIFE: Duration = Duration::from_secs(11 * 60);
 const MOST_SOURCE_BYTES: usize = 16 << 20;
 
 /// How many documents are looked up together, so that their cache misses overlap.
-const LOOKUPS: usize = 16;
+const LOOKUPS: usize = 64;
 /// A blob buffer that a larger document has stretched is given up.
 const MOST_RETAINED_BYTES: usize = 1 << 20;
 

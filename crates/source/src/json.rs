@@ -112,6 +112,11 @@ impl<'a> Cursor<'a> {
         self.list(b']', element)
     }
 
+    /// In a valid array, moves from its start or from just after an element to the next element, if there is one.
+    pub fn next_element(&mut self) -> bool {
+        (self.eat(b'[') || self.eat(b',')) && self.peek() != Some(b']')
+    }
+
     /// Reads a scalar.
     #[inline(always)]
     pub fn scalar(&mut self) -> Result<Scalar<'a>, Error> {

@@ -29,21 +29,21 @@ fn merge_objects(source: &mut Cursor, patch: &mut Cursor, out: &mut Vec<u8>) -> 
         write_key(out, key);
         match edits.take(&key.decode()) {
             None => out.extend_from_slice(source.skip()?.as_bytes()),
-            Some(mut edit) if edit.shape() == Shape::Object && source.shape() == Shape::Object => {
+            Some((mut edit, _)) if edit.shape() == Shape::Object && source.shape() == Shape::Object => {
                 changed |= merge_objects(source, &mut edit, out)?;
             }
-            Some(mut edit) => {
-                let same = equal(source.clone(), edit.clone())?;
-                let (old, new) = (source.skip()?, edit.skip()?);
+            Some((edit, new)) => {
+                let same = equal(source.clone(), edit)?;
+                let old = source.skip()?;
                 out.extend_from_slice(if same { old } else { new }.as_bytes());
                 changed |= !same;
             }
         }
         Ok(())
     })?;
-    for (key, mut value) in edits.rest() {
+    for (key, text) in edits.rest() {
         write_key(out, key);
-        out.extend_from_slice(value.skip()?.as_bytes());
+        out.extend_from_slice(text.as_bytes());
         changed = true;
     }
     out.push(b'}');
@@ -60,11 +60,12 @@ fn equal(mut a: Cursor, mut b: Cursor) -> Result<bool, Error> {
             (Scalar::String(a), Scalar::String(b)) => a.decode() == b.decode(),
             _ => false,
         }),
-        (Shape::Array, Shape::Array) => {
-            let (a, b) = (elements(&mut a)?, elements(&mut b)?);
-            let same_length = a.len() == b.len();
-            a.into_iter().zip(b).try_fold(same_length, |same, (a, b)| Ok(same && equal(a, b)?))
-        }
+        (Shape::Array, Shape::Array) => loop {
+            match (a.next_element(), b.next_element()) {
+                (true, true) if equal(a.clone(), b.clone())? => _ = (a.skip()?, b.skip()?),
+                (more, more_too) => return Ok(!more && !more_too),
+            }
+        },
         (Shape::Object, Shape::Object) => {
             let (a, b) = (Members::read(&mut a)?.0, Members::read(&mut b)?.0);
             let same_length = a.len() == b.len();
@@ -82,15 +83,6 @@ fn equal_numbers(a: &str, b: &str) -> bool {
     a == b || float(a).is_some_and(|a| Some(a) == float(b))
 }
 
-fn elements<'a>(cursor: &mut Cursor<'a>) -> Result<SmallVec<[Cursor<'a>; 16]>, Error> {
-    let mut elements = SmallVec::new();
-    cursor.array(|cursor| {
-        elements.push(cursor.clone());
-        cursor.skip().map(drop)
-    })?;
-    Ok(elements)
-}
-
 /// The members of a valid object, sorted by name so that a wide patch to a wide source does not take quadratic time.
 struct Members<'a>(SmallVec<[Member<'a>; 4]>);
 
@@ -98,6 +90,7 @@ struct Member<'a> {
     name: Cow<'a, str>,
     key: Quoted<'a>,
     value: Cursor<'a>,
+    text: &'a str,
     /// Its place in the object, until it is taken.
     place: Option<usize>,
 }
@@ -106,22 +99,24 @@ impl<'a> Members<'a> {
     fn read(cursor: &mut Cursor<'a>) -> Result<Members<'a>, Error> {
         let mut members = SmallVec::<[Member; 4]>::new();
         cursor.object(|cursor, key| {
-            members.push(Member { name: key.decode(), key, value: cursor.clone(), place: Some(members.len()) });
-            cursor.skip().map(drop)
+            let (value, text) = (cursor.clone(), cursor.skip()?);
+            members.push(Member { name: key.decode(), key, value, text, place: Some(members.len()) });
+            Ok(())
         })?;
         members.sort_unstable_by(|a, b| a.name.cmp(&b.name));
         Ok(Members(members))
     }
 
-    fn take(&mut self, name: &str) -> Option<Cursor<'a>> {
+    /// A member's value, and the text of that.
+    fn take(&mut self, name: &str) -> Option<(Cursor<'a>, &'a str)> {
         let index = self.0.binary_search_by(|member| member.name.bytes().cmp(name.bytes())).ok()?;
         self.0[index].place = None;
-        Some(self.0[index].value.clone())
+        Some((self.0[index].value.clone(), self.0[index].text))
     }
 
     /// Those that were not taken, in the object's order.
-    fn rest(&mut self) -> impl Iterator<Item = (Quoted<'a>, Cursor<'a>)> {
+    fn rest(&mut self) -> impl Iterator<Item = (Quoted<'a>, &'a str)> {
         self.0.sort_unstable_by_key(|member| member.place);
-        self.0.iter().filter(|member| member.place.is_some()).map(|member| (member.key, member.value.clone()))
+        self.0.iter().filter(|member| member.place.is_some()).map(|member| (member.key, member.text))
     }
 }

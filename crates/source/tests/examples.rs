@@ -178,3 +178,23 @@ fn an_unsupported_mapping_is_refused_by_name() {
         assert!(error.reason.contains(cause), "{error} lacks {cause}");
     }
 }
+
+#[test]
+fn a_replaced_source_keeps_only_fields_that_are_certainly_unchanged() {
+    let keyword = json!({"type": "keyword"});
+    let properties =
+        json!({"k": keyword, "t": {"type": "text", "fields": {"raw": keyword}}, "o": {"properties": {"k": keyword}}});
+    let schema = parse_mapping(&json!({"properties": properties})).unwrap();
+    for (old, new, kept, terms_read) in [
+        (r#"{"t": "a b" , "k": ["x"]}"#, r#"{"k": ["x", "y"], "t": "a b"}"#, "t t.raw", 1),
+        (r#"{"k": ["x"], "t": "a b"}"#, r#"{"k": ["x"] }"#, "k", 3),
+        (r#"{"k": 123}"#, r#"{"k": 12}"#, "", 1),
+        (r#"{"o": {"k": "x"}, "o.k": "y"}"#, r#"{"o.k": "y"}"#, "", 2),
+    ] {
+        let (mut before, mut after) = (Analysis::default(), Analysis::default());
+        after.read(&schema, new.as_bytes()).unwrap();
+        before.read_replaced(&schema, old.as_bytes(), (new.as_bytes(), &after)).unwrap();
+        let names: Vec<_> = schema.iter().filter(|&(id, _)| before.kept(id)).map(|(_, it)| &*it.name).collect();
+        assert_eq!((&*names.join(" "), before.terms().count()), (kept, terms_read), "{old} replaced by {new}");
+    }
+}

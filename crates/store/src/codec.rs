@@ -81,7 +81,7 @@ impl Shape {
         net
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn put(self, out: &mut Vec<u8>) {
         match self {
             Shape::One { posting, net } => put_varint(out, u64::from(posting) << 2 | net as u64),

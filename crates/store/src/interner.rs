@@ -137,7 +137,7 @@ impl<T: Default> Interner<T> {
         order.iter().map(|&id| id as u32).collect()
     }
 
-    #[inline]
+    #[inline(always)]
     fn is(&self, id: u32, key: Key<'_>) -> bool {
         let head = Head::of(key.bytes);
         if head.is_whole() { self.entries[id as usize].text == text_of(head) } else { self.text(id) == key.bytes }

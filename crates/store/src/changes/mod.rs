@@ -53,13 +53,13 @@ impl ChangeWriter {
     }
 
     /// Gives the row a term that it does not have yet, at least once, and adds 1 to the term's count.
-    #[inline]
+    #[inline(always)]
     pub fn term(&mut self, term: &[u8], frequency: u32) {
         self.terms.push(term, Mention { row: self.current(), frequency: frequency.max(1), delta: 1 });
     }
 
     /// As [`term`](Self::term), but the row takes it over from one that is killed, so the count stays.
-    #[inline]
+    #[inline(always)]
     pub fn inherited_term(&mut self, term: &[u8], frequency: u32) {
         self.terms.push(term, Mention { row: self.current(), frequency: frequency.max(1), delta: 0 });
     }
@@ -102,7 +102,7 @@ impl ChangeWriter {
     }
 
     /// Changes a term's count.
-    #[inline]
+    #[inline(always)]
     pub fn count(&mut self, term: &[u8], delta: i64) {
         self.terms.push(term, Mention { row: 0, frequency: 0, delta });
     }

@@ -65,6 +65,12 @@ impl Dictionary {
         self.likely_pages(key).find_map(|page| self.page(page)?.find(key.bytes))
     }
 
+    /// Whether a term may be here, as far as the first of the [`LOOKUP_STEPS`] tells.
+    #[inline]
+    pub fn may_have(&self, key: Key<'_>) -> bool {
+        self.likely_pages(key).next().is_some()
+    }
+
     /// Starts one of the [`LOOKUP_STEPS`] cache misses of `find`, each of which needs the one before.
     #[inline]
     pub fn prefetch(&self, key: Key<'_>, step: usize) {

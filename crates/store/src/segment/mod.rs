@@ -112,11 +112,11 @@ impl Segment {
         self.dictionary.prefetch(key, 0);
     }
 
-    /// Brings what many lookups will read into the cache, with their misses overlapping.
-    pub fn warm_all(segments: &[&Segment], keys: &[Key<'_>]) {
-        for step in 0..LOOKUP_STEPS {
-            segments.iter().for_each(|segment| keys.iter().for_each(|&key| segment.dictionary.prefetch(key, step)));
-        }
+    /// Drops the keys that are certainly not here, and brings what the others' lookups will read into the cache.
+    pub fn sift<T>(&self, keys: &mut Vec<(T, Key<'_>)>) {
+        keys.iter().for_each(|&(_, key)| self.dictionary.prefetch(key, 0));
+        keys.retain(|&(_, key)| self.dictionary.may_have(key));
+        (1..LOOKUP_STEPS).for_each(|step| keys.iter().for_each(|&(_, key)| self.dictionary.prefetch(key, step)));
     }
 
     /// Brings what a lookup will read in each of these segments into the cache, with their misses overlapping.

@@ -146,6 +146,9 @@ impl History {
 
         for (term, deltas) in &table.counts {
             let count: i64 = deltas.iter().filter(|(at, _)| *at <= epoch).map(|(_, delta)| delta).sum();
+            let found = snapshot.find_all([&term[..], b"absent", &term[..]].into_iter());
+            let alone = [&term[..], b"absent", &term[..]].map(|term| snapshot.find(term).map(|row| row.seq()));
+            assert!(found.iter().map(|row| row.map(|row| row.seq())).eq(alone));
             assert_eq!(snapshot.count(term), count, "the count of {term:?} at epoch {epoch}");
             let expected = lists.remove(&term[..]).unwrap_or_default();
             assert_eq!(snapshot.find(term).map(|row| row.seq()), expected.last().map(|&(seq, _)| seq));
