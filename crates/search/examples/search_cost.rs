@@ -212,6 +212,11 @@ impl Meter {
 impl Groups for Meter {
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
         self.steps.fetch_add(1, Relaxed);
-        Ok(self.send(&answer(&self.snapshots[usize::from(group.0)], &self.send(&step))?))
+        let mut reply = answer(&self.snapshots[usize::from(group.0)], &self.send(&step))?;
+        while let Some((group, step)) = reply.onward() {
+            self.steps.fetch_add(1, Relaxed);
+            reply = answer(&self.snapshots[usize::from(group.0)], &self.send(step))?;
+        }
+        Ok(self.send(&reply))
     }
 }

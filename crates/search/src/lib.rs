@@ -44,6 +44,7 @@ mod score;
 mod step;
 #[cfg(test)]
 mod tests;
+mod trip;
 
 pub use gateway::{Estimates, Groups, search};
 pub use group::answer;
