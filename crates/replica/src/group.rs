@@ -19,16 +19,9 @@ pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
     replica.store.apply(&head, &changes)
 }
 
-pub(crate) async fn run_step(
-    context: &Context,
-    replica: &Replica,
-    request: RunStep,
-) -> Result<Result<Answer, Error>, Refusal> {
+pub(crate) async fn run_step(replica: &Replica, request: RunStep) -> Result<Result<Answer, Error>, Refusal> {
     let snapshot = replica.snapshot(request.index, request.epoch).await?;
-    let answer = epochal_search::answer(&snapshot, &request.step);
-    let Some((group, step)) = answer.as_ref().ok().and_then(Answer::onward) else { return Ok(answer) };
-    let request = RunStep { group, step: step.clone(), ..request };
-    context.routes.ask(ReplicaSet::Group(group), &request, Hedge::Soon).await.ok_or(Refusal::Collected)
+    Ok(epochal_search::answer(&snapshot, &request.step))
 }
 
 pub(crate) fn count_written(replica: &Replica, request: CountWritten) -> Result<Vec<u64>, Refusal> {

@@ -40,7 +40,7 @@ impl Replicas {
         });
         rpc.serve_with(&this, |this, r: ReadSlice| async move { this.slice(r) });
         rpc.serve_with(&this, |this, r: RunStep| async move {
-            group::run_step(&this.context, &*this.replica(ReplicaSet::Group(r.group))?, r).await
+            group::run_step(&*this.replica(ReplicaSet::Group(r.group))?, r).await
         });
         rpc.serve_with(&this, |this, r: CountWritten| async move {
             group::count_written(&*this.replica(ReplicaSet::Group(r.group))?, r)

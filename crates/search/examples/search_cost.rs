@@ -212,11 +212,6 @@ impl Meter {
 impl Groups for Meter {
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
         self.steps.fetch_add(1, Relaxed);
-        let mut reply = answer(&self.snapshots[usize::from(group.0)], &self.send(&step))?;
-        while let Some((group, step)) = reply.onward() {
-            self.steps.fetch_add(1, Relaxed);
-            reply = answer(&self.snapshots[usize::from(group.0)], &self.send(step))?;
-        }
-        Ok(self.send(&reply))
+        Ok(self.send(&answer(&self.snapshots[usize::from(group.0)], &self.send(&step))?))
     }
 }

@@ -44,7 +44,6 @@ mod score;
 mod step;
 #[cfg(test)]
 mod tests;
-mod trip;
 
 pub use gateway::{Estimates, Groups, search};
 pub use group::answer;

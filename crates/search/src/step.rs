@@ -4,8 +4,7 @@ use crate::buckets::Buckets;
 use crate::condition::{Condition, ListId};
 use crate::packing::{PackedBatch, PackedSeqs};
 use crate::score::{FieldStatistics, Score};
-use crate::trip::{Log, Trip};
-use epochal_model::{ColumnId, FieldId, GroupId, Hit, Seq, SortKey, Term, Value};
+use epochal_model::{ColumnId, FieldId, Hit, Seq, SortKey, Term, Value};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use smallvec::SmallVec;
 use std::cell::Cell;
@@ -19,13 +18,6 @@ pub struct Step(pub(crate) Request);
 /// The reply to a [`Step`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Answer(pub(crate) Reply);
-
-impl Answer {
-    /// A step whose answer stands for this one. The group that answered is to send it.
-    pub fn onward(&self) -> Option<(GroupId, &Step)> {
-        if let Reply::Forward(group, step) = &self.0 { Some((*group, step)) } else { None }
-    }
-}
 
 /// The terms of a list: a document is in the list if it has any of them.
 pub type Terms = SmallVec<[Term; 1]>;
@@ -43,7 +35,7 @@ pub enum Request {
         to: Bound<Term>,
         budget: u32,
     },
-    Trip(Trip),
+    Visit(Visit),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,10 +53,6 @@ pub enum Reply {
     },
     /// The driver is longer than [`Drive::longest`], so nothing was done.
     Declined(Statistics),
-    /// The trip goes on.
-    Forward(GroupId, Step),
-    /// The trip is over.
-    Returned(Harvest, Log),
 }
 
 /// What a group says of the lists that it was asked to measure. It is exact at the search's epoch.

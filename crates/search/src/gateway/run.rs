@@ -6,8 +6,7 @@ use super::route::Route;
 use super::tally::Tally;
 use super::{Groups, ask, unexpected};
 use crate::packing::PackedSeqs;
-use crate::step::{Drive, Harvest, Progress, Reply, Request, Source, Statistics};
-use crate::trip::{Log, Trip};
+use crate::step::{Drive, Harvest, Outcome, Progress, Reply, Request, Source, Statistics, Visit};
 use epochal_model::{Error, GroupId, Seq};
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::ops::Range;
@@ -107,19 +106,36 @@ impl Leg {
 
 /// Takes one batch from the driver to its harvest.
 async fn trip(groups: &impl Groups, route: Route, leg: Leg, drive: Drive, progress: Progress) -> Result<Report, Error> {
-    let (may_decline, group) = (drive.longest.is_some(), route.stops[0].0);
-    let (task, source) = (Arc::new(route.task), Source::Drive(drive));
-    let trip = Trip { task, progress, source, stops: route.stops, log: Log::default() };
-    match ask(groups, group, Request::Trip(trip)).await? {
-        Reply::Declined(statistics) if may_decline && !statistics.lists.is_empty() => {
-            Ok(Report { statistics: vec![(group, statistics)], harvest: None, rest: None })
+    let may_decline = drive.longest.is_some();
+    let (mut task, mut source, stops) = (Arc::new(route.task), Source::Drive(drive), route.stops.len());
+    let mut report = Report { statistics: Vec::new(), harvest: None, rest: None };
+    for (stop, (group, lists)) in route.stops.into_iter().enumerate() {
+        let last = stop + 1 == stops;
+        let visit = Visit { task: task.clone(), progress: progress.clone(), source, lists, last };
+        let (outcome, rest, statistics) = match ask(groups, group, Request::Visit(visit)).await? {
+            Reply::Declined(statistics) if may_decline && stop == 0 && !statistics.lists.is_empty() => {
+                return Ok(Report { statistics: vec![(group, statistics)], ..report });
+            }
+            Reply::Visited { outcome, rest, statistics }
+                if rest.as_ref().is_none_or(|rest| rest.end < leg.range.end) =>
+            {
+                (outcome, rest, statistics)
+            }
+            _ => return Err(unexpected(group)),
+        };
+        if !last && !statistics.fields.is_empty() {
+            statistics.weigh(&mut Arc::make_mut(&mut task).score);
         }
-        Reply::Returned(harvest, Log { statistics, rest })
-            if rest.as_ref().is_none_or(|rest| rest.end < leg.range.end) =>
-        {
-            let rest = rest.map(|range| Leg { pass: leg.pass, range, trips: leg.trips + 1 });
-            Ok(Report { statistics, harvest: Some(harvest), rest })
+        report.statistics.push((group, statistics));
+        report.rest = report.rest.or(rest.map(|range| Leg { pass: leg.pass, range, trips: leg.trips + 1 }));
+        match outcome {
+            Outcome::Onward(batch) if !last && batch.len() == 0 => break,
+            Outcome::Onward(batch) if !last => source = Source::Carried(batch),
+            Outcome::Harvest(harvest) if last => return Ok(Report { harvest: Some(harvest), ..report }),
+            _ => return Err(unexpected(group)),
         }
-        _ => Err(unexpected(group)),
     }
+    // A batch that runs out on the way had no matches, unless some were left behind for falling short of the bar.
+    let harvest = Harvest { matches: (progress.uncounted > 0).then(Default::default), ..Harvest::default() };
+    Ok(Report { harvest: Some(harvest), ..report })
 }

@@ -23,7 +23,7 @@ pub fn answer(snapshot: &Snapshot, step: &Step) -> Result<Answer, Error> {
     Ok(Answer(match &step.0 {
         Request::Measure { lists, fields } => Reply::Measured(measure(snapshot, lists, fields)),
         Request::Expand { from, to, budget } => expand(snapshot, from, to, *budget as usize),
-        Request::Trip(trip) => trip.clone().advance(|stop| visit::visit(snapshot, stop))?,
+        Request::Visit(request) => visit::visit(snapshot, request)?,
     }))
 }
 

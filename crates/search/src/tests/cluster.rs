@@ -2,8 +2,7 @@
 
 use super::naive::{self, Collection, Fields};
 use crate::gateway::{Pace, search_at};
-use crate::step::{Request, Source};
-use crate::trip::Trip;
+use crate::step::{Outcome, Reply};
 use crate::{Answer, Estimates, Groups, Indexer, Step, answer};
 use epochal_model::{
     Epoch, EpochHead, Error, FieldKind, Found, GroupId, Index, IndexId, LogTime, Schema, Search, Seq, Value,
@@ -168,17 +167,13 @@ impl Groups for Wire<'_> {
         for _ in 0..self.cluster.world.below(3) {
             tokio::task::yield_now().await;
         }
-        let mut next = (group, step);
-        loop {
-            let answer = sent(&answer(&self.cluster.snapshot(next.0, self.epoch), &sent(&next.1))?);
-            let mut traffic = self.traffic.lock();
-            traffic.steps.push(next);
-            let Some((group, step)) = answer.onward() else { return Ok(answer) };
-            if let Request::Trip(Trip { source: Source::Carried(batch), .. }) = &step.0 {
-                traffic.moved += batch.len();
-            }
-            next = (group, step.clone());
+        let answer = sent(&answer(&self.cluster.snapshot(group, self.epoch), &sent(&step))?);
+        let mut traffic = self.traffic.lock();
+        traffic.steps.push((group, step));
+        if let Reply::Visited { outcome: Outcome::Onward(batch), .. } = &answer.0 {
+            traffic.moved += batch.len();
         }
+        Ok(answer)
     }
 }
 

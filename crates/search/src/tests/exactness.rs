@@ -3,7 +3,7 @@
 
 use super::cluster::{Cluster, Traffic};
 use super::random::Random;
-use crate::step::{Request, Step};
+use crate::step::{Request, Step, Visit};
 use epochal_model::{Search, Term};
 use epochal_platform::sim::World;
 use proptest::prelude::*;
@@ -25,13 +25,8 @@ pub async fn edit(cluster: &mut Cluster, random: &mut Random, most: usize) {
 /// Gives the terms that a search named estimates that have nothing to do with them.
 fn mislead(cluster: &Cluster, random: &mut Random, traffic: &Traffic) {
     for (group, Step(request)) in &traffic.steps {
-        let stops = match request {
-            Request::Measure { lists, .. } => vec![(*group, lists.clone())],
-            Request::Trip(trip) => trip.stops.clone(),
-            Request::Expand { .. } => continue,
-        };
-        let lists = stops.iter().flat_map(|(group, lists)| lists.iter().map(move |list| (group, list)));
-        for (group, term) in lists.flat_map(|(group, list)| list.terms.iter().map(move |term| (group, term))) {
+        let (Request::Measure { lists, .. } | Request::Visit(Visit { lists, .. })) = request else { continue };
+        for term in lists.iter().flat_map(|list| &list.terms) {
             cluster.estimates.set(cluster.index.id, *group, term, random.pick(&[0, 0, 1, 30, 2000, u64::MAX]));
         }
     }
