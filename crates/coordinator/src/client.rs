@@ -136,7 +136,7 @@ impl Client {
 
     /// The first real answer, and what is known about the other attempts.
     async fn petition(&self, matter: Matter, deadline: Instant) -> Result<(Answer, Unanswered), Unanswered> {
-        let petition = Petition { matter, forwarded: false };
+        let petition = Petition { matter, forwarded: None };
         let mut calls = FuturesUnordered::new();
         let mut lost = false;
         let fate = |open: usize, lost| if lost || open > 0 { Unanswered::Unknown } else { Unanswered::NeverSealed };

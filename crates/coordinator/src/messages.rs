@@ -19,7 +19,9 @@ requests! {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Petition {
     pub matter: Matter,
-    pub forwarded: bool,
+    /// The watermark of the member that passed it on, if one did. A leader that is cut off from the replicas has no
+    /// other way to learn it, and would stop sealing.
+    pub forwarded: Option<Epoch>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -152,10 +152,14 @@ impl Coordinator {
     }
 
     async fn petition(self: Arc<Self>, Petition { matter, forwarded }: Petition) -> Ruling {
+        if let Some(watermark) = forwarded {
+            self.ledger.raise_watermark(watermark);
+        }
         let answer = match (self.leader(), matter) {
             (Some(leader), matter) if leader == self.me => self.grant(matter).await,
-            (Some(leader), matter) if !forwarded => {
-                match self.rpc.call(&self.members[leader], &Petition { matter, forwarded: true }).await {
+            (Some(leader), matter) if forwarded.is_none() => {
+                let forwarded = Some(self.ledger.progress.borrow().watermark);
+                match self.rpc.call(&self.members[leader], &Petition { matter, forwarded }).await {
                     Ok(ruling) => ruling.answer,
                     Err(rpc::Error::Lost(_)) => Answer::Unknown,
                     Err(_) => Answer::NotTaken,

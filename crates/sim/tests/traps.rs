@@ -157,6 +157,19 @@ fn trap_8_followers_forward_what_cannot_reach_the_leader() {
 }
 
 #[test]
+fn trap_8_a_leader_that_hears_only_its_followers_goes_on_sealing() {
+    play(async |simulation @ Simulation { cluster, .. }, client| {
+        let [leader, ..] = members(simulation).await;
+        let _deaf = cluster.impose(&[leader], &[Deaf(cluster.shape.except(&MEMBERS))]);
+        client.timeout = SECOND;
+        // Far more epochs than may be sealed ahead of the watermark.
+        for _ in 0..30 {
+            client.write(GATEWAYS[0]).await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn trap_9_the_minority_side_answers_for_less_than_five_seconds() {
     play(async |Simulation { cluster, .. }, client| {
         let (gateway, zone) = (GATEWAYS[0], cluster.shape.zone_of(GATEWAYS[0]));
