@@ -46,9 +46,27 @@ impl Timeline {
         self.spells.iter().filter(|spell| spell.plight == plight).filter(overlaps).map(|spell| spell.node).collect()
     }
 
-    /// Whether a node was in this plight from before a span until after it.
-    pub fn throughout(&self, plight: Plight, node: usize, span: &RangeInclusive<Duration>) -> bool {
-        let covers = |spell: &Spell| spell.from < *span.start() && *span.end() < spell.until;
-        self.spells.iter().any(|spell| (spell.plight, spell.node) == (plight, node) && covers(spell))
+    /// Whether, within a span, the cuts left a moment for a request and then one for its reply.
+    pub fn allows_exchange(&self, asker: usize, peer: usize, span: &RangeInclusive<Duration>) -> bool {
+        let cuts = |from, to| self.spells.iter().filter(move |s| (s.plight, s.node) == (Plight::Unheard(to), from));
+        // A cut that begins just as the span does may have come after the request. One that begins as another ends
+        // leaves no moment between them.
+        let passes = |from, to, ready: Duration| {
+            let holds_up = |cut: &&Spell| cut.from <= ready && cut.from != *span.start() && ready < cut.until;
+            cuts(from, to).find(holds_up).map_or(ready, |cut| cut.until)
+        };
+        passes(peer, asker, passes(asker, peer, *span.start())) <= *span.end()
     }
+}
+
+#[test]
+fn an_exchange_needs_the_way_out_before_the_way_back() {
+    let at = Duration::from_secs;
+    let mut timeline = Timeline::default();
+    timeline.set(Plight::Unheard(1), 0, true, at(0));
+    timeline.set(Plight::Unheard(1), 0, false, at(2));
+    timeline.set(Plight::Unheard(0), 1, true, at(2));
+    assert!(!timeline.allows_exchange(0, 1, &(at(1)..=at(3))));
+    assert!(timeline.allows_exchange(1, 0, &(at(1)..=at(3))));
+    assert!(!timeline.allows_exchange(1, 0, &(at(3)..=at(4))));
 }

@@ -26,9 +26,8 @@ pub(super) fn check(history: &History, cluster: &Cluster) {
 
         let is_stale = matches!(result, Ok(Answer::Read(read)) if read.stale);
         let failed = result.as_ref().is_err_and(is_failure);
-        // Cuts that take turns let a request through at one moment and its reply at another, so they do not add up.
-        let is_cut = |from, to| timeline.throughout(Plight::Unheard(to), from, &span);
-        let is_beyond_reach = |&member: &usize| is_cut(call.gateway, member) || is_cut(member, call.gateway);
+        // Cuts that take turns can let the gateway reach one member now and another later, which is a majority.
+        let is_beyond_reach = |&member: &usize| !timeline.allows_exchange(call.gateway, member, &span);
         if cluster.shape.coordinators().into_iter().filter(is_beyond_reach).count() >= 2 {
             promise!(failed || is_stale, number, call, "the minority side answered as if it were not");
             tracing::debug!("checked a call on the minority side");
