@@ -31,5 +31,5 @@ worse than the one that the replica started with.
 With all in place the fault loop passed seeds 0 to 1999, in which 5.6 million commands were acknowledged. No test
 isolates the tickets or the spent vote; those rest on the argument in `recovery.rs` and `links.rs`.
 
-**Costs.** A replica cannot start while a peer is down, and there is no operator's override yet. Every start rewrites
+**Costs.** A replica cannot start while a peer is down, unless an operator gives `--without-seed`. Every start rewrites
 the image, and copies a peer's if that is ahead. A lone replica cannot tell that its disk was rolled back.

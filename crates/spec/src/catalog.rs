@@ -16,7 +16,8 @@ const DROPPED: Epoch = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Safeguard {
-    /// `Coordinator::read_watermark` gives no epoch that the member has not applied.
+    /// An epoch is used only with a catalog that covers it. Here the member holds its answer back; in the code it
+    /// answers at once, and the gateway waits until some member's catalog reaches that far.
     AnswerWithinLog,
     /// `Ledger::apply` raises the watermark to the horizon, so that no epoch is given whose indexes are dropped.
     RaiseToHorizon,
@@ -125,7 +126,7 @@ fn holds_with_every_safeguard() {
 }
 
 #[test]
-fn a_new_watermark_comes_with_an_old_catalog() {
+fn trap_7_a_new_watermark_comes_with_an_old_catalog() {
     assert_breaks(Catalog { without: Some(Safeguard::AnswerWithinLog) }, RESOLVES);
 }
 
