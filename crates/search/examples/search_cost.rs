@@ -22,7 +22,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/referee/workloads/peak.toml");
-const WRITES_AN_EPOCH: usize = 10_000;
 /// So many other searches come before each one that is measured.
 const WARM_UP: u64 = 2;
 
@@ -50,7 +49,7 @@ async fn main() -> Result<()> {
     let listings = market.workload.listings;
     let edits = (1..listings).step_by(10).map(|id| (id, 1)).zip(listings + listings.div_ceil(5)..);
     write(&market, &index, &stores, edits.collect(), false).await?;
-    let epoch = Epoch(stores[0].applied().0.0 - 1);
+    let epoch = Epoch(stores[0].applied().0.0.saturating_sub(4));
     let snapshots = stores.iter().map(|store| store.snapshot(index.id, epoch).ok()).collect::<Option<_>>();
     let groups = Meter { snapshots: snapshots.context("the load was cut short")?, steps: 0.into(), bytes: 0.into() };
 
@@ -70,13 +69,15 @@ async fn main() -> Result<()> {
             costs.entry(kind).or_default().push(cost);
         }
     }
-    println!("{:<28} searches  steps    bytes  mean us  median   p99", "");
+    println!("{:<28} searches  steps    bytes  mean us  median   p99  top 1%", "");
     for (kind, mut costs) in costs {
         costs.sort_unstable();
         let [time, steps, bytes] =
             [0, 1, 2].map(|n| costs.iter().map(|cost| cost[n] as f64).sum::<f64>() / costs.len() as f64);
         let (count, [median, p99]) = (costs.len(), [50, 99].map(|percent| costs[costs.len() * percent / 100][0]));
-        println!("{kind:<28} {count:>8} {steps:>6.1} {bytes:>8.0} {time:>8.0} {median:>7} {p99:>5}");
+        let top = &costs[count * 99 / 100..];
+        let top = top.iter().map(|cost| cost[0]).sum::<usize>() / top.len();
+        println!("{kind:<28} {count:>8} {steps:>6.1} {bytes:>8.0} {time:>8.0} {median:>7} {p99:>5} {top:>7}");
     }
     Ok(())
 }
@@ -122,8 +123,9 @@ async fn write(
         }
         anyhow::Ok(indexer.finish())
     };
-    for writes in writes.chunks(8 * WRITES_AN_EPOCH) {
-        for changes in writes.par_chunks(WRITES_AN_EPOCH).map(changes).collect::<Result<Vec<_>>>()? {
+    let writes_an_epoch = if settled { 10_000 } else { 1000 };
+    for writes in writes.chunks(8 * writes_an_epoch) {
+        for changes in writes.par_chunks(writes_an_epoch).map(changes).collect::<Result<Vec<_>>>()? {
             let (last, time) = stores[0].applied();
             let horizon = if settled { last.next() } else { Epoch(0) };
             let head = EpochHead { epoch: last.next(), horizon, time, ..EpochHead::default() };
