@@ -4,6 +4,7 @@ use crate::condition::ListId;
 use epochal_model::{ColumnId, Seq};
 use epochal_store::RowId;
 use smallvec::SmallVec;
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
 /// Versions that may match.
@@ -96,6 +97,19 @@ impl Batch {
         Batch { seqs: self.seqs[places].to_vec(), evidence, ..Batch::default() }
     }
 
+    /// The candidates that are in either of two batches from the same list, which is not scored.
+    pub fn union(self, other: Batch) -> Batch {
+        let (ours, theirs) = (&self.notes, &other.notes);
+        let passed = ours.passed.iter().copied().filter(|clause| theirs.passed.contains(clause)).collect();
+        let hopefuls = ours.hopefuls.as_ref().zip(theirs.hopefuls.as_ref());
+        let hopefuls = hopefuls.map(|(ours, theirs)| merged([ours, theirs], [ours, theirs]));
+        let ordinals = ours.ordinals.iter().filter_map(|(column, ordinals)| {
+            Some((*column, merged([&self.seqs, &other.seqs], [ordinals, theirs.ordinals(*column)?])))
+        });
+        let notes = Notes { passed, hopefuls, ordinals: ordinals.collect() };
+        Batch { seqs: merged([&self.seqs, &other.seqs], [&self.seqs, &other.seqs]), notes, ..self }
+    }
+
     /// Adds newer candidates, which have been through the same lists.
     pub fn append(&mut self, newer: Batch) {
         if self.is_empty() {
@@ -119,6 +133,18 @@ impl Batch {
         };
         self.evidence.iter().map(|(list, frequencies)| (*list, chosen(frequencies))).collect()
     }
+}
+
+/// The values of two ascending lists of seqs, in the order of their union.
+fn merged<T: Copy>([a, b]: [&[Seq]; 2], [of_a, of_b]: [&[T]; 2]) -> Vec<T> {
+    let (mut values, mut i, mut j) = (Vec::with_capacity(a.len() + b.len()), 0, 0);
+    while i < a.len() && j < b.len() {
+        values.push(select_unpredictable(a[i] <= b[j], of_a[i], of_b[j]));
+        (i, j) = (i + usize::from(a[i] <= b[j]), j + usize::from(b[j] <= a[i]));
+    }
+    values.extend_from_slice(&of_a[i..]);
+    values.extend_from_slice(&of_b[j..]);
+    values
 }
 
 /// Like `Vec::retain`, but without a branch, which would be mispredicted half of the time.

@@ -281,7 +281,7 @@ impl Shared {
             let gone = flushed.and_then(|generation| generation.memtables.get(index)).map_or(0, Vec::len);
             let segments = checkpoint.tables.get(index).cloned().unwrap_or_default();
             if !segments.is_empty() || gone < old.memtables.len() {
-                state.tables.insert(*index, Arc::new(Table { segments, memtables: old.memtables[gone..].to_vec() }));
+                state.tables.insert(*index, Table::new(segments, old.memtables[gone..].to_vec()));
             }
         }
         // Freeing the old parts can take a while, so it happens after the locks are released.

@@ -5,7 +5,7 @@ use crate::checkpoint::{self, Checkpoint, Export, Settled};
 use crate::codec::damaged;
 use crate::maintain::Maintenance;
 use crate::memtable::{self, Memtable};
-use crate::read::Snapshot;
+use crate::read::{Glossary, Snapshot};
 use bytes::Bytes;
 use epochal_model::{Epoch, EpochHead, IndexId, LogTime, Seq};
 use epochal_platform::{Dir, Host};
@@ -62,6 +62,13 @@ pub(crate) struct Shared {
 pub(crate) struct Table {
     pub segments: Vec<Settled>,
     pub memtables: Vec<Arc<Memtable>>,
+    pub glossary: Arc<Glossary>,
+}
+
+impl Table {
+    pub fn new(segments: Vec<Settled>, memtables: Vec<Arc<Memtable>>) -> Arc<Table> {
+        Arc::new(Table { segments, memtables, glossary: Arc::default() })
+    }
 }
 
 pub(crate) struct State {
@@ -108,7 +115,7 @@ impl Store {
         let (mut tables, mut next_seqs) = (BTreeMap::new(), BTreeMap::new());
         for (&index, segments) in &checkpoint.tables {
             next_seqs.insert(index, segments.last().map_or(0, |last| last.segment.rows.seqs().end));
-            tables.insert(index, Arc::new(Table { segments: segments.clone(), memtables: Vec::new() }));
+            tables.insert(index, Table::new(segments.clone(), Vec::new()));
         }
         let (applied, horizon) = ((checkpoint.epoch, checkpoint.time), checkpoint.epoch);
         Ok(Store(Arc::new(Shared {
@@ -171,7 +178,8 @@ impl Store {
             state.tables.get(&index).cloned().unwrap_or_default()
         } else {
             let pin = state.pins.get(&epoch).ok_or(Unreadable::Collected)?;
-            Arc::new(Table { segments: pin.tables.get(&index).cloned().unwrap_or_default(), memtables: Vec::new() })
+            let segments = pin.tables.get(&index).cloned().unwrap_or_default();
+            Table::new(segments, Vec::new())
         };
         drop(state);
         Ok(Snapshot::new(table, epoch))

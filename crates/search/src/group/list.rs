@@ -4,46 +4,46 @@ use crate::batch::{Batch, Values};
 use crate::condition::Condition;
 use crate::step::List;
 use epochal_model::Seq;
-use epochal_store::{Key, Part, Postings, Snapshot};
+use epochal_store::{Part, Postings, Snapshot};
 use smallvec::SmallVec;
-use std::cell::OnceCell;
 use std::ops::Range;
 
-/// A list's postings in a snapshot. Each part's dictionary is consulted at most once, and only if it is needed.
+/// A list's postings in a snapshot.
 pub struct ListReader<'a> {
     pub list: &'a List,
     /// Whether matches must be in the list, or must not be, if the condition says so outright.
     demand: Option<bool>,
-    keys: SmallVec<[Key<'a>; 1]>,
     parts: &'a [Part<'a>],
-    postings: Vec<OnceCell<SmallVec<[Postings<'a>; 1]>>>,
+    postings: Vec<SmallVec<[Postings<'a>; 1]>>,
 }
 
 impl<'a> ListReader<'a> {
-    pub fn new(list: &'a List, condition: &Condition, snapshot: &Snapshot, parts: &'a [Part<'a>]) -> ListReader<'a> {
+    /// `parts` are the snapshot's parts that have rows.
+    pub fn new(list: &'a List, condition: &Condition, snapshot: &'a Snapshot, parts: &'a [Part<'a>]) -> ListReader<'a> {
         let member = Condition::In(list.id);
         let demand = condition.clauses().iter().find_map(|clause| match clause {
             Condition::Not(inner) => (**inner == member).then_some(false),
             _ => (*clause == member).then_some(true),
         });
         let terms = list.narrowed_to.as_ref().map_or(&list.terms[..], std::slice::from_ref);
-        let keys = terms.iter().map(|term| snapshot.key(term.as_bytes())).collect();
-        ListReader { list, demand, keys, parts, postings: vec![OnceCell::new(); parts.len()] }
+        let mut postings = vec![SmallVec::new(); parts.len()];
+        for term in terms {
+            let found = snapshot.postings(term.as_bytes()).filter(|(part, _)| !part.seqs().is_empty());
+            postings.iter_mut().zip(found).for_each(|(postings, (_, found))| postings.extend(found));
+        }
+        ListReader { list, demand, parts, postings }
     }
 
     /// The postings in the `part`th part, for each of the terms that has any there.
     pub fn postings(&self, part: usize) -> &[Postings<'a>] {
-        let open = |&key: &Key| self.parts[part].postings(key).inspect(Postings::prefetch);
-        self.postings[part].get_or_init(|| self.keys.iter().filter_map(open).collect())
+        &self.postings[part]
     }
 
     /// Starts loading the postings of all the parts that some seqs reach, so that their cache misses overlap.
     pub fn open(&self, seqs: Range<Seq>) {
-        let reached =
-            |&part: &usize| self.parts[part].seqs().start < seqs.end && seqs.start < self.parts[part].seqs().end;
-        if self.keys.len() == 1 {
-            (0..self.parts.len()).filter(reached).for_each(|part| _ = self.postings(part));
-        }
+        let reached = |part: &Part| part.seqs().start < seqs.end && seqs.start < part.seqs().end;
+        let lists = self.parts.iter().zip(&self.postings).filter(|(part, _)| reached(part));
+        lists.filter_map(|(_, terms)| terms.first()).for_each(Postings::prefetch);
     }
 
     /// Adds this list to the batch's evidence, and drops the candidates that it rules out by itself.

@@ -20,6 +20,8 @@ const SKIP_COST: usize = 1;
 const SIEVE_COST: usize = 6;
 /// So many candidates that are only counted, by what lies beside their postings, cost as much as one of the others.
 const COUNTED_FOR_ONE: usize = 4;
+/// A driver with more terms in a part has short lists, and is cheaper to merge first and to judge by its rows.
+const MOST_SIEVES: usize = 8;
 /// How many of the most promising blocks are read before the bar is looked at again.
 const BEST_BLOCKS: usize = 3;
 
@@ -31,8 +33,8 @@ pub struct Scan<'a, 'list> {
     range: Range<Seq>,
     /// How many more postings may be taken. Most turn out cheaper than that, and are then paid back.
     budget: isize,
-    /// By part, if the driver has just one term there.
-    sieves: Vec<Option<Sieve<'a>>>,
+    /// By part and term, once the part has been read.
+    sieves: Vec<Vec<Sieve<'a>>>,
     /// What [`Scan::best_run`] has taken and not yet read, with the most promising blocks last.
     backlog: Vec<Window>,
 }
@@ -64,7 +66,7 @@ impl<'a, 'list> Scan<'a, 'list> {
     ) -> Self {
         let oldest = parts.first().map_or(range.end, |part| part.seqs().start);
         let range = range.start.max(oldest)..range.end;
-        let sieves = parts.iter().map(|_| None).collect();
+        let sieves = parts.iter().map(|_| Vec::new()).collect();
         Scan { driver, parts, judge, range, budget: budget.max(1) as isize, sieves, backlog: Vec::new() }
     }
 
@@ -164,7 +166,7 @@ impl<'a, 'list> Scan<'a, 'list> {
     fn read(&mut self, mut window: Window, aim: Aim) -> (Part<'a>, Batch) {
         let (part, terms) = (self.parts[window.part], self.driver.postings(window.part));
         window.blocks.sort_unstable_by_key(|block| (block.term, block.number));
-        let &[postings] = terms else {
+        if terms.len() > MOST_SIEVES {
             let mut seqs = Vec::with_capacity(window.blocks.len() * BLOCK);
             window.blocks.iter().for_each(|block| terms[block.term].decode(block.number, &mut seqs));
             seqs.retain(|seq| window.seqs.contains(seq));
@@ -172,17 +174,23 @@ impl<'a, 'list> Scan<'a, 'list> {
             seqs.sort();
             seqs.dedup();
             return (part, Batch { seqs, evidence: vec![(self.driver.list.id, Values::Same(1))], ..Batch::default() });
+        }
+        let sieves = &mut self.sieves[window.part];
+        if sieves.is_empty() {
+            sieves.extend(terms.iter().map(|&postings| Sieve::new(self.judge, self.driver.list, part, postings)));
+        }
+        let read = |blocks: &[Block]| {
+            let numbers: SmallVec<[_; 16]> = blocks.iter().map(|block| (block.number, block.newest)).collect();
+            sieves[blocks[0].term].read(&numbers, window.seqs.clone(), aim)
         };
-        let sieve =
-            self.sieves[window.part].get_or_insert_with(|| Sieve::new(self.judge, self.driver.list, part, postings));
-        let blocks: Vec<_> = window.blocks.iter().map(|block| (block.number, block.newest)).collect();
-        let batch = sieve.read(&blocks, window.seqs, aim);
+        let batch = window.blocks.chunk_by(|a, b| a.term == b.term).map(read).reduce(Batch::union).unwrap_or_default();
 
         let charged: usize = window.blocks.iter().map(|block| block.cost).sum();
         let is_cheap =
             batch.notes.hopefuls.is_some() && batch.notes.ordinals.len() == self.judge.task.aggregations.len();
         let candidates = batch.len() / if is_cheap { COUNTED_FOR_ONE } else { 1 };
-        let spent = charged.min(SIEVE_COST * window.blocks.len() + candidates) + sieve.take_gathered() / 2;
+        let spent = charged.min(SIEVE_COST * window.blocks.len() + candidates)
+            + sieves.iter_mut().map(Sieve::take_gathered).sum::<usize>() / 2;
         self.budget += charged as isize - spent as isize;
         (part, batch)
     }

@@ -7,7 +7,7 @@
 use super::part::Kind;
 use super::{Numbers, Part, Postings};
 use crate::codec::prefetch;
-use crate::column::ColumnKey;
+use crate::column::{Bounds, ColumnKey};
 use crate::{BLOCK, Mask};
 use bitpacking::{BitPacker, BitPacker4x};
 use foldhash::fast::FixedState;
@@ -17,8 +17,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 const CHUNK_BLOCKS: usize = 32;
-/// A list with fewer postings has its rows read in the time that it takes to find a chunk.
-const SHORTEST_LIST: usize = 32;
+/// A list with fewer postings has its rows read in the time that it takes to find a chunk, so none is kept.
+const SHORTEST_KEPT: usize = 16;
 /// What a part may keep: so much for each row, and some more so that a chunk fits however small the part is.
 const BYTES_PER_ROW: u64 = 16;
 const SPARE_BYTES: u64 = 1 << 20;
@@ -74,11 +74,14 @@ impl Head {
 
 impl Chunk {
     fn push_block(&mut self, values: &[Option<i64>]) {
-        let present = || values.iter().flatten().copied();
-        let (min, max) = (present().min().unwrap_or(0), present().max().unwrap_or(0));
+        let mut bounds = Bounds::EMPTY;
+        values
+            .iter()
+            .for_each(|value| if let &Some(value) = value { bounds.include(value) } else { bounds.missing = true });
+        let Bounds { min, max, missing } =
+            if bounds.min <= bounds.max { bounds } else { Bounds { min: 0, max: 0, ..bounds } };
         let shift = (u64::BITS - max.abs_diff(min).leading_zeros()).saturating_sub(31) as u8;
-        let mut head =
-            Head { min, max, start: self.packed.len() as u32, shift, bits: 0, missing: values.contains(&None) };
+        let mut head = Head { min, max, start: self.packed.len() as u32, shift, bits: 0, missing };
         let (packer, mut codes) = (BitPacker4x::new(), [0; BLOCK]);
         codes.iter_mut().zip(values).for_each(|(code, value)| *code = value.map_or(0, |value| head.code(value)));
         head.bits = packer.num_bits(&codes);
@@ -119,10 +122,9 @@ pub struct Inline<'a> {
 }
 
 impl<'a> Part<'a> {
-    /// One of this part's columns beside one of its lists, unless the list is short or a row may have several values.
+    /// One of this part's columns beside one of its lists, unless a row may have several values.
     pub fn inline(&self, postings: Postings<'a>, numbers: Numbers<'a>) -> Option<Inline<'a>> {
-        let is_worthwhile = postings.len() >= SHORTEST_LIST && !numbers.is_multi_valued();
-        is_worthwhile.then_some(Inline { part: *self, postings, numbers, chunk: None, gathered: 0 })
+        (!numbers.is_multi_valued()).then_some(Inline { part: *self, postings, numbers, chunk: None, gathered: 0 })
     }
 }
 
@@ -183,7 +185,8 @@ impl Inline<'_> {
         };
         let (key, first) = ((self.postings.id(), self.numbers.key(), number), number * CHUNK_BLOCKS);
         let blocks = first..self.postings.blocks().min(first + CHUNK_BLOCKS);
-        let cached = cache.lock().get(&key).cloned();
+        let cache = Some(cache).filter(|_| self.postings.len() >= SHORTEST_KEPT);
+        let cached = cache.and_then(|cache| cache.lock().get(&key).cloned());
         cached.iter().for_each(|chunk| chunk.prefetch());
         let mut chunk = match cached {
             Some(chunk) if first * BLOCK + chunk.len >= self.postings.places(blocks.end - 1).end => return chunk,
@@ -194,11 +197,14 @@ impl Inline<'_> {
         let (mut seqs, mut values) = (Vec::new(), Vec::new());
         blocks.skip(chunk.heads.len()).for_each(|block| self.postings.decode(block, &mut seqs));
         self.numbers.lowest(&self.part.rows_dead_or_alive(&seqs), &mut values);
+        chunk.heads.reserve_exact(values.len().div_ceil(BLOCK));
+        chunk.packed.reserve_exact(size_of::<u32>() * values.len().next_multiple_of(BLOCK));
         values.chunks(BLOCK).for_each(|values| chunk.push_block(values));
-        chunk.packed.shrink_to_fit();
+        // A copy is the sure way to give back the rest, since allocators often shrink in place.
+        chunk.packed = chunk.packed.to_vec();
         self.gathered += seqs.len();
         let chunk = Arc::new(chunk);
-        cache.lock().insert(key, chunk.clone());
+        cache.inspect(|cache| cache.lock().insert(key, chunk.clone()));
         chunk
     }
 }

@@ -4,18 +4,19 @@
 //! during a callback, which therefore must not call the store.
 
 mod columns;
+mod glossary;
 mod inline;
 mod lookup;
 mod part;
 mod postings;
 
 pub use columns::{Keywords, Numbers};
+pub use glossary::Glossary;
 pub use inline::{Inline, InlineCache};
 pub use part::Part;
 pub use postings::{BlockBounds, Postings};
 
 use crate::memtable::Extent;
-use crate::segment::Segment;
 use crate::store::Table;
 use crate::{Key, RowId};
 use epochal_model::{ColumnId, Epoch, Seq};
@@ -45,7 +46,7 @@ impl Snapshot {
     /// The parts, whose ranges of seqs ascend and do not overlap. Replicas cut a table into different parts, so only
     /// seqs and terms mean anything outside a snapshot.
     pub fn parts(&self) -> impl DoubleEndedIterator<Item = Part<'_>> + ExactSizeIterator {
-        let Table { segments, memtables } = &*self.table;
+        let Table { segments, memtables, .. } = &*self.table;
         (0..segments.len() + memtables.len()).map(|place| {
             let kind = match place.checked_sub(segments.len()) {
                 None => Kind::Segment(&segments[place].segment, &segments[place].dead),
@@ -57,8 +58,25 @@ impl Snapshot {
 
     /// A term's count, exactly.
     pub fn count(&self, term: &[u8]) -> i64 {
-        let key = self.key(term);
-        self.parts().fold(0, |sum, part| sum.wrapping_add(part.net(key)))
+        let (key, Table { segments, memtables, glossary }) = (Key::new(term), &*self.table);
+        let entries = glossary.look_up(segments, key);
+        let unsettled = memtables.iter().zip(&self.extents).map(|(memtable, extent)| {
+            let terms = &memtable.read().terms;
+            terms.dictionary.find(key).map_or(0, |id| terms.net(id, extent.undos))
+        });
+        entries.iter().flatten().map(|entry| entry.shape.net()).chain(unsettled).fold(0, i64::wrapping_add)
+    }
+
+    /// Each part, with a term's postings there. It is quicker than asking the parts one by one.
+    pub fn postings(&self, term: &[u8]) -> impl Iterator<Item = (Part<'_>, Option<Postings<'_>>)> {
+        let key = Key::new(term);
+        let entries = self.table.glossary.look_up(&self.table.segments, key);
+        self.parts().enumerate().map(move |(place, part)| match part.kind {
+            Kind::Segment(segment, _) => {
+                (part, entries[place].and_then(|entry| segment.list_at(entry)).map(Postings::of_segment))
+            }
+            Kind::Memtable(..) => (part, part.postings(key)),
+        })
     }
 
     /// The newest living row that has a term.
@@ -71,13 +89,6 @@ impl Snapshot {
     /// A row, if it is alive.
     pub fn row(&self, seq: Seq) -> Option<Row<'_>> {
         Row::find(self.parts().find(|part| part.seqs().contains(&seq))?, seq)
-    }
-
-    /// Hashes a term, and starts looking for it in all the segments at once. Opening it in each part is then quicker.
-    pub fn key<'a>(&self, term: &'a [u8]) -> Key<'a> {
-        let key = Key::new(term);
-        Segment::warm(self.table.segments.iter().map(|settled| &*settled.segment), key);
-        key
     }
 }
 

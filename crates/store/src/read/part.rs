@@ -114,17 +114,6 @@ impl<'a> Part<'a> {
         }
     }
 
-    /// This part's share of a term's count.
-    pub(super) fn net(&self, key: Key<'_>) -> i64 {
-        match self.kind {
-            Kind::Segment(segment, _) => segment.net(key),
-            Kind::Memtable(memtable, extent) => {
-                let terms = &memtable.read().terms;
-                terms.dictionary.find(key).map_or(0, |id| terms.net(id, extent.undos))
-            }
-        }
-    }
-
     pub(super) fn row(&self, seq: Seq) -> Option<RowId> {
         match self.kind {
             Kind::Segment(segment, dead) => {

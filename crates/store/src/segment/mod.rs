@@ -23,13 +23,14 @@ pub use list::{List, ListBounds};
 pub use rows::Cells;
 
 use crate::RowId;
+use crate::codec::Shape;
 use crate::column::ColumnKey;
 use crate::deaths::{Deaths, RowSet};
 use crate::interner::Key;
 use crate::read::InlineCache;
 use bytes::Bytes;
 use census::Census;
-use dictionary::{Cursor, Dictionary, LOOKUP_STEPS};
+use dictionary::{Cursor, Dictionary, Entry, LOOKUP_STEPS};
 use epochal_model::{Epoch, Seq};
 use epochal_platform::Dir;
 use rows::Rows;
@@ -37,6 +38,14 @@ use std::io;
 
 /// The seqs that one segment can cover.
 pub const SPAN: u64 = u32::MAX as u64;
+
+/// What a segment's dictionary says of a term, in a form that can be kept.
+#[derive(Clone, Copy)]
+pub struct Located {
+    pub shape: Shape,
+    /// From the start of its list to the end of the file.
+    bytes_left: usize,
+}
 
 pub struct Segment {
     pub id: u64,
@@ -126,9 +135,14 @@ impl Segment {
         }
     }
 
-    /// This segment's share of a term's count.
-    pub fn net(&self, key: Key<'_>) -> i64 {
-        self.dictionary.find(key).map_or(0, |entry| entry.shape.net())
+    pub fn locate(&self, key: Key<'_>) -> Option<Located> {
+        let Entry { shape, list } = self.dictionary.find(key)?;
+        Some(Located { shape, bytes_left: list.len() })
+    }
+
+    pub fn list_at(&self, Located { shape, bytes_left }: Located) -> Option<List<'_>> {
+        let file = &self.dictionary.file;
+        List::new(&self.rows, Entry { shape, list: &file[file.len() - bytes_left..] })
     }
 
     pub fn list(&self, key: Key<'_>) -> Option<List<'_>> {

@@ -1,0 +1,33 @@
+//! Where the terms that are searched most are, in all of a table's segments.
+//!
+//! Looking a term up costs three cache misses in each segment, which for a short list is more than reading it.
+
+use crate::Key;
+use crate::checkpoint::Settled;
+use crate::segment::{Located, Segment};
+use parking_lot::Mutex;
+use quick_cache::unsync::Cache;
+use smallvec::SmallVec;
+use std::sync::Arc;
+
+const TERMS: usize = 1 << 15;
+
+/// A term's entry in each segment.
+type Entries = Arc<[Option<Located>]>;
+
+/// It is right for one list of segments, and is replaced with that.
+#[derive(Default)]
+pub struct Glossary(Mutex<Option<Cache<SmallVec<[u8; 16]>, Entries>>>);
+
+impl Glossary {
+    pub fn look_up(&self, segments: &[Settled], key: Key<'_>) -> Entries {
+        if let Some(entries) = self.0.lock().as_ref().and_then(|cache| cache.get(key.bytes)) {
+            return entries.clone();
+        }
+        let segments = segments.iter().map(|settled| &*settled.segment);
+        Segment::warm(segments.clone(), key);
+        let entries: Entries = segments.map(|segment| segment.locate(key)).collect();
+        self.0.lock().get_or_insert_with(|| Cache::new(TERMS)).insert(key.bytes.into(), entries.clone());
+        entries
+    }
+}
