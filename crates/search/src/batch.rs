@@ -97,7 +97,7 @@ impl Batch {
         Batch { seqs: self.seqs[places].to_vec(), evidence, ..Batch::default() }
     }
 
-    /// The candidates that are in either of two batches from the same list, which is not scored.
+    /// The candidates that are in either of two batches from the same list. Frequencies are lost.
     pub fn union(self, other: Batch) -> Batch {
         let (ours, theirs) = (&self.notes, &other.notes);
         let passed = ours.passed.iter().copied().filter(|clause| theirs.passed.contains(clause)).collect();
@@ -107,7 +107,8 @@ impl Batch {
             Some((*column, merged([&self.seqs, &other.seqs], [ordinals, theirs.ordinals(*column)?])))
         });
         let notes = Notes { passed, hopefuls, ordinals: ordinals.collect() };
-        Batch { seqs: merged([&self.seqs, &other.seqs], [&self.seqs, &other.seqs]), notes, ..self }
+        let evidence = self.evidence.iter().map(|&(list, _)| (list, Values::Same(1))).collect();
+        Batch { seqs: merged([&self.seqs, &other.seqs], [&self.seqs, &other.seqs]), evidence, rows: None, notes }
     }
 
     /// Adds newer candidates, which have been through the same lists.

@@ -217,7 +217,7 @@ fn read_group(market: &Market, snapshot: &Snapshot) {
     };
     let (mut seqs, mut found, mut rows, mut ranks) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     for (driver, other) in &pairs {
-        let keys = [driver, other].map(|term| snapshot.key(term.as_bytes()));
+        let keys = [driver, other].map(|term| epochal_store::Key::new(term.as_bytes()));
         for part in snapshot.parts() {
             let lists = keys.map(|key| part.postings(key));
             done("1. open a list in a part", 2);

@@ -133,7 +133,7 @@ impl<'a, 'list> Scan<'a, 'list> {
         let mut waiting = BinaryHeap::with_capacity(terms.len());
         let mut filters = SmallVec::<[_; 1]>::new();
         for (term, &postings) in terms.iter().enumerate() {
-            let number = postings.seek(newest).min(postings.blocks() - 1);
+            let number = if postings.blocks() == 1 { 0 } else { postings.seek(newest).min(postings.blocks() - 1) };
             waiting.push((postings.last(number).min(newest), term, number));
             filters.push(self.judge.block_filter(self.driver.list.id, self.parts[part], postings, bar));
         }

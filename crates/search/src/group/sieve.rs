@@ -100,7 +100,8 @@ impl<'a> Sieve<'a> {
         let is_harvest = aim.is_counting && aim.is_last;
         let wants_page = self.judge.task.depth > 0;
         let notes_hopefuls = is_harvest && (!wants_page || (self.lead.is_some() && aim.bar != Bar::NONE));
-        let reads_lead = aim.bar != Bar::NONE && (is_harvest || !aim.is_counting) && self.judge.key.by != SortBy::Score;
+        // While counting, most blocks are ruled out of the page by their bounds alone.
+        let reads_lead = aim.bar != Bar::NONE && !aim.is_counting && self.judge.key.by != SortBy::Score;
         let room = if aim.is_counting { blocks.len() * BLOCK } else { 0 };
         let mut notes = Notes {
             passed: self.filters.iter().map(|filter| filter.clause).collect(),

@@ -1,7 +1,7 @@
 //! One stop of a trip: get candidates, probe the lists that are here, then harvest them or send them on.
 //!
-//! Lists are sorted and cheap to intersect, while each row is a likely cache miss. So rows are read last, and only at
-//! the last stop, unless reading them at the driver keeps most of its candidates from moving at all.
+//! Lists are sorted and cheap to intersect, while each row is a likely cache miss. So the driver first sieves its postings
+//! by the values beside them, and rows are read last, for as few candidates as will do.
 
 use super::harvest::{Harvester, find_rows};
 use super::judge::Judge;

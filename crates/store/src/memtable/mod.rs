@@ -24,8 +24,8 @@ use terms::{FREQUENCY_BITS, Selection, TERMS_PER_LOCK, Terms};
 /// The seqs that one memtable can cover.
 pub const SPAN: u64 = (1 << (u32::BITS - FREQUENCY_BITS)) - 1;
 
-/// About how many rows a memtable has when it is full.
-const USUAL_ROWS: u32 = 1 << 20;
+/// A memtable may keep as many values inline as a segment of so many rows. Its chunks are counted as full, and few are.
+const INLINE_ROWS: u32 = 1 << 22;
 
 pub struct Memtable {
     pub base: Seq,
@@ -60,7 +60,7 @@ impl Memtable {
         let terms = previous.map(|previous| previous.read().terms.successor()).unwrap_or_default();
         Memtable {
             base,
-            inline: InlineCache::new(USUAL_ROWS),
+            inline: InlineCache::new(INLINE_ROWS),
             contents: RwLock::new(Contents { terms, ..Contents::default() }),
         }
     }

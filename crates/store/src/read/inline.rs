@@ -1,7 +1,7 @@
 //! Columns in the order of a list's postings.
 //!
 //! A value in a row costs two cache misses. Beside the postings it costs a fraction of a nanosecond, but a copy of
-//! every column for every posting would triple the disk. So copies are made in memory, a chunk at a time, when a search
+//! every column for every posting would triple the disk. So copies are made in memory, a block at a time, when a search
 //! first wants them, and each part keeps those that are used most. Postings never change, so neither do the copies.
 
 use super::part::Kind;
@@ -14,8 +14,9 @@ use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+/// Blocks are found and evicted so many at a time.
 const CHUNK_BLOCKS: usize = 32;
 /// A list with fewer postings has its rows read in the time that it takes to find a chunk, so none is kept.
 const SHORTEST_KEPT: usize = 16;
@@ -27,14 +28,21 @@ const SPARE_BYTES: u64 = 1 << 20;
 pub struct InlineCache(Mutex<Chunks>);
 
 /// The hash is fixed so that a simulation evicts the same chunks each time.
-type Chunks = unsync::Cache<(usize, ColumnKey, usize), Arc<Chunk>, ByBytes, FixedState>;
+type Chunks = unsync::Cache<(usize, ColumnKey, usize), Chunk, ByBytes, FixedState>;
+
+#[derive(Clone)]
+struct Chunk {
+    blocks: Arc<[OnceLock<Values>]>,
+    /// The most that each can take.
+    block_bytes: usize,
+}
 
 #[derive(Clone)]
 struct ByBytes;
 
-impl<K> Weighter<K, Arc<Chunk>> for ByBytes {
-    fn weight(&self, _: &K, chunk: &Arc<Chunk>) -> u64 {
-        (size_of::<(K, Chunk)>() + size_of_val(&chunk.heads[..]) + chunk.packed.len()) as u64
+impl<K> Weighter<K, Chunk> for ByBytes {
+    fn weight(&self, _: &K, chunk: &Chunk) -> u64 {
+        (size_of::<(K, Chunk)>() + chunk.blocks.len() * (size_of::<OnceLock<Values>>() + chunk.block_bytes)) as u64
     }
 }
 
@@ -46,69 +54,44 @@ impl InlineCache {
     }
 }
 
-/// The values of some blocks in a row. In a memtable, the list may have grown since.
-#[derive(Clone, Default)]
-struct Chunk {
-    len: usize,
-    heads: Vec<Head>,
-    packed: Vec<u8>,
-}
-
-/// A block holds a *code* for each posting: 0 if it has no value, or else `1 + (value - min >> shift)`.
-#[derive(Clone, Copy)]
-struct Head {
+/// A block's values, as a *code* for each posting: 0 if it has none, or else `1 + (value - min >> shift)`.
+#[derive(Clone)]
+struct Values {
     min: i64,
     max: i64,
-    start: u32,
+    missing: bool,
     /// Zero unless the values are more than 31 bits apart.
     shift: u8,
-    bits: u8,
-    missing: bool,
+    packed: Box<[u8]>,
 }
 
-impl Head {
+impl Values {
+    fn new(values: &[Option<i64>]) -> Values {
+        let present = || values.iter().flatten().copied();
+        let (min, max) = (present().min().unwrap_or(0), present().max().unwrap_or(0));
+        let shift = bits_between(min, max).saturating_sub(31);
+        let block = Values { min, max, missing: values.contains(&None), shift, packed: Box::default() };
+        let (packer, mut codes) = (BitPacker4x::new(), [0; BLOCK]);
+        codes.iter_mut().zip(values).for_each(|(code, value)| *code = value.map_or(0, |value| block.code(value)));
+        let bits = packer.num_bits(&codes);
+        let mut packed = vec![0; BitPacker4x::compressed_block_size(bits)].into_boxed_slice();
+        packer.compress(&codes, &mut packed, bits);
+        Values { packed, ..block }
+    }
+
     fn code(&self, value: i64) -> u32 {
         1 + (value.abs_diff(self.min) >> self.shift) as u32
     }
-}
 
-impl Chunk {
-    fn push_block(&mut self, values: &[Option<i64>]) {
-        let mut bounds = Bounds::EMPTY;
-        values
-            .iter()
-            .for_each(|value| if let &Some(value) = value { bounds.include(value) } else { bounds.missing = true });
-        let Bounds { min, max, missing } =
-            if bounds.min <= bounds.max { bounds } else { Bounds { min: 0, max: 0, ..bounds } };
-        let shift = (u64::BITS - max.abs_diff(min).leading_zeros()).saturating_sub(31) as u8;
-        let mut head = Head { min, max, start: self.packed.len() as u32, shift, bits: 0, missing };
-        let (packer, mut codes) = (BitPacker4x::new(), [0; BLOCK]);
-        codes.iter_mut().zip(values).for_each(|(code, value)| *code = value.map_or(0, |value| head.code(value)));
-        head.bits = packer.num_bits(&codes);
-        self.packed.resize(self.packed.len() + BitPacker4x::compressed_block_size(head.bits), 0);
-        packer.compress(&codes, &mut self.packed[head.start as usize..], head.bits);
-        self.heads.push(head);
-        self.len += values.len();
-    }
-
-    fn drop_partial_block(&mut self) {
-        if let Some(head) = self.heads.pop_if(|_| !self.len.is_multiple_of(BLOCK)) {
-            self.packed.truncate(head.start as usize);
-            self.len = self.heads.len() * BLOCK;
-        }
-    }
-
-    /// Starts loading the heads and the first values together, which is all that a short list has.
-    fn prefetch(&self) {
-        (0..self.heads.len()).step_by(2).for_each(|block| prefetch(&self.heads, block));
-        (0..self.packed.len().min(768)).step_by(64).for_each(|line| prefetch(&self.packed, line));
-    }
-
-    fn codes(&self, head: &Head) -> [u32; BLOCK] {
+    fn codes(&self) -> [u32; BLOCK] {
         let mut codes = [0; BLOCK];
-        BitPacker4x::new().decompress(&self.packed[head.start as usize..], &mut codes, head.bits);
+        BitPacker4x::new().decompress(&self.packed, &mut codes, (self.packed.len() * 8 / BLOCK) as u8);
         codes
     }
+}
+
+fn bits_between(min: i64, max: i64) -> u8 {
+    (u64::BITS - max.abs_diff(min).leading_zeros()) as u8
 }
 
 /// One column of one list, read a block at a time. Dead rows have their values too.
@@ -117,14 +100,23 @@ pub struct Inline<'a> {
     postings: Postings<'a>,
     numbers: Numbers<'a>,
     /// The chunk that was read last, with its number.
-    chunk: Option<(usize, Arc<Chunk>)>,
+    chunk: Option<(usize, Chunk)>,
+    /// The last block, if it is not to be kept.
+    tail: OnceLock<Values>,
     gathered: usize,
 }
 
 impl<'a> Part<'a> {
     /// One of this part's columns beside one of its lists, unless a row may have several values.
     pub fn inline(&self, postings: Postings<'a>, numbers: Numbers<'a>) -> Option<Inline<'a>> {
-        (!numbers.is_multi_valued()).then_some(Inline { part: *self, postings, numbers, chunk: None, gathered: 0 })
+        (!numbers.is_multi_valued()).then_some(Inline {
+            part: *self,
+            postings,
+            numbers,
+            chunk: None,
+            tail: OnceLock::new(),
+            gathered: 0,
+        })
     }
 }
 
@@ -133,33 +125,33 @@ impl Inline<'_> {
     /// that there are no others among them, which there may be if values lie very far apart.
     pub fn within(&mut self, block: usize, range: &RangeInclusive<i64>, or_missing: bool) -> (Mask, bool) {
         let all = Mask::MAX >> (BLOCK - self.postings.places(block).len());
-        let (chunk, head) = self.block(block);
-        let (low, high) = (head.min.max(*range.start()), head.max.min(*range.end()));
-        let with_missing = head.missing && or_missing;
-        if (low, high) == (head.min, head.max) && with_missing == head.missing {
+        let values = self.block(block);
+        let (low, high) = (values.min.max(*range.start()), values.max.min(*range.end()));
+        let with_missing = values.missing && or_missing;
+        if (low, high) == (values.min, values.max) && with_missing == values.missing {
             return (all, true);
         } else if low > high && !with_missing {
             return (0, true);
         }
-        let codes = chunk.codes(head);
-        let valued = if low <= high { between(&codes, head.code(low), head.code(high)) } else { 0 };
+        let codes = values.codes();
+        let valued = if low <= high { between(&codes, values.code(low), values.code(high)) } else { 0 };
         let missing = if with_missing { between(&codes, 0, 0) } else { 0 };
-        ((valued | missing) & all, head.shift == 0)
+        ((valued | missing) & all, values.shift == 0)
     }
 
     /// For a column of keywords, one more than each posting's ordinal, or 0 if it has none.
     pub fn ordinals(&mut self, block: usize) -> [u32; BLOCK] {
-        let (chunk, head) = self.block(block);
-        chunk.codes(head).map(|code| if code == 0 { 0 } else { code + head.min as u32 })
+        let values = self.block(block);
+        values.codes().map(|code| if code == 0 { 0 } else { code + values.min as u32 })
     }
 
     /// Starts loading a block's values, unless they lie in another chunk than the block that is being read.
     pub fn prefetch(&mut self, reading: usize, block: usize) {
-        let (chunk, _) = self.block(reading);
-        if block / CHUNK_BLOCKS == reading / CHUNK_BLOCKS {
-            let Head { start, bits, .. } = chunk.heads[block % CHUNK_BLOCKS];
-            let bytes = 0..BitPacker4x::compressed_block_size(bits) + 63;
-            bytes.step_by(64).for_each(|line| prefetch(&chunk.packed, start as usize + line));
+        if block / CHUNK_BLOCKS == reading / CHUNK_BLOCKS
+            && block < self.kept_blocks()
+            && let Some(Values { packed, .. }) = self.chunk(block / CHUNK_BLOCKS).blocks[block % CHUNK_BLOCKS].get()
+        {
+            (0..packed.len()).step_by(64).for_each(|line| prefetch(packed, line));
         }
     }
 
@@ -168,45 +160,54 @@ impl Inline<'_> {
         std::mem::take(&mut self.gathered)
     }
 
-    fn block(&mut self, block: usize) -> (&Chunk, &Head) {
-        let number = block / CHUNK_BLOCKS;
-        let chunk = match self.chunk.take() {
-            Some((held, chunk)) if held == number => chunk,
-            _ => self.fetch(number),
-        };
-        let chunk = &*self.chunk.insert((number, chunk)).1;
-        (chunk, &chunk.heads[block % CHUNK_BLOCKS])
+    fn block(&mut self, block: usize) -> &Values {
+        let is_kept = block < self.kept_blocks();
+        if is_kept {
+            self.chunk(block / CHUNK_BLOCKS);
+        }
+        let chunk = self.chunk.as_ref().filter(|_| is_kept);
+        chunk.map_or(&self.tail, |(_, chunk)| &chunk.blocks[block % CHUNK_BLOCKS]).get_or_init(|| {
+            let (mut seqs, mut values) = (Vec::with_capacity(BLOCK), Vec::with_capacity(BLOCK));
+            self.postings.decode(block, &mut seqs);
+            self.numbers.lowest(&self.part.rows_dead_or_alive(&seqs), &mut values);
+            self.gathered += seqs.len();
+            Values::new(&values)
+        })
     }
 
-    fn fetch(&mut self, number: usize) -> Arc<Chunk> {
-        let InlineCache(cache) = match self.part.kind {
-            Kind::Segment(segment, _) => &segment.inline,
-            Kind::Memtable(memtable, _) => &memtable.inline,
-        };
-        let (key, first) = ((self.postings.id(), self.numbers.key(), number), number * CHUNK_BLOCKS);
-        let blocks = first..self.postings.blocks().min(first + CHUNK_BLOCKS);
-        let cache = Some(cache).filter(|_| self.postings.len() >= SHORTEST_KEPT);
-        let cached = cache.and_then(|cache| cache.lock().get(&key).cloned());
-        cached.iter().for_each(|chunk| chunk.prefetch());
-        let mut chunk = match cached {
-            Some(chunk) if first * BLOCK + chunk.len >= self.postings.places(blocks.end - 1).end => return chunk,
-            outgrown => outgrown.map(Arc::unwrap_or_clone).unwrap_or_default(),
-        };
-        chunk.drop_partial_block();
-
-        let (mut seqs, mut values) = (Vec::new(), Vec::new());
-        blocks.skip(chunk.heads.len()).for_each(|block| self.postings.decode(block, &mut seqs));
-        self.numbers.lowest(&self.part.rows_dead_or_alive(&seqs), &mut values);
-        chunk.heads.reserve_exact(values.len().div_ceil(BLOCK));
-        chunk.packed.reserve_exact(size_of::<u32>() * values.len().next_multiple_of(BLOCK));
-        values.chunks(BLOCK).for_each(|values| chunk.push_block(values));
-        // A copy is the sure way to give back the rest, since allocators often shrink in place.
-        chunk.packed = chunk.packed.to_vec();
-        self.gathered += seqs.len();
-        let chunk = Arc::new(chunk);
-        cache.inspect(|cache| cache.lock().insert(key, chunk.clone()));
-        chunk
+    /// In a memtable, the last block may yet grow.
+    fn kept_blocks(&self) -> usize {
+        match self.part.kind {
+            Kind::Segment(..) if self.postings.len() >= SHORTEST_KEPT => self.postings.blocks(),
+            _ => self.postings.len() / BLOCK,
+        }
     }
+
+    fn chunk(&mut self, number: usize) -> &Chunk {
+        if self.chunk.as_ref().is_some_and(|(held, _)| *held != number) {
+            self.chunk = None;
+        }
+        let (part, postings, numbers) = (self.part, &self.postings, &self.numbers);
+        &self.chunk.get_or_insert_with(|| (number, fetch(part, postings, numbers, number))).1
+    }
+}
+
+/// Finds a chunk, or adds an empty one.
+fn fetch(part: Part<'_>, postings: &Postings<'_>, numbers: &Numbers<'_>, number: usize) -> Chunk {
+    let (InlineCache(cache), len) = match part.kind {
+        Kind::Segment(segment, _) => (&segment.inline, CHUNK_BLOCKS.min(postings.blocks() - number * CHUNK_BLOCKS)),
+        Kind::Memtable(memtable, _) => (&memtable.inline, CHUNK_BLOCKS),
+    };
+    let key = (postings.id(), numbers.key(), number);
+    if let Some(chunk) = cache.lock().get(&key) {
+        (0..len.min(postings.blocks())).for_each(|block| prefetch(&chunk.blocks, block));
+        return chunk.clone();
+    }
+    let Bounds { min, max, .. } = numbers.bounds();
+    let block_bytes = BitPacker4x::compressed_block_size(32.min(1 + bits_between(min, max)));
+    let chunk = Chunk { blocks: (0..len).map(|_| OnceLock::new()).collect(), block_bytes };
+    cache.lock().insert(key, chunk.clone());
+    chunk
 }
 
 /// The codes from `low` to `high`. It is written so that the compiler uses SIMD.

@@ -152,8 +152,13 @@ impl History {
             assert_eq!(snapshot.count(term), count, "the count of {term:?} at epoch {epoch}");
             let expected = lists.remove(&term[..]).unwrap_or_default();
             assert_eq!(snapshot.find(term).map(|row| row.seq()), expected.last().map(|&(seq, _)| seq));
-            let postings = snapshot.parts().filter_map(|part| part.postings(Key::new(term)));
-            let mut found: Vec<_> = postings.flat_map(|postings| check_postings(postings, table, &seqs)).collect();
+            let lists = snapshot.postings(term).filter_map(|(part, postings)| Some((part, postings?)));
+            let mut found = Vec::new();
+            for (part, postings) in lists {
+                assert_eq!(part.postings(Key::new(term)).map(|postings| postings.len()), Some(postings.len()));
+                found.extend(check_postings(postings, table, &seqs));
+                check_inline(part, postings, table);
+            }
             assert!(
                 found.iter().all(|(seq, _)| table.rows[seq].born <= epoch && table.rows[seq].terms.contains_key(term))
             );
@@ -195,6 +200,9 @@ fn check_part(part: Part<'_>, seqs: &[Seq], alive: &BTreeMap<Seq, &Row>) {
     part.rows(seqs, &mut found);
     let expected = seqs.iter().map(|seq| part.seqs().contains(seq) && alive.contains_key(seq));
     assert!(found.iter().map(Option::is_some).eq(expected));
+    let mut living = vec![true];
+    part.alive(seqs, &mut living);
+    assert!(found.iter().map(Option::is_some).eq(living));
     let rows: Vec<u32> = found.into_iter().flatten().collect();
     let expected: Vec<&Row> = alive.range(part.seqs()).map(|(_, row)| *row).collect();
 
@@ -249,6 +257,26 @@ fn gather(numbers: Option<Numbers<'_>>, rows: &[u32]) -> Vec<Vec<i64>> {
 
 fn covers(bounds: Bounds, values: &[i64]) -> bool {
     (bounds.missing || !values.is_empty()) && values.iter().all(|value| (bounds.min..=bounds.max).contains(value))
+}
+
+/// Compares the values beside a list with those of its rows.
+fn check_inline(part: Part<'_>, postings: Postings<'_>, table: &Table) {
+    for column in 0..NUMBER_COLUMNS {
+        let inline = part.numbers(ColumnId(column)).and_then(|numbers| part.inline(postings, numbers));
+        let Some(mut inline) = inline else { continue };
+        for block in 0..postings.blocks() {
+            let mut seqs = Vec::new();
+            postings.decode(block, &mut seqs);
+            let values: Vec<_> = seqs.iter().map(|seq| table.rows[seq].numbers[usize::from(column)].first()).collect();
+            let some = values[values.len() / 2].copied().unwrap_or(-100);
+            for (range, or_missing) in [(some..=some, false), (i64::MIN..=some, true), (some..=i64::MAX, false)] {
+                let passes = |value: &Option<&i64>| value.map_or(or_missing, |value| range.contains(value));
+                let expected = values.iter().rev().fold(0, |mask, value| mask << 1 | u128::from(passes(value)));
+                let (found, is_exact) = inline.within(block, &range, or_missing);
+                assert_eq!(if is_exact { found } else { found & expected }, expected, "column {column}, {range:?}");
+            }
+        }
+    }
 }
 
 /// Decodes a list, and compares its seeks, bounds and probes with that.
