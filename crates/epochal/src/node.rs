@@ -25,6 +25,8 @@ const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 pub fn run(settled: Settled) -> Result<()> {
     log_to_stderr();
     raise_open_file_limit();
+    #[cfg(target_os = "linux")]
+    wake_without_preempting();
     // Catching SIGXFSZ makes a file size limit an error of the write, like a full disk, instead of sudden death.
     let mut signals = Signals::new([SIGINT, SIGTERM, SIGXFSZ])?;
 
@@ -92,5 +94,16 @@ fn raise_open_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
         warn!(%error, "could not raise the limit on open files");
+    }
+}
+
+/// Where nodes share cores, each message would otherwise interrupt some thread in mid-step, to be handled alone. This
+/// way messages gather and are handled together. It changes nothing while a core is idle. New threads inherit it.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn wake_without_preempting() {
+    // SAFETY: the parameters are plain integers, for which zero is valid, and the call only reads them.
+    if unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) } != 0 {
+        warn!(error = %io::Error::last_os_error(), "could not choose batch scheduling");
     }
 }

@@ -11,6 +11,8 @@ use epochal_store::{Options, Snapshot, Store, Unreadable};
 use std::{io, time::Duration};
 use tokio::{sync::watch, time::timeout};
 
+const MEMTABLE_BYTES: f64 = 100e6;
+const MEMTABLE_AGE: Duration = Duration::from_secs(20);
 const LOG_FILE_BYTES: u64 = 16 << 20;
 const LOG_READ_BYTES: usize = 4 << 20;
 /// The watermark moves when two replicas of three hold an epoch, so the third is often asked a moment too early.
@@ -54,7 +56,10 @@ impl Replica {
     /// Opens the last checkpoint. The log's records after it are still to be applied.
     pub async fn open(host: &Host, home: &Home, set: ReplicaSet, joined_at: Epoch) -> io::Result<Replica> {
         let counts = matches!(set, ReplicaSet::Group(_));
-        let options = Options { counts, memtable_bytes: host.limit(96 << 20), memtable_age: Duration::from_secs(20) };
+        // Replicas get the same writes at the same time, and would otherwise all flush and merge at the same time.
+        let stagger = 0.7 + 0.6 * (host.random() as f64 / u64::MAX as f64);
+        let memtable_bytes = host.limit((MEMTABLE_BYTES * stagger) as usize);
+        let options = Options { counts, memtable_bytes, memtable_age: MEMTABLE_AGE.mul_f64(stagger) };
         let store = Store::open(host, home.store.clone(), options).await?;
         let (checkpoint, dir) = (store.checkpoint(), home.log.clone());
         let log = host.blocking(move || open_log(dir, checkpoint)).await?;

@@ -21,7 +21,7 @@ use crate::system::{Listener, Stream};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this long in handlers, a connection sends the replies that it has and lets other tasks run.
-const TIME_SLICE: Duration = Duration::from_micros(250);
+const TIME_SLICE: Duration = Duration::from_millis(1);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 /// Accepting fails when file descriptors run out, and trying again at once would spin.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
