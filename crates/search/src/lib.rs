@@ -13,7 +13,7 @@
 //!
 //!   group of "oak"             group of "vintage"          group of "table"
 //!   drive: the newest  ---->   probe, and drop     ---->   probe; check liveness and price;   ---->  a page
-//!   8,192 postings             those that have it          count, rank and aggregate
+//!   16,384 postings            those that have it          count, rank and aggregate
 //! ```
 //!
 //! - A *list* is the postings of some terms on one group.
@@ -26,6 +26,8 @@
 //!   a count, the best hits and the buckets.
 //! - The last hit of a full page is the *bar*. Once nothing more needs counting, only candidates that might clear
 //!   the bar move, and whole blocks and passes are skipped by their bounds.
+//! - The gateway chooses drivers by [`Estimates`] that it has kept from earlier searches. Visits *measure* their lists
+//!   exactly on the way, which gives scores their weights, and a driver that is far longer than thought is *declined*.
 //!
 //! Steps are stateless and speak only of terms and [`Seq`](epochal_model::Seq)s, which mean the same on every
 //! replica. So any step may go to any replica, or to two, and the result is the same.

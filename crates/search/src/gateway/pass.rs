@@ -162,14 +162,15 @@ fn needed_for_page(plan: &Plan, tally: &Tally, score: &Score, rivals: &[ListId])
     if is_hopeless_without(None) {
         return Condition::FALSE;
     }
-    let mut needed = Vec::new();
-    score.for_each_term(&mut |&Bm25 { list, .. }| {
-        let is_required = rivals.contains(&list) || plan.condition.clauses().contains(&Condition::In(list));
-        if !is_required && is_hopeless_without(Some(list)) {
-            needed.push(Condition::In(list));
-        }
+    let mut optional = Vec::new();
+    score.for_each_term(&mut |term| {
+        let is_required = rivals.contains(&term.list) || plan.condition.clauses().contains(&Condition::In(term.list));
+        optional.extend((!is_required).then(|| (term.best_share(), term.list)));
     });
-    Condition::all(needed)
+    // Once one can be spared, so can all that are worth less.
+    optional.sort_by(|a, b| b.0.total_cmp(&a.0));
+    let needed = optional.into_iter().map(|(_, list)| list).take_while(|&list| is_hopeless_without(Some(list)));
+    Condition::all(needed.map(Condition::In))
 }
 
 /// Being in any of the lists, as told by a column wherever one can.
