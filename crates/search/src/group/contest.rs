@@ -24,11 +24,13 @@ pub struct Contest<'a> {
     leaders: Vec<(Merit, Seq)>,
     /// Whether equal merits go by seq. It is false for keywords, of which a merit is only the start.
     is_settled_by_seq: bool,
+    /// Whether a match may be entered twice.
+    has_repeats: bool,
     entrants: Vec<(Part<'a>, Batch, Vec<Merit>)>,
 }
 
 impl<'a> Contest<'a> {
-    pub fn new(judge: &'a Judge<'a>, rival: Option<&'a Hit>) -> Contest<'a> {
+    pub fn new(judge: &'a Judge<'a>, rival: Option<&'a Hit>, has_repeats: bool) -> Contest<'a> {
         let task = judge.task;
         Contest {
             judge,
@@ -38,11 +40,12 @@ impl<'a> Contest<'a> {
             best_merit: None,
             leaders: Vec::new(),
             is_settled_by_seq: order::ties_go_by_seq(&task.sort),
+            has_repeats,
             entrants: Vec::new(),
         }
     }
 
-    /// Takes matches whose rows have been found. One that comes twice counts once.
+    /// Takes matches whose rows have been found.
     pub fn enter(&mut self, part: Part<'a>, mut batch: Batch) {
         let mut merits = self.judge.merits(Some(part), &batch);
         self.best_merit = self.best_merit.max(merits.iter().max().copied());
@@ -88,8 +91,10 @@ impl<'a> Contest<'a> {
         }
         self.leaders.select_nth_unstable_by(depth - 1, |a, b| b.cmp(a));
         self.leaders.truncate(depth);
-        self.leaders.sort_unstable_by(|a, b| b.cmp(a));
-        self.leaders.dedup();
+        if self.has_repeats {
+            self.leaders.sort_unstable_by(|a, b| b.cmp(a));
+            self.leaders.dedup();
+        }
         if let Some(&(merit, seq)) = self.leaders.get(depth - 1) {
             self.bar = self.bar.max(Bar { merit, seq: if self.is_settled_by_seq { seq } else { 0 } });
         }

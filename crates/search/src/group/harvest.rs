@@ -21,8 +21,9 @@ pub struct Harvester<'a> {
 }
 
 impl<'a> Harvester<'a> {
-    pub fn new(judge: &'a Judge<'a>, progress: &'a Progress) -> Harvester<'a> {
-        let contest = Contest::new(judge, progress.bar.as_ref());
+    /// `has_repeats` says that a match may be taken twice once counting is over.
+    pub fn new(judge: &'a Judge<'a>, progress: &'a Progress, has_repeats: bool) -> Harvester<'a> {
+        let contest = Contest::new(judge, progress.bar.as_ref(), has_repeats);
         let counters = judge.task.aggregations.iter().copied().map(Counter::new).collect();
         Harvester { judge, progress, count: 0, contest, counters, matches: Vec::new() }
     }

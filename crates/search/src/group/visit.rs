@@ -33,12 +33,14 @@ pub fn visit(snapshot: &Snapshot, visit: &Visit) -> Result<Reply, Error> {
     }
     let lists: Vec<ListReader> =
         lists.into_iter().map(|list| ListReader::new(list, &visit.task.condition, snapshot, &parts)).collect();
+    // See `Scan::best_run`.
+    let has_repeats = lists.first().is_some_and(|driver| driver.list.terms.len() > 1);
     let stop = Stop {
         judge: &judge,
         parts: &parts,
         lists: &lists,
         last: visit.last,
-        harvester: Harvester::new(&judge, &visit.progress),
+        harvester: Harvester::new(&judge, &visit.progress, has_repeats),
     };
     let (outcome, rest) = match &visit.source {
         Source::Drive(drive) => stop.drive(drive, &drive.skip.unpack()?),
