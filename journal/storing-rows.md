@@ -22,7 +22,7 @@ merges finish.
   apart. This was reasoned, not compared.
 - **Block bounds are exact**, in the column's own width. Quantising was rejected on paper: one outlier spoils a linear
   scale, and exact bounds come to about 20 bytes a block.
-- **Terms in one row of 64 also get a bitmap**, since almost every probe of such a list would decode another block.
+- **Terms at one seq in 64 also get a map**, since almost every probe of such a list would decode another block.
 
 ## Merging
 
