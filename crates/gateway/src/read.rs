@@ -57,9 +57,18 @@ pub struct Reader {
     gateway: Arc<Shared>,
     epoch: Epoch,
     catalog: Arc<Catalog>,
-    pinned_index: Option<IndexId>,
+    kind: Kind,
     /// Set when a replica says that the epoch has been collected.
     outlived: Arc<AtomicBool>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Newest {
+        stale: bool,
+    },
+    /// With the index that the pin was opened on.
+    Pinned(Option<IndexId>),
 }
 
 impl Gateway {
@@ -98,10 +107,8 @@ impl Gateway {
             watermarks.confirm(least).await;
             view = watermarks.fresh().await?;
         }
-        match self.run(&view, view.epoch, None, &body).await {
+        match self.run(&view, view.epoch, Kind::Newest { stale }, &body).await {
             Some(_) if stale && !watermarks.is_recent(&view) => Err(crate::no_majority()),
-            // An error cannot be marked as stale, and the index may have been created since.
-            Some(Err(error)) if stale && error.kind == ErrorKind::IndexNotFound => Err(crate::no_majority()),
             Some(value) => Ok(Read { epoch: view.epoch, stale, value: value? }),
             None => self.read_under_own_pin(deadline, body).await,
         }
@@ -115,7 +122,7 @@ impl Gateway {
         let pin = self.0.open_pin(None, deadline - Instant::now(), deadline).await?;
         let _closer = ClosesPin(self.clone(), pin);
         let view = self.0.watermarks.fresh().await?;
-        let value = self.run(&view, pin.epoch, None, body).await.ok_or_else(collected)??;
+        let value = self.run(&view, pin.epoch, Kind::Newest { stale: false }, body).await.ok_or_else(collected)??;
         Ok(Read { epoch: pin.epoch, stale: false, value })
     }
 
@@ -136,7 +143,7 @@ impl Gateway {
         let info =
             view.catalog.pin(pin).filter(|info| info.index.is_some() && epoch <= view.epoch).ok_or_else(missing)?;
         let renewal = self.0.renew(pin, keep_alive.unwrap_or(info.keep_alive), deadline);
-        let (open, value) = join(renewal, self.run(&view, epoch, info.index, body)).await;
+        let (open, value) = join(renewal, self.run(&view, epoch, Kind::Pinned(info.index), body)).await;
         let value = if open? { value.ok_or_else(missing)?? } else { return Err(missing()) };
         Ok(Read { epoch, stale: false, value })
     }
@@ -146,7 +153,7 @@ impl Gateway {
         &self,
         view: &View,
         epoch: Epoch,
-        pinned_index: Option<IndexId>,
+        kind: Kind,
         body: impl Fn(Reader) -> F,
     ) -> Option<F::Output> {
         let _turn = match self.0.reads.take().await {
@@ -155,7 +162,7 @@ impl Gateway {
         };
         let outlived = Arc::new(AtomicBool::new(false));
         let (gateway, catalog) = (self.0.clone(), view.catalog.clone());
-        let output = body(Reader { gateway, epoch, catalog, pinned_index, outlived: outlived.clone() }).await;
+        let output = body(Reader { gateway, epoch, catalog, kind, outlived: outlived.clone() }).await;
         (!outlived.load(Relaxed)).then_some(output)
     }
 
@@ -178,7 +185,11 @@ impl Reader {
     /// The index of that name.
     pub fn index(&self, name: &str) -> Result<Arc<Index>, Error> {
         let index = self.catalog.indexes_at(self.epoch).find(|index| index.name == name);
-        index.cloned().ok_or_else(|| Error::no_such_index(name))
+        index.cloned().ok_or_else(|| match self.kind {
+            // Clients act on an error without looking for a mark, and the index may have been created since.
+            Kind::Newest { stale: true } => crate::no_majority(),
+            _ => Error::no_such_index(name),
+        })
     }
 
     /// Every index.
@@ -188,7 +199,7 @@ impl Reader {
 
     /// The index that the point in time was opened on, if this is one.
     pub fn pinned_index(&self) -> Option<Arc<Index>> {
-        self.catalog.indexes_at(self.epoch).find(|index| Some(index.id) == self.pinned_index).cloned()
+        self.catalog.indexes_at(self.epoch).find(|index| self.kind == Kind::Pinned(Some(index.id))).cloned()
     }
 
     /// The best matches, without their documents.

@@ -146,7 +146,7 @@ impl Watermarks {
             let (round, asked) = (self.rounds_begun.fetch_add(1, SeqCst) + 1, self.host.now());
             let count_ticks = async {
                 loop {
-                    if self.latest.borrow().ticks + 1 == TICKS_UNTIL_CUT_OFF {
+                    if matches!(self.latest.borrow().ticks + 1, FEWEST_TICKS_UNTIL_CUT_OFF | TICKS_UNTIL_CUT_OFF) {
                         let (epoch, ()) = join(self.held_within_reach(), sleep(TICK)).await;
                         let held = recent.iter().rfind(|view| Some(view.epoch) <= epoch).cloned();
                         self.latest.send_modify(|latest| latest.held = held);
