@@ -3,6 +3,7 @@
 //! Only [`node`] links to the engine. The launcher, the demo and `status` are its clients: they start processes and
 //! speak HTTP, as an operator would.
 
+mod allocator;
 mod client;
 mod cluster;
 mod demo;
@@ -15,7 +16,7 @@ use clap::{Parser, Subcommand};
 use std::process::ExitCode;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// Where the first gateway listens unless told otherwise. OpenSearch's clients look there.
 const DEFAULT_PORT: u16 = 9200;

@@ -1,0 +1,136 @@
+//! The allocator: mimalloc, behind a small stack of freed blocks for each thread and size.
+//!
+//! mimalloc hands out every block of a page before it reuses one that was freed. Requests allocate and free the same
+//! few sizes over and over, and so kept walking into memory that had long left the cache. The block that was freed
+//! last is still in it.
+
+#![allow(unsafe_code)]
+
+use mimalloc::MiMalloc;
+use std::alloc::{GlobalAlloc, Layout};
+use std::{cell::Cell, ptr};
+
+/// Every block that can be kept has this alignment, and room for a link.
+const GRAIN: usize = 16;
+const LARGEST: usize = 256 << 10;
+const CLASSES: usize = class_of(LARGEST).0 + 1;
+/// A stack takes no more blocks once it holds this much.
+const STACK_BYTES: usize = 32 << 10;
+const FEWEST_BLOCKS: usize = 3;
+
+pub struct Allocator;
+
+struct Stacks([Stack; CLASSES]);
+
+/// Freed blocks of one size. Each begins with the address of the next.
+struct Stack {
+    top: Cell<*mut u8>,
+    blocks: Cell<usize>,
+}
+
+thread_local! {
+    static STACKS: Stacks = const { Stacks([const { Stack { top: Cell::new(ptr::null_mut()), blocks: Cell::new(0) } }; CLASSES]) };
+}
+
+/// A size's class, and the size of that class's blocks. There are two classes to each doubling.
+const fn class_of(size: usize) -> (usize, usize) {
+    if size <= 2 * GRAIN {
+        return if size <= GRAIN { (0, GRAIN) } else { (1, 2 * GRAIN) };
+    }
+    let step = (size - 1).ilog2() as usize - 1;
+    let steps = ((size - 1) >> step) + 1;
+    (2 * (step - GRAIN.ilog2() as usize) + steps - 1, steps << step)
+}
+
+/// The class of the blocks that serve a layout, if they are kept, and the layout that mimalloc knows them by.
+#[inline]
+fn classify(layout: Layout) -> (Option<usize>, Layout) {
+    if layout.size() > LARGEST || layout.align() > GRAIN {
+        return (None, layout);
+    }
+    let (class, size) = class_of(layout.size());
+    // SAFETY: the alignment is a power of two, and the size is small.
+    (Some(class), unsafe { Layout::from_size_align_unchecked(size, GRAIN) })
+}
+
+impl Stack {
+    #[inline]
+    fn pop(&self) -> Option<*mut u8> {
+        let block = Some(self.top.get()).filter(|block| !block.is_null())?;
+        // SAFETY: `push` wrote a link there, and nobody else has had the block since.
+        self.top.set(unsafe { block.cast::<*mut u8>().read() });
+        self.blocks.set(self.blocks.get() - 1);
+        Some(block)
+    }
+
+    /// Takes a block of this stack's size that nobody uses any more, if there is room for it.
+    #[inline]
+    unsafe fn push(&self, block: *mut u8, size: usize) -> bool {
+        let blocks = self.blocks.get();
+        let has_room = blocks < FEWEST_BLOCKS || blocks * size < STACK_BYTES;
+        if has_room {
+            // SAFETY: the block is ours, and is large enough and aligned for an address.
+            unsafe { block.cast::<*mut u8>().write(self.top.replace(block)) };
+            self.blocks.set(blocks + 1);
+        }
+        has_room
+    }
+}
+
+impl Drop for Stacks {
+    fn drop(&mut self) {
+        for block in self.0.iter().flat_map(|stack| std::iter::from_fn(|| stack.pop())) {
+            // SAFETY: every block came from mimalloc, which needs no size to free it.
+            unsafe { libmimalloc_sys::mi_free(block.cast()) };
+        }
+    }
+}
+
+// SAFETY: every block comes from mimalloc, with at least the size and alignment of any layout in its class. It is in
+// one stack, or with one owner, or back with mimalloc. While a thread is ending, its stacks are bypassed.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let (class, layout) = classify(layout);
+        let kept = class.and_then(|class| STACKS.try_with(|stacks| stacks.0[class].pop()).ok()?);
+        kept.unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        let (class, layout) = classify(layout);
+        let keep = |class: usize| STACKS.try_with(|stacks| unsafe { stacks.0[class].push(block, layout.size()) });
+        if class.map(keep) != Some(Ok(true)) {
+            unsafe { MiMalloc.dealloc(block, layout) }
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, old: Layout, size: usize) -> *mut u8 {
+        unsafe {
+            let new = Layout::from_size_align_unchecked(size, old.align());
+            match (classify(old).0, classify(new).0) {
+                (None, None) => MiMalloc.realloc(block, old, size),
+                (from, to) if from == to => block,
+                _ => {
+                    let moved = self.alloc(new);
+                    if !moved.is_null() {
+                        ptr::copy_nonoverlapping(block, moved, size.min(old.size()));
+                        self.dealloc(block, old);
+                    }
+                    moved
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn each_class_has_one_size_that_is_large_enough() {
+    let mut sizes = [0; CLASSES];
+    for wanted in 1..=LARGEST {
+        let (class, size) = class_of(wanted);
+        assert!(size >= wanted && size % GRAIN == 0 && [0, size].contains(&sizes[class]), "{wanted}");
+        sizes[class] = size;
+    }
+}
