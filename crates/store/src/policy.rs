@@ -1,7 +1,7 @@
 //! Which segments to merge.
 //!
-//! Bytes written are dearer than anything that a merge gains, and the longer a merge is put off, the more of its
-//! rows are dead by then. So nothing is merged until a table has too many segments or too much garbage.
+//! The longer a merge is put off, the more of its rows are dead by then, and the less it writes. So nothing is merged
+//! until a table has too many segments or too much garbage.
 //!
 //! There are two kinds of garbage. Dead rows go whenever their segment is rewritten. A dead term leaves a count in
 //! the segment where it was born and a *debt* in the one where it died, and these go only when the two meet.
@@ -10,7 +10,8 @@ use crate::segment::SPAN;
 use epochal_model::Seq;
 use std::ops::Range;
 
-const MOST_SEGMENTS: usize = 12;
+/// Every step of a search pays a few cache misses for each segment.
+const MOST_SEGMENTS: usize = 5;
 const MOST_SOURCES: usize = 16;
 /// The share of a table's bytes that may be of dead rows.
 const MOST_DEAD: f64 = 0.35;
