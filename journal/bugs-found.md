@@ -50,6 +50,18 @@ during a copy".
 view, so a read with `min_epoch` and a timeout of 700 ms got a 503. Found by *minority answers while it can*. Since "Let
 a read with a short timeout fall back on a stale view in time", it waits for half of the read's time, but at least 300 ms.
 
+**A stale read said that an index did not exist** (seed 2). The gateway fell back on epoch 0, from before the index was
+made. The simulation had found the same, but its fix looked only at a read's own error, and the HTTP layer turns this
+one into an answer first. Now a stale reader refuses at the lookup.
+
+## By the fault table
+
+**A point in time slowed all searches seven seconds later.** On `cee0492`, `freeze` had a search p99 of 74 ms and
+`empty-disk` of 57, against a limit of 50; the other 24 rows passed. The first row after each load had a spike at 6 or
+7 s, whatever its fault. That is when the horizon passes the referee's pin, which had frozen every replica's memtable in
+the same epoch, so all twelve flushed at once on 8 cores. It had gone unnoticed until batch scheduling stopped requests
+from preempting flushes. Now each replica puts its flushes off by its own delay, of up to 4 s.
+
 ## On separate machines
 
 The runs are in [docs/separate-machines.md](../docs/separate-machines.md).
@@ -79,3 +91,6 @@ compared with the contract by a reviewer who had not written the change.
 The other commits to the simulation, the witness and the fault table up to `c9d0316` loosen nothing: they add faults,
 seeds, or tests, or draw one timeout of 20 s from 5 to 60 s instead. The referee has the checks, limits and workloads that it came
 with; it gained a record of requests, and a way for a script to end the traffic.
+
+The tightening (`07a1d31`) was in turn read by another reviewer, who found it right and at least as strict as before. One
+leniency remains: a cut that begins at the very instant a call is sent is ignored, even for the reply.

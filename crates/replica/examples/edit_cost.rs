@@ -71,7 +71,12 @@ struct Zone {
 impl Zone {
     async fn open(host: &Host) -> Result<Zone> {
         let open = async |name: String, counts| {
-            let options = Options { counts, memtable_bytes: 96 << 20, memtable_age: Duration::from_secs(20) };
+            let options = Options {
+                counts,
+                memtable_bytes: 96 << 20,
+                memtable_age: Duration::from_secs(20),
+                flush_delay: Duration::ZERO,
+            };
             let store = Store::open(host, host.dir().subdir(&name)?, options).await?;
             let maintained = store.clone();
             host.spawn(async move { eprintln!("{}", maintained.maintain().await) }).detach();

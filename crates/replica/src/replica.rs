@@ -13,6 +13,7 @@ use tokio::{sync::watch, time::timeout};
 
 const MEMTABLE_BYTES: f64 = 100e6;
 const MEMTABLE_AGE: Duration = Duration::from_secs(20);
+const LONGEST_FLUSH_DELAY: Duration = Duration::from_secs(4);
 const LOG_FILE_BYTES: u64 = 16 << 20;
 const LOG_READ_BYTES: usize = 4 << 20;
 /// The watermark moves when two replicas of three hold an epoch, so the third is often asked a moment too early.
@@ -56,10 +57,16 @@ impl Replica {
     /// Opens the last checkpoint. The log's records after it are still to be applied.
     pub async fn open(host: &Host, home: &Home, set: ReplicaSet, joined_at: Epoch) -> io::Result<Replica> {
         let counts = matches!(set, ReplicaSet::Group(_));
-        // Replicas get the same writes at the same time, and would otherwise all flush and merge at the same time.
-        let stagger = 0.7 + 0.6 * (host.random() as f64 / u64::MAX as f64);
-        let memtable_bytes = host.limit((MEMTABLE_BYTES * stagger) as usize);
-        let options = Options { counts, memtable_bytes, memtable_age: MEMTABLE_AGE.mul_f64(stagger) };
+        // Replicas get the same writes at the same time, and a pin freezes all their memtables at once. Flushing in
+        // step, they would leave a search no replica to turn to, and no free core where they share a machine.
+        let share = || host.random() as f64 / u64::MAX as f64;
+        let scale = 0.7 + 0.6 * share();
+        let options = Options {
+            counts,
+            memtable_bytes: host.limit((MEMTABLE_BYTES * scale) as usize),
+            memtable_age: MEMTABLE_AGE.mul_f64(scale),
+            flush_delay: LONGEST_FLUSH_DELAY.mul_f64(share()),
+        };
         let store = Store::open(host, home.store.clone(), options).await?;
         let (checkpoint, dir) = (store.checkpoint(), home.log.clone());
         let log = host.blocking(move || open_log(dir, checkpoint)).await?;

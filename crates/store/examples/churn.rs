@@ -85,8 +85,12 @@ async fn main() -> anyhow::Result<()> {
 
 impl Subject {
     async fn open(host: &Host, name: &'static str) -> anyhow::Result<Subject> {
-        let options =
-            Options { counts: name == "group", memtable_bytes: 256 << 20, memtable_age: Duration::from_secs(20) };
+        let options = Options {
+            counts: name == "group",
+            memtable_bytes: 256 << 20,
+            memtable_age: Duration::from_secs(20),
+            flush_delay: Duration::ZERO,
+        };
         let store = Store::open(host, host.dir().subdir(name)?, options).await?;
         let maintained = store.clone();
         host.spawn(async move { panic!("{}", maintained.maintain().await) }).detach();

@@ -68,6 +68,10 @@ impl Store {
                 let generation = state.flushable().next().cloned();
                 (generation.is_some() || !state.export.has_pins(&state.pins)).then_some(generation)
             };
+            if next().is_none() {
+                self.0.until(next).await;
+                self.0.put_off_flush().await;
+            }
             let write =
                 |store: &Shared, generation: Option<Generation>| generation.map(|it| store.flush(it)).transpose();
             self.run(lane, next, write, |store, flushed| match flushed {

@@ -26,6 +26,8 @@ pub struct Options {
     pub memtable_bytes: usize,
     /// They are also frozen at this age, in log time.
     pub memtable_age: Duration,
+    /// How long flushing waits before it resumes, unless two memtables' worth are ready for it.
+    pub flush_delay: Duration,
 }
 
 /// Why an epoch cannot be read.
@@ -286,6 +288,15 @@ impl Shared {
             }
             changes.changed().await.expect("the sender is ours");
         }
+    }
+
+    /// Waits out [`Options::flush_delay`].
+    pub async fn put_off_flush(&self) {
+        let pressing = || {
+            let bytes: usize = self.state.read().flushable().map(|generation| generation.bytes).sum();
+            (bytes > 2 * self.options.memtable_bytes).then_some(())
+        };
+        let _ = tokio::time::timeout(self.options.flush_delay, self.until(pressing)).await;
     }
 }
 
