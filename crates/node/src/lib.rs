@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 const IDENTITY_FILE: &str = "identity";
 /// Raised whenever what the logs and checkpoints hold changes its form or its meaning.
-const DATA_FORMAT: u32 = 2;
+const DATA_FORMAT: u32 = 3;
 const BETWEEN_LIVES: Duration = Duration::from_secs(1);
 
 /// How to run a node.
