@@ -45,6 +45,24 @@ fn up_start_status_and_down_keep_their_contract() {
 }
 
 #[test]
+fn each_machine_starts_its_share_of_one_cluster() {
+    let hosts = ["127.0.0.1", "127.0.0.2", "127.0.0.3"];
+    let machines = hosts.map(|_| Cluster::unstarted());
+    let (port, all) = (machines[0].ports.first, hosts.join(","));
+    let flags = ["cluster", "up", "--nodes", "6", "--port", &port.to_string(), "--machines", &all, "--machine"];
+    let up = |at: usize| stdout(machines[at].run(&[&flags[..], &[hosts[at]]].concat()));
+    let printed =
+        std::thread::scope(|scope| [0, 1, 2].map(|at| scope.spawn(move || up(at))).map(|up| up.join().unwrap()));
+    let urls: Vec<_> =
+        (0..6).map(|gateway| format!("http://{}:{}", hosts[gateway % 3], port + gateway as u16)).collect();
+    assert!(printed.iter().all(|printed| printed.trim() == urls.join(",")), "{printed:?}");
+    assert_eq!(machines[1].nodes().iter().map(|node| &node.name).collect::<Vec<_>>(), ["b1", "b2"]);
+
+    stdout(machines[1].run(&["cluster", "down"]));
+    assert_eq!(up(1), printed[1]);
+}
+
+#[test]
 fn up_names_what_stops_it() {
     let cluster = Cluster::unstarted();
     let port = cluster.ports.first;

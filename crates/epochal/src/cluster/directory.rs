@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cluster.json        the nodes, for scripts and for later commands; it exists once the rest is complete
+//! elsewhere.json      the nodes of other machines, if the cluster spans several
 //! founding            exists until the first start has succeeded
 //! lock                held while a command starts or stops nodes
 //! config/NAME.toml    for `epochal node --config`
@@ -20,6 +21,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 const MANIFEST: &str = "cluster.json";
+const ELSEWHERE: &str = "elsewhere.json";
 const FOUNDING: &str = "founding";
 
 pub struct Directory(PathBuf);
@@ -32,6 +34,13 @@ pub struct Lock {
 #[derive(Serialize, Deserialize)]
 struct Manifest {
     nodes: Vec<Entry>,
+}
+
+/// A node that another machine runs.
+#[derive(Serialize, Deserialize)]
+pub struct Remote {
+    pub name: String,
+    pub url: Option<String>,
 }
 
 /// A node in `cluster.json`. Scripts rely on these names.
@@ -68,29 +77,35 @@ impl Directory {
         for folder in ["config", "logs", "run"] {
             fs::create_dir_all(self.0.join(folder))?;
         }
-        let address = |port| format!("127.0.0.1:{port}");
         let coordinators = plan.nodes.iter().filter(|node| node.roles.contains(&Role::Coordinator));
-        let seeds: Vec<String> = coordinators.map(|node| address(node.peer_port)).collect();
-        let mut entries = Vec::new();
+        let seeds: Vec<String> = coordinators.map(|node| node.listen.clone()).collect();
+        let (mut entries, mut elsewhere) = (Vec::new(), Vec::new());
         for node in &plan.nodes {
             let (name, zone, roles) = (node.name.clone(), node.zone.to_string(), node.roles.clone());
-            let (http, dir) = (node.http_port.map(address), self.0.join("data").join(&name));
+            let (http, dir) = (node.http.clone(), self.0.join("data").join(&name));
             let url = http.as_ref().map(|address| format!("http://{address}"));
+            if !node.here {
+                elsewhere.push(Remote { name, url });
+                continue;
+            }
             let settings = Settings {
                 name: Some(name.clone()),
                 zone: Some(zone.clone()),
                 roles: roles.clone(),
-                listen: Some(address(node.peer_port)),
+                listen: Some(node.listen.clone()),
                 advertise: None,
                 seeds: seeds.clone(),
                 http,
                 dir: Some(dir.clone()),
-                threads: Some(plan.threads),
+                threads: Some(node.threads),
             };
             write_synced(&self.config(&name), &toml::to_string(&settings)?)?;
             entries.push(Entry { name, zone, roles, pid: None, url, dir });
         }
         File::open(self.0.join("config"))?.sync_all()?;
+        if !elsewhere.is_empty() {
+            write_synced(&self.0.join(ELSEWHERE), &serde_json::to_string_pretty(&elsewhere)?)?;
+        }
         write_synced(&self.0.join(FOUNDING), "")?;
         self.write_manifest(&entries, lock)
     }
@@ -100,6 +115,14 @@ impl Directory {
         let path = self.0.join(MANIFEST);
         let manifest = serde_json::from_slice::<Manifest>(&fs::read(&path)?);
         Ok(manifest.with_context(|| format!("reading {}", path.display()))?.nodes)
+    }
+
+    pub fn read_elsewhere(&self) -> Result<Vec<Remote>> {
+        let path = self.0.join(ELSEWHERE);
+        if !path.exists() {
+            return Ok(Vec::new());
+        }
+        serde_json::from_slice(&fs::read(&path)?).with_context(|| format!("reading {}", path.display()))
     }
 
     /// Replaces `cluster.json` atomically, with the pids of this moment.

@@ -1,4 +1,4 @@
-//! `epochal cluster`: a three-zone cluster of processes on this machine, on loopback only.
+//! `epochal cluster`: a three-zone cluster of processes on this machine's loopback, or its share of one that spans many.
 //!
 //! Nothing supervises the nodes. Each command finds out from the [`directory`] what is running, acts, and exits.
 
@@ -9,8 +9,9 @@ mod process;
 use crate::settings::{Role, Settings};
 use crate::status::Status;
 use anyhow::{Context, Result, bail, ensure};
-use directory::{Directory, Entry, Lock};
+use directory::{Directory, Entry, Lock, Remote};
 use plan::Plan;
+pub use plan::Shape;
 use rustix::process::Signal;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -18,7 +19,6 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-const DEFAULT_NODES: usize = 3;
 /// How long a process that was just told to stop may go on looking alive, or holding its ports.
 const MOMENT: Duration = Duration::from_secs(1);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -31,12 +31,8 @@ pub enum Command {
         /// Where the cluster keeps its data, settings and logs
         #[arg(long)]
         dir: PathBuf,
-        /// How many processes a new cluster has [default: 3]
-        #[arg(long, value_name = "N")]
-        nodes: Option<usize>,
-        /// A new cluster's first port. It takes up to 2N from there on, the gateways' first [default: 9200]
-        #[arg(long)]
-        port: Option<u16>,
+        #[command(flatten)]
+        shape: Shape,
     },
     /// Start one node, without waiting for it to serve
     Start {
@@ -56,8 +52,8 @@ pub enum Command {
 
 pub fn run(command: Command) -> Result<()> {
     match command {
-        Command::Up { dir, nodes, port } => {
-            let cluster = Cluster::open_or_create(&dir, nodes, port)?;
+        Command::Up { dir, shape } => {
+            let cluster = Cluster::open_or_create(&dir, &shape)?;
             cluster.up(|| Ok(()))?;
             println!("{}", cluster.urls().join(","));
             Ok(())
@@ -70,27 +66,33 @@ pub fn run(command: Command) -> Result<()> {
 pub struct Cluster {
     dir: Directory,
     nodes: Vec<Entry>,
+    elsewhere: Vec<Remote>,
 }
 
 impl Cluster {
     pub fn open(path: &Path) -> Result<Cluster> {
         let dir = Directory::new(path)?;
-        Ok(Cluster { nodes: dir.read_manifest()?, dir })
+        Ok(Cluster { nodes: dir.read_manifest()?, elsewhere: dir.read_elsewhere()?, dir })
     }
 
-    pub fn open_or_create(path: &Path, nodes: Option<usize>, port: Option<u16>) -> Result<Cluster> {
+    pub fn open_or_create(path: &Path, shape: &Shape) -> Result<Cluster> {
         let dir = Directory::new(path)?;
         let lock = dir.lock()?;
         if !dir.holds_cluster() {
             let cores = std::thread::available_parallelism()?.get();
-            let plan = Plan::new(nodes.unwrap_or(DEFAULT_NODES), port.unwrap_or(crate::DEFAULT_PORT), cores)?;
-            for port in plan.nodes.iter().flat_map(|node| node.http_port.into_iter().chain([node.peer_port])) {
-                ensure_free(&format!("127.0.0.1:{port}")).context("choose another --port")?;
+            let plan = Plan::new(shape, cores)?;
+            for node in plan.nodes.iter().filter(|node| node.here) {
+                node.http
+                    .iter()
+                    .chain([&node.listen])
+                    .try_for_each(|address| ensure_free(address))
+                    .context("choose another --port")?;
             }
             dir.lay_out(&plan, &lock)?;
         }
         let cluster = Cluster::open(path)?;
-        let (count, first) = (cluster.nodes.len(), cluster.urls().into_iter().next().unwrap_or_default());
+        let (count, first) = (cluster.names().count(), cluster.urls().into_iter().next().unwrap_or_default());
+        let Shape { nodes, port, .. } = *shape;
         ensure!(
             nodes.is_none_or(|nodes| nodes == count) && port.is_none_or(|port| first.ends_with(&format!(":{port}"))),
             "{} already holds a cluster of {count} nodes at {first}; leave out --nodes and --port to start it",
@@ -99,8 +101,21 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// The gateways of all machines, in the order of their ports.
     pub fn urls(&self) -> Vec<String> {
-        self.nodes.iter().filter_map(|node| node.url.clone()).collect()
+        let mut urls = self.urls_from_near_to_far();
+        urls.sort_by_key(|url| url.rsplit_once(':').and_then(|(_, port)| port.parse::<u16>().ok()));
+        urls
+    }
+
+    fn urls_from_near_to_far(&self) -> Vec<String> {
+        let (near, far) = (self.nodes.iter().map(|node| &node.url), self.elsewhere.iter().map(|node| &node.url));
+        near.chain(far).flatten().cloned().collect()
+    }
+
+    /// The nodes of all machines.
+    fn names(&self) -> impl Iterator<Item = &String> {
+        self.nodes.iter().map(|node| &node.name).chain(self.elsewhere.iter().map(|node| &node.name))
     }
 
     /// Starts the nodes that are stopped, and waits until all serve or `keep_waiting` fails.
@@ -114,7 +129,9 @@ impl Cluster {
     }
 
     fn start_until_serving(&self, keep_waiting: impl Fn() -> Result<()>) -> Result<()> {
-        let (began, urls) = (Instant::now(), self.urls());
+        // A gateway that is asked connects to every node, so a few are enough.
+        let (began, mut urls) = (Instant::now(), self.urls_from_near_to_far());
+        urls.truncate(3);
         let mut started = BTreeSet::new();
         let mut next_report = Duration::from_secs(5);
         loop {
@@ -136,16 +153,18 @@ impl Cluster {
                 eprintln!("waiting: {obstacle:#}");
                 next_report += Duration::from_secs(5);
             }
-            std::thread::sleep(Duration::from_millis(50 + self.nodes.len() as u64));
+            std::thread::sleep(Duration::from_millis(50 + self.names().count() as u64));
         }
     }
 
     fn ensure_serving(&self, status: &Status) -> Result<()> {
         let state = |name| status.nodes.iter().find(|node| node.name == name).map_or("not joined", |node| &node.state);
-        let states = self.nodes.iter().map(|node| (&node.name, state(node.name.as_str())));
+        // A new cluster needs every machine. Later on, one must be able to come back while another is down.
+        let awaited = if self.dir.is_founding() { self.names().count() } else { self.nodes.len() };
+        let states = self.names().take(awaited).map(|name| (name, state(name.as_str())));
         let behind: Vec<_> = states.filter(|&(_, state)| state != "serving").collect();
         if let Some((name, state)) = behind.first() {
-            bail!("{} of {} nodes do not serve yet, such as {name} ({state})", behind.len(), self.nodes.len());
+            bail!("{} of {awaited} nodes do not serve yet, such as {name} ({state})", behind.len());
         }
         ensure!(status.leader.is_some(), "the coordinator has no leader");
         Ok(())
@@ -185,7 +204,7 @@ impl Cluster {
         let mut command = std::process::Command::new(std::env::current_exe()?);
         command.arg("node").arg("--config").arg(config);
         if self.dir.is_founding() && node.roles.contains(&Role::Coordinator) {
-            command.arg("--found").arg(self.nodes.len().to_string());
+            command.arg("--found").arg(self.names().count().to_string());
         }
         process.spawn(command, File::options().create(true).append(true).open(self.dir.log(&node.name))?)
     }
