@@ -5,6 +5,7 @@ use crate::Setup;
 use crate::clock::Clocks;
 use crate::relay::Relays;
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use faults::layout::{COORDINATORS, name, zone_name, zone_of};
 use referee::http::{self, Request};
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use serde::Deserialize;
@@ -15,24 +16,10 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
-/// Nodes are numbered round the zones, and the first of each zone coordinates.
-pub const COORDINATORS: usize = 3;
 /// How long nodes have to return to serving.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
 /// A gateway answers within 5 s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
-
-pub fn zone_of(node: usize) -> usize {
-    node % COORDINATORS
-}
-
-pub fn name(node: usize) -> String {
-    format!("{}{}", zone_name(node), node / COORDINATORS + 1)
-}
-
-fn zone_name(node: usize) -> &'static str {
-    ["a", "b", "c"][zone_of(node)]
-}
 
 pub struct Cluster<'a> {
     setup: &'a Setup,

@@ -11,9 +11,9 @@ const SEARCH_GAP_MS: f64 = 100.0;
 const EDIT_GAP_MS: f64 = 250.0;
 const EDIT_GAP_WITH_ELECTION_MS: f64 = 1000.0;
 /// The benchmark's limits, which hold over the span of a fault of one node.
-const SEARCH_P99_MS: f64 = 50.0;
-const SEARCH_P999_MS: f64 = 250.0;
-const EDIT_P99_MS: f64 = 250.0;
+pub const SEARCH_P99_MS: f64 = 50.0;
+pub const SEARCH_P999_MS: f64 = 250.0;
+pub const EDIT_P99_MS: f64 = 250.0;
 /// A gateway's default timeout, and some time for its refusal to arrive.
 const REFUSAL: u64 = 5 * SECOND + SECOND / 4;
 
@@ -141,7 +141,7 @@ pub fn failures(attempts: &[Attempt], spans: &[Span]) -> Vec<String> {
         }
     }
     let describe = |((kind, failure), trips): ((Kind, Failure), Vec<&Trip>)| {
-        let (count, first, gateway) = (trips.len(), trips[0], crate::cluster::name(trips[0].node));
+        let (count, first, gateway) = (trips.len(), trips[0], crate::layout::name(trips[0].node));
         let [due, done] = [first.due, first.done].map(|time| time as f64 / SECOND as f64);
         format!("{count} x {kind:?} failed with {failure}, the first from {due:.2} to {done:.2} s through {gateway}")
     };

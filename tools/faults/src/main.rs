@@ -1,13 +1,11 @@
 //! Breaks a cluster of real processes under the referee's load, and judges how it copes.
 //!
 //! Each row of the [`table`] is a [`script`] that injects faults into a [`cluster`] and notes their spans. The referee
-//! checks the answers, [`judge`] holds each span to its promise of availability, and [`chart`] draws it.
+//! checks the answers, [`faults::judge`] holds each span to its promise of availability, and [`faults::chart`] draws it.
 
-mod chart;
 mod clock;
 mod cluster;
 mod disk;
-mod judge;
 mod probes;
 mod relay;
 mod script;

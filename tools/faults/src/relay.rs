@@ -4,8 +4,8 @@
 //! what was held. A cut in one direction is purer than on a wire, where missing acknowledgements soon stall the
 //! other direction too: here a deaf leader's heartbeats keep arriving for as long as the cut lasts.
 
-use crate::cluster::zone_of;
 use anyhow::{Context, Result};
+use faults::layout::zone_of;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,13 +1,14 @@
 //! What is done to the cluster in each row, while the traffic runs.
 
 use crate::Setup;
-use crate::cluster::{COORDINATORS, Cluster, Rigging, name, zone_of};
+use crate::cluster::{Cluster, Rigging};
 use crate::disk::{self, Corruption};
-use crate::judge::{Promise, Span};
 use crate::probes::{KeyedWrites, Pinned};
 use crate::relay::{Cut, Direction};
 use crate::table::{Damage, Fault, Row, Victims};
 use anyhow::{Context, Result, anyhow, ensure};
+use faults::judge::{Promise, Span};
+use faults::layout::{COORDINATORS, name, zone_of};
 use referee::target::Target;
 use std::fs;
 use std::ops::Range;

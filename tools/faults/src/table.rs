@@ -1,11 +1,12 @@
 //! The fault table: what happens, and to whom.
 
-use crate::cluster::{COORDINATORS, Cluster, zone_of};
+use crate::cluster::Cluster;
 use crate::relay::Direction::{self, Both, Inbound, Outbound};
 use Damage::{Corrupt, Empty, Older};
 use Fault::{Clocks, Cut, Disk, Freeze, FullDisk, Kill, KillInMidWrite, Slow};
 use Victims::{All, Leader, LeadersZone, Node, TwoReplicas, Zone};
 use anyhow::Result;
+use faults::layout::{COORDINATORS, zone_of};
 
 pub const ROWS: [Row; 26] = [
     row("freeze", Freeze, Node),

@@ -1,12 +1,12 @@
 //! One row from start to finish: the traffic, the script, the judgement and the chart.
 
 use crate::Setup;
-use crate::chart::Chart;
 use crate::cluster::Cluster;
-use crate::judge::{self, Attempt, Figures, Kind, Span};
 use crate::script::{self, Script, Stage};
 use crate::table::Row;
 use anyhow::{Result, ensure};
+use faults::chart::Chart;
+use faults::judge::{self, Attempt, Figures, Kind, Span};
 use referee::history::{History, SECOND};
 use referee::run::Report;
 use referee::target::Target;

@@ -2,7 +2,7 @@
 
 use crate::history::{SECOND, Trip};
 use crate::random::Random;
-use crate::run::Options;
+use crate::run::{Options, Surge};
 use crate::target::Target;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Condvar, Mutex};
@@ -16,6 +16,7 @@ const SLEEPERS: usize = 64;
 pub struct Lane {
     pub clients: usize,
     per_second: f64,
+    surge: Option<Surge>,
     schedule: Mutex<Schedule>,
     parked: Condvar,
     turn: AtomicUsize,
@@ -37,6 +38,7 @@ impl Lane {
         Lane {
             clients: if per_second > 0.0 { options.clients.unwrap_or(enough) } else { 0 },
             per_second,
+            surge: options.surge.clone(),
             schedule: Mutex::new(Schedule { last_due: 0.0, random, sleepers: 0 }),
             parked: Condvar::new(),
             turn: AtomicUsize::new(0),
@@ -48,7 +50,9 @@ impl Lane {
     /// Takes the next due time of a Poisson process and sleeps until then. `None` once it is past `end`.
     pub fn wait_for_next(&self, end: &AtomicU64, sleep_until: impl Fn(u64)) -> Option<u64> {
         let mut schedule = self.parked.wait_while(self.schedule.lock().unwrap(), |s| s.sleepers >= SLEEPERS).unwrap();
-        schedule.last_due -= (1.0 - schedule.random.unit()).ln() / self.per_second * SECOND as f64;
+        let surge = self.surge.as_ref().filter(|surge| surge.span.contains(&(schedule.last_due as u64)));
+        let per_second = self.per_second * surge.map_or(1.0, |surge| surge.factor);
+        schedule.last_due -= (1.0 - schedule.random.unit()).ln() / per_second * SECOND as f64;
         let due = schedule.last_due as u64;
         if due >= end.load(Relaxed) {
             self.parked.notify_one();

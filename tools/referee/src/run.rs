@@ -7,9 +7,11 @@ use crate::state::State;
 use crate::stats::{self, Stats};
 use crate::target::{Target, not_negative, positive};
 use crate::traffic::{self, Script};
-use crate::{read_back, wire};
+use crate::{read_back, sale, wire};
 use anyhow::{Context, Result, bail, ensure};
+use clap::{Args, FromArgMatches};
 use serde_json::{Value, json};
+use std::ops::Range;
 use std::path::PathBuf;
 
 #[derive(Clone, clap::Args)]
@@ -36,6 +38,9 @@ pub struct Options {
     /// Keep searching under one point in time for this long.
     #[arg(long, value_parser = positive)]
     pub pin_seconds: Option<f64>,
+    /// When to open that point in time, counted from the start of the warm-up. [default: at once]
+    #[arg(long, requires = "pin_seconds", value_parser = positive)]
+    pub pin_from: Option<f64>,
     /// This URL is on the minority side between these seconds, counted from the start of the warm-up.
     #[arg(long, value_name = "URL@FROM..TO", value_parser = isolation)]
     pub isolated: Vec<Isolation>,
@@ -51,15 +56,33 @@ pub struct Options {
     /// The most searches, and the most edit requests, in flight. [default: by the rate, 64 to 4096]
     #[arg(long)]
     pub clients: Option<usize>,
+    #[arg(skip)]
+    pub surge: Option<Surge>,
+    /// When a flash sale begins.
+    #[arg(skip)]
+    pub sale_from: Option<u64>,
+}
+
+/// A time in which both rates are multiplied.
+#[derive(Clone)]
+pub struct Surge {
+    pub span: Range<u64>,
+    pub factor: f64,
 }
 
 impl Options {
+    /// What the command line gives for `--rate` alone.
+    pub fn at(rate: f64) -> Result<Options> {
+        let command = Options::augment_args(clap::Command::new("run"));
+        Ok(Options::from_arg_matches(&command.try_get_matches_from(["run", &format!("--rate={rate}")])?)?)
+    }
+
     pub fn end(&self) -> u64 {
         micros(self.warmup + self.seconds)
     }
 }
 
-fn micros(seconds: f64) -> u64 {
+pub fn micros(seconds: f64) -> u64 {
     (seconds * SECOND as f64).ceil() as u64
 }
 
@@ -187,6 +210,8 @@ fn prepare(target: &Target, state: &mut State, options: &Options) -> Result<Opti
     let epoch = answer["epoch"].as_u64().or(target.options.peer.then_some(0));
     let epoch = epoch.context("searches have no epoch; a server without epochs needs --peer")?;
     state.header.epoch = state.header.epoch.max(epoch);
+    state.header.sales += u32::from(options.sale_from.is_some());
+    ensure!(state.header.sales <= sale::MOST, "one load has room for {} flash sales; load again", sale::MOST);
     Ok(options)
 }
 

@@ -3,7 +3,7 @@
 
 use crate::history::{Failure, Live, Outcome, Write};
 use crate::market::{EditKind, Market};
-use crate::wire;
+use crate::{sale, wire};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::HashMap;
@@ -26,6 +26,9 @@ pub struct Header {
     pub next_search: AtomicU64,
     next_edit: AtomicU64,
     next_id: AtomicU64,
+    /// Flash sales so far.
+    #[serde(default)]
+    pub sales: u32,
 }
 
 pub struct State {
@@ -80,6 +83,15 @@ impl State {
         let rev = (entry.next_rev..u32::MAX).find(|&rev| after(rev) != entry.live)?; // Never deletes twice.
         entry.next_rev = rev + 1;
         Some(Write { id, rev, before: entry.live, after: after(rev), outcome: Outcome::Unknown(Failure::Timeout) })
+    }
+
+    /// The edit that puts a loaded listing on sale, unless it is deleted or has a write in flight.
+    pub fn claim_for_sale(&self, id: u64, sale: u32) -> Option<Write> {
+        let mut shard = self.shard(id);
+        let entry = shard.entry(id).or_insert(Entry { next_rev: 1, live: Some(0), busy: false });
+        let rev = sale::revision(sale, entry.live.filter(|_| !entry.busy)?);
+        (entry.next_rev, entry.busy) = (rev + 1, true);
+        Some(Write { id, rev, before: entry.live, after: Some(rev), outcome: Outcome::Unknown(Failure::Timeout) })
     }
 
     /// Frees a claimed listing, now that it is known what it holds.

@@ -67,6 +67,7 @@ impl Target {
         workload.listings = options.listings.unwrap_or(workload.listings);
         workload.seed = options.seed.unwrap_or(workload.seed);
         ensure!(workload.listings > 0 && workload.edits.per_request > 0, "listings and per_request must be above 0");
+        ensure!(workload.searches.last_page > 1, "last_page must be above 1");
         let nodes = options.urls.iter().map(|url| Node::new(url)).collect::<Result<_>>()?;
         let failing = options.urls.iter().map(|_| false.into()).collect();
         Ok(Target { options, market: Market { workload }, nodes, turn: 0.into(), failing })

@@ -6,7 +6,8 @@ use crate::http::{Request, Response};
 use crate::lane::Lane;
 use crate::market::Search;
 use crate::random::Random;
-use crate::run::{Isolation, Options};
+use crate::run::{Isolation, Options, micros};
+use crate::sale::Sale;
 use crate::state::State;
 use crate::target::Target;
 use crate::wire;
@@ -40,6 +41,7 @@ pub fn drive(target: &Target, state: &State, options: &Options, script: Option<S
         target,
         state,
         options,
+        sale: options.sale_from.map(|from| Sale::new(state, from)),
         start: OnceLock::new(),
         end: options.end().into(),
         troubled_until: AtomicU64::new(0),
@@ -96,6 +98,7 @@ struct Traffic<'a> {
     target: &'a Target,
     state: &'a State,
     options: &'a Options,
+    sale: Option<Sale>,
     /// Set once every client's thread is up.
     start: OnceLock<Instant>,
     end: AtomicU64,
@@ -186,7 +189,7 @@ impl Traffic<'_> {
     /// Asks the same few searches under one point in time, through every node in turn.
     fn pinned_shopper(&self, seconds: f64, session: u32) -> Option<History> {
         let (target, span) = (self.target, (seconds * SECOND as f64) as u64);
-        self.sleep_until(SECOND.min(self.options.end() / 10));
+        self.sleep_until(self.options.pin_from.map_or(SECOND.min(self.options.end() / 10), micros));
         let open = format!("/_search/point_in_time?keep_alive={}s", (seconds + target.options.patience + 60.0) as u64);
         let pit: Value = target.insist(&target.request("POST", &open, "")).map_err(|e| eprintln!("{e:#}")).ok()?;
         let (opened, epoch) = (self.now(), pit["epoch"].as_u64()?);
@@ -212,7 +215,19 @@ impl Traffic<'_> {
     }
 
     fn next_search(&self) -> Search {
-        self.target.market.search(self.state.header.next_search.fetch_add(1, Relaxed))
+        let n = self.state.header.next_search.fetch_add(1, Relaxed);
+        let mut search = self.target.market.search(n);
+        search.tags.extend(self.open_sale().and_then(|sale| sale.filter(n)));
+        search
+    }
+
+    fn next_write(&self) -> Write {
+        let on_sale = self.open_sale().and_then(|sale| sale.claim(self.state));
+        on_sale.unwrap_or_else(|| self.state.claim(&self.target.market))
+    }
+
+    fn open_sale(&self) -> Option<&Sale> {
+        self.sale.as_ref().filter(|sale| sale.from <= self.now())
     }
 
     fn call(&self, trip: &mut Trip, request: &Request) -> Result<Response, Failure> {
@@ -247,7 +262,7 @@ impl Traffic<'_> {
 
     fn edit(&self, mut trip: Trip) -> Batch {
         let market = &self.target.market;
-        let mut writes: Vec<Write> = (0..market.workload.edits.per_request).map(|_| self.state.claim(market)).collect();
+        let mut writes: Vec<Write> = (0..market.workload.edits.per_request).map(|_| self.next_write()).collect();
         let mut request = wire::write_request(self.target, &writes);
         if self.options.wait_for_refresh {
             request = request.with("refresh=wait_for");

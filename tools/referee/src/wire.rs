@@ -3,6 +3,7 @@
 use crate::history::{Failure, Outcome, Snapshot, Write};
 use crate::http::{Request, Response};
 use crate::market::{EditKind, Listing, Market, Search, Sort, Word};
+use crate::sale;
 use crate::target::Target;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -59,6 +60,9 @@ fn fields(market: &Market, id: u64, rev: u32, kind: EditKind) -> Option<String> 
 
 /// The fields that a write sends, and whether they are a partial update. `None` if it deletes.
 pub fn edit(market: &Market, &Write { id, rev, before, .. }: &Write) -> Option<(String, bool)> {
+    if before.is_some_and(|before| sale::joins(before, rev)) {
+        return Some((fields(market, id, rev, EditKind::Tags)?, true));
+    }
     let kind = market.edit_kind(id, rev);
     let partial = kind != EditKind::Relist && before.map(|before| before + 1) == Some(rev);
     Some((fields(market, id, rev, if partial { kind } else { EditKind::Relist })?, partial))

@@ -1,0 +1,90 @@
+//! The processes and files of a cluster that `epochal cluster up` started on this machine.
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
+use serde::Deserialize;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+pub struct Cluster {
+    dir: PathBuf,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub url: Option<String>,
+    pub roles: Vec<String>,
+    pid: i32,
+    dir: PathBuf,
+}
+
+/// Of all nodes together, in bytes.
+#[derive(Clone, Copy)]
+pub struct Usage {
+    /// Resident memory that no file backs.
+    pub anonymous: u64,
+    /// All resident memory, mapped files included.
+    pub resident: u64,
+    pub disk: u64,
+}
+
+impl Cluster {
+    pub fn open(dir: &Path) -> Result<Cluster> {
+        #[derive(Deserialize)]
+        struct Manifest {
+            nodes: Vec<Node>,
+        }
+        let path = dir.join("cluster.json");
+        let text = fs::read(&path).with_context(|| format!("reading {}", path.display()))?;
+        let Manifest { nodes } = serde_json::from_slice(&text).context("a node of the cluster is not running")?;
+        let cluster = Cluster { dir: dir.into(), nodes };
+        ensure!(cluster.dead().is_empty(), "{:?} are not running", cluster.dead());
+        Ok(cluster)
+    }
+
+    /// The nodes whose process has ended since `open`.
+    pub fn dead(&self) -> Vec<&str> {
+        self.nodes.iter().filter(|node| node.memory("VmRSS:").is_none()).map(|node| node.name.as_str()).collect()
+    }
+
+    pub fn usage(&self) -> Usage {
+        let memory = |field| self.nodes.iter().filter_map(|node| node.memory(field)).sum();
+        let disk = self.nodes.iter().map(|node| allocated(&node.dir)).sum();
+        Usage { anonymous: memory("RssAnon:"), resident: memory("VmRSS:"), disk }
+    }
+
+    /// The command that starts a running node again once it is gone.
+    pub fn restart_command(&self, node: &Node) -> Result<Command> {
+        let line = fs::read_to_string(format!("/proc/{}/cmdline", node.pid))?;
+        let mut command = Command::new(line.split('\0').next().unwrap_or_default());
+        command.args(["cluster", "start", &node.name, "--dir"]).arg(&self.dir);
+        Ok(command)
+    }
+}
+
+impl Node {
+    pub fn signal(&self, signal: Signal) -> Result<()> {
+        Ok(kill_process(Pid::from_raw(self.pid).context("a bad pid")?, signal)?)
+    }
+
+    /// `None` if the process has ended, even if nobody has reaped it.
+    fn memory(&self, field: &str) -> Option<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).ok()?;
+        let kibibytes = status.lines().find_map(|line| line.strip_prefix(field))?.split_whitespace().next()?;
+        Some(kibibytes.parse::<u64>().ok()? * 1024)
+    }
+}
+
+/// Files come and go meanwhile, and those that have gone count as nothing.
+fn allocated(dir: &Path) -> u64 {
+    let size = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => allocated(&entry.path()),
+        Ok(metadata) => metadata.blocks() * 512,
+        Err(_) => 0,
+    };
+    fs::read_dir(dir).into_iter().flatten().flatten().map(size).sum()
+}

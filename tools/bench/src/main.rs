@@ -1,0 +1,77 @@
+//! Puts a loaded cluster through the benchmark's scenarios.
+//!
+//! The referee sends each scenario's traffic and applies all of its checks. A scenario adds [`verdicts`] on time and
+//! space, and a plot.
+
+mod balance;
+mod cluster;
+mod curve;
+mod fault;
+mod flash_sale;
+mod stage;
+mod steady;
+mod surge;
+mod sustained;
+mod timeline;
+mod verdicts;
+
+use anyhow::Result;
+use clap::Parser;
+use stage::Stage;
+use std::process::ExitCode;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs a scenario. Exits with 1 if a promise was broken or a limit missed, and with 2 if it could not be run
+#[derive(Parser)]
+struct Cli {
+    #[command(flatten)]
+    target: referee::target::Options,
+    #[command(flatten)]
+    stage: stage::Options,
+    #[command(subcommand)]
+    scenario: Scenario,
+}
+
+#[derive(clap::Subcommand)]
+enum Scenario {
+    /// One rate, judged by the limits and by how evenly the shards are written
+    Steady(steady::Options),
+    /// A new tag goes onto 30% of the listings while shoppers filter on it
+    FlashSale(flash_sale::Options),
+    /// A multiple of the capacity, between two calm spells
+    Surge(surge::Options),
+    /// Half an hour with a point in time, judged minute by minute and by memory and disk
+    Sustained(sustained::Options),
+    /// One node frozen or killed for 10 s
+    Fault(fault::Options),
+    /// Latency at each of several rates, added to a plot of such curves
+    Curve(curve::Options),
+}
+
+fn main() -> ExitCode {
+    match run(Cli::parse()) {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::from(1),
+        Err(error) => {
+            eprintln!("bench: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}
+
+fn run(cli: Cli) -> Result<bool> {
+    let mut stage = Stage::new(cli.target, cli.stage)?;
+    match cli.scenario {
+        Scenario::Steady(options) => steady::run(&mut stage, &options),
+        Scenario::FlashSale(options) => flash_sale::run(&mut stage, &options),
+        Scenario::Surge(options) => surge::run(&mut stage, &options),
+        Scenario::Sustained(options) => sustained::run(&mut stage, &options),
+        Scenario::Fault(options) => fault::run(&mut stage, &options),
+        Scenario::Curve(options) => curve::run(&mut stage, &options),
+    }?;
+    let missed = stage.verdicts.missed();
+    println!("{}", if missed == 0 { "passed".into() } else { format!("FAILED: {missed} missed") });
+    Ok(missed == 0)
+}

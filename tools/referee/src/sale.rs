@@ -1,0 +1,73 @@
+//! A flash sale: a tag that no listing had goes onto many of them, while shoppers filter on it.
+//!
+//! A listing must remain a function of its id and revision. So the high bits of a revision number the sale that the
+//! listing is in, and the low bits count its other edits. It keeps the tag through those, until a later sale takes it.
+
+use crate::history::Write;
+use crate::market::Word;
+use crate::random::Random;
+use crate::state::State;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+const EDIT_BITS: u32 = 24;
+/// The highest number of a sale, as `rev` is a signed field of 32 bits.
+pub const MOST: u32 = i32::MAX as u32 >> EDIT_BITS;
+const LISTING_SHARE: f64 = 0.3;
+const SEARCH_SHARE: f64 = 0.3;
+/// A prime above any number of listings, so that its multiples visit each once, out of order.
+const STRIDE: u128 = 2_654_435_761;
+
+pub struct Sale {
+    pub from: u64,
+    number: u32,
+    tried: AtomicU64,
+    left: AtomicU64,
+}
+
+impl Sale {
+    pub fn new(state: &State, from: u64) -> Sale {
+        Sale { from, number: state.header.sales, tried: 0.into(), left: size(state.header.listings).into() }
+    }
+
+    /// The edit that tags the next listing, until enough have been sent.
+    pub fn claim(&self, state: &State) -> Option<Write> {
+        self.left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).ok()?;
+        let (listings, first) = (state.header.listings, Random::keyed(&[state.header.seed, self.number.into()]).bits());
+        let turns = std::iter::repeat_with(|| self.tried.fetch_add(1, Relaxed)).take_while(|&turn| turn < listings);
+        let mut ids = turns.map(|turn| ((u128::from(first) + u128::from(turn) * STRIDE) % u128::from(listings)) as u64);
+        ids.find_map(|id| state.claim_for_sale(id, self.number))
+    }
+
+    /// The sale's tag, if the `n`th search filters on it.
+    pub fn filter(&self, n: u64) -> Option<Word> {
+        Random::keyed(&[self.number.into(), n]).chance(SEARCH_SHARE).then(|| tag(self.number))
+    }
+}
+
+/// How many listings a sale tags.
+pub fn size(listings: u64) -> u64 {
+    (listings as f64 * LISTING_SHARE) as u64
+}
+
+/// The sale that a revision is in, and the revision that it would be without.
+pub fn split(rev: u32) -> (Option<u32>, u32) {
+    (Some(rev >> EDIT_BITS).filter(|&sale| sale > 0), rev % (1 << EDIT_BITS))
+}
+
+/// The revision that differs from `rev` only by the tag of `sale`.
+pub fn revision(sale: u32, rev: u32) -> u32 {
+    sale << EDIT_BITS | split(rev).1
+}
+
+/// Whether the edit from one revision to another does nothing but put the listing on sale.
+pub fn joins(before: u32, after: u32) -> bool {
+    before < after && split(before).1 == split(after).1
+}
+
+pub fn tag(sale: u32) -> Word {
+    Word::MAX - sale
+}
+
+pub fn of_tag(tag: Word) -> Option<u32> {
+    Some(Word::MAX - tag).filter(|&sale| sale <= MOST)
+}
