@@ -3,6 +3,7 @@
 //! Time is counted in [`Epoch`]s. Every write makes a new *version* of a document, named by a [`Seq`]. A version is
 //! cut into [`Term`]s, and the [`Layout`] says which nodes hold each term and each document.
 
+mod analyzer;
 mod epoch;
 mod error;
 mod head;
@@ -14,6 +15,7 @@ mod status;
 mod term;
 mod write;
 
+pub use analyzer::{Analyzers, Place, Reading, WordFilter};
 pub use epoch::{Epoch, EpochHead, LogTime, Seq};
 pub use error::{Error, ErrorKind};
 pub use head::Head;

@@ -1,6 +1,6 @@
 //! Indexes and their mappings.
 
-use crate::{GroupId, Term};
+use crate::{Analyzers, GroupId, Term};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -80,6 +80,8 @@ pub struct Schema {
     pub objects: Vec<String>,
     /// What becomes of a field that is not listed.
     pub unknown_fields: UnknownFields,
+    /// Those that the index defines.
+    pub analyzers: Analyzers,
 }
 
 impl Schema {
@@ -118,18 +120,38 @@ pub struct Field {
     pub path: String,
     /// Its type.
     pub kind: FieldKind,
-    /// Whether it can be searched. Text and keywords then have postings.
+    /// Whether it can be searched. Text, keywords and booleans then have postings.
     pub indexed: bool,
     /// Whether it can be sorted and aggregated on. Never for text.
     pub doc_values: bool,
     /// Keywords with more characters than this are left out.
     pub ignore_above: Option<u32>,
+    /// The name of a text's analyzer, if it is not the index's default.
+    pub analyzer: Option<String>,
+    /// The name of the analyzer for searches of a text, if that is another.
+    pub search_analyzer: Option<String>,
+}
+
+impl Field {
+    /// A field with the defaults of its type.
+    pub fn new(name: &str, kind: FieldKind) -> Field {
+        Field {
+            name: name.into(),
+            path: name.into(),
+            kind,
+            indexed: true,
+            doc_values: kind != FieldKind::Text,
+            ignore_above: None,
+            analyzer: None,
+            search_analyzer: None,
+        }
+    }
 }
 
 /// The type of a field, as in OpenSearch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FieldKind {
-    /// Unicode words, lower-cased.
+    /// Words, as its analyzer cuts them.
     Text,
     /// A string, taken whole.
     Keyword,

@@ -16,10 +16,10 @@ pub(crate) const PRICE: FieldId = FieldId(2);
 pub(crate) fn schema() -> Schema {
     let field = |(name, kind): (&str, FieldKind)| {
         let doc_values = kind != FieldKind::Text;
-        Field { name: name.into(), path: name.into(), kind, indexed: true, doc_values, ignore_above: None }
+        Field { doc_values, ..Field::new(name, kind) }
     };
     let fields = [("title", FieldKind::Text), ("category", FieldKind::Keyword), ("price", FieldKind::Integer)];
-    Schema { fields: fields.map(field).into(), objects: Vec::new(), unknown_fields: UnknownFields::Ignore }
+    Schema { fields: fields.map(field).into(), unknown_fields: UnknownFields::Ignore, ..Schema::default() }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! What one version of a document contributes to the index.
 
+use crate::Analyzer;
 use crate::document::{self, Buffers, Known};
 use crate::terms::Terms;
 use crate::value::coerce;
@@ -57,8 +58,9 @@ impl Analysis {
         let findings = &mut self.findings;
         findings.clear();
         findings.lengths.resize(schema.fields.len(), None);
-        let outcome =
-            document::walk(schema, source, known, &mut self.buffers, |id, field, text| findings.add(id, field, text));
+        let outcome = document::walk(schema, source, known, &mut self.buffers, |id, field, text| {
+            findings.add(schema, id, field, text)
+        });
         match outcome {
             Ok(()) => findings.finish(schema),
             Err(_) => *self = Analysis::default(),
@@ -77,7 +79,7 @@ impl Analysis {
         self.findings.terms.iter()
     }
 
-    /// The distinct covered values, ascending by column and then by value.
+    /// The covered values, ascending by column and then by value. Only numbers repeat.
     pub fn covered(&self) -> impl Iterator<Item = (ColumnId, Covered<'_>)> {
         self.findings.cells.iter().map(|(id, cell)| (id.column(), cell.get(&self.findings.keywords)))
     }
@@ -115,25 +117,43 @@ impl Findings {
     }
 
     #[inline]
-    fn add(&mut self, id: FieldId, field: &Field, text: &str) -> Result<(), Error> {
+    fn add(&mut self, schema: &Schema, id: FieldId, field: &Field, text: &str) -> Result<(), Error> {
         match field.kind {
-            FieldKind::Text if field.indexed => self.add_text(id, text),
+            FieldKind::Text if field.indexed => self.add_text(id, Analyzer::of_documents(schema, field), text),
             FieldKind::Text => {}
             FieldKind::Keyword => self.add_keyword(id, field, text)?,
             kind => {
                 let number = coerce(kind, text)?.filter(|_| field.indexed || field.doc_values);
                 self.cells.extend(number.map(|number| (id, Cell::Number(number))));
+                if kind == FieldKind::Boolean && field.indexed {
+                    // BM25 needs to know how many documents have each value.
+                    self.add_whole(id, if number == Some(1) { "true" } else { "false" });
+                }
             }
         }
         Ok(())
     }
 
-    fn add_text(&mut self, id: FieldId, text: &str) {
+    fn add_text(&mut self, id: FieldId, analyzer: Analyzer, text: &str) {
         let length = self.lengths[usize::from(id.0)].get_or_insert(0);
+        if !analyzer.is_standard() {
+            return analyzer.tokens(text, |token| {
+                *self.terms.frequency(id, token.word) += 1;
+                *length += 1;
+            });
+        }
         words_in(text, &mut self.lower_cased, |word| {
             *self.terms.frequency(id, word) += 1;
             *length += 1;
         });
+    }
+
+    /// A value that is one term, however often it is given.
+    #[inline(always)]
+    fn add_whole(&mut self, id: FieldId, value: &str) {
+        let frequency = self.terms.frequency(id, value);
+        *self.lengths[usize::from(id.0)].get_or_insert(0) += u32::from(*frequency == 0);
+        *frequency = 1;
     }
 
     #[inline]
@@ -151,9 +171,7 @@ impl Findings {
             )));
         }
         if field.indexed {
-            let frequency = self.terms.frequency(id, keyword);
-            *self.lengths[usize::from(id.0)].get_or_insert(0) += u32::from(*frequency == 0);
-            *frequency = 1;
+            self.add_whole(id, keyword);
         }
         if field.doc_values {
             let start = self.keywords.len();
@@ -177,7 +195,8 @@ impl Findings {
             a.0.cmp(&b.0).then_with(|| a.1.get(keywords).cmp(&b.1.get(keywords)))
         };
         self.cells.sort_unstable_by(order);
-        self.cells.dedup_by(|a, b| order(a, b).is_eq());
+        // A number that is given twice counts twice in a sum.
+        self.cells.dedup_by(|a, b| matches!(a.1, Cell::Keyword(_)) && order(a, b).is_eq());
     }
 }
 

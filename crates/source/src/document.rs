@@ -45,6 +45,16 @@ pub fn walk(
     cursor.finish()
 }
 
+/// Visits the values that a stored source, or a part of one, has for a field.
+pub fn texts(schema: &Schema, source: &[u8], field: FieldId, mut each: impl FnMut(&str)) -> Result<(), Error> {
+    walk(schema, source, Known::default(), &mut Buffers::default(), |id, _, text| {
+        if id == field {
+            each(text);
+        }
+        Ok(())
+    })
+}
+
 struct Walk<'a, V> {
     schema: &'a Schema,
     known: Known<'a>,

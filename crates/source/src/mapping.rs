@@ -1,7 +1,7 @@
 //! Mappings, to and from OpenSearch's JSON.
 
-use crate::{date, excerpt};
-use epochal_model::{Error, ErrorKind, Field, FieldKind, Schema, UnknownFields};
+use crate::{Analyzer, date, excerpt};
+use epochal_model::{Analyzers, Error, ErrorKind, Field, FieldKind, Schema, UnknownFields};
 use serde_json::{Map, Value as Json, json};
 
 type Object = Map<String, Json>;
@@ -24,12 +24,17 @@ const KINDS: [(&str, FieldKind); 8] = [
 
 /// Reads the `mappings` of a request to create an index. Whatever is not supported is an error that names it.
 pub fn parse_mapping(mappings: &Json) -> Result<Schema, Error> {
+    parse_mapping_with(Analyzers::default(), mappings)
+}
+
+/// The same, for an index that defines analyzers.
+pub fn parse_mapping_with(analyzers: Analyzers, mappings: &Json) -> Result<Schema, Error> {
     let root = as_object(mappings, "mappings")?;
     if let Some(parameter) = root.keys().find(|key| !matches!(key.as_str(), "dynamic" | "properties")) {
         return Err(invalid(format!("mapping parameter [{}] is not supported", excerpt(parameter))));
     }
     let unknown_fields = root.get("dynamic").map(parse_dynamic).transpose()?.unwrap_or_default();
-    let mut schema = Schema { unknown_fields, ..Schema::default() };
+    let mut schema = Schema { unknown_fields, analyzers, ..Schema::default() };
     if let Some(properties) = root.get("properties") {
         add_properties(&mut schema, "", properties)?;
     }
@@ -137,8 +142,7 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
         invalid(format!("type [{}] of field [{name}] is not supported; the types are {supported}", show(given)))
     })?;
 
-    let (indexed, doc_values) = (true, kind != FieldKind::Text);
-    let mut field = Field { name: name.into(), path: path.into(), kind, indexed, doc_values, ignore_above: None };
+    let mut field = Field { path: path.into(), ..Field::new(name, kind) };
     for (parameter, value) in definition {
         let unfit = |what| invalid(format!("[{parameter}] on field [{name}] must be {what}, not [{}]", show(value)));
         let flag = || show(value).parse().map_err(|_| unfit("true or false"));
@@ -150,7 +154,14 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
             ("ignore_above", FieldKind::Keyword) => {
                 field.ignore_above = Some(show(value).parse().map_err(|_| unfit("a number of characters"))?);
             }
-            ("analyzer" | "search_analyzer", FieldKind::Text) if value == "standard" => {}
+            ("analyzer" | "search_analyzer", FieldKind::Text) => match Analyzer::named(schema, &show(value)) {
+                None => return Err(unfit("standard, english or one that the index defines")),
+                Some(_) if parameter == "search_analyzer" => field.search_analyzer = Some(show(value)),
+                Some(analyzer) if analyzer.has_synonyms() => {
+                    return Err(unfit("one without synonyms, which belong in its [search_analyzer]"));
+                }
+                Some(_) => field.analyzer = Some(show(value)),
+            },
             ("format", FieldKind::Date) if value == date::FORMAT => {}
             _ => return Err(unsupported(parameter, name, type_name)),
         }
@@ -205,6 +216,11 @@ fn render_field(schema: &Schema, field: &Field) -> Json {
     if let Some(limit) = field.ignore_above {
         definition["ignore_above"] = limit.into();
     }
+    for (parameter, name) in [("analyzer", &field.analyzer), ("search_analyzer", &field.search_analyzer)] {
+        if let Some(name) = name {
+            definition[parameter] = name.as_str().into();
+        }
+    }
     if let Some(multi_fields) = render_properties(schema, &format!("{}.", field.name)) {
         definition["fields"] = multi_fields;
     }
@@ -216,12 +232,12 @@ fn child(prefix: &str, name: &str) -> Option<String> {
     name.strip_prefix(prefix).filter(|rest| !rest.contains('.')).map(str::to_owned)
 }
 
-fn as_object<'a>(value: &'a Json, name: &str) -> Result<&'a Object, Error> {
+pub(crate) fn as_object<'a>(value: &'a Json, name: &str) -> Result<&'a Object, Error> {
     value.as_object().ok_or_else(|| invalid(format!("[{name}] must be an object, not [{}]", show(value))))
 }
 
 /// A value without its quotes. OpenSearch takes `"false"` for `false`, and `"256"` for `256`.
-fn show(value: &Json) -> String {
+pub(crate) fn show(value: &Json) -> String {
     excerpt(&value.as_str().map_or_else(|| value.to_string(), str::to_owned)).into_owned()
 }
 
@@ -229,6 +245,6 @@ fn unsupported(parameter: &str, name: &str, type_name: &str) -> Error {
     invalid(format!("parameter [{}] on field [{name}] of type [{type_name}] is not supported", excerpt(parameter)))
 }
 
-fn invalid(reason: String) -> Error {
+pub(crate) fn invalid(reason: String) -> Error {
     ErrorKind::IllegalArgument.because(reason)
 }

@@ -1,5 +1,6 @@
 //! The analyzer, which follows Lucene's standard one: the words of Unicode's annex 29, lower-cased.
 
+use std::ops::Range;
 use unicode_properties::{GeneralCategory, GeneralCategoryGroup, UnicodeEmoji, UnicodeGeneralCategory};
 use unicode_segmentation::UnicodeSegmentation;
 
@@ -14,10 +15,34 @@ pub fn words(text: &str, each: impl FnMut(&str)) {
 /// As [`words`], with a buffer for those that have to be lower-cased.
 pub(crate) fn words_in(text: &str, scratch: &mut String, mut each: impl FnMut(&str)) {
     if text.is_ascii() {
-        ascii_words(text, scratch, each);
+        ascii_words(text, |word, has_capitals| match has_capitals || word.len() > MAX_WORD_UNITS {
+            true => lower_case(word, scratch, &mut each),
+            false => each(word),
+        });
     } else {
         unicode_words(text, |word| lower_case(word, scratch, &mut each));
     }
+}
+
+/// Where the words are, as they are written.
+pub(crate) fn spans(text: &str, mut each: impl FnMut(Range<usize>)) {
+    let mut cut = |word: &str| {
+        let (offset, mut start, mut units) = (word.as_ptr().addr() - text.as_ptr().addr(), 0, 0);
+        for (at, character) in word.char_indices() {
+            if units + character.len_utf16() > MAX_WORD_UNITS {
+                each(offset + start..offset + at);
+                (start, units) = (at, 0);
+            }
+            units += character.len_utf16();
+        }
+        each(offset + start..offset + word.len());
+    };
+    if text.is_ascii() { ascii_words(text, |word, _| cut(word)) } else { unicode_words(text, cut) }
+}
+
+/// As [`lower_case`], for a word that is short enough.
+pub(crate) fn lower_case_into(word: &str, out: &mut String) {
+    lower_case(word, out, &mut |_| ());
 }
 
 /// Lower-cases one character at a time, as Java does: there is no final sigma, and `İ` loses its dot.
@@ -92,8 +117,8 @@ const CLASSES: [u8; 256] = {
     classes
 };
 
-/// What the annex's rules come to for ASCII.
-fn ascii_words(text: &str, scratch: &mut String, mut each: impl FnMut(&str)) {
+/// What the annex's rules come to for ASCII. Each word comes with whether it has capitals.
+fn ascii_words(text: &str, mut each: impl FnMut(&str, bool)) {
     let bytes = text.as_bytes();
     let mut at = 0;
     while at < bytes.len() {
@@ -108,10 +133,7 @@ fn ascii_words(text: &str, scratch: &mut String, mut each: impl FnMut(&str)) {
             at += 1;
         }
         if seen & !UNDERSCORE != 0 {
-            match &text[start..at] {
-                word if seen & UPPER == 0 && word.len() <= MAX_WORD_UNITS => each(word),
-                word => lower_case(word, scratch, &mut each),
-            }
+            each(&text[start..at], seen & UPPER != 0);
         }
         at += 1;
     }

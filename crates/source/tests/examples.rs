@@ -29,7 +29,7 @@ fn stored(field: &str, value: &str) -> Option<String> {
 #[test]
 fn values_are_coerced_as_in_opensearch() {
     for (field, value, expected) in [
-        ("integer", r#"[" 5 ", "1e2", -1.9, "", null, [5]]"#, "-1 5 100"),
+        ("integer", r#"[" 5 ", "1e2", -1.9, "", null, [5]]"#, "-1 5 5 100"),
         ("long", "[9223372036854775807, 9007199254740993.5]", "9007199254740993 9223372036854775807"),
         ("float", r#"[0.1, "16777217", -0, -0.0]"#, "-0.0 0.0 0.1 16777216.0"),
         ("double", "16777217", "16777217.0"),
@@ -136,7 +136,7 @@ fn sort_values_are_read_back_exactly() {
 #[test]
 fn a_mapping_is_rendered_nested_and_without_defaults() {
     let given = json!({"dynamic": false, "properties": {
-        "title": {"type": "text", "analyzer": "standard", "fields": {"raw": {"type": "keyword", "ignore_above": 256}}},
+        "title": {"type": "text", "analyzer": "english", "fields": {"raw": {"type": "keyword", "ignore_above": 256}}},
         "shop.name": {"type": "keyword", "doc_values": "false", "index": true},
         "shop": {"type": "object", "properties": {"more": {"type": "object"}, "id": {"type": "long", "index": false}}}}});
     let rendered = json!({"dynamic": "false", "properties": {
@@ -144,7 +144,7 @@ fn a_mapping_is_rendered_nested_and_without_defaults() {
             "id": {"type": "long", "index": false},
             "more": {"type": "object"},
             "name": {"type": "keyword", "doc_values": false}}},
-        "title": {"type": "text", "fields": {"raw": {"type": "keyword", "ignore_above": 256}}}}});
+        "title": {"type": "text", "analyzer": "english", "fields": {"raw": {"type": "keyword", "ignore_above": 256}}}}});
     for mapping in [&given, &rendered] {
         assert_eq!(render_mapping(&parse_mapping(mapping).unwrap()).to_string(), rendered.to_string());
     }
@@ -166,7 +166,7 @@ fn an_unsupported_mapping_is_refused_by_name() {
         (json!({"properties": {["a"; 21].join("."): {"type": "long"}}}), "depth"),
         (field(json!({})), "no type"),
         (field(json!({"type": "nested"})), "[nested]"),
-        (field(json!({"type": "text", "analyzer": "english"})), "[analyzer]"),
+        (field(json!({"type": "text", "analyzer": "french"})), "[analyzer]"),
         (field(json!({"type": "text", "doc_values": true})), "[doc_values]"),
         (field(json!({"type": "date", "format": "yyyy"})), "[format]"),
         (field(json!({"type": "long", "ignore_above": 5})), "[ignore_above]"),

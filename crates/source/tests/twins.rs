@@ -121,22 +121,24 @@ fn analyze_tree(schema: &Schema, source: &Value) -> Option<Findings> {
     let mut findings = Findings::default();
     for (id, field) in schema.iter() {
         let values = scalars.iter().filter(|(path, _)| *path == field.path).map(|(_, text)| text);
-        let (mut terms, mut covered) = (Vec::new(), BTreeSet::new());
+        let (mut terms, mut covered) = (Vec::new(), Vec::new());
         match field.kind {
             FieldKind::Text => {
                 values.clone().for_each(|text| words(text, |word| terms.push(word.to_owned())));
-                covered.extend(values.map(|_| Ok(length::encode(terms.len() as u32).into())));
+                covered.extend(values.take(1).map(|_| Ok(length::encode(terms.len() as u32).into())));
             }
             FieldKind::Keyword => {
                 let fits = |text: &&String| text.encode_utf16().count() <= field.ignore_above.unwrap_or(99) as usize;
                 terms.extend(BTreeSet::from_iter(values.filter(fits).cloned()));
                 covered
                     .extend(terms.iter().map(|text| if field.doc_values { Err(text.clone().into()) } else { Ok(0) }));
+                covered.dedup();
             }
             _ => {
                 for text in values.filter(|text| !text.is_empty()) {
-                    covered.insert(Ok(text.parse::<f64>().ok()? as i64));
+                    covered.push(Ok(text.parse::<f64>().ok()? as i64));
                 }
+                covered.sort();
             }
         }
         terms.iter().for_each(|term| *findings.terms.entry(Term::new(id, term.as_bytes())).or_default() += 1);

@@ -10,8 +10,7 @@ use fastrand::Rng;
 use std::ops::Bound;
 
 pub fn field(number: usize, kind: FieldKind, indexed: bool, doc_values: bool) -> Field {
-    let name = format!("f{number}");
-    Field { path: name.clone(), name, kind, indexed, doc_values, ignore_above: None }
+    Field { indexed, doc_values, ..Field::new(&format!("f{number}"), kind) }
 }
 
 pub struct Random {

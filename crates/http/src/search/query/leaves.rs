@@ -5,7 +5,7 @@ use crate::failure::{Failure, Result};
 use crate::in_proportion_to;
 use crate::json::{self, Object};
 use epochal_model::{Bool, Error, Field, FieldId, FieldKind, Query};
-use epochal_source::{parse_keyword, parse_range, parse_term, words};
+use epochal_source::{Analyzer, parse_keyword, parse_range, parse_term};
 use serde_json::Value as Json;
 use std::ops::{Bound, RangeInclusive};
 
@@ -76,9 +76,9 @@ impl Compiler<'_> {
 
         let (text, mut terms) = (text(name, &value)?, Vec::new());
         in_proportion_to(text.len() * 10, || {
-            words(&text, |word| {
+            Analyzer::of_searches(self.schema, self.schema.field(field)).tokens(&text, |token| {
                 if terms.len() <= MAX_CLAUSES {
-                    terms.push(Query::Term(field, word.to_owned()));
+                    terms.push(Query::Term(field, token.word.to_owned()));
                 }
             });
         });
