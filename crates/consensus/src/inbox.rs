@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use bytes::Bytes;
-use epochal_platform::rpc::Rpc;
+use epochal_platform::rpc::{Address, Rpc};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::image::Image;
@@ -25,16 +25,20 @@ pub struct Inbox<S: StateMachine> {
 
 impl<S: StateMachine> Inbox<S> {
     /// Routes the peers' requests into a new inbox.
-    pub fn serve(rpc: &Rpc) -> (mpsc::UnboundedSender<Event<S>>, Self) {
+    pub fn serve(rpc: &Rpc, peers: Vec<Address>) -> (mpsc::UnboundedSender<Event<S>>, Self) {
         let (sender, events) = mpsc::unbounded_channel();
         let [envelopes, fences, surveys] = [sender.clone(), sender.clone(), sender.clone()];
         rpc.serve(move |envelope: Envelope| {
             let _ = envelopes.send(Event::Deliver(envelope));
             async {}
         });
+        let resolver = rpc.clone();
         rpc.serve(move |fence: Fence| {
             let (reply, done) = oneshot::channel();
-            let _ = fences.send(Event::Fence(fence, reply));
+            // A replica on a new machine takes part only once both peers have stopped talking to the old one.
+            if peers.get(fence.from).is_some_and(|peer| *resolver.resolve(peer) == *fence.address) {
+                let _ = fences.send(Event::Fence(fence, reply));
+            }
             async { done.await.ok() }
         });
         rpc.serve(move |survey: Survey| {

@@ -59,7 +59,7 @@ pub trait StateMachine: Send + Sync + 'static {
 /// Who the replicas are.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The one or three replicas, in the same order everywhere.
+    /// The one or three replicas, in the same order everywhere. An [alias](Rpc::point) lets one change its address.
     pub peers: Vec<Address>,
     /// This replica's position in `peers`.
     pub me: usize,
@@ -102,7 +102,7 @@ pub struct Consensus<S: StateMachine> {
 impl<S: StateMachine> Consensus<S> {
     /// Starts the replica, which runs for as long as the process does, in the subdirectory `coordinator`.
     pub fn start(host: &Host, rpc: &Rpc, config: Config, machine: Arc<S>) -> Self {
-        let (events, inbox) = Inbox::serve(rpc);
+        let (events, inbox) = Inbox::serve(rpc, config.peers.clone());
         let (publisher, standing) = watch::channel(Standing::Recovering);
         let context = Context { host: host.clone(), rpc: rpc.clone(), config, standing: publisher };
         host.spawn(life::run(context, inbox, Applier::new(machine))).detach();

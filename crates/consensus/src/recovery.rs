@@ -33,7 +33,7 @@ pub async fn recover(context: &Context, own: &Image) -> Image {
     // Whatever the operator says, an empty disk is known to have forgotten.
     let absent = config.absent.filter(|_| own.ballot.term > 0);
     let peers: Vec<usize> = context.others().filter(|&peer| Some(peer) != absent).collect();
-    ask(context, &peers, &Fence { from: config.me }).await;
+    ask(context, &peers, &Fence { from: config.me, address: context.rpc.address().to_string() }).await;
     loop {
         let reports = ask(context, &peers, &Survey { last: own.last() }).await;
         let highest_term = reports.iter().map(|report| report.term).fold(own.ballot.term, u64::max);

@@ -30,6 +30,8 @@ impl Request for Envelope {
 #[derive(Serialize, Deserialize)]
 pub struct Fence {
     pub from: usize,
+    /// Where the sender listens.
+    pub address: String,
 }
 
 impl Request for Fence {

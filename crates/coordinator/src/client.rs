@@ -2,8 +2,9 @@
 
 use crate::messages::*;
 use crate::proposal::{Admission, Registration};
-use crate::{Founding, Joined, Pin, Proposal, Roster, Sealed, Verdict};
-use epochal_model::{Epoch, Member};
+use crate::roster::Change;
+use crate::{Founding, Incarnation, Joined, Move, Pin, Proposal, Roster, Sealed, Verdict};
+use epochal_model::{Epoch, Member, NodeId, Order};
 use epochal_platform::rpc::{self, Address, Rpc};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use std::sync::Arc;
@@ -39,12 +40,14 @@ pub enum Unanswered {
 
 impl Client {
     /// A client of the members at these addresses.
-    pub fn new(rpc: &Rpc, members: Vec<Address>) -> Arc<Client> {
+    pub fn new(rpc: &Rpc, seeds: &[String]) -> Arc<Client> {
+        let members: Vec<Address> = seeds.iter().map(|seed| format!("seed {seed}").into()).collect();
+        members.iter().zip(seeds).for_each(|(member, seed)| rpc.point(member, &seed.as_str().into()));
         let (leader, roster, sealed) = Default::default();
         Arc::new(Client { rpc: rpc.clone(), members, leader, roster, sealed })
     }
 
-    /// The members' addresses.
+    /// Aliases for the members, which follow the roster when one is replaced at another address.
     pub fn members(&self) -> &[Address] {
         &self.members
     }
@@ -54,12 +57,20 @@ impl Client {
         self.roster.borrow().clone()
     }
 
+    /// Watches for newer ones.
+    pub fn rosters(&self) -> watch::Receiver<Arc<Roster>> {
+        self.roster.subscribe()
+    }
+
     /// Takes note of a roster that came with some answer.
     pub fn learn_roster(&self, roster: Option<Arc<Roster>>) {
         let Some(roster) = roster else { return };
         self.roster.send_if_modified(|known| {
             let newer = roster.version > known.version;
             if newer {
+                for (member, seat) in self.members.iter().zip(0..) {
+                    roster.seats.get(&seat).inspect(|&&node| self.rpc.point(member, roster.address(node)));
+                }
                 *known = roster;
             }
             newer
@@ -77,10 +88,17 @@ impl Client {
     }
 
     /// Begins a new life of this node, however long that takes, or gives the reason why it is not allowed one.
-    pub async fn register(&self, member: &Member, founding: Option<Founding>) -> Result<Joined, String> {
+    /// It is `new` if its directory has not been in the cluster before.
+    pub async fn register(
+        &self,
+        member: &Member,
+        seat: Option<usize>,
+        new: bool,
+        founding: Option<Founding>,
+    ) -> Result<Joined, String> {
         let mut replaces = 0;
         loop {
-            let matter = Matter::Registration(Registration { member: member.clone(), replaces, founding });
+            let matter = Matter::Registration(Registration { member: member.clone(), seat, new, replaces, founding });
             match self.petition(matter, Instant::now() + Duration::from_secs(10)).await {
                 Ok((Answer::Admission(Admission::Joined(joined)), _)) => {
                     self.learn_sealed(joined.sealed);
@@ -94,17 +112,58 @@ impl Client {
         }
     }
 
-    /// Waits until the cluster has been laid out.
-    pub async fn laid_out(&self) -> Arc<Roster> {
-        loop {
-            let roster = self.roster();
-            if roster.layout.is_some() {
-                return roster;
+    /// Waits for a roster with a layout, of this version or a later one.
+    pub async fn laid_out(&self, version: u64) {
+        let ask = async {
+            loop {
+                tokio::join!(biased; self.refresh_roster(), sleep(CALM_RETRY));
             }
-            self.overviews(CALM_RETRY).await;
-            if self.roster().layout.is_none() {
-                sleep(CALM_RETRY).await;
+        };
+        let mut rosters = self.rosters();
+        tokio::select! {
+            biased;
+            _ = rosters.wait_for(|roster| roster.layout.is_some() && roster.version >= version) => {}
+            () = ask => {}
+        }
+    }
+
+    /// Asks every member for a newer roster.
+    pub async fn refresh_roster(&self) {
+        let request = &ReadOverview(self.roster().version);
+        let ask = async |member| {
+            if let Ok(Ok(overview)) = timeout(CALM_RETRY, self.rpc.call(member, request)).await {
+                self.learn_roster(overview.roster);
             }
+        };
+        join_all(self.members.iter().map(ask).collect::<Vec<_>>()).await;
+    }
+
+    /// Tells the members that a data node is alive, and learns of changes. Each has `patience` to answer.
+    pub async fn check_in(&self, node: NodeId, patience: Duration) {
+        let request = &CheckIn { node, roster: self.roster().version };
+        let tell = async |member| {
+            if let Ok(Ok((sealed, roster))) = timeout(patience, self.rpc.call(member, request)).await {
+                self.learn_sealed(sealed);
+                self.learn_roster(roster);
+            }
+        };
+        join_all(self.members.iter().map(tell).collect::<Vec<_>>()).await;
+    }
+
+    /// Has an operator's order recorded, or gives the reason why it cannot be carried out.
+    pub async fn order(&self, order: Order, deadline: Instant) -> Result<Result<(), String>, Unanswered> {
+        self.change(Change::Order(order), deadline).await
+    }
+
+    /// Asks for a move's hand-over, on behalf of its new node. The roster shows whether it was granted.
+    pub async fn take_over(&self, it: Move, by: Incarnation, deadline: Instant) {
+        let _ = self.change(Change::TakeOver(it, by.number), deadline).await;
+    }
+
+    async fn change(&self, change: Change, deadline: Instant) -> Result<Result<(), String>, Unanswered> {
+        match self.petition(Matter::Change(change), deadline).await? {
+            (Answer::Changed(outcome), _) => Ok(outcome.map(|roster| self.learn_roster(Some(roster)))),
+            _ => Err(Unanswered::Unknown),
         }
     }
 

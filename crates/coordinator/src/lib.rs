@@ -19,6 +19,7 @@ mod sealer;
 mod server;
 mod state;
 mod tally;
+mod vigil;
 
 pub use catalog::{Catalog, Pin, PinInfo};
 pub use client::{Client, Unanswered};
@@ -28,7 +29,7 @@ pub use proposal::{
     Allotment, Batch, Decision, Founding, Incarnation, Intent, Joined, Outcome, PROPOSAL_LIFE, Proposal, ProposalId,
     RESULTS, Repeat, Sealed, SealedBatch, Share, Verdict,
 };
-pub use roster::Roster;
+pub use roster::{Move, Roster};
 pub use server::Coordinator;
 pub use state::{KEY_LIFE, PIN_GRACE};
 

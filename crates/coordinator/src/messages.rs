@@ -1,8 +1,9 @@
 //! The requests that a member answers.
 
 use crate::proposal::{Admission, Registration};
+use crate::roster::Change;
 use crate::{Catalog, Incarnation, Pin, Proposal, Roster, Sealed, Verdict};
-use epochal_model::{Epoch, LogTime, ReplicaSet};
+use epochal_model::{Epoch, LogTime, NodeId, ReplicaSet};
 use epochal_platform::requests;
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -13,6 +14,7 @@ requests! {
     202 => Report -> Receipt,
     203 => ReadWatermark -> Option<Watermark>,
     204 => ReadOverview -> Overview,
+    220 => CheckIn -> (Epoch, Option<Arc<Roster>>),
 }
 
 /// Something that only the leader can grant. Any member will pass it on, for the sender may not reach the leader.
@@ -28,6 +30,7 @@ pub(crate) struct Petition {
 pub(crate) enum Matter {
     Registration(Registration),
     Renewal(Pin, Duration),
+    Change(Change),
     Proposal(Proposal),
 }
 
@@ -43,6 +46,7 @@ pub(crate) enum Answer {
     Admission(Admission),
     /// Whether the pin was still open.
     Renewed(bool),
+    Changed(Result<Arc<Roster>, String>),
     Verdict(Verdict),
     /// This attempt is certainly not in the log.
     NotTaken,
@@ -81,6 +85,13 @@ pub struct Receipt {
     pub superseded: bool,
     /// Only if it is newer.
     pub roster: Option<Arc<Roster>>,
+}
+
+/// A data node says that it is alive. It is told the last sealed epoch, and the roster if there is a newer one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CheckIn {
+    pub node: NodeId,
+    pub roster: u64,
 }
 
 /// Asks one member for its watermark. The answer is `None` if it cannot give one soon.

@@ -1,8 +1,8 @@
 //! What the coordinator is asked to decide, and what it decides.
 
-use crate::Pin;
+use crate::{Pin, Roster};
 use epochal_model::{
-    Epoch, EpochHead, Error, IdempotencyKey, Index, IndexId, LogTime, Member, NodeId, PartitionId, Schema, Seq,
+    Epoch, EpochHead, Error, IdempotencyKey, Index, IndexId, LogTime, Member, NodeId, PartitionId, Schema, Seq, Size,
 };
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -57,6 +57,8 @@ pub struct Batch {
     pub shares: Vec<Share>,
     /// The replicas whose word it is that the slices are on disk.
     pub stagers: Vec<Incarnation>,
+    /// The version of the roster by which they were chosen.
+    pub roster: u64,
     /// The requests that have an idempotency key.
     pub keys: Vec<(u32, IdempotencyKey)>,
     /// Requests whose clients have already been told that they failed.
@@ -90,6 +92,8 @@ pub enum Verdict {
     Decided(Decision),
     /// Not sealed, because a stager has restarted since. The batch may be staged and proposed again.
     StagerRestarted,
+    /// Not sealed, because a stager may have handed its replica over. Likewise, by this roster.
+    StagerMoved(Arc<Roster>),
     /// Never to be sealed, because the batch writes to an index that is gone.
     IndexGone,
     /// The deadline has passed, and with it the memory of any earlier attempt.
@@ -168,8 +172,8 @@ pub struct Allotment {
 pub struct Founding {
     /// A random name that keeps its nodes and disks apart from any other cluster's.
     pub cluster: u64,
-    /// The layout is made once this many nodes have registered.
-    pub nodes: usize,
+    /// Its nodes and sets.
+    pub size: Size,
     /// Replicas of everything.
     pub copies: usize,
 }
@@ -178,6 +182,10 @@ pub struct Founding {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Registration {
     pub member: Member,
+    /// Its place among the coordinator's members, if it is one.
+    pub seat: Option<usize>,
+    /// Whether its directory has not been in the cluster before.
+    pub new: bool,
     /// The number of the life that this one ends. A delayed request from an old life names a wrong one, and so
     /// cannot end the present life.
     pub replaces: u64,
@@ -203,4 +211,6 @@ pub struct Joined {
     /// The last epoch sealed before it began. Earlier lives promised nothing beyond this, so once the node holds
     /// this epoch it has made up for whatever it forgot.
     pub sealed: Epoch,
+    /// The version of the roster then. Earlier lives knew no later one.
+    pub roster: u64,
 }

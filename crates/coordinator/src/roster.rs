@@ -1,69 +1,176 @@
 //! Who is in the cluster, and who holds what.
 
-use epochal_model::{Layout, Member, NodeId, ReplicaSet, Roles};
+mod moves;
+
+pub use moves::Move;
+pub(crate) use moves::{Change, TALLY_AHEAD};
+
+use crate::Founding;
+use epochal_model::{Layout, Member, NodeId, Policy, ReplicaSet, Roles};
 use epochal_platform::rpc::Address;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, num::NonZeroU16};
 
 /// A partition owns whole slots, and there are no more of those.
 const MOST_PARTITIONS: usize = 256;
+/// Unless told otherwise, a cluster has room to grow to this many data nodes a zone.
+const FEWEST_SETS: usize = 4;
 
 /// The cluster's nodes and layout. A copy may be out of date; a higher `version` is newer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Roster {
     /// Grows with each change.
     pub version: u64,
-    /// Made once all the founding nodes have registered.
+    /// Made once all the founding nodes have registered. Its sets stay the same from then on, but not their nodes.
     pub layout: Option<Layout>,
-    nodes: Vec<(Member, Address)>,
+    /// The replicas that are on their way from one node to another.
+    pub moves: Vec<Move>,
+    /// The version in which a partition was last handed over. Slices staged by an older one are not sealed.
+    pub stagers_since: u64,
+    /// When and how fast replicas are moved.
+    pub policy: Policy,
+    /// The members of the coordinator, by their place among the seeds.
+    pub seats: BTreeMap<usize, NodeId>,
+    nodes: Vec<Entry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Entry {
+    member: Member,
+    address: Address,
+    tenure: Tenure,
+    /// It has been silent for so long that its replicas are wanted elsewhere.
+    lost: bool,
+    /// Where the machines were that this one has replaced.
+    replaced: Vec<Address>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Tenure {
+    Staying,
+    /// It is removed as soon as it holds nothing.
+    Leaving,
+    Removed,
 }
 
 impl Roster {
-    /// Every node that has ever registered.
+    /// Every node that has registered, and has not been removed.
     pub fn members(&self) -> impl Iterator<Item = (NodeId, &Member)> {
-        (0..).map(NodeId).zip(self.nodes.iter().map(|(member, _)| member))
+        self.entries().filter(|(_, entry)| entry.tenure != Tenure::Removed).map(|(node, entry)| (node, &entry.member))
     }
 
     /// One node.
     pub fn member(&self, node: NodeId) -> &Member {
-        &self.nodes[usize::from(node.0)].0
+        &self.entry(node).member
     }
 
     /// Where a node listens.
     pub fn address(&self, node: NodeId) -> &Address {
-        &self.nodes[usize::from(node.0)].1
+        &self.entry(node).address
     }
 
-    /// The nodes of a replica set. There are none before the layout is made.
+    /// Whether an operator has asked for a node's removal, and it still holds something.
+    pub fn is_leaving(&self, node: NodeId) -> bool {
+        self.entry(node).tenure == Tenure::Leaving
+    }
+
+    /// Whether a node has left.
+    pub fn is_removed(&self, node: NodeId) -> bool {
+        self.entry(node).tenure == Tenure::Removed
+    }
+
+    /// Whether a node has been silent for longer than the policy allows.
+    pub fn is_lost(&self, node: NodeId) -> bool {
+        self.entry(node).lost
+    }
+
+    /// The nodes that count towards a set's majority, one in each zone. There are none before the layout is made.
     pub fn replicas(&self, set: ReplicaSet) -> &[NodeId] {
         self.layout.as_ref().map_or(&[], |layout| layout.replicas(set))
     }
 
-    /// The replica sets that a node is part of.
+    /// The replica sets that a node keeps a replica of, whether or not that counts.
     pub fn sets_of(&self, node: NodeId) -> Vec<ReplicaSet> {
-        self.layout.iter().flat_map(Layout::sets).filter(|&set| self.replicas(set).contains(&node)).collect()
+        let held = self.layout.iter().flat_map(Layout::sets).filter(|&set| self.replicas(set).contains(&node));
+        held.chain(self.moves.iter().filter(|it| it.bystander() == node).map(|it| it.set)).collect()
     }
 
+    /// The node of that name, even if it has been removed.
     pub(crate) fn find(&self, name: &str) -> Option<NodeId> {
-        self.members().find(|(_, member)| member.name == name).map(|(node, _)| node)
+        self.entries().find(|(_, entry)| entry.member.name == name).map(|(node, _)| node)
+    }
+
+    fn entries(&self) -> impl Iterator<Item = (NodeId, &Entry)> {
+        (0..=u16::MAX).map(NodeId).zip(&self.nodes)
+    }
+
+    fn entry(&self, node: NodeId) -> &Entry {
+        &self.nodes[usize::from(node.0)]
+    }
+
+    fn entry_mut(&mut self, node: NodeId) -> &mut Entry {
+        &mut self.nodes[usize::from(node.0)]
+    }
+
+    /// Why a process may not register as this member, if it may not. It is `new` if its directory is.
+    pub(crate) fn objection(&self, member: &Member, seat: Option<usize>, new: bool) -> Option<String> {
+        let Member { name, zone, roles, address } = member;
+        let known = self.find(name);
+        if known.is_none() && self.nodes.len() > usize::from(u16::MAX) {
+            return Some("too many nodes".into());
+        }
+        let zones = self.layout.as_ref()?.groups[0].iter().map(|&node| &self.member(node).zone).collect::<Vec<_>>();
+        if let Some(&holder) = seat.and_then(|seat| self.seats.get(&seat)).filter(|&&holder| Some(holder) != known) {
+            let holder = &self.member(holder).name;
+            return Some(format!("that place among the seeds is {holder}'s; to replace it, take its name"));
+        }
+        match known.map(|node| self.entry(node)) {
+            Some(old) if old.tenure == Tenure::Removed && !new => {
+                Some(format!("{name} has been removed; empty its directory to add it again"))
+            }
+            Some(old) if old.tenure != Tenure::Removed => {
+                let Member { zone: old_zone, roles: old_roles, .. } = &old.member;
+                if (old_zone, old_roles) != (zone, roles) {
+                    return Some(format!("{name} joined in zone {old_zone} with {old_roles:?}, and must keep both"));
+                }
+                let is_replaced = !new && old.replaced.iter().any(|former| **former == **address);
+                is_replaced.then(|| format!("{name} has been replaced by the node at {}", old.address))
+            }
+            _ if (roles.documents || roles.terms) && !zones.contains(&zone) => {
+                Some(format!("the data is kept in the zones {zones:?}, and {zone} is not one of them"))
+            }
+            _ => None,
+        }
+    }
+
+    /// The node, if [`Roster::enter`] would change nothing.
+    pub(crate) fn has(&self, member: &Member) -> Option<NodeId> {
+        self.find(&member.name).filter(|&node| self.member(node) == member && !self.is_removed(node))
     }
 
     /// Adds a node, or updates the one of that name.
-    pub(crate) fn enter(&mut self, member: Member) -> NodeId {
+    pub(crate) fn enter(&mut self, member: Member, seat: Option<usize>, new: bool) -> NodeId {
         let node = self.find(&member.name).unwrap_or(NodeId(self.nodes.len() as u16));
-        let address = member.address.as_str().into();
+        let address: Address = member.address.as_str().into();
+        let mut entry = Entry { member, address, tenure: Tenure::Staying, lost: false, replaced: Vec::new() };
         match self.nodes.get_mut(usize::from(node.0)) {
-            Some(entry) => *entry = (member, address),
-            None => self.nodes.push((member, address)),
+            Some(old) if old.tenure == Tenure::Removed => *old = entry,
+            Some(old) => {
+                entry.replaced = old.replaced.iter().chain(new.then_some(&old.address)).cloned().collect();
+                entry.replaced.retain(|former| *former != entry.address);
+                *old = Entry { tenure: old.tenure, ..entry };
+            }
+            None => self.nodes.push(entry),
         }
-        self.version += 1;
+        self.seats.extend(seat.map(|seat| (seat, node)));
+        self.revise();
         node
     }
 
-    /// Makes the layout, if `copies` zones each have nodes for documents and for terms.
-    pub(crate) fn lay_out(&mut self, copies: usize) {
-        let partitions = self.spread(copies, |roles| roles.documents);
-        let groups = self.spread(copies, |roles| roles.terms);
+    /// Makes the layout, if as many zones as there are copies each have nodes for documents and for terms.
+    pub(crate) fn lay_out(&mut self, Founding { copies, size, .. }: Founding) {
+        let partitions = self.spread(copies, size.partitions, |roles| roles.documents);
+        let groups = self.spread(copies, size.groups, |roles| roles.terms);
         match partitions.zip(groups) {
             Some((mut partitions, groups)) => {
                 partitions.truncate(MOST_PARTITIONS);
@@ -74,15 +181,21 @@ impl Roster {
         }
     }
 
-    /// As many replica sets as the largest zone has willing nodes. In a smaller zone, some nodes take several.
-    fn spread(&self, copies: usize, willing: impl Fn(Roles) -> bool) -> Option<Vec<Vec<NodeId>>> {
+    /// Unless told how many, makes as few replica sets as the largest zone can share evenly and still grow.
+    fn spread(
+        &self,
+        copies: usize,
+        sets: Option<NonZeroU16>,
+        willing: impl Fn(Roles) -> bool,
+    ) -> Option<Vec<Vec<NodeId>>> {
         let mut members: Vec<_> = self.members().filter(|(_, member)| willing(member.roles)).collect();
         members.sort_by_key(|(_, member)| (member.name.len(), &member.name));
         let mut zones = BTreeMap::<&str, Vec<NodeId>>::new();
         for (node, member) in members {
             zones.entry(&member.zone).or_default().push(node);
         }
-        let sets = zones.values().map(Vec::len).max().filter(|_| zones.len() == copies)?;
+        let largest = zones.values().map(Vec::len).max().filter(|_| zones.len() == copies)?;
+        let sets = sets.map_or(FEWEST_SETS.next_multiple_of(largest), |sets| sets.get().into());
         Some((0..sets).map(|set| zones.values().map(|zone| zone[set % zone.len()]).collect()).collect())
     }
 }

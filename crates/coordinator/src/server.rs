@@ -1,9 +1,11 @@
 //! One member of the coordinator.
 
 use crate::messages::*;
+use crate::roster::TALLY_AHEAD;
 use crate::sealer::Sealer;
 use crate::state::{Command, State};
 use crate::tally::Tally;
+use crate::vigil::{self, Vigil};
 use crate::{Joined, Roster, Seat, Verdict};
 use epochal_consensus::{Consensus, ProposeError, Standing, StateMachine};
 use epochal_model::{Epoch, NodeState};
@@ -27,6 +29,7 @@ pub struct Coordinator {
     standing: watch::Receiver<Standing>,
     sealer: Arc<Sealer>,
     tally: Mutex<Tally>,
+    vigil: Vigil,
 }
 
 /// The state, and a way to wait for it to change.
@@ -89,6 +92,7 @@ impl StateMachine for Ledger {
         let applied = match command {
             Command::Register(registration) => Applied::Answer(Answer::Admission(state.register(registration))),
             Command::Renew(pin, keep_alive) => Applied::Answer(Answer::Renewed(state.renew(pin, keep_alive))),
+            Command::Change(change) => Applied::Answer(Answer::Changed(state.change(change))),
             Command::Seal(seal) => Applied::Verdicts(state.seal(seal)),
         };
         self.advance(state.sealed, state.horizon);
@@ -115,13 +119,16 @@ impl Coordinator {
         let ledger = Arc::new(Ledger::default());
         let consensus = Consensus::start(host, rpc, seat, ledger.clone());
         let sealer = Sealer::start(host, &consensus, &ledger);
-        let (standing, tally) = (consensus.standing(), Mutex::default());
-        let this = Arc::new(Coordinator { rpc: rpc.clone(), members, me, ledger, consensus, standing, sealer, tally });
+        let (standing, (tally, vigil)) = (consensus.standing(), Default::default());
+        let this =
+            Arc::new(Coordinator { rpc: rpc.clone(), members, me, ledger, consensus, standing, sealer, tally, vigil });
         rpc.serve_with(&this, Self::petition);
         rpc.serve_with(&this, Self::follow);
         rpc.serve_with(&this, Self::report);
         rpc.serve_with(&this, Self::read_watermark);
         rpc.serve_with(&this, Self::read_overview);
+        rpc.serve_with(&this, Self::check_in);
+        host.spawn(this.clone().keep_vigil()).detach();
         this
     }
 
@@ -175,6 +182,7 @@ impl Coordinator {
             Matter::Proposal(proposal) => return self.sealer.submit(proposal).await,
             Matter::Registration(registration) => Command::Register(registration),
             Matter::Renewal(pin, keep_alive) => Command::Renew(pin, keep_alive),
+            Matter::Change(change) => Command::Change(change),
         };
         match self.consensus.propose(command).await {
             Ok(Applied::Answer(answer)) => answer,
@@ -196,10 +204,31 @@ impl Coordinator {
         if let Some(durable) = durable {
             let mut tally = self.tally.lock();
             tally.record(set, from, durable);
-            self.ledger.raise_watermark(tally.watermark(&state.roster, &state.lives));
+            // Further on, a replica may have been handed over without this member's knowing.
+            let trusted = Epoch(state.sealed.0 + TALLY_AHEAD);
+            self.ledger.raise_watermark(tally.watermark(&state.roster, &state.lives).min(trusted));
         }
         let superseded = state.lives.get(usize::from(from.node.0)).is_some_and(|&life| life > from.number);
         Receipt { sealed: state.sealed, superseded, roster: newer_roster(&state, roster) }
+    }
+
+    async fn check_in(self: Arc<Self>, CheckIn { node, roster }: CheckIn) -> (Epoch, Option<Arc<Roster>>) {
+        self.vigil.hear(node);
+        let state = self.ledger.state.lock();
+        (state.sealed, newer_roster(&state, roster))
+    }
+
+    async fn keep_vigil(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(vigil::TICK).await;
+            let roster = self.ledger.state.lock().roster.clone();
+            for change in self.vigil.tick(&roster) {
+                if self.leader() == Some(self.me) {
+                    tracing::warn!(?change, "a node has fallen silent for too long, or has come back");
+                    let _ = self.consensus.propose(Command::Change(change)).await;
+                }
+            }
+        }
     }
 
     async fn read_watermark(self: Arc<Self>, asked: ReadWatermark) -> Option<Watermark> {

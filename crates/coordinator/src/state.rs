@@ -2,8 +2,8 @@
 
 use crate::catalog::{Catalog, Entry, Pin, PinInfo};
 use crate::proposal::*;
-use crate::roster::Roster;
-use epochal_model::{Epoch, EpochHead, Error, ErrorKind, IdempotencyKey, Index, IndexId, LogTime, Member, Schema, Seq};
+use crate::roster::{Change, Roster};
+use epochal_model::{Epoch, EpochHead, Error, ErrorKind, IdempotencyKey, Index, IndexId, LogTime, Schema, Seq};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
@@ -23,6 +23,8 @@ pub(crate) enum Command {
     Register(Registration),
     /// Makes no epoch either, because a pin can be read, and so renewed, while writes are stalled.
     Renew(Pin, Duration),
+    /// Nor does this, because moving a replica may be what ends the stall.
+    Change(Change),
     Seal(Seal),
 }
 
@@ -81,7 +83,7 @@ impl State {
         Some(self.history.iter().skip(skipped as usize))
     }
 
-    pub fn register(&mut self, Registration { member, replaces, founding }: Registration) -> Admission {
+    pub fn register(&mut self, Registration { member, seat, new, replaces, founding }: Registration) -> Admission {
         self.founding = self.founding.or(founding);
         let Some(founding) = self.founding else { return Admission::NotFounded };
         let known = self.roster.find(&member.name);
@@ -89,24 +91,24 @@ impl State {
         if life != replaces {
             return Admission::Replace(life);
         }
-        let node = match known.map(|node| (node, self.roster.member(node))) {
-            Some((node, old)) if *old == member => node,
-            Some((_, old))
-                if self.roster.layout.is_some() && (&old.zone, old.roles) != (&member.zone, member.roles) =>
-            {
-                let Member { name, zone, roles, .. } = old;
-                return Admission::Refused(format!("{name} joined in zone {zone} with {roles:?}, and must keep both"));
-            }
-            None if self.lives.len() > usize::from(u16::MAX) => return Admission::Refused("too many nodes".into()),
-            _ => Arc::make_mut(&mut self.roster).enter(member),
-        };
+        if let Some(reason) = self.roster.objection(&member, seat, new) {
+            return Admission::Refused(reason);
+        }
+        let node = self.roster.has(&member).unwrap_or_else(|| Arc::make_mut(&mut self.roster).enter(member, seat, new));
         self.lives.resize(self.lives.len().max(usize::from(node.0) + 1), 0);
         self.lives[usize::from(node.0)] = life + 1;
-        if self.roster.layout.is_none() && self.lives.len() >= founding.nodes {
-            Arc::make_mut(&mut self.roster).lay_out(founding.copies);
+        if self.roster.layout.is_none() && self.lives.len() >= founding.size.nodes {
+            Arc::make_mut(&mut self.roster).lay_out(founding);
         }
         let incarnation = Incarnation { node, number: life + 1 };
-        Admission::Joined(Joined { cluster: founding.cluster, incarnation, sealed: self.sealed })
+        let roster = self.roster.version;
+        Admission::Joined(Joined { cluster: founding.cluster, incarnation, sealed: self.sealed, roster })
+    }
+
+    /// Changes the roster, and gives the new one.
+    pub fn change(&mut self, change: Change) -> Result<Arc<Roster>, String> {
+        Arc::make_mut(&mut self.roster).change(change, self.sealed, &self.lives)?;
+        Ok(self.roster.clone())
     }
 
     /// Keeps a pin open for at least this long from now, and tells whether it was still open.
@@ -130,6 +132,9 @@ impl State {
         }
         let pinned_before = self.pinned_epochs();
         self.forget_expired();
+        if self.roster.may_release(self.horizon) {
+            Arc::make_mut(&mut self.roster).release(self.horizon);
+        }
 
         let mut draft = Draft::default();
         let verdicts = proposals.into_iter().map(|proposal| self.judge(proposal, &mut draft)).collect();
@@ -178,6 +183,10 @@ impl State {
         if batch.stagers.iter().any(|stager| self.lives.get(usize::from(stager.node.0)) != Some(&stager.number)) {
             tracing::debug!(?id, "a batch is turned away, as a stager has restarted");
             return Err(Verdict::StagerRestarted);
+        }
+        if batch.roster < self.roster.stagers_since {
+            tracing::debug!(?id, "a batch is turned away, as a partition has moved");
+            return Err(Verdict::StagerMoved(self.roster.clone()));
         }
         let written: BTreeSet<IndexId> = batch.shares.iter().map(|share| share.index).collect();
         let indexes = written.into_iter().filter(|&id| id != RESULTS).map(|id| {

@@ -8,6 +8,7 @@ mod client;
 mod cluster;
 mod demo;
 mod node;
+mod nodes;
 mod settings;
 mod status;
 
@@ -36,11 +37,14 @@ enum Command {
     Serve(settings::Standalone),
     /// Run one node of a cluster
     Node(settings::Options),
-    /// Start and stop a cluster of processes on this machine
+    /// Start, change and stop a cluster of processes on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Remove nodes from a running cluster, or watch it take new ones in
+    #[command(subcommand)]
+    Nodes(nodes::Command),
     /// Show the watermark, the leader and every node's state
-    Status(status::Options),
+    Status(status::Gateways),
 }
 
 /// A node frees a memtable every few seconds and soon needs as much again. Left to itself, the allocator gives the
@@ -73,6 +77,7 @@ fn run(command: Command) -> Result<()> {
         Command::Serve(options) => node::run(options.settle()),
         Command::Node(options) => node::run(options.settle()?),
         Command::Cluster(command) => cluster::run(command),
+        Command::Nodes(command) => nodes::run(command),
         Command::Status(options) => status::run(&options),
     }
 }

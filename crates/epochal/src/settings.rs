@@ -1,10 +1,10 @@
 //! What a node is told when it starts: by flags, by a TOML file with the same names, or by both.
 
 use anyhow::{Context, Result, ensure};
-use epochal_model::{Member, Roles};
+use epochal_model::{Member, Roles, Size};
 use serde::{Deserialize, Serialize};
 use std::net::{IpAddr, SocketAddr};
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 /// Everything that a node needs, complete and consistent.
@@ -19,7 +19,7 @@ pub struct Settled {
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Options {
-    /// A TOML file with any of the settings below except the last two. Flags override it
+    /// A TOML file with any of the settings below down to --threads. Flags override it
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     #[command(flatten)]
@@ -28,12 +28,38 @@ pub struct Options {
     /// Found a new cluster, and lay it out once N nodes have joined. For coordinators, on their first start only
     #[arg(long, value_name = "N")]
     found: Option<NonZeroUsize>,
+    #[command(flatten)]
+    sets: Sets,
     /// Start a coordinator although this seed is down. Acknowledged writes can be lost if --dir is an older copy
     #[arg(long, value_name = "HOST:PORT")]
     without_seed: Option<String>,
 }
 
-#[derive(Debug, Default, clap::Args, Serialize, Deserialize)]
+/// What a new cluster's data is cut into, for good.
+#[derive(Clone, Copy, Default, PartialEq, clap::Args, Serialize, Deserialize)]
+pub struct Sets {
+    /// A new cluster's partitions: the most document nodes that a zone can ever use [default: its own, and 4 or more]
+    #[arg(long, value_name = "N", value_parser = parse_partitions)]
+    pub partitions: Option<NonZeroU16>,
+    /// A new cluster's groups: the most term nodes that a zone can ever use [default: its own, and 4 or more]
+    #[arg(long, value_name = "N")]
+    pub groups: Option<NonZeroU16>,
+}
+
+impl Sets {
+    /// The cheapest, for a cluster that is not meant to grow.
+    pub const ONE: Sets = Sets { partitions: Some(NonZeroU16::MIN), groups: Some(NonZeroU16::MIN) };
+
+    fn for_nodes(self, nodes: usize) -> Size {
+        Size { nodes, partitions: self.partitions, groups: self.groups }
+    }
+}
+
+fn parse_partitions(text: &str) -> Result<NonZeroU16, &'static str> {
+    text.parse().ok().filter(|count: &NonZeroU16| count.get() <= 256).ok_or("there can be 1 to 256")
+}
+
+#[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// Unique in the cluster, and the same after a restart
@@ -77,7 +103,8 @@ pub enum Role {
 impl Options {
     pub fn settle(self) -> Result<Settled> {
         let file = self.config.as_deref().map(Settings::read).transpose()?.unwrap_or_default();
-        let mut settled = self.settings.or(file).settle(self.found)?;
+        ensure!(self.found.is_some() || self.sets == Sets::default(), "--partitions and --groups go with --found");
+        let mut settled = self.settings.or(file).settle(self.found.map(|nodes| self.sets.for_nodes(nodes.get())))?;
         settled.config.without = self.without_seed;
         Ok(settled)
     }
@@ -103,7 +130,7 @@ impl Settings {
         }
     }
 
-    fn settle(self, found: Option<NonZeroUsize>) -> Result<Settled> {
+    fn settle(self, found: Option<Size>) -> Result<Settled> {
         let Settings { name, zone, roles, listen, advertise, seeds, http, dir, threads } = self;
         let missing = |key| format!("give --{key}, or `{key}` in the file of --config");
         let name = name.with_context(|| missing("name"))?;
@@ -130,7 +157,7 @@ impl Settings {
         ensure!(roles.coordinator || found.is_none(), "--found needs the role `coordinator`");
 
         let member = Member { name, zone, roles, address };
-        let config = epochal_node::Config { member, listen, seeds, found: found.map(NonZeroUsize::get), without: None };
+        let config = epochal_node::Config { member, listen, seeds, found, without: None };
         Ok(Settled { config, dir, http, threads })
     }
 }
@@ -159,7 +186,7 @@ impl Standalone {
             member,
             listen: address.clone(),
             seeds: vec![address],
-            found: Some(1),
+            found: Some(Sets::ONE.for_nodes(1)),
             without: None,
         };
         let http = Some(SocketAddr::new(self.host, self.port).to_string());

@@ -10,8 +10,8 @@ use std::io::Write;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
-pub struct Options {
-    /// Gateways, separated by commas. The first that answers is shown
+pub struct Gateways {
+    /// Gateways, separated by commas. The first that answers is used
     #[arg(long, value_delimiter = ',', default_values_t = [format!("http://127.0.0.1:{}", crate::DEFAULT_PORT)])]
     url: Vec<String>,
     /// Ask the gateways of the cluster that `cluster up` made in this directory
@@ -19,11 +19,17 @@ pub struct Options {
     dir: Option<PathBuf>,
 }
 
-pub fn run(options: &Options) -> Result<()> {
-    let urls = match &options.dir {
-        Some(dir) => Cluster::open(dir)?.urls(),
-        None => options.url.clone(),
-    };
+impl Gateways {
+    pub fn urls(&self) -> Result<Vec<String>> {
+        match &self.dir {
+            Some(dir) => Ok(Cluster::open(dir)?.urls()),
+            None => Ok(self.url.clone()),
+        }
+    }
+}
+
+pub fn run(gateways: &Gateways) -> Result<()> {
+    let urls = gateways.urls()?;
     Ok(std::io::stdout().write_all(Status::from_any(&urls)?.to_string().as_bytes())?)
 }
 
@@ -32,17 +38,63 @@ pub struct Status {
     watermark: u64,
     pub leader: Option<String>,
     pub nodes: Vec<Node>,
+    pub moves: Vec<Move>,
+    pub policy: Policy,
     shards: Vec<Shard>,
 }
 
 #[derive(Deserialize)]
 pub struct Node {
     pub name: String,
-    zone: String,
+    pub zone: String,
     roles: Vec<String>,
     pub state: String,
     reason: Option<String>,
     durable_epoch: u64,
+    pub holds: Vec<String>,
+    leaving: bool,
+    lost: bool,
+}
+
+impl Node {
+    /// Whether it is part of any majority.
+    pub fn is_needed(&self) -> bool {
+        !self.holds.is_empty() || self.roles.iter().any(|role| role == "coordinator")
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Move {
+    set: String,
+    from: String,
+    to: String,
+    handed_over: bool,
+    copied_bytes: Option<u64>,
+    total_bytes: Option<u64>,
+}
+
+impl fmt::Display for Move {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} from {} to {}: ", self.set, self.from, self.to)?;
+        match self.copied_bytes.zip(self.total_bytes) {
+            _ if self.handed_over => write!(f, "handed over"),
+            Some((done, all)) if done < all => write!(f, "copied {} of {} MB", done / 1_000_000, all / 1_000_000),
+            _ => write!(f, "catching up"),
+        }
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Policy {
+    rebuild_after_ms: u64,
+    copy_rate: u32,
+}
+
+impl fmt::Display for Policy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (delay, rate) = (self.rebuild_after_ms / 1000, self.copy_rate);
+        write!(f, "a silent node is rebuilt elsewhere after {delay} s; moves copy {rate} MB a second to each node")
+    }
 }
 
 #[derive(Deserialize)]
@@ -52,6 +104,10 @@ struct Shard {
 }
 
 impl Status {
+    pub fn node(&self, name: &str) -> Option<&Node> {
+        self.nodes.iter().find(|node| node.name == name)
+    }
+
     /// As the first gateway that answers sees it.
     pub fn from_any(urls: &[String]) -> Result<Status> {
         let mut failure = anyhow!("there is no gateway to ask");
@@ -70,11 +126,14 @@ impl fmt::Display for Status {
         writeln!(f, "watermark {}, leader {}", self.watermark, self.leader.as_deref().unwrap_or("unknown"))?;
         let mut nodes: Vec<&Node> = self.nodes.iter().collect();
         nodes.sort_by_key(|node| (&node.zone, node.name.len(), &node.name)); // So a9 comes before a10.
-        let nodes = nodes.into_iter().map(|Node { name, zone, roles, state, reason, durable_epoch }| {
-            let state = reason.as_ref().map_or(state.clone(), |reason| format!("{state}: {reason}"));
-            [name.clone(), zone.clone(), roles.join(","), durable_epoch.to_string(), state]
-        });
-        table(f, ["NODE", "ZONE", "ROLES", "DURABLE EPOCH", "STATE"], nodes.collect())?;
+        let nodes =
+            nodes.into_iter().map(|Node { name, zone, roles, state, reason, durable_epoch, holds, leaving, lost }| {
+                let state = reason.as_ref().map_or(state.clone(), |reason| format!("{state}: {reason}"));
+                let state = state + if *lost { ", lost" } else { "" } + if *leaving { ", leaving" } else { "" };
+                [name.clone(), zone.clone(), roles.join(","), holds.len().to_string(), durable_epoch.to_string(), state]
+            });
+        table(f, ["NODE", "ZONE", "ROLES", "REPLICAS", "DURABLE EPOCH", "STATE"], nodes.collect())?;
+        table(f, ["MOVING"], self.moves.iter().map(|it| [it.to_string()]).collect())?;
 
         let mut indexes = BTreeMap::<&str, Vec<u64>>::new();
         for shard in &self.shards {

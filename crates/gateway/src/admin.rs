@@ -2,7 +2,7 @@
 
 use crate::{Gateway, Pin, PinInfo, Shared, deadline, no_majority, proposal_deadline};
 use epochal_coordinator::{Intent, Outcome, Proposal, Unanswered, Verdict};
-use epochal_model::{Error, ErrorKind, Schema};
+use epochal_model::{Error, ErrorKind, Order, Schema};
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
@@ -15,6 +15,15 @@ impl Gateway {
     /// Deletes an index, and closes its points in time.
     pub async fn delete_index(&self, name: &str, timeout: Duration) -> Result<(), Error> {
         self.0.decide(Intent::DeleteIndex(name.into()), deadline(timeout)).await.map(drop)
+    }
+
+    /// Has a change to the cluster begun. [`Gateway::status`] shows how it goes on.
+    pub async fn order(&self, order: Order, timeout: Duration) -> Result<(), Error> {
+        match self.0.coordinator.order(order, deadline(timeout)).await {
+            Ok(outcome) => outcome.map_err(|reason| ErrorKind::IllegalArgument.because(reason)),
+            Err(Unanswered::NeverSealed) => Err(no_majority()),
+            Err(Unanswered::Unknown) => Err(outcome_unknown()),
+        }
     }
 
     /// Pins a fresh epoch for searches of an index.

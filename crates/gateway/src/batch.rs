@@ -6,7 +6,8 @@ use crate::write::Request;
 use crate::{Shared, no_majority, proposal_deadline};
 use bytes::Bytes;
 use epochal_coordinator::{
-    Decision, Incarnation, Intent, Outcome, Proposal, ProposalId, RESULTS, Repeat, Share, Unanswered, Verdict, majority,
+    Decision, Incarnation, Intent, Outcome, Proposal, ProposalId, RESULTS, Repeat, Roster, Share, Unanswered, Verdict,
+    majority,
 };
 use epochal_model::{Epoch, Error, IndexId, LogTime, NodeId, PartitionId, ReplicaSet, Slot, WriteOutcome};
 use epochal_replica::Hedge;
@@ -55,11 +56,12 @@ impl Batch {
     async fn seal(&mut self) -> Result<(Sliced, Decision), Error> {
         let mut sliced = self.slice(false).await?;
         loop {
-            let stagers = timeout_at(self.deadline, self.stage(&sliced)).await.map_err(|_| not_sealed())?;
-            let proposal = self.proposal(&sliced, stagers);
+            let (roster, stagers) = timeout_at(self.deadline, self.stage(&sliced)).await.map_err(|_| not_sealed())?;
+            let proposal = self.proposal(&sliced, roster, stagers);
             match self.gateway.coordinator.propose(proposal, self.deadline).await {
                 Ok(Verdict::Decided(decision)) => return Ok((sliced, decision)),
                 Ok(Verdict::StagerRestarted) => {}
+                Ok(Verdict::StagerMoved(roster)) => self.gateway.coordinator.learn_roster(Some(roster)),
                 Ok(Verdict::IndexGone | Verdict::Expired) => sliced = self.slice(true).await?,
                 Err(Unanswered::NeverSealed) => return Err(not_sealed()),
                 Err(Unanswered::Unknown) => return Err(outcome_unknown()),
@@ -107,10 +109,26 @@ impl Batch {
         })
     }
 
-    /// Has every slice synced by a majority of its partition, however long that takes, and says by whom.
-    async fn stage(&self, sliced: &Sliced) -> Vec<Incarnation> {
+    /// Has every slice synced by a majority of its partition, however long that takes, and says by which version
+    /// of the roster and by whom.
+    async fn stage(&self, sliced: &Sliced) -> (u64, Vec<Incarnation>) {
+        let mut rosters = self.gateway.coordinator.rosters();
+        loop {
+            let roster = rosters.borrow().clone();
+            tokio::select! {
+                biased;
+                stagers = self.stage_by(&roster, sliced) => return (roster.version, stagers),
+                _ = rosters.wait_for(|newer| newer.stagers_since > roster.version) => {}
+            }
+        }
+    }
+
+    async fn stage_by(&self, roster: &Roster, sliced: &Sliced) -> Vec<Incarnation> {
         let stages = sliced.slices.iter().map(|(&partition, slice)| {
-            self.stage_slice(Stage { partition, batch: sliced.id, deadline: sliced.deadline, slice: slice.clone() })
+            self.stage_slice(
+                roster,
+                Stage { partition, batch: sliced.id, deadline: sliced.deadline, slice: slice.clone() },
+            )
         });
         let mut stagers = join_all(stages.collect::<Vec<_>>()).await.concat();
         stagers.sort();
@@ -118,10 +136,12 @@ impl Batch {
         stagers
     }
 
-    async fn stage_slice(&self, stage: Stage) -> Vec<Incarnation> {
+    async fn stage_slice(&self, roster: &Roster, stage: Stage) -> Vec<Incarnation> {
         let Shared { rpc, coordinator, .. } = &*self.gateway;
-        let (roster, stage) = (coordinator.roster(), &stage);
-        let replicas = roster.replicas(ReplicaSet::Partition(stage.partition));
+        let (set, stage) = (ReplicaSet::Partition(stage.partition), &stage);
+        let replicas = roster.replicas(set);
+        // They could not keep up if they had to fetch every slice.
+        roster.moves_of(set).for_each(|it| drop(rpc.call_bulk(roster.address(it.bystander()), stage)));
         let stage_on = |node: NodeId| async move {
             for attempt in 1.. {
                 let call = rpc.call_bulk(coordinator.roster().address(node), stage);
@@ -136,14 +156,14 @@ impl Batch {
         attempts.take(majority(replicas.len())).collect().await
     }
 
-    fn proposal(&mut self, sliced: &Sliced, stagers: Vec<Incarnation>) -> Proposal {
+    fn proposal(&mut self, sliced: &Sliced, roster: u64, stagers: Vec<Incarnation>) -> Proposal {
         let numbered = || self.requests.iter().zip(0..);
         let claim_all = || numbered().filter(|(request, _)| !request.claim.take()).map(|(_, number)| number).collect();
         let withdrawn = self.withdrawn.get_or_insert_with(claim_all).clone();
         let keyed = numbered().filter(|(_, number)| !withdrawn.contains(number));
         let keys = keyed.filter_map(|(request, number)| Some((number, request.key?))).collect();
         let (requests, shares) = (self.requests.len() as u32, sliced.shares.clone());
-        let batch = epochal_coordinator::Batch { requests, shares, stagers, keys, withdrawn };
+        let batch = epochal_coordinator::Batch { requests, shares, stagers, roster, keys, withdrawn };
         Proposal { id: sliced.id, deadline: sliced.deadline, intent: Intent::Write(batch) }
     }
 

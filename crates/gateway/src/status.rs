@@ -2,7 +2,9 @@
 
 use crate::{Gateway, Shared};
 use epochal_coordinator::{Roster, majority};
-use epochal_model::{Epoch, GroupId, Index, NodeId, NodeState, NodeStatus, ReplicaSet, ShardStatus, Status};
+use epochal_model::{
+    Epoch, GroupId, Index, Layout, MoveStatus, NodeId, NodeState, NodeStatus, ReplicaSet, ShardStatus, Status,
+};
 use epochal_platform::requests;
 use epochal_replica::{Hedge, messages::CountWritten};
 use futures::future::{join, join_all};
@@ -27,12 +29,14 @@ pub struct Health {
     pub state: NodeState,
     /// The epoch through which all of its replicas are synced, if it has any.
     pub durable: Option<Epoch>,
+    /// The bytes that have arrived of a replica that is being moved to it, and those in all.
+    pub copied: Option<(u64, u64)>,
 }
 
 impl Gateway {
     /// The cluster, as far as it answers.
     pub async fn status(&self) -> Status {
-        let (gateway, members) = (&*self.0, self.0.coordinator.members());
+        let gateway = &*self.0;
         let roster = gateway.coordinator.roster();
         let healths =
             roster.members().map(|(node, _)| timeout(PATIENCE, gateway.rpc.call(roster.address(node), &ReadHealth)));
@@ -42,32 +46,45 @@ impl Gateway {
 
         let watermark = overviews.iter().flatten().map(|overview| overview.watermark).max().unwrap_or_default();
         let leader = overviews.iter().position(|overview| overview.as_ref().is_some_and(|overview| overview.leading));
-        let node_at = |address| roster.members().find(|&(node, _)| roster.address(node) == address);
-        let nodes = roster.members().zip(healths).map(|((_, member), health)| {
-            let (state, durable_epoch) = match health {
-                Ok(Ok(Health { state, durable })) => (state, durable.unwrap_or(watermark)),
-                _ => (NodeState::Unreachable, Epoch(0)),
+        let healths: BTreeMap<NodeId, Health> =
+            roster.members().zip(healths).filter_map(|((node, _), health)| Some((node, health.ok()?.ok()?))).collect();
+        let name = |node| roster.member(node).name.clone();
+        let mut holdings = BTreeMap::<NodeId, Vec<ReplicaSet>>::new();
+        for set in roster.layout.iter().flat_map(Layout::sets) {
+            roster.replicas(set).iter().for_each(|&node| holdings.entry(node).or_default().push(set));
+        }
+        let nodes = roster.members().map(|(node, member)| {
+            let (state, durable_epoch) = match healths.get(&node) {
+                Some(Health { state, durable, .. }) => (state.clone(), durable.unwrap_or(watermark)),
+                None => (NodeState::Unreachable, Epoch(0)),
             };
-            NodeStatus { member: member.clone(), state, durable_epoch }
+            let holds = holdings.remove(&node).unwrap_or_default();
+            let (leaving, lost) = (roster.is_leaving(node), roster.is_lost(node));
+            NodeStatus { member: member.clone(), state, durable_epoch, holds, leaving, lost }
         });
-        let nodes: Vec<NodeStatus> = nodes.collect();
-        let coordinators: Vec<NodeId> = members.iter().filter_map(|address| Some(node_at(address)?.0)).collect();
+        let moves = roster.moves.iter().map(|it| {
+            let handed_over = it.handed_over.is_some();
+            let copied = healths.get(&it.to).and_then(|health| health.copied).filter(|_| !handed_over);
+            MoveStatus { set: it.set, from: name(it.from), to: name(it.to), handed_over, copied }
+        });
         Status {
             watermark,
-            leader: leader.and_then(|member| Some(node_at(&members[member])?.1.name.clone())),
-            available: leader.is_some() && has_majorities(&roster, &coordinators, &nodes),
-            nodes,
+            leader: leader.and_then(|seat| Some(name(*roster.seats.get(&seat)?))),
+            available: leader.is_some() && has_majorities(&roster, &healths),
+            nodes: nodes.collect(),
+            moves: moves.collect(),
+            policy: roster.policy,
             shards,
         }
     }
 }
 
-fn has_majorities(roster: &Roster, coordinators: &[NodeId], nodes: &[NodeStatus]) -> bool {
-    let serving = |node: &&NodeId| nodes[usize::from(node.0)].state == NodeState::Serving;
+fn has_majorities(roster: &Roster, healths: &BTreeMap<NodeId, Health>) -> bool {
+    let serving = |node: &&NodeId| healths.get(node).is_some_and(|health| health.state == NodeState::Serving);
     let has_majority = |replicas: &[NodeId]| replicas.iter().filter(serving).count() >= majority(replicas.len());
     let sets_have =
         roster.layout.as_ref().is_some_and(|layout| layout.sets().all(|set| has_majority(layout.replicas(set))));
-    sets_have && has_majority(coordinators)
+    sets_have && has_majority(&Vec::from_iter(roster.seats.values().copied()))
 }
 
 impl Shared {

@@ -3,7 +3,7 @@
 use crate::failure::Result;
 use crate::reply::Reply;
 use crate::request::Request;
-use epochal_model::{NodeState, NodeStatus, ShardStatus, Status};
+use epochal_model::{MoveStatus, NodeState, NodeStatus, ShardStatus, Status};
 use serde_json::{Value as Json, json};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -42,6 +42,8 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
         "leader": status.leader,
         "available": status.available,
         "nodes": status.nodes.iter().map(describe_node).collect::<Json>(),
+        "moves": status.moves.iter().map(describe_move).collect::<Json>(),
+        "policy": {"rebuild_after_ms": status.policy.rebuild_after.as_millis() as u64, "copy_rate": status.policy.copy_rate},
         "shards": status.shards.iter().map(describe_shard).collect::<Json>(),
     })))
 }
@@ -50,7 +52,19 @@ fn describe_shard(ShardStatus { index, shard, postings_written }: &ShardStatus) 
     json!({"index": index, "shard": shard, "postings_written": postings_written})
 }
 
-fn describe_node(NodeStatus { member, state, durable_epoch }: &NodeStatus) -> Json {
+fn describe_move(MoveStatus { set, from, to, handed_over, copied }: &MoveStatus) -> Json {
+    let (copied_bytes, total_bytes) = copied.unzip();
+    json!({
+        "set": set.to_string(),
+        "from": from,
+        "to": to,
+        "handed_over": handed_over,
+        "copied_bytes": copied_bytes,
+        "total_bytes": total_bytes,
+    })
+}
+
+fn describe_node(NodeStatus { member, state, durable_epoch, holds, leaving, lost }: &NodeStatus) -> Json {
     let has = member.roles;
     let roles = [
         ("gateway", has.gateway),
@@ -69,6 +83,9 @@ fn describe_node(NodeStatus { member, state, durable_epoch }: &NodeStatus) -> Js
             NodeState::Unreachable => "unreachable",
         },
         "durable_epoch": durable_epoch,
+        "holds": holds.iter().map(ToString::to_string).collect::<Json>(),
+        "leaving": leaving,
+        "lost": lost,
     });
     if let NodeState::Failed(reason) = state {
         node["reason"] = json!(reason);
@@ -115,14 +132,15 @@ pub async fn health(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
     if params.flag("wait_for_no_initializing_shards")? == Some(true) {
         wanted = Health::Green;
     }
+    let must_be_still = params.flag("wait_for_no_relocating_shards")? == Some(true);
     params.allow("level", &["cluster"])?;
-    params.ignore(&["local", "cluster_manager_timeout", "master_timeout", "wait_for_no_relocating_shards"]);
+    params.ignore(&["local", "cluster_manager_timeout", "master_timeout"]);
     request.finish_without_body()?;
 
     let mut status = Status::default();
     let wait = async {
         status = request.gateway.status().await;
-        while Health::of(&status, index) < wanted {
+        while Health::of(&status, index) < wanted || (must_be_still && !status.moves.is_empty()) {
             sleep(PAUSE_BETWEEN_HEALTH_CHECKS).await;
             status = request.gateway.status().await;
         }
@@ -151,7 +169,7 @@ fn describe_health(status: &Status, index: Option<&str>, copies: usize, timed_ou
         "discovered_cluster_manager": status.leader.is_some(),
         "active_primary_shards": shards(status, index),
         "active_shards": active,
-        "relocating_shards": 0,
+        "relocating_shards": status.moves.len(),
         "initializing_shards": initializing,
         "unassigned_shards": replicas.saturating_sub(active + initializing),
         "delayed_unassigned_shards": 0,

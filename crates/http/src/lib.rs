@@ -7,6 +7,7 @@
 //! entries that are understood, and whatever is left over is refused by name before any work starts.
 
 mod body;
+mod change;
 mod cluster;
 mod failure;
 mod get;

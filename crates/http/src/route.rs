@@ -5,7 +5,7 @@ use crate::indexes::{self, Part};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::write::{self, Verb};
-use crate::{cluster, get, pins, search};
+use crate::{change, cluster, get, pins, search};
 use hyper::Method;
 use percent_encoding::percent_decode_str;
 use std::borrow::Cow;
@@ -50,6 +50,8 @@ pub async fn route(method: &Method, path: &str, request: Request<'_>, node_name:
         ("GET", None, ["_cluster", "health"]) => cluster::health(request, None).await,
         ("GET", None, ["_cluster", "health", index]) => cluster::health(request, Some(indexes::single(index)?)).await,
         ("GET", None, ["_epochal", "status"]) => cluster::status(request).await,
+        ("DELETE", None, ["_epochal", "nodes", names]) => change::remove_nodes(request, names).await,
+        ("PUT", None, ["_epochal", "policy"]) => change::set_policy(request).await,
 
         _ => Err(Failure::illegal(format!("no handler found for uri [{path}] and method [{method}]"))),
     }

@@ -99,6 +99,14 @@ impl Layout {
         }
     }
 
+    /// The same, in order to hand one over.
+    pub fn replicas_mut(&mut self, set: ReplicaSet) -> &mut [NodeId] {
+        match set {
+            ReplicaSet::Partition(id) => &mut self.partitions[usize::from(id.0)],
+            ReplicaSet::Group(id) => &mut self.groups[usize::from(id.0)],
+        }
+    }
+
     /// Every partition.
     pub fn partition_ids(&self) -> impl Iterator<Item = PartitionId> + use<> {
         (0..self.partitions.len() as u16).map(PartitionId)

@@ -4,6 +4,7 @@
 //! cut into [`Term`]s, and the [`Layout`] says which nodes hold each term and each document.
 
 mod analyzer;
+mod change;
 mod epoch;
 mod error;
 mod head;
@@ -16,6 +17,7 @@ mod term;
 mod write;
 
 pub use analyzer::{Analyzers, Place, Reading, WordFilter};
+pub use change::{Order, Policy, Size};
 pub use epoch::{Epoch, EpochHead, LogTime, Seq};
 pub use error::{Error, ErrorKind};
 pub use head::Head;
@@ -25,6 +27,6 @@ pub use query::{
     TermsResult, Total, Value,
 };
 pub use schema::{ColumnId, Field, FieldId, FieldKind, Index, IndexId, Schema, UnknownFields, number};
-pub use status::{NodeState, NodeStatus, ShardStatus, Status};
+pub use status::{MoveStatus, NodeState, NodeStatus, ShardStatus, Status};
 pub use term::Term;
 pub use write::{Action, Change, Document, IdempotencyKey, Update, Write, WriteOutcome, Written};

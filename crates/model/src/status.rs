@@ -1,6 +1,6 @@
 //! What an operator is shown.
 
-use crate::{Epoch, Member};
+use crate::{Epoch, Member, Policy, ReplicaSet};
 use serde::{Deserialize, Serialize};
 
 /// The cluster, as one gateway sees it.
@@ -12,8 +12,12 @@ pub struct Status {
     pub leader: Option<String>,
     /// Whether the coordinator, every partition and every group each have a majority serving.
     pub available: bool,
-    /// Every node that has ever registered.
+    /// Every node that has registered, and has not been removed.
     pub nodes: Vec<NodeStatus>,
+    /// The replicas that are on their way from one node to another.
+    pub moves: Vec<MoveStatus>,
+    /// When and how fast they are moved.
+    pub policy: Policy,
     /// Every shard of every index, as far as a replica answered for it.
     pub shards: Vec<ShardStatus>,
 }
@@ -27,6 +31,27 @@ pub struct NodeStatus {
     pub state: NodeState,
     /// The epoch through which all of its replicas are synced. For a node without any, the watermark.
     pub durable_epoch: Epoch,
+    /// The sets in whose majorities it counts.
+    pub holds: Vec<ReplicaSet>,
+    /// Whether it is to be removed once it holds nothing.
+    pub leaving: bool,
+    /// Whether it has been silent for so long that its replicas are wanted elsewhere.
+    pub lost: bool,
+}
+
+/// One replica that is being moved.
+#[derive(Clone, Debug, PartialEq)]
+pub struct MoveStatus {
+    /// What it is a replica of.
+    pub set: ReplicaSet,
+    /// The old node's name.
+    pub from: String,
+    /// The new node's name.
+    pub to: String,
+    /// Whether the new node counts already, so that it only remains for the old one to let go.
+    pub handed_over: bool,
+    /// The bytes that the new node has copied and those that it has to, if it has said.
+    pub copied: Option<(u64, u64)>,
 }
 
 /// How a node is doing, from best to worst.

@@ -6,8 +6,8 @@
 
 use epochal_coordinator::{Client, Coordinator, Founding, Seat};
 use epochal_gateway::{Gateway, Health, ReadHealth};
-use epochal_model::{Member, NodeState};
-use epochal_platform::rpc::{Address, Rpc};
+use epochal_model::{Member, NodeState, Size};
+use epochal_platform::rpc::Rpc;
 use epochal_platform::{Host, is_damage};
 use epochal_replica::{Replicas, Routes, Stopped};
 use parking_lot::Mutex;
@@ -19,6 +19,7 @@ const IDENTITY_FILE: &str = "identity";
 /// Raised whenever what the logs and checkpoints hold changes its form or its meaning.
 const DATA_FORMAT: u32 = 3;
 const BETWEEN_LIVES: Duration = Duration::from_secs(1);
+const TRACK_PEERS: Duration = Duration::from_millis(500);
 
 /// How to run a node.
 #[derive(Clone, Debug)]
@@ -29,8 +30,8 @@ pub struct Config {
     pub listen: String,
     /// The addresses of the coordinator's one or three members, in the same order on every node.
     pub seeds: Vec<String>,
-    /// For a cluster's first start only: found it, and lay it out once this many nodes have registered.
-    pub found: Option<usize>,
+    /// For a cluster's first start only: found it.
+    pub found: Option<Size>,
     /// An operator's override for a coordinator: start without waiting for this seed. It vouches that the data
     /// directory is not an older copy.
     pub without: Option<String>,
@@ -69,14 +70,17 @@ impl Node {
         }
         // A directory that has been in a cluster founds no other, whatever the flags say.
         let found = found.filter(|_| identity.is_none());
-        let founding = found.map(|nodes| Founding { cluster: host.random().max(1), nodes, copies: seeds.len() });
+        let founding = found.map(|size| Founding { cluster: host.random().max(1), size, copies: seeds.len() });
 
-        let seeds: Vec<Address> = seeds.iter().map(|seed| seed.as_str().into()).collect();
-        let client = Client::new(&rpc, seeds.clone());
+        let client = Client::new(&rpc, &seeds);
         let routes = Routes::new(host, &rpc, &client, &member.zone);
         let node = Arc::new(Node {
             coordinator: seat.map(|me| {
-                Coordinator::start(host, &rpc, Seat { peers: seeds, me, may_found: found.is_some(), absent })
+                Coordinator::start(
+                    host,
+                    &rpc,
+                    Seat { peers: client.members().to_vec(), me, may_found: found.is_some(), absent },
+                )
             }),
             replicas: Replicas::new(host, &rpc, &client, &routes),
             gateway: member.roles.gateway.then(|| Gateway::start(host, &rpc, &client, &routes)),
@@ -87,7 +91,10 @@ impl Node {
             client,
         });
         rpc.serve_with(&node, |node, ReadHealth| async move { node.health() });
-        host.spawn(node.clone().live_on(founding, identity.is_some())).detach();
+        host.spawn(node.clone().live_on(seat, founding, identity.is_some())).detach();
+        if seat.is_some() {
+            host.spawn(node.clone().track_peers()).detach();
+        }
         Ok(node)
     }
 
@@ -103,12 +110,16 @@ impl Node {
         let gateway = self.gateway.as_ref().filter(|gateway| !gateway.is_connected()).map(|_| NodeState::CatchingUp);
         let failure = self.failure.lock().clone().filter(|(_, until)| self.host.now() < *until);
         let failure = failure.map(|(reason, _)| NodeState::Failed(reason));
-        Health { state: [coordinator, gateway, failure].into_iter().flatten().fold(replicas, Ord::max), durable }
+        Health {
+            state: [coordinator, gateway, failure].into_iter().flatten().fold(replicas, Ord::max),
+            durable,
+            copied: self.replicas.copied(),
+        }
     }
 
-    async fn live_on(self: Arc<Self>, founding: Option<Founding>, mut has_identity: bool) {
+    async fn live_on(self: Arc<Self>, seat: Option<usize>, founding: Option<Founding>, mut has_identity: bool) {
         let reason = loop {
-            let joined = match self.client.register(&self.member, founding).await {
+            let joined = match self.client.register(&self.member, seat, !has_identity, founding).await {
                 Ok(joined) => joined,
                 Err(reason) => break reason,
             };
@@ -128,19 +139,25 @@ impl Node {
             };
             has_identity = saved.is_ok();
             let stopped = match saved {
-                Ok(()) => {
-                    let sets = self.client.laid_out().await.sets_of(joined.incarnation.node);
-                    self.replicas.live(joined, &sets).await
-                }
+                Ok(()) => self.replicas.live(joined).await,
                 Err(error) => Stopped::Disk(error.to_string()),
             };
             match stopped {
                 Stopped::Disk(reason) => self.fail(reason, self.host.now() + 3 * BETWEEN_LIVES),
                 Stopped::Superseded => break format!("another process has registered as {}", self.member.name),
+                Stopped::Removed => break "it has been removed from the cluster, and can be stopped".into(),
             }
             sleep(BETWEEN_LIVES).await;
         };
         self.fail(reason, Duration::MAX);
+    }
+
+    /// A member that is replaced at another address cannot take part before both of its peers know of that.
+    async fn track_peers(self: Arc<Self>) {
+        loop {
+            sleep(TRACK_PEERS).await;
+            self.client.refresh_roster().await;
+        }
     }
 
     fn fail(&self, reason: String, until: Duration) {

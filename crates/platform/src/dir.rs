@@ -64,6 +64,11 @@ impl Dir {
         Ok(Dir::new(self.disk.clone(), &self.path.join(name)))
     }
 
+    /// Removes a directory in this one, if it is there, with all that is in it. A crash may leave any part of it.
+    pub fn remove_subdir(&self, name: &str) -> io::Result<()> {
+        self.at(name, |path| self.disk.remove_dir(path))
+    }
+
     /// The names of the files, sorted. Directories are left out.
     pub fn list(&self) -> io::Result<Vec<String>> {
         let mut names = naming(&self.path, || self.disk.list(&self.path))?;

@@ -160,6 +160,10 @@ impl Disk for RealDisk {
         fs::create_dir(path).or_else(|error| if path.is_dir() { Ok(()) } else { Err(error) })
     }
 
+    fn remove_dir(&self, path: &Path) -> io::Result<()> {
+        fs::remove_dir_all(path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) })
+    }
+
     fn sync_dir(&self, path: &Path) -> io::Result<()> {
         fs::File::open(path)?.sync_all()
     }

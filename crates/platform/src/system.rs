@@ -51,6 +51,8 @@ pub(crate) trait Disk: Send + Sync {
     fn open(&self, path: &Path) -> io::Result<Box<dyn File>>;
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn remove(&self, path: &Path) -> io::Result<()>;
+    /// With all that is in it. Succeeds if the directory is not there.
+    fn remove_dir(&self, path: &Path) -> io::Result<()>;
     /// See [`Host::limit`](crate::Host::limit).
     fn limit(&self, usual: usize) -> usize {
         usual

@@ -22,12 +22,20 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    /// The other replicas of a set, most promising first.
+    /// The other replicas of a set that count, most promising first.
     pub fn peers(&self, set: ReplicaSet, me: NodeId) -> Vec<Address> {
         self.routes.best_first(set).into_iter().filter(|(node, _)| *node != me).map(|(_, address)| address).collect()
     }
 
-    /// Asks each peer at most once. Without an answer, the refusal is `Collected` if any peer's was.
+    /// The peers, and then those that have just handed over. Such a one may be all that holds something.
+    pub fn lenders(&self, set: ReplicaSet, me: NodeId) -> Vec<Address> {
+        let (mut lenders, roster) = (self.peers(set, me), self.coordinator.roster());
+        let former = roster.moves_of(set).filter(|it| it.handed_over.is_some() && it.from != me);
+        lenders.extend(former.map(|it| roster.address(it.from).clone()));
+        lenders
+    }
+
+    /// Asks each lender at most once. Without an answer, the refusal is `Collected` if any peer's was.
     pub async fn ask_peers<T, R>(&self, set: ReplicaSet, me: NodeId, request: &R) -> Result<T, Refusal>
     where
         R: Request<Reply = Result<T, Refusal>>,
@@ -42,7 +50,7 @@ impl Context {
                 () = self.falls_silent(&peer) => Err(Refusal::Behind),
             }
         };
-        let peers = self.peers(set, me).into_iter().filter(|peer| self.rpc.is_responsive(peer));
+        let peers = self.lenders(set, me).into_iter().filter(|peer| self.rpc.is_responsive(peer));
         let mut replies: FuturesUnordered<_> = peers.zip(0..).map(ask).collect();
         let mut refusal = Refusal::Behind;
         while let Some(reply) = replies.next().await {

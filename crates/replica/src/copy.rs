@@ -16,6 +16,14 @@ const CHUNK_BYTES: usize = 1 << 20;
 const LOAN: Duration = Duration::from_secs(30);
 const PATIENCE: Duration = Duration::from_secs(5);
 
+/// One step of a copy.
+pub(crate) struct Chunk {
+    pub bytes: usize,
+    pub took: Duration,
+    /// The bytes copied so far, and those in all.
+    pub progress: (u64, u64),
+}
+
 /// What a replica is holding on to for its peers.
 #[derive(Default)]
 pub(crate) struct Loans {
@@ -58,13 +66,20 @@ impl Loans {
 /// Replaces a replica's store and log by a peer's checkpoint, and tells whether the peer saw it through.
 ///
 /// Nothing is removed until a peer that has caught up offers its own, so the last copy of anything is never wiped.
-pub(crate) async fn copy(context: &Context, set: ReplicaSet, home: &Home, peer: &Address) -> io::Result<bool> {
+/// `pace` is told of each chunk, and says whether to go on.
+pub(crate) async fn copy<Paced: Future<Output = bool>>(
+    context: &Context,
+    set: ReplicaSet,
+    home: &Home,
+    peer: &Address,
+    pace: impl Fn(Chunk) -> Paced,
+) -> io::Result<bool> {
     let Context { host, rpc, .. } = context;
     let Ok(Ok(Ok(offer))) = timeout(PATIENCE, rpc.call(peer, &BeginCopy(set))).await else { return Ok(false) };
     let bytes: usize = offer.files.iter().map(|(_, length)| length).sum();
     tracing::info!("{set}: copying {bytes} bytes, at epoch {}, from {peer}", offer.epoch);
 
-    let old = home.clone();
+    let (old, mut copied) = (home.clone(), 0);
     host.blocking(move || old.log.clear().and_then(|()| old.store.clear())).await?;
     for (file, (name, length)) in offer.files.into_iter().enumerate() {
         // A file gets its name only when it is whole, since the last one commits the copy just by being there.
@@ -72,10 +87,15 @@ pub(crate) async fn copy(context: &Context, set: ReplicaSet, home: &Home, peer: 
         let mut writer = host.blocking(move || dir.create("partial")).await?;
         let mut offset = 0;
         while offset < length {
+            let began = host.now();
             let call = rpc.call_bulk(peer, &ReadCopy { set, id: offer.id, file, offset });
             let Ok(Ok(Ok(chunk))) = timeout(PATIENCE, call).await else { return Ok(false) };
-            offset += chunk.len();
+            let size = chunk.len();
+            (offset, copied) = (offset + size, copied + size);
             writer = host.blocking(move || writer.write_all(&chunk).map(|()| writer)).await?;
+            if !pace(Chunk { bytes: size, took: host.now() - began, progress: (copied as u64, bytes as u64) }).await {
+                return Ok(false);
+            }
         }
         let dir = home.store.clone();
         tracing::debug!("{set}: copied {name}");

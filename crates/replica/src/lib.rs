@@ -28,6 +28,7 @@ mod replica;
 mod replicas;
 mod routes;
 mod staging;
+mod tenancy;
 
 pub use documents::{Edited, Editor};
 pub use life::Stopped;

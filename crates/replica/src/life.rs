@@ -1,7 +1,7 @@
 //! One replica through one life of its node: opened, kept up, and copied anew whenever it has to be.
 
 use crate::context::Context;
-use crate::copy::copy;
+use crate::copy::{Chunk, copy};
 use crate::group::{self, Feeds};
 use crate::jobs::Jobs;
 use crate::keeper::{Halt, Keeper};
@@ -11,7 +11,8 @@ use crate::staging::Staging;
 use epochal_coordinator::Joined;
 use epochal_model::{NodeState, ReplicaSet};
 use epochal_platform::is_damage;
-use parking_lot::RwLock;
+use futures::FutureExt;
+use parking_lot::{Mutex, RwLock};
 use std::{fmt::Display, io, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::timeout};
 
@@ -24,6 +25,8 @@ pub enum Stopped {
     Disk(String),
     /// Another process has registered under this node's name.
     Superseded,
+    /// The node has been removed from the cluster, and has deleted its replicas.
+    Removed,
 }
 
 /// Ends the life of all of a node's replicas at once, and keeps the first reason.
@@ -31,7 +34,7 @@ pub enum Stopped {
 pub(crate) struct Ending(watch::Sender<Option<Stopped>>);
 
 impl Ending {
-    fn end(&self, why: Stopped) {
+    pub fn end(&self, why: Stopped) {
         self.0.send_if_modified(|first| first.is_none() && first.replace(why).is_none());
     }
 
@@ -69,6 +72,10 @@ pub(crate) struct Life {
     set: ReplicaSet,
     joined: Joined,
     ending: Ending,
+    /// Set once the replica has moved to another node, which ends it alone.
+    pub dismissed: watch::Sender<bool>,
+    /// The bytes of its last copy that have arrived, and those in all.
+    pub copied: Mutex<Option<(u64, u64)>>,
     pub slot: RwLock<Slot>,
     /// A partition's slices. They are promised for the whole life, so they stay, and are lent to peers, even while the
     /// rest is being copied: the only peer that could be copied may be waiting for one of them.
@@ -78,7 +85,22 @@ pub(crate) struct Life {
 impl Life {
     pub fn new(context: &Arc<Context>, set: ReplicaSet, joined: Joined, ending: &Ending) -> Life {
         let slot = RwLock::new(Slot::Closed(NodeState::CatchingUp));
-        Life { context: context.clone(), set, joined, ending: ending.clone(), slot, staging: RwLock::default() }
+        let (dismissed, copied, staging) = Default::default();
+        Life { context: context.clone(), set, joined, ending: ending.clone(), dismissed, copied, slot, staging }
+    }
+
+    /// Whether the replica is being moved here, and does not count yet.
+    pub fn is_arriving(&self) -> bool {
+        self.context.coordinator.roster().arriving_at(self.joined.incarnation.node).is_some_and(|it| it.set == self.set)
+    }
+
+    async fn ended(&self) {
+        let mut dismissed = self.dismissed.subscribe();
+        tokio::select! {
+            biased;
+            _ = self.ending.ended() => {}
+            _ = dismissed.wait_for(|&dismissed| dismissed) => {}
+        }
     }
 
     /// Returns when the life has ended, and nothing is using the files any more.
@@ -105,7 +127,7 @@ impl Life {
         let write_staging = async {
             tokio::select! {
                 biased;
-                _ = self.ending.ended() => {}
+                () = self.ended() => {}
                 Err(error) = staging_log.run(&jobs, &staging) => self.fail(error),
             }
             jobs.finish().await;
@@ -121,7 +143,7 @@ impl Life {
                 Ok(replica) => {
                     let halt = tokio::select! {
                         biased;
-                        _ = self.ending.ended() => None,
+                        () = self.ended() => None,
                         halt = self.keep(&replica) => Some(halt),
                     };
                     *self.slot.write() = Slot::Closed(NodeState::CatchingUp);
@@ -136,7 +158,8 @@ impl Life {
                             return Err(io::Error::other(reason));
                         }
                         Some(Halt::Disk(error)) => return Err(error),
-                        Some(Halt::Superseded) | None => {
+                        None => return Ok(()),
+                        Some(Halt::Superseded) => {
                             self.ending.end(Stopped::Superseded);
                             return Ok(());
                         }
@@ -160,7 +183,7 @@ impl Life {
     /// False if the life ended first.
     async fn copy_until_done(&self, home: &Home) -> io::Result<bool> {
         while !self.copy_from_a_peer(home).await? {
-            if timeout(COPY_RETRY, self.ending.ended()).await.is_ok() {
+            if timeout(COPY_RETRY, self.ended()).await.is_ok() {
                 return Ok(false);
             }
         }
@@ -168,12 +191,25 @@ impl Life {
     }
 
     async fn copy_from_a_peer(&self, home: &Home) -> io::Result<bool> {
-        for peer in self.context.peers(self.set, self.joined.incarnation.node) {
-            if copy(&self.context, self.set, home, &peer).await? {
+        for peer in self.context.lenders(self.set, self.joined.incarnation.node) {
+            if copy(&self.context, self.set, home, &peer, |chunk| self.pace(chunk)).await? {
                 return Ok(true);
+            }
+            if self.ended().now_or_never().is_some() {
+                break;
             }
         }
         Ok(false)
+    }
+
+    /// Throttles a move. A replica that counts is repaired at full speed, since its set is short of one until then.
+    async fn pace(&self, Chunk { bytes, took, progress }: Chunk) -> bool {
+        *self.copied.lock() = Some(progress);
+        if !self.is_arriving() {
+            return true;
+        }
+        let due = Duration::from_micros(bytes as u64) / self.context.coordinator.roster().policy.copy_rate.get();
+        timeout(due.saturating_sub(took), self.ended()).await.is_err()
     }
 
     async fn keep(&self, replica: &Arc<Replica>) -> Halt {

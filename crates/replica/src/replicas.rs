@@ -2,18 +2,18 @@
 
 use crate::context::Context;
 use crate::group;
-use crate::life::{Ending, Life, Slot, Stopped};
+use crate::life::{Life, Slot, Stopped};
 use crate::messages::*;
 use crate::partition::Partition;
 use crate::replica::Replica;
 use crate::routes::Routes;
+use crate::tenancy::{Lives, Tenancy};
 use bytes::Bytes;
 use epochal_coordinator::{Client, Joined};
 use epochal_model::{Epoch, NodeState, PartitionId, ReplicaSet};
 use epochal_platform::{Host, rpc::Rpc};
 use parking_lot::RwLock;
-use std::{collections::BTreeMap, sync::Arc};
-use tokio::sync::mpsc;
+use std::sync::Arc;
 
 /// A replica this far behind the sealed epochs is no longer shown as serving.
 const FAR_BEHIND: u64 = 100;
@@ -21,8 +21,7 @@ const FAR_BEHIND: u64 = 100;
 /// The replicas of one node.
 pub struct Replicas {
     context: Arc<Context>,
-    /// `None` until the node knows which it holds.
-    lives: RwLock<Option<BTreeMap<ReplicaSet, Arc<Life>>>>,
+    lives: Lives,
 }
 
 impl Replicas {
@@ -74,7 +73,9 @@ impl Replicas {
     /// How the replica that is worst off is doing, and the epoch through which all are durable, if there are any.
     pub fn health(&self) -> (NodeState, Option<Epoch>) {
         let Some(lives) = &*self.lives.read() else { return (NodeState::CatchingUp, Some(Epoch(0))) };
-        let slots: Vec<Slot> = lives.values().map(|life| life.slot.read().clone()).collect();
+        // Nothing relies on one that is still arriving.
+        let slots: Vec<Slot> =
+            lives.values().filter(|life| !life.is_arriving()).map(|life| life.slot.read().clone()).collect();
         let sealed = *self.context.coordinator.sealed().borrow();
         let state = |slot: &Slot| match (slot, slot.replica().and_then(|replica| replica.durable())) {
             (Slot::Closed(state), _) => state.clone(),
@@ -85,23 +86,13 @@ impl Replicas {
         (slots.iter().map(state).max().unwrap_or(NodeState::Serving), slots.iter().map(logged).min())
     }
 
-    /// Runs the replicas of these sets for one life of the node. When it returns, they are all closed.
-    pub async fn live(&self, joined: Joined, sets: &[ReplicaSet]) -> Stopped {
-        let (ending, (running, mut all_closed)) = (Ending::default(), mpsc::channel::<()>(1));
-        let mut lives = BTreeMap::new();
-        for &set in sets {
-            let life = Arc::new(Life::new(&self.context, set, joined, &ending));
-            lives.insert(set, life.clone());
-            let running = running.clone();
-            let run = async move {
-                life.run().await;
-                drop(running);
-            };
-            self.context.host.spawn(run).detach();
-        }
-        *self.lives.write() = Some(lives);
-        drop(running);
-        all_closed.recv().await;
-        ending.ended().await
+    /// The bytes that have arrived of a replica that is being moved here, and those in all.
+    pub fn copied(&self) -> Option<(u64, u64)> {
+        *self.lives.read().as_ref()?.values().find(|life| life.is_arriving())?.copied.lock()
+    }
+
+    /// Runs the replicas that the roster gives the node, for one life. When it returns, they are all closed.
+    pub async fn live(&self, joined: Joined) -> Stopped {
+        Tenancy::new(&self.context, &self.lives, joined).run().await
     }
 }

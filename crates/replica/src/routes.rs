@@ -63,7 +63,7 @@ impl Routes {
             Hedge::Soon => (Duration::from_millis(20), 4),
             Hedge::Late => (Duration::from_millis(50), 1),
         };
-        let mut idle = self.best_first(set);
+        let (mut version, mut idle) = (self.coordinator.roster().version, self.best_first(set));
         let mut untried = idle.len();
         let mut waiting: Vec<(NodeId, Address)> = Vec::new();
         let mut calls = FuturesUnordered::new();
@@ -95,7 +95,12 @@ impl Routes {
                         Ok(Err(Refusal::Behind)) | Err(_) => self.shun(set, node),
                     }
                     waiting.remove(place);
-                    idle.push((node, self.coordinator.roster().address(node).clone()));
+                    let roster = self.coordinator.roster();
+                    idle.push((node, roster.address(node).clone()));
+                    if std::mem::replace(&mut version, roster.version) != roster.version {
+                        idle = self.best_first(set);
+                        idle.retain(|(node, _)| waiting.iter().all(|(asked, _)| asked != node));
+                    }
                     if untried == 0 {
                         tokio::time::sleep(RETRY).await;
                     }

@@ -104,7 +104,7 @@ impl Cluster {
         let seeds = self.shape.coordinators().into_iter().map(|seat| members[seat].address.clone()).collect();
         // Operators may leave the flag in their scripts, and that must do no harm even to an empty disk.
         let may_found = !self.state.lock().has_served || self.world.below(2) == 0;
-        let found = (may_found && members[node].roles.coordinator).then_some(members.len());
+        let found = (may_found && members[node].roles.coordinator).then(|| self.shape.size());
         let config = Config {
             member: members[node].clone(),
             listen: members[node].address.clone(),

@@ -1,7 +1,8 @@
 //! Which nodes a cluster has.
 
 use crate::dice::Dice;
-use epochal_model::{Member, Roles};
+use epochal_model::{Member, Roles, Size};
+use std::num::NonZeroU16;
 
 const ZONES: [char; 3] = ['a', 'b', 'c'];
 
@@ -63,8 +64,19 @@ impl Shape {
         self.nodes().filter(|node| !nodes.contains(node)).collect()
     }
 
+    pub(crate) fn size(&self) -> Size {
+        let [partitions, groups] = [self.partitions(), self.sets(|roles| roles.terms)];
+        let [partitions, groups] = [partitions, groups].map(|sets| NonZeroU16::new(sets as u16));
+        Size { nodes: self.members.len(), partitions, groups }
+    }
+
     pub(crate) fn partitions(&self) -> usize {
-        let holders = self.having(|roles| roles.documents);
+        self.sets(|roles| roles.documents)
+    }
+
+    /// As many as the largest zone has nodes for.
+    fn sets(&self, role: impl Fn(Roles) -> bool) -> usize {
+        let holders = self.having(role);
         let in_zone_of = |&node: &usize| self.zone_of(node).iter().filter(|other| holders.contains(other)).count();
         holders.iter().map(in_zone_of).max().unwrap_or(0)
     }

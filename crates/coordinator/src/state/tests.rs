@@ -1,13 +1,15 @@
 use super::*;
 use crate::tally::Tally;
-use epochal_model::{GroupId, NodeId, PartitionId, ReplicaSet, Roles};
+use epochal_model::{GroupId, Member, NodeId, PartitionId, ReplicaSet, Roles, Size};
+use std::num::NonZeroU16;
 
 const INDEX: IndexId = IndexId(1);
 
 fn registration(node: u16, replaces: u64) -> Registration {
     let roles = Roles { documents: true, terms: true, ..Roles::default() };
     let member = Member { name: format!("n{node}"), zone: format!("z{node}"), roles, address: format!("n{node}:1") };
-    Registration { member, replaces, founding: Some(Founding { cluster: 7, nodes: 3, copies: 3 }) }
+    let size = Size { nodes: 3, partitions: NonZeroU16::new(1), groups: NonZeroU16::new(1) };
+    Registration { member, seat: None, new: false, replaces, founding: Some(Founding { cluster: 7, size, copies: 3 }) }
 }
 
 /// Three nodes in their first life, and one index, made in epoch 1.

@@ -3,7 +3,7 @@
 //! ```text
 //! cluster.json        the nodes, for scripts and for later commands; it exists once the rest is complete
 //! elsewhere.json      the nodes of other machines, if the cluster spans several
-//! founding            exists until the first start has succeeded
+//! founding            exists until the first start has succeeded, and says how many sets to make
 //! lock                held while a command starts or stops nodes
 //! config/NAME.toml    for `epochal node --config`
 //! data/NAME/          the node's data and nothing else, so that an operator may empty or swap it
@@ -13,7 +13,7 @@
 
 use super::plan::Plan;
 use super::process::Process;
-use crate::settings::{Role, Settings};
+use crate::settings::{Role, Sets, Settings};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
@@ -47,7 +47,7 @@ pub struct Remote {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Entry {
     pub name: String,
-    zone: String,
+    pub zone: String,
     pub roles: Vec<Role>,
     pid: Option<i32>,
     pub url: Option<String>,
@@ -72,7 +72,7 @@ impl Directory {
     }
 
     /// Writes the files of a new cluster.
-    pub fn lay_out(&self, plan: &Plan, lock: &Lock) -> Result<()> {
+    pub fn lay_out(&self, plan: &Plan, sets: Sets, lock: &Lock) -> Result<()> {
         ensure!(!self.0.join("data").exists(), "{} has data but no {MANIFEST}; use a new directory", self.0.display());
         for folder in ["config", "logs", "run"] {
             fs::create_dir_all(self.0.join(folder))?;
@@ -82,32 +82,55 @@ impl Directory {
         let (mut entries, mut elsewhere) = (Vec::new(), Vec::new());
         for node in &plan.nodes {
             let (name, zone, roles) = (node.name.clone(), node.zone.to_string(), node.roles.clone());
-            let (http, dir) = (node.http.clone(), self.0.join("data").join(&name));
+            let (http, dir) = (node.http.clone(), self.data(&name));
             let url = http.as_ref().map(|address| format!("http://{address}"));
             if !node.here {
                 elsewhere.push(Remote { name, url });
                 continue;
             }
             let settings = Settings {
-                name: Some(name.clone()),
-                zone: Some(zone.clone()),
-                roles: roles.clone(),
+                name: Some(name),
+                zone: Some(zone),
+                roles,
                 listen: Some(node.listen.clone()),
                 advertise: None,
                 seeds: seeds.clone(),
                 http,
-                dir: Some(dir.clone()),
+                dir: Some(dir),
                 threads: Some(node.threads),
             };
-            write_synced(&self.config(&name), &toml::to_string(&settings)?)?;
-            entries.push(Entry { name, zone, roles, pid: None, url, dir });
+            entries.push(self.enter(&settings, lock)?);
         }
         File::open(self.0.join("config"))?.sync_all()?;
         if !elsewhere.is_empty() {
             write_synced(&self.0.join(ELSEWHERE), &serde_json::to_string_pretty(&elsewhere)?)?;
         }
-        write_synced(&self.0.join(FOUNDING), "")?;
+        write_synced(&self.0.join(FOUNDING), &toml::to_string(&sets)?)?;
         self.write_manifest(&entries, lock)
+    }
+
+    /// Writes a new node's settings, and gives its entry for the manifest.
+    pub fn enter(&self, settings: &Settings, _: &Lock) -> Result<Entry> {
+        let Settings { name, zone, roles, http, .. } = settings.clone();
+        let (name, zone) = name.zip(zone).context("a node needs a name and a zone")?;
+        write_synced(&self.config(&name), &toml::to_string(settings)?)?;
+        let (url, dir) = (http.map(|address| format!("http://{address}")), self.data(&name));
+        Ok(Entry { name, zone, roles, pid: None, url, dir })
+    }
+
+    /// Deletes a stopped node's data.
+    pub fn empty(&self, name: &str, _: &Lock) -> Result<()> {
+        let data = self.data(name);
+        if data.exists() {
+            fs::remove_dir_all(&data).with_context(|| format!("deleting {}", data.display()))?;
+        }
+        Ok(())
+    }
+
+    /// Deletes all but the log of a node that is no longer in the manifest.
+    pub fn forget(&self, name: &str, lock: &Lock) -> Result<()> {
+        self.empty(name, lock)?;
+        Ok(fs::remove_file(self.config(name))?)
     }
 
     pub fn read_manifest(&self) -> Result<Vec<Entry>> {
@@ -138,6 +161,10 @@ impl Directory {
         self.0.join(FOUNDING).exists()
     }
 
+    pub fn sets_to_found(&self) -> Result<Sets> {
+        Ok(toml::from_str(&fs::read_to_string(self.0.join(FOUNDING))?)?)
+    }
+
     /// From now on no node is started with `--found`, whatever happens to its data.
     pub fn end_founding(&self, _: &Lock) -> Result<()> {
         if self.is_founding() {
@@ -145,6 +172,10 @@ impl Directory {
             File::open(&self.0)?.sync_all()?;
         }
         Ok(())
+    }
+
+    pub fn data(&self, name: &str) -> PathBuf {
+        self.0.join("data").join(name)
     }
 
     pub fn config(&self, name: &str) -> PathBuf {

@@ -2,11 +2,12 @@
 //!
 //! Nothing supervises the nodes. Each command finds out from the [`directory`] what is running, acts, and exits.
 
+mod change;
 mod directory;
 mod plan;
 mod process;
 
-use crate::settings::{Role, Settings};
+use crate::settings::{Role, Sets, Settings};
 use crate::status::Status;
 use anyhow::{Context, Result, bail, ensure};
 use directory::{Directory, Entry, Lock, Remote};
@@ -42,6 +43,41 @@ pub enum Command {
         #[arg(long)]
         dir: PathBuf,
     },
+    /// Start more nodes, show progress until they have their share of the replicas, and print the gateways' URLs
+    Add {
+        /// The cluster's directory
+        #[arg(long)]
+        dir: PathBuf,
+        /// How many. They are dealt out to the zones
+        #[arg(long, value_name = "N", default_value_t = 1)]
+        nodes: usize,
+        /// What they do, separated by commas
+        #[arg(long, value_delimiter = ',', default_value = "gateway,documents,terms")]
+        roles: Vec<Role>,
+    },
+    /// Move every replica off some nodes, then stop them and delete their data
+    Remove {
+        /// Their names in cluster.json
+        #[arg(required = true)]
+        names: Vec<String>,
+        /// The cluster's directory
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Delete a node's data, start it afresh, and show progress until it serves. It may be a coordinator
+    Replace {
+        /// Its name in cluster.json
+        name: String,
+        /// The cluster's directory
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Restart the nodes one by one, each once the last serves again
+    Restart {
+        /// The cluster's directory
+        #[arg(long)]
+        dir: PathBuf,
+    },
     /// Stop every node. The data stays
     Down {
         /// The cluster's directory
@@ -59,6 +95,15 @@ pub fn run(command: Command) -> Result<()> {
             Ok(())
         }
         Command::Start { name, dir } => Cluster::open(&dir)?.start_one(&name),
+        Command::Add { dir, nodes, roles } => {
+            let mut cluster = Cluster::open(&dir)?;
+            cluster.add(nodes, &roles)?;
+            println!("{}", cluster.urls().join(","));
+            Ok(())
+        }
+        Command::Remove { names, dir } => Cluster::open(&dir)?.remove(&names),
+        Command::Replace { name, dir } => Cluster::open(&dir)?.replace(&name),
+        Command::Restart { dir } => Cluster::open(&dir)?.restart(),
         Command::Down { dir } => Cluster::open(&dir)?.down(),
     }
 }
@@ -88,7 +133,10 @@ impl Cluster {
                     .try_for_each(|address| ensure_free(address))
                     .context("choose another --port")?;
             }
-            dir.lay_out(&plan, &lock)?;
+            dir.lay_out(&plan, shape.sets, &lock)?;
+        } else {
+            let is_fine = shape.sets == Sets::default() || dir.sets_to_found().is_ok_and(|sets| sets == shape.sets);
+            ensure!(is_fine, "a cluster keeps its partitions and groups; leave out --partitions and --groups");
         }
         let cluster = Cluster::open(path)?;
         let (count, first) = (cluster.names().count(), cluster.urls().into_iter().next().unwrap_or_default());
@@ -158,7 +206,7 @@ impl Cluster {
     }
 
     fn ensure_serving(&self, status: &Status) -> Result<()> {
-        let state = |name| status.nodes.iter().find(|node| node.name == name).map_or("not joined", |node| &node.state);
+        let state = |name| status.node(name).map_or("not joined", |node| &node.state);
         // A new cluster needs every machine. Later on, one must be able to come back while another is down.
         let awaited = if self.dir.is_founding() { self.names().count() } else { self.nodes.len() };
         let states = self.names().take(awaited).map(|name| (name, state(name.as_str())));
@@ -170,9 +218,13 @@ impl Cluster {
         Ok(())
     }
 
-    fn start_one(&self, name: &str) -> Result<()> {
+    fn node(&self, name: &str) -> Result<&Entry> {
         let node = self.nodes.iter().find(|node| node.name == name);
-        let node = node.with_context(|| format!("cluster.json has no node called {name}"))?;
+        node.with_context(|| format!("cluster.json has no node called {name}"))
+    }
+
+    fn start_one(&self, name: &str) -> Result<()> {
+        let node = self.node(name)?;
         if wait_until(MOMENT, || self.needs_start(node)) {
             return self.start(&[node]);
         }
@@ -205,6 +257,9 @@ impl Cluster {
         command.arg("node").arg("--config").arg(config);
         if self.dir.is_founding() && node.roles.contains(&Role::Coordinator) {
             command.arg("--found").arg(self.names().count().to_string());
+            let Sets { partitions, groups } = self.dir.sets_to_found()?;
+            command.args(partitions.map(|count| format!("--partitions={count}")));
+            command.args(groups.map(|count| format!("--groups={count}")));
         }
         process.spawn(command, File::options().create(true).append(true).open(self.dir.log(&node.name))?)
     }

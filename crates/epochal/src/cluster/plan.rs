@@ -3,6 +3,7 @@
 //! Every machine of a cluster works the same plan out from the same flags, and starts its own share.
 
 use crate::settings::Role::{self, Coordinator, Documents, Gateway, Terms};
+use crate::settings::Sets;
 use anyhow::{Context, Result, ensure};
 use std::collections::BTreeSet;
 use std::num::NonZeroUsize;
@@ -32,6 +33,8 @@ pub struct Shape {
     /// Which of --machines this is. Only its share of the nodes is started, and they listen on this address
     #[arg(long, value_name = "HOST", requires = "machines")]
     pub machine: Option<String>,
+    #[command(flatten)]
+    pub sets: Sets,
 }
 
 pub struct Plan {
@@ -134,7 +137,7 @@ mod tests {
     fn spread(nodes: usize, machines: usize, this: usize) -> Result<Plan> {
         let host = |number| format!("host{number}");
         let machines = (0..machines).map(host).collect();
-        Plan::new(&Shape { nodes: Some(nodes), port: None, machines, machine: Some(host(this)) }, 8)
+        Plan::new(&Shape { nodes: Some(nodes), machines, machine: Some(host(this)), ..Shape::default() }, 8)
     }
 
     /// How many gateways, coordinators, document nodes and term nodes there are among some nodes.

@@ -4,6 +4,7 @@ mod catalogue;
 
 use crate::client::Client;
 use crate::cluster::{Cluster, Shape};
+use crate::settings::Sets;
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
@@ -32,7 +33,7 @@ pub fn run(options: &Options) -> Result<()> {
         signal_hook::flag::register(signal, interrupted.clone())?;
     }
     let dir = tempfile::Builder::new().prefix("epochal-demo-").tempdir()?;
-    let shape = Shape { port: Some(options.port), ..Shape::default() };
+    let shape = Shape { port: Some(options.port), sets: Sets::ONE, ..Shape::default() };
     let demo = Demo { cluster: Cluster::open_or_create(dir.path(), &shape)?, interrupted };
     let shown = demo.show(dir.path());
     demo.cluster.down()?;

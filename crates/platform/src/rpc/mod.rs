@@ -68,6 +68,7 @@ struct Shared {
     address: Address,
     cluster: RwLock<Option<u64>>,
     handlers: RwLock<BTreeMap<u16, Handler>>,
+    aliases: RwLock<BTreeMap<Address, Address>>,
     links: Links,
     bulk_links: Links,
 }
@@ -84,8 +85,8 @@ impl Rpc {
             Some(name) => format!("{name}:{}", listener.port()?).into(),
             None => advertised.into(),
         };
-        let (cluster, handlers, links, bulk_links) = Default::default();
-        let rpc = Rpc(Arc::new(Shared { host: host.clone(), address, cluster, handlers, links, bulk_links }));
+        let (cluster, handlers, aliases, links, bulk_links) = Default::default();
+        let rpc = Rpc(Arc::new(Shared { host: host.clone(), address, cluster, handlers, aliases, links, bulk_links }));
         host.spawn(server::accept(rpc.clone(), listener)).detach();
         Ok(rpc)
     }
@@ -98,6 +99,20 @@ impl Rpc {
     /// From now on, calls to and from a process of another cluster are refused.
     pub fn set_cluster(&self, id: u64) {
         *self.0.cluster.write() = Some(id);
+    }
+
+    /// From now on, calls to `alias` go to this address.
+    pub fn point(&self, alias: &Address, address: &Address) {
+        let mut aliases = self.0.aliases.write();
+        if aliases.insert(alias.clone(), address.clone()).as_ref() != Some(address) {
+            self.0.links.write().remove(alias);
+            self.0.bulk_links.write().remove(alias);
+        }
+    }
+
+    /// Where calls to an alias or an address go.
+    pub fn resolve(&self, peer: &Address) -> Address {
+        self.0.aliases.read().get(peer).unwrap_or(peer).clone()
     }
 
     /// Answers requests of one type from now on, in place of any earlier handler.
@@ -163,12 +178,18 @@ impl Rpc {
         if let Some(link) = links.read().get(peer) {
             return link.clone();
         }
+        // An alias gets an entry of its own, for the same link, so that only its first call pays for resolving it.
+        let aliases = self.0.aliases.read();
+        let address = aliases.get(peer).unwrap_or(peer);
         let start = || {
-            let link = Arc::new(Link::new(peer.clone()));
+            let link = Arc::new(Link::new(address.clone()));
             self.0.host.spawn(link.clone().run(self.clone())).detach();
             link
         };
-        links.write().entry(peer.clone()).or_insert_with(start).clone()
+        let mut links = links.write();
+        let link = links.entry(address.clone()).or_insert_with(start).clone();
+        links.insert(peer.clone(), link.clone());
+        link
     }
 }
 

@@ -48,6 +48,15 @@ impl Disk for SimDisk {
         Ok(())
     }
 
+    fn remove_dir(&self, path: &Path) -> io::Result<()> {
+        let dirs = self.0.hardware.drive.lock().dirs_under(path);
+        for dir in dirs.iter().rev() {
+            self.list(dir)?.iter().try_for_each(|name| self.remove(&dir.join(name)))?;
+            self.0.hardware.drive.lock().remove_dir(dir);
+        }
+        Ok(())
+    }
+
     fn sync_dir(&self, path: &Path) -> io::Result<()> {
         self.begin_sync()?;
         self.0.hardware.drive.lock().dir(path).map(Directory::sync)

@@ -46,6 +46,15 @@ impl Drive {
         self.dirs.entry(path.into()).or_default();
     }
 
+    pub fn remove_dir(&mut self, path: &Path) {
+        self.dirs.remove(path);
+    }
+
+    /// A directory and those in it, outermost first.
+    pub fn dirs_under(&self, path: &Path) -> Vec<PathBuf> {
+        self.dirs.keys().filter(|dir| dir.starts_with(path)).cloned().collect()
+    }
+
     pub fn dir(&mut self, path: &Path) -> io::Result<&mut Directory> {
         self.dirs.get_mut(path).ok_or(io::ErrorKind::NotFound.into())
     }

@@ -1,0 +1,205 @@
+//! Moving a replica to another node of its zone.
+//!
+//! ```text
+//!            planned                 handed over, after epoch S        the horizon passes S + TALLY_AHEAD
+//!  old node  counts -----------------| keeps up, and lends to peers ---| deletes its files
+//!  new node  | copies, then keeps up | counts ---------------------------------------------->
+//! ```
+//!
+//! Exactly one of the two counts in any roster, so a majority is always two zones of three. Those who still go by an
+//! older roster are dealt with thus:
+//!
+//! - A **gateway that reads** may ask the old node, which answers in full or not at all, like any replica.
+//! - A **gateway that writes** may have staged a slice on it. The batch names its roster, and is turned away.
+//! - A **member that is behind with the log** may count its reports, but only for a few epochs beyond its own log.
+//!   So a watermark above those is the word of the new replicas, two of which then hold all that the old one did.
+//!
+//! Moves are planned here too, by the replicated state, so that a change of leader interrupts nothing.
+
+use super::{Roster, Tenure};
+use epochal_model::{Epoch, Member, NodeId, Order, Policy, ReplicaSet, Roles};
+use serde::{Deserialize, Serialize};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+/// How far beyond the epochs in its own log a member goes by its roster. It is not zero, so that a follower which
+/// hears of an epoch a moment after the replicas do holds nothing up.
+pub(crate) const TALLY_AHEAD: u64 = 4;
+/// Anything shorter would take a node for lost between two of its check-ins.
+const SHORTEST_REBUILD_DELAY: Duration = Duration::from_secs(10);
+
+/// A replica on its way from one node to another.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Move {
+    /// What it is a replica of.
+    pub set: ReplicaSet,
+    /// The old node.
+    pub from: NodeId,
+    /// The new node.
+    pub to: NodeId,
+    /// The version of the roster that began it, which tells it from other moves between the same nodes.
+    pub began: u64,
+    /// Once it has been handed over, the last epoch for which the old node may have been counted.
+    pub handed_over: Option<Epoch>,
+}
+
+impl Move {
+    /// The one of its nodes that keeps a replica and does not count.
+    pub fn bystander(&self) -> NodeId {
+        if self.handed_over.is_some() { self.from } else { self.to }
+    }
+
+    fn is_over(&self, horizon: Epoch) -> bool {
+        self.handed_over.is_some_and(|last| horizon > last)
+    }
+}
+
+/// A reason to revise the roster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Change {
+    Order(Order),
+    /// Whether a node is lost, or has been heard from again.
+    Lost(NodeId, bool),
+    /// The new node, in the life of this number, has caught up.
+    TakeOver(Move, u64),
+}
+
+impl Roster {
+    /// The moves of one set's replicas.
+    pub fn moves_of(&self, set: ReplicaSet) -> impl Iterator<Item = &Move> {
+        self.moves.iter().filter(move |it| it.set == set)
+    }
+
+    /// The move that is bringing a replica to a node, until that is handed over. There is one at most.
+    pub fn arriving_at(&self, node: NodeId) -> Option<&Move> {
+        self.moves.iter().find(|it| it.to == node && it.handed_over.is_none())
+    }
+
+    /// Makes a change, or leaves all as it was and says why. Making one twice does no harm.
+    pub(crate) fn change(&mut self, change: Change, sealed: Epoch, lives: &[u64]) -> Result<(), String> {
+        match change {
+            Change::Order(Order::Remove(names)) => self.give_notice(&names)?,
+            Change::Order(Order::Set { rebuild_after, copy_rate }) => {
+                if rebuild_after.is_some_and(|delay| delay < SHORTEST_REBUILD_DELAY) {
+                    return Err(format!("the delay before rebuilding must be at least {SHORTEST_REBUILD_DELAY:?}"));
+                }
+                self.policy = Policy {
+                    rebuild_after: rebuild_after.unwrap_or(self.policy.rebuild_after),
+                    copy_rate: copy_rate.unwrap_or(self.policy.copy_rate),
+                };
+            }
+            Change::Lost(node, lost) => self.nodes.get_mut(usize::from(node.0)).ok_or("no such node")?.lost = lost,
+            Change::TakeOver(it, life) => {
+                // A later life may have lost what this one had copied.
+                let is_alive = lives.get(usize::from(it.to.0)) == Some(&life);
+                if !is_alive || self.arriving_at(it.to) != Some(&it) {
+                    return Err("that move is no longer waiting for that life of its node".into());
+                }
+                self.hand_over(it, sealed);
+            }
+        }
+        self.revise();
+        Ok(())
+    }
+
+    /// Whether [`Roster::release`] has anything to do.
+    pub(crate) fn may_release(&self, horizon: Epoch) -> bool {
+        self.moves.iter().any(|it| it.is_over(horizon))
+    }
+
+    /// Lets old nodes go. The horizon is the watermark of some seconds ago, which has also given gateways time to learn.
+    pub(crate) fn release(&mut self, horizon: Epoch) {
+        self.moves.retain(|it| !it.is_over(horizon));
+        self.revise();
+    }
+
+    fn give_notice(&mut self, names: &[String]) -> Result<(), String> {
+        let named = names.iter().map(|name| self.find(name).ok_or_else(|| format!("there is no node called {name}")));
+        let mut nodes = named.collect::<Result<Vec<_>, _>>()?;
+        nodes.retain(|&node| !self.is_removed(node));
+        if self.layout.is_none() {
+            return Err("the cluster is still being founded".into());
+        }
+        for &node in &nodes {
+            let Member { name, zone, roles, .. } = self.member(node);
+            if roles.coordinator {
+                return Err(format!("{name} is a member of the coordinator, which can be replaced but not removed"));
+            }
+            let heirs: Vec<Roles> = (self.members())
+                .filter(|&(other, it)| it.zone == *zone && !nodes.contains(&other) && !self.is_leaving(other))
+                .map(|(_, it)| it.roles)
+                .collect();
+            let has_heir = |role: fn(&Roles) -> bool| !role(roles) || heirs.iter().any(role);
+            if !has_heir(|roles| roles.documents) || !has_heir(|roles| roles.terms) {
+                return Err(format!("zone {zone} would have no node left to take {name}'s replicas; add one first"));
+            }
+        }
+        nodes.into_iter().for_each(|node| self.entry_mut(node).tenure = Tenure::Leaving);
+        Ok(())
+    }
+
+    fn hand_over(&mut self, it: Move, sealed: Epoch) {
+        let Some(layout) = &mut self.layout else { return };
+        layout.replicas_mut(it.set).iter_mut().filter(|node| **node == it.from).for_each(|node| *node = it.to);
+        for other in self.moves.iter_mut().filter(|other| **other == it) {
+            other.handed_over = Some(Epoch(sealed.0 + TALLY_AHEAD));
+        }
+        if let ReplicaSet::Partition(_) = it.set {
+            self.stagers_since = self.version + 1;
+        }
+    }
+
+    /// Makes the next version, with all that follows from what has changed.
+    pub(super) fn revise(&mut self) {
+        self.version += 1;
+        let Some(layout) = self.layout.clone() else { return };
+        // Nothing has relied on a new node before the hand-over, so its copy can be given up.
+        let wanted = |it: &&Move| it.handed_over.is_some() || self.is_fit(it.to);
+        self.moves = self.moves.iter().filter(wanted).copied().collect();
+
+        let partitions: Vec<_> = layout.partition_ids().map(ReplicaSet::Partition).collect();
+        let groups: Vec<_> = layout.group_ids().map(ReplicaSet::Group).collect();
+        for zone in 0..layout.groups[0].len() {
+            while let Some(next) = (self.next_move(zone, &partitions, |roles| roles.documents))
+                .or_else(|| self.next_move(zone, &groups, |roles| roles.terms))
+            {
+                self.moves.push(next);
+            }
+        }
+
+        let has_left = |&node: &NodeId| self.is_leaving(node) && self.sets_of(node).is_empty();
+        for node in self.members().map(|(node, _)| node).filter(has_left).collect::<Vec<_>>() {
+            self.entry_mut(node).tenure = Tenure::Removed;
+        }
+    }
+
+    fn is_fit(&self, node: NodeId) -> bool {
+        self.entry(node).tenure == Tenure::Staying && !self.is_lost(node)
+    }
+
+    /// A move of one of these sets in the zone at this place, to a node that has the fewest of them: from one that is
+    /// not fit to hold any, or else from one that has the most. A node takes one copy at a time, and gives one.
+    fn next_move(&self, zone: usize, sets: &[ReplicaSet], willing: fn(Roles) -> bool) -> Option<Move> {
+        let holder = |set| self.replicas(set)[zone];
+        let moving = |set| self.moves_of(set).find(|it| [it.from, it.to].contains(&holder(set)));
+        let name = &self.member(holder(sets[0])).zone;
+        let fit = self.members().filter(|&(node, it)| it.zone == *name && willing(it.roles) && self.is_fit(node));
+        // What each will have once the moves under way are over.
+        let mut loads: BTreeMap<NodeId, usize> = fit.map(|(node, _)| (node, 0)).collect();
+        for &set in sets {
+            loads.entry(moving(set).map_or(holder(set), |it| it.to)).and_modify(|load| *load += 1);
+        }
+        let (&fewest, &most) = loads.values().min().zip(loads.values().max())?;
+        let (&to, _) = loads.iter().find(|&(&node, &load)| load == fewest && self.arriving_at(node).is_none())?;
+
+        let is_giving = |node| self.moves.iter().any(|it| it.from == node && it.handed_over.is_none());
+        let settled = || sets.iter().copied().filter(|&set| moving(set).is_none());
+        // Evening out waits for the strays, which may do it anyway.
+        let has_strays = settled().any(|set| !self.is_fit(holder(set)));
+        let must_go = |&set: &ReplicaSet| match (holder(set), loads.get(&holder(set))) {
+            (from, None) => self.is_lost(from) || !is_giving(from),
+            (from, Some(&load)) => !has_strays && load == most && most > fewest + 1 && !is_giving(from),
+        };
+        let set = settled().filter(must_go).min_by_key(|&set| (!self.is_lost(holder(set)), Reverse(set)))?;
+        Some(Move { set, from: holder(set), to, began: self.version, handed_over: None })
+    }
+}

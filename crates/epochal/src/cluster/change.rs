@@ -1,0 +1,121 @@
+//! Adds, removes, replaces and restarts the nodes of this machine while the cluster serves.
+
+use super::directory::Entry;
+use super::{Cluster, EXIT_TIMEOUT, wait_until};
+use crate::nodes;
+use crate::settings::{Role, Settings};
+use crate::status::Status;
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::Signal;
+use std::collections::BTreeSet;
+use std::net::TcpListener;
+
+impl Cluster {
+    /// Each new node goes to the zone that has fewest, and takes the first ports that no other node has.
+    pub(super) fn add(&mut self, count: usize, roles: &[Role]) -> Result<()> {
+        ensure!(!roles.contains(&Role::Coordinator), "the coordinator keeps its three members");
+        let (lock, status) = (self.dir.lock()?, Status::from_any(&self.urls())?);
+        self.nodes = self.dir.read_manifest()?;
+        let settings = self.nodes.iter().map(|node| Settings::read(&self.dir.config(&node.name)));
+        let settings = settings.collect::<Result<Vec<_>>>()?;
+        let model = settings.last().context("this machine has no node to take the settings from")?;
+        let mut addresses = free_addresses(&settings)?;
+        let mut address = || addresses.next().context("there are no more free ports");
+
+        let mut names = Vec::new();
+        for _ in 0..count {
+            let size = |zone: &&String| self.nodes.iter().filter(|node| node.zone == **zone).count();
+            let zone = settings.iter().flat_map(|node| &node.zone).min_by_key(size).context("no node has a zone")?;
+            let is_free = |name: &String| status.node(name).is_none() && self.names().all(|other| other != name);
+            let name = (1..).map(|place| format!("{zone}{place}")).find(is_free).expect("numbers do not run out");
+            let settings = Settings {
+                name: Some(name.clone()),
+                zone: Some(zone.clone()),
+                roles: roles.to_vec(),
+                http: roles.contains(&Role::Gateway).then(&mut address).transpose()?,
+                listen: Some(address()?),
+                advertise: None,
+                dir: Some(self.dir.data(&name)),
+                ..model.clone()
+            };
+            self.nodes.push(self.dir.enter(&settings, &lock)?);
+            names.push(name);
+        }
+        self.dir.write_manifest(&self.nodes, &lock)?;
+        drop(lock);
+        self.start_and_wait(&names)
+    }
+
+    pub(super) fn remove(&mut self, names: &[String]) -> Result<()> {
+        let leaving = names.iter().map(|name| self.node(name).cloned()).collect::<Result<Vec<_>>>()?;
+        nodes::remove(&self.urls(), names)?;
+        let lock = self.dir.lock()?;
+        leaving.iter().try_for_each(|node| self.stop(node))?;
+        self.nodes = self.dir.read_manifest()?;
+        self.nodes.retain(|node| !names.contains(&node.name));
+        self.dir.write_manifest(&self.nodes, &lock)?;
+        names.iter().try_for_each(|name| self.dir.forget(name, &lock))
+    }
+
+    pub(super) fn replace(&self, name: &str) -> Result<()> {
+        let node = self.node(name)?;
+        self.ensure_dispensable(node).context("its data may be needed")?;
+        let lock = self.dir.lock()?;
+        self.stop(node)?;
+        self.dir.empty(name, &lock)?;
+        drop(lock);
+        self.start_and_wait(&[name.into()])
+    }
+
+    pub(super) fn restart(&self) -> Result<()> {
+        for node in &self.nodes {
+            self.ensure_dispensable(node).with_context(|| format!("restarting {} would fail requests", node.name))?;
+            eprintln!("restarting {}", node.name);
+            self.stop(node)?;
+            self.start_and_wait(std::slice::from_ref(&node.name))?;
+        }
+        Ok(())
+    }
+
+    /// A node can be spared if the other two zones are whole. One whose replicas have been rebuilt is not missed.
+    fn ensure_dispensable(&self, node: &Entry) -> Result<()> {
+        let check = || {
+            let status = Status::from_any(&self.urls())?;
+            ensure!(status.leader.is_some(), "the coordinator has no leader");
+            let mut others = status.nodes.iter().filter(|other| other.zone != node.zone && other.is_needed());
+            match others.find(|other| other.state != "serving") {
+                Some(other) => bail!("{} in zone {} is {}", other.name, other.zone, other.state),
+                None => Ok(()),
+            }
+        };
+        // An election, or a node that is slow to answer, is soon over.
+        if wait_until(5 * super::MOMENT, || check().is_ok()) { Ok(()) } else { check() }
+    }
+
+    fn stop(&self, node: &Entry) -> Result<()> {
+        let process = self.dir.process(&node.name);
+        process.signal(Signal::KILL);
+        ensure!(wait_until(EXIT_TIMEOUT, || !process.is_running()), "{} does not exit", node.name);
+        Ok(())
+    }
+
+    fn start_and_wait(&self, names: &[String]) -> Result<()> {
+        let started = names.iter().map(|name| self.node(name)).collect::<Result<Vec<_>>>()?;
+        self.start(&started)?;
+        nodes::wait(&self.urls(), names, || match started.iter().find(|node| self.needs_start(node)) {
+            Some(node) => bail!("{} exited. {}", node.name, self.log_tail(node)),
+            None => Ok(()),
+        })
+    }
+}
+
+/// Those from the cluster's first port up that are neither in use nor kept for one of these nodes.
+fn free_addresses(nodes: &[Settings]) -> Result<impl Iterator<Item = String> + use<>> {
+    let taken = nodes.iter().flat_map(|node| node.listen.iter().chain(&node.http));
+    let taken = taken.filter_map(|address| address.rsplit_once(':'));
+    let taken: BTreeSet<(u16, String)> =
+        taken.filter_map(|(host, port)| Some((port.parse().ok()?, host.into()))).collect();
+    let (first, host) = taken.first().cloned().context("no node has an address")?;
+    let free = (first..=u16::MAX).map(move |port| (port, host.clone())).filter(move |address| !taken.contains(address));
+    Ok(free.map(|(port, host)| format!("{host}:{port}")).filter(|address| TcpListener::bind(address).is_ok()))
+}

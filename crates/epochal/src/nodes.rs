@@ -1,0 +1,114 @@
+//! `epochal nodes`: changes any running cluster through its gateways, and shows how that goes.
+//!
+//! The cluster does the work, so stopping a command stops nothing but the showing.
+
+use crate::client::Client;
+use crate::status::{Gateways, Status};
+use anyhow::{Result, anyhow};
+use serde::de::IgnoredAny;
+use std::num::NonZeroU32;
+use std::time::{Duration, Instant};
+
+const POLL: Duration = Duration::from_millis(250);
+const SHOW_EVERY: Duration = Duration::from_secs(1);
+/// For how long no gateway may answer.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show progress until these nodes have joined and serve, and no replica is being moved
+    Wait {
+        names: Vec<String>,
+        #[command(flatten)]
+        gateways: Gateways,
+    },
+    /// Move every replica off these nodes, dead or alive, and forget them. They can then be stopped
+    Remove {
+        #[arg(required = true)]
+        names: Vec<String>,
+        #[command(flatten)]
+        gateways: Gateways,
+    },
+    /// Say when and how fast replicas are moved, and show what holds from now on
+    Set {
+        /// How long a node may be silent before its replicas are rebuilt elsewhere, such as 90s or 10m
+        #[arg(long, value_name = "TIME")]
+        rebuild_after: Option<String>,
+        /// Megabytes a second, for each node that is copying
+        #[arg(long, value_name = "MB/S")]
+        copy_rate: Option<NonZeroU32>,
+        #[command(flatten)]
+        gateways: Gateways,
+    },
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Wait { names, gateways } => wait(&gateways.urls()?, &names, || Ok(())),
+        Command::Remove { names, gateways } => remove(&gateways.urls()?, &names),
+        Command::Set { rebuild_after, copy_rate, gateways } => {
+            let delay = rebuild_after.map(|delay| format!("rebuild_after={delay}"));
+            let settings = Vec::from_iter(delay.into_iter().chain(copy_rate.map(|rate| format!("copy_rate={rate}"))));
+            let url = order(&gateways.urls()?, "PUT", &format!("/_epochal/policy?{}", settings.join("&")))?;
+            println!("{}", Status::from_any(&[url])?.policy);
+            Ok(())
+        }
+    }
+}
+
+/// Returns once these nodes serve and nothing is being moved, or `keep_waiting` fails.
+pub fn wait(urls: &[String], names: &[String], keep_waiting: impl Fn() -> Result<()>) -> Result<()> {
+    show_progress(urls, |status| {
+        keep_waiting()?;
+        let states = names.iter().map(|name| (name, status.node(name).map_or("not joined", |node| &node.state)));
+        Ok(states.filter(|&(_, state)| state != "serving").map(|(name, state)| format!("{name}: {state}")).collect())
+    })
+}
+
+pub fn remove(urls: &[String], names: &[String]) -> Result<()> {
+    order(urls, "DELETE", &format!("/_epochal/nodes/{}", names.join(",")))?;
+    show_progress(urls, |status| {
+        let left = names.iter().filter_map(|name| status.node(name));
+        Ok(left.map(|node| format!("{}: holds {}", node.name, node.holds.len())).collect())
+    })
+}
+
+/// Orders can be repeated, so each gateway is tried in turn. Gives the one that took it.
+fn order(urls: &[String], method: &str, path: &str) -> Result<String> {
+    let mut failures = Vec::new();
+    for url in urls {
+        match Client::new(url).send::<IgnoredAny>(method, path, "") {
+            Ok(_) => return Ok(url.clone()),
+            Err(error) => failures.push(error),
+        }
+    }
+    // A gateway's refusal says more than another's being down.
+    failures.sort_by_key(|error| error.downcast_ref::<ureq::Error>().is_some());
+    Err(failures.into_iter().next().unwrap_or_else(|| anyhow!("there is no gateway to ask")))
+}
+
+/// Prints the moves and whatever else is `awaited`, until there is nothing to print.
+fn show_progress(urls: &[String], awaited: impl Fn(&Status) -> Result<Vec<String>>) -> Result<()> {
+    let began = Instant::now();
+    let (mut answered, mut shown, mut shown_at) = (began, Vec::new(), began);
+    loop {
+        std::thread::sleep(POLL);
+        let status = match Status::from_any(urls) {
+            Ok(status) => status,
+            Err(error) if answered.elapsed() > PATIENCE => return Err(error),
+            Err(_) => continue,
+        };
+        answered = Instant::now();
+        let mut open = awaited(&status)?;
+        open.extend(status.leader.is_none().then(|| "the coordinator has no leader".into()));
+        open.extend(status.moves.iter().map(ToString::to_string));
+        if open.is_empty() {
+            eprintln!("{:4}s  done", began.elapsed().as_secs());
+            return Ok(());
+        }
+        if open != shown && (shown.is_empty() || shown_at.elapsed() >= SHOW_EVERY) {
+            eprintln!("{:4}s  {}", began.elapsed().as_secs(), open.join("\n       "));
+            (shown, shown_at) = (open, Instant::now());
+        }
+    }
+}

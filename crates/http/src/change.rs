@@ -1,0 +1,24 @@
+//! An operator's orders. Each is answered once it is recorded, and `/_epochal/status` shows how it goes on.
+
+use crate::failure::Result;
+use crate::reply::Reply;
+use crate::request::Request;
+use epochal_model::Order;
+use serde_json::json;
+
+/// `names` are separated by commas.
+pub async fn remove_nodes(request: Request<'_>, names: &str) -> Result<Reply> {
+    give(request, Order::Remove(names.split(',').map(String::from).collect())).await
+}
+
+pub async fn set_policy(mut request: Request<'_>) -> Result<Reply> {
+    let rebuild_after = request.params.duration("rebuild_after")?;
+    let copy_rate = request.params.parsed("copy_rate", &"megabytes a second, from 1 up", |rate| rate.parse().ok())?;
+    give(request, Order::Set { rebuild_after, copy_rate }).await
+}
+
+async fn give(request: Request<'_>, order: Order) -> Result<Reply> {
+    request.finish_without_body()?;
+    request.gateway.order(order, request.deadline.left()).await?;
+    Ok(Reply::ok(&json!({"acknowledged": true})))
+}

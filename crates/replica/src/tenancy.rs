@@ -1,0 +1,137 @@
+//! Keeps the replicas of a node in step with the roster, through one life: opens those that are moved to it, asks for
+//! their hand-over, and deletes those that have moved away.
+
+use crate::context::Context;
+use crate::life::{Ending, Life, Stopped};
+use epochal_coordinator::{Joined, Move, Roster};
+use epochal_model::{Epoch, Layout, ReplicaSet};
+use parking_lot::RwLock;
+use std::{collections::BTreeMap, future::pending, io, sync::Arc, time::Duration};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+
+const CHECK_IN: Duration = Duration::from_secs(3);
+/// A new replica has caught up when it holds all that was sealed this long ago.
+const CLOSE_BEHIND: Duration = Duration::from_millis(200);
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// `None` until the node knows which it holds.
+pub(crate) type Lives = RwLock<Option<BTreeMap<ReplicaSet, Arc<Life>>>>;
+
+pub(crate) struct Tenancy<'a> {
+    context: &'a Arc<Context>,
+    lives: &'a Lives,
+    joined: Joined,
+    ending: Ending,
+    /// Each resolves once nothing is using that replica's files.
+    running: BTreeMap<ReplicaSet, (Arc<Life>, oneshot::Receiver<()>)>,
+}
+
+impl<'a> Tenancy<'a> {
+    pub fn new(context: &'a Arc<Context>, lives: &'a Lives, joined: Joined) -> Tenancy<'a> {
+        Tenancy { context, lives, joined, ending: Ending::default(), running: BTreeMap::new() }
+    }
+
+    pub async fn run(mut self) -> Stopped {
+        let (coordinator, node) = (self.context.coordinator.clone(), self.joined.incarnation.node);
+        // An older roster might lack a replica that an earlier life has taken over, and have it deleted.
+        coordinator.laid_out(self.joined.roster).await;
+        let roles = coordinator.roster().member(node).roles;
+        let _checking_in = (roles.documents || roles.terms).then(|| {
+            self.context.host.spawn(async move {
+                loop {
+                    tokio::join!(biased; coordinator.check_in(node, CHECK_IN), sleep(CHECK_IN));
+                }
+            })
+        });
+        if let Err(error) = self.follow_roster().await {
+            self.ending.end(Stopped::Disk(error.to_string()));
+        }
+        for (_, closed) in self.running.into_values() {
+            let _ = closed.await;
+        }
+        self.ending.ended().await
+    }
+
+    async fn follow_roster(&mut self) -> io::Result<()> {
+        let (mut rosters, node) = (self.context.coordinator.rosters(), self.joined.incarnation.node);
+        let mut roster = rosters.borrow_and_update().clone();
+        self.open_missing(&roster, self.joined.sealed);
+        // Replicas may have moved away while the node was down.
+        let sets = roster.layout.iter().flat_map(Layout::sets);
+        self.delete(sets.filter(|set| !self.running.contains_key(set)).collect()).await?;
+        loop {
+            if roster.is_removed(node) {
+                self.ending.end(Stopped::Removed);
+            }
+            // It is asked for here, after the deletions, so that it never speaks for files that are about to go.
+            let arriving = roster.arriving_at(node).copied();
+            tokio::select! {
+                biased;
+                _ = self.ending.ended() => return Ok(()),
+                _ = rosters.changed() => roster = rosters.borrow_and_update().clone(),
+                () = self.take_over(arriving) => {}
+            }
+            self.close_surplus(&roster).await?;
+            let sealed = *self.context.coordinator.sealed().borrow();
+            self.open_missing(&roster, sealed);
+        }
+    }
+
+    /// The new ones answer nobody until they hold `sealed`.
+    fn open_missing(&mut self, roster: &Roster, sealed: Epoch) {
+        for set in roster.sets_of(self.joined.incarnation.node) {
+            self.running.entry(set).or_insert_with(|| {
+                let life = Arc::new(Life::new(self.context, set, Joined { sealed, ..self.joined }, &self.ending));
+                let (owned, (running, closed)) = (life.clone(), oneshot::channel());
+                let run = async move {
+                    owned.run().await;
+                    drop(running);
+                };
+                self.context.host.spawn(run).detach();
+                (life, closed)
+            });
+        }
+        self.publish();
+    }
+
+    async fn close_surplus(&mut self, roster: &Roster) -> io::Result<()> {
+        let kept = roster.sets_of(self.joined.incarnation.node);
+        let surplus: Vec<ReplicaSet> = self.running.keys().copied().filter(|set| !kept.contains(set)).collect();
+        let closing: Vec<_> = surplus.iter().filter_map(|set| self.running.remove_entry(set)).collect();
+        self.publish();
+        for (set, (life, closed)) in closing {
+            tracing::info!("{set}: deleting a replica that is no longer needed here");
+            life.dismissed.send_replace(true);
+            let _ = closed.await;
+        }
+        self.delete(surplus).await
+    }
+
+    fn publish(&self) {
+        *self.lives.write() = Some(self.running.iter().map(|(&set, (life, _))| (set, life.clone())).collect());
+    }
+
+    async fn delete(&self, sets: Vec<ReplicaSet>) -> io::Result<()> {
+        if sets.is_empty() {
+            return Ok(());
+        }
+        let dir = self.context.host.dir();
+        self.context.host.blocking(move || sets.iter().try_for_each(|set| dir.remove_subdir(&set.to_string()))).await
+    }
+
+    /// Asks for the hand-over once the replica has caught up, and goes on asking.
+    async fn take_over(&self, arriving: Option<Move>) {
+        let Some(it) = arriving else { return pending().await };
+        let (coordinator, (life, _)) = (&self.context.coordinator, &self.running[&it.set]);
+        loop {
+            let sealed = *coordinator.sealed().borrow();
+            sleep(CLOSE_BEHIND).await;
+            let durable = life.slot.read().replica().and_then(|replica| replica.durable());
+            if durable >= Some(sealed) {
+                tracing::info!("{}: has caught up here, and asks to take over", it.set);
+                coordinator.take_over(it, self.joined.incarnation, Instant::now() + PATIENCE).await;
+            }
+        }
+    }
+}
