@@ -7,7 +7,7 @@ use epochal_sim::Condition::{self, Deaf, Down, Frozen, Mute};
 use epochal_sim::Landmark::{CheckpointCopied, PinCopied, Resubmitted, StagerRestarted};
 use epochal_sim::{Client, Shape, Simulation};
 use futures::future::join;
-use std::time::Duration;
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 use tokio::time::{Instant, sleep};
 
 const GATEWAYS: [usize; 3] = [0, 3, 6];
@@ -115,13 +115,28 @@ fn trap_6_a_short_absence_costs_no_copy() {
     });
 }
 
+/// The files in the logs of all replicas but the first.
+fn peers_logs(Simulation { cluster, .. }: &Simulation) -> BTreeSet<(usize, PathBuf)> {
+    let dirs =
+        REPLICAS[1..].iter().flat_map(|&node| cluster.disk(node).names().into_iter().map(move |dir| (node, dir)));
+    let logs = dirs.filter(|(_, (dir, _))| dir.ends_with("log") && !dir.starts_with("data/coordinator"));
+    logs.flat_map(|(node, (dir, files))| files.into_iter().map(move |file| (node, dir.join(file)))).collect()
+}
+
 #[test]
 fn trap_6_a_copy_brings_the_pinned_versions_along() {
     play(async |simulation @ Simulation { cluster, .. }, client| {
         let away = cluster.impose(&[REPLICAS[0]], &[Down]);
         keep_writing(client, 5 * SECOND).await;
+        let missed = peers_logs(simulation);
         let pin = client.open_pin(GATEWAYS[1], 600 * SECOND).await.unwrap();
         keep_writing(client, 60 * SECOND).await;
+        // While the peers' logs reach back that far, there is nothing to copy. When they are trimmed is random.
+        let deadline = Instant::now() + 120 * SECOND;
+        while !peers_logs(simulation).is_disjoint(&missed) {
+            assert!(Instant::now() < deadline, "the peers' logs are never trimmed");
+            keep_writing(client, SECOND).await;
+        }
         cluster.lift(away);
         cluster.await_serving().await;
         assert!(simulation.coverage().of(PinCopied) > 0);
