@@ -17,11 +17,12 @@ mod verdicts;
 
 use anyhow::Result;
 use clap::Parser;
+use referee::allocator::CopyOnGrowth;
 use stage::Stage;
 use std::process::ExitCode;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: CopyOnGrowth = CopyOnGrowth;
 
 /// Runs a scenario. Exits with 1 if a promise was broken or a limit missed, and with 2 if it could not be run
 #[derive(Parser)]

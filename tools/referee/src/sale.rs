@@ -71,3 +71,36 @@ pub fn tag(sale: u32) -> Word {
 pub fn of_tag(tag: Word) -> Option<u32> {
     Some(Word::MAX - tag).filter(|&sale| sale <= MOST)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::market::Market;
+    use crate::wire;
+    use std::collections::HashSet;
+
+    #[test]
+    fn a_sale_adds_its_tag_and_nothing_else_to_distinct_listings() {
+        let mut market = Market { workload: toml::from_str(include_str!("../workloads/peak.toml")).unwrap() };
+        market.workload.listings = 1000;
+        let mut state = State::new(&market, 0);
+        for _ in 0..3000 {
+            let write = state.claim(&market);
+            state.release(write.id, write.after);
+        }
+        state.header.sales = 1;
+        let sale = Sale::new(&state, 0);
+        let mut ids = HashSet::new();
+        while let Some(write) = sale.claim(&state) {
+            let mut expected = market.listing(write.id, write.before.unwrap()).unwrap();
+            expected.tags.push(tag(1));
+            assert_eq!(market.listing(write.id, write.rev), Some(expected));
+            let (fields, partial) = wire::edit(&market, &write).unwrap();
+            assert!(partial && fields.starts_with(r#"{"tags":["#) && fields.contains(r#""flash-1"]"#), "{fields}");
+            assert!(market.listing(write.id, write.rev + 1).is_none_or(|later| later.tags.contains(&tag(1))));
+            state.release(write.id, write.after);
+            ids.insert(write.id);
+        }
+        assert_eq!(ids.len(), 300);
+    }
+}

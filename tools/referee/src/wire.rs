@@ -40,7 +40,7 @@ pub fn document(market: &Market, id: u64, rev: u32) -> Option<String> {
 
 /// The fields that an edit of this kind changes.
 fn fields(market: &Market, id: u64, rev: u32, kind: EditKind) -> Option<String> {
-    let listing = market.listing(id, rev)?;
+    let listing = market.listing_for(id, rev, kind)?;
     let title = || format!(r#""title":"{}""#, text(market, &listing.title));
     let tags = || format!(r#""tags":[{}]"#, tags(market, &listing.tags));
     let Listing { category, seller, price, rank, listed_at, .. } = listing;
