@@ -2,16 +2,19 @@
 //!
 //! | File | Contents |
 //! | --- | --- |
-//! | `manifest` | a [`Manifest`]: the last checkpoint, and the epochs of the pinned ones |
-//! | `pin-E` | a [`Record`] of the checkpoint at epoch E |
-//! | `N.rows`, `N.terms` | segment N, which any number of checkpoints may share |
+//! | `manifest` | a [`Manifest`]: the last checkpoint, and the pins that it has reached |
+//! | `pin-E` | a [`PastRecord`], for the pins of the generation that ended with epoch E |
+//! | `N.rows`, `N.terms` | segment N, which the checkpoint and any number of pasts may share |
+//! | `N.rewinds` | segment N's counts at those pins |
 //!
 //! The first two are written by `Dir::save`, with its version and checksum. Replacing the manifest is the only step
 //! that changes what the store would open as. All that it names is durable before, and nothing is removed until after.
 
+use crate::RowId;
 use crate::codec::damaged;
 use crate::deaths::RowSet;
-use crate::segment::Segment;
+use crate::past::{Past, Young};
+use crate::segment::{Rewinds, Segment};
 use bytes::Bytes;
 use epochal_model::{Epoch, IndexId, LogTime};
 use epochal_platform::Dir;
@@ -36,27 +39,46 @@ pub struct Settled {
     pub dead: Arc<RowSet>,
 }
 
-pub type Pins = BTreeMap<Epoch, Arc<Checkpoint>>;
+/// By their last epochs. A pin's is the first that does not end before it.
+pub type Pasts = BTreeMap<Epoch, Arc<Past>>;
 
 #[derive(Serialize, Deserialize)]
 struct Manifest {
     checkpoint: Record,
-    pins: Vec<Epoch>,
+    pins: BTreeSet<Epoch>,
+    pasts: Vec<Epoch>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Record {
     epoch: Epoch,
     time: LogTime,
-    tables: BTreeMap<IndexId, Vec<SegmentRecord>>,
+    tables: BTreeMap<IndexId, Vec<(SegmentName, Arc<RowSet>)>>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct SegmentRecord {
+struct SegmentName {
     id: u64,
     /// These tell the right files from others that are just as intact.
     checksums: [u64; 2],
-    dead: Arc<RowSet>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PastRecord {
+    epoch: Epoch,
+    pins: Vec<Epoch>,
+    base: Record,
+    young: BTreeMap<IndexId, Vec<YoungRecord>>,
+    /// For each of [`Past::segments`], the generation's deaths up to its last pin. Each is the row's distance from
+    /// the one before, and the place of the first pin that does not see it.
+    deaths: Vec<Vec<(u32, u32)>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct YoungRecord {
+    segment: SegmentName,
+    born: Vec<RowId>,
+    rewinds_checksum: u64,
 }
 
 /// A copy of a store at its last checkpoint, pins included. Its bytes stay readable for as long as it is held.
@@ -64,7 +86,16 @@ struct SegmentRecord {
 pub struct Export {
     epoch: Epoch,
     files: Arc<[(String, Bytes)]>,
-    pins: Vec<Epoch>,
+    space: Space,
+}
+
+/// What a store's files take.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Space {
+    /// The bytes of the checkpoint.
+    pub current_bytes: u64,
+    /// The bytes that are kept only for pins.
+    pub pinned_bytes: u64,
 }
 
 impl Export {
@@ -79,9 +110,9 @@ impl Export {
         &self.files
     }
 
-    /// Whether these are the pins that it has.
-    pub(crate) fn has_pins(&self, pins: &Pins) -> bool {
-        self.pins.iter().eq(pins.keys())
+    /// What the files take.
+    pub fn space(&self) -> Space {
+        self.space
     }
 
     /// Removes the files of this export that its successor does not have.
@@ -89,16 +120,24 @@ impl Export {
         successor.remove_others(dir, self.files.iter().map(|(name, _)| name))
     }
 
-    fn new(dir: &Dir, checkpoint: &Checkpoint, pins: &Pins) -> io::Result<Export> {
-        let checkpoints = pins.values().map(Arc::as_ref).chain([checkpoint]);
-        let segments = checkpoints.flat_map(|checkpoint| checkpoint.tables.values().flatten());
-        let segments: BTreeMap<_, _> = segments.map(|settled| (settled.segment.id, &settled.segment)).collect();
-        let mut files: Vec<_> = segments.values().flat_map(|segment| segment.files()).collect();
-        for name in pins.keys().map(pin_name).chain([MANIFEST.to_owned()]) {
-            let bytes = dir.map(&name)?;
-            files.push((name, bytes));
+    fn new(dir: &Dir, checkpoint: &Checkpoint, pasts: &Pasts, before: &Export) -> io::Result<Export> {
+        let bytes = |files: &BTreeMap<String, Bytes>| files.values().map(|bytes| bytes.len() as u64).sum::<u64>();
+        let mut files: BTreeMap<_, _> = checkpoint.tables.values().flatten().flat_map(|it| it.segment.files()).collect();
+        let current_bytes = bytes(&files);
+        for past in pasts.values() {
+            files.extend(past.segments().flat_map(|(segment, _)| segment.files()).chain(past.rewinds_files()));
+            let name = past_name(past.epoch);
+            let record = before.file(&name).map_or_else(|| dir.map(&name), Ok)?;
+            files.insert(name, record);
         }
-        Ok(Export { epoch: checkpoint.epoch, files: files.into(), pins: pins.keys().copied().collect() })
+        let (pinned_bytes, manifest) = (bytes(&files) - current_bytes, dir.map(MANIFEST)?);
+        let space = Space { current_bytes: current_bytes + manifest.len() as u64, pinned_bytes };
+        let files = files.into_iter().chain([(MANIFEST.to_owned(), manifest)]).collect();
+        Ok(Export { epoch: checkpoint.epoch, files, space })
+    }
+
+    fn file(&self, name: &str) -> Option<Bytes> {
+        self.files.iter().find(|(own, _)| own == name).map(|(_, bytes)| bytes.clone())
     }
 
     fn remove_others<'a>(&self, dir: &Dir, names: impl Iterator<Item = &'a String>) -> io::Result<()> {
@@ -108,19 +147,25 @@ impl Export {
 }
 
 /// Makes a checkpoint and some pins what the store opens as, in place of `before`. Their segments have been synced.
-pub fn save(dir: &Dir, checkpoint: &Checkpoint, pins: &Pins, before: &Export) -> io::Result<Export> {
+pub fn save(
+    dir: &Dir,
+    checkpoint: &Checkpoint,
+    (pins, pasts): (BTreeSet<Epoch>, &Pasts),
+    before: &Export,
+) -> io::Result<Export> {
     dir.sync()?;
-    for (epoch, pin) in pins.iter().filter(|(epoch, _)| !before.pins.contains(epoch)) {
-        dir.save(&pin_name(epoch), &Record::of(pin))?;
+    for past in pasts.values().filter(|past| past.epoch > before.epoch) {
+        dir.save(&past_name(past.epoch), &PastRecord::of(past))?;
     }
-    dir.save(MANIFEST, &Manifest { checkpoint: Record::of(checkpoint), pins: pins.keys().copied().collect() })?;
-    Export::new(dir, checkpoint, pins)
+    dir.save(MANIFEST, &Manifest { checkpoint: Record::of(checkpoint), pins, pasts: pasts.keys().copied().collect() })?;
+    Export::new(dir, checkpoint, pasts, before)
 }
 
 #[derive(Default)]
 pub struct Loaded {
     pub checkpoint: Arc<Checkpoint>,
-    pub pins: Pins,
+    pub pins: BTreeSet<Epoch>,
+    pub pasts: Pasts,
     pub export: Export,
     pub next_segment: u64,
 }
@@ -131,51 +176,115 @@ pub fn load(dir: &Dir) -> io::Result<Loaded> {
     dir.sync()?;
     let mut loaded = Loaded::default();
     if let Some(manifest) = dir.load::<Manifest>(MANIFEST)? {
-        let mut segments = BTreeMap::new();
-        loaded.checkpoint = manifest.checkpoint.open(dir, &mut segments)?;
-        for epoch in manifest.pins {
-            let name = pin_name(&epoch);
-            let record = dir.load::<Record>(&name)?.filter(|record| record.epoch == epoch);
+        let mut opener = Opener { dir, opened: BTreeMap::new() };
+        (loaded.checkpoint, loaded.pins) = (opener.checkpoint(manifest.checkpoint)?, manifest.pins);
+        for epoch in manifest.pasts {
+            let name = past_name(epoch);
+            let record = dir.load::<PastRecord>(&name)?.filter(|record| record.epoch == epoch);
             let record = record.ok_or_else(|| damaged(format!("{name} is missing, or of another epoch")))?;
-            loaded.pins.insert(epoch, record.open(dir, &mut segments)?);
+            loaded.pasts.insert(epoch, opener.past(record)?);
         }
-        loaded.export = Export::new(dir, &loaded.checkpoint, &loaded.pins)?;
-        loaded.next_segment = segments.last_key_value().map_or(0, |(id, _)| id + 1);
+        loaded.export = Export::new(dir, &loaded.checkpoint, &loaded.pasts, &Export::default())?;
+        loaded.next_segment = opener.opened.last_key_value().map_or(0, |(id, _)| id + 1);
     }
     loaded.export.remove_others(dir, dir.list()?.iter())?;
     Ok(loaded)
 }
 
-fn pin_name(epoch: &Epoch) -> String {
+fn past_name(epoch: Epoch) -> String {
     format!("pin-{epoch}")
+}
+
+impl SegmentName {
+    fn of(segment: &Segment) -> SegmentName {
+        SegmentName { id: segment.id, checksums: segment.checksums() }
+    }
 }
 
 impl Record {
     fn of(checkpoint: &Checkpoint) -> Record {
-        let record = |Settled { segment, dead }: &Settled| SegmentRecord {
-            id: segment.id,
-            checksums: segment.checksums(),
-            dead: dead.clone(),
-        };
+        let record = |Settled { segment, dead }: &Settled| (SegmentName::of(segment), dead.clone());
         let tables = checkpoint.tables.iter().map(|(&index, segments)| (index, segments.iter().map(record).collect()));
         Record { epoch: checkpoint.epoch, time: checkpoint.time, tables: tables.collect() }
     }
+}
 
-    fn open(self, dir: &Dir, opened: &mut BTreeMap<u64, Arc<Segment>>) -> io::Result<Arc<Checkpoint>> {
-        let mut checkpoint = Checkpoint { epoch: self.epoch, time: self.time, tables: BTreeMap::new() };
-        for (index, records) in self.tables {
-            for SegmentRecord { id, checksums, dead } in records {
-                let segment = match opened.entry(id) {
-                    Entry::Occupied(entry) => entry.get().clone(),
-                    Entry::Vacant(entry) => entry.insert(Arc::new(Segment::open(dir, id)?)).clone(),
-                };
-                if segment.checksums() != checksums {
-                    return Err(damaged(format!("segment {id} is not the one that epoch {} had", self.epoch)));
+impl PastRecord {
+    fn of(past: &Past) -> PastRecord {
+        let record = |young: &Arc<Young>| YoungRecord {
+            segment: SegmentName::of(&young.segment),
+            born: young.born.clone(),
+            rewinds_checksum: young.rewinds.checksum(),
+        };
+        let deaths = past.segments().map(|(segment, settled)| {
+            let (mut deaths, mut last) = (Vec::new(), 0);
+            for row in segment.deaths.unsettled(settled.unwrap_or(&RowSet::default())) {
+                let pin = past.pins.partition_point(|&pin| !segment.deaths.is_dead(row, pin));
+                if pin < past.pins.len() {
+                    deaths.push((row - std::mem::replace(&mut last, row), pin as u32));
                 }
-                segment.settle(&dead, self.epoch);
+            }
+            deaths
+        });
+        PastRecord {
+            epoch: past.epoch,
+            pins: past.pins.clone(),
+            base: Record::of(&past.base),
+            young: past.young.iter().map(|(&index, young)| (index, young.iter().map(record).collect())).collect(),
+            deaths: deaths.collect(),
+        }
+    }
+}
+
+/// Opens each segment once, however many records name it.
+struct Opener<'a> {
+    dir: &'a Dir,
+    opened: BTreeMap<u64, Arc<Segment>>,
+}
+
+impl Opener<'_> {
+    fn segment(&mut self, SegmentName { id, checksums }: SegmentName) -> io::Result<Arc<Segment>> {
+        let segment = match self.opened.entry(id) {
+            Entry::Occupied(entry) => entry.get().clone(),
+            Entry::Vacant(entry) => entry.insert(Arc::new(Segment::open(self.dir, id)?)).clone(),
+        };
+        let is_right = segment.checksums() == checksums;
+        is_right.then_some(segment).ok_or_else(|| damaged(format!("segment {id} is not the one that was saved")))
+    }
+
+    fn checkpoint(&mut self, Record { epoch, time, tables }: Record) -> io::Result<Arc<Checkpoint>> {
+        let mut checkpoint = Checkpoint { epoch, time, tables: BTreeMap::new() };
+        for (index, records) in tables {
+            for (name, dead) in records {
+                let segment = self.segment(name)?;
+                segment.settle(&dead, epoch);
                 checkpoint.tables.entry(index).or_default().push(Settled { segment, dead });
             }
         }
         Ok(Arc::new(checkpoint))
+    }
+
+    fn past(&mut self, PastRecord { epoch, pins, base, young, deaths }: PastRecord) -> io::Result<Arc<Past>> {
+        let mut past = Past { epoch, pins, base: self.checkpoint(base)?, young: BTreeMap::new() };
+        for (index, records) in young {
+            for YoungRecord { segment, born, rewinds_checksum } in records {
+                let segment = self.segment(segment)?;
+                let rewinds = Rewinds::open(self.dir, segment.id)?;
+                if rewinds.checksum() != rewinds_checksum {
+                    return Err(damaged(format!("segment {}'s rewinds are not those that were saved", segment.id)));
+                }
+                // This keeps the pins from its census, which takes no row for unborn.
+                segment.settle(&RowSet::default(), epoch);
+                past.young.entry(index).or_default().push(Arc::new(Young { segment, born, rewinds }));
+            }
+        }
+        for ((segment, _), deaths) in past.segments().zip(deaths) {
+            let mut row = 0;
+            for (distance, pin) in deaths {
+                row += distance;
+                segment.inherit_death(row, past.pins[pin as usize]);
+            }
+        }
+        Ok(Arc::new(past))
     }
 }

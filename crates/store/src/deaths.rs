@@ -8,6 +8,7 @@ use crate::{RowId, codec::prefetch, rank::ones, segment::Segment};
 use epochal_model::Epoch;
 use serde::{Deserialize, Serialize};
 use std::hint::select_unpredictable;
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
@@ -19,6 +20,12 @@ pub struct RowSet {
 }
 
 impl RowSet {
+    pub fn of_range(rows: Range<RowId>) -> RowSet {
+        let below = |row: RowId, place: u32| u64::MAX.unbounded_shr(64 - row.saturating_sub(place * 64).min(64));
+        let words = (0..rows.end.div_ceil(64)).map(|place| below(rows.end, place) & !below(rows.start, place));
+        RowSet { words: words.collect(), len: rows.end - rows.start }
+    }
+
     pub fn len(&self) -> u32 {
         self.len
     }
@@ -48,7 +55,7 @@ impl RowSet {
 pub struct Deaths {
     /// A bit for each row. It is small enough to stay in the cache, and spares most rows a look at `epochs`.
     killed: Vec<AtomicU64>,
-    /// The low half of the epoch. That is enough, as a death is settled long before 2^31 more epochs have passed.
+    /// The low half of the epoch. That is enough, as no pin lasts for 2^31 epochs, and nor does an unsettled death.
     epochs: Vec<AtomicU32>,
 }
 
@@ -96,6 +103,13 @@ impl Deaths {
             unsettled().for_each(|place| prefetch(&self.epochs, rows[place].unwrap_or(0) as usize));
             unsettled().for_each(|place| rows[place] = rows[place].filter(|&row| !self.is_dead(row, epoch)));
         }
+    }
+
+    /// The rows that have been killed, at any epoch, and are not among the settled.
+    pub fn unsettled(&self, settled: &RowSet) -> impl Iterator<Item = RowId> {
+        self.killed.iter().enumerate().flat_map(|(place, killed)| {
+            ones(killed.load(Acquire) & !settled.word(place)).map(move |bit| place as u32 * 64 + bit)
+        })
     }
 
     /// Adds the rows that were dead at an epoch to those settled before.

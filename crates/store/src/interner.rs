@@ -127,9 +127,10 @@ impl<T: Default> Interner<T> {
         prefetch(&self.entries, id as usize);
     }
 
-    /// Every id, in the order of the strings.
-    pub fn sorted(&self) -> Vec<u32> {
-        let mut order: Vec<u128> = (0..self.len() as u32).map(|id| Head::of(self.text(id)).numbered(id)).collect();
+    /// The ids that are wanted, in the order of their strings.
+    pub fn sorted(&self, is_wanted: impl Fn(u32) -> bool) -> Vec<u32> {
+        let mut order: Vec<u128> = Vec::with_capacity(self.len());
+        order.extend((0..self.len() as u32).filter(|&id| is_wanted(id)).map(|id| Head::of(self.text(id)).numbered(id)));
         order.sort_unstable();
         for ties in order.chunk_by_mut(|a, b| a >> 32 == b >> 32).filter(|ties| ties.len() > 1) {
             ties.sort_unstable_by_key(|&id| self.text(id as u32));

@@ -37,8 +37,8 @@
 //!
 //! All tables' memtables freeze at the same epoch, as one *generation*. Once the horizon reaches that epoch, nobody
 //! will ask for an earlier one, so the generation is flushed to segments that know nothing of epochs, and that epoch
-//! becomes the *checkpoint*. A pin is a checkpoint that is kept. Merges join neighbouring segments and leave out the
-//! rows that were dead at the checkpoint.
+//! becomes the *checkpoint*. Merges join neighbouring segments and leave out the rows that were dead at the checkpoint.
+//! The pins of a generation share a *past*, which keeps the segments of that time.
 //!
 //! # What it does not do
 //!
@@ -53,6 +53,7 @@ mod deaths;
 mod interner;
 mod maintain;
 mod memtable;
+mod past;
 mod policy;
 mod rank;
 mod read;
@@ -60,7 +61,7 @@ mod segment;
 mod store;
 
 pub use changes::ChangeWriter;
-pub use checkpoint::Export;
+pub use checkpoint::{Export, Space};
 pub use column::Bounds;
 pub use interner::Key;
 pub use read::{BlockBounds, Inline, Keywords, Numbers, Part, Postings, Row, Snapshot};

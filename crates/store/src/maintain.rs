@@ -11,12 +11,13 @@ use crate::checkpoint::{self, Checkpoint, Settled};
 use crate::column::ColumnKey;
 use crate::deaths::{Handover, RowSet};
 use crate::memtable::Memtable;
+use crate::past::{Past, Young};
 use crate::policy::{self, Candidate};
 use crate::segment::{self, Input, Segment, Source, SourceColumn};
 use crate::store::{Generation, Shared, Store, Table};
-use epochal_model::{IndexId, LogTime};
+use epochal_model::{Epoch, IndexId, LogTime};
 use parking_lot::{Mutex, MutexGuard};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{convert::Infallible, io, sync::Arc};
 
@@ -66,7 +67,7 @@ impl Store {
             let next = || {
                 let state = self.0.state.read();
                 let generation = state.flushable().next().cloned();
-                (generation.is_some() || !state.export.has_pins(&state.pins)).then_some(generation)
+                (generation.is_some() || state.has_idle_past()).then_some(generation)
             };
             if next().is_none() {
                 self.0.until(next).await;
@@ -113,6 +114,9 @@ struct Flushed {
     generation: Generation,
     /// Each with its memtable, and the rows of that which it left out.
     segments: Vec<(IndexId, Arc<Segment>, Arc<Memtable>, RowSet)>,
+    /// Those of the generation that were open when the flush began, and what they need of the segments.
+    pins: Vec<Epoch>,
+    young: BTreeMap<IndexId, Vec<Arc<Young>>>,
 }
 
 /// Neighbouring segments that one lane is merging, with the rows to leave out.
@@ -128,7 +132,7 @@ impl Claim {
         let checkpoint = store.state.read().checkpoint.clone();
         checkpoint.tables.iter().find_map(|(&index, segments)| {
             let candidate = |Settled { segment, dead }: &Settled| Candidate {
-                seqs: segment.rows.seqs(),
+                rows: segment.rows.len(),
                 bytes: segment.bytes() as f64,
                 debt_bytes: segment.debt_bytes() as f64,
                 dead_share: f64::from(dead.len()) / f64::from(segment.rows.len().max(1)),
@@ -155,47 +159,58 @@ impl Shared {
     }
 
     fn flush(&self, generation: Generation) -> io::Result<Flushed> {
-        let mut segments = Vec::new();
+        let (mut segments, mut young) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        let (checkpoint, pins) = {
+            let state = self.state.read();
+            let pins = state.pins.range(state.checkpoint.epoch.next()..=generation.epoch);
+            (state.checkpoint.clone(), pins.copied().collect::<Vec<_>>())
+        };
         for (&index, memtables) in generation.memtables.iter().filter(|(index, _)| !generation.dropped.contains(index))
         {
-            let checkpoint = self.state.read().checkpoint.clone();
             let newest = checkpoint.tables.get(&index).and_then(|table| table.last()).map(|it| &*it.segment);
             for memtable in memtables {
                 let contents = memtable.read();
-                let (source, rows, mut dropped) = (&*contents, contents.ranks.rows, RowSet::default());
-                contents.deaths.settle(generation.epoch, &mut dropped);
+                let (source, rows) = (&*contents, contents.ranks.rows);
+                let mut dropped = contents.unseen(generation.epoch, &pins);
                 expire(source, rows, generation.time, &mut dropped);
                 let segment = self.build(&[Input { source, base: memtable.base, rows, dropped: &dropped }], newest)?;
+                if !pins.is_empty() {
+                    let rewinds = contents.rewinds(&self.dir, segment.id, &pins, &self.maintenance.closed)?;
+                    let (segment, born) = (segment.clone(), contents.born(&pins, &dropped));
+                    young.entry(index).or_default().push(Arc::new(Young { segment, born, rewinds }));
+                }
                 segments.push((index, segment, memtable.clone(), dropped));
             }
         }
-        Ok(Flushed { generation, segments })
+        Ok(Flushed { generation, segments, pins, young })
     }
 
-    fn commit_flush(&self, Flushed { generation, segments }: Flushed) -> io::Result<()> {
+    fn commit_flush(&self, Flushed { generation, segments, pins, young }: Flushed) -> io::Result<()> {
         let (manifest, mut checkpoint) = self.begin_commit();
-        (checkpoint.epoch, checkpoint.time) = (generation.epoch, generation.time);
         checkpoint.tables.retain(|index, _| !generation.dropped.contains(index));
-        for Settled { segment, dead } in checkpoint.tables.values_mut().flatten() {
-            let dead = Arc::make_mut(dead);
-            segment.deaths.settle(generation.epoch, dead);
-            expire(&**segment, segment.rows.len(), generation.time, dead);
-            segment.settle(dead, generation.epoch);
-        }
-        let mut handovers = Vec::new();
-        for (index, segment, _, dropped) in &segments {
-            checkpoint
-                .tables
-                .entry(*index)
-                .or_default()
-                .push(Settled { segment: segment.clone(), dead: Arc::default() });
-            handovers.push(Handover::new(dropped, 0));
-        }
-        self.commit(manifest, checkpoint, Some(&generation), || {
+        let epoch = generation.epoch;
+        let past = (!pins.is_empty()).then(|| Past { epoch, pins, base: Arc::new(checkpoint.clone()), young });
+        (checkpoint.epoch, checkpoint.time) = (epoch, generation.time);
+
+        let mut handovers: Vec<_> = segments.iter().map(|(.., dropped)| Handover::new(dropped, 0)).collect();
+        let mut hand_over_deaths = || {
             for (handover, (_, segment, memtable, _)) in handovers.iter_mut().zip(&segments) {
                 handover.catch_up(&memtable.read().deaths, segment);
             }
-        })
+        };
+        // A new segment has the dead rows that a pin can see, and these are settled along with the older ones'.
+        hand_over_deaths();
+        for (index, segment, ..) in &segments {
+            let settled = Settled { segment: segment.clone(), dead: Arc::default() };
+            checkpoint.tables.entry(*index).or_default().push(settled);
+        }
+        for Settled { segment, dead } in checkpoint.tables.values_mut().flatten() {
+            let dead = Arc::make_mut(dead);
+            segment.deaths.settle(epoch, dead);
+            expire(&**segment, segment.rows.len(), generation.time, dead);
+            segment.settle(dead, epoch);
+        }
+        self.commit(manifest, checkpoint, Some((&generation, past)), hand_over_deaths)
     }
 
     /// Lets go of the files of pins that have ended.
@@ -249,37 +264,36 @@ impl Shared {
         (manifest, Checkpoint::clone(&self.state.read().checkpoint))
     }
 
-    /// Makes a checkpoint durable, and then current. If it covers the oldest frozen generation, that is `flushed`.
+    /// Makes a checkpoint durable, and then current. If it covers the oldest frozen generation, that is `flushed`, with
+    /// the past that it leaves.
     fn commit(
         &self,
         _manifest: MutexGuard<'_, ()>,
         checkpoint: Checkpoint,
-        flushed: Option<&Generation>,
+        flushed: Option<(&Generation, Option<Past>)>,
         mut hand_over_deaths: impl FnMut(),
     ) -> io::Result<()> {
         let checkpoint = Arc::new(checkpoint);
-        let (mut pins, before) = {
+        let (pins, mut pasts, before) = {
             let state = self.state.read();
-            (state.pins.clone(), state.export.clone())
+            (state.pins.range(..=checkpoint.epoch).copied().collect(), state.pasts.clone(), state.export.clone())
         };
-        if flushed.is_some_and(|generation| generation.pinned) {
-            pins.insert(checkpoint.epoch, checkpoint.clone());
-        }
+        let (flushed, past) = flushed.unzip();
+        // A new past stays even if its pins have just ended, so that its files are retired like any others.
+        pasts.retain(|_, past| past.is_pinned(&pins));
+        pasts.extend(past.flatten().map(|past| (past.epoch, Arc::new(past))));
         // After a failed sync, a later one proves nothing, so no other lane may commit.
         let closed = &self.maintenance.closed;
         segment::check_open(closed)?;
         let export =
-            checkpoint::save(&self.dir, &checkpoint, &pins, &before).inspect_err(|_| closed.store(true, Relaxed))?;
-        tracing::debug!(epoch = checkpoint.epoch.0, pins = pins.len(), "saved a checkpoint");
+            checkpoint::save(&self.dir, &checkpoint, (pins, &pasts), &before).inspect_err(|_| closed.store(true, Relaxed))?;
+        tracing::debug!(epoch = checkpoint.epoch.0, pasts = pasts.len(), "saved a checkpoint");
 
         hand_over_deaths();
         let writer = self.writer.lock();
         hand_over_deaths();
         let mut state = self.state.write();
-        // Its pin may have ended while we were writing.
-        if flushed.is_some() && state.frozen.pop_front().is_some_and(|generation| generation.pinned) {
-            state.pins.insert(checkpoint.epoch, checkpoint.clone());
-        }
+        let _generation = flushed.and_then(|_| state.frozen.pop_front());
         let old_tables = std::mem::take(&mut state.tables);
         for (index, old) in &old_tables {
             let gone = flushed.and_then(|generation| generation.memtables.get(index)).map_or(0, Vec::len);
@@ -290,6 +304,7 @@ impl Shared {
         }
         // Freeing the old parts can take a while, so it happens after the locks are released.
         let _old_checkpoint = std::mem::replace(&mut state.checkpoint, checkpoint);
+        let _old_pasts = std::mem::replace(&mut state.pasts, pasts);
         state.export = export.clone();
         drop((state, writer));
         before.retire(&self.dir, &export)

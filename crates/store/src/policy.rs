@@ -6,13 +6,13 @@
 //! There are two kinds of garbage. Dead rows go whenever their segment is rewritten. A dead term leaves a count in
 //! the segment where it was born and a *debt* in the one where it died, and these go only when the two meet.
 
-use crate::segment::SPAN;
-use epochal_model::Seq;
 use std::ops::Range;
 
 /// Every step of a search pays a few cache misses for each segment.
 const MOST_SEGMENTS: usize = 5;
 const MOST_SOURCES: usize = 16;
+/// Rows are numbered with 32 bits.
+const MOST_ROWS: u64 = 1 << 31;
 /// The share of a table's bytes that may be of dead rows.
 const MOST_DEAD: f64 = 0.35;
 /// The share that may be debts. As much again is the counts that they cancel.
@@ -21,7 +21,7 @@ const MOST_DEBT: f64 = 0.2;
 /// What the policy knows of a segment.
 #[derive(Clone)]
 pub struct Candidate {
-    pub seqs: Range<Seq>,
+    pub rows: u32,
     pub bytes: f64,
     pub debt_bytes: f64,
     /// The share of its rows that are dead.
@@ -79,7 +79,7 @@ fn best(table: &[Candidate], worth: impl Fn(&[Candidate]) -> Option<f64>) -> Opt
     (0..table.len())
         .flat_map(|start| (start + 1..=table.len().min(start + MOST_SOURCES)).map(move |end| start..end))
         .filter(|run| table[run.clone()].iter().all(|segment| !segment.claimed))
-        .filter(|run| table[run.end - 1].seqs.end - table[run.start].seqs.start <= SPAN)
+        .filter(|run| table[run.clone()].iter().map(|segment| u64::from(segment.rows)).sum::<u64>() <= MOST_ROWS)
         .filter_map(|run| Some((worth(&table[run.clone()])?, run)))
         .max_by(|a, b| a.0.total_cmp(&b.0))
         .map(|(_, run)| run)

@@ -3,7 +3,7 @@
 //! A part knows a seq by its *offset* from the part's base. A table lacks some seqs, and loses more to merges, so a
 //! row is the offset's rank among those present.
 
-use crate::RowId;
+use crate::{RowId, codec::bisect};
 
 /// The offsets that one word covers.
 pub const WORD_SPAN: u32 = 32;
@@ -42,6 +42,13 @@ pub fn row_in_word(word: u64, offset: u32) -> Option<RowId> {
 #[inline]
 pub fn rows_before(word: u64, bit: u32) -> RowId {
     (word >> 32) as u32 + (word as u32 & ((1 << bit) - 1)).count_ones()
+}
+
+/// The offset of a row that is in one of so many words.
+pub fn offset_of(words: usize, word: impl Fn(usize) -> u64, row: RowId) -> u32 {
+    let place = bisect(1, words, |place| rows_before(word(place), 0) <= row) - 1;
+    let bit = ones(word(place)).nth((row - rows_before(word(place), 0)) as usize).expect("the row is in this word");
+    place as u32 * WORD_SPAN + bit
 }
 
 /// The offsets that are present in these words, ascending.

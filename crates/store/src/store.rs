@@ -1,16 +1,17 @@
 //! The store itself: applying epochs, and handing out snapshots.
 
 use crate::changes::Changes;
-use crate::checkpoint::{self, Checkpoint, Export, Settled};
+use crate::checkpoint::{self, Checkpoint, Export, Pasts, Settled};
 use crate::codec::damaged;
 use crate::maintain::Maintenance;
 use crate::memtable::{self, Memtable};
+use crate::past::Rewind;
 use crate::read::{Glossary, Snapshot};
 use bytes::Bytes;
 use epochal_model::{Epoch, EpochHead, IndexId, LogTime, Seq};
 use epochal_platform::{Dir, Host};
 use parking_lot::{Mutex, RwLock};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{io, sync::Arc, time::Duration};
 use tokio::sync::watch;
 
@@ -65,11 +66,12 @@ pub(crate) struct Table {
     pub segments: Vec<Settled>,
     pub memtables: Vec<Arc<Memtable>>,
     pub glossary: Arc<Glossary>,
+    pub rewind: Rewind,
 }
 
 impl Table {
     pub fn new(segments: Vec<Settled>, memtables: Vec<Arc<Memtable>>) -> Arc<Table> {
-        Arc::new(Table { segments, memtables, glossary: Arc::default() })
+        Arc::new(Table { segments, memtables, ..Table::default() })
     }
 }
 
@@ -80,8 +82,10 @@ pub(crate) struct State {
     pub tables: BTreeMap<IndexId, Arc<Table>>,
     /// Oldest first.
     pub frozen: VecDeque<Generation>,
-    /// The pins that the checkpoint has reached.
-    pub pins: BTreeMap<Epoch, Arc<Checkpoint>>,
+    /// The epochs that are pinned.
+    pub pins: BTreeSet<Epoch>,
+    /// For the pins that the checkpoint has reached. One whose pins have all ended goes with the next commit.
+    pub pasts: Pasts,
     /// What is on disk.
     pub export: Export,
 }
@@ -92,7 +96,6 @@ pub(crate) struct Generation {
     /// The last of the epochs, once it is frozen.
     pub epoch: Epoch,
     pub time: LogTime,
-    pub pinned: bool,
     pub memtables: BTreeMap<IndexId, Vec<Arc<Memtable>>>,
     pub dropped: Vec<IndexId>,
     bytes: usize,
@@ -113,19 +116,20 @@ impl Store {
             let dir = dir.clone();
             move || checkpoint::load(&dir)
         });
-        let checkpoint::Loaded { checkpoint, pins, export, next_segment } = loaded.await?;
+        let checkpoint::Loaded { checkpoint, pins, pasts, export, next_segment } = loaded.await?;
         let (mut tables, mut next_seqs) = (BTreeMap::new(), BTreeMap::new());
         for (&index, segments) in &checkpoint.tables {
             next_seqs.insert(index, segments.last().map_or(0, |last| last.segment.rows.seqs().end));
             tables.insert(index, Table::new(segments.clone(), Vec::new()));
         }
         let (applied, horizon) = ((checkpoint.epoch, checkpoint.time), checkpoint.epoch);
+        let state = State { applied, horizon, checkpoint, tables, frozen: VecDeque::new(), pins, pasts, export };
         Ok(Store(Arc::new(Shared {
             host: host.clone(),
             dir,
             options,
-            writer: Mutex::new(Writer { active: Generation::default(), active_since: checkpoint.time, next_seqs }),
-            state: RwLock::new(State { applied, horizon, checkpoint, tables, frozen: VecDeque::new(), pins, export }),
+            writer: Mutex::new(Writer { active: Generation::default(), active_since: applied.1, next_seqs }),
+            state: RwLock::new(state),
             maintenance: Maintenance::new(next_segment),
             changed: watch::Sender::default(),
         })))
@@ -177,13 +181,14 @@ impl Store {
         let table = if epoch > state.applied.0 {
             return Err(Unreadable::NotYet);
         } else if epoch >= state.checkpoint.epoch {
-            state.tables.get(&index).cloned().unwrap_or_default()
+            let table = state.tables.get(&index).cloned();
+            drop(state);
+            table.unwrap_or_default()
         } else {
-            let pin = state.pins.get(&epoch).ok_or(Unreadable::Collected)?;
-            let segments = pin.tables.get(&index).cloned().unwrap_or_default();
-            Table::new(segments, Vec::new())
+            let past = state.pasts.range(epoch..).next().filter(|_| state.pins.contains(&epoch)).map(|it| it.1.clone());
+            drop(state);
+            past.and_then(|past| past.table(index, epoch)).ok_or(Unreadable::Collected)?
         };
-        drop(state);
         Ok(Snapshot::new(table, epoch))
     }
 
@@ -252,7 +257,7 @@ impl Store {
         active.dropped.extend(&head.dropped);
         let idle = active.bytes == 0 && active.dropped.is_empty();
         let due = writer.active_since + memtable_age.saturating_mul(if idle { IDLE_AGES } else { 1 });
-        let freeze = head.pinned || active.bytes >= memtable_bytes || head.time >= due;
+        let freeze = active.bytes >= memtable_bytes || head.time >= due;
 
         let mut state = self.0.state.write();
         let flushable = state.flushable().count();
@@ -260,19 +265,14 @@ impl Store {
         state.horizon = state.horizon.max(head.horizon);
         if freeze {
             let generation = std::mem::take(active);
-            state.frozen.push_back(Generation {
-                epoch: head.epoch,
-                time: head.time,
-                pinned: head.pinned,
-                ..generation
-            });
+            state.frozen.push_back(Generation { epoch: head.epoch, time: head.time, ..generation });
             writer.active_since = head.time;
         }
-        let ended: Vec<_> = head.unpinned.iter().filter_map(|epoch| state.pins.remove(epoch)).collect();
-        state.frozen.iter_mut().for_each(|generation| generation.pinned &= !head.unpinned.contains(&generation.epoch));
-        let more_to_flush = state.flushable().count() > flushable;
+        state.pins.extend(head.pinned.then_some(head.epoch));
+        head.unpinned.iter().for_each(|epoch| _ = state.pins.remove(epoch));
+        let more_to_do = state.flushable().count() > flushable || (!head.unpinned.is_empty() && state.has_idle_past());
         drop(state);
-        if more_to_flush || !ended.is_empty() {
+        if more_to_do {
             self.0.changed.send_replace(());
         }
     }
@@ -301,6 +301,11 @@ impl Shared {
 }
 
 impl State {
+    /// Whether some past is of no more use.
+    pub fn has_idle_past(&self) -> bool {
+        self.pasts.values().any(|past| !past.is_pinned(&self.pins))
+    }
+
     /// The frozen generations within which nobody will read any more.
     pub fn flushable(&self) -> impl Iterator<Item = &Generation> {
         self.frozen.iter().take_while(|generation| generation.epoch <= self.horizon)

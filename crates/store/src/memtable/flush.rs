@@ -2,12 +2,50 @@
 
 use super::{Contents, offset, terms::Terms};
 use crate::column::{Column, ColumnKey};
-use crate::segment::{Source, SourceColumn, SourceTerms};
+use crate::deaths::RowSet;
+use crate::segment::{Rewinds, Source, SourceColumn, SourceTerms};
 use crate::{RowId, rank};
+use epochal_model::Epoch;
+use epochal_platform::Dir;
+use std::{io, sync::atomic::AtomicBool};
+
+impl Contents {
+    /// The rows that were dead at an epoch, and that none of some earlier pins can see.
+    pub fn unseen(&self, epoch: Epoch, pins: &[Epoch]) -> RowSet {
+        let (born, mut unseen) = (self.born(pins, &RowSet::default()), RowSet::default());
+        for row in self.deaths.unsettled(&RowSet::default()) {
+            let first_pin = pins.get(born.partition_point(|&born| born <= row));
+            if self.deaths.is_dead(row, first_pin.copied().unwrap_or(epoch)) {
+                unseen.insert(row);
+            }
+        }
+        unseen
+    }
+
+    /// For each pin, how many rows had been born, not counting the dropped.
+    pub fn born(&self, pins: &[Epoch], dropped: &RowSet) -> Vec<RowId> {
+        let mut kept = self.offsets().zip(0..).filter(|&(_, row)| !dropped.contains(row)).peekable();
+        let mut born = 0;
+        let by_pin = pins.iter().map(|&pin| {
+            let span = u64::from(self.extent(pin).span);
+            born += std::iter::from_fn(|| kept.next_if(|&(offset, _)| offset < span)).count() as RowId;
+            born
+        });
+        by_pin.collect()
+    }
+
+    /// Writes what takes the counts of this memtable's segment back to each pin. There is at least one.
+    pub fn rewinds(&self, dir: &Dir, segment: u64, pins: &[Epoch], closed: &AtomicBool) -> io::Result<Rewinds> {
+        let (terms, undos) = (&self.terms, pins.iter().map(|&pin| self.extent(pin).undos).collect::<Vec<_>>());
+        let changed = terms.dictionary.sorted(|id| terms.has_changed(id, undos[0]));
+        let changed = changed.into_iter().map(|id| (terms.dictionary.text(id), id));
+        Rewinds::write(dir, segment, changed, |id, steps| terms.rewind(id, &undos, steps), closed)
+    }
+}
 
 impl Source for Contents {
-    fn offsets(&self) -> impl Iterator<Item = u32> {
-        rank::offsets(self.ranks.words.iter().copied())
+    fn offsets(&self) -> impl Iterator<Item = u64> {
+        rank::offsets(self.ranks.words.iter().copied()).map(u64::from)
     }
 
     fn column_keys(&self) -> impl Iterator<Item = ColumnKey> {
@@ -25,7 +63,7 @@ impl Source for Contents {
     }
 
     fn source_terms(&self) -> impl SourceTerms {
-        SortedTerms { terms: &self.terms, ahead: self.terms.dictionary.sorted().into_iter(), id: 0 }
+        SortedTerms { terms: &self.terms, ahead: self.terms.dictionary.sorted(|_| true).into_iter(), id: 0 }
     }
 }
 
@@ -67,9 +105,9 @@ impl SourceTerms for SortedTerms<'_> {
         self.terms.dictionary.value(self.id).net
     }
 
-    fn postings(&self, mut each: impl FnMut(u32, u32)) {
+    fn postings(&self, mut each: impl FnMut(u64, u32)) {
         for &posting in self.terms.list(self.id) {
-            each(offset(posting), self.terms.frequency(self.id, posting));
+            each(offset(posting).into(), self.terms.frequency(self.id, posting));
         }
     }
 }

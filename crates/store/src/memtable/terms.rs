@@ -141,10 +141,35 @@ impl Terms {
     pub fn net(&self, id: u32, undos: u32) -> i64 {
         let Term { mut net, mut undo, .. } = *self.dictionary.value(id);
         while undo > undos {
-            let Undo { net: narrow, older } = self.undos[undo as usize - 1];
-            (net, undo) = (if narrow == WIDE { self.wide_nets[&undo] } else { narrow.into() }, older);
+            (net, undo) = self.undo(undo);
         }
         net
+    }
+
+    /// Whether a term's net has changed since there were so many undos.
+    pub fn has_changed(&self, id: u32, undos: u32) -> bool {
+        self.dictionary.value(id).undo > undos
+    }
+
+    /// Appends a term's steps for [`Rewinds`](crate::segment::Rewinds), given how many undos there were at each pin.
+    pub fn rewind(&self, id: u32, pins: &[u32], steps: &mut Vec<(usize, i64)>) {
+        let Term { net: last, mut undo, .. } = *self.dictionary.value(id);
+        let (mut net, mut difference) = (last, 0);
+        while let earlier @ 1.. = pins.partition_point(|&undos| undos < undo) {
+            while undo > pins[earlier - 1] {
+                (net, undo) = self.undo(undo);
+            }
+            if std::mem::replace(&mut difference, net.wrapping_sub(last)) != difference {
+                steps.push((earlier, difference));
+            }
+        }
+    }
+
+    /// The net that an undo restores, and the term's next older undo.
+    #[inline]
+    fn undo(&self, number: u32) -> (i64, u32) {
+        let Undo { net, older } = self.undos[number as usize - 1];
+        (if net == WIDE { self.wide_nets[&number] } else { net.into() }, older)
     }
 
     /// The memory in use.

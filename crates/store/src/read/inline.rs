@@ -175,10 +175,10 @@ impl Inline<'_> {
         })
     }
 
-    /// In a memtable, the last block may yet grow.
+    /// In a memtable, the last block may yet grow. Under a pin, it may have been cut short.
     fn kept_blocks(&self) -> usize {
         match self.part.kind {
-            Kind::Segment(..) if self.postings.len() >= SHORTEST_KEPT => self.postings.blocks(),
+            Kind::Segment(..) if self.postings.len() >= SHORTEST_KEPT && self.postings.cut_from().is_none() => self.postings.blocks(),
             _ => self.postings.len() / BLOCK,
         }
     }
@@ -194,8 +194,9 @@ impl Inline<'_> {
 
 /// Finds a chunk, or adds an empty one.
 fn fetch(part: Part<'_>, postings: &Postings<'_>, numbers: &Numbers<'_>, number: usize) -> Chunk {
+    let stored_blocks = postings.cut_from().unwrap_or(postings.len()).div_ceil(BLOCK);
     let (InlineCache(cache), len) = match part.kind {
-        Kind::Segment(segment, _) => (&segment.inline, CHUNK_BLOCKS.min(postings.blocks() - number * CHUNK_BLOCKS)),
+        Kind::Segment(segment, _) => (&segment.inline, CHUNK_BLOCKS.min(stored_blocks - number * CHUNK_BLOCKS)),
         Kind::Memtable(memtable, _) => (&memtable.inline, CHUNK_BLOCKS),
     };
     let key = (postings.id(), numbers.key(), number);

@@ -46,25 +46,25 @@ impl Snapshot {
     /// The parts, whose ranges of seqs ascend and do not overlap. Replicas cut a table into different parts, so only
     /// seqs and terms mean anything outside a snapshot.
     pub fn parts(&self) -> impl DoubleEndedIterator<Item = Part<'_>> + ExactSizeIterator {
-        let Table { segments, memtables, .. } = &*self.table;
+        let Table { segments, memtables, rewind, .. } = &*self.table;
         (0..segments.len() + memtables.len()).map(|place| {
             let kind = match place.checked_sub(segments.len()) {
                 None => Kind::Segment(&segments[place].segment, &segments[place].dead),
                 Some(place) => Kind::Memtable(&memtables[place], self.extents[place]),
             };
-            Part { kind, epoch: self.epoch }
+            Part { kind, epoch: self.epoch, unborn: rewind.unborn.unwrap_or(Seq::MAX) }
         })
     }
 
     /// A term's count, exactly.
     pub fn count(&self, term: &[u8]) -> i64 {
-        let (key, Table { segments, memtables, glossary }) = (Key::new(term), &*self.table);
+        let (key, Table { segments, memtables, glossary, rewind }) = (Key::new(term), &*self.table);
         let entries = glossary.look_up(segments, key);
         let unsettled = memtables.iter().zip(&self.extents).map(|(memtable, extent)| {
             let terms = &memtable.read().terms;
             terms.dictionary.find(key).map_or(0, |id| terms.net(id, extent.undos))
         });
-        entries.iter().flatten().map(|entry| entry.shape.net()).chain(unsettled).fold(0, i64::wrapping_add)
+        entries.iter().flatten().map(|entry| entry.shape.net()).chain(unsettled).fold(rewind.of(key), i64::wrapping_add)
     }
 
     /// Each part, with a term's postings there. It is quicker than asking the parts one by one.
@@ -73,7 +73,7 @@ impl Snapshot {
         let entries = self.table.glossary.look_up(&self.table.segments, key);
         self.parts().enumerate().map(move |(place, part)| match part.kind {
             Kind::Segment(segment, _) => {
-                (part, entries[place].and_then(|entry| segment.list_at(entry)).map(Postings::of_segment))
+                (part, entries[place].and_then(|entry| Postings::of_segment(segment.list_at(entry)?, part.unborn)))
             }
             Kind::Memtable(..) => (part, part.postings(key)),
         })

@@ -15,6 +15,8 @@ use std::ops::{Bound, Range, RangeBounds};
 pub struct Part<'a> {
     pub(super) kind: Kind<'a>,
     pub(super) epoch: Epoch,
+    /// Under a pin, a segment may have rows that are too new. They are those from this seq on.
+    pub(super) unborn: Seq,
 }
 
 #[derive(Clone, Copy)]
@@ -37,7 +39,7 @@ impl<'a> Part<'a> {
     /// A term's postings, if it has any here. They include dead rows, but none born after the snapshot.
     pub fn postings(&self, key: Key<'_>) -> Option<Postings<'a>> {
         match self.kind {
-            Kind::Segment(segment, _) => segment.list(key).map(Postings::of_segment),
+            Kind::Segment(segment, _) => Postings::of_segment(segment.list(key)?, self.unborn),
             Kind::Memtable(memtable, extent) => Postings::of_memtable(memtable, extent, key),
         }
     }
@@ -88,6 +90,8 @@ impl<'a> Part<'a> {
         let within = |term: &[u8]| RangeBounds::<[u8]>::contains(&(Bound::Unbounded, to), term);
         match self.kind {
             Kind::Segment(segment, _) => {
+                let all_born = segment.rows.seqs().end <= self.unborn;
+                let mut each = |term: &[u8]| !(all_born || self.postings(Key::new(term)).is_some()) || each(term);
                 let (Bound::Included(start) | Bound::Excluded(start)) = from else {
                     return segment.terms_near(&[], |term| within(term) && each(term));
                 };

@@ -29,9 +29,26 @@ enum Of<'a> {
 
 #[allow(clippy::len_without_is_empty, reason = "it is never empty")]
 impl<'a> Postings<'a> {
-    pub(super) fn of_segment(list: List<'a>) -> Postings<'a> {
+    #[inline]
+    pub(super) fn of_segment(list: List<'a>, unborn: Seq) -> Option<Postings<'a>> {
         let Range { start: base, end } = list.rows.seqs();
-        Postings { of: Of::Segment(list), base, end, len: list.len }
+        let whole = Postings { of: Of::Segment(list), base, end, len: list.len };
+        if end <= unborn { Some(whole) } else { whole.before(unborn) }
+    }
+
+    #[cold]
+    fn before(self, end: Seq) -> Option<Postings<'a>> {
+        let (block, mut seqs) = (self.seek(end).min(self.blocks() - 1), Vec::new());
+        self.decode(block, &mut seqs);
+        let len = block * BLOCK + seqs.partition_point(|&seq| seq < end);
+        (len > 0).then_some(Postings { end, len, ..self })
+    }
+
+    /// How many postings a segment has stored, if a pin sees fewer.
+    #[inline]
+    pub(super) fn cut_from(&self) -> Option<usize> {
+        let Of::Segment(list) = self.of else { return None };
+        (self.len < list.len).then_some(list.len)
     }
 
     pub(super) fn of_memtable(memtable: &'a Memtable, extent: Extent, key: Key<'_>) -> Option<Postings<'a>> {
@@ -71,7 +88,8 @@ impl<'a> Postings<'a> {
     #[inline]
     pub fn last(&self, block: usize) -> Seq {
         self.seq(match self.of {
-            Of::Segment(list) => list.last(block),
+            Of::Segment(list) if self.len == list.len => list.last(block),
+            Of::Segment(list) => list.decode(block, &mut [0; BLOCK])[self.places(block).len() - 1],
             Of::Memtable { memtable, term, .. } => offset(memtable.read().terms.list(term)[self.places(block).end - 1]),
         })
     }
@@ -93,13 +111,23 @@ impl<'a> Postings<'a> {
 
     /// Appends a block's seqs.
     pub fn decode(&self, block: usize, seqs: &mut Vec<Seq>) {
-        seqs.extend(self.offsets(block, &mut [0; BLOCK]).iter().map(|&offset| self.seq(offset)));
+        let mut decoded = [0; BLOCK];
+        let offsets = self.offsets(block, &mut decoded).iter();
+        if self.is_vast() {
+            seqs.extend(offsets.map(|&offset| self.seq(offset)));
+        } else {
+            seqs.extend(offsets.map(|&offset| self.base + Seq::from(offset)));
+        }
     }
 
     /// Appends a block's frequencies.
     pub fn frequencies(&self, block: usize, out: &mut Vec<u32>) {
         match self.of {
-            Of::Segment(list) => list.append_frequencies(block, out),
+            Of::Segment(list) => {
+                let end = out.len() + self.places(block).len();
+                list.append_frequencies(block, out);
+                out.truncate(end);
+            }
             Of::Memtable { memtable, term, .. } => {
                 let terms = &memtable.read().terms;
                 out.extend(terms.list(term)[self.places(block)].iter().map(|&posting| terms.frequency(term, posting)));
@@ -111,7 +139,7 @@ impl<'a> Postings<'a> {
     pub fn repeating(&self, block: usize) -> Mask {
         let mask = |mask: Mask, frequency: u32| mask << 1 | Mask::from(frequency > 1);
         match self.of {
-            Of::Segment(list) => list.repeating(block),
+            Of::Segment(list) => list.repeating(block) & Mask::MAX >> (BLOCK - self.places(block).len()),
             Of::Memtable { memtable, term, .. } => {
                 let terms = &memtable.read().terms;
                 let postings = terms.list(term)[self.places(block)].iter();
@@ -204,7 +232,7 @@ impl<'a> Postings<'a> {
 
     fn offsets<'b>(&self, block: usize, out: &'b mut Decoded) -> &'b [u32] {
         match self.of {
-            Of::Segment(list) => list.decode(block, out),
+            Of::Segment(list) => &list.decode(block, out)[..self.places(block).len()],
             Of::Memtable { memtable, term, .. } => {
                 let terms = &memtable.read().terms;
                 let postings = &terms.list(term)[self.places(block)];
@@ -227,7 +255,15 @@ impl<'a> Postings<'a> {
 
     #[inline]
     fn seq(&self, offset: u32) -> Seq {
-        self.base + Seq::from(offset)
+        match self.of {
+            Of::Segment(list) => list.rows.seq_of_posting(offset),
+            Of::Memtable { .. } => self.base + Seq::from(offset),
+        }
+    }
+
+    #[inline]
+    fn is_vast(&self) -> bool {
+        matches!(self.of, Of::Segment(list) if list.rows.is_vast())
     }
 }
 

@@ -13,7 +13,7 @@ use std::{io, sync::atomic::AtomicBool};
 /// A part that no longer grows.
 pub trait Source {
     /// Each row's offset.
-    fn offsets(&self) -> impl Iterator<Item = u32>;
+    fn offsets(&self) -> impl Iterator<Item = u64>;
     fn column_keys(&self) -> impl Iterator<Item = ColumnKey>;
     fn source_column(&self, key: ColumnKey) -> Option<impl SourceColumn<'_>>;
     fn append_blob(&self, row: RowId, out: &mut Vec<u8>);
@@ -38,7 +38,7 @@ pub trait SourceTerms {
     fn term(&self) -> &[u8];
     fn net(&self) -> i64;
     /// Visits each offset with its frequency.
-    fn postings(&self, each: impl FnMut(u32, u32));
+    fn postings(&self, each: impl FnMut(u64, u32));
 }
 
 /// A source, and what to take from it.
@@ -88,7 +88,7 @@ fn write_terms<S: Source>(mut out: DictionaryWriter<'_>, inputs: &[Input<'_, S>]
                 return true;
             }
             net = net.wrapping_add(terms.net());
-            terms.postings(|offset, frequency| list.offer(*base + Seq::from(offset), frequency));
+            terms.postings(|offset, frequency| list.offer(*base + offset, frequency));
             terms.advance()
         });
         out.add(&term, |bytes| list.finish(net, bytes))?;

@@ -6,7 +6,7 @@
 //! while ago. Only rows that are doubtful and not gone need the exact answer.
 
 use crate::RowId;
-use crate::codec::{bisect, prefetch};
+use crate::codec::prefetch;
 use crate::deaths::RowSet;
 use crate::rank::{self, WORD_SPAN, ones};
 use epochal_model::{Epoch, Seq};
@@ -105,10 +105,7 @@ impl Census {
 
     /// Makes a row doubtful until a checkpoint settles its death.
     pub fn doubt(&self, row: RowId) {
-        let place = bisect(1, self.words.len() - 1, |place| rank::rows_before(self.words[place].ranks, 0) <= row) - 1;
-        let ranks = self.words[place].ranks;
-        let bit = ones(ranks).nth((row - rank::rows_before(ranks, 0)) as usize).expect("the row is in this word");
-        self.mark(place as u32 * WORD_SPAN + bit, 0);
+        self.mark(rank::offset_of(self.words.len() - 1, |place| self.words[place].ranks, row), 0);
     }
 
     /// Takes note of the rows that were dead at a checkpoint.

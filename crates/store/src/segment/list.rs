@@ -153,19 +153,34 @@ impl<'a> List<'a> {
             .then(|| &self.bytes[(SKIP_BYTES + bounds.sum::<usize>()) * self.blocks()..])
     }
 
-    /// Looks for seqs, decoding only the blocks that could have them. Whether one is present cannot be predicted, so
-    /// every one is reported, with the block and the place where it would be.
+    /// Looks for seqs. Whether one is present cannot be predicted, so the absent may be reported too, with the block
+    /// and the place where they would be.
     fn search<T>(&self, seqs: &[Seq], out: &mut [T], report: impl Fn(&mut T, bool, &Block, usize)) {
-        let offset = |place: usize| (seqs[place] - self.rows.seqs().start) as u32;
+        if !self.rows.is_vast() {
+            let offset = |place: usize| (seqs[place] - self.rows.seqs().start) as u32;
+            return self.search_offsets(offset, out, report);
+        }
+        let rows = seqs.iter().zip(out).filter_map(|(&seq, out)| Some((self.rows.find(seq)?, out)));
+        let (rows, mut out): (Vec<RowId>, Vec<&mut T>) = rows.unzip();
+        self.search_offsets(|place| rows[place], &mut out, |out, is_present, block, at| report(out, is_present, block, at));
+    }
+
+    /// Looks for an offset for each place of `out`, decoding only the blocks that could have them.
+    fn search_offsets<T>(
+        &self,
+        offset: impl Fn(usize) -> u32 + Copy,
+        out: &mut [T],
+        report: impl Fn(&mut T, bool, &Block, usize),
+    ) {
         let (mut decoded, mut block, mut next) = ([0; BLOCK], 0, 0);
-        while next < seqs.len() {
+        while next < out.len() {
             let mut stretches = SmallVec::<[(usize, Range<usize>); BLOCKS_AHEAD]>::new();
-            while next < seqs.len() && stretches.len() < BLOCKS_AHEAD {
+            while next < out.len() && stretches.len() < BLOCKS_AHEAD {
                 let first = next;
                 block = gallop(block, self.blocks() - 1, |block| self.word(block) < offset(first));
                 next = match block + 1 < self.blocks() {
-                    true => gallop(first + 1, seqs.len(), |place| offset(place) <= self.word(block)),
-                    false => seqs.len(),
+                    true => gallop(first + 1, out.len(), |place| offset(place) <= self.word(block)),
+                    false => out.len(),
                 };
                 self.prefetch_block(block);
                 stretches.push((block, first..next));
@@ -301,7 +316,7 @@ impl<'a> ListWriter<'a> {
             if self.offsets.len() == BLOCK {
                 self.end_block();
             }
-            self.offsets.push((seq - base) as u32);
+            self.offsets.push(if self.rows.is_vast() { row } else { (seq - base) as u32 });
             self.frequencies.push(frequency);
             self.block_rows.push(row);
         }

@@ -6,6 +6,7 @@
 //!
 //! A code is the frequency, or 0. It has one bit if that is enough, and otherwise two.
 
+use super::SPAN;
 use crate::BLOCK;
 use crate::codec::prefetch;
 use epochal_model::Seq;
@@ -20,7 +21,7 @@ const AHEAD: usize = 24;
 
 /// Whether a list of so many postings has a map, in a segment of these seqs.
 pub fn is_kept(len: usize, seqs: Range<Seq>) -> bool {
-    len > BLOCK && len as u64 * DENSITY >= seqs.end - seqs.start
+    len > BLOCK && SPAN.min(len as u64 * DENSITY) >= seqs.end - seqs.start
 }
 
 /// Reports the code of each seq to its place in `out`. The seqs are within the segment, which starts at `base`.

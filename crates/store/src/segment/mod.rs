@@ -13,6 +13,7 @@ mod file;
 mod list;
 mod map;
 mod ranks;
+mod rewinds;
 mod rows;
 mod rows_writer;
 
@@ -20,6 +21,7 @@ pub use block::Decoded;
 pub use build::{Input, Source, SourceColumn, SourceTerms, build};
 pub use file::check_open;
 pub use list::{List, ListBounds};
+pub use rewinds::Rewinds;
 pub use rows::Cells;
 
 use crate::RowId;
@@ -36,8 +38,8 @@ use epochal_platform::Dir;
 use rows::Rows;
 use std::io;
 
-/// The seqs that one segment can cover.
-pub const SPAN: u64 = u32::MAX as u64;
+/// The most seqs whose offsets fit in postings. See [`Rows::is_vast`].
+const SPAN: u64 = u32::MAX as u64;
 
 /// What a segment's dictionary says of a term, in a form that can be kept.
 #[derive(Clone, Copy)]
@@ -161,7 +163,7 @@ pub fn file_names(id: u64) -> [String; 2] {
 }
 
 impl Source for Segment {
-    fn offsets(&self) -> impl Iterator<Item = u32> {
+    fn offsets(&self) -> impl Iterator<Item = u64> {
         self.rows.offsets()
     }
 
@@ -204,9 +206,9 @@ impl SourceTerms for SegmentTerms<'_> {
         self.cursor.entry.shape.net()
     }
 
-    fn postings(&self, each: impl FnMut(u32, u32)) {
+    fn postings(&self, mut each: impl FnMut(u64, u32)) {
         if let Some(list) = List::new(self.rows, self.cursor.entry) {
-            list.each(each);
+            list.each(|posting, frequency| each(self.rows.seq_of_posting(posting) - self.rows.seqs().start, frequency));
         }
     }
 }

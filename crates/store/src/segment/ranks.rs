@@ -1,5 +1,6 @@
 //! A segment's map from offsets to rows.
 
+use super::SPAN;
 use super::file::{Array, Output};
 use crate::RowId;
 use crate::codec::{bisect, u64_at};
@@ -16,47 +17,55 @@ pub enum Ranks {
 }
 
 impl Ranks {
-    pub fn write(out: &mut Output<'_>, offsets: impl Iterator<Item = u32>, rows: u32, span: u32) -> io::Result<Ranks> {
-        if span / WORD_SPAN <= rows {
+    pub fn write(out: &mut Output<'_>, offsets: impl Iterator<Item = u64>, rows: u32, span: u64) -> io::Result<Ranks> {
+        if span <= SPAN && span / u64::from(WORD_SPAN) <= rows.into() {
             let mut ranks = RankWords::default();
-            offsets.for_each(|offset| ranks.push(offset));
+            offsets.for_each(|offset| ranks.push(offset as u32));
             // No word is to straddle two cache lines.
             out.buffer.resize(out.buffer.len() + out.position().wrapping_neg() % 8, 0);
             return out.array(u64::MAX, ranks.words).map(Ranks::Dense);
         }
         // Four to eight rows to a bucket.
-        let shift = (span / rows).ilog2() + 3;
+        let shift = ((span / u64::from(rows)).ilog2() + 3).min(63);
         let mut buckets = Vec::new();
         let offsets = offsets.zip(0..).map(|(offset, row)| {
-            buckets.resize((u64::from(offset) >> shift) as usize + 1, row);
-            offset.into()
+            buckets.resize((offset >> shift) as usize + 1, row);
+            offset
         });
-        let offsets = out.array(span.into(), offsets)?;
+        let offsets = out.array(span, offsets)?;
         buckets.push(rows.into());
         Ok(Ranks::Sparse { offsets, buckets: out.array(rows.into(), buckets)?, shift })
     }
 
     /// The row at an offset within the segment's span.
     #[inline]
-    pub fn row(&self, file: &[u8], offset: u32) -> Option<RowId> {
+    pub fn row(&self, file: &[u8], offset: u64) -> Option<RowId> {
         match self {
-            Ranks::Dense(_) => rank::row_in_word(u64_at(file, self.position(offset)), offset),
+            Ranks::Dense(_) => rank::row_in_word(u64_at(file, self.position(offset)), offset as u32),
             Ranks::Sparse { offsets, buckets, shift } => {
-                let bucket = (u64::from(offset) >> shift) as usize;
+                let bucket = (offset >> shift) as usize;
                 let [from, to] = [bucket, bucket + 1].map(|bucket| buckets.get(file, bucket) as usize);
-                let row = bisect(from, to, |row| offsets.get(file, row) < offset.into());
-                (row < to && offsets.get(file, row) == offset.into()).then_some(row as RowId)
+                let row = bisect(from, to, |row| offsets.get(file, row) < offset);
+                (row < to && offsets.get(file, row) == offset).then_some(row as RowId)
             }
+        }
+    }
+
+    /// The offset of a row.
+    pub fn offset(&self, file: &[u8], row: RowId) -> u64 {
+        match self {
+            Ranks::Dense(words) => rank::offset_of(words.len, |place| words.get(file, place), row).into(),
+            Ranks::Sparse { offsets, .. } => offsets.get(file, row as usize),
         }
     }
 
     /// Where in the file `row` looks first.
     #[inline]
-    pub fn position(&self, offset: u32) -> usize {
+    pub fn position(&self, offset: u64) -> usize {
         match self {
-            Ranks::Dense(words) => words.start + (offset / WORD_SPAN) as usize * 8,
+            Ranks::Dense(words) => words.start + (offset / u64::from(WORD_SPAN)) as usize * 8,
             Ranks::Sparse { buckets, shift, .. } => {
-                buckets.start + (u64::from(offset) >> shift) as usize * buckets.width
+                buckets.start + (offset >> shift) as usize * buckets.width
             }
         }
     }
@@ -68,11 +77,11 @@ impl Ranks {
     }
 
     /// Each row's offset.
-    pub fn offsets<'a>(&'a self, file: &'a [u8]) -> Box<dyn Iterator<Item = u32> + 'a> {
+    pub fn offsets<'a>(&'a self, file: &'a [u8]) -> Box<dyn Iterator<Item = u64> + 'a> {
         let all = |array: &'a Array| (0..array.len).map(move |index| array.get(file, index));
         match self {
-            Ranks::Dense(words) => Box::new(rank::offsets(all(words))),
-            Ranks::Sparse { offsets, .. } => Box::new(all(offsets).map(|offset| offset as u32)),
+            Ranks::Dense(words) => Box::new(rank::offsets(all(words)).map(u64::from)),
+            Ranks::Sparse { offsets, .. } => Box::new(all(offsets)),
         }
     }
 }

@@ -14,7 +14,7 @@
 
 use super::blobs::{BlobReader, StoredSymbols};
 use super::file::{self, Array};
-use super::{SourceColumn, ranks::Ranks};
+use super::{SPAN, SourceColumn, ranks::Ranks};
 use crate::RowId;
 use crate::codec::{bisect, fixed_at, prefetch, width_of};
 use crate::column::{Bounds, ColumnKey};
@@ -90,7 +90,23 @@ impl Rows {
         self.footer.seqs.clone()
     }
 
-    pub fn offsets(&self) -> impl Iterator<Item = u32> {
+    /// Whether offsets are too wide for postings, which then hold rows. Versions that are never edited come to lie ever
+    /// further apart, and must still be merged.
+    #[inline]
+    pub fn is_vast(&self) -> bool {
+        self.footer.seqs.end - self.footer.seqs.start > SPAN
+    }
+
+    pub fn seq(&self, row: RowId) -> Seq {
+        self.footer.seqs.start + self.footer.ranks.offset(&self.file, row)
+    }
+
+    #[inline]
+    pub fn seq_of_posting(&self, posting: u32) -> Seq {
+        if self.is_vast() { self.seq(posting) } else { self.footer.seqs.start + Seq::from(posting) }
+    }
+
+    pub fn offsets(&self) -> impl Iterator<Item = u64> {
         self.footer.ranks.offsets(&self.file)
     }
 
@@ -155,8 +171,8 @@ impl Rows {
     }
 
     #[inline]
-    fn offset(&self, seq: Seq) -> Option<u32> {
-        self.footer.seqs.contains(&seq).then(|| (seq - self.footer.seqs.start) as u32)
+    fn offset(&self, seq: Seq) -> Option<u64> {
+        self.footer.seqs.contains(&seq).then(|| seq - self.footer.seqs.start)
     }
 
     fn cells<'a>(&'a self, layout: &'a Layout) -> Cells<'a> {

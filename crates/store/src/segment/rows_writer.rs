@@ -26,8 +26,8 @@ pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symb
     let blob_ends = write_blobs(&mut out, inputs, &blobs)?;
     let blob_field = Field { at: 0, width: width_of((out.position() - blobs_start) as u64) };
 
-    let offsets = kept_seqs(inputs).map(|seq| (seq - start) as u32);
-    let ranks = Ranks::write(&mut out, offsets, rows, (end - start) as u32)?;
+    let offsets = kept_seqs(inputs).map(|seq| seq - start);
+    let ranks = Ranks::write(&mut out, offsets, rows, end - start)?;
 
     let mut record_bytes = blob_field.width;
     let mut columns: Vec<ColumnWriter<_>> = Vec::new();
@@ -80,7 +80,7 @@ fn kept_rows<S: Source>(inputs: &[Input<'_, S>]) -> impl Iterator<Item = InputRo
 fn kept_seqs<S: Source>(inputs: &[Input<'_, S>]) -> impl Iterator<Item = Seq> {
     inputs.iter().flat_map(|input| {
         let kept = input.source.offsets().zip(0..).filter(|&(_, row)| !input.dropped.contains(row));
-        kept.map(|(offset, _)| input.base + Seq::from(offset))
+        kept.map(|(offset, _)| input.base + offset)
     })
 }
 

@@ -71,6 +71,54 @@ fn a_pin_keeps_its_epoch_and_its_files_until_it_ends() {
 }
 
 #[test]
+fn three_hundred_pins_force_no_flush_and_share_their_files() {
+    World::run(1, |world| async move {
+        let (machine, options) = (world.machine("a"), Options { memtable_bytes: 1 << 30, ..OPTIONS });
+        let host = machine.boot();
+        let store = Store::open(&host, host.dir(), options).await.unwrap();
+        let _maintenance = maintain(&host, &store);
+        flush(&store, next(&store), rows(0..20_000)).await;
+        let loaded_bytes = disk_bytes(&host);
+        // Each epoch adds two rows and kills three: an old one, and both of those that the pin before can see.
+        for (old, new) in (0..300).map(|step| (step, 20_000 + 2 * step)) {
+            let head = EpochHead { time: store.applied().1, pinned: true, ..next(&store) };
+            let changes = [rows(new..new + 2), kills(old..old + 1), kills(new - 2..new)];
+            store.apply(&head, &changes.map(|changes| (INDEX, changes.finish()))).unwrap();
+        }
+        assert_eq!(store.snapshot(INDEX, Epoch(301)).unwrap().parts().len(), 2);
+        flush(&store, next(&store), ChangeWriter::default()).await;
+        assert_eq!(store.snapshot(INDEX, Epoch(302)).unwrap().parts().len(), 2);
+        assert!(disk_bytes(&host) < loaded_bytes * 5 / 4);
+
+        for store in [store, open(&machine.boot()).await] {
+            for step in 0..300 {
+                let (snapshot, new) = (store.snapshot(INDEX, Epoch(2 + step)).unwrap(), 20_000 + 2 * step);
+                assert_eq!(snapshot.count(b"all"), 19_999 - step as i64);
+                let alive = [step, step + 1, new - 1, new, new + 1, new + 2].map(|seq| snapshot.row(seq).is_some());
+                assert_eq!(alive, [false, true, false, true, true, false]);
+            }
+        }
+    });
+}
+
+#[test]
+fn rows_that_lie_years_of_edits_apart_are_merged_all_the_same() {
+    story(|_, store| async move {
+        let seqs = || (0..40).flat_map(|step| step << 33..(step << 33) + 10);
+        for first in seqs().step_by(10) {
+            flush(&store, next(&store), rows(first..first + 10)).await;
+        }
+        let snapshot = || store.snapshot(INDEX, store.checkpoint()).unwrap();
+        until(|| snapshot().parts().len() <= 5).await;
+        let mut found = Vec::new();
+        for postings in snapshot().postings(b"all").filter_map(|(_, postings)| postings) {
+            (0..postings.blocks()).for_each(|block| postings.decode(block, &mut found));
+        }
+        assert!(found.into_iter().eq(seqs()));
+    });
+}
+
+#[test]
 fn endless_edits_leave_parts_and_bytes_level() {
     story(|host, store| async move {
         flush(&store, next(&store), rows(0..2000)).await;

@@ -1,0 +1,86 @@
+//! What pins keep.
+//!
+//! Until its generation is flushed, a pinned epoch is read like any other. The flush then leaves a [`Past`], which all
+//! pins of that generation share: the tables as they were before, with the new segments in place of the memtables.
+//! So a pin forces no flush, and adds nothing to the parts that fresh snapshots have.
+//!
+//! A segment knows nothing of epochs, and a past makes up for that in three ways. Its segments' deaths are saved with
+//! their epochs. Rows that came after the pin are dead, and lists end before them. And counts are taken back by [`Rewinds`].
+
+use crate::checkpoint::{Checkpoint, Settled};
+use crate::deaths::RowSet;
+use crate::segment::{Rewinds, Segment};
+use crate::store::Table;
+use crate::{Key, RowId};
+use bytes::Bytes;
+use epochal_model::{Epoch, IndexId, Seq};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// Every table, at the pinned epochs of one generation.
+pub struct Past {
+    /// The generation's last epoch.
+    pub epoch: Epoch,
+    /// Ascending. Some may have ended.
+    pub pins: Vec<Epoch>,
+    /// The checkpoint before the generation.
+    pub base: Arc<Checkpoint>,
+    pub young: BTreeMap<IndexId, Vec<Arc<Young>>>,
+}
+
+/// A segment that was flushed from a generation with pins. It has every row that one of them can see.
+pub struct Young {
+    pub segment: Arc<Segment>,
+    /// For each pin, how many of the rows had been born.
+    pub born: Vec<RowId>,
+    pub rewinds: Rewinds,
+}
+
+/// Takes a pinned table back from the end of its generation to the pin.
+#[derive(Clone, Default)]
+pub struct Rewind {
+    young: Vec<Arc<Young>>,
+    pin: usize,
+    /// The seq of the first row that came after the pin, if one did.
+    pub unborn: Option<Seq>,
+}
+
+impl Rewind {
+    /// What to add to the sum of the segments' counts.
+    #[inline]
+    pub fn of(&self, key: Key<'_>) -> i64 {
+        self.young.iter().map(|young| young.rewinds.at(key, self.pin)).fold(0, i64::wrapping_add)
+    }
+}
+
+impl Past {
+    /// An index at one of the pins.
+    pub fn table(&self, index: IndexId, epoch: Epoch) -> Option<Arc<Table>> {
+        let pin = self.pins.binary_search(&epoch).ok()?;
+        let young = self.young.get(&index).cloned().unwrap_or_default();
+        let mut segments = self.base.tables.get(&index).cloned().unwrap_or_default();
+        segments.extend(young.iter().map(|young| Settled {
+            segment: young.segment.clone(),
+            dead: Arc::new(RowSet::of_range(young.born[pin]..young.segment.rows.len())),
+        }));
+        let unborn = young.iter().find(|young| young.born[pin] < young.segment.rows.len());
+        let unborn = unborn.map(|young| young.segment.rows.seq(young.born[pin]));
+        Some(Arc::new(Table { segments, rewind: Rewind { young, pin, unborn }, ..Table::default() }))
+    }
+
+    /// Whether any of its pins is among these.
+    pub fn is_pinned(&self, open: &BTreeSet<Epoch>) -> bool {
+        self.pins.iter().any(|pin| open.contains(pin))
+    }
+
+    /// Each segment, with the deaths that were settled before the generation, if it is not young.
+    pub fn segments(&self) -> impl Iterator<Item = (&Arc<Segment>, Option<&RowSet>)> {
+        let old = self.base.tables.values().flatten().map(|settled| (&settled.segment, Some(&*settled.dead)));
+        old.chain(self.young.values().flatten().map(|young| (&young.segment, None)))
+    }
+
+    /// The names and contents of the files that only a past has.
+    pub fn rewinds_files(&self) -> impl Iterator<Item = (String, Bytes)> {
+        self.young.values().flatten().map(|young| (Rewinds::file_name(young.segment.id), young.rewinds.file().clone()))
+    }
+}
