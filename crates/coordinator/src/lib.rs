@@ -31,7 +31,7 @@ pub use proposal::{
 };
 pub use roster::{Move, Roster};
 pub use server::Coordinator;
-pub use state::{KEY_LIFE, PIN_GRACE};
+pub use state::{KEY_LIFE, PIN_GRACE, PIN_REFUSAL};
 
 /// How many of `replicas` make a majority.
 pub fn majority(replicas: usize) -> usize {

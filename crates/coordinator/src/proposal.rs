@@ -2,7 +2,8 @@
 
 use crate::{Pin, Roster};
 use epochal_model::{
-    Epoch, EpochHead, Error, IdempotencyKey, Index, IndexId, LogTime, Member, NodeId, PartitionId, Schema, Seq, Size,
+    Epoch, EpochHead, Error, IdempotencyKey, Index, IndexId, LogTime, Member, NodeId, PartitionId, ReplicaSet, Schema,
+    Seq, Size,
 };
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -46,6 +47,8 @@ pub enum Intent {
     OpenPin(Option<String>, Duration),
     /// End these pins.
     ClosePins(Vec<Pin>),
+    /// Refuse clients new pins for the next [`PIN_REFUSAL`](crate::PIN_REFUSAL): the old versions press on this set's space.
+    RefusePins(ReplicaSet),
 }
 
 /// Write requests that a gateway has staged under the proposal's id. They are numbered from 0.

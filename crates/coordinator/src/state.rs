@@ -3,7 +3,9 @@
 use crate::catalog::{Catalog, Entry, Pin, PinInfo};
 use crate::proposal::*;
 use crate::roster::{Change, Roster};
-use epochal_model::{Epoch, EpochHead, Error, ErrorKind, IdempotencyKey, Index, IndexId, LogTime, Schema, Seq};
+use epochal_model::{
+    Epoch, EpochHead, Error, ErrorKind, IdempotencyKey, Index, IndexId, LogTime, ReplicaSet, Schema, Seq,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{sync::Arc, time::Duration};
@@ -11,7 +13,12 @@ use std::{sync::Arc, time::Duration};
 /// How long an idempotency key is remembered: the ten minutes promised, and some slack.
 pub const KEY_LIFE: Duration = Duration::from_secs(11 * 60);
 const MOST_KEYS: usize = 1_000_000;
+/// Of clients, and as many again of gateways.
 const MOST_PINS: usize = 300;
+/// A pin ends after so many epochs, which take a month at the least. Stores compare epochs by their low 32 bits.
+const MOST_EPOCHS_PINNED: u64 = 1 << 30;
+/// How long new pins are refused after a replica has asked for that.
+pub const PIN_REFUSAL: Duration = Duration::from_secs(10);
 const MOST_INDEXES: usize = 10_000;
 /// A pin outlives its keep-alive by this, so that one renewal stands for the uses that follow soon after.
 pub const PIN_GRACE: Duration = Duration::from_millis(1500);
@@ -56,6 +63,8 @@ pub(crate) struct State {
     pin_deadlines: BTreeMap<Pin, LogTime>,
     /// They count from the next seal, since only a seal tells the time.
     renewals: BTreeMap<Pin, Duration>,
+    /// The set that is short of space, and until when.
+    pin_refusal: Option<(ReplicaSet, LogTime)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -171,6 +180,10 @@ impl State {
             Intent::CreateIndex(name, shards, schema) => self.create_index(name, shards, schema),
             Intent::DeleteIndex(name) => self.delete_index(&name),
             Intent::OpenPin(index, keep_alive) => self.open_pin(id, index.as_deref(), keep_alive),
+            Intent::RefusePins(set) => {
+                self.pin_refusal = Some((set, self.time() + PIN_REFUSAL));
+                Ok(Outcome::Done)
+            }
             Intent::ClosePins(pins) => Ok(Outcome::Closed(pins.into_iter().map(|pin| self.close_pin(pin)).collect())),
         };
         let decision = Decision { epoch: self.sealed, outcome };
@@ -277,7 +290,12 @@ impl State {
 
     fn open_pin(&mut self, id: ProposalId, index: Option<&str>, keep_alive: Duration) -> Result<Outcome, Error> {
         let index = index.map(|name| self.index_named(name)).transpose()?;
-        if self.catalog.pins.len() >= MOST_PINS {
+        // A gateway's own pin lasts for one read, which clients' pins must not be able to deny its answer.
+        if let Some((set, _)) = self.pin_refusal.filter(|&(_, until)| index.is_some() && self.time() < until) {
+            let reason = format!("the old versions that points in time keep press on the space of {set}; close some");
+            return Err(ErrorKind::Overloaded.because(reason));
+        }
+        if self.catalog.pins.iter().filter(|info| info.index.is_some() == index.is_some()).count() >= MOST_PINS {
             return Err(ErrorKind::Overloaded.because(format!("{MOST_PINS} points in time are open; close some")));
         }
         let pin = Pin { epoch: self.sealed, token: id.gateway.wrapping_add(id.number) };
@@ -307,7 +325,8 @@ impl State {
             self.keys.remove(&key);
             self.keys_by_age.pop_front();
         }
-        let expired = self.pin_deadlines.iter().filter(|(_, deadline)| **deadline < now).map(|(&pin, _)| pin);
+        let is_over = |pin: &Pin, deadline| deadline < now || self.sealed.0 - pin.epoch.0 > MOST_EPOCHS_PINNED;
+        let expired = self.pin_deadlines.iter().filter(|(pin, deadline)| is_over(pin, **deadline)).map(|(&pin, _)| pin);
         for pin in expired.collect::<Vec<_>>() {
             self.close_pin(pin);
         }

@@ -110,6 +110,11 @@ impl Dir {
         self.at(name, |path| self.disk.open(path)?.len())
     }
 
+    /// The room that is left on the disk.
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        naming(&self.path, || self.disk.free_bytes(&self.path))
+    }
+
     /// Maps a finished file into memory. The bytes stay valid after the file is removed or replaced.
     pub fn map(&self, name: &str) -> io::Result<Bytes> {
         self.at(name, |path| self.disk.open(path)?.map())

@@ -198,6 +198,11 @@ impl Disk for RealDisk {
     fn remove(&self, path: &Path) -> io::Result<()> {
         fs::remove_file(path)
     }
+
+    fn free_bytes(&self, path: &Path) -> io::Result<u64> {
+        let usage = rustix::fs::statvfs(path)?;
+        Ok(usage.f_bavail.saturating_mul(usage.f_frsize))
+    }
 }
 
 impl File for fs::File {

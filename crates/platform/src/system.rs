@@ -53,6 +53,8 @@ pub(crate) trait Disk: Send + Sync {
     fn remove(&self, path: &Path) -> io::Result<()>;
     /// With all that is in it. Succeeds if the directory is not there.
     fn remove_dir(&self, path: &Path) -> io::Result<()>;
+    /// The room that is left for files in a directory.
+    fn free_bytes(&self, path: &Path) -> io::Result<u64>;
     /// See [`Host::limit`](crate::Host::limit).
     fn limit(&self, usual: usize) -> usize {
         usual

@@ -8,7 +8,7 @@ use epochal_coordinator::{Incarnation, Report};
 use epochal_model::{Epoch, ReplicaSet};
 use epochal_platform::rpc::Address;
 use futures::{StreamExt, stream::FuturesUnordered};
-use std::{collections::VecDeque, io, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -21,10 +21,6 @@ const UPSTREAM_PATIENCE: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(5);
 /// A restarted member of the coordinator knows nothing, so reports are repeated even when there is no news.
 const REPORT_AGAIN: Duration = Duration::from_millis(500);
-/// The log reaches this far behind the checkpoint, so that a short absence does not cost a peer a whole copy.
-const LOG_KEPT: Duration = Duration::from_secs(20);
-/// Not even a borrower makes it reach further than this.
-const LOG_KEPT_AT_MOST: Duration = Duration::from_secs(600);
 
 /// Where a replica's records normally come from.
 pub(crate) trait Upstream: Send {
@@ -77,6 +73,7 @@ impl Keeper<'_> {
             }
             error = self.replica.store.maintain() => error.into(),
             Err(error) = self.trim_log() => error.into(),
+            Err(error) = self.guard_space() => error.into(),
         }
     }
 
@@ -176,26 +173,6 @@ impl Keeper<'_> {
                 }
                 Err(_) => sleep(10 * RETRY).await,
             }
-        }
-    }
-
-    async fn trim_log(&self) -> io::Result<()> {
-        let Replica { host, store, log, loans, .. } = self.replica;
-        let mut checkpoints = VecDeque::new();
-        loop {
-            let now = host.now();
-            checkpoints.push_back((now, store.checkpoint()));
-            let borrowed = loans.oldest_epoch(now);
-            let needless = |&(taken, checkpoint): &(Duration, Epoch)| {
-                let free = borrowed.is_none_or(|borrowed| checkpoint < borrowed);
-                now >= taken + if free { LOG_KEPT } else { LOG_KEPT_AT_MOST }
-            };
-            let count = checkpoints.iter().take_while(|sample| needless(sample)).count();
-            if let Some((_, checkpoint)) = checkpoints.drain(..count).next_back() {
-                let log = log.clone();
-                self.replica.jobs.run(move || log.trim(checkpoint.next().0)).await?;
-            }
-            sleep(Duration::from_secs(2)).await;
         }
     }
 }

@@ -24,6 +24,7 @@ requests! {
     309 => BeginCopy -> Result<CopyOffer, Refusal>,
     310 => ReadCopy -> Result<Bytes, Refusal>,
     311 => ReadDigests -> Result<ByEpoch, Refusal>,
+    370 => ReadLogged -> Result<Epoch, Refusal>,
 }
 
 /// Why a replica gives no answer. It never gives a short one instead.
@@ -208,6 +209,10 @@ pub(crate) struct ReadLog {
 /// Asks a peer what came of its latest epochs.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadDigests(pub ReplicaSet);
+
+/// Asks a peer how far its own disk could bring it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadLogged(pub ReplicaSet);
 
 /// Asks a peer to hold its checkpoint, and its log from there on, for copying.
 #[derive(Serialize, Deserialize)]

@@ -57,8 +57,8 @@ impl Replica {
     /// Opens the last checkpoint. The log's records after it are still to be applied.
     pub async fn open(host: &Host, home: &Home, set: ReplicaSet, joined_at: Epoch) -> io::Result<Replica> {
         let counts = matches!(set, ReplicaSet::Group(_));
-        // Replicas get the same writes at the same time, and a pin freezes all their memtables at once. Flushing in
-        // step, they would leave a search no replica to turn to, and no free core where they share a machine.
+        // Replicas get the same writes at the same time. Flushing in step, they would leave a search no replica to turn
+        // to, and no free core where they share a machine.
         let share = || host.random() as f64 / u64::MAX as f64;
         let scale = 0.7 + 0.6 * share();
         let options = Options {

@@ -45,6 +45,7 @@ impl Replicas {
             group::count_written(&*this.replica(ReplicaSet::Group(r.group))?, r)
         });
         rpc.serve_with(&this, |this, r: ReadLog| async move { this.replica(r.set)?.read_log(r).await });
+        rpc.serve_with(&this, |this, r: ReadLogged| async move { Ok(this.replica(r.0)?.progress.borrow().logged) });
         rpc.serve_with(&this, |this, r: BeginCopy| async move { this.replica(r.0)?.begin_copy(r) });
         rpc.serve_with(&this, |this, r: ReadCopy| async move { this.replica(r.set)?.read_copy(r) });
         rpc.serve_with(&this, |this, r: ReadDigests| async move { Ok(this.replica(r.0)?.digests.recent()) });

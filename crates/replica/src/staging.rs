@@ -41,8 +41,8 @@ type Unsynced = (Stage, oneshot::Sender<()>);
 pub(crate) struct StagingLog {
     log: Log,
     unsynced: mpsc::Receiver<Unsynced>,
-    /// For each append: the record after it, and its latest deadline.
-    appends: VecDeque<(u64, LogTime)>,
+    /// For each record: the number of the next, and its batch.
+    records: VecDeque<(u64, ProposalId)>,
 }
 
 impl Staging {
@@ -58,18 +58,18 @@ impl Staging {
 
     fn load(dir: &Dir) -> io::Result<(Staging, StagingLog)> {
         let log = Log::open(dir.clone(), LOG_FILE_BYTES)?;
-        let (mut held, mut appends) = (Held::default(), VecDeque::new());
+        let (mut held, mut records) = (Held::default(), VecDeque::new());
         let mut next = log.range().start;
         while next < log.range().end {
             for record in log.read(next, LOG_FILE_BYTES as usize)? {
                 let stage: Stage = decode(&record)?;
                 next += 1;
-                appends.push_back((next, stage.deadline));
+                records.push_back((next, stage.batch));
                 held.insert(&stage);
             }
         }
         let (to_sync, unsynced) = mpsc::channel(MOST_UNSYNCED);
-        Ok((Staging { held: Mutex::new(held), to_sync, arrived: Notify::new() }, StagingLog { log, unsynced, appends }))
+        Ok((Staging { held: Mutex::new(held), to_sync, arrived: Notify::new() }, StagingLog { log, unsynced, records }))
     }
 
     /// Tells whether the slice is now on disk.
@@ -93,7 +93,7 @@ impl Staging {
     }
 
     /// Frees the memory of these batches, of an epoch that the horizon has passed and that was sealed at `settled`,
-    /// and of slices whose deadline was earlier. The disk keeps every slice until its deadline.
+    /// and of slices whose deadline was earlier. The disk lets go of them soon after.
     pub fn release(&self, batches: impl Iterator<Item = ProposalId>, settled: LogTime) {
         let mut held = self.held.lock();
         batches.for_each(|batch| held.remove(batch));
@@ -131,18 +131,17 @@ impl StagingLog {
         let mut gathered = Vec::new();
         while timeout(IDLE_TRIM, self.unsynced.recv_many(&mut gathered, MOST_UNSYNCED)).await != Ok(0) {
             let (stages, waiters): (Vec<Stage>, Vec<_>) = gathered.drain(..).unzip();
-            if let Some(deadline) = stages.iter().map(|stage| stage.deadline).max() {
+            if !stages.is_empty() {
                 let (log, first) = (self.log.clone(), self.log.range().end);
-                self.appends.push_back((first + stages.len() as u64, deadline));
+                self.records.extend((first + 1..).zip(stages.iter().map(|stage| stage.batch)));
                 jobs.run(move || log.append(first, &stages.iter().map(encode).collect::<Vec<_>>())).await?;
             }
             for waiter in waiters {
                 let _ = waiter.send(());
             }
 
-            let settled = staging.held.lock().settled;
-            let expired = self.appends.iter().take_while(|(_, deadline)| *deadline < settled).count();
-            if let Some((before, _)) = self.appends.drain(..expired).next_back() {
+            let released = self.records.iter().take_while(|&&(_, batch)| staging.slice(batch).is_none()).count();
+            if let Some((before, _)) = self.records.drain(..released).next_back() {
                 let log = self.log.clone();
                 jobs.run(move || log.trim(before)).await?;
             }

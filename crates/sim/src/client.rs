@@ -3,7 +3,7 @@
 use crate::Simulation;
 use crate::history::{Answer, Lookup, Question, Seen};
 use crate::listing::{CATEGORY, Edit, Item, Listing, MAIN_INDEX, PRICE, Request, TITLE};
-use epochal_gateway::{Pin, Read};
+use epochal_gateway::{Gateway, Pin, Read, ReadOptions, Reader};
 use epochal_model::{
     Bool, BucketOrder, Epoch, Error, ErrorKind, IdempotencyKey, Query, Search, Seq, Slot, SortBy, SortKey, SortMode,
     TermsAggregation,
@@ -59,6 +59,30 @@ impl<'a> Client<'a> {
             Answer::Opened(pin) => Ok(pin),
             other => unreachable!("{other:?} does not answer a request for a pin"),
         }
+    }
+
+    /// Asks for a pin, and closes it at once. The history's checks know of no refusal, so it is left out of that.
+    pub async fn try_pin(&mut self, gateway: usize) -> Result<(), Error> {
+        let timeout = self.timeout;
+        let call = |gateway: Gateway| async move {
+            let pin = gateway.open_pin(MAIN_INDEX, timeout, timeout).await?;
+            gateway.close_pins(vec![pin], timeout).await.map(drop)
+        };
+        self.simulation.cluster.run_on(gateway, call).expect("it serves").await.expect("it lives")
+    }
+
+    /// Makes one read that finds every document twice, with a pause between. Panics unless both find the same.
+    pub async fn read_slowly(&mut self, gateway: usize, pause: Duration) -> Result<Epoch, Error> {
+        let options = ReadOptions { min_epoch: None, pin: None, timeout: 3 * pause };
+        let twice = move |reader: Reader| async move {
+            let lookup = Lookup { index: MAIN_INDEX.into(), ids: Vec::new(), search: Some(everything()) };
+            let first = lookup.run(reader.clone()).await?;
+            tokio::time::sleep(pause).await;
+            assert_eq!(format!("{first:?}"), format!("{:?}", lookup.run(reader).await?));
+            Ok(())
+        };
+        let call = |gateway: Gateway| async move { Ok(gateway.read(options, twice).await?.epoch) };
+        self.simulation.cluster.run_on(gateway, call).expect("it serves").await.expect("it lives")
     }
 
     pub(crate) async fn create_main_index(&mut self) {

@@ -34,6 +34,8 @@ pub enum Condition {
     SlowNetwork(Duration),
     /// Writes fail.
     DiskFull,
+    /// The disk has little room left.
+    DiskNearlyFull,
     /// Syncs fail.
     SyncsFailing,
     /// Nothing that it sends reaches these nodes.
@@ -200,6 +202,7 @@ impl Cluster {
             machine.set_disk_delay(disk_delay);
             machine.set_network_delay(network_delay);
             machine.set_disk_full(self.has(node, &Condition::DiskFull));
+            machine.set_disk_nearly_full(self.has(node, &Condition::DiskNearlyFull));
             machine.set_syncs_failing(self.has(node, &Condition::SyncsFailing));
             if self.has(node, &Condition::Down) {
                 machine.kill();

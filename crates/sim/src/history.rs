@@ -131,7 +131,7 @@ impl Question {
 }
 
 impl Lookup {
-    async fn run(&self, reader: Reader) -> Result<Seen, Error> {
+    pub async fn run(&self, reader: Reader) -> Result<Seen, Error> {
         let (index, mut found) = (reader.index(&self.index)?, None);
         if let Some(search) = &self.search {
             let page = reader.search(&index, search).await?;

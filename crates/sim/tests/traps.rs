@@ -151,6 +151,53 @@ fn trap_6_a_copy_brings_the_pinned_versions_along() {
 }
 
 #[test]
+fn trap_6_a_slow_read_outlasts_the_horizon_and_a_replica() {
+    play(async |simulation @ Simulation { cluster, .. }, client| {
+        let before = client.write(GATEWAYS[0]).await.unwrap();
+        let loss = async {
+            sleep(90 * SECOND).await;
+            cluster.hold(&[REPLICAS[0]], &[Down], 40 * SECOND).await;
+        };
+        let (mut slow, writes) = (simulation.client(), keep_writing(client, 130 * SECOND));
+        let (epoch, _) = join(slow.read_slowly(GATEWAYS[0], 60 * SECOND), join(writes, loss)).await;
+        assert!(epoch.unwrap().0 > before.0 + 100, "its first epoch was collected, so it began again under a pin");
+    });
+}
+
+#[test]
+fn trap_6_pins_that_press_on_space_are_kept_and_new_ones_are_refused() {
+    play(async |Simulation { cluster, .. }, client| {
+        let pin = client.open_pin(GATEWAYS[1], 60 * SECOND).await.unwrap();
+        let _pressed = cluster.impose(&[REPLICAS[0]], &[Condition::DiskNearlyFull]);
+        keep_writing(client, 50 * SECOND).await;
+        assert_eq!(client.try_pin(GATEWAYS[0]).await.unwrap_err().kind, epochal_model::ErrorKind::Overloaded);
+        client.read_pinned(GATEWAYS[0], pin).await.unwrap();
+
+        // Once it is abandoned, it expires, and its files go.
+        keep_writing(client, 90 * SECOND).await;
+        assert_eq!(client.read_pinned(GATEWAYS[0], pin).await.unwrap_err().kind, epochal_model::ErrorKind::PinMissing);
+        client.try_pin(GATEWAYS[0]).await.unwrap();
+    });
+}
+
+#[test]
+fn many_pins_of_one_generation_are_each_exact_after_every_replica_has_restarted() {
+    play(async |Simulation { cluster, .. }, client| {
+        let mut pins = Vec::new();
+        for _ in 0..40 {
+            client.write(GATEWAYS[1]).await.unwrap();
+            pins.push(client.open_pin(GATEWAYS[1], 600 * SECOND).await.unwrap());
+        }
+        keep_writing(client, 60 * SECOND).await;
+        cluster.hold(&REPLICAS, &[Down], SECOND).await;
+        cluster.await_serving().await;
+        for (&pin, gateway) in pins.iter().zip(GATEWAYS.into_iter().cycle()) {
+            client.read_pinned(gateway, pin).await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn trap_8_a_leader_that_hears_nothing_is_replaced_within_a_second() {
     play(async |simulation @ Simulation { cluster, .. }, client| {
         let [leader, ..] = members(simulation).await;

@@ -122,7 +122,8 @@ impl Export {
 
     fn new(dir: &Dir, checkpoint: &Checkpoint, pasts: &Pasts, before: &Export) -> io::Result<Export> {
         let bytes = |files: &BTreeMap<String, Bytes>| files.values().map(|bytes| bytes.len() as u64).sum::<u64>();
-        let mut files: BTreeMap<_, _> = checkpoint.tables.values().flatten().flat_map(|it| it.segment.files()).collect();
+        let mut files: BTreeMap<_, _> =
+            checkpoint.tables.values().flatten().flat_map(|it| it.segment.files()).collect();
         let current_bytes = bytes(&files);
         for past in pasts.values() {
             files.extend(past.segments().flat_map(|(segment, _)| segment.files()).chain(past.rewinds_files()));

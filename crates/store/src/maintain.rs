@@ -285,8 +285,8 @@ impl Shared {
         // After a failed sync, a later one proves nothing, so no other lane may commit.
         let closed = &self.maintenance.closed;
         segment::check_open(closed)?;
-        let export =
-            checkpoint::save(&self.dir, &checkpoint, (pins, &pasts), &before).inspect_err(|_| closed.store(true, Relaxed))?;
+        let export = checkpoint::save(&self.dir, &checkpoint, (pins, &pasts), &before)
+            .inspect_err(|_| closed.store(true, Relaxed))?;
         tracing::debug!(epoch = checkpoint.epoch.0, pasts = pasts.len(), "saved a checkpoint");
 
         hand_over_deaths();

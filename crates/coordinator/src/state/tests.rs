@@ -134,3 +134,15 @@ fn a_deleted_index_is_dropped_only_when_no_pin_can_see_it() {
     assert_eq!(pass(&mut state, minute).dropped, []);
     assert_eq!(pass(&mut state, minute).dropped, [INDEX]);
 }
+
+#[test]
+fn a_slow_read_gets_its_pin_however_many_clients_hold() {
+    let (mut state, day) = (cluster(), Duration::from_secs(86_400));
+    let mut open =
+        |number, index: Option<&str>| decide(&mut state, number, Intent::OpenPin(index.map(Into::into), day));
+    assert_eq!((1..400).filter(|&number| open(number, Some("things")).outcome.is_ok()).count(), MOST_PINS);
+    assert!(open(400, None).outcome.is_ok());
+
+    state.sealed.0 += MOST_EPOCHS_PINNED;
+    assert_eq!(pass(&mut state, Duration::ZERO).unpinned.len(), MOST_PINS + 1);
+}

@@ -99,6 +99,10 @@ impl Disk for SimDisk {
         })
     }
 
+    fn free_bytes(&self, _: &Path) -> io::Result<u64> {
+        Ok(if self.0.hardware.drive.lock().nearly_full { 0 } else { u64::MAX })
+    }
+
     fn limit(&self, usual: usize) -> usize {
         (usual / *self.0.hardware.fate.shrinkage.lock()).max(1)
     }

@@ -19,6 +19,7 @@ pub type Inode = Arc<Mutex<Content>>;
 pub struct Drive {
     dirs: BTreeMap<PathBuf, Directory>,
     pub full: bool,
+    pub nearly_full: bool,
     pub syncs_failing: bool,
     pub delay: Duration,
 }

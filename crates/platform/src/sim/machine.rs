@@ -144,6 +144,11 @@ impl Machine {
         self.hardware.drive.lock().full = full;
     }
 
+    /// While set, the disk says that it has no room left, but writes still succeed.
+    pub fn set_disk_nearly_full(&self, nearly_full: bool) {
+        self.hardware.drive.lock().nearly_full = nearly_full;
+    }
+
     /// While set, syncs fail and make nothing durable.
     pub fn set_syncs_failing(&self, failing: bool) {
         self.hardware.drive.lock().syncs_failing = failing;

@@ -178,7 +178,9 @@ impl Inline<'_> {
     /// In a memtable, the last block may yet grow. Under a pin, it may have been cut short.
     fn kept_blocks(&self) -> usize {
         match self.part.kind {
-            Kind::Segment(..) if self.postings.len() >= SHORTEST_KEPT && self.postings.cut_from().is_none() => self.postings.blocks(),
+            Kind::Segment(..) if self.postings.len() >= SHORTEST_KEPT && self.postings.cut_from().is_none() => {
+                self.postings.blocks()
+            }
             _ => self.postings.len() / BLOCK,
         }
     }

@@ -162,7 +162,11 @@ impl<'a> List<'a> {
         }
         let rows = seqs.iter().zip(out).filter_map(|(&seq, out)| Some((self.rows.find(seq)?, out)));
         let (rows, mut out): (Vec<RowId>, Vec<&mut T>) = rows.unzip();
-        self.search_offsets(|place| rows[place], &mut out, |out, is_present, block, at| report(out, is_present, block, at));
+        self.search_offsets(
+            |place| rows[place],
+            &mut out,
+            |out, is_present, block, at| report(out, is_present, block, at),
+        );
     }
 
     /// Looks for an offset for each place of `out`, decoding only the blocks that could have them.

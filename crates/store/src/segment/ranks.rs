@@ -64,9 +64,7 @@ impl Ranks {
     pub fn position(&self, offset: u64) -> usize {
         match self {
             Ranks::Dense(words) => words.start + (offset / u64::from(WORD_SPAN)) as usize * 8,
-            Ranks::Sparse { buckets, shift, .. } => {
-                buckets.start + (offset >> shift) as usize * buckets.width
-            }
+            Ranks::Sparse { buckets, shift, .. } => buckets.start + (offset >> shift) as usize * buckets.width,
         }
     }
 

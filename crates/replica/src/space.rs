@@ -1,0 +1,79 @@
+//! Keeps a replica's disk level: its log short, and pins from filling it.
+
+use crate::keeper::Keeper;
+use crate::messages::ReadLogged;
+use crate::replica::Replica;
+use epochal_coordinator::{Intent, PIN_REFUSAL, PROPOSAL_LIFE, Proposal, ProposalId};
+use epochal_model::Epoch;
+use epochal_store::Space;
+use futures::future::join_all;
+use std::{collections::VecDeque, io, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+
+const TRIM_EVERY: Duration = Duration::from_secs(1);
+/// For a peer that may lack it, the log reaches this far behind the checkpoint, so that a short absence does not cost
+/// a whole copy.
+const LOG_KEPT: Duration = Duration::from_secs(20);
+/// Not even a borrower makes it reach further than this.
+const LOG_KEPT_AT_MOST: Duration = Duration::from_secs(600);
+
+/// Pins may keep so many times the bytes of the checkpoint. One pin, however old, keeps about as many.
+const MOST_PINNED: u64 = 2;
+/// They may always keep this much, if the disk has the room.
+const PINNED_ALLOWANCE_BYTES: u64 = 256 << 20;
+
+impl Keeper<'_> {
+    pub async fn trim_log(&self) -> io::Result<()> {
+        let Replica { host, store, log, loans, .. } = self.replica;
+        let (mut checkpoints, mut last) = (VecDeque::new(), None);
+        loop {
+            let (now, checkpoint) = (host.now(), store.checkpoint());
+            if last.replace(checkpoint) != Some(checkpoint) {
+                checkpoints.push_back((now, checkpoint));
+            }
+            let logged = if checkpoints.is_empty() { None } else { self.logged_by_peers().await };
+            let borrowed = loans.oldest_epoch(now);
+            let needless = |&(taken, checkpoint): &(Duration, Epoch)| match borrowed {
+                Some(borrowed) if checkpoint >= borrowed => now >= taken + LOG_KEPT_AT_MOST,
+                _ => logged >= Some(checkpoint) || now >= taken + LOG_KEPT,
+            };
+            let count = checkpoints.iter().take_while(|sample| needless(sample)).count();
+            if let Some((_, checkpoint)) = checkpoints.drain(..count).next_back() {
+                let log = log.clone();
+                self.replica.jobs.run(move || log.trim(checkpoint.next().0)).await?;
+            }
+            sleep(TRIM_EVERY).await;
+        }
+    }
+
+    /// The epoch through which no peer needs anybody's log, if they all say, and none is about to be added.
+    async fn logged_by_peers(&self) -> Option<Epoch> {
+        if self.context.coordinator.roster().moves_of(self.set).next().is_some() {
+            return None;
+        }
+        let ask = |peer| timeout(TRIM_EVERY, self.context.rpc.call(&peer, &ReadLogged(self.set)));
+        let peers = self.context.peers(self.set, self.incarnation.node);
+        let replies = join_all(peers.into_iter().map(ask).collect::<Vec<_>>()).await;
+        replies.into_iter().try_fold(Epoch(u64::MAX), |least, reply| Some(least.min(reply.ok()?.ok()?.ok()?)))
+    }
+
+    /// Has the coordinator refuse new pins for as long as those that are open press on this replica's space.
+    pub async fn guard_space(&self) -> io::Result<()> {
+        let (Replica { host, store, .. }, pause) = (self.replica, PIN_REFUSAL / 4);
+        loop {
+            sleep(pause).await;
+            let (space, dir) = (store.export().space(), host.dir());
+            if space.pinned_bytes > 0 && is_pressed(space, host.blocking(move || dir.free_bytes()).await?) {
+                tracing::warn!("{}: pins keep {} bytes, so new ones are refused", self.set, space.pinned_bytes);
+                let (id, intent) = (ProposalId { gateway: host.random(), number: 0 }, Intent::RefusePins(self.set));
+                let proposal = Proposal { id, deadline: store.applied().1 + PROPOSAL_LIFE, intent };
+                let _ = self.context.coordinator.propose(proposal, Instant::now() + pause).await;
+            }
+        }
+    }
+}
+
+/// Another pin may come to keep as much as the checkpoint has now, and a merge needs as much again.
+fn is_pressed(Space { current_bytes, pinned_bytes }: Space, free_bytes: u64) -> bool {
+    pinned_bytes > PINNED_ALLOWANCE_BYTES.max(MOST_PINNED * current_bytes) || free_bytes < 2 * current_bytes
+}
