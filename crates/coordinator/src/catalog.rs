@@ -1,10 +1,11 @@
 //! The indexes and the pins.
 
+use crate::names::Link;
 use epochal_model::{Epoch, Index, IndexId};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 
-/// The indexes and pins as of some sealed epoch. It remembers deleted indexes for as long as an epoch that had them
+/// The indexes and pins as of some sealed epoch. It remembers deleted indexes and aliases for as long as an epoch that had them
 /// can be read, so one copy can resolve names at any readable epoch up to its own.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
@@ -13,6 +14,7 @@ pub struct Catalog {
     /// The open pins, oldest first.
     pub pins: Vec<PinInfo>,
     pub(crate) entries: Vec<Entry>,
+    pub(crate) links: Vec<Link>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +22,8 @@ pub(crate) struct Entry {
     pub index: Arc<Index>,
     pub created: Epoch,
     pub deleted: Option<Epoch>,
+    /// Counts the changes to the rules for unknown fields.
+    pub rules: u64,
 }
 
 impl Entry {
@@ -49,7 +53,7 @@ pub struct PinInfo {
 }
 
 impl Catalog {
-    /// The indexes that exist at an epoch.
+    /// The indexes that exist at an epoch, with their latest mappings.
     pub fn indexes_at(&self, epoch: Epoch) -> impl Iterator<Item = &Arc<Index>> {
         self.entries.iter().filter(move |entry| entry.exists_at(epoch)).map(|entry| &entry.index)
     }

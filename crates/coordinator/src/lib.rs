@@ -13,6 +13,7 @@
 mod catalog;
 mod client;
 mod messages;
+mod names;
 mod proposal;
 mod roster;
 mod sealer;
@@ -25,6 +26,7 @@ pub use catalog::{Catalog, Pin, PinInfo};
 pub use client::{Client, Unanswered};
 pub use epochal_consensus::Config as Seat;
 pub use messages::{Overview, ReadWatermark, Report, Watermark};
+pub use names::Target;
 pub use proposal::{
     Allotment, Batch, Decision, Founding, Incarnation, Intent, Joined, Outcome, PROPOSAL_LIFE, Proposal, ProposalId,
     RESULTS, Repeat, Sealed, SealedBatch, Share, Verdict,

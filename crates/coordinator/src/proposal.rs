@@ -1,9 +1,9 @@
 //! What the coordinator is asked to decide, and what it decides.
 
-use crate::{Pin, Roster};
+use crate::{Pin, Roster, Target};
 use epochal_model::{
-    Epoch, EpochHead, Error, IdempotencyKey, Index, IndexId, LogTime, Member, NodeId, PartitionId, ReplicaSet, Schema,
-    Seq, Size,
+    Alias, AliasChange, Epoch, EpochHead, Error, IdempotencyKey, Index, IndexId, LogTime, MappingChange, Member,
+    NodeId, PartitionId, ReplicaSet, Schema, Seq, Size,
 };
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -39,10 +39,14 @@ pub struct Proposal {
 pub enum Intent {
     /// Apply staged writes.
     Write(Batch),
-    /// Make an index, given its name, number of shards and mapping.
-    CreateIndex(String, u32, Schema),
+    /// Make an index, given its name, number of shards, mapping and aliases.
+    CreateIndex(String, u32, Schema, Vec<Alias>),
     /// Delete an index, and close its pins.
     DeleteIndex(String),
+    /// Add to a mapping.
+    Remap(Target, MappingChange),
+    /// Make all of these changes, or none.
+    ChangeAliases(Vec<AliasChange>),
     /// Pin the epoch that this is sealed in, for an index or for the gateway itself, with this keep-alive.
     OpenPin(Option<String>, Duration),
     /// End these pins.
@@ -56,6 +60,8 @@ pub enum Intent {
 pub struct Batch {
     /// How many there are.
     pub requests: u32,
+    /// What the names in them were taken for.
+    pub targets: Vec<Target>,
     /// How many writes each partition holds for each index.
     pub shares: Vec<Share>,
     /// The replicas whose word it is that the slices are on disk.
@@ -97,8 +103,6 @@ pub enum Verdict {
     StagerRestarted,
     /// Not sealed, because a stager may have handed its replica over. Likewise, by this roster.
     StagerMoved(Arc<Roster>),
-    /// Never to be sealed, because the batch writes to an index that is gone.
-    IndexGone,
     /// The deadline has passed, and with it the memory of any earlier attempt.
     Expired,
 }
@@ -119,6 +123,9 @@ pub enum Outcome {
     Done,
     /// The batch is applied, but for these requests.
     Written(Vec<(u32, Repeat)>),
+    /// Nothing was done, as a [`Target`] has changed. An alias may change back, so this is remembered like any
+    /// decision, lest a delayed copy of the proposal be applied after all.
+    Outdated,
     /// The pin that was opened.
     Opened(Pin),
     /// Whether each pin was open.
@@ -141,7 +148,7 @@ pub struct Sealed {
     pub head: EpochHead,
     /// Its writes, in order.
     pub batches: Vec<SealedBatch>,
-    /// The indexes written to, so that applying the epoch takes no other knowledge.
+    /// The indexes written to, as they are at the end of the epoch, so that applying the epoch takes no other knowledge.
     pub indexes: Vec<Arc<Index>>,
     /// The names for the new versions.
     pub allotments: Vec<Allotment>,

@@ -1,10 +1,12 @@
 //! The replicated state, and how each committed command changes it. Pure: no clock, randomness or I/O.
 
 use crate::catalog::{Catalog, Entry, Pin, PinInfo};
+use crate::names::{Link, Target};
 use crate::proposal::*;
 use crate::roster::{Change, Roster};
 use epochal_model::{
-    Epoch, EpochHead, Error, ErrorKind, IdempotencyKey, Index, IndexId, LogTime, ReplicaSet, Schema, Seq,
+    Alias, AliasChange, Epoch, EpochHead, Error, ErrorKind, IdempotencyKey, Index, IndexId, LogTime, MappingChange,
+    ReplicaSet, Schema, Seq,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -149,6 +151,7 @@ impl State {
         let verdicts = proposals.into_iter().map(|proposal| self.judge(proposal, &mut draft)).collect();
 
         let pinned = self.pinned_epochs();
+        self.drop_unreadable_aliases(&pinned);
         let head = EpochHead {
             epoch: self.sealed,
             time: self.time(),
@@ -174,11 +177,13 @@ impl State {
         }
         let outcome = match intent {
             Intent::Write(batch) => match self.write(id, batch, draft) {
-                Ok(repeats) => Ok(Outcome::Written(repeats)),
+                Ok(outcome) => Ok(outcome),
                 Err(verdict) => return verdict,
             },
-            Intent::CreateIndex(name, shards, schema) => self.create_index(name, shards, schema),
-            Intent::DeleteIndex(name) => self.delete_index(&name),
+            Intent::CreateIndex(name, shards, schema, aliases) => self.create_index(name, shards, schema, aliases),
+            Intent::DeleteIndex(name) => self.change_aliases(vec![AliasChange::DeleteIndex(name)]),
+            Intent::Remap(target, change) => self.remap(&target, change, draft),
+            Intent::ChangeAliases(changes) => self.change_aliases(changes),
             Intent::OpenPin(index, keep_alive) => self.open_pin(id, index.as_deref(), keep_alive),
             Intent::RefusePins(set) => {
                 self.pin_refusal = Some((set, self.time() + PIN_REFUSAL));
@@ -191,7 +196,7 @@ impl State {
         Verdict::Decided(decision)
     }
 
-    fn write(&mut self, id: ProposalId, batch: Batch, draft: &mut Draft) -> Result<Vec<(u32, Repeat)>, Verdict> {
+    fn write(&mut self, id: ProposalId, batch: Batch, draft: &mut Draft) -> Result<Outcome, Verdict> {
         // A stager that has restarted may have lost its slice, and will not fetch it as it catches up.
         if batch.stagers.iter().any(|stager| self.lives.get(usize::from(stager.node.0)) != Some(&stager.number)) {
             tracing::debug!(?id, "a batch is turned away, as a stager has restarted");
@@ -201,12 +206,12 @@ impl State {
             tracing::debug!(?id, "a batch is turned away, as a partition has moved");
             return Err(Verdict::StagerMoved(self.roster.clone()));
         }
-        let written: BTreeSet<IndexId> = batch.shares.iter().map(|share| share.index).collect();
-        let indexes = written.into_iter().filter(|&id| id != RESULTS).map(|id| {
-            let index = self.catalog.current().find(|index| index.id == id).ok_or(Verdict::IndexGone)?;
-            Ok((id, index.clone()))
-        });
-        draft.indexes.extend(indexes.collect::<Result<Vec<_>, _>>()?);
+        if !batch.targets.iter().all(|target| self.catalog.holds(target)) {
+            tracing::debug!(?id, "a batch is turned away, as its targets have changed");
+            return Ok(Outcome::Outdated);
+        }
+        let written = self.catalog.current().filter(|index| batch.targets.iter().any(|it| it.index == index.id));
+        draft.indexes.extend(written.map(|index| (index.id, index.clone())));
 
         let repeats = batch.keys.iter().filter_map(|&(request, key)| Some((request, self.use_key(key)?)));
         let repeats: Vec<(u32, Repeat)> = repeats.collect();
@@ -215,7 +220,7 @@ impl State {
         let partitions: BTreeSet<_> = batch.shares.iter().map(|share| share.partition).collect();
         draft.batches.push(SealedBatch { id, partitions: partitions.into_iter().collect(), skipped });
         draft.shares.extend(batch.shares);
-        Ok(repeats)
+        Ok(Outcome::Written(repeats))
     }
 
     /// Claims a key for the present epoch, unless it is taken.
@@ -249,30 +254,76 @@ impl State {
         .collect()
     }
 
-    fn create_index(&mut self, name: String, shards: u32, schema: Schema) -> Result<Outcome, Error> {
-        if self.index_named(&name).is_ok() {
+    fn create_index(
+        &mut self,
+        name: String,
+        shards: u32,
+        schema: Schema,
+        aliases: Vec<Alias>,
+    ) -> Result<Outcome, Error> {
+        if self.catalog.current().any(|index| index.name == name) {
             return Err(ErrorKind::IndexExists.because(format!("index [{name}] already exists")));
+        }
+        if self.catalog.is_alias(&name) {
+            return Err(
+                ErrorKind::BadIndexName.because(format!("Invalid index name [{name}], already exists as alias"))
+            );
         }
         if self.catalog.entries.len() >= MOST_INDEXES {
             return Err(ErrorKind::IllegalArgument.because(format!("a cluster holds at most {MOST_INDEXES} indexes")));
         }
         let groups = self.roster.layout.as_ref().map_or(1, |layout| layout.groups.len() as u16);
+        let aliases = aliases.into_iter().map(|alias| AliasChange::Add(name.clone(), alias)).collect();
+        let index = Arc::new(Index { id: IndexId(self.last_index + 1), name, shards, groups, schema });
+        let mut catalog = Catalog::clone(&self.catalog);
+        catalog.entries.push(Entry { index, created: self.sealed, deleted: None, rules: 0 });
+        catalog.change_aliases(aliases, self.sealed)?;
         self.last_index += 1;
-        let index = Arc::new(Index { id: IndexId(self.last_index), name, shards, groups, schema });
-        let entry = Entry { index, created: self.sealed, deleted: None };
-        self.edit_catalog().entries.push(entry);
+        self.replace_catalog(catalog);
         Ok(Outcome::Done)
     }
 
-    fn delete_index(&mut self, name: &str) -> Result<Outcome, Error> {
-        let (id, epoch) = (self.index_named(name)?, self.sealed);
-        for entry in self.edit_catalog().entries.iter_mut().filter(|entry| entry.index.id == id) {
-            entry.deleted = Some(epoch);
+    fn remap(&mut self, target: &Target, change: MappingChange, draft: &mut Draft) -> Result<Outcome, Error> {
+        let Some((_, old)) = self.catalog.target(&target.name).ok().filter(|(now, _)| now == target) else {
+            return Ok(Outcome::Outdated);
+        };
+        let (epoch, old) = (self.sealed, old.clone());
+        let schema = old.schema.changed(change, epoch)?;
+        if schema == old.schema {
+            return Ok(Outcome::Done);
         }
-        for info in self.catalog.clone().pins.iter().filter(|info| info.index == Some(id)) {
+        let has_new_rules =
+            (schema.unknown_fields, &schema.templates) != (old.schema.unknown_fields, &old.schema.templates);
+        let index = Arc::new(Index { schema, ..Index::clone(&old) });
+        for entry in self.edit_catalog().entries.iter_mut().filter(|entry| entry.index.id == index.id) {
+            entry.index = index.clone();
+            entry.rules += u64::from(has_new_rules);
+        }
+        // A version's epoch must tell which fields it was indexed with, so the epoch's earlier batches get them too.
+        draft.indexes.entry(index.id).and_modify(|written| *written = index);
+        Ok(Outcome::Done)
+    }
+
+    fn change_aliases(&mut self, changes: Vec<AliasChange>) -> Result<Outcome, Error> {
+        let mut catalog = Catalog::clone(&self.catalog);
+        catalog.change_aliases(changes, self.sealed)?;
+        self.replace_catalog(catalog);
+        let catalog = self.catalog.clone();
+        let is_gone = |id| !catalog.current().any(|index| index.id == id);
+        for info in catalog.pins.iter().filter(|info| info.index.is_some_and(is_gone)) {
             self.close_pin(info.pin);
         }
         Ok(Outcome::Done)
+    }
+
+    fn drop_unreadable_aliases(&mut self, pinned: &BTreeSet<Epoch>) {
+        let horizon = self.horizon;
+        let readable = |link: &Link| {
+            link.removed.is_none_or(|removed| removed > horizon) || pinned.iter().any(|&epoch| link.exists_at(epoch))
+        };
+        if !self.catalog.links.iter().all(readable) {
+            self.edit_catalog().links.retain(readable);
+        }
     }
 
     fn drop_unreadable_indexes(&mut self, pinned: &BTreeSet<Epoch>) -> Vec<IndexId> {
@@ -289,7 +340,7 @@ impl State {
     }
 
     fn open_pin(&mut self, id: ProposalId, index: Option<&str>, keep_alive: Duration) -> Result<Outcome, Error> {
-        let index = index.map(|name| self.index_named(name)).transpose()?;
+        let index = index.map(|name| self.catalog.index_at(name, self.sealed)).transpose()?.map(|index| index.id);
         // A gateway's own pin lasts for one read, which clients' pins must not be able to deny its answer.
         if let Some((set, _)) = self.pin_refusal.filter(|&(_, until)| index.is_some() && self.time() < until) {
             let reason = format!("the old versions that points in time keep press on the space of {set}; close some");
@@ -336,9 +387,8 @@ impl State {
         self.pin_deadlines.keys().map(|pin| pin.epoch).collect()
     }
 
-    fn index_named(&self, name: &str) -> Result<IndexId, Error> {
-        let index = self.catalog.current().find(|index| index.name == name);
-        index.map(|index| index.id).ok_or_else(|| Error::no_such_index(name))
+    fn replace_catalog(&mut self, catalog: Catalog) {
+        self.catalog = Arc::new(Catalog { version: catalog.version + 1, ..catalog });
     }
 
     fn edit_catalog(&mut self) -> &mut Catalog {

@@ -1,15 +1,49 @@
-//! Indexes and pins: one proposal each, answered once it is visible.
+//! Indexes, aliases and pins: one proposal each, answered once it is visible.
 
 use crate::{Gateway, Pin, PinInfo, Shared, deadline, no_majority, proposal_deadline};
 use epochal_coordinator::{Intent, Outcome, Proposal, Unanswered, Verdict};
-use epochal_model::{Error, ErrorKind, Order, Schema};
+use epochal_model::{Alias, AliasChange, Error, ErrorKind, MappingChange, Order, Schema};
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
 impl Gateway {
     /// Makes an index.
     pub async fn create_index(&self, name: &str, shards: u32, schema: Schema, timeout: Duration) -> Result<(), Error> {
-        self.0.decide(Intent::CreateIndex(name.into(), shards, schema), deadline(timeout)).await.map(drop)
+        self.create_aliased_index(name, shards, schema, Vec::new(), timeout).await
+    }
+
+    /// Makes an index and its aliases, in one epoch.
+    pub async fn create_aliased_index(
+        &self,
+        name: &str,
+        shards: u32,
+        schema: Schema,
+        aliases: Vec<Alias>,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        self.0.decide(Intent::CreateIndex(name.into(), shards, schema, aliases), deadline(timeout)).await.map(drop)
+    }
+
+    /// Adds to the mapping of the index that takes the writes to a name. `change` is given the present mapping.
+    pub async fn remap(
+        &self,
+        name: &str,
+        change: impl Fn(&Schema) -> Result<MappingChange, Error>,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        let deadline = deadline(timeout);
+        loop {
+            let view = timeout_at(deadline, self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
+            let (target, index) = view.catalog.target(name)?;
+            if let Outcome::Done = self.0.decide(Intent::Remap(target, change(&index.schema)?), deadline).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Makes all the changes in one epoch, or none of them.
+    pub async fn change_aliases(&self, changes: Vec<AliasChange>, timeout: Duration) -> Result<(), Error> {
+        self.0.decide(Intent::ChangeAliases(changes), deadline(timeout)).await.map(drop)
     }
 
     /// Deletes an index, and closes its points in time.

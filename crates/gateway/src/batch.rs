@@ -1,20 +1,25 @@
 //! The life of a batch of write requests: slice, stage, propose, wait for the watermark, answer.
 
 use crate::admin::{not_sealed, outcome_unknown};
-use crate::watermark::View;
 use crate::write::Request;
 use crate::{Shared, no_majority, proposal_deadline};
 use bytes::Bytes;
 use epochal_coordinator::{
-    Decision, Incarnation, Intent, Outcome, Proposal, ProposalId, RESULTS, Repeat, Roster, Share, Unanswered, Verdict,
-    majority,
+    Decision, Incarnation, Intent, Outcome, Proposal, ProposalId, RESULTS, Repeat, Roster, Share, Target, Unanswered,
+    Verdict, majority,
 };
-use epochal_model::{Epoch, Error, IndexId, LogTime, NodeId, PartitionId, ReplicaSet, Slot, WriteOutcome};
+use epochal_model::{
+    Action, Epoch, Error, IndexId, LogTime, NodeId, PartitionId, ReplicaSet, Slot, Write, WriteOutcome,
+};
 use epochal_replica::Hedge;
 use epochal_replica::messages::{Item, ItemResult, ReadKeptResults, ReadResults, Slice, SliceRequest, Stage};
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream::FuturesUnordered};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -35,6 +40,7 @@ struct Sliced {
     deadline: LogTime,
     slices: BTreeMap<PartitionId, Bytes>,
     shares: Vec<Share>,
+    targets: Vec<Target>,
 }
 
 impl Batch {
@@ -54,31 +60,35 @@ impl Batch {
     }
 
     async fn seal(&mut self) -> Result<(Sliced, Decision), Error> {
-        let mut sliced = self.slice(false).await?;
+        let mut sliced = self.slice().await?;
         loop {
             let (roster, stagers) = timeout_at(self.deadline, self.stage(&sliced)).await.map_err(|_| not_sealed())?;
             let proposal = self.proposal(&sliced, roster, stagers);
             match self.gateway.coordinator.propose(proposal, self.deadline).await {
+                Ok(Verdict::Decided(Decision { outcome: Ok(Outcome::Outdated), .. }) | Verdict::Expired) => {
+                    self.aim_again().await?;
+                    sliced = self.slice().await?;
+                }
                 Ok(Verdict::Decided(decision)) => return Ok((sliced, decision)),
                 Ok(Verdict::StagerRestarted) => {}
                 Ok(Verdict::StagerMoved(roster)) => self.gateway.coordinator.learn_roster(Some(roster)),
-                Ok(Verdict::IndexGone | Verdict::Expired) => sliced = self.slice(true).await?,
                 Err(Unanswered::NeverSealed) => return Err(not_sealed()),
                 Err(Unanswered::Unknown) => return Err(outcome_unknown()),
             }
         }
     }
 
-    /// An index is said not to exist only on the word of a fresh view.
-    async fn view(&self, must_be_fresh: bool) -> Result<View, Error> {
-        let view = self.gateway.watermarks.good_enough().await?;
-        let known = |name: &str| view.catalog.current().any(|index| index.name == name);
-        let all_known = self.requests.iter().flat_map(|request| &request.writes).all(|write| known(&write.index));
-        if all_known && !must_be_fresh { Ok(view) } else { self.gateway.watermarks.fresh().await }
+    async fn aim_again(&mut self) -> Result<(), Error> {
+        let (gateway, deadline) = (&*self.gateway, self.deadline);
+        let aims = self.requests.iter_mut().map(|request| async move {
+            gateway.aim(&request.writes, true, deadline).await.map(|targets| request.targets = targets)
+        });
+        join_all(aims.collect::<Vec<_>>()).await.into_iter().collect()
     }
 
-    async fn slice(&self, must_be_fresh: bool) -> Result<Sliced, Error> {
-        let view = timeout_at(self.deadline, self.view(must_be_fresh)).await.map_err(|_| no_majority())??;
+    async fn slice(&self) -> Result<Sliced, Error> {
+        let view =
+            timeout_at(self.deadline, self.gateway.watermarks.good_enough()).await.map_err(|_| no_majority())??;
         let roster = self.gateway.coordinator.roster();
         let layout = roster.layout.as_ref().ok_or_else(no_majority)?;
         let mut slices = BTreeMap::<PartitionId, Slice>::new();
@@ -87,11 +97,9 @@ impl Batch {
             let key = request.key.map(|key| key.key);
             let mut items = BTreeMap::<PartitionId, Vec<Item>>::new();
             for (write, position) in request.writes.iter().zip(0..) {
-                let Some(index) = view.catalog.current().find(|index| index.name == write.index) else { continue };
-                let id = write.id.clone().unwrap_or_default();
-                let partition = layout.partition_of(Slot::of(&id));
-                *counts.entry((index.id, partition)).or_default() += 1;
-                let item = Item { position, index: index.id, id, action: write.action.clone(), if_seq: write.if_seq };
+                let item = request.item(write, position);
+                let partition = layout.partition_of(Slot::of(&item.id));
+                *counts.entry((item.index, partition)).or_default() += 1;
                 items.entry(partition).or_default().push(item);
             }
             for (partition, items) in items {
@@ -101,7 +109,10 @@ impl Batch {
                 }
             }
         }
+        let targets = self.requests.iter().flat_map(|request| request.targets.by_name.values());
+        let targets: BTreeSet<&Target> = targets.map(|(target, _)| target).collect();
         Ok(Sliced {
+            targets: targets.into_iter().cloned().collect(),
             id: self.gateway.new_id(),
             deadline: proposal_deadline(view.time),
             slices: slices.into_iter().map(|(partition, slice)| (partition, slice.encode())).collect(),
@@ -163,7 +174,15 @@ impl Batch {
         let keyed = numbered().filter(|(_, number)| !withdrawn.contains(number));
         let keys = keyed.filter_map(|(request, number)| Some((number, request.key?))).collect();
         let (requests, shares) = (self.requests.len() as u32, sliced.shares.clone());
-        let batch = epochal_coordinator::Batch { requests, shares, stagers, roster, keys, withdrawn };
+        let batch = epochal_coordinator::Batch {
+            requests,
+            targets: sliced.targets.clone(),
+            shares,
+            stagers,
+            roster,
+            keys,
+            withdrawn,
+        };
         Proposal { id: sliced.id, deadline: sliced.deadline, intent: Intent::Write(batch) }
     }
 
@@ -197,7 +216,7 @@ impl Batch {
     }
 }
 
-/// Every partition is asked, as the indexes may have changed since the request was first sliced.
+/// Every partition is asked, which saves working out where the request had writes.
 async fn kept_results(gateway: &Shared, key: u128, epoch: Epoch) -> Option<Vec<ItemResult>> {
     let partitions = gateway.coordinator.roster().layout.as_ref()?.partition_ids();
     let results = partitions.map(|partition| async move {
@@ -208,16 +227,28 @@ async fn kept_results(gateway: &Shared, key: u128, epoch: Epoch) -> Option<Vec<I
 }
 
 impl Request {
-    /// A write without a result was never sent to a partition, for want of an index.
+    fn item(&self, write: &Write, position: u32) -> Item {
+        let (index, aliased, action) = match self.targets.refusals.get(&position) {
+            Some(error) => (RESULTS, None, Action::Refuse(error.clone())),
+            None => {
+                let (target, aliased) = &self.targets.by_name[&write.index];
+                (target.index, aliased.clone(), write.action.clone())
+            }
+        };
+        let id = write.id.clone().unwrap_or_default();
+        Item { position, index, id, action, if_seq: write.if_seq, extras: write.extras.clone(), aliased }
+    }
+
     fn answer(self, epoch: Epoch, results: Vec<ItemResult>) -> Option<()> {
         let mut by_position = vec![None; self.writes.len()];
-        for ItemResult { position, result, .. } in results {
-            *by_position.get_mut(position as usize)? = Some(result);
+        for result in results {
+            let position = result.position as usize;
+            *by_position.get_mut(position)? = Some(result);
         }
         let outcomes = self.writes.into_iter().zip(by_position).map(|(write, result)| {
-            let result = result.unwrap_or_else(|| Err(Error::no_such_index(&write.index)));
-            WriteOutcome { id: write.id.unwrap_or_default(), epoch, result }
+            let ItemResult { result, aliased, shown, .. } = result?;
+            Some(WriteOutcome { id: write.id.unwrap_or_default(), epoch, result, aliased, shown })
         });
-        self.reply.send(Ok(outcomes.collect())).ok()
+        self.reply.send(Ok(outcomes.collect::<Option<_>>()?)).ok()
     }
 }

@@ -1,4 +1,4 @@
-//! Carries clients' reads and writes through the cluster. It keeps nothing on disk, and knows neither HTTP nor JSON.
+//! Carries clients' reads and writes through the cluster. It keeps nothing on disk, and knows no HTTP.
 //!
 //! - A write is staged on the partitions, proposed to the coordinator, and acknowledged once the watermark covers the
 //!   epoch that it was sealed in.
@@ -12,6 +12,7 @@ mod batch;
 mod read;
 mod renewal;
 mod status;
+mod targets;
 mod watermark;
 mod write;
 

@@ -4,8 +4,8 @@ use crate::watermark::View;
 use crate::{Gateway, Pin, Shared, deadline};
 use epochal_coordinator::{Catalog, Intent};
 use epochal_model::{
-    Document, Epoch, Error, ErrorKind, Found, GroupId, Hit, Index, IndexId, PartitionId, ReplicaSet, Search, Slot,
-    SourceFilter,
+    Alias, Document, Epoch, Error, ErrorKind, Found, GroupId, Hit, Index, IndexId, PartitionId, ReplicaSet, Search,
+    Slot, SourceFilter,
 };
 use epochal_replica::Hedge;
 use epochal_replica::messages::{Fetch, Refusal, RunStep, Wanted};
@@ -182,24 +182,38 @@ impl Drop for ClosesPin {
 }
 
 impl Reader {
-    /// The index of that name.
+    /// The one index that has that name or alias.
     pub fn index(&self, name: &str) -> Result<Arc<Index>, Error> {
-        let index = self.catalog.indexes_at(self.epoch).find(|index| index.name == name);
-        index.cloned().ok_or_else(|| match self.kind {
+        self.catalog.index_at(name, self.epoch).map(|index| self.as_it_was(index)).map_err(|error| match self.kind {
             // Clients act on an error without looking for a mark, and the index may have been created since.
             Kind::Newest { stale: true } => crate::no_majority(),
-            _ => Error::no_such_index(name),
+            _ => error,
         })
     }
 
     /// Every index.
     pub fn indexes(&self) -> Vec<Arc<Index>> {
-        self.catalog.indexes_at(self.epoch).cloned().collect()
+        self.catalog.indexes_at(self.epoch).map(|index| self.as_it_was(index)).collect()
+    }
+
+    /// Every alias, with its index.
+    pub fn aliases(&self) -> impl Iterator<Item = (&Alias, IndexId)> {
+        self.catalog.aliases_at(self.epoch)
     }
 
     /// The index that the point in time was opened on, if this is one.
     pub fn pinned_index(&self) -> Option<Arc<Index>> {
-        self.catalog.indexes_at(self.epoch).find(|index| self.kind == Kind::Pinned(Some(index.id))).cloned()
+        let index = self.catalog.indexes_at(self.epoch).find(|index| self.kind == Kind::Pinned(Some(index.id)));
+        index.map(|index| self.as_it_was(index))
+    }
+
+    /// Without the fields that were added after this epoch.
+    fn as_it_was(&self, index: &Arc<Index>) -> Arc<Index> {
+        let mut index = index.clone();
+        if let Some(extent) = index.schema.extent_at(self.epoch) {
+            Arc::make_mut(&mut index).schema.truncate(extent);
+        }
+        index
     }
 
     /// The best matches, without their documents.

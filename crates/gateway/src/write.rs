@@ -2,6 +2,7 @@
 
 use crate::admin::outcome_unknown;
 use crate::batch::Batch;
+use crate::targets::Targets;
 use crate::{Gateway, Shared, deadline};
 use epochal_model::{Action, Error, ErrorKind, IdempotencyKey, Write, WriteOutcome};
 use parking_lot::Mutex;
@@ -31,6 +32,7 @@ pub(crate) struct Queue {
 pub(crate) struct Request {
     /// Each has an id by now.
     pub writes: Vec<Write>,
+    pub targets: Targets,
     pub key: Option<IdempotencyKey>,
     pub deadline: Instant,
     pub claim: Arc<Claim>,
@@ -71,8 +73,9 @@ impl Gateway {
         let (Shared { queue, .. }, deadline) = (&*self.0, deadline(timeout));
         let size = queue.admit(writes.iter().map(size).sum())?;
         self.make_up_ids(&mut writes, key);
+        let targets = self.0.aim(&writes, false, deadline).await?;
         let (claim, (reply, replied)) = (Arc::new(Claim::default()), oneshot::channel());
-        queue.requests.lock().push_back(Request { writes, key, deadline, claim: claim.clone(), reply, size });
+        queue.requests.lock().push_back(Request { writes, targets, key, deadline, claim: claim.clone(), reply, size });
         queue.arrived.notify_one();
         match timeout_at(deadline, replied).await {
             Ok(Ok(outcomes)) => outcomes,
@@ -142,6 +145,6 @@ fn size(write: &Write) -> usize {
         + match &write.action {
             Action::Index(source) | Action::Create(source) => source.len(),
             Action::Update(update) => update.patch.len() + update.upsert.as_ref().map_or(0, |upsert| upsert.len()),
-            Action::Delete => 0,
+            Action::Delete | Action::Refuse(_) => 0,
         }
 }

@@ -1,17 +1,17 @@
 //! Creating, describing and deleting indexes.
 
+use crate::aliases;
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::reply::Reply;
 use crate::request::Request;
 use epochal_gateway::{Read, Reader};
-use epochal_model::{Index, Schema};
+use epochal_model::{Alias, ErrorKind, Index, Schema, check_index_name, fits};
 use serde_json::{Map, Value as Json, json};
 use std::sync::Arc;
 
-const DEFAULT_SHARDS: u32 = 240;
 const MAX_SHARDS: u64 = 1024;
-const MAX_NAME_BYTES: usize = 255;
+const MAX_PATTERNS: usize = 1024;
 
 /// Settings, and families of them, that tune machinery of OpenSearch's and cannot change an answer.
 const HARMLESS_SETTINGS: &[&str] = &[
@@ -45,17 +45,51 @@ pub fn single(name: &str) -> Result<&str> {
 }
 
 pub fn find(reader: &Reader, name: &str) -> Result<Arc<Index>> {
-    reader.index(name).map_err(|error| Failure::from(error).about(name))
+    reader.index(single(name)?).map_err(|error| Failure::from(error).about(name))
+}
+
+/// The parts of an expression such as `shop,old-*`.
+pub fn patterns(expression: &str) -> impl Iterator<Item = &str> {
+    expression.split(',').map(|pattern| if pattern == "_all" { "*" } else { pattern })
+}
+
+/// The indexes that an expression stands for. A part without a wildcard must name something, unless it `may_be_missing`.
+pub fn select(reader: &Reader, expression: &str, may_be_missing: bool) -> Result<Vec<Arc<Index>>> {
+    if patterns(expression).count() > MAX_PATTERNS || patterns(expression).any(|pattern| pattern.starts_with('-')) {
+        return Err(Failure::illegal(format!("a list of indexes has at most {MAX_PATTERNS} parts, and excludes none")));
+    }
+    for name in patterns(expression).filter(|pattern| !may_be_missing && !pattern.contains('*')) {
+        if !reader.aliases().any(|(alias, _)| alias.name == name) {
+            find(reader, name)?;
+        }
+    }
+    let is_named = |name: &str| patterns(expression).any(|pattern| fits(pattern, name));
+    let aliased = Vec::from_iter(reader.aliases().filter(|(alias, _)| is_named(&alias.name)).map(|(_, id)| id));
+    Ok(reader.indexes().into_iter().filter(|index| is_named(&index.name) || aliased.contains(&index.id)).collect())
 }
 
 pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
-    check_name(name)?;
-    let (shards, schema) = parse_definition(request.object("create index")?, request.gateway.copies())?;
+    check_index_name(name)?;
+    let (shards, schema, aliases) = parse_definition(request.object("create index")?, request.gateway.copies())?;
     request.params.ignore(&["wait_for_active_shards", "cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
-    let created = request.gateway.create_index(name, shards, schema, request.deadline.left()).await;
+    let created = request.gateway.create_aliased_index(name, shards, schema, aliases, request.deadline.left()).await;
     created.map_err(|error| Failure::from(error).about(name))?;
     Ok(Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true, "index": name})))
+}
+
+/// Adds fields to a mapping, or changes what becomes of unknown ones.
+pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
+    let mappings = &json::parse(&request.required_body()?)?;
+    request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
+    request.params.finish()?;
+    let change = |schema: &Schema| {
+        epochal_source::parse_mapping_change(schema, mappings)
+            .map_err(|error| ErrorKind::BadDocument.because(error.reason))
+    };
+    let changed = request.gateway.remap(name, change, request.deadline.left()).await;
+    changed.map_err(|error| Failure::from(error).about(name))?;
+    Ok(Reply::ok(&json!({"acknowledged": true})))
 }
 
 pub async fn delete(mut request: Request<'_>, name: &str) -> Result<Reply> {
@@ -71,34 +105,39 @@ pub async fn delete(mut request: Request<'_>, name: &str) -> Result<Reply> {
 pub async fn describe(mut request: Request<'_>, name: Option<&str>, part: Part) -> Result<Reply> {
     request.params.ignore(&["local", "cluster_manager_timeout", "master_timeout"]);
     let copies = request.gateway.copies();
-    Ok(Reply::of_read(read(request, name).await?, |indexes, _| {
-        Reply::ok(&indexes.iter().map(|index| (index.name.clone(), description(index, copies, part))).collect())
-    }))
+    let describe = |reader: &Reader, index: &Index| (index.name.clone(), description(reader, index, copies, part));
+    Ok(Reply::of_read(read(request, name, describe).await?, |all, _| Reply::ok(&all.into_iter().collect())))
 }
 
 /// Has nothing to do, as an acknowledged write is already visible and durable.
 pub async fn refresh(mut request: Request<'_>, name: Option<&str>) -> Result<Reply> {
     request.params.ignore(&["force", "wait_if_ongoing"]);
-    Ok(Reply::of_read(read(request, name).await?, |indexes, _| {
-        let shards: u64 = indexes.iter().map(|index| u64::from(index.shards)).sum();
+    Ok(Reply::of_read(read(request, name, |_, index| u64::from(index.shards)).await?, |shards, _| {
+        let shards: u64 = shards.iter().sum();
         Reply::ok(&json!({"_shards": {"total": shards, "successful": shards, "failed": 0}}))
     }))
 }
 
-/// The named index, or else all.
-async fn read(mut request: Request<'_>, name: Option<&str>) -> Result<Read<Result<Vec<Arc<Index>>>>> {
+/// Looks at the named indexes, or else at all.
+async fn read<T>(
+    mut request: Request<'_>,
+    expression: Option<&str>,
+    look: impl Fn(&Reader, &Index) -> T + Sync,
+) -> Result<Read<Result<Vec<T>>>>
+where
+    T: Send,
+{
+    let may_be_missing = request.params.flag("ignore_unavailable")?.unwrap_or(false);
     let options = request.read_options(None)?;
     request.finish_without_body()?;
     let look_up = |reader: Reader| {
-        std::future::ready(Ok(match name {
-            Some(name) => find(&reader, name).map(|index| vec![index]),
-            None => Ok(reader.indexes()),
-        }))
+        let indexes = select(&reader, expression.unwrap_or("*"), may_be_missing);
+        std::future::ready(Ok(indexes.map(|indexes| indexes.iter().map(|index| look(&reader, index)).collect())))
     };
     Ok(request.gateway.read(options, look_up).await?)
 }
 
-fn description(index: &Index, copies: usize, part: Part) -> Json {
+fn description(reader: &Reader, index: &Index, copies: usize, part: Part) -> Json {
     let mappings = epochal_source::render_mapping(&index.schema);
     let settings = json!({"index": {
         "number_of_shards": index.shards.to_string(),
@@ -107,41 +146,23 @@ fn description(index: &Index, copies: usize, part: Part) -> Json {
         "uuid": index.id.0.to_string(),
     }});
     match part {
-        Part::All => json!({"aliases": {}, "mappings": mappings, "settings": settings}),
+        Part::All => {
+            json!({"aliases": aliases::describe(reader, index, "*"), "mappings": mappings, "settings": settings})
+        }
         Part::Mappings => json!({"mappings": mappings}),
         Part::Settings => json!({"settings": settings}),
     }
 }
 
-fn check_name(name: &str) -> Result<()> {
-    const FORBIDDEN: &str = r#" "*\<|,>/?#:"#;
-    let rule = if name.chars().any(|c| FORBIDDEN.contains(c) || c.is_control()) {
-        format!("must not contain control characters or any of [{FORBIDDEN}]")
-    } else if name.to_lowercase() != name {
-        "must be lowercase".into()
-    } else if name.starts_with(['_', '-', '+']) {
-        "must not start with '_', '-', or '+'".into()
-    } else if name == "." || name == ".." {
-        "must not be '.' or '..'".into()
-    } else if name.len() > MAX_NAME_BYTES {
-        format!("must not be longer than {MAX_NAME_BYTES} bytes")
-    } else {
-        return Ok(());
-    };
-    Err(Failure::bad_request("invalid_index_name_exception", format!("Invalid index name [{name}], {rule}")))
-}
-
-/// The number of shards, and the mapping.
-fn parse_definition(mut body: Object, copies: usize) -> Result<(u32, Schema)> {
+/// The number of shards, the mapping and the aliases.
+fn parse_definition(mut body: Object, copies: usize) -> Result<(u32, Schema, Vec<Alias>)> {
     let mut settings = Vec::new();
     flatten("", body.read("settings", json::members)?.unwrap_or_default(), &mut settings);
     let mappings = body.take("mappings").unwrap_or_else(|| json!({}));
-    if body.read("aliases", json::members)?.is_some_and(|aliases| !aliases.is_empty()) {
-        return Err(Failure::illegal("[aliases] are not supported"));
-    }
+    let aliases = body.read("aliases", aliases::parse_all)?.unwrap_or_default();
     body.finish()?;
 
-    let mut shards = DEFAULT_SHARDS;
+    let mut shards = Index::USUAL_SHARDS;
     for (name, value) in settings {
         match name.strip_prefix("index.").unwrap_or(&name) {
             "number_of_shards" => match json::count(&name, value)? {
@@ -161,7 +182,7 @@ fn parse_definition(mut body: Object, copies: usize) -> Result<(u32, Schema)> {
         }
     }
     let schema = epochal_source::parse_mapping(&mappings);
-    Ok((shards, schema.map_err(|error| Failure::bad_request("mapper_parsing_exception", error.reason))?))
+    Ok((shards, schema.map_err(|error| Failure::bad_request("mapper_parsing_exception", error.reason))?, aliases))
 }
 
 /// Settings may be nested, dotted, or some of each.
@@ -184,7 +205,7 @@ mod tests {
     use super::*;
 
     fn shards(settings: Json, copies: usize) -> Result<u32> {
-        parse_definition(Object::new("create index", json!({"settings": settings}))?, copies).map(|(shards, _)| shards)
+        parse_definition(Object::new("create index", json!({"settings": settings}))?, copies).map(|(shards, ..)| shards)
     }
 
     #[test]
@@ -204,13 +225,5 @@ mod tests {
         assert!(shards(json!({"number_of_replicas": 2}), 3).is_ok());
         assert!(shards(json!({"number_of_replicas": 1}), 3).is_err());
         assert!(shards(json!({"number_of_replicas": 2}), 1).is_ok());
-    }
-
-    #[test]
-    fn names_follow_opensearchs_rules() {
-        assert!(["listings", "a.b-2_c", ".hidden", "möbel"].iter().all(|name| check_name(name).is_ok()));
-        assert!(
-            ["Shop", "a b", "a/b", "-a", "..", "a\0", &"a".repeat(256)].iter().all(|name| check_name(name).is_err())
-        );
     }
 }

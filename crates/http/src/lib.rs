@@ -6,6 +6,7 @@
 //! Nothing that a client sends is silently dropped. URL parameters and JSON objects are both read by *taking* the
 //! entries that are understood, and whatever is left over is refused by name before any work starts.
 
+mod aliases;
 mod body;
 mod change;
 mod cluster;

@@ -5,11 +5,16 @@ use crate::in_proportion_to;
 use bytes::Bytes;
 use epochal_gateway::Read;
 use epochal_model::Epoch;
+use flate2::{Compression, write::GzEncoder};
 use http_body_util::Full;
-use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
-use hyper::{Response, StatusCode};
+use hyper::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
+use hyper::{HeaderMap, Response, StatusCode};
 use serde::Serialize;
 use serde_json::Value as Json;
+use std::io::Write;
+
+/// A shorter body fits in one packet anyway.
+const LEAST_BYTES_TO_COMPRESS: usize = 1024;
 
 pub struct Reply {
     status: u16,
@@ -48,11 +53,16 @@ impl Reply {
         Reply { body: in_proportion_to(self.body.len(), || indent(&self.body)), ..self }
     }
 
-    pub fn into_response(self) -> Response<Full<Bytes>> {
-        let mut response = Response::new(Full::new(self.body.into()));
+    pub fn into_response(self, may_compress: bool) -> Response<Full<Bytes>> {
+        let is_compressed = may_compress && self.body.len() >= LEAST_BYTES_TO_COMPRESS;
+        let body = if is_compressed { in_proportion_to(self.body.len() * 4, || gzip(&self.body)) } else { self.body };
+        let mut response = Response::new(Full::new(body.into()));
         *response.status_mut() = StatusCode::from_u16(self.status).expect("every status is a constant");
         let headers = response.headers_mut();
         headers.insert(CONTENT_TYPE, const { HeaderValue::from_static("application/json; charset=UTF-8") });
+        if is_compressed {
+            headers.insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
+        }
         if let Some(epoch) = self.epoch {
             headers.insert(const { HeaderName::from_static("epochal-epoch") }, epoch.0.into());
         }
@@ -61,6 +71,21 @@ impl Reply {
         }
         response
     }
+}
+
+/// Whether a request's `Accept-Encoding` names gzip, and not with a weight of zero.
+pub fn accepts_gzip(headers: &HeaderMap) -> bool {
+    let lists = headers.get_all(ACCEPT_ENCODING).iter().filter_map(|list| list.to_str().ok());
+    lists.flat_map(|list| list.split(',')).any(|coding| {
+        let (name, weight) = coding.split_once(';').unwrap_or((coding, ""));
+        let is_refused = weight.split_once('=').is_some_and(|(_, weight)| weight.trim().parse() == Ok(0.0));
+        name.trim().eq_ignore_ascii_case("gzip") && !is_refused
+    })
+}
+
+fn gzip(body: &[u8]) -> Vec<u8> {
+    let mut encoder = GzEncoder::new(Vec::with_capacity(body.len() / 4), Compression::fast());
+    encoder.write_all(body).and_then(|()| encoder.finish()).expect("memory takes all writes")
 }
 
 /// Appends [`Piece`]s to a buffer.

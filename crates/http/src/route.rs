@@ -5,7 +5,7 @@ use crate::indexes::{self, Part};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::write::{self, Verb};
-use crate::{change, cluster, get, pins, search};
+use crate::{aliases, change, cluster, get, pins, search};
 use hyper::Method;
 use percent_encoding::percent_decode_str;
 use std::borrow::Cow;
@@ -15,7 +15,7 @@ pub async fn route(method: &Method, path: &str, request: Request<'_>, node_name:
     let segments: Vec<&str> = segments.iter().map(Cow::as_ref).collect();
     // An index's name never starts with an underscore, and an endpoint's always does.
     let (index, rest) = match segments.split_first() {
-        Some((&first, rest)) if !first.starts_with('_') || first == "_all" => (Some(indexes::single(first)?), rest),
+        Some((&first, rest)) if !first.starts_with('_') || first == "_all" => (Some(first), rest),
         _ => (None, &segments[..]),
     };
     // hyper leaves out the body of a reply to HEAD.
@@ -34,17 +34,24 @@ pub async fn route(method: &Method, path: &str, request: Request<'_>, node_name:
         ("POST", Some(index), ["_update", id]) => write::single(request, Verb::Update, index, Some(id)).await,
         ("DELETE", Some(index), ["_doc", id]) => write::single(request, Verb::Delete, index, Some(id)).await,
 
-        ("POST", Some(index), ["_search", "point_in_time"]) => pins::open(request, index).await,
+        ("POST", Some(index), ["_search", "point_in_time"]) => pins::open(request, indexes::single(index)?).await,
         ("DELETE", None, ["_search", "point_in_time"]) => pins::close(request).await,
         ("DELETE", None, ["_search", "point_in_time", "_all"]) => pins::close_all(request).await,
         ("GET", None, ["_search", "point_in_time", "_all"]) => pins::list(request).await,
 
         ("PUT", Some(index), []) => indexes::create(request, index).await,
-        ("DELETE", Some(index), []) => indexes::delete(request, index).await,
+        ("DELETE", Some(index), []) => indexes::delete(request, indexes::single(index)?).await,
         ("GET" | "HEAD", Some(_), []) => indexes::describe(request, index, Part::All).await,
         ("GET", _, ["_mapping"]) => indexes::describe(request, index, Part::Mappings).await,
+        ("PUT" | "POST", Some(index), ["_mapping"]) => indexes::remap(request, indexes::single(index)?).await,
         ("GET", _, ["_settings"]) => indexes::describe(request, index, Part::Settings).await,
         ("GET" | "POST", _, ["_refresh" | "_flush"]) => indexes::refresh(request, index).await,
+
+        ("POST", None, ["_aliases"]) => aliases::change(request).await,
+        ("PUT" | "POST", Some(index), ["_alias" | "_aliases", name]) => aliases::add(request, index, name).await,
+        ("DELETE", Some(index), ["_alias" | "_aliases", names]) => aliases::remove(request, index, names).await,
+        ("GET", _, ["_alias" | "_aliases"]) => aliases::list(request, index, None).await,
+        ("GET" | "HEAD", _, ["_alias", names]) => aliases::list(request, index, Some(names)).await,
 
         ("GET" | "HEAD", None, []) => cluster::greet(request, node_name),
         ("GET", None, ["_cluster", "health"]) => cluster::health(request, None).await,

@@ -3,7 +3,7 @@
 use crate::body::{Budget, Upload};
 use crate::failure::{Failure, Result};
 use crate::params::Params;
-use crate::reply::Reply;
+use crate::reply::{Reply, accepts_gzip};
 use crate::request::{Deadline, Request};
 use crate::route::route;
 use bytes::Bytes;
@@ -53,10 +53,10 @@ impl Server {
     }
 
     async fn respond(&self, request: hyper::Request<Incoming>) -> hyper::Response<Full<Bytes>> {
-        let mut pretty = false;
+        let (mut pretty, may_compress) = (false, accepts_gzip(request.headers()));
         let outcome = AssertUnwindSafe(self.answer(request, &mut pretty)).catch_unwind().await;
         let reply = outcome.unwrap_or_else(|_| Err(Failure::panic())).unwrap_or_else(Reply::from);
-        if pretty { reply.indented() } else { reply }.into_response()
+        if pretty { reply.indented() } else { reply }.into_response(may_compress)
     }
 
     async fn answer(&self, request: hyper::Request<Incoming>, pretty: &mut bool) -> Result<Reply> {

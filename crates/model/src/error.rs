@@ -25,9 +25,15 @@ pub enum ErrorKind {
     IndexNotFound,
     /// An index of that name exists already.
     IndexExists,
+    /// No index may have that name.
+    BadIndexName,
+    /// No alias may have that name.
+    BadAliasName,
+    /// There is no such alias to remove.
+    AliasMissing,
     /// A partial update found nothing to update.
     DocumentMissing,
-    /// A `create` met a document, or `if_seq_no` met another version.
+    /// A `create` met a document, or a condition met another version.
     VersionConflict,
     /// An idempotency key came back with another body.
     KeyReused,

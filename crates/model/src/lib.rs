@@ -7,9 +7,11 @@ mod analyzer;
 mod change;
 mod epoch;
 mod error;
+mod growth;
 mod head;
 mod layout;
 pub mod length;
+mod names;
 mod query;
 mod schema;
 mod status;
@@ -20,8 +22,10 @@ pub use analyzer::{Analyzers, Place, Reading, WordFilter};
 pub use change::{Order, Policy, Size};
 pub use epoch::{Epoch, EpochHead, LogTime, Seq};
 pub use error::{Error, ErrorKind};
+pub use growth::{Extent, MappingChange};
 pub use head::Head;
 pub use layout::{GroupId, Layout, Member, NodeId, PartitionId, ReplicaSet, Roles, Slot};
+pub use names::{Alias, AliasChange, check_alias_name, check_index_name, fits};
 pub use query::{
     Bool, Bucket, BucketOrder, Found, Hit, Query, Search, SortBy, SortKey, SortMode, SourceFilter, TermsAggregation,
     TermsResult, Total, Value,
@@ -29,4 +33,6 @@ pub use query::{
 pub use schema::{ColumnId, Field, FieldId, FieldKind, Index, IndexId, Schema, UnknownFields, number};
 pub use status::{MoveStatus, NodeState, NodeStatus, ShardStatus, Status};
 pub use term::Term;
-pub use write::{Action, Change, Document, IdempotencyKey, Update, Write, WriteOutcome, Written};
+pub use write::{
+    Action, Change, Document, Expect, ExternalVersion, Extras, IdempotencyKey, Update, Write, WriteOutcome, Written,
+};

@@ -1,6 +1,6 @@
 //! Indexes and their mappings.
 
-use crate::{Analyzers, GroupId, Term};
+use crate::{Analyzers, Epoch, Extent, GroupId, Term};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,6 +24,9 @@ pub struct Index {
 }
 
 impl Index {
+    /// How many shards an index has unless it is told.
+    pub const USUAL_SHARDS: u32 = 240;
+
     /// The shard of a term, given as [`Term::as_bytes`].
     #[inline]
     pub fn shard_of(&self, term: &[u8]) -> u32 {
@@ -82,6 +85,10 @@ pub struct Schema {
     pub unknown_fields: UnknownFields,
     /// Those that the index defines.
     pub analyzers: Analyzers,
+    /// The `dynamic_templates`, each as the JSON that defined it.
+    pub templates: Vec<String>,
+    /// The epochs in which fields or objects were added, ascending, each with what there was before.
+    pub growth: Vec<(Epoch, Extent)>,
 }
 
 impl Schema {
@@ -104,11 +111,17 @@ impl Schema {
 /// The mapping's `dynamic` setting.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum UnknownFields {
-    /// The document is refused.
+    /// It is added to the mapping, with a type that suits its first value.
     #[default]
+    Add,
+    /// The document is refused.
     Refuse,
     /// The field is kept in the source, and cannot be searched.
     Ignore,
+    /// It is added if a template fits it, and otherwise the document is refused.
+    TemplateOrRefuse,
+    /// It is added if a template fits it, and otherwise ignored.
+    TemplateOrIgnore,
 }
 
 /// One searchable view of a value in the documents.
@@ -126,6 +139,8 @@ pub struct Field {
     pub doc_values: bool,
     /// Keywords with more characters than this are left out.
     pub ignore_above: Option<u32>,
+    /// Whether `stored_fields` gives its values. They come from the source, so this costs no space.
+    pub stored: bool,
     /// The name of a text's analyzer, if it is not the index's default.
     pub analyzer: Option<String>,
     /// The name of the analyzer for searches of a text, if that is another.
@@ -142,6 +157,7 @@ impl Field {
             indexed: true,
             doc_values: kind != FieldKind::Text,
             ignore_above: None,
+            stored: false,
             analyzer: None,
             search_analyzer: None,
         }

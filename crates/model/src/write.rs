@@ -1,6 +1,6 @@
 //! Writes, their results, and the documents that they leave.
 
-use crate::{Epoch, Error, Seq};
+use crate::{Epoch, Error, Seq, SourceFilter};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
@@ -8,14 +8,49 @@ use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 /// One item of a write request.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Write {
-    /// The index's name.
+    /// The name of its index, or an alias.
     pub index: String,
+    /// What that name must be already.
+    pub expect: Expect,
     /// The document's id, or `None` to have one made up.
     pub id: Option<String>,
     /// What to do.
     pub action: Action,
     /// Go ahead only if this is the document's present version.
     pub if_seq: Option<Seq>,
+    /// What few writes have.
+    pub extras: Option<Box<Extras>>,
+}
+
+/// What a [`Write`] requires of the name that it is sent to.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Expect {
+    /// If it means nothing, an index of that name is created.
+    Nothing,
+    /// An index or an alias.
+    Index,
+    /// An alias.
+    Alias,
+}
+
+/// The rarer parts of a [`Write`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Extras {
+    /// The client numbers the versions itself.
+    pub version: Option<ExternalVersion>,
+    /// It has no say in where the document lives, but is kept with it, and whoever wants the document must repeat it.
+    pub routing: Option<String>,
+    /// What to send back of the document.
+    pub show: Option<SourceFilter>,
+}
+
+/// A version's number, which must be above the present one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ExternalVersion {
+    /// The number.
+    pub number: u64,
+    /// Whether the present one will do as well.
+    pub may_repeat: bool,
 }
 
 /// What a [`Write`] does. Sources are JSON that nobody has checked yet: a bad one becomes its item's error.
@@ -31,6 +66,8 @@ pub enum Action<B = Bytes> {
     Update(Update<B>),
     /// Removes the document.
     Delete,
+    /// Nothing. The write cannot be made, and goes through the log only to fail in an epoch, and alike on each retry.
+    Refuse(Error),
 }
 
 /// A partial update.
@@ -53,6 +90,10 @@ pub struct WriteOutcome {
     pub epoch: Epoch,
     /// The item's own result.
     pub result: Result<Written, Error>,
+    /// The name of the index, if the write was sent to an alias.
+    pub aliased: Option<String>,
+    /// What [`Extras::show`] asked for.
+    pub shown: Option<Bytes>,
 }
 
 /// A write that did not fail.
@@ -113,6 +154,8 @@ pub struct Document {
     pub seq: Seq,
     /// The epoch of the write that made it.
     pub epoch: Epoch,
+    /// Its [`Extras::routing`].
+    pub routing: Option<String>,
     /// Its JSON, as far as the [`SourceFilter`](crate::SourceFilter) let it through.
     pub source: Option<Bytes>,
 }

@@ -57,7 +57,7 @@ async fn main() -> Result<()> {
 }
 
 fn item(id: u64, action: Action) -> Item {
-    Item { position: 0, index: IndexId(0), id: id.to_string(), action, if_seq: None }
+    Item { position: 0, index: IndexId(0), id: id.to_string(), action, if_seq: None, extras: None, aliased: None }
 }
 
 struct Zone {

@@ -8,19 +8,20 @@ use bytes::Bytes;
 use epochal_model::{
     Action, Change, ColumnId, Document, EpochHead, Error, ErrorKind, Index, LogTime, Seq, SourceFilter, Written,
 };
-use epochal_model::{Epoch, Update};
+use epochal_model::{Epoch, ExternalVersion, Update};
 use epochal_search::Indexer;
 use epochal_source::{Analysis, Projection, merge};
 use epochal_store::{ChangeWriter, Row, Snapshot};
 use hashbrown::HashMap;
 use std::{borrow::Cow, time::Duration};
 
-// A document is a row whose one term is its id. Its blob is the id, and then the source.
+// A document is a row whose one term is its id. Its blob is the id, any routing, and then the source.
 const VERSION: ColumnId = ColumnId(0);
 const EPOCH: ColumnId = ColumnId(1);
 const ID_LENGTH: ColumnId = ColumnId(2);
 /// Only a tombstone has this: the log time until which it carries the version on.
 const DELETED_UNTIL: ColumnId = ColumnId(3);
+const ROUTING_LENGTH: ColumnId = ColumnId(4);
 
 /// The ten minutes promised, and some slack.
 const TOMBSTONE_LIFE: Duration = Duration::from_secs(11 * 60);
@@ -41,8 +42,8 @@ pub struct Editor {
 
 /// What came of one epoch's writes to one index.
 pub struct Edited {
-    /// By item.
-    pub outcomes: Vec<Result<Written, Error>>,
+    /// By item, with what it asked to see of its document.
+    pub outcomes: Vec<Result<(Written, Option<Bytes>), Error>>,
     /// The changes to the partition's own store.
     pub documents: Bytes,
     /// The changes for each group.
@@ -63,6 +64,9 @@ struct Edit<'a> {
 struct Version<'a> {
     seq: Seq,
     number: u64,
+    /// It was indexed with the mapping of this epoch.
+    epoch: Epoch,
+    routing: Option<&'a [u8]>,
     /// `None` if it is deleted.
     source: Option<Cow<'a, [u8]>>,
 }
@@ -98,48 +102,60 @@ impl Editor {
 
 impl<'a> Edit<'a> {
     /// `row` is the id's before this epoch.
-    fn write(&mut self, item: &ItemRef<'a>, row: Option<Row>, buffers: &mut Editor) -> Result<Written, Error> {
+    fn write(
+        &mut self,
+        item: &'a ItemRef<'a>,
+        row: Option<Row>,
+        buffers: &mut Editor,
+    ) -> Result<(Written, Option<Bytes>), Error> {
         let (id, schema) = (item.id, &self.index.schema);
         let old = match self.written.get(id) {
             Some(old) => Some(Version { source: old.source.as_deref().map(Cow::Borrowed), ..*old }),
             None => row.and_then(|row| stored(&row, id, self.head.time, &mut buffers.blob)),
         };
         let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
+        let extras = item.extras.as_deref();
+        let number = next_number(id, old.as_ref(), extras.and_then(|extras| extras.version))?;
+        let show = |source: Option<&[u8]>| Some(project(source?, &Projection::new(extras?.show.as_ref()?)));
         let source = match decide(item, live)? {
             Effect::Store(source) => Some(source),
             Effect::Delete => None,
-            Effect::Leave(written) => return Ok(written),
+            Effect::Leave(written) => {
+                return Ok((written, show(live.filter(|_| written.change == Change::Noop).map(|(_, source)| source))));
+            }
         };
         if let Some(source) = &source {
             check_size(source)?;
             buffers.new.read(schema, source)?;
         }
         let seq = self.next_seq;
+        // Postings are removed by making them again, so fields that were mapped since must stay out of it.
+        let extent = |old: &Version| schema.extent_at(old.epoch).unwrap_or(schema.extent());
         let change = match (live, &source) {
             (None, Some(_)) => {
                 self.postings.add(seq, id, &buffers.new);
                 Change::Created
             }
             (Some((old, old_source)), Some(source)) => {
-                buffers.old.read_replaced(schema, old_source, (source, &buffers.new))?;
+                buffers.old.read_again(schema, extent(old), old_source, Some((source, &buffers.new)))?;
                 self.postings.replace(id, (old.seq, &buffers.old), (seq, &buffers.new));
                 Change::Updated
             }
             (Some((old, old_source)), None) => {
-                buffers.old.read(schema, old_source)?;
+                buffers.old.read_again(schema, extent(old), old_source, None)?;
                 self.postings.remove(old.seq, id, &buffers.old);
                 Change::Deleted
             }
             (None, None) => Change::NotFound,
         };
 
-        let number = old.as_ref().map_or(1, |old| old.number + 1);
         if let Some(old) = old {
             self.documents.kill(old.seq);
         }
-        self.store(id, Version { seq, number, source });
+        let shown = show(source.as_deref());
+        self.store(id, Version { seq, number, epoch: self.head.epoch, routing: routing(item), source });
         self.next_seq += 1;
-        Ok(Written { change, version: number, seq })
+        Ok((Written { change, version: number, seq }, shown))
     }
 
     fn store(&mut self, id: &'a str, version: Version<'a>) {
@@ -151,6 +167,10 @@ impl<'a> Edit<'a> {
         match &version.source {
             Some(source) => {
                 self.documents.blob(id.as_bytes());
+                if let Some(routing) = version.routing {
+                    self.documents.number(ROUTING_LENGTH, routing.len() as i64);
+                    self.documents.blob(routing);
+                }
                 self.documents.blob(source);
             }
             None => {
@@ -167,10 +187,17 @@ fn decide<'a>(item: &ItemRef<'a>, live: Option<(&Version, &[u8])>) -> Result<Eff
     let id = item.id;
     let conflict =
         |reason: String| Err(ErrorKind::VersionConflict.because(format!("[{id}]: version conflict, {reason}")));
+    let missing = || ErrorKind::DocumentMissing.because(format!("[{id}]: document missing"));
+    let is_elsewhere = |old: &Version| old.routing.is_some() && old.routing != routing(item);
     match (item.action.clone(), item.if_seq, live) {
-        (Action::Update(Update { upsert: None, .. }), _, None) => {
-            Err(ErrorKind::DocumentMissing.because(format!("[{id}]: document missing")))
+        (Action::Refuse(error), ..) => Err(error),
+        (Action::Delete, None, Some((old, _))) if is_elsewhere(old) => {
+            Ok(Effect::Leave(Written { change: Change::NotFound, version: old.number, seq: old.seq }))
         }
+        (Action::Update(Update { upsert: None, .. }), _, Some((old, _))) if is_elsewhere(old) => Err(missing()),
+        // OpenSearch would make a second document with this id. Replacing the first would lose it.
+        (.., Some((old, _))) if is_elsewhere(old) => conflict("the document exists with another routing".into()),
+        (Action::Update(Update { upsert: None, .. }), _, None) => Err(missing()),
         (_, Some(wanted), None) => conflict(format!("required seqNo [{wanted}], but no document was found")),
         (_, Some(wanted), Some((old, _))) if old.seq != wanted => {
             conflict(format!("required seqNo [{wanted}], but the current document has seqNo [{}]", old.seq))
@@ -192,6 +219,34 @@ fn decide<'a>(item: &ItemRef<'a>, live: Option<(&Version, &[u8])>) -> Result<Eff
     }
 }
 
+fn next_number(id: &str, old: Option<&Version>, given: Option<ExternalVersion>) -> Result<u64, Error> {
+    match (old.map(|old| old.number), given) {
+        (Some(old), Some(ExternalVersion { number, may_repeat })) if old > number || (old == number && !may_repeat) => {
+            Err(ErrorKind::VersionConflict.because(format!(
+                "[{id}]: version conflict, current version [{old}] is higher or equal to the one provided [{number}]"
+            )))
+        }
+        (_, Some(given)) => Ok(given.number),
+        (old, None) => Ok(old.map_or(1, |old| old.saturating_add(1))),
+    }
+}
+
+fn routing<'a>(item: &'a ItemRef) -> Option<&'a [u8]> {
+    Some(item.extras.as_ref()?.routing.as_ref()?.as_bytes())
+}
+
+/// Cuts what follows the id in a row's blob into the routing and the source.
+fn split<'a>(row: &Row, rest: &'a [u8]) -> (Option<&'a [u8]>, &'a [u8]) {
+    let (routing, source) = rest.split_at(row.number(ROUTING_LENGTH).unwrap_or(0) as usize);
+    ((!routing.is_empty()).then_some(routing), source)
+}
+
+fn project(whole: &[u8], projection: &Projection) -> Bytes {
+    let mut source = Vec::with_capacity(whole.len());
+    projection.apply(whole, &mut source);
+    source.into()
+}
+
 fn check_size(source: &[u8]) -> Result<(), Error> {
     if source.len() <= MOST_SOURCE_BYTES {
         return Ok(());
@@ -201,17 +256,18 @@ fn check_size(source: &[u8]) -> Result<(), Error> {
 }
 
 fn stored<'a>(row: &Row, id: &str, now: LogTime, blob: &'a mut Vec<u8>) -> Option<Version<'a>> {
-    let source = match row.number(DELETED_UNTIL) {
+    let (routing, source) = match row.number(DELETED_UNTIL) {
         // Replicas drop an expired tombstone at different times, so it must count for nothing while it is still here.
         Some(until) if LogTime(until as u64) <= now => return None,
-        Some(_) => None,
+        Some(_) => (None, None),
         None => {
             blob.clear();
             row.blob(blob);
-            Some(Cow::Borrowed(&blob[id.len()..]))
+            let (routing, source) = split(row, &blob[id.len()..]);
+            (routing, Some(Cow::Borrowed(source)))
         }
     };
-    Some(Version { seq: row.seq(), number: number(row, VERSION), source })
+    Some(Version { seq: row.seq(), number: number(row, VERSION), epoch: Epoch(number(row, EPOCH)), routing, source })
 }
 
 /// Each document, if it exists in the snapshot.
@@ -226,14 +282,12 @@ pub(crate) fn fetch(snapshot: &Snapshot, wanted: &[Wanted], filter: &SourceFilte
         let row = row.filter(|row| row.number(DELETED_UNTIL).is_none())?;
         blob.clear();
         row.blob(&mut blob);
-        let (id, whole) = blob.split_at(number(&row, ID_LENGTH) as usize);
-        let source = (*filter != SourceFilter::Nothing).then(|| {
-            let mut source = Vec::with_capacity(whole.len());
-            projection.apply(whole, &mut source);
-            source.into()
-        });
+        let (id, rest) = blob.split_at(number(&row, ID_LENGTH) as usize);
+        let (routing, whole) = split(&row, rest);
+        let routing = routing.map(|routing| String::from_utf8_lossy(routing).into());
+        let source = (*filter != SourceFilter::Nothing).then(|| project(whole, &projection));
         let (version, epoch) = (number(&row, VERSION), Epoch(number(&row, EPOCH)));
-        Some(Document { id: String::from_utf8_lossy(id).into(), version, seq: row.seq(), epoch, source })
+        Some(Document { id: String::from_utf8_lossy(id).into(), version, seq: row.seq(), epoch, routing, source })
     };
     wanted.iter().map(read).collect()
 }

@@ -4,8 +4,8 @@ use crate::digests::ByEpoch;
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, ProposalId};
 use epochal_model::{
-    Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, LogTime, PartitionId, ReplicaSet, Seq, SourceFilter,
-    Written,
+    Action, Document, Epoch, EpochHead, Error, Extras, GroupId, IndexId, LogTime, PartitionId, ReplicaSet, Seq,
+    SourceFilter, Written,
 };
 use epochal_platform::requests;
 use epochal_search::{Answer, Step};
@@ -59,7 +59,7 @@ pub struct SliceRequest<I = Item> {
 pub struct Item<S = String, B = Bytes> {
     /// Its place in the request.
     pub position: u32,
-    /// The index.
+    /// The index. A write that is refused has none, and gives [`RESULTS`](epochal_coordinator::RESULTS).
     pub index: IndexId,
     /// The document.
     pub id: S,
@@ -67,6 +67,10 @@ pub struct Item<S = String, B = Bytes> {
     pub action: Action<B>,
     /// Go ahead only if this is the present version.
     pub if_seq: Option<Seq>,
+    /// The rest of the write.
+    pub extras: Option<Box<Extras>>,
+    /// The index's name, if the write was sent to an alias. A retry is told the same, wherever that leads by then.
+    pub aliased: Option<S>,
 }
 
 /// An [`Item`] that is read where it lies in an encoded slice.
@@ -94,6 +98,10 @@ pub struct ItemResult {
     pub position: u32,
     /// Its result.
     pub result: Result<Written, Error>,
+    /// As in the item.
+    pub aliased: Option<String>,
+    /// What the item asked to see of its document.
+    pub shown: Option<Bytes>,
 }
 
 /// Asks a partition's replica to sync a slice, which has no effect until it is sealed. The reply says who did.

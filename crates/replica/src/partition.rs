@@ -9,7 +9,7 @@ use crate::staging::Staging;
 use crate::{decode, encode};
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, KEY_LIFE, ProposalId, RESULTS, Sealed, SealedBatch};
-use epochal_model::{Document, Epoch, EpochHead, Error, IndexId, PartitionId, ReplicaSet, Seq};
+use epochal_model::{Action, Document, Epoch, EpochHead, Error, IndexId, PartitionId, ReplicaSet, Seq};
 use epochal_store::ChangeWriter;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -91,9 +91,14 @@ impl Partition {
                 let start = of_batch.len();
                 for item in &request.items {
                     let outcome = outcomes.get_mut(&item.index).and_then(Iterator::next);
-                    let result =
-                        outcome.unwrap_or_else(|| Err(Error::no_such_index(&format!("number {}", item.index.0))));
-                    of_batch.push(ItemResult { request: request.number, position: item.position, result });
+                    let (result, shown) = match (outcome, &item.action) {
+                        (Some(Ok((written, shown))), _) => (Ok(written), shown),
+                        (Some(Err(error)), _) => (Err(error), None),
+                        (None, Action::Refuse(error)) => (Err(error.clone()), None),
+                        (None, _) => (Err(Error::no_such_index(&format!("number {}", item.index.0))), None),
+                    };
+                    let (position, aliased) = (item.position, item.aliased.map(str::to_owned));
+                    of_batch.push(ItemResult { request: request.number, position, result, aliased, shown });
                 }
                 if let Some(key) = request.key {
                     kept.add(key, head, &of_batch[start..]);

@@ -61,7 +61,7 @@ impl Indexer {
         self.remove_fields(seq, analysis);
     }
 
-    /// Removes a version and adds the next. The old one's analysis may be from [`Analysis::read_replaced`].
+    /// Removes a version and adds the next. The old one's analysis may be from [`Analysis::read_again`].
     pub fn replace(&mut self, id: &str, old: (Seq, &Analysis), (seq, analysis): (Seq, &Analysis)) {
         self.add_row(seq, id, analysis, Some(old));
         self.remove_fields(old.0, old.1);

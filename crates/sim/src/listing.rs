@@ -5,7 +5,9 @@
 //! witnesses that exist tell which requests were applied, in which epochs, and by their seqs in what order.
 
 use bytes::Bytes;
-use epochal_model::{Action, Field, FieldId, FieldKind, IdempotencyKey, Schema, Seq, UnknownFields, Update, Write};
+use epochal_model::{
+    Action, Expect, Field, FieldId, FieldKind, IdempotencyKey, Schema, Seq, UnknownFields, Update, Write,
+};
 use serde::{Deserialize, Serialize};
 
 pub(crate) const MAIN_INDEX: &str = "listings";
@@ -85,7 +87,14 @@ impl Item {
             Edit::Delete => Action::Delete,
             Edit::Garble => Action::Index(Bytes::from_static(br#"{"title":"oak","price":"dear"}"#)),
         };
-        Write { index: index.into(), id: self.id.clone(), action, if_seq: self.if_seq }
+        Write {
+            index: index.into(),
+            expect: Expect::Index,
+            id: self.id.clone(),
+            action,
+            if_seq: self.if_seq,
+            extras: None,
+        }
     }
 }
 

@@ -72,7 +72,7 @@ impl Reference {
     }
 
     fn compare_document(&self, id: &str, document: Option<&Document>) -> Result<(), String> {
-        let seen = document.map(|Document { id, version, seq, epoch, source }| {
+        let seen = document.map(|Document { id, version, seq, epoch, source, .. }| {
             (id.as_str(), Version { number: *version, seq: *seq, epoch: *epoch, listing: Some(Listing::parse(source)) })
         });
         let right = self.versions.get(id).filter(|version| version.listing.is_some());

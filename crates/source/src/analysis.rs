@@ -5,7 +5,7 @@ use crate::document::{self, Buffers, Known};
 use crate::terms::Terms;
 use crate::value::coerce;
 use crate::words::words_in;
-use epochal_model::{ColumnId, Error, ErrorKind, Field, FieldId, FieldKind, Schema, length};
+use epochal_model::{ColumnId, Error, ErrorKind, Extent, Field, FieldId, FieldKind, Schema, length};
 use std::ops::Range;
 
 /// Lucene's limit on a term.
@@ -34,13 +34,22 @@ pub enum Covered<'a> {
 impl Analysis {
     /// Replaces the contents with those of a source, if it is valid and fits the schema, and otherwise with nothing.
     pub fn read(&mut self, schema: &Schema, source: &[u8]) -> Result<(), Error> {
-        self.read_beside(schema, source, Known::default())
+        self.read_beside(schema, None, source, Known::default())
     }
 
-    /// Reads a source that the `next` one replaces, whose analysis is given. Fields that are written exactly alike in
-    /// both may be left out, which [`kept`](Self::kept) then tells.
-    pub fn read_replaced(&mut self, schema: &Schema, source: &[u8], next: (&[u8], &Analysis)) -> Result<(), Error> {
-        self.read_beside(schema, source, Known { source: next.0, spans: &next.1.buffers.spans })
+    /// Reads a stored source again, exactly as it was read when the schema had this extent.
+    ///
+    /// If the `next` one is given, with its analysis, then fields that are written exactly alike in both may be left
+    /// out, which [`kept`](Self::kept) then tells.
+    pub fn read_again(
+        &mut self,
+        schema: &Schema,
+        extent: Extent,
+        source: &[u8],
+        next: Option<(&[u8], &Analysis)>,
+    ) -> Result<(), Error> {
+        let known = next.map(|(source, analysis)| Known { source, spans: &analysis.buffers.spans });
+        self.read_beside(schema, Some(extent), source, known.unwrap_or_default())
     }
 
     /// Whether a field was left out, because the next source has the same values.
@@ -49,7 +58,13 @@ impl Analysis {
         self.buffers.passed.get(usize::from(field.0)) == Some(&true)
     }
 
-    fn read_beside(&mut self, schema: &Schema, source: &[u8], known: Known<'_>) -> Result<(), Error> {
+    fn read_beside(
+        &mut self,
+        schema: &Schema,
+        accepted: Option<Extent>,
+        source: &[u8],
+        known: Known<'_>,
+    ) -> Result<(), Error> {
         if self.source_bytes > MAX_RETAINED_BYTES {
             *self = Analysis::default();
         }
@@ -58,7 +73,7 @@ impl Analysis {
         let findings = &mut self.findings;
         findings.clear();
         findings.lengths.resize(schema.fields.len(), None);
-        let outcome = document::walk(schema, source, known, &mut self.buffers, |id, field, text| {
+        let outcome = document::walk(schema, accepted, source, known, &mut self.buffers, |id, field, text| {
             findings.add(schema, id, field, text)
         });
         match outcome {

@@ -2,8 +2,10 @@
 
 use crate::excerpt;
 use crate::json::{Cursor, Scalar, Shape};
-use crate::mapping::{is_metadata, type_name};
-use epochal_model::{Error, ErrorKind, Field, FieldId, Schema, UnknownFields};
+use crate::mapping::{dynamic_name, is_metadata, type_name};
+use crate::value::{coerce, key_as_string, render_sort_value};
+use epochal_model::{Error, ErrorKind, Extent, Field, FieldId, FieldKind, Schema, UnknownFields};
+use serde_json::Value as Json;
 use std::ops::Range;
 
 /// The buffers of a walk, kept for the next.
@@ -28,8 +30,13 @@ pub struct Known<'a> {
 /// Checks a source, and gives `visit` every value but null of every mapped field, in the order of the source.
 /// A value is given as text, whether it was a string, a number or a boolean. Fields that are written exactly as
 /// in the `known` source may be passed over.
+///
+/// A source that is stored already comes with the extent of the schema that it was `accepted` under. All that lies
+/// beyond is passed over as it was then, whatever the schema would now make of it. So is a value of the wrong shape,
+/// which a reader meets if it gives the whole schema for an older source.
 pub fn walk(
     schema: &Schema,
+    accepted: Option<Extent>,
     source: &[u8],
     known: Known<'_>,
     buffers: &mut Buffers,
@@ -41,13 +48,16 @@ pub fn walk(
     buffers.spans.resize(schema.fields.len(), 0..0);
     buffers.passed.clear();
     buffers.passed.resize(schema.fields.len(), false);
-    Walk { schema, known, buffers, visit }.members(&mut cursor)?;
+    let extent = accepted.unwrap_or(schema.extent());
+    let (fields, objects) = (&schema.fields[..extent.fields], &schema.objects[..extent.objects]);
+    let unknown_fields = accepted.is_none().then_some(schema.unknown_fields);
+    Walk { fields, objects, unknown_fields, known, buffers, visit }.members(&mut cursor)?;
     cursor.finish()
 }
 
 /// Visits the values that a stored source, or a part of one, has for a field.
 pub fn texts(schema: &Schema, source: &[u8], field: FieldId, mut each: impl FnMut(&str)) -> Result<(), Error> {
-    walk(schema, source, Known::default(), &mut Buffers::default(), |id, _, text| {
+    walk(schema, Some(schema.extent()), source, Known::default(), &mut Buffers::default(), |id, _, text| {
         if id == field {
             each(text);
         }
@@ -55,8 +65,35 @@ pub fn texts(schema: &Schema, source: &[u8], field: FieldId, mut each: impl FnMu
     })
 }
 
+/// The values of those of these fields that are `stored` and that a valid source has, as OpenSearch shows them.
+pub fn stored_values(schema: &Schema, source: &[u8], names: &[String]) -> Json {
+    let mut found = serde_json::Map::new();
+    let collect = |_, field: &Field, text: &str| {
+        let value = match field.kind {
+            _ if !field.stored || !names.iter().any(|name| epochal_model::fits(name, &field.name)) => None,
+            FieldKind::Text | FieldKind::Keyword => Some(text.into()),
+            FieldKind::Boolean => coerce(field.kind, text).ok().flatten().map(|number| (number != 0).into()),
+            kind => coerce(kind, text)
+                .ok()
+                .flatten()
+                .map(|it| key_as_string(kind, it).map_or(render_sort_value(kind, it), Json::from)),
+        };
+        if let Some(value) = value
+            && let Json::Array(values) = found.entry(&field.name).or_insert(Json::Array(Vec::new()))
+        {
+            values.push(value);
+        }
+        Ok(())
+    };
+    walk(schema, Some(schema.extent()), source, Known::default(), &mut Buffers::default(), collect)
+        .map_or(Json::Null, |()| found.into())
+}
+
 struct Walk<'a, V> {
-    schema: &'a Schema,
+    fields: &'a [Field],
+    objects: &'a [String],
+    /// `None` if the source was accepted long ago.
+    unknown_fields: Option<UnknownFields>,
     known: Known<'a>,
     buffers: &'a mut Buffers,
     visit: V,
@@ -77,8 +114,8 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
     }
 
     fn member(&mut self, cursor: &mut Cursor) -> Result<(), Error> {
-        let (schema, path) = (self.schema, &self.buffers.path);
-        let mut fields = schema.iter().filter(|(_, field)| field.path == *path);
+        let path = &self.buffers.path;
+        let mut fields = (0..).map(FieldId).zip(self.fields).filter(|(_, field)| field.path == *path);
         if let Some(first) = fields.next() {
             // A multi-field reads the same value again. Few fields have any, so they are looked for just once.
             let others: smallvec::SmallVec<[_; 4]> = fields.collect();
@@ -95,10 +132,13 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
                 self.buffers.spans[usize::from(place)] = cursor.closed_span(&start);
             }
             others.into_iter().try_for_each(|other| self.values(&mut start.clone(), other))
-        } else if schema.objects.contains(path) {
+        } else if self.objects.contains(path) {
             self.objects(cursor)
         } else {
-            check_unmapped(schema, path)?;
+            if let Some(unknown_fields) = self.unknown_fields {
+                check_path(self.fields, path)?;
+                check_unknown(unknown_fields, path)?;
+            }
             cursor.check()
         }
     }
@@ -106,6 +146,7 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
     fn values(&mut self, cursor: &mut Cursor, (id, field): (FieldId, &Field)) -> Result<(), Error> {
         let text = match cursor.shape() {
             Shape::Array => return cursor.array(|cursor| self.values(cursor, (id, field))),
+            Shape::Object if self.unknown_fields.is_none() => return cursor.check(),
             Shape::Object => return Err(unfit(field, "its value is an object")),
             Shape::Scalar => match cursor.scalar()? {
                 Scalar::Null => return Ok(()),
@@ -122,6 +163,7 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
         match cursor.shape() {
             Shape::Object => self.members(cursor),
             Shape::Array => cursor.array(|cursor| self.objects(cursor)),
+            Shape::Scalar if self.unknown_fields.is_none() => cursor.check(),
             Shape::Scalar => match cursor.scalar()? {
                 Scalar::Null => Ok(()),
                 _ => {
@@ -132,24 +174,34 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
     }
 }
 
-/// Decides whether a path that the schema lacks may stay in the source.
-fn check_unmapped(schema: &Schema, path: &str) -> Result<(), Error> {
+/// Checks that a path which the schema lacks could be that of a field.
+pub fn check_path(fields: &[Field], path: &str) -> Result<(), Error> {
     let name = excerpt(path);
     let is_parent = |field: &&Field| path.strip_prefix(&field.path).is_some_and(|rest| rest.starts_with('.'));
     if path.split('.').next().is_some_and(is_metadata) {
         Err(bad(format!("field [{name}] is a metadata field and cannot be added inside a document")))
+    } else if path.ends_with("..") || path == "." {
+        Err(bad(format!("field name cannot contain only the character [.], as in [{name}]")))
     } else if path.split('.').any(str::is_empty) {
         Err(bad(format!("field name [{name}] is empty or has an empty part")))
-    } else if let Some(parent) = schema.fields.iter().find(is_parent) {
+    } else if let Some(parent) = fields.iter().find(is_parent) {
         Err(unfit(parent, &format!("it is not an object, so it cannot hold [{name}]")))
-    } else if schema.unknown_fields == UnknownFields::Refuse {
-        Err(ErrorKind::UnmappedField.because(format!(
-            "field [{name}] is not in the mapping, and dynamic introduction of fields is not allowed: create the \
-             index with this field under \"properties\", or with \"dynamic\": false to keep such fields unsearched"
-        )))
     } else {
         Ok(())
     }
+}
+
+/// Where fields are added, the gateway has seen to that. What is left has no value, or was ignored when it was first
+/// written and is only carried along by a partial update.
+fn check_unknown(unknown_fields: UnknownFields, path: &str) -> Result<(), Error> {
+    if !matches!(unknown_fields, UnknownFields::Refuse | UnknownFields::TemplateOrRefuse) {
+        return Ok(());
+    }
+    Err(ErrorKind::UnmappedField.because(format!(
+        "mapping set to {}, dynamic introduction of [{}] within [_doc] is not allowed",
+        dynamic_name(unknown_fields),
+        excerpt(path)
+    )))
 }
 
 fn unfit(field: &Field, problem: &str) -> Error {

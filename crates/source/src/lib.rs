@@ -3,6 +3,7 @@
 //! - [`parse_mapping`] turns a mapping into a [`Schema`](epochal_model::Schema), and [`render_mapping`] turns it back.
 //! - [`Analysis`] checks a source against a schema, and finds its terms and covered values.
 //! - An [`Analyzer`] cuts a text into words, in the way that the index's settings ask.
+//! - [`Discovery`] finds the fields that sources have and a schema lacks.
 //! - [`merge`] applies a partial update, and [`Projection`] picks out the fields that a reader asked for.
 //! - [`words`], [`parse_term`], [`parse_range`] and their kin read the values of a query as documents' values are read.
 //!
@@ -27,18 +28,21 @@ mod analyzer;
 mod date;
 mod decimal;
 mod document;
+mod dynamic;
 mod json;
 mod mapping;
 mod merge;
 mod projection;
+mod templates;
 mod terms;
 mod value;
 mod words;
 
 pub use analysis::{Analysis, Covered};
 pub use analyzer::{Analyzer, Token, parse_analyzers};
-pub use document::texts;
-pub use mapping::{parse_mapping, parse_mapping_with, render_mapping};
+pub use document::{stored_values, texts};
+pub use dynamic::Discovery;
+pub use mapping::{parse_mapping, parse_mapping_change, parse_mapping_with, render_mapping};
 pub use merge::merge;
 pub use projection::Projection;
 pub use value::{

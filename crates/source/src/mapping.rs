@@ -1,13 +1,12 @@
 //! Mappings, to and from OpenSearch's JSON.
 
+use crate::templates::Templates;
 use crate::{Analyzer, date, excerpt};
-use epochal_model::{Analyzers, Error, ErrorKind, Field, FieldKind, Schema, UnknownFields};
+use epochal_model::{Analyzers, Error, ErrorKind, Field, FieldKind, MappingChange, Schema, UnknownFields};
 use serde_json::{Map, Value as Json, json};
 
 type Object = Map<String, Json>;
 
-/// Counts objects and multi-fields too, as OpenSearch's `total_fields` limit does.
-const MAX_FIELDS: usize = 1000;
 /// The most parts that a dotted name may have.
 const MAX_DEPTH: usize = 20;
 
@@ -22,6 +21,14 @@ const KINDS: [(&str, FieldKind); 8] = [
     ("boolean", FieldKind::Boolean),
 ];
 
+const DYNAMIC: [(&str, UnknownFields); 5] = [
+    ("true", UnknownFields::Add),
+    ("false", UnknownFields::Ignore),
+    ("strict", UnknownFields::Refuse),
+    ("false_allow_templates", UnknownFields::TemplateOrIgnore),
+    ("strict_allow_templates", UnknownFields::TemplateOrRefuse),
+];
+
 /// Reads the `mappings` of a request to create an index. Whatever is not supported is an error that names it.
 pub fn parse_mapping(mappings: &Json) -> Result<Schema, Error> {
     parse_mapping_with(Analyzers::default(), mappings)
@@ -29,13 +36,36 @@ pub fn parse_mapping(mappings: &Json) -> Result<Schema, Error> {
 
 /// The same, for an index that defines analyzers.
 pub fn parse_mapping_with(analyzers: Analyzers, mappings: &Json) -> Result<Schema, Error> {
-    let root = as_object(mappings, "mappings")?;
-    if let Some(parameter) = root.keys().find(|key| !matches!(key.as_str(), "dynamic" | "properties")) {
-        return Err(invalid(format!("mapping parameter [{}] is not supported", excerpt(parameter))));
+    read_into(Schema { analyzers, ..Schema::default() }, mappings)
+}
+
+/// Reads a request to add to the mapping of an index that has this one.
+pub fn parse_mapping_change(schema: &Schema, mappings: &Json) -> Result<MappingChange, Error> {
+    let Schema { fields, objects, unknown_fields, templates, .. } = read_into(emptied(schema), mappings)?;
+    let unknown_fields = mappings.get("dynamic").map(|_| unknown_fields);
+    Ok(MappingChange {
+        fields,
+        objects,
+        unknown_fields,
+        templates: mappings.get("dynamic_templates").map(|_| templates),
+    })
+}
+
+/// All of a schema but its fields and objects.
+pub(crate) fn emptied(schema: &Schema) -> Schema {
+    Schema { fields: Vec::new(), objects: Vec::new(), ..schema.clone() }
+}
+
+fn read_into(mut schema: Schema, mappings: &Json) -> Result<Schema, Error> {
+    for (parameter, value) in as_object(mappings, "mappings")? {
+        match parameter.as_str() {
+            "properties" => {}
+            "dynamic" => schema.unknown_fields = parse_dynamic(value)?,
+            "dynamic_templates" => schema.templates = Templates::parse(&schema, value)?,
+            _ => return Err(invalid(format!("mapping parameter [{}] is not supported", excerpt(parameter)))),
+        }
     }
-    let unknown_fields = root.get("dynamic").map(parse_dynamic).transpose()?.unwrap_or_default();
-    let mut schema = Schema { unknown_fields, analyzers, ..Schema::default() };
-    if let Some(properties) = root.get("properties") {
+    if let Some(properties) = mappings.get("properties") {
         add_properties(&mut schema, "", properties)?;
     }
     Ok(schema)
@@ -43,11 +73,13 @@ pub fn parse_mapping_with(analyzers: Analyzers, mappings: &Json) -> Result<Schem
 
 /// Writes a mapping as OpenSearch does: nested, sorted by name, and without the parameters that have their defaults.
 pub fn render_mapping(schema: &Schema) -> Json {
-    let dynamic = match schema.unknown_fields {
-        UnknownFields::Refuse => "strict",
-        UnknownFields::Ignore => "false",
-    };
-    let mut root = json!({"dynamic": dynamic});
+    let mut root = json!({});
+    if schema.unknown_fields != UnknownFields::Add {
+        root["dynamic"] = dynamic_name(schema.unknown_fields).into();
+    }
+    if !schema.templates.is_empty() {
+        root["dynamic_templates"] = Templates::render(schema);
+    }
     if let Some(properties) = render_properties(schema, "") {
         root["properties"] = properties;
     }
@@ -66,20 +98,20 @@ pub(crate) fn type_name(kind: FieldKind) -> &'static str {
     KINDS.iter().find(|(_, other)| *other == kind).map_or("", |(name, _)| name)
 }
 
+/// The value of `dynamic` in a mapping.
+pub(crate) fn dynamic_name(unknown_fields: UnknownFields) -> &'static str {
+    DYNAMIC.iter().find(|(_, other)| *other == unknown_fields).map_or("", |(name, _)| name)
+}
+
 fn parse_dynamic(value: &Json) -> Result<UnknownFields, Error> {
-    match value {
-        _ if value == "strict" => Ok(UnknownFields::Refuse),
-        _ if value == false || value == "false" => Ok(UnknownFields::Ignore),
-        _ => Err(invalid(format!(
-            "[dynamic] set to [{}] is not supported: map every field, and use \"strict\" to refuse any others or \
-             false to keep them unsearched",
-            show(value)
-        ))),
-    }
+    let given = show(value);
+    DYNAMIC.iter().find(|(name, _)| *name == given).map(|&(_, meaning)| meaning).ok_or_else(|| {
+        invalid(format!("[dynamic] must be one of {}, not [{given}]", DYNAMIC.map(|(name, _)| name).join(", ")))
+    })
 }
 
 /// `prefix` is empty, or an object's path and a dot.
-fn add_properties(schema: &mut Schema, prefix: &str, properties: &Json) -> Result<(), Error> {
+pub(crate) fn add_properties(schema: &mut Schema, prefix: &str, properties: &Json) -> Result<(), Error> {
     for (key, definition) in as_object(properties, &format!("{prefix}properties"))? {
         let name = format!("{prefix}{key}");
         check_name(&name)?;
@@ -129,7 +161,7 @@ fn define_object(schema: &mut Schema, name: &str, definition: &Object) -> Result
 
 fn add_object(schema: &mut Schema, name: &str) -> Result<(), Error> {
     if !schema.objects.iter().any(|object| object == name) {
-        check_room(schema, name)?;
+        schema.check_room(name)?;
         schema.objects.push(name.to_owned());
     }
     Ok(())
@@ -149,6 +181,7 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
         match (parameter.as_str(), kind) {
             ("type", _) => {}
             ("fields", _) if name == path => {}
+            ("store", _) => field.stored = flag()?,
             ("index", _) => field.indexed = flag()?,
             ("doc_values", _) if kind != FieldKind::Text || !flag()? => field.doc_values = flag()?,
             ("ignore_above", FieldKind::Keyword) => {
@@ -166,7 +199,7 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
             _ => return Err(unsupported(parameter, name, type_name)),
         }
     }
-    check_room(schema, name)?;
+    schema.check_room(name)?;
     schema.fields.push(field);
 
     if let Some(multi_fields) = definition.get("fields") {
@@ -179,17 +212,6 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
         }
     }
     Ok(())
-}
-
-/// Checks that the schema can take one more field or object, of this name.
-fn check_room(schema: &Schema, name: &str) -> Result<(), Error> {
-    if schema.find(name).is_some() || schema.objects.iter().any(|object| object == name) {
-        Err(invalid(format!("[{name}] is defined twice, or as both a field and an object")))
-    } else if schema.fields.len() + schema.objects.len() >= MAX_FIELDS {
-        Err(invalid(format!("the limit of total fields [{MAX_FIELDS}] has been exceeded")))
-    } else {
-        Ok(())
-    }
 }
 
 fn render_properties(schema: &Schema, prefix: &str) -> Option<Json> {
@@ -212,6 +234,9 @@ fn render_field(schema: &Schema, field: &Field) -> Json {
     }
     if !field.doc_values && field.kind != FieldKind::Text {
         definition["doc_values"] = false.into();
+    }
+    if field.stored {
+        definition["store"] = true.into();
     }
     if let Some(limit) = field.ignore_above {
         definition["ignore_above"] = limit.into();

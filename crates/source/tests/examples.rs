@@ -11,7 +11,7 @@ fn schema() -> Schema {
     for name in ["text", "keyword", "integer", "long", "float", "double", "date", "boolean"] {
         properties[name] = json!({"type": name});
     }
-    parse_mapping(&json!({"properties": properties})).unwrap()
+    parse_mapping(&json!({"dynamic": "strict", "properties": properties})).unwrap()
 }
 
 /// How a value of a document comes back in a hit's `sort`, or as a date's `key_as_string`.
@@ -158,7 +158,8 @@ fn an_unsupported_mapping_is_refused_by_name() {
     assert!(parse_mapping(&wide(1000)).is_ok());
     for (mapping, cause) in [
         (wide(1001), "[1000]"),
-        (json!({"dynamic": true}), "[dynamic] set to [true]"),
+        (json!({"dynamic": "runtime"}), "[runtime]"),
+        (json!({"dynamic_templates": [{"all": {"match_pattern": "regex"}}]}), "[match_pattern]"),
         (json!({"_source": {"enabled": false}}), "[_source]"),
         (json!({"properties": {"_id": {"type": "long"}}}), "metadata"),
         (json!({"properties": {"a..b": {"type": "long"}}}), "empty"),
@@ -193,7 +194,7 @@ fn a_replaced_source_keeps_only_fields_that_are_certainly_unchanged() {
     ] {
         let (mut before, mut after) = (Analysis::default(), Analysis::default());
         after.read(&schema, new.as_bytes()).unwrap();
-        before.read_replaced(&schema, old.as_bytes(), (new.as_bytes(), &after)).unwrap();
+        before.read_again(&schema, schema.extent(), old.as_bytes(), Some((new.as_bytes(), &after))).unwrap();
         let names: Vec<_> = schema.iter().filter(|&(id, _)| before.kept(id)).map(|(_, it)| &*it.name).collect();
         assert_eq!((&*names.join(" "), before.terms().count()), (kept, terms_read), "{old} replaced by {new}");
     }

@@ -16,7 +16,7 @@ fn registration(node: u16, replaces: u64) -> Registration {
 fn cluster() -> State {
     let mut state = State::default();
     (0..3).for_each(|node| drop(state.register(registration(node, 0))));
-    decide(&mut state, 0, Intent::CreateIndex("things".into(), 4, Schema::default()));
+    decide(&mut state, 0, Intent::CreateIndex("things".into(), 4, Schema::default(), Vec::new()));
     state
 }
 
@@ -26,7 +26,8 @@ fn life(node: u16, number: u64) -> Incarnation {
 
 fn batch() -> Batch {
     let shares = vec![Share { index: INDEX, partition: PartitionId(0), writes: 2 }];
-    Batch { shares, stagers: vec![life(0, 1), life(1, 1)], ..Batch::default() }
+    let targets = vec![Target { name: "things".into(), index: INDEX, rules: 0 }];
+    Batch { targets, shares, stagers: vec![life(0, 1), life(1, 1)], ..Batch::default() }
 }
 
 fn propose(state: &mut State, number: u64, deadline: LogTime, intent: Intent) -> Verdict {
@@ -130,7 +131,7 @@ fn a_deleted_index_is_dropped_only_when_no_pin_can_see_it() {
     let (mut state, minute) = (cluster(), Duration::from_secs(60));
     decide(&mut state, 1, Intent::OpenPin(None, minute));
     decide(&mut state, 2, Intent::DeleteIndex("things".into()));
-    assert!(matches!(propose(&mut state, 3, LogTime(9), Intent::Write(batch())), Verdict::IndexGone));
+    assert!(matches!(decide(&mut state, 3, Intent::Write(batch())).outcome, Ok(Outcome::Outdated)));
     assert_eq!(pass(&mut state, minute).dropped, []);
     assert_eq!(pass(&mut state, minute).dropped, [INDEX]);
 }
@@ -145,4 +146,47 @@ fn a_slow_read_gets_its_pin_however_many_clients_hold() {
 
     state.sealed.0 += MOST_EPOCHS_PINNED;
     assert_eq!(pass(&mut state, Duration::ZERO).unpinned.len(), MOST_PINS + 1);
+}
+
+fn point(state: &mut State, number: u64, index: &str) {
+    let add = AliasChange::Add(index.into(), Alias { name: "live".into(), takes_writes: None });
+    let remove = state.catalog.is_alias("live").then(|| AliasChange::Remove("*".into(), "live".into()));
+    decide(state, number, Intent::ChangeAliases(remove.into_iter().chain([add]).collect())).outcome.unwrap();
+}
+
+#[test]
+fn a_batch_that_was_aimed_through_an_old_alias_is_never_sealed_even_if_the_alias_returns() {
+    let mut state = cluster();
+    decide(&mut state, 1, Intent::CreateIndex("others".into(), 4, Schema::default(), Vec::new()));
+    point(&mut state, 2, "things");
+    let write = Intent::Write(Batch { targets: vec![state.catalog.target("live").unwrap().0], ..batch() });
+    for (number, index) in [(4, "others"), (5, "things")] {
+        point(&mut state, number, index);
+        assert!(matches!(decide(&mut state, 3, write.clone()).outcome, Ok(Outcome::Outdated)));
+    }
+    assert_eq!(batches_sealed(&state), 0);
+}
+
+#[test]
+fn an_old_alias_is_kept_for_as_long_as_its_epochs_can_be_read() {
+    let mut state = cluster();
+    decide(&mut state, 1, Intent::CreateIndex("others".into(), 4, Schema::default(), Vec::new()));
+    point(&mut state, 2, "things");
+    let pinned = decide(&mut state, 3, Intent::OpenPin(None, Duration::from_secs(60))).epoch;
+    point(&mut state, 4, "others");
+    pass(&mut state, Duration::ZERO);
+    assert_eq!(state.catalog.index_at("live", pinned).unwrap().name, "things");
+    assert_eq!(state.catalog.index_at("live", state.sealed).unwrap().name, "others");
+    pass(&mut state, Duration::from_secs(120));
+    assert_eq!(state.catalog.links.len(), 1);
+}
+
+#[test]
+fn all_the_writes_of_an_epoch_get_the_mapping_that_it_ends_with() {
+    let mut state = cluster();
+    let change = MappingChange { objects: vec!["seller".into()], ..MappingChange::default() };
+    let intents = [Intent::Write(batch()), Intent::Remap(batch().targets.remove(0), change)];
+    let proposal = |(intent, number)| Proposal { id: ProposalId { gateway: 2, number }, deadline: LogTime(9), intent };
+    state.seal(Seal { proposals: intents.into_iter().zip(0..).map(proposal).collect(), ..Seal::default() });
+    assert_eq!(state.history.back().unwrap().indexes[0].schema.objects, ["seller"]);
 }

@@ -7,7 +7,7 @@ fn what_is_not_supported_is_refused_by_name() {
     let (_server, client) = shop();
     for (method, path, body, cause) in [
         ("GET", "/_cat/shards", "", "/_cat/shards"),
-        ("PUT", "/shop/_mapping", "{}", "/shop/_mapping"),
+        ("PUT", "/shop/_mapping", r#"{"_meta":{}}"#, "[_meta]"),
         ("GET", "/shop,other/_search", "", "several indexes"),
         ("GET", "/_search", "", "several indexes"),
         ("DELETE", "/*", "", "several indexes"),
@@ -24,9 +24,9 @@ fn what_is_not_supported_is_refused_by_name() {
         ("POST", "/shop/_search", "[]", "an object"),
         ("POST", "/_search", r#"{"pit":{"id":"mine"}}"#, "[mine]"),
         ("POST", "/shop/_count", r#"{"size":1}"#, "[size]"),
-        ("POST", "/shop/_mget", r#"{"docs":[{"_id":"1","routing":"r"}]}"#, "[routing]"),
-        ("PUT", "/shop/_doc/1?pipeline=p", "{}", "[pipeline]"),
-        ("PUT", "/shop/_doc/1?version=7&version_type=external", "{}", "[version]"),
+        ("POST", "/shop/_mget", r#"{"docs":[{"_id":"1","parent":"r"}]}"#, "[parent]"),
+        ("PUT", "/shop/_doc/1?pipeline=p", "{}", "pipeline with id [p]"),
+        ("PUT", "/shop/_doc/1?version=7", "{}", "internal versioning"),
         ("PUT", "/shop/_doc/1?refresh=soon", "{}", "[refresh]"),
         ("PUT", "/shop/_doc/1?if_seq_no=1", "{}", "if_primary_term"),
         ("PUT", "/shop/_doc/1", "", "body is required"),
@@ -53,6 +53,7 @@ fn a_bad_document_leaves_the_old_one() {
     }
     refused(put(br#"{"price":"cheap"}"#), 400, "mapper_parsing_exception", "[price]");
     refused(put(br#"{"price":3000000000}"#), 400, "mapper_parsing_exception", "[price]");
+    client.put("/shop/_mapping", json!({"dynamic": "strict"})).ok();
     refused(put(br#"{"colour":"red"}"#), 400, "strict_dynamic_mapping_exception", "[colour]");
     let huge_keyword = client.put("/shop/_doc/1", json!({"tags": "a".repeat(40_000)}));
     assert!(huge_keyword.status == 400 && huge_keyword.text.contains("[tags]"), "{}", huge_keyword.text);

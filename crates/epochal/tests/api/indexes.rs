@@ -21,7 +21,7 @@ fn an_index_is_created_described_and_deleted() {
     client.put("/shop/_doc/1", json!({"seller": {"name": "Ada"}})).ok();
     client.delete("/shop").ok();
     assert_eq!(client.send("HEAD", "/shop", "").status, 404);
-    for reply in [client.delete("/shop"), client.get("/shop/_search"), client.put("/shop/_doc/1", json!({}))] {
+    for reply in [client.delete("/shop"), client.get("/shop/_search"), client.delete("/shop/_doc/1")] {
         refused(reply, 404, "index_not_found_exception", "shop");
     }
 
@@ -54,7 +54,7 @@ fn a_bad_definition_creates_nothing() {
     refused(client.put("/shop", point), 400, "mapper_parsing_exception", "geo_point");
     let analysis = json!({"settings": {"analysis": {"analyzer": {"mine": {"type": "simple"}}}}});
     refused(client.put("/shop", analysis), 400, "illegal_argument_exception", "analysis");
-    refused(client.put("/shop", json!({"aliases": {"store": {}}})), 400, "illegal_argument_exception", "aliases");
+    refused(client.put("/shop", json!({"aliases": {"shop": {}}})), 400, "invalid_alias_name_exception", "shop");
     assert_eq!(client.get("/_mapping").ok(), json!({}));
 }
 

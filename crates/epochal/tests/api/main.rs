@@ -1,10 +1,12 @@
 //! The HTTP contract of `docs/api.md`, tested against real processes.
 
+mod aliases;
 mod bad_input;
 mod epochs;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod indexes;
+mod mappings;
 mod searches;
 mod transport;
 mod writes;

@@ -46,6 +46,22 @@ fn bodies_may_be_compressed_or_chunked_and_answers_indented() {
 }
 
 #[test]
+fn a_long_answer_is_compressed_for_whoever_accepts_that() {
+    let (_server, client) = shop();
+    let source = json!({"title": "oak ".repeat(1000)});
+    client.put("/shop/_doc/1", source.clone()).ok();
+    assert_eq!(client.with_header("Accept-Encoding", "br, gzip;q=0").get("/shop/_source/1").ok(), source);
+
+    let (mut stream, mut reply) = (connect(address(&client)), Vec::new());
+    let request = "GET /shop/_source/1 HTTP/1.1\r\nAccept-Encoding: br, gzip;q=0.5\r\nConnection: close\r\n\r\n";
+    stream.write_all(request.as_bytes()).unwrap();
+    stream.read_to_end(&mut reply).unwrap();
+    let (head, body) = reply.split_at(reply.windows(4).position(|end| end == b"\r\n\r\n").unwrap() + 4);
+    assert!(String::from_utf8_lossy(head).contains("content-encoding: gzip") && body.len() < 200);
+    assert_eq!(serde_json::from_reader::<_, Value>(flate2::read::GzDecoder::new(body)).unwrap(), source);
+}
+
+#[test]
 fn a_body_over_100_mb_is_a_413_however_it_is_sent() {
     let (_server, client) = shop();
     let head = format!("POST /shop/_bulk HTTP/1.1\r\nContent-Length: {OVER_THE_LIMIT}\r\n");

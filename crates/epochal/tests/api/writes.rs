@@ -93,8 +93,7 @@ fn the_items_of_a_bulk_share_an_epoch_and_fail_alone() {
         {"price":"cheap"}
         {"index":{"_id":"3"}}
         {"price":
-        {"index":{"_index":"nothing"}}
-        {}
+        {"delete":{"_index":"nothing","_id":"1"}}
         {"delete":{"_id":"4"}}
         {"create":{}}
         {"price":4}
@@ -109,7 +108,7 @@ fn the_items_of_a_bulk_share_an_epoch_and_fail_alone() {
         ["update", 200, null],
         ["index", 400, "mapper_parsing_exception"],
         ["index", 400, "mapper_parsing_exception"],
-        ["index", 404, "index_not_found_exception"],
+        ["delete", 404, "index_not_found_exception"],
         ["delete", 404, null],
         ["create", 201, null],
     ]);
@@ -148,4 +147,30 @@ fn mget_answers_each_document_in_its_own_way() {
     assert_eq!(docs[1], json!({"_index": "shop", "_id": "2", "found": false}));
     assert_eq!((&docs[2]["found"], docs[2].get("_source")), (&json!(true), None));
     assert_eq!(docs[3]["error"]["type"], "index_not_found_exception");
+}
+
+#[test]
+fn an_external_version_only_moves_forward_even_past_a_deletion() {
+    let (_server, client) = shop();
+    let put = |params: &str| client.put(&format!("/shop/_doc/1?{params}"), json!({}));
+    assert_eq!(put("version=5&version_type=external").ok()["_version"], 5);
+    refused(put("version=5&version_type=external"), 409, "version_conflict_engine_exception", "[5]");
+    put("version=5&version_type=external_gte").ok();
+    refused(client.get("/shop/_doc/1?version=4"), 409, "version_conflict_engine_exception", "[5]");
+    client.delete("/shop/_doc/1?version=9&version_type=external").ok();
+    refused(put("version=8&version_type=external"), 409, "version_conflict_engine_exception", "[9]");
+    assert_eq!(put("").ok()["_version"], 10);
+}
+
+#[test]
+fn a_routed_document_answers_only_to_its_routing_and_is_never_replaced_by_another() {
+    let (_server, client) = shop();
+    client.put("/shop/_doc/1?routing=ada", json!({"price": 1})).ok();
+    client.get("/shop/_doc/1").expect(404);
+    client.delete("/shop/_doc/1?routing=bob").expect(404);
+    refused(client.put("/shop/_doc/1", json!({})), 409, "version_conflict_engine_exception", "routing");
+    let updated = client.post("/shop/_update/1?routing=ada&_source=price", json!({"doc": {"tags": "a"}})).ok();
+    assert_eq!(updated["get"]["_source"], json!({"price": 1}));
+    let found = client.get("/shop/_doc/1?routing=ada").ok();
+    assert_eq!((&found["_routing"], &found["_source"]), (&json!("ada"), &json!({"price": 1, "tags": "a"})));
 }

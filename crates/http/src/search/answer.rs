@@ -73,6 +73,9 @@ impl Answer {
             emit!(out, r#","_seq_no":"#, document.seq, r#","_primary_term":"#, PRIMARY_TERM);
         }
         emit!(out, r#","_score":"#, Quoted(self.order.score(hit)));
+        if let Some(routing) = &document.routing {
+            emit!(out, r#","_routing":"#, Quoted(routing));
+        }
         if let Some(source) = &document.source {
             emit!(out, r#","_source":"#, &source[..]);
         }

@@ -1,8 +1,8 @@
 //! Cuts a `_bulk` body into writes. Documents stay slices of the body: the partitions parse them.
 
-use super::item::{Item, Verb};
+use super::item::{Item, Shared, Verb, VersionType};
 use crate::failure::{Failure, Result};
-use crate::json;
+use crate::{json, source_filter};
 use bytes::Bytes;
 use epochal_model::Write;
 use serde::Deserialize;
@@ -29,6 +29,14 @@ struct Metadata {
     id: Option<Json>,
     if_seq_no: Option<u64>,
     if_primary_term: Option<u64>,
+    version: Option<u64>,
+    version_type: Option<VersionType>,
+    routing: Option<Json>,
+    require_alias: Option<bool>,
+    pipeline: Option<String>,
+    op_type: Option<String>,
+    #[serde(rename = "_source")]
+    source: Option<Json>,
     #[serde(rename = "retry_on_conflict")]
     _retries: Option<u64>,
 }
@@ -56,11 +64,16 @@ impl Labels {
 }
 
 /// As in OpenSearch, a fault in an action or in an update's wrapper fails the whole request.
-pub fn parse(body: &Bytes, default_index: Option<&str>) -> Result<(Vec<Write>, Labels)> {
+pub fn parse(body: &Bytes, default_index: Option<&str>, defaults: &Shared) -> Result<(Vec<Write>, Labels)> {
     let (mut writes, mut labels) = (Vec::new(), Labels::default());
     let mut lines = json::lines("bulk", body)?;
     while let Some((number, line)) = lines.find(|(_, line)| !line.is_empty()) {
-        let write = parse_action(line, default_index).and_then(|item| {
+        if matches!(line, [b'{', inside @ .., b'}'] if inside.iter().all(u8::is_ascii_whitespace)) {
+            let reason =
+                format!("Malformed action/metadata line [{number}], expected FIELD_NAME but found [END_OBJECT]");
+            return Err(Failure::illegal(reason));
+        }
+        let write = parse_action(line, default_index, defaults).and_then(|item| {
             labels.push(&item);
             let source = match item.verb {
                 Verb::Delete => &[],
@@ -73,7 +86,7 @@ pub fn parse(body: &Bytes, default_index: Option<&str>) -> Result<(Vec<Write>, L
     Ok((writes, labels))
 }
 
-fn parse_action(line: &[u8], default_index: Option<&str>) -> Result<Item> {
+fn parse_action(line: &[u8], default_index: Option<&str>, defaults: &Shared) -> Result<Item> {
     if line.len() > MAX_ACTION_BYTES {
         return Err(Failure::illegal(format!("Malformed action/metadata line: over {MAX_ACTION_BYTES} bytes long")));
     }
@@ -84,10 +97,32 @@ fn parse_action(line: &[u8], default_index: Option<&str>) -> Result<Item> {
         ActionLine::Update(metadata) => (Verb::Update, metadata),
         ActionLine::Delete(metadata) => (Verb::Delete, metadata),
     };
-    let Metadata { index, id, if_seq_no, if_primary_term, .. } = metadata;
+    let Metadata { index, id, if_seq_no, if_primary_term, version, version_type, .. } = metadata;
+    let verb = match metadata.op_type.map(|op_type| Verb::from_op_type(&op_type)) {
+        None => verb,
+        Some(Some(given)) if verb == Verb::Index || verb == given => given,
+        Some(_) => return Err(Failure::illegal("[op_type] must be index or create, and is only for an index action")),
+    };
+    let routing = metadata.routing.map(|routing| json::string("routing", routing)).transpose()?;
+    let source = metadata.source.map(|source| source_filter::from_json("_source", source)).transpose()?;
+    let shared = Shared {
+        routing: routing.or_else(|| defaults.routing.clone()),
+        require_alias: metadata.require_alias.unwrap_or(defaults.require_alias),
+        pipeline: metadata.pipeline.or_else(|| defaults.pipeline.clone()),
+        source: source.or_else(|| defaults.source.clone()),
+    };
     let index =
         index.or_else(|| default_index.map(str::to_owned)).ok_or_else(|| Failure::invalid("index is missing"))?;
-    Ok(Item { verb, index, id: id.map(|id| json::string("_id", id)).transpose()?, if_seq_no, if_primary_term })
+    Ok(Item {
+        verb,
+        index,
+        id: id.map(|id| json::string("_id", id)).transpose()?,
+        if_seq_no,
+        if_primary_term,
+        version,
+        version_type,
+        shared,
+    })
 }
 
 #[cfg(test)]
@@ -106,7 +141,7 @@ mod tests {
             "",
         ];
         let body = lines.join("\n") + "\n";
-        let (writes, labels) = parse(&body.into(), Some("a")).unwrap();
+        let (writes, labels) = parse(&body.into(), Some("a"), &Shared::default()).unwrap();
         let seen: Vec<_> = writes.iter().map(|write| (write.id.as_deref(), write.action.clone())).collect();
         let expected = [
             (None, Action::Index("not json".into())),
@@ -121,14 +156,13 @@ mod tests {
     fn a_bad_action_names_its_line_and_its_fault() {
         for (action, fault) in [
             (r#"{"upsert":{}}"#, "`upsert`"),
-            (r#"{"delete":{"_id":"1","routing":"r"}}"#, "`routing`"),
+            (r#"{"delete":{"_id":"1","parent":"r"}}"#, "`parent`"),
             (r#"{"delete":{}}"#, "id is missing"),
-            (r#"{"delete":{"_id":""}}"#, "must not be empty"),
             (r#"{"index":{}}"#, "no document"),
             (r#"{"delete":{"_id":"1"},"index":{}}"#, "Malformed"),
         ] {
             let body = format!("{{\"index\":{{}}}}\n{{}}\n{action}\n");
-            let reason = parse(&body.into(), Some("a")).err().expect(action).reason;
+            let reason = parse(&body.into(), Some("a"), &Shared::default()).err().expect(action).reason;
             assert!(reason.starts_with("line [3]") && reason.contains(fault), "{reason}");
         }
     }

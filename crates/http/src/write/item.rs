@@ -2,12 +2,16 @@
 
 use crate::PRIMARY_TERM;
 use crate::failure::{Failure, Result};
+use crate::params::Params;
+use crate::{json, source_filter};
 use bytes::Bytes;
-use epochal_model::{Action, Seq, Update, Write};
+use epochal_model::{Action, ErrorKind, Expect, ExternalVersion, Extras, Seq, SourceFilter, Update, Write};
 use serde::Deserialize;
 use serde_json::value::RawValue;
+use std::collections::BTreeMap;
 
 const MAX_ID_BYTES: usize = 512;
+const MAX_ROUTING_BYTES: usize = 512;
 /// No version is ever given this number.
 const NO_SUCH_SEQ: Seq = i64::MAX as Seq;
 
@@ -41,14 +45,48 @@ pub struct Item {
     pub id: Option<String>,
     pub if_seq_no: Option<u64>,
     pub if_primary_term: Option<u64>,
+    pub version: Option<u64>,
+    pub version_type: Option<VersionType>,
+    pub shared: Shared,
+}
+
+/// What a `_bulk` may say once, in its URL, for all items that do not say otherwise.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Shared {
+    pub routing: Option<String>,
+    pub require_alias: bool,
+    pub pipeline: Option<String>,
+    pub source: Option<SourceFilter>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum VersionType {
+    Internal,
+    #[serde(alias = "external_gt")]
+    External,
+    ExternalGte,
+}
+
+impl VersionType {
+    pub fn take(params: &mut Params<'_>) -> Result<Option<VersionType>> {
+        let parse = |name: &str| serde_json::from_value(name.into()).ok();
+        params.parsed("version_type", &"internal, external or external_gte", parse)
+    }
 }
 
 impl Item {
     pub fn into_write(self, body: Bytes) -> Result<Write> {
+        let Shared { routing, require_alias, pipeline, source } = self.shared;
+        let mut show = None;
         let action = match self.verb {
             Verb::Index => Action::Index(body),
             Verb::Create => Action::Create(body),
-            Verb::Update => Action::Update(parse_update(&body)?),
+            Verb::Update => {
+                let (update, own_source) = parse_update(&body)?;
+                show = own_source.or(source).filter(|filter| *filter != SourceFilter::Nothing);
+                Action::Update(update)
+            }
             Verb::Delete => Action::Delete,
         };
         let if_seq = match (self.if_seq_no, self.if_primary_term) {
@@ -59,20 +97,54 @@ impl Item {
             // It goes through the log all the same, to conflict in an epoch like any other.
             (Some(_), Some(_)) => Some(NO_SUCH_SEQ),
         };
-        let conditional = if_seq.is_some();
+        let version = external_version(self.verb, self.version, self.version_type)?;
+        let conditional = if_seq.is_some() || version.is_some();
         let mistake = match (&action, self.id.as_deref()) {
-            (_, Some("")) => "if _id is specified it must not be empty",
+            _ if if_seq.is_some() && version.is_some() => "if_seq_no can not be used with a version",
+            _ if routing.as_ref().is_some_and(|it| it.len() > MAX_ROUTING_BYTES) => "routing is longer than 512 bytes",
             (_, Some(id)) if id.len() > MAX_ID_BYTES => "id is too long, must be no longer than 512 bytes",
             (Action::Update(_) | Action::Delete, None) => "id is missing",
-            (_, None) if conditional => "an id must be provided if if_seq_no is set",
+            (_, None) if conditional => "an id must be provided if if_seq_no or version is set",
             (Action::Create(_), _) if conditional => "create operations do not support if_seq_no; use index instead",
             (Action::Update(Update { upsert: Some(_), .. }), _) if conditional => {
                 "if_seq_no can not be used with upsert"
             }
-            _ => return Ok(Write { index: self.index, id: self.id, action, if_seq }),
+            _ => "",
         };
-        Err(Failure::invalid(mistake))
+        if !mistake.is_empty() {
+            return Err(Failure::invalid(mistake));
+        }
+
+        let refuse = |reason: String| Action::Refuse(ErrorKind::IllegalArgument.because(reason));
+        let action = match pipeline.filter(|name| name != "_none" && self.verb != Verb::Delete) {
+            _ if self.id.as_deref() == Some("") => refuse("if _id is specified it must not be empty".into()),
+            Some(name) => refuse(format!("pipeline with id [{name}] does not exist")),
+            None => action,
+        };
+        let expect = match self.verb {
+            // The version of a deletion must be kept, even if it comes before all else.
+            Verb::Delete if version.is_none() => Expect::Index,
+            _ if require_alias => Expect::Alias,
+            _ => Expect::Nothing,
+        };
+        let extras = Extras { version, routing: routing.filter(|routing| !routing.is_empty()), show };
+        let extras = (extras != Extras::default()).then(|| extras.into());
+        Ok(Write { index: self.index, expect, id: self.id, action, if_seq, extras })
     }
+}
+
+fn external_version(verb: Verb, number: Option<u64>, kind: Option<VersionType>) -> Result<Option<ExternalVersion>> {
+    Err(Failure::invalid(match (verb, number, kind.filter(|&kind| kind != VersionType::Internal)) {
+        (_, None, None) => return Ok(None),
+        (Verb::Create, _, Some(_)) => "create operations only support internal versioning. use index instead",
+        (Verb::Update, ..) | (_, _, None) => {
+            "internal versioning can not be used as a condition. use if_seq_no instead"
+        }
+        (_, Some(number), Some(kind)) if i64::try_from(number).is_ok() => {
+            return Ok(Some(ExternalVersion { number, may_repeat: kind == VersionType::ExternalGte }));
+        }
+        _ => "an external version must be given, and be below 2^63",
+    }))
 }
 
 /// The documents inside are only skipped over.
@@ -91,7 +163,8 @@ struct UpdateBody<'a> {
     detect_noop: Option<bool>,
 }
 
-fn parse_update(body: &Bytes) -> Result<Update> {
+/// Also gives its `_source`.
+fn parse_update(body: &Bytes) -> Result<(Update, Option<SourceFilter>)> {
     let malformed = |reason: &dyn std::fmt::Display| {
         Failure::bad_request("x_content_parse_exception", format!("the update is malformed: {reason}"))
     };
@@ -99,13 +172,12 @@ fn parse_update(body: &Bytes) -> Result<Update> {
     if !body.starts_with(b"{") {
         return Err(malformed(&"it must be an object"));
     }
-    let update: UpdateBody = serde_json::from_slice(body).map_err(|error| malformed(&error))?;
+    let update: UpdateBody =
+        serde_json::from_slice(body).map_err(|error| misspelling(body).unwrap_or_else(|| malformed(&error)))?;
     if update.script.is_some() {
         return Err(Failure::illegal("[script] is not supported in an update; send the changed fields as [doc]"));
     }
-    if update.source.is_some_and(|source| source.get() != "false") {
-        return Err(Failure::illegal("[_source] is not supported in an update; get the document afterwards"));
-    }
+    let source = update.source.map(|raw| source_filter::from_json("_source", json::parse(raw.get().as_bytes())?));
     let object = |name, raw: &RawValue| match raw.get().as_bytes() {
         object @ [b'{', ..] => Ok(body.slice_ref(object)),
         _ => Err(malformed(&format_args!("[{name}] must be an object"))),
@@ -115,7 +187,18 @@ fn parse_update(body: &Bytes) -> Result<Update> {
         Some(true) => Some(patch.clone()),
         _ => update.upsert.map(|upsert| object("upsert", upsert)).transpose()?,
     };
-    Ok(Update { patch, upsert, detect_noop: update.detect_noop.unwrap_or(true) })
+    Ok((Update { patch, upsert, detect_noop: update.detect_noop.unwrap_or(true) }, source.transpose()?))
+}
+
+fn misspelling(update: &[u8]) -> Option<Failure> {
+    const KEYS: [&str; 5] = ["doc", "upsert", "_source", "doc_as_upsert", "detect_noop"];
+    let members: BTreeMap<&str, &RawValue> = serde_json::from_slice(update).ok()?;
+    let is_near = |given: &str, key: &str| given.len().abs_diff(key.len()) < 2 && strsim::osa_distance(given, key) == 1;
+    members.keys().find_map(|given| {
+        let meant = KEYS.iter().find(|key| is_near(given, key))?;
+        let reason = format!("[UpdateRequest] unknown field [{given}] did you mean [{meant}]?");
+        Some(Failure::bad_request("x_content_parse_exception", reason))
+    })
 }
 
 #[cfg(test)]
@@ -123,7 +206,7 @@ mod tests {
     use super::*;
 
     fn update(body: &'static str) -> Result<Update> {
-        parse_update(&body.into())
+        parse_update(&body.into()).map(|(update, _)| update)
     }
 
     #[test]
@@ -139,6 +222,7 @@ mod tests {
         for (body, fault) in [
             (r#"{"script":"ctx._source.a++"}"#, "[script]"),
             (r#"{"doc":{},"fields":[]}"#, "`fields`"),
+            (r#"{"doc":{},"upsret":{}}"#, "did you mean [upsert]"),
             (r#"{"doc":7}"#, "[doc]"),
             (r#"{"upsert":{}}"#, "doc is missing"),
             (r#"[{},null,null,null,null,null]"#, "an object"),
@@ -150,7 +234,16 @@ mod tests {
     #[test]
     fn another_primary_term_can_only_conflict() {
         let condition = |if_seq_no, if_primary_term| {
-            let item = Item { verb: Verb::Delete, index: "a".into(), id: Some("1".into()), if_seq_no, if_primary_term };
+            let item = Item {
+                verb: Verb::Delete,
+                index: "a".into(),
+                id: Some("1".into()),
+                if_seq_no,
+                if_primary_term,
+                version: None,
+                version_type: None,
+                shared: Shared::default(),
+            };
             item.into_write(Bytes::new()).map(|write| write.if_seq)
         };
         assert_eq!(condition(Some(7), Some(1)).unwrap(), Some(7));

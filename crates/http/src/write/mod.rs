@@ -3,23 +3,22 @@
 mod bulk;
 mod item;
 
-pub use item::Verb;
+pub use item::{Verb, VersionType};
 
 use crate::failure::{Failure, Result};
-use crate::params::Params;
 use crate::reply::{Quoted, Reply, emit, separated};
 use crate::request::Request;
-use crate::{PRIMARY_TERM, in_proportion_to};
+use crate::{PRIMARY_TERM, in_proportion_to, source_filter};
 use bytes::Bytes;
 use epochal_model::{Change, WriteOutcome, Written};
-use item::Item;
+use item::{Item, Shared};
 
 /// About the length of one item's result.
 const RESULT_BYTES: usize = 200;
 
 pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: Option<&str>) -> Result<Reply> {
+    let (shared, is_forced) = take_common_params(&mut request)?;
     let params = &mut request.params;
-    take_common_params(params)?;
     match verb {
         Verb::Index => verb = params.parsed("op_type", &"index or create", Verb::from_op_type)?.unwrap_or(verb),
         Verb::Create => params.allow("op_type", &["create"])?,
@@ -28,25 +27,40 @@ pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: O
         Verb::Delete => {}
     }
     let (if_seq_no, if_primary_term) = (params.number("if_seq_no")?, params.number("if_primary_term")?);
+    let (version, version_type) = (params.number("version")?, VersionType::take(params)?);
     let body = match verb {
         Verb::Delete => request.finish_without_body().map(|()| Bytes::new())?,
         _ => request.params.finish().and_then(|()| request.required_body())?,
     };
 
-    let item = Item { verb, index: index.to_owned(), id: id.map(str::to_owned), if_seq_no, if_primary_term };
+    let item = Item {
+        verb,
+        index: index.to_owned(),
+        id: id.map(str::to_owned),
+        if_seq_no,
+        if_primary_term,
+        version,
+        version_type,
+        shared,
+    };
     let (key, write) = in_proportion_to(body.len(), || {
-        let condition = [if_seq_no, if_primary_term].map(|number| number.unwrap_or(u64::MAX).to_le_bytes());
+        let rest = meaning_of(&item.shared);
+        let condition = [if_seq_no, if_primary_term, version, version_type.map(|kind| kind as u64)]
+            .map(|number| number.unwrap_or(u64::MAX).to_le_bytes());
         let [verb, index, id] = [verb.name(), index, id.unwrap_or_default()].map(str::as_bytes);
-        (request.idempotency_key(&[verb, index, id, condition.as_flattened(), &body]), item.into_write(body))
+        (request.idempotency_key(&[verb, index, id, condition.as_flattened(), &rest, &body]), item.into_write(body))
     });
     let outcomes = request.gateway.write(vec![write?], key?, request.deadline.left()).await?;
-    let WriteOutcome { id, epoch, result } = outcomes.into_iter().next().expect("each write has an outcome");
+    let WriteOutcome { id, epoch, result, aliased, shown } =
+        outcomes.into_iter().next().expect("each write has an outcome");
+    let index = aliased.as_deref().unwrap_or(index);
 
     let reply = match result {
         Ok(written) => {
             let mut out = Vec::with_capacity(RESULT_BYTES);
             emit!(&mut out, r#"{"_index":"#, Quoted(index), r#","_id":"#, Quoted(&id));
             write_written(&mut out, written, request.gateway.copies());
+            write_extras(&mut out, is_forced, shown);
             out.push(b'}');
             Reply::new(status(written.change), out)
         }
@@ -56,12 +70,17 @@ pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: O
 }
 
 pub async fn bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
-    take_common_params(&mut request.params)?;
+    let (shared, is_forced) = take_common_params(&mut request)?;
     request.params.finish()?;
     request.required_body()?;
     let (key, parsed) = in_proportion_to(request.body.len(), || {
-        let key = request.idempotency_key(&[b"bulk", index.unwrap_or_default().as_bytes(), &request.body]);
-        (key, bulk::parse(&request.body, index))
+        let key = request.idempotency_key(&[
+            b"bulk",
+            index.unwrap_or_default().as_bytes(),
+            &meaning_of(&shared),
+            &request.body,
+        ]);
+        (key, bulk::parse(&request.body, index, &shared))
     });
     let (writes, labels) = parsed?;
     let outcomes = request.gateway.write(writes, key?, request.deadline.left()).await?;
@@ -72,26 +91,49 @@ pub async fn bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Reply
     emit!(&mut out, r#"{"took":"#, request.deadline.took_ms(), r#","errors":"#, Quoted(errors), r#","items":["#);
     in_proportion_to(bytes, || {
         separated(&mut out, labels.iter().zip(outcomes), |out, ((verb, index), outcome)| {
-            write_item(out, verb, index, outcome, copies);
+            write_item(out, verb, index, outcome, copies, is_forced);
         });
     });
     emit!(&mut out, "]}");
     Ok(Reply::new(200, out))
 }
 
-/// Every write waits until it is durable on a majority and visible, whatever these ask for.
-fn take_common_params(params: &mut Params<'_>) -> Result<()> {
+/// Also tells whether a refresh is demanded, which the result confirms. Every write waits until it is durable on a
+/// majority and visible, whatever it asks for.
+fn take_common_params(request: &mut Request<'_>) -> Result<(Shared, bool)> {
+    let params = &mut request.params;
     params.ignore(&["wait_for_active_shards"]);
-    params.allow("refresh", &["", "true", "false", "wait_for"])?;
-    params.allow("require_alias", &["false"])?;
-    params.allow("_source", &["false"])
+    let is_forced = params.parsed("refresh", &"true, false or wait_for", |refresh| match refresh {
+        "" | "true" => Some(true),
+        "false" | "wait_for" => Some(false),
+        _ => None,
+    });
+    let shared = Shared {
+        routing: params.take("routing").map(String::from),
+        require_alias: params.flag("require_alias")?.unwrap_or(false),
+        pipeline: params.take("pipeline").map(String::from),
+        source: source_filter::from_params(params)?,
+    };
+    // Retries may differ in `refresh`, and must not in their results.
+    Ok((shared, is_forced? == Some(true) && !request.headers.contains_key("idempotency-key")))
 }
 
-fn write_item(out: &mut Vec<u8>, verb: Verb, index: &str, outcome: WriteOutcome, copies: usize) {
+/// What a retry must repeat of them.
+fn meaning_of(shared: &Shared) -> Vec<u8> {
+    if *shared == Shared::default() {
+        return Vec::new();
+    }
+    let Shared { routing, require_alias, pipeline, source } = shared;
+    serde_json::json!([routing, require_alias, pipeline, source]).to_string().into_bytes()
+}
+
+fn write_item(out: &mut Vec<u8>, verb: Verb, index: &str, outcome: WriteOutcome, copies: usize, is_forced: bool) {
+    let index = outcome.aliased.as_deref().unwrap_or(index);
     emit!(out, r#"{""#, verb.name(), r#"":{"_index":"#, Quoted(index), r#","_id":"#, Quoted(&outcome.id));
     let status = match outcome.result {
         Ok(written) => {
             write_written(out, written, copies);
+            write_extras(out, is_forced, outcome.shown);
             status(written.change)
         }
         Err(error) => {
@@ -116,6 +158,15 @@ fn write_written(out: &mut Vec<u8>, Written { change, version, seq }: Written, c
     emit!(out, r#","_version":"#, version, r#","result":""#, result);
     emit!(out, r#"","_shards":{"total":"#, total, r#","successful":"#, majority, r#","failed":0}"#);
     emit!(out, r#","_seq_no":"#, seq, r#","_primary_term":"#, PRIMARY_TERM);
+}
+
+fn write_extras(out: &mut Vec<u8>, is_forced: bool, shown: Option<Bytes>) {
+    if is_forced {
+        emit!(out, r#","forced_refresh":true"#);
+    }
+    if let Some(source) = shown {
+        emit!(out, r#","get":{"found":true,"_source":"#, &source[..], "}");
+    }
 }
 
 fn status(change: Change) -> u16 {

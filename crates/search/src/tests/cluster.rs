@@ -77,7 +77,7 @@ impl Cluster {
             new.iter().for_each(|new| after.read(schema, new).unwrap());
             match (old, new) {
                 (Some((seq, old)), Some(new)) => {
-                    before.read_replaced(schema, &old, (&new, &after)).unwrap();
+                    before.read_again(schema, schema.extent(), &old, Some((&new, &after))).unwrap();
                     indexer.replace(&id, (seq, &before), (self.next_seq, &after));
                 }
                 (Some((seq, old)), None) => {

@@ -1,0 +1,84 @@
+//! Aliases.
+
+use crate::*;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+fn switch(client: &Client, to: &str) -> Reply {
+    let actions = json!([{"remove": {"index": "shop-*", "alias": "shop"}}, {"add": {"index": to, "alias": "shop"}}]);
+    client.post("/_aliases", json!({"actions": actions}))
+}
+
+/// `shop` stands for the first of `shop-1` and `shop-2`, each of which has one document.
+fn two_shops() -> (Server, Client) {
+    let server = Server::start();
+    let client = server.client();
+    client.put("/shop-1", json!({"aliases": {"shop": {}}})).ok();
+    assert_eq!(client.put("/shop/_doc/1?require_alias", json!({"price": 1})).ok()["_index"], "shop-1");
+    client.put("/shop-2/_doc/1", json!({"price": 2})).ok();
+    (server, client)
+}
+
+#[test]
+fn a_switch_is_whole_at_every_epoch_and_writes_follow_it_at_once() {
+    let (_server, client) = two_shops();
+    let done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(SeqCst) {
+                let answer = client.post("/shop/_search", json!({"query": {"ids": {"values": ["1"]}}})).ok();
+                assert_eq!(ids(&answer), ["1"]);
+            }
+        });
+        let written = ["shop-2", "shop-1"]
+            .repeat(10)
+            .into_iter()
+            .map(|index| (switch(&client, index).status, client.post("/shop/_doc", json!({})).json["_index"] == index));
+        let written = Vec::from_iter(written);
+        done.store(true, SeqCst);
+        assert_eq!(written, [(200, true); 20]);
+    });
+}
+
+#[test]
+fn a_point_in_time_and_a_retry_keep_the_index_that_they_had() {
+    let (_server, client) = two_shops();
+    let pit = client.send("POST", "/shop/_search/point_in_time?keep_alive=1m", "").ok()["pit_id"].take();
+    let keyed = client.with_header("Idempotency-Key", "once");
+    let first = keyed.post("/shop/_doc", json!({"price": 3})).ok();
+    switch(&client, "shop-2").ok();
+    assert_eq!(keyed.post("/shop/_doc", json!({"price": 3})).ok(), first);
+    assert_eq!((count(&client), &client.get("/shop/_doc/1").ok()["_index"]), (1, &json!("shop-2")));
+    assert_eq!(hits(&client.post("/_search", json!({"pit": {"id": pit}})).ok())[0]["_index"], "shop-1");
+}
+
+#[test]
+fn a_change_that_fails_changes_nothing() {
+    let (_server, client) = two_shops();
+    refused(switch(&client, "nothing"), 404, "index_not_found_exception", "nothing");
+    refused(client.put("/shop-1/_alias/shop-2", json!({})), 400, "invalid_alias_name_exception", "shop-2");
+    refused(client.put("/shop-1/_alias/cheap", json!({"filter": {}})), 400, "parsing_exception", "[filter]");
+    refused(client.put("/shop", json!({})), 400, "invalid_index_name_exception", "alias");
+    refused(client.delete("/shop"), 400, "illegal_argument_exception", "alias");
+    refused(client.delete("/shop-2/_alias/shop"), 404, "aliases_not_found_exception", "shop");
+    refused(client.put("/shop-2/_doc/1?require_alias", json!({})), 404, "index_not_found_exception", "not an alias");
+    assert_eq!(client.get("/_alias").ok(), json!({"shop-1": {"aliases": {"shop": {}}}, "shop-2": {"aliases": {}}}));
+}
+
+#[test]
+fn an_alias_of_several_indexes_writes_only_to_a_chosen_one() {
+    let (_server, client) = two_shops();
+    client.put("/shop-2/_alias/shop", json!({})).ok();
+    refused(client.post("/shop/_doc", json!({})), 400, "illegal_argument_exception", "no write index");
+    refused(client.get("/shop/_doc/1"), 400, "illegal_argument_exception", "more than one index");
+    client.put("/shop-2/_alias/shop", json!({"is_write_index": true})).ok();
+    assert_eq!(client.post("/shop/_doc", json!({})).ok()["_index"], "shop-2");
+}
+
+#[test]
+fn an_alias_can_take_the_place_of_an_index() {
+    let (_server, client) = two_shops();
+    let actions = json!([{"add": {"index": "shop-2", "alias": "shop-1"}}, {"remove_index": {"index": "shop-1"}}]);
+    client.post("/_aliases", json!({"actions": actions})).ok();
+    assert_eq!(client.get("/shop-1/_source/1").ok(), json!({"price": 2}));
+    assert_eq!(client.send("HEAD", "/_alias/shop", "").status, 404);
+}

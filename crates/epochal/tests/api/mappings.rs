@@ -1,0 +1,134 @@
+//! Mappings that grow: by themselves, and by request.
+
+use crate::*;
+
+#[track_caller]
+fn properties(client: &Client, index: &str) -> Value {
+    client.get(&format!("/{index}/_mapping")).ok()[index]["mappings"]["properties"].take()
+}
+
+#[track_caller]
+fn search(client: &Client, query: Value) -> Value {
+    client.post("/shop/_search", json!({"query": query})).ok()
+}
+
+#[test]
+fn a_write_creates_its_index_and_its_fields() {
+    let server = Server::start();
+    let client = server.client();
+    refused(client.delete("/shop/_doc/1"), 404, "index_not_found_exception", "shop");
+    refused(client.put("/Shop/_doc/1", json!({})), 400, "invalid_index_name_exception", "lowercase");
+    let listing = json!({
+        "title": "Oak table", "price": [null, 120], "weight": 7.5, "used": true, "listed": "2024-03-05T10:00:00Z",
+        "year": "1965", "seller": [{"rating": 4}], "size.cm": 90, "notes": null, "tags": [], "extra": {},
+    });
+    client.put("/shop/_doc/1", listing).expect(201);
+
+    let text = json!({"type": "text", "fields": {"keyword": {"type": "keyword", "ignore_above": 256}}});
+    let expected = json!({
+        "title": text, "price": {"type": "long"}, "weight": {"type": "float"}, "used": {"type": "boolean"},
+        "listed": {"type": "date"}, "year": text, "seller": {"properties": {"rating": {"type": "long"}}},
+        "size": {"properties": {"cm": {"type": "long"}}}, "extra": {"type": "object"},
+    });
+    assert_eq!(client.get("/_mapping").ok(), json!({"shop": {"mappings": {"properties": expected}}}));
+    assert_eq!(ids(&search(&client, json!({"term": {"title.keyword": "Oak table"}}))), ["1"]);
+    client.post("/shop/_update/1", json!({"doc": {"seller": {"town": "York"}}})).ok();
+    assert_eq!(ids(&search(&client, json!({"match": {"seller.town": "york"}}))), ["1"]);
+}
+
+#[test]
+fn a_bulk_that_adds_fields_has_one_epoch_and_its_bad_items_add_none() {
+    let (_server, client) = shop();
+    let wide = Value::from_iter((0..1000).map(|number| (format!("f{number}"), 1)));
+    let documents =
+        [json!({"legs": 4}), json!({"legs": "many", "a": 1}), json!({"b": [1, "x"]}), wide, json!({"c": 1})];
+    let lines = documents.into_iter().flat_map(|document| [json!({"index": {}}), document]);
+    let lines = Vec::from_iter(lines.chain([json!({"index": {"_index": "other"}}), json!({"d": 1})]));
+    let keyed = client.with_header("Idempotency-Key", "once");
+    let [first, again] = [(); 2].map(|()| keyed.post_lines("/shop/_bulk", lines.clone()).ok()["items"].take());
+
+    let column = |key: &str| Vec::from_iter(first.as_array().unwrap().iter().map(|item| &item["index"][key]));
+    assert_eq!(column("status"), [201, 400, 400, 400, 201, 201]);
+    assert!(column("_epoch").windows(2).all(|pair| pair[0] == pair[1]));
+    assert_eq!((again, count(&client)), (first, 2));
+    let mapped = properties(&client, "shop");
+    assert_eq!(Vec::from_iter(mapped.as_object().unwrap().keys()), ["c", "legs", "price", "tags", "title"]);
+}
+
+#[test]
+fn writers_who_race_to_add_a_field_agree_on_its_type() {
+    let server = Server::start();
+    let client = &server.client();
+    let written = std::thread::scope(|scope| {
+        let write = |number: u32| {
+            let size = if number.is_multiple_of(2) { json!(true) } else { json!(number) };
+            client.put(&format!("/shop/_doc/{number}"), json!({"size": size, format!("own{number}"): 1})).status
+        };
+        let writers = Vec::from_iter((0..16).map(|number| scope.spawn(move || write(number))));
+        Vec::from_iter(writers.into_iter().map(|writer| writer.join().unwrap()))
+    });
+    let expected = if properties(client, "shop")["size"]["type"] == "boolean" { [201, 400] } else { [400, 201] };
+    assert_eq!(written, expected.repeat(8));
+    assert_eq!(search(client, json!({"exists": {"field": "size"}}))["hits"]["total"]["value"], 8);
+}
+
+/// A score depends on the counts of documents and words, so it shows whether any were taken away wrongly.
+#[test]
+fn a_field_that_was_added_later_takes_nothing_from_older_versions() {
+    let server = Server::start();
+    let client = server.client();
+    let mapping = json!({"dynamic": false, "properties": {"title": {"type": "text"}}});
+    client.put("/shop", json!({"mappings": mapping})).ok();
+    for id in ["deleted", "replaced", "patched", "untouched"] {
+        let legs = if id == "patched" { json!(4) } else { json!({"bent": true}) };
+        client.put(&format!("/shop/_doc/{id}"), json!({"title": "table", "wood": "oak oak", "legs": legs})).ok();
+    }
+    let pit = client.send("POST", "/shop/_search/point_in_time?keep_alive=1m", "").ok()["pit_id"].take();
+    let title = json!({"type": "text", "fields": {"raw": {"type": "keyword"}}});
+    let fields = json!({"title": title, "wood": {"type": "text"}, "legs": {"type": "integer"}});
+    client.put("/shop/_mapping", json!({"dynamic": "strict", "properties": fields})).ok();
+    refused(client.put("/shop/_doc/x", json!({"new": 1})), 400, "strict_dynamic_mapping_exception", "[new]");
+    assert!(hits(&search(&client, json!({"match": {"wood": "oak"}}))).is_empty());
+
+    client.delete("/shop/_doc/deleted").ok();
+    client.put("/shop/_doc/replaced", json!({"title": "table", "wood": "oak oak"})).ok();
+    client.post("/shop/_update/patched", json!({"doc": {"legs": 3}})).ok();
+    client.put("/twin", json!({"mappings": {"properties": fields}})).ok();
+    (0..2).for_each(|_| drop(client.post("/twin/_doc", json!({"title": "table", "wood": "oak oak"})).ok()));
+    for query in [json!({"match": {"wood": "oak"}}), json!({"term": {"title.raw": "table"}})] {
+        let twin = client.post("/twin/_search", json!({"query": query})).ok();
+        let answer = search(&client, query);
+        assert_eq!((hits(&answer).len(), &answer["hits"]["max_score"]), (2, &twin["hits"]["max_score"]));
+    }
+
+    client.post("/shop/_search", json!({"sort": "legs"})).ok();
+    let pinned = client.post("/_search", json!({"sort": "legs", "pit": {"id": pit}}));
+    refused(pinned, 400, "query_shard_exception", "legs");
+}
+
+#[test]
+fn a_mapped_field_never_changes() {
+    let (_server, client) = shop();
+    let remap = |properties: Value| client.put("/shop/_mapping", json!({"properties": properties}));
+    remap(json!({"price": {"type": "integer"}})).ok();
+    refused(
+        remap(json!({"new": {"type": "long"}, "price": {"type": "text"}})),
+        400,
+        "illegal_argument_exception",
+        "[price]",
+    );
+    refused(remap(json!({"price.net": {"type": "long"}})), 400, "illegal_argument_exception", "[price]");
+    refused(remap(json!({"at": {"type": "geo_point"}})), 400, "mapper_parsing_exception", "geo_point");
+    assert_eq!(properties(&client, "shop")["new"], json!(null));
+}
+
+#[test]
+fn templates_choose_the_types_of_new_fields() {
+    let (_server, client) = shop();
+    let template = json!({"path_match": "details.*", "match_mapping_type": "string", "mapping": {"type": "keyword"}});
+    client.put("/shop/_mapping", json!({"dynamic_templates": [{"details": template}]})).ok();
+    client.put("/shop/_doc/1", json!({"details": {"wood": "Oak", "legs": 4}, "note": "Old"})).ok();
+    let mapped = properties(&client, "shop");
+    assert_eq!(mapped["details"]["properties"], json!({"legs": {"type": "long"}, "wood": {"type": "keyword"}}));
+    assert_eq!(mapped["note"]["type"], "text");
+}

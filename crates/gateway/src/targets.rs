@@ -1,0 +1,111 @@
+//! Finds the index of each write, and first creates the indexes and fields that the writes need.
+//!
+//! Those are proposals of their own, in earlier epochs, so that the writes still share one and their partitions
+//! decide nothing about a mapping. Only a fresh catalog is grounds for changing or refusing anything. An older one
+//! will do to send writes on their way, as the coordinator checks each [`Target`].
+
+use crate::{Shared, no_majority};
+use epochal_coordinator::{Catalog, Intent, Target};
+use epochal_model::{Action, Error, ErrorKind, Expect, Index, Schema, Write, check_index_name};
+use epochal_source::Discovery;
+use futures::future::join_all;
+use std::collections::{BTreeMap, BTreeSet};
+use tokio::time::{Instant, timeout_at};
+
+/// A large request lets other tasks run after this many writes.
+const WRITES_AT_A_STRETCH: usize = 1024;
+
+/// Where one request's writes go.
+#[derive(Default)]
+pub(crate) struct Targets {
+    /// By the name that the writes give. For an alias, with the name of its index.
+    pub by_name: BTreeMap<String, (Target, Option<String>)>,
+    /// The writes that go nowhere, by position.
+    pub refusals: BTreeMap<u32, Error>,
+}
+
+impl Shared {
+    pub(crate) async fn aim(&self, writes: &[Write], mut fresh: bool, deadline: Instant) -> Result<Targets, Error> {
+        loop {
+            let view =
+                async { if fresh { self.watermarks.fresh().await } else { self.watermarks.good_enough().await } };
+            let view = timeout_at(deadline, view).await.map_err(|_| no_majority())??;
+            let (targets, needs) = survey(&view.catalog, writes).await;
+            if needs.is_empty() && (fresh || targets.refusals.is_empty()) {
+                return Ok(targets);
+            }
+            if fresh {
+                let provisions = needs.into_iter().map(|need| self.provide(need, deadline));
+                join_all(provisions.collect::<Vec<_>>()).await.into_iter().collect::<Result<(), _>>()?;
+            }
+            fresh = true;
+        }
+    }
+
+    /// Losing a race with another gateway is no error: the next survey goes by what the winner made.
+    async fn provide(&self, need: Intent, deadline: Instant) -> Result<(), Error> {
+        let is_remapping = matches!(need, Intent::Remap(..));
+        let Err(error) = self.decide(need, deadline).await else { return Ok(()) };
+        match error.kind {
+            ErrorKind::OutcomeUnknown => {
+                Err(ErrorKind::Unavailable.because("not applied: its index or fields could not be created in time"))
+            }
+            ErrorKind::IndexExists | ErrorKind::BadIndexName => Ok(()),
+            ErrorKind::IllegalArgument if is_remapping => Ok(()),
+            _ => Err(error),
+        }
+    }
+}
+
+/// The targets, which are complete only if nothing is needed first.
+async fn survey(catalog: &Catalog, writes: &[Write]) -> (Targets, Vec<Intent>) {
+    let (mut found, mut missing) = (BTreeMap::new(), BTreeSet::new());
+    let mut refusals = BTreeMap::new();
+    for (write, position) in writes.iter().zip(0..) {
+        if position as usize % WRITES_AT_A_STRETCH == WRITES_AT_A_STRETCH - 1 {
+            tokio::task::yield_now().await;
+        }
+        let name = write.index.as_str();
+        let lookup = found.entry(name).or_insert_with(|| {
+            catalog.target(name).map(|(target, index)| (target, &**index, Discovery::new(&index.schema)))
+        });
+        let outcome = match (&write.action, lookup) {
+            (Action::Refuse(error), _) => Err(error.clone()),
+            (_, Ok((_, index, discovery))) => admit(write, index, discovery),
+            (_, Err(error)) => match (error.kind, write.expect) {
+                (ErrorKind::IndexNotFound, Expect::Nothing) => {
+                    check_index_name(name).map(|()| _ = missing.insert(name))
+                }
+                (ErrorKind::IndexNotFound, Expect::Alias) => Err(not_an_alias(name)),
+                _ => Err(error.clone()),
+            },
+        };
+        refusals.extend(outcome.err().map(|error| (position, error)));
+    }
+
+    let create = |name: &str| Intent::CreateIndex(name.into(), Index::USUAL_SHARDS, Schema::default(), Vec::new());
+    let mut needs = Vec::from_iter(missing.into_iter().map(create));
+    let mut by_name = BTreeMap::new();
+    for (target, index, discovery) in found.into_values().flatten() {
+        needs.extend(discovery.finish().map(|change| Intent::Remap(target.clone(), change)));
+        let aliased = (index.name != target.name).then(|| index.name.clone());
+        by_name.insert(target.name.clone(), (target, aliased));
+    }
+    (Targets { by_name, refusals }, needs)
+}
+
+fn admit(write: &Write, index: &Index, discovery: &mut Discovery) -> Result<(), Error> {
+    match &write.action {
+        _ if write.expect == Expect::Alias && index.name == write.index => Err(not_an_alias(&write.index)),
+        Action::Index(source) | Action::Create(source) => discovery.read(source),
+        // Nobody knows yet which of the two will be stored.
+        Action::Update(update) => update.upsert.iter().chain([&update.patch]).try_for_each(|it| discovery.read(it)),
+        Action::Delete | Action::Refuse(_) => Ok(()),
+    }
+}
+
+fn not_an_alias(name: &str) -> Error {
+    ErrorKind::IndexNotFound.because(format!(
+        "no such index [{name}] and [require_alias] request flag is [true] and [{name}] is not an alias"
+    ))
+}

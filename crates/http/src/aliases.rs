@@ -1,0 +1,125 @@
+//! Aliases.
+
+use crate::failure::{Failure, Result};
+use crate::indexes;
+use crate::json::{self, Object};
+use crate::reply::Reply;
+use crate::request::Request;
+use epochal_gateway::Reader;
+use epochal_model::{Alias, AliasChange, ErrorKind, Index, fits};
+use serde_json::{Map, Value as Json, json};
+
+/// The coordinator makes them all in one step.
+const MAX_CHANGES: usize = 1000;
+
+/// `POST /_aliases`: all of the actions happen in one epoch.
+pub async fn change(request: Request<'_>) -> Result<Reply> {
+    let mut body = request.object("aliases")?;
+    let actions = json::array("actions", body.require("actions")?)?;
+    body.finish()?;
+    let mut changes = Vec::new();
+    actions.into_iter().try_for_each(|action| parse_action(action, &mut changes))?;
+    submit(request, changes).await
+}
+
+pub async fn add(request: Request<'_>, indexes: &str, name: &str) -> Result<Reply> {
+    let alias = parse_alias(name.to_owned(), request.object("alias")?)?;
+    let changes = indexes::patterns(indexes).map(|index| AliasChange::Add(index.into(), alias.clone())).collect();
+    submit(request, changes).await
+}
+
+pub async fn remove(request: Request<'_>, indexes: &str, names: &str) -> Result<Reply> {
+    request.object("alias")?.finish()?;
+    let remove = |index: &str, name: &str| AliasChange::Remove(index.into(), name.into());
+    let changes =
+        indexes::patterns(indexes).flat_map(|index| indexes::patterns(names).map(move |name| remove(index, name)));
+    submit(request, changes.take(MAX_CHANGES + 1).collect()).await
+}
+
+/// Without `names`, it also lists the indexes that have no alias.
+pub async fn list(mut request: Request<'_>, expression: Option<&str>, names: Option<&str>) -> Result<Reply> {
+    request.params.ignore(&["local"]);
+    let options = request.read_options(None)?;
+    request.finish_without_body()?;
+    let look_up = |reader: Reader| {
+        let listed = indexes::select(&reader, expression.unwrap_or("*"), false).and_then(|indexes| {
+            let described = indexes.iter().map(|index| (index, describe(&reader, index, names.unwrap_or("*"))));
+            let described = described.filter(|(_, aliases)| names.is_none() || !aliases.is_empty());
+            let all =
+                Map::from_iter(described.map(|(index, aliases)| (index.name.clone(), json!({"aliases": aliases}))));
+            match names.filter(|names| all.is_empty() && !names.contains('*')) {
+                Some(names) => Err(ErrorKind::AliasMissing.because(format!("alias [{names}] missing")).into()),
+                None => Ok(all),
+            }
+        });
+        std::future::ready(Ok(listed))
+    };
+    Ok(Reply::of_read(request.gateway.read(options, look_up).await?, |all, _| Reply::ok(&all.into())))
+}
+
+/// Those of an index's aliases that fit any of some patterns.
+pub fn describe(reader: &Reader, index: &Index, names: &str) -> Map<String, Json> {
+    let is_wanted = |alias: &Alias| indexes::patterns(names).any(|pattern| fits(pattern, &alias.name));
+    let aliases = reader.aliases().filter(|&(alias, id)| id == index.id && is_wanted(alias));
+    let definition = |alias: &Alias| alias.takes_writes.map_or(json!({}), |it| json!({"is_write_index": it}));
+    aliases.map(|(alias, _)| (alias.name.clone(), definition(alias))).collect()
+}
+
+/// Reads the `aliases` of a new index.
+pub fn parse_all(name: &str, json: Json) -> Result<Vec<Alias>> {
+    let aliases = json::members(name, json)?;
+    check_count(aliases.len())?;
+    aliases.into_iter().map(|(name, alias)| parse_alias(name, Object::new("alias", alias)?)).collect()
+}
+
+fn parse_alias(name: String, mut definition: Object) -> Result<Alias> {
+    let takes_writes = definition.read("is_write_index", json::flag)?;
+    definition.finish().map(|()| Alias { name, takes_writes })
+}
+
+fn parse_action(action: Json, changes: &mut Vec<AliasChange>) -> Result<()> {
+    let (verb, action) = Object::new("actions", action)?.only()?;
+    let mut action = Object::new("alias action", action)?;
+    let indexes = take_names(&mut action, "index", "indices")?;
+    if verb == "remove_index" {
+        changes.extend(indexes.into_iter().map(AliasChange::DeleteIndex));
+        return action.finish();
+    }
+    let names = take_names(&mut action, "alias", "aliases")?;
+    check_count(changes.len() + indexes.len() * names.len())?;
+    let pairs = indexes.iter().flat_map(|index| names.iter().map(|name| (index.clone(), name.clone())));
+    match verb.as_str() {
+        "add" => {
+            let takes_writes = action.read("is_write_index", json::flag)?;
+            changes.extend(pairs.map(|(index, name)| AliasChange::Add(index, Alias { name, takes_writes })));
+        }
+        "remove" => {
+            action.allow("must_exist", true)?;
+            changes.extend(pairs.map(|(index, name)| AliasChange::Remove(index, name)));
+        }
+        _ => return Err(Failure::malformed(format!("[actions] does not support [{verb}]"))),
+    }
+    action.finish()
+}
+
+fn take_names(action: &mut Object, singular: &str, plural: &str) -> Result<Vec<String>> {
+    json::strings(singular, action.take(plural).map_or_else(|| action.require(singular), Ok)?)
+}
+
+fn check_count(changes: usize) -> Result<()> {
+    if changes > MAX_CHANGES {
+        return Err(Failure::illegal(format!("a request is limited to {MAX_CHANGES} changes of aliases")));
+    }
+    Ok(())
+}
+
+async fn submit(mut request: Request<'_>, changes: Vec<AliasChange>) -> Result<Reply> {
+    request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
+    request.params.finish()?;
+    check_count(changes.len())?;
+    if changes.is_empty() {
+        return Err(Failure::invalid("no action specified"));
+    }
+    request.gateway.change_aliases(changes, request.deadline.left()).await?;
+    Ok(Reply::ok(&json!({"acknowledged": true})))
+}

@@ -1,0 +1,101 @@
+//! How a mapping grows. Fields and objects are only ever appended, so each earlier mapping is a prefix of the latest.
+
+use crate::{Epoch, Error, ErrorKind, Field, Schema, UnknownFields};
+use serde::{Deserialize, Serialize};
+
+/// How much of a [`Schema`] there was at some epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// The number of fields.
+    pub fields: usize,
+    /// The number of objects.
+    pub objects: usize,
+}
+
+/// What to add to a mapping. Whatever it has already may be repeated, exactly.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MappingChange {
+    /// Fields, each before its multi-fields.
+    pub fields: Vec<Field>,
+    /// Objects.
+    pub objects: Vec<String>,
+    /// Replaces [`Schema::unknown_fields`].
+    pub unknown_fields: Option<UnknownFields>,
+    /// Replaces [`Schema::templates`].
+    pub templates: Option<Vec<String>>,
+}
+
+impl Schema {
+    /// Counts objects and multi-fields too, as OpenSearch's `total_fields` limit does.
+    pub const MOST_FIELDS: usize = 1000;
+
+    /// All of it.
+    pub fn extent(&self) -> Extent {
+        Extent { fields: self.fields.len(), objects: self.objects.len() }
+    }
+
+    /// What there was of it at an epoch, unless that is all of it.
+    #[inline]
+    pub fn extent_at(&self, epoch: Epoch) -> Option<Extent> {
+        self.growth.get(self.growth.partition_point(|&(grown, _)| grown <= epoch)).map(|&(_, before)| before)
+    }
+
+    /// Forgets the fields and objects beyond an extent.
+    pub fn truncate(&mut self, extent: Extent) {
+        self.fields.truncate(extent.fields);
+        self.objects.truncate(extent.objects);
+    }
+
+    /// The mapping after a change in an epoch.
+    pub fn changed(&self, change: MappingChange, epoch: Epoch) -> Result<Schema, Error> {
+        let mut schema = self.clone();
+        for object in change.objects.into_iter().filter(|object| !self.objects.contains(object)) {
+            schema.check_room(&object)?;
+            schema.objects.push(object);
+        }
+        for field in change.fields {
+            match self.find(&field.name) {
+                Some((_, known)) if *known == field => {}
+                Some(_) => {
+                    return Err(ErrorKind::IllegalArgument.because(format!(
+                        "mapper [{}] cannot be changed: its type and parameters are fixed once it is mapped",
+                        field.name
+                    )));
+                }
+                None => {
+                    schema.check_room(&field.name)?;
+                    schema.fields.push(field);
+                }
+            }
+        }
+        if schema.extent() != self.extent() {
+            schema.growth.push((epoch, self.extent()));
+        }
+        schema.unknown_fields = change.unknown_fields.unwrap_or(schema.unknown_fields);
+        schema.templates = change.templates.unwrap_or(schema.templates);
+        Ok(schema)
+    }
+
+    /// Checks that it can take one more field or object, of this name.
+    pub fn check_room(&self, name: &str) -> Result<(), Error> {
+        let problem = if self.find(name).is_some() || self.objects.iter().any(|object| object == name) {
+            format!("[{name}] is defined twice, or as both a field and an object")
+        } else if self.fields.len() + self.objects.len() >= Schema::MOST_FIELDS {
+            format!("the limit of total fields [{}] has been exceeded", Schema::MOST_FIELDS)
+        } else {
+            return Ok(());
+        };
+        Err(ErrorKind::IllegalArgument.because(problem))
+    }
+}
+
+#[test]
+fn each_epoch_has_the_mapping_that_it_ended_with() {
+    let add = |name: &str| MappingChange { objects: vec!["a".into(), name.into()], ..MappingChange::default() };
+    let mut schema = Schema::default();
+    for (name, epoch) in [("b", 3), ("c", 5), ("d", 5), ("d", 7)] {
+        schema = schema.changed(add(name), Epoch(epoch)).unwrap();
+    }
+    let objects = |epoch| schema.extent_at(Epoch(epoch)).map(|extent| extent.objects);
+    assert_eq!([2, 3, 4, 5, 6].map(objects), [Some(0), Some(2), Some(2), None, None]);
+}

@@ -1,0 +1,80 @@
+//! The names of indexes, and aliases for them.
+
+use crate::{Error, ErrorKind};
+use serde::{Deserialize, Serialize};
+
+const MAX_NAME_BYTES: usize = 255;
+
+/// Another name for an index. Several indexes may have the same one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alias {
+    /// The name.
+    pub name: String,
+    /// Whether writes to that name go to this index. If nobody has said, they do unless others share the name.
+    pub takes_writes: Option<bool>,
+}
+
+/// One of several changes that happen in one epoch. Indexes, and aliases to be removed, are given as patterns.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AliasChange {
+    /// Gives indexes an alias.
+    Add(String, Alias),
+    /// Takes aliases from indexes. There must be at least one.
+    Remove(String, String),
+    /// Deletes the index of exactly this name, so that an alias can take its place.
+    DeleteIndex(String),
+}
+
+/// Whether a name fits a pattern, in which `*` stands for any characters.
+pub fn fits(pattern: &str, name: &str) -> bool {
+    let Some((first, rest)) = pattern.split_once('*') else { return pattern == name };
+    let (middle, last) = rest.rsplit_once('*').unwrap_or(("", rest));
+    let inner = name.strip_prefix(first).and_then(|name| name.strip_suffix(last));
+    inner.and_then(|inner| middle.split('*').try_fold(inner, |rest, part| Some(rest.split_once(part)?.1))).is_some()
+}
+
+/// Holds the name of a new index to OpenSearch's rules.
+pub fn check_index_name(name: &str) -> Result<(), Error> {
+    let rule = broken_rule(name).or_else(|| (name.to_lowercase() != name).then(|| "must be lowercase".into()));
+    rule.map_or(Ok(()), |rule| Err(ErrorKind::BadIndexName.because(format!("Invalid index name [{name}], {rule}"))))
+}
+
+/// The same for an alias, which may have capitals.
+pub fn check_alias_name(name: &str) -> Result<(), Error> {
+    let invalid = |rule| Err(ErrorKind::BadAliasName.because(format!("Invalid alias name [{name}], {rule}")));
+    broken_rule(name).map_or(Ok(()), invalid)
+}
+
+fn broken_rule(name: &str) -> Option<String> {
+    const FORBIDDEN: &str = r#" "*\<|,>/?#:"#;
+    Some(if name.chars().any(|c| FORBIDDEN.contains(c) || c.is_control()) {
+        format!("must not contain control characters or any of [{FORBIDDEN}]")
+    } else if name.starts_with(['_', '-', '+']) {
+        "must not start with '_', '-', or '+'".into()
+    } else if matches!(name, "" | "." | "..") {
+        "must not be empty, '.' or '..'".into()
+    } else if name.len() > MAX_NAME_BYTES {
+        format!("must not be longer than {MAX_NAME_BYTES} bytes")
+    } else {
+        return None;
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_follow_opensearchs_rules() {
+        assert!(["listings", "a.b-2_c", ".hidden", "möbel"].iter().all(|name| check_index_name(name).is_ok()));
+        let long = "a".repeat(256);
+        assert!(["Shop", "a b", "a/b", "-a", "..", "a\0", "", &long].iter().all(|it| check_index_name(it).is_err()));
+        assert!(check_alias_name("Shop").is_ok());
+    }
+
+    #[test]
+    fn a_star_stands_for_anything() {
+        assert!(["abab", "*", "ab*", "*ab", "a*b*b", "**", "ab*ab"].iter().all(|pattern| fits(pattern, "abab")));
+        assert!(["aba", "b*", "*a", "aba*bab", "*c*", "a*a*a*"].iter().all(|pattern| !fits(pattern, "abab")));
+    }
+}

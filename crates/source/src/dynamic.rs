@@ -1,0 +1,147 @@
+//! Dynamic mapping: finds the fields that documents have and a schema lacks, and chooses their types.
+//!
+//! A gateway runs this on every write, and nearly always finds nothing. So it first only *glances* at a source: it
+//! looks up the keys, and passes over the values unread.
+
+use crate::document::check_path;
+use crate::json::{Cursor, Scalar, Shape};
+use crate::mapping::add_properties;
+use crate::templates::Templates;
+use crate::{Analysis, date};
+use epochal_model::{Error, MappingChange, Schema, UnknownFields};
+use serde_json::{Value as Json, json};
+
+/// Collects what some documents add to a schema.
+pub struct Discovery<'a> {
+    known: &'a Schema,
+    /// Made for the first document that needs more than a glance.
+    grown: Option<Schema>,
+    path: String,
+}
+
+impl<'a> Discovery<'a> {
+    /// Starts from an index's mapping.
+    pub fn new(known: &'a Schema) -> Discovery<'a> {
+        Discovery { known, grown: None, path: String::new() }
+    }
+
+    /// Adds the new fields of a source, or of a patch. If it would not fit the mapping that they make, it adds none
+    /// and must not be written. Any other fault of a document is left for its partition to find.
+    pub fn read(&mut self, source: &[u8]) -> Result<(), Error> {
+        if matches!(self.known.unknown_fields, UnknownFields::Refuse | UnknownFields::Ignore) {
+            return Ok(());
+        }
+        let Ok(start) = Cursor::at_object(source) else { return Ok(()) };
+        self.path.clear();
+        let mut all_known = true;
+        let glance =
+            glance(self.grown.as_ref().unwrap_or(self.known), &mut self.path, &mut start.clone(), &mut all_known);
+        if (glance.is_ok() && all_known) || start.clone().check().is_err() {
+            return Ok(());
+        }
+
+        let schema = self.grown.get_or_insert_with(|| self.known.clone());
+        let (before, templates) = (schema.extent(), Templates::of(schema)?);
+        let outcome = Growth { schema, templates: &templates }.members("", &mut start.clone());
+        let is_grown = schema.extent() != before;
+        let outcome = outcome.and_then(|()| if is_grown { Analysis::default().read(schema, source) } else { Ok(()) });
+        outcome.inspect_err(|_| schema.truncate(before))
+    }
+
+    /// What was added, if anything.
+    pub fn finish(self) -> Option<MappingChange> {
+        let known = self.known.extent();
+        let mut grown = self.grown.filter(|grown| grown.extent() != known)?;
+        let (fields, objects) = (grown.fields.split_off(known.fields), grown.objects.split_off(known.objects));
+        Some(MappingChange { fields, objects, ..MappingChange::default() })
+    }
+}
+
+/// Reads an object, or the arrays and nulls that may stand for one. It does not check that the text is valid.
+fn glance(schema: &Schema, path: &mut String, cursor: &mut Cursor, all_known: &mut bool) -> Result<(), Error> {
+    let parent = path.len();
+    match cursor.shape() {
+        Shape::Scalar => cursor.skip().map(drop),
+        Shape::Array => cursor.array(|cursor| glance(schema, path, cursor, all_known)),
+        Shape::Object => cursor.object(|cursor, key| {
+            path.push_str(&key.decode());
+            if schema.fields.iter().any(|field| field.path == *path) {
+                cursor.skip()?;
+            } else if schema.objects.contains(path) {
+                path.push('.');
+                glance(schema, path, cursor, all_known)?;
+            } else {
+                // Some clients send every optional field, and those that are always empty are never mapped.
+                *all_known &= matches!(cursor.skip()?, "null" | "[]");
+            }
+            path.truncate(parent);
+            Ok(())
+        }),
+    }
+}
+
+/// Extends a schema by one valid source.
+struct Growth<'a> {
+    schema: &'a mut Schema,
+    templates: &'a Templates,
+}
+
+impl Growth<'_> {
+    fn members(&mut self, prefix: &str, cursor: &mut Cursor) -> Result<(), Error> {
+        cursor.object(|cursor, key| self.value(&format!("{prefix}{}", key.decode()), cursor))
+    }
+
+    fn value(&mut self, path: &str, cursor: &mut Cursor) -> Result<(), Error> {
+        if cursor.shape() == Shape::Array {
+            return cursor.array(|cursor| self.value(path, cursor));
+        }
+        let is_field = |schema: &Schema| schema.fields.iter().any(|field| field.path == path);
+        let is_object = |schema: &Schema| schema.objects.iter().any(|object| object == path);
+        if !is_field(self.schema) && !is_object(self.schema) {
+            check_path(&self.schema.fields, path)?;
+            let detected = match cursor.shape() {
+                Shape::Scalar => detect(cursor.clone().scalar()?),
+                _ => Some(Detected { name: "object", definition: json!({"type": "object"}) }),
+            };
+            if let Some(definition) = detected.and_then(|detected| self.choose(path, detected)) {
+                add_properties(self.schema, "", &json!({path: definition}))?;
+            }
+        }
+        if cursor.shape() == Shape::Object && is_object(self.schema) {
+            self.members(&format!("{path}."), cursor)
+        } else {
+            cursor.skip().map(drop)
+        }
+    }
+
+    fn choose(&self, path: &str, detected: Detected) -> Option<Json> {
+        let by_template = self.templates.definition(path, detected.name, &detected.definition["type"]);
+        by_template.or((self.schema.unknown_fields == UnknownFields::Add).then_some(detected.definition))
+    }
+}
+
+struct Detected {
+    /// What a template's `match_mapping_type` calls it.
+    name: &'static str,
+    /// How it is mapped if no template says otherwise.
+    definition: Json,
+}
+
+fn detect(value: Scalar) -> Option<Detected> {
+    let (name, definition) = match value {
+        Scalar::Null => return None,
+        Scalar::Boolean(_) => ("boolean", json!({"type": "boolean"})),
+        Scalar::Number(digits) if digits.contains(['.', 'e', 'E']) => ("double", json!({"type": "float"})),
+        Scalar::Number(_) => ("long", json!({"type": "long"})),
+        Scalar::String(text) if is_date(&text.decode()) => ("date", json!({"type": "date"})),
+        Scalar::String(_) => {
+            ("string", json!({"type": "text", "fields": {"keyword": {"type": "keyword", "ignore_above": 256}}}))
+        }
+    };
+    Some(Detected { name, definition })
+}
+
+/// A date field would take `"2024"` or `"17"`, but a number in quotes is no reason to make one.
+fn is_date(text: &str) -> bool {
+    text.parse::<f64>().is_err() && date::parse(text, date::Round::Down).is_some()
+}

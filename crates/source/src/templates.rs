@@ -1,0 +1,76 @@
+//! Dynamic templates: an index's own rules for mapping new fields.
+
+use crate::mapping::{add_properties, as_object, invalid, show};
+use epochal_model::{Error, Schema, fits};
+use serde_json::{Value as Json, json};
+
+const MAX_BYTES: usize = 64 << 10;
+const DETECTED_TYPES: [&str; 7] = ["*", "string", "long", "double", "boolean", "date", "object"];
+
+/// The templates without their names, in order.
+pub struct Templates(Vec<Json>);
+
+impl Templates {
+    /// Checks a mapping's `dynamic_templates`, and gives them as [`Schema::templates`] holds them.
+    pub fn parse(schema: &Schema, list: &Json) -> Result<Vec<String>, Error> {
+        let list = list.as_array().ok_or_else(|| invalid("[dynamic_templates] must be an array".into()))?;
+        let texts = Vec::from_iter(list.iter().map(Json::to_string));
+        if texts.iter().map(String::len).sum::<usize>() > MAX_BYTES {
+            return Err(invalid(format!("[dynamic_templates] are limited to {MAX_BYTES} bytes")));
+        }
+        list.iter().try_for_each(|named| check(schema, unnamed(named)?)).map(|()| texts)
+    }
+
+    pub fn render(schema: &Schema) -> Json {
+        schema.templates.iter().filter_map(|text| text.parse::<Json>().ok()).collect()
+    }
+
+    pub fn of(schema: &Schema) -> Result<Templates, Error> {
+        let named = Templates::render(schema);
+        named.as_array().into_iter().flatten().map(|it| unnamed(it).cloned()).collect::<Result<_, _>>().map(Templates)
+    }
+
+    /// How the first template that fits would map a field.
+    pub fn definition(&self, path: &str, detected: &str, usual_type: &Json) -> Option<Json> {
+        let name = path.rsplit('.').next().unwrap_or(path);
+        let template = self.0.iter().find(|template| {
+            let test = |key: &str, text| template[key].as_str().map(|pattern| fits(pattern, text));
+            let required = [test("match", name), test("path_match", path), test("match_mapping_type", detected)];
+            !required.contains(&Some(false))
+                && ![test("unmatch", name), test("path_unmatch", path)].contains(&Some(true))
+        })?;
+        Some(with_type(&template["mapping"], usual_type))
+    }
+}
+
+fn with_type(definition: &Json, usual_type: &Json) -> Json {
+    let mut definition = definition.clone();
+    if definition.get("type").is_none_or(|given| given == "{dynamic_type}") {
+        definition["type"] = usual_type.clone();
+    }
+    definition
+}
+
+fn unnamed(named: &Json) -> Result<&Json, Error> {
+    match Vec::from_iter(as_object(named, "dynamic_templates")?.values())[..] {
+        [template] => Ok(template),
+        _ => Err(invalid("each of the [dynamic_templates] must have exactly one name".into())),
+    }
+}
+
+fn check(schema: &Schema, template: &Json) -> Result<(), Error> {
+    for (key, value) in as_object(template, "dynamic_templates")? {
+        match key.as_str() {
+            "mapping" => {}
+            "match" | "unmatch" | "path_match" | "path_unmatch" if value.is_string() => {}
+            "match_mapping_type" if DETECTED_TYPES.iter().any(|name| value == name) => {}
+            _ => return Err(invalid(format!("[{key}] set to [{}] is not supported in a template", show(value)))),
+        }
+    }
+    // If the type depends on the value, so does whether the parameters suit it.
+    let definition = &template["mapping"];
+    match as_object(definition, "mapping")?.get("type").filter(|given| *given != "{dynamic_type}") {
+        Some(_) => add_properties(&mut crate::mapping::emptied(schema), "", &json!({"template": definition})),
+        None => Ok(()),
+    }
+}
