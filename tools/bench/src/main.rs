@@ -17,7 +17,7 @@ mod verdicts;
 
 use anyhow::Result;
 use clap::Parser;
-use referee::allocator::CopyOnGrowth;
+use referee::allocator::{self, CopyOnGrowth};
 use stage::Stage;
 use std::process::ExitCode;
 
@@ -52,6 +52,7 @@ enum Scenario {
 }
 
 fn main() -> ExitCode {
+    allocator::grow_in_large_steps();
     match run(Cli::parse()) {
         Ok(true) => ExitCode::SUCCESS,
         Ok(false) => ExitCode::from(1),

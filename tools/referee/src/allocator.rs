@@ -16,3 +16,15 @@ unsafe impl GlobalAlloc for CopyOnGrowth {
         unsafe { System.dealloc(block, layout) }
     }
 }
+
+/// glibc grows an arena by a page at a time, holding its lock and that of the whole address space. In a surge the
+/// clients queue for those for seconds. Call this before there are threads.
+pub fn grow_in_large_steps() {
+    // SAFETY: `mallopt` only sets the allocator's parameters.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    unsafe {
+        libc::mallopt(libc::M_TOP_PAD, 64 << 20);
+        // Setting any parameter stops this one from rising by itself to the same value.
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20);
+    }
+}
