@@ -40,8 +40,8 @@ pub struct Options {
 pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
     let (cluster, from) = (stage.cluster()?, micros(WARMUP) + BEFORE * SECOND);
     let span = from..from + options.seconds * SECOND;
-    let mut traffic = stage.traffic(options.capacity * SHARE, (BEFORE + options.seconds + AFTER) as f64)?;
-    traffic.surge = Some(Surge { span: span.clone(), factor: options.times / SHARE });
+    let mut traffic = stage.traffic((options.capacity * SHARE).ceil(), (BEFORE + options.seconds + AFTER) as f64)?;
+    traffic.surge = Some(Surge { span: span.clone(), factor: options.times * options.capacity / traffic.rate });
     traffic.clients = Some(((options.capacity * options.times) as usize).clamp(64, CLIENTS));
     let Recording { history, .. } = stage.record(&traffic, None)?;
 
