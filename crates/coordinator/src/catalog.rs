@@ -1,6 +1,7 @@
 //! The indexes and the pins.
 
 use crate::names::Link;
+use crate::splits::FormerSplits;
 use epochal_model::{Epoch, Index, IndexId};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -13,6 +14,8 @@ pub struct Catalog {
     pub version: u64,
     /// The open pins, oldest first.
     pub pins: Vec<PinInfo>,
+    /// It may have forgotten what it takes to read earlier epochs, unless they are pinned.
+    pub complete_from: Epoch,
     pub(crate) entries: Vec<Entry>,
     pub(crate) links: Vec<Link>,
 }
@@ -24,6 +27,8 @@ pub(crate) struct Entry {
     pub deleted: Option<Epoch>,
     /// Counts the changes to the rules for unknown fields.
     pub rules: u64,
+    /// Oldest first.
+    pub former_splits: Vec<FormerSplits>,
 }
 
 impl Entry {

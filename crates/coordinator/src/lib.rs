@@ -18,6 +18,7 @@ mod proposal;
 mod roster;
 mod sealer;
 mod server;
+mod splits;
 mod state;
 mod tally;
 mod vigil;

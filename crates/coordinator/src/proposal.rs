@@ -3,7 +3,7 @@
 use crate::{Pin, Roster, Target};
 use epochal_model::{
     Alias, AliasChange, Epoch, EpochHead, Error, IdempotencyKey, Index, IndexId, LogTime, MappingChange, Member,
-    NodeId, PartitionId, ReplicaSet, Schema, Seq, Size,
+    NodeId, PartitionId, ReplicaSet, Schema, Seq, Size, Term,
 };
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -47,6 +47,10 @@ pub enum Intent {
     Remap(Target, MappingChange),
     /// Make all of these changes, or none.
     ChangeAliases(Vec<AliasChange>),
+    /// Share a term's postings out over these shards, from the versions of this epoch on.
+    PlaceTerm(IndexId, Term, Vec<u32>),
+    /// Forget a term's old placements. The sender has seen an epoch at which no version below this seq had the term.
+    SettleTerm(IndexId, Term, Seq),
     /// Pin the epoch that this is sealed in, for an index or for the gateway itself, with this keep-alive.
     OpenPin(Option<String>, Duration),
     /// End these pins.

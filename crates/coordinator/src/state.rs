@@ -6,7 +6,7 @@ use crate::proposal::*;
 use crate::roster::{Change, Roster};
 use epochal_model::{
     Alias, AliasChange, Epoch, EpochHead, Error, ErrorKind, IdempotencyKey, Index, IndexId, LogTime, MappingChange,
-    ReplicaSet, Schema, Seq,
+    Placement, ReplicaSet, Schema, Seq, Term,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -152,6 +152,7 @@ impl State {
 
         let pinned = self.pinned_epochs();
         self.drop_unreadable_aliases(&pinned);
+        self.drop_unreadable_splits(&pinned);
         let head = EpochHead {
             epoch: self.sealed,
             time: self.time(),
@@ -184,6 +185,11 @@ impl State {
             Intent::DeleteIndex(name) => self.change_aliases(vec![AliasChange::DeleteIndex(name)]),
             Intent::Remap(target, change) => self.remap(&target, change, draft),
             Intent::ChangeAliases(changes) => self.change_aliases(changes),
+            Intent::PlaceTerm(index, term, pieces) => self.place_term(index, &term, pieces, draft),
+            Intent::SettleTerm(index, term, below) => {
+                let epoch = self.sealed;
+                self.edit_catalog().settle_term(index, &term, below, epoch).map(|()| Outcome::Done)
+            }
             Intent::OpenPin(index, keep_alive) => self.open_pin(id, index.as_deref(), keep_alive),
             Intent::RefusePins(set) => {
                 self.pin_refusal = Some((set, self.time() + PIN_REFUSAL));
@@ -274,9 +280,10 @@ impl State {
         }
         let groups = self.roster.layout.as_ref().map_or(1, |layout| layout.groups.len() as u16);
         let aliases = aliases.into_iter().map(|alias| AliasChange::Add(name.clone(), alias)).collect();
-        let index = Arc::new(Index { id: IndexId(self.last_index + 1), name, shards, groups, schema });
+        let index =
+            Arc::new(Index { id: IndexId(self.last_index + 1), name, shards, groups, schema, splits: Vec::new() });
         let mut catalog = Catalog::clone(&self.catalog);
-        catalog.entries.push(Entry { index, created: self.sealed, deleted: None, rules: 0 });
+        catalog.entries.push(Entry { index, created: self.sealed, deleted: None, rules: 0, former_splits: Vec::new() });
         catalog.change_aliases(aliases, self.sealed)?;
         self.last_index += 1;
         self.replace_catalog(catalog);
@@ -304,6 +311,14 @@ impl State {
         Ok(Outcome::Done)
     }
 
+    fn place_term(&mut self, id: IndexId, term: &Term, pieces: Vec<u32>, draft: &mut Draft) -> Result<Outcome, Error> {
+        // This epoch's seqs are yet to be allotted, so the placement holds for its earlier batches too.
+        let from = self.next_seqs.get(&id).copied().unwrap_or(0);
+        let index = self.edit_catalog().place_term(id, term, Placement { from, pieces })?;
+        draft.indexes.entry(id).and_modify(|written| *written = index);
+        Ok(Outcome::Done)
+    }
+
     fn change_aliases(&mut self, changes: Vec<AliasChange>) -> Result<Outcome, Error> {
         let mut catalog = Catalog::clone(&self.catalog);
         catalog.change_aliases(changes, self.sealed)?;
@@ -322,7 +337,15 @@ impl State {
             link.removed.is_none_or(|removed| removed > horizon) || pinned.iter().any(|&epoch| link.exists_at(epoch))
         };
         if !self.catalog.links.iter().all(readable) {
-            self.edit_catalog().links.retain(readable);
+            self.prune_catalog().links.retain(readable);
+        }
+    }
+
+    fn drop_unreadable_splits(&mut self, pinned: &BTreeSet<Epoch>) {
+        for entry in 0..self.catalog.entries.len() {
+            while let Some(place) = self.catalog.entries[entry].needless_splits(self.horizon, pinned) {
+                self.prune_catalog().entries[entry].former_splits.remove(place);
+            }
         }
     }
 
@@ -333,7 +356,7 @@ impl State {
         };
         let dropped: Vec<IndexId> = self.catalog.entries.iter().filter(unreadable).map(|e| e.index.id).collect();
         for id in &dropped {
-            self.edit_catalog().entries.retain(|entry| entry.index.id != *id);
+            self.prune_catalog().entries.retain(|entry| entry.index.id != *id);
             self.next_seqs.remove(id);
         }
         dropped
@@ -389,6 +412,12 @@ impl State {
 
     fn replace_catalog(&mut self, catalog: Catalog) {
         self.catalog = Arc::new(Catalog { version: catalog.version + 1, ..catalog });
+    }
+
+    /// For forgetting what no epoch from the horizon on needs.
+    fn prune_catalog(&mut self) -> &mut Catalog {
+        Arc::make_mut(&mut self.catalog).complete_from = self.horizon;
+        self.edit_catalog()
     }
 
     fn edit_catalog(&mut self) -> &mut Catalog {

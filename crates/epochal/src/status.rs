@@ -41,6 +41,15 @@ pub struct Status {
     pub moves: Vec<Move>,
     pub policy: Policy,
     shards: Vec<Shard>,
+    split_terms: Vec<SplitTerm>,
+}
+
+#[derive(Deserialize)]
+struct SplitTerm {
+    index: String,
+    field: String,
+    term: String,
+    pieces: Vec<u32>,
 }
 
 #[derive(Deserialize)]
@@ -144,7 +153,12 @@ impl fmt::Display for Status {
             let skew = (most as f64 * written.len() as f64 / total.max(1) as f64).max(1.0);
             [index.into(), written.len().to_string(), total.to_string(), format!("{skew:.1} x the mean")]
         });
-        table(f, ["INDEX", "SHARDS", "POSTINGS WRITTEN", "BUSIEST SHARD"], indexes.collect())
+        table(f, ["INDEX", "SHARDS", "POSTINGS WRITTEN", "BUSIEST SHARD"], indexes.collect())?;
+
+        let splits = self.split_terms.iter().map(|SplitTerm { index, field, term, pieces }| {
+            [index.clone(), format!("{field}:{term}"), Vec::from_iter(pieces.iter().map(u32::to_string)).join(" ")]
+        });
+        table(f, ["INDEX", "HOT TERM", "SHARDS"], splits.collect())
     }
 }
 

@@ -9,6 +9,7 @@
 mod admin;
 mod admission;
 mod batch;
+mod heat;
 mod read;
 mod renewal;
 mod status;
@@ -44,6 +45,7 @@ struct Shared {
     watermarks: Arc<Watermarks>,
     queue: write::Queue,
     estimates: Estimates,
+    work: Arc<heat::Work>,
     reads: admission::Turns,
     /// The last renewal of each pin that is in use.
     renewals: Mutex<BTreeMap<Pin, renewal::Renewal>>,
@@ -62,11 +64,13 @@ impl Gateway {
             watermarks: Watermarks::start(host, rpc, coordinator),
             queue: write::Queue::default(),
             estimates: Estimates::default(),
+            work: heat::Work::start(rpc),
             reads: admission::Turns::default(),
             renewals: Mutex::default(),
             name: host.random(),
             ids_made: AtomicU64::new(0),
         }));
+        host.spawn(gateway.clone().tend_hot_terms()).detach();
         host.spawn(write::gather_batches(gateway.0.clone())).detach();
         gateway
     }

@@ -5,7 +5,7 @@ use crate::{Gateway, Pin, Shared, deadline};
 use epochal_coordinator::{Catalog, Intent};
 use epochal_model::{
     Alias, Document, Epoch, Error, ErrorKind, Found, GroupId, Hit, Index, IndexId, PartitionId, ReplicaSet, Search,
-    Slot, SourceFilter,
+    Seq, Slot, SourceFilter, Term,
 };
 use epochal_replica::Hedge;
 use epochal_replica::messages::{Fetch, Refusal, RunStep, Wanted};
@@ -207,19 +207,34 @@ impl Reader {
         index.map(|index| self.as_it_was(index))
     }
 
-    /// Without the fields that were added after this epoch.
+    /// Without the fields that were added after this epoch, and with the placements that it needs.
     fn as_it_was(&self, index: &Arc<Index>) -> Arc<Index> {
         let mut index = index.clone();
         if let Some(extent) = index.schema.extent_at(self.epoch) {
             Arc::make_mut(&mut index).schema.truncate(extent);
+        }
+        if let Some(splits) = self.catalog.former_splits(index.id, self.epoch) {
+            Arc::make_mut(&mut index).splits = splits.to_vec();
         }
         index
     }
 
     /// The best matches, without their documents.
     pub async fn search(&self, index: &Index, search: &Search) -> Result<Found, Error> {
-        let groups = IndexAtEpoch { reader: self, index: index.id };
+        let groups = IndexAtEpoch { reader: self, index };
         epochal_search::search(&groups, &self.gateway.estimates, index, search).await
+    }
+
+    pub(crate) async fn holders(&self, index: &Index, term: &Term, below: Seq, most: usize) -> Result<Vec<Hit>, Error> {
+        epochal_search::holders(
+            &IndexAtEpoch { reader: self, index },
+            &self.gateway.estimates,
+            index,
+            term,
+            below,
+            most,
+        )
+        .await
     }
 
     /// The documents of some hits, in order.
@@ -281,13 +296,17 @@ impl Reader {
 
 struct IndexAtEpoch<'a> {
     reader: &'a Reader,
-    index: IndexId,
+    index: &'a Index,
 }
 
 impl Groups for IndexAtEpoch<'_> {
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
-        let request = RunStep { group, index: self.index, epoch: self.reader.epoch, step };
+        let request = RunStep { group, index: self.index.id, epoch: self.reader.epoch, step };
         self.reader.ask(ReplicaSet::Group(group), &request).await?
+    }
+
+    fn count_work(&self, group: GroupId, term: &Term, postings: u64) {
+        self.reader.gateway.work.count(self.index, group, term, postings);
     }
 }
 

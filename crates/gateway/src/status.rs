@@ -1,15 +1,14 @@
 //! Asks around for an operator. Nothing here is needed for a fresh read or a write.
 
-use crate::{Gateway, Shared};
+mod shards;
+
+use crate::Gateway;
 use epochal_coordinator::{Roster, majority};
-use epochal_model::{
-    Epoch, GroupId, Index, Layout, MoveStatus, NodeId, NodeState, NodeStatus, ReplicaSet, ShardStatus, Status,
-};
+use epochal_model::{Epoch, Layout, MoveStatus, NodeId, NodeState, NodeStatus, ReplicaSet, Status};
 use epochal_platform::requests;
-use epochal_replica::{Hedge, messages::CountWritten};
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 use tokio::time::timeout;
 
 const PATIENCE: Duration = Duration::from_millis(300);
@@ -41,7 +40,7 @@ impl Gateway {
         let healths =
             roster.members().map(|(node, _)| timeout(PATIENCE, gateway.rpc.call(roster.address(node), &ReadHealth)));
         let healths = join_all(healths.collect::<Vec<_>>());
-        let ((overviews, healths), shards) =
+        let ((overviews, healths), (shards, split_terms)) =
             join(join(gateway.coordinator.overviews(PATIENCE), healths), gateway.shards()).await;
 
         let watermark = overviews.iter().flatten().map(|overview| overview.watermark).max().unwrap_or_default();
@@ -75,6 +74,7 @@ impl Gateway {
             moves: moves.collect(),
             policy: roster.policy,
             shards,
+            split_terms,
         }
     }
 }
@@ -85,33 +85,4 @@ fn has_majorities(roster: &Roster, healths: &BTreeMap<NodeId, Health>) -> bool {
     let sets_have =
         roster.layout.as_ref().is_some_and(|layout| layout.sets().all(|set| has_majority(layout.replicas(set))));
     sets_have && has_majority(&Vec::from_iter(roster.seats.values().copied()))
-}
-
-impl Shared {
-    async fn shards(&self) -> Vec<ShardStatus> {
-        let Ok(Ok(view)) = timeout(PATIENCE, self.watermarks.fresh()).await else { return Vec::new() };
-        let mut by_group = BTreeMap::<GroupId, Vec<(&Arc<Index>, u32)>>::new();
-        for index in view.catalog.indexes_at(view.epoch) {
-            (0..index.shards)
-                .for_each(|shard| by_group.entry(index.group_of_shard(shard)).or_default().push((index, shard)));
-        }
-        let mut counts = Vec::new();
-        for (group, shards) in by_group {
-            counts.push(async move {
-                let request =
-                    CountWritten { group, shards: shards.iter().map(|&(index, shard)| (index.id, shard)).collect() };
-                let counts = timeout(PATIENCE, self.routes.ask(ReplicaSet::Group(group), &request, Hedge::Soon)).await;
-                let mut statuses = Vec::new();
-                for ((index, shard), postings_written) in
-                    shards.into_iter().zip(counts.ok().flatten().unwrap_or_default())
-                {
-                    statuses.push(ShardStatus { index: index.name.clone(), shard, postings_written });
-                }
-                statuses
-            });
-        }
-        let mut shards = join_all(counts).await.concat();
-        shards.sort_by(|a, b| (&a.index, a.shard).cmp(&(&b.index, b.shard)));
-        shards
-    }
 }

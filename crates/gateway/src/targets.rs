@@ -100,7 +100,7 @@ fn admit(write: &Write, index: &Index, discovery: &mut Discovery) -> Result<(), 
         Action::Index(source) | Action::Create(source) => discovery.read(source),
         // Nobody knows yet which of the two will be stored.
         Action::Update(update) => update.upsert.iter().chain([&update.patch]).try_for_each(|it| discovery.read(it)),
-        Action::Delete | Action::Refuse(_) => Ok(()),
+        Action::Delete | Action::Refuse(_) | Action::Reissue => Ok(()),
     }
 }
 

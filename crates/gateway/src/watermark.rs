@@ -64,6 +64,8 @@ pub(crate) struct View {
     pub epoch: Epoch,
     pub time: LogTime,
     pub catalog: Arc<Catalog>,
+    /// The catalog has nothing from after this epoch.
+    pub sealed: Epoch,
     asked: Duration,
 }
 
@@ -156,12 +158,12 @@ impl Watermarks {
                     self.latest.send_modify(|latest| latest.ticks += 1);
                 }
             };
-            let Heard { epoch, time, catalog, .. } = tokio::select! {
+            let Heard { epoch, sealed, time, catalog } = tokio::select! {
                 biased;
                 confirmed = self.round() => confirmed,
                 never = count_ticks => never,
             };
-            let view = View { epoch, time, catalog, asked };
+            let view = View { epoch, time, catalog, sealed, asked };
             if recent.back().is_some_and(|last| last.epoch == epoch) {
                 recent.pop_back();
             }
@@ -199,8 +201,10 @@ impl Watermarks {
                 sleep(CATALOG_RETRY).await;
                 self.ask_majority(epoch, HEDGE).await;
             }
-            if self.coordinator.roster().layout.is_some() {
-                return Heard { epoch, ..self.heard.lock().clone() };
+            // If this round was held up for seconds, the catalog may be too new to know the epoch's indexes.
+            let heard = self.heard.lock().clone();
+            if self.coordinator.roster().layout.is_some() && heard.catalog.complete_from <= epoch {
+                return Heard { epoch, ..heard };
             }
             sleep(TICK).await;
         }

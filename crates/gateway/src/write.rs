@@ -145,6 +145,6 @@ fn size(write: &Write) -> usize {
         + match &write.action {
             Action::Index(source) | Action::Create(source) => source.len(),
             Action::Update(update) => update.patch.len() + update.upsert.as_ref().map_or(0, |upsert| upsert.len()),
-            Action::Delete | Action::Refuse(_) => 0,
+            Action::Delete | Action::Refuse(_) | Action::Reissue => 0,
         }
 }

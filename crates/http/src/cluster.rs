@@ -3,7 +3,7 @@
 use crate::failure::Result;
 use crate::reply::Reply;
 use crate::request::Request;
-use epochal_model::{MoveStatus, NodeState, NodeStatus, ShardStatus, Status};
+use epochal_model::{MoveStatus, NodeState, NodeStatus, ShardStatus, SplitStatus, Status};
 use serde_json::{Value as Json, json};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -45,11 +45,16 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
         "moves": status.moves.iter().map(describe_move).collect::<Json>(),
         "policy": {"rebuild_after_ms": status.policy.rebuild_after.as_millis() as u64, "copy_rate": status.policy.copy_rate},
         "shards": status.shards.iter().map(describe_shard).collect::<Json>(),
+        "split_terms": status.split_terms.iter().map(describe_split).collect::<Json>(),
     })))
 }
 
-fn describe_shard(ShardStatus { index, shard, postings_written }: &ShardStatus) -> Json {
-    json!({"index": index, "shard": shard, "postings_written": postings_written})
+fn describe_shard(ShardStatus { index, shard, postings_written, postings_read }: &ShardStatus) -> Json {
+    json!({"index": index, "shard": shard, "postings_written": postings_written, "postings_read": postings_read})
+}
+
+fn describe_split(SplitStatus { index, field, term, pieces, emptying }: &SplitStatus) -> Json {
+    json!({"index": index, "field": field, "term": term, "pieces": pieces, "emptying": emptying})
 }
 
 fn describe_move(MoveStatus { set, from, to, handed_over, copied }: &MoveStatus) -> Json {

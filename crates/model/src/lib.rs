@@ -14,6 +14,7 @@ pub mod length;
 mod names;
 mod query;
 mod schema;
+mod split;
 mod status;
 mod term;
 mod write;
@@ -31,7 +32,8 @@ pub use query::{
     TermsResult, Total, Value,
 };
 pub use schema::{ColumnId, Field, FieldId, FieldKind, Index, IndexId, Schema, UnknownFields, number};
-pub use status::{MoveStatus, NodeState, NodeStatus, ShardStatus, Status};
+pub use split::{Placement, Split};
+pub use status::{MoveStatus, NodeState, NodeStatus, ShardStatus, SplitStatus, Status};
 pub use term::Term;
 pub use write::{
     Action, Change, Document, Expect, ExternalVersion, Extras, IdempotencyKey, Update, Write, WriteOutcome, Written,

@@ -1,7 +1,8 @@
 //! Indexes and their mappings.
 
-use crate::{Analyzers, Epoch, Extent, GroupId, Term};
+use crate::{Analyzers, Epoch, Extent, GroupId, Split, Term};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// An index's number. A name can be used again after a deletion; a number cannot.
@@ -21,13 +22,15 @@ pub struct Index {
     pub groups: u16,
     /// Its mapping.
     pub schema: Schema,
+    /// Its hot terms, in order.
+    pub splits: Vec<Arc<Split>>,
 }
 
 impl Index {
     /// How many shards an index has unless it is told.
     pub const USUAL_SHARDS: u32 = 240;
 
-    /// The shard of a term, given as [`Term::as_bytes`].
+    /// The home shard of a term, given as [`Term::as_bytes`]. Its postings are there unless it is split.
     #[inline]
     pub fn shard_of(&self, term: &[u8]) -> u32 {
         (((xxh3_64(term) >> 32) * u64::from(self.shards)) >> 32) as u32
@@ -39,7 +42,23 @@ impl Index {
         GroupId((shard.wrapping_add(self.id.0) % u32::from(self.groups)) as u16)
     }
 
-    /// The group that stores a term's postings.
+    /// Where a term's postings are, unless all are on its home shard.
+    pub fn split(&self, term: &Term) -> Option<&Arc<Split>> {
+        self.splits.binary_search_by(|split| split.term.cmp(term)).ok().map(|place| &self.splits[place])
+    }
+
+    /// Changes where a term's postings are.
+    pub fn edit_split(&mut self, term: &Term, edit: impl FnOnce(&mut Split)) {
+        let whole = Split::whole(term.clone(), self.shard_of(term.as_bytes()));
+        let mut split = self.split(term).map_or(&whole, Arc::as_ref).clone();
+        edit(&mut split);
+        self.splits.retain(|other| other.term != *term);
+        if split != whole {
+            self.splits.insert(self.splits.partition_point(|other| other.term < *term), Arc::new(split));
+        }
+    }
+
+    /// The group of a term's home shard.
     pub fn group_of(&self, term: &Term) -> GroupId {
         self.group_of_shard(self.shard_of(term.as_bytes()))
     }

@@ -20,6 +20,8 @@ pub struct Status {
     pub policy: Policy,
     /// Every shard of every index, as far as a replica answered for it.
     pub shards: Vec<ShardStatus>,
+    /// The terms that are not simply on their home shards.
+    pub split_terms: Vec<SplitStatus>,
 }
 
 /// One node.
@@ -76,4 +78,21 @@ pub struct ShardStatus {
     pub shard: u32,
     /// Postings added and removed on one replica.
     pub postings_written: u64,
+    /// Postings read or probed, by the searches of the running gateways since they started.
+    pub postings_read: u64,
+}
+
+/// One hot term.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SplitStatus {
+    /// The index's name.
+    pub index: String,
+    /// The field's name.
+    pub field: String,
+    /// The word or keyword.
+    pub term: String,
+    /// The shards that take its new postings.
+    pub pieces: Vec<u32>,
+    /// Other shards that still hold some, until their documents have been reissued.
+    pub emptying: Vec<u32>,
 }

@@ -42,7 +42,18 @@ impl Term {
         }
     }
 
-    /// The term of the documents that have the word `term` more than once. It is kept in the word's own shard.
+    /// Undoes [`Term::new`]. Other terms have no field.
+    pub fn field_and_value(&self) -> Option<(FieldId, &[u8])> {
+        match *self.as_bytes() {
+            [WIDE_FIELD, high, low, ref value @ ..] => Some((FieldId(u16::from_be_bytes([high, low])), value)),
+            [tag, ref value @ ..] if (FIRST_FIELD..WIDE_FIELD).contains(&tag) => {
+                Some((FieldId((tag - FIRST_FIELD).into()), value))
+            }
+            _ => None,
+        }
+    }
+
+    /// The term of the documents that have the word `term` more than once. It is kept beside the word's postings.
     pub fn repeated(term: &[u8]) -> Term {
         Term::tagged(REPEATED, term)
     }

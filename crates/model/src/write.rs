@@ -68,6 +68,9 @@ pub enum Action<B = Bytes> {
     Delete,
     /// Nothing. The write cannot be made, and goes through the log only to fail in an epoch, and alike on each retry.
     Refuse(Error),
+    /// Stores the document again under a new [`Seq`], so that its postings go where [splits](crate::Split) now want
+    /// them. Clients can neither ask for this nor see it.
+    Reissue,
 }
 
 /// A partial update.
@@ -150,7 +153,7 @@ pub struct Document {
     pub id: String,
     /// How many times this id had been written.
     pub version: u64,
-    /// The version's name.
+    /// The name that the write gave the version. It stays when the document is reissued.
     pub seq: Seq,
     /// The epoch of the write that made it.
     pub epoch: Epoch,

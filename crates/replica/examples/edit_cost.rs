@@ -88,7 +88,14 @@ impl Zone {
             groups.push(open(format!("group-{node}"), true).await?);
         }
         let schema = parse_mapping(&serde_json::from_str(wire::MAPPINGS)?)?;
-        let index = Index { id: IndexId(0), name: "listings".into(), shards: 240, groups: NODES as u16, schema };
+        let index = Index {
+            id: IndexId(0),
+            name: "listings".into(),
+            shards: 240,
+            groups: NODES as u16,
+            schema,
+            splits: Vec::new(),
+        };
         Ok(Zone { index, head: EpochHead::default(), next_seq: 0, partitions, groups })
     }
 

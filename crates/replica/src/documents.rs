@@ -22,6 +22,8 @@ const ID_LENGTH: ColumnId = ColumnId(2);
 /// Only a tombstone has this: the log time until which it carries the version on.
 const DELETED_UNTIL: ColumnId = ColumnId(3);
 const ROUTING_LENGTH: ColumnId = ColumnId(4);
+/// Only a reissued document has this: the seq that its write gave it, which is the one that clients know.
+const WRITTEN_SEQ: ColumnId = ColumnId(5);
 
 /// The ten minutes promised, and some slack.
 const TOMBSTONE_LIFE: Duration = Duration::from_secs(11 * 60);
@@ -63,12 +65,19 @@ struct Edit<'a> {
 /// The latest state of an id.
 struct Version<'a> {
     seq: Seq,
-    number: u64,
-    /// It was indexed with the mapping of this epoch.
-    epoch: Epoch,
-    routing: Option<&'a [u8]>,
+    stamp: Stamp,
+    routing: Option<Cow<'a, [u8]>>,
     /// `None` if it is deleted.
     source: Option<Cow<'a, [u8]>>,
+}
+
+/// What clients know a version by. Reissuing keeps it.
+#[derive(Clone, Copy)]
+struct Stamp {
+    number: u64,
+    seq: Seq,
+    /// It is indexed with the mapping of this epoch.
+    epoch: Epoch,
 }
 
 enum Effect<'a> {
@@ -110,7 +119,11 @@ impl<'a> Edit<'a> {
     ) -> Result<(Written, Option<Bytes>), Error> {
         let (id, schema) = (item.id, &self.index.schema);
         let old = match self.written.get(id) {
-            Some(old) => Some(Version { source: old.source.as_deref().map(Cow::Borrowed), ..*old }),
+            Some(old) => Some(Version {
+                routing: old.routing.as_deref().map(Cow::Borrowed),
+                source: old.source.as_deref().map(Cow::Borrowed),
+                ..*old
+            }),
             None => row.and_then(|row| stored(&row, id, self.head.time, &mut buffers.blob)),
         };
         let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
@@ -124,13 +137,22 @@ impl<'a> Edit<'a> {
                 return Ok((written, show(live.filter(|_| written.change == Change::Noop).map(|(_, source)| source))));
             }
         };
-        if let Some(source) = &source {
-            check_size(source)?;
-            buffers.new.read(schema, source)?;
-        }
-        let seq = self.next_seq;
         // Postings are removed by making them again, so fields that were mapped since must stay out of it.
-        let extent = |old: &Version| schema.extent_at(old.epoch).unwrap_or(schema.extent());
+        let extent = |old: &Version| schema.extent_at(old.stamp.epoch).unwrap_or(schema.extent());
+        let seq = self.next_seq;
+        let (stamp, routing) = match (live.filter(|_| item.action == Action::Reissue), &source) {
+            (Some((old, source)), _) => {
+                buffers.new.read_again(schema, extent(old), source, None)?;
+                (old.stamp, old.routing.as_deref().map(|routing| routing.to_vec().into()))
+            }
+            (None, source) => {
+                if let Some(source) = source {
+                    check_size(source)?;
+                    buffers.new.read(schema, source)?;
+                }
+                (Stamp { number, seq, epoch: self.head.epoch }, routing(item).map(Cow::Borrowed))
+            }
+        };
         let change = match (live, &source) {
             (None, Some(_)) => {
                 self.postings.add(seq, id, &buffers.new);
@@ -153,21 +175,24 @@ impl<'a> Edit<'a> {
             self.documents.kill(old.seq);
         }
         let shown = show(source.as_deref());
-        self.store(id, Version { seq, number, epoch: self.head.epoch, routing: routing(item), source });
+        self.store(id, Version { seq, stamp, routing, source });
         self.next_seq += 1;
-        Ok((Written { change, version: number, seq }, shown))
+        Ok((stamp.written(change), shown))
     }
 
     fn store(&mut self, id: &'a str, version: Version<'a>) {
         self.documents.row(version.seq);
         self.documents.term(id.as_bytes(), 1);
-        self.documents.number(VERSION, version.number as i64);
-        self.documents.number(EPOCH, self.head.epoch.0 as i64);
+        self.documents.number(VERSION, version.stamp.number as i64);
+        self.documents.number(EPOCH, version.stamp.epoch.0 as i64);
+        if version.stamp.seq != version.seq {
+            self.documents.number(WRITTEN_SEQ, version.stamp.seq as i64);
+        }
         self.documents.number(ID_LENGTH, id.len() as i64);
         match &version.source {
             Some(source) => {
                 self.documents.blob(id.as_bytes());
-                if let Some(routing) = version.routing {
+                if let Some(routing) = &version.routing {
                     self.documents.number(ROUTING_LENGTH, routing.len() as i64);
                     self.documents.blob(routing);
                 }
@@ -188,22 +213,23 @@ fn decide<'a>(item: &ItemRef<'a>, live: Option<(&Version, &[u8])>) -> Result<Eff
     let conflict =
         |reason: String| Err(ErrorKind::VersionConflict.because(format!("[{id}]: version conflict, {reason}")));
     let missing = || ErrorKind::DocumentMissing.because(format!("[{id}]: document missing"));
-    let is_elsewhere = |old: &Version| old.routing.is_some() && old.routing != routing(item);
+    let is_elsewhere = |old: &Version| old.routing.is_some() && old.routing.as_deref() != routing(item);
     match (item.action.clone(), item.if_seq, live) {
         (Action::Refuse(error), ..) => Err(error),
+        (Action::Reissue, _, live) => Ok(Effect::Store(live.ok_or_else(missing)?.1.to_vec().into())),
         (Action::Delete, None, Some((old, _))) if is_elsewhere(old) => {
-            Ok(Effect::Leave(Written { change: Change::NotFound, version: old.number, seq: old.seq }))
+            Ok(Effect::Leave(old.stamp.written(Change::NotFound)))
         }
         (Action::Update(Update { upsert: None, .. }), _, Some((old, _))) if is_elsewhere(old) => Err(missing()),
         // OpenSearch would make a second document with this id. Replacing the first would lose it.
         (.., Some((old, _))) if is_elsewhere(old) => conflict("the document exists with another routing".into()),
         (Action::Update(Update { upsert: None, .. }), _, None) => Err(missing()),
         (_, Some(wanted), None) => conflict(format!("required seqNo [{wanted}], but no document was found")),
-        (_, Some(wanted), Some((old, _))) if old.seq != wanted => {
-            conflict(format!("required seqNo [{wanted}], but the current document has seqNo [{}]", old.seq))
+        (_, Some(wanted), Some((old, _))) if old.stamp.seq != wanted => {
+            conflict(format!("required seqNo [{wanted}], but the current document has seqNo [{}]", old.stamp.seq))
         }
         (Action::Create(_), _, Some((old, _))) => {
-            conflict(format!("document already exists (current version [{}])", old.number))
+            conflict(format!("document already exists (current version [{}])", old.stamp.number))
         }
         (Action::Index(source) | Action::Create(source), ..)
         | (Action::Update(Update { upsert: Some(source), .. }), _, None) => Ok(Effect::Store(source.into())),
@@ -212,7 +238,7 @@ fn decide<'a>(item: &ItemRef<'a>, live: Option<(&Version, &[u8])>) -> Result<Eff
             Ok(match merge(source, update.patch)? {
                 Some(merged) => Effect::Store(merged.into()),
                 None if !update.detect_noop => Effect::Store(source.to_vec().into()),
-                None => Effect::Leave(Written { change: Change::Noop, version: old.number, seq: old.seq }),
+                None => Effect::Leave(old.stamp.written(Change::Noop)),
             })
         }
         (Action::Delete, ..) => Ok(Effect::Delete),
@@ -220,7 +246,7 @@ fn decide<'a>(item: &ItemRef<'a>, live: Option<(&Version, &[u8])>) -> Result<Eff
 }
 
 fn next_number(id: &str, old: Option<&Version>, given: Option<ExternalVersion>) -> Result<u64, Error> {
-    match (old.map(|old| old.number), given) {
+    match (old.map(|old| old.stamp.number), given) {
         (Some(old), Some(ExternalVersion { number, may_repeat })) if old > number || (old == number && !may_repeat) => {
             Err(ErrorKind::VersionConflict.because(format!(
                 "[{id}]: version conflict, current version [{old}] is higher or equal to the one provided [{number}]"
@@ -267,7 +293,27 @@ fn stored<'a>(row: &Row, id: &str, now: LogTime, blob: &'a mut Vec<u8>) -> Optio
             (routing, Some(Cow::Borrowed(source)))
         }
     };
-    Some(Version { seq: row.seq(), number: number(row, VERSION), epoch: Epoch(number(row, EPOCH)), routing, source })
+    Some(Version { seq: row.seq(), stamp: Stamp::of(row), routing: routing.map(Cow::Borrowed), source })
+}
+
+impl Stamp {
+    fn of(row: &Row) -> Stamp {
+        let seq = row.number(WRITTEN_SEQ).map_or(row.seq(), |seq| seq as Seq);
+        Stamp { number: number(row, VERSION), seq, epoch: Epoch(number(row, EPOCH)) }
+    }
+
+    fn written(self, change: Change) -> Written {
+        Written { change, version: self.number, seq: self.seq }
+    }
+}
+
+/// The source of a row that a client's write made. Tombstones and reissued documents have none to give.
+pub(crate) fn written_source<'a>(row: &Row, blob: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+    (row.number(DELETED_UNTIL).is_none() && row.number(WRITTEN_SEQ).is_none()).then(|| {
+        blob.clear();
+        row.blob(blob);
+        split(row, &blob[number(row, ID_LENGTH) as usize..]).1
+    })
 }
 
 /// Each document, if it exists in the snapshot.
@@ -286,8 +332,8 @@ pub(crate) fn fetch(snapshot: &Snapshot, wanted: &[Wanted], filter: &SourceFilte
         let (routing, whole) = split(&row, rest);
         let routing = routing.map(|routing| String::from_utf8_lossy(routing).into());
         let source = (*filter != SourceFilter::Nothing).then(|| project(whole, &projection));
-        let (version, epoch) = (number(&row, VERSION), Epoch(number(&row, EPOCH)));
-        Some(Document { id: String::from_utf8_lossy(id).into(), version, seq: row.seq(), epoch, routing, source })
+        let Stamp { number: version, seq, epoch } = Stamp::of(&row);
+        Some(Document { id: String::from_utf8_lossy(id).into(), version, seq, epoch, routing, source })
     };
     wanted.iter().map(read).collect()
 }

@@ -27,6 +27,7 @@ mod partition;
 mod replica;
 mod replicas;
 mod routes;
+mod sampling;
 mod space;
 mod staging;
 mod tenancy;

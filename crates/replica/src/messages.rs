@@ -3,13 +3,15 @@
 use crate::digests::ByEpoch;
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, ProposalId};
+use epochal_heat::Sample;
 use epochal_model::{
-    Action, Document, Epoch, EpochHead, Error, Extras, GroupId, IndexId, LogTime, PartitionId, ReplicaSet, Seq,
+    Action, Document, Epoch, EpochHead, Error, Extras, GroupId, Index, IndexId, LogTime, PartitionId, ReplicaSet, Seq,
     SourceFilter, Written,
 };
 use epochal_platform::requests;
 use epochal_search::{Answer, Step};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 requests! {
     300 => Stage -> Result<Incarnation, Refusal>,
@@ -23,6 +25,7 @@ requests! {
     308 => ReadLog -> Result<Vec<Bytes>, Refusal>,
     309 => BeginCopy -> Result<CopyOffer, Refusal>,
     310 => ReadCopy -> Result<Bytes, Refusal>,
+    330 => SampleWrites -> Result<(Sample, Seq), Refusal>,
     311 => ReadDigests -> Result<ByEpoch, Refusal>,
     370 => ReadLogged -> Result<Epoch, Refusal>,
 }
@@ -183,6 +186,17 @@ pub struct CountWritten {
     pub group: GroupId,
     /// The shards.
     pub shards: Vec<(IndexId, u32)>,
+}
+
+/// Asks for the terms of the newest versions, and for the seq above them.
+#[derive(Serialize, Deserialize)]
+pub struct SampleWrites {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The index.
+    pub index: Arc<Index>,
+    /// Older versions are left out.
+    pub since: Seq,
 }
 
 /// Asks a peer for a slice that this replica missed.

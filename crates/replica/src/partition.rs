@@ -6,9 +6,10 @@ use crate::keeper::Upstream;
 use crate::messages::*;
 use crate::replica::Replica;
 use crate::staging::Staging;
-use crate::{decode, encode};
+use crate::{decode, encode, sampling};
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, KEY_LIFE, ProposalId, RESULTS, Sealed, SealedBatch};
+use epochal_heat::Sample;
 use epochal_model::{Action, Document, Epoch, EpochHead, Error, IndexId, PartitionId, ReplicaSet, Seq};
 use epochal_store::ChangeWriter;
 use parking_lot::Mutex;
@@ -172,6 +173,12 @@ impl Partition {
         let mut blob = Vec::new();
         row.blob(&mut blob);
         decode(&blob).map_err(|_| Refusal::Behind)
+    }
+
+    pub async fn sample_writes(&self, request: SampleWrites) -> Result<(Sample, Seq), Refusal> {
+        self.replica.durable().ok_or(Refusal::Behind)?;
+        let snapshot = self.replica.latest(request.index.id);
+        Ok(self.replica.host.blocking(move || sampling::sample(&snapshot, &request)).await)
     }
 
     pub async fn fetch(&self, request: Fetch) -> Result<Vec<Option<Document>>, Refusal> {

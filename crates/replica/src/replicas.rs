@@ -37,6 +37,10 @@ impl Replicas {
         rpc.serve_with(&this, |this, r: ReadKeptResults| async move {
             this.partition(r.partition)?.read_kept_results(r).await
         });
+        rpc.serve_with(
+            &this,
+            |this, r: SampleWrites| async move { this.partition(r.partition)?.sample_writes(r).await },
+        );
         rpc.serve_with(&this, |this, r: ReadSlice| async move { this.slice(r) });
         rpc.serve_with(&this, |this, r: RunStep| async move {
             group::run_step(&*this.replica(ReplicaSet::Group(r.group))?, r).await

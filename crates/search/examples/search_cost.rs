@@ -1,13 +1,15 @@
 //! Measures the steps, bytes and time that the benchmark's searches take, on one thread and without a network.
 //!
-//! `cargo run --release -p epochal-search --example search_cost -- <directory> <listings> <groups> <searches>`
+//! `cargo run --release -p epochal-search --example search_cost -- <directory> <listings> <groups> <searches> [whole]`
 //!
+//! Hot terms are split as a cluster would split them, unless they are to stay `whole`.
 //! A directory that was loaded by an earlier run is used as it is.
 
 use anyhow::{Context, Result};
+use epochal_heat::{Counter, Heat};
 use epochal_model::{
-    Bool, BucketOrder, Epoch, EpochHead, Error, GroupId, Index, IndexId, LogTime, Query, Search, SortBy, SortKey,
-    SortMode, TermsAggregation,
+    Bool, BucketOrder, Epoch, EpochHead, Error, GroupId, Index, IndexId, LogTime, Placement, Query, Search, SortBy,
+    SortKey, SortMode, TermsAggregation,
 };
 use epochal_platform::Host;
 use epochal_search::{Answer, Estimates, Groups, Indexer, Step, answer, search};
@@ -34,7 +36,18 @@ async fn main() -> Result<()> {
     let market =
         Market { workload: Workload { listings: argument(2)?.parse()?, ..Workload::read(WORKLOAD.as_ref())? } };
     let schema = parse_mapping(&serde_json::from_str(wire::MAPPINGS)?)?;
-    let index = Index { id: IndexId(0), name: "listings".into(), shards: 240, groups: argument(3)?.parse()?, schema };
+    let mut index = Index {
+        id: IndexId(0),
+        name: "listings".into(),
+        shards: 240,
+        groups: argument(3)?.parse()?,
+        schema,
+        splits: Vec::new(),
+    };
+
+    if argument(5).is_err() {
+        split_hot_terms(&market, &mut index)?;
+    }
 
     let host = Host::real(Path::new(&argument(1)?))?;
     let mut stores = Vec::new();
@@ -83,6 +96,23 @@ async fn main() -> Result<()> {
         let top = &costs[count * 99 / 100..];
         let top = top.iter().map(|cost| cost[0]).sum::<usize>() / top.len();
         println!("{kind:<28} {count:>8} {steps:>6.1} {bytes:>8.0} {time:>8.0} {median:>7} {p99:>5} {top:>7}");
+    }
+    Ok(())
+}
+
+fn split_hot_terms(market: &Market, index: &mut Index) -> Result<()> {
+    let (mut heat, mut analysis) = (Heat::default(), Analysis::default());
+    for round in 0..20 {
+        let mut counter = Counter::default();
+        for document in (0..2000).filter_map(|id| wire::document(market, 2000 * round + id, 0)) {
+            analysis.read(&index.schema, document.as_bytes())?;
+            counter.event();
+            analysis.terms().for_each(|(term, _)| counter.add(index, term, 1));
+        }
+        heat.add_writes(counter.finish());
+        for (term, pieces) in heat.advise(index) {
+            index.edit_split(&term, |split| split.place(Placement { from: 0, pieces }));
+        }
     }
     Ok(())
 }

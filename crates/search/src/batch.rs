@@ -76,6 +76,11 @@ impl Batch {
     /// Those of a few ascending seqs that are candidates.
     pub fn only(&self, seqs: &[Seq]) -> Batch {
         let places: Vec<usize> = seqs.iter().filter_map(|seq| self.seqs.binary_search(seq).ok()).collect();
+        self.pick(&places)
+    }
+
+    /// The candidates at some places, in that order.
+    pub fn pick(&self, places: &[usize]) -> Batch {
         let pick = |values: &Vec<u32>| places.iter().map(|&place| values[place]).collect();
         Batch {
             seqs: places.iter().map(|&place| self.seqs[place]).collect(),
@@ -83,6 +88,16 @@ impl Batch {
             rows: self.rows.as_ref().map(pick),
             notes: Notes::default(),
         }
+    }
+
+    /// Joins batches that have no candidate in common, and have been through the same lists.
+    pub fn gather(batches: impl IntoIterator<Item = Batch>) -> Batch {
+        let mut all = Batch::default();
+        batches.into_iter().filter(|batch| !batch.is_empty()).for_each(|batch| all.append(batch));
+        let mut places: Vec<usize> = (0..all.len()).collect();
+        // The stable sort merges runs that are in order already.
+        places.sort_by_key(|&place| all.seqs[place]);
+        all.pick(&places)
     }
 
     /// The places of the candidates within a range.

@@ -1,9 +1,10 @@
 //! Cuts versions of documents into each group's rows and postings.
 
 use bytes::Bytes;
-use epochal_model::{ColumnId, FieldId, GroupId, Index, Schema, Seq, Slot, Term};
+use epochal_model::{ColumnId, FieldId, GroupId, Index, Schema, Seq, Slot, Split, Term};
 use epochal_source::{Analysis, Covered};
 use epochal_store::ChangeWriter;
+use std::sync::Arc;
 
 /// Turns one index's new and replaced versions in one epoch into changes for each group's store.
 ///
@@ -12,6 +13,8 @@ use epochal_store::ChangeWriter;
 pub struct Indexer {
     /// The index without its name and schema, which placing a term does not need.
     placement: Index,
+    /// By home shard, which spares most terms any search among them.
+    splits: Vec<Vec<Arc<Split>>>,
     groups: Vec<GroupChanges>,
     /// Numbers the calls of `add`, `remove` and `replace`.
     call: u64,
@@ -38,8 +41,14 @@ struct FieldTotals {
 impl Indexer {
     /// Starts an epoch.
     pub fn new(index: &Index) -> Indexer {
+        let mut splits = vec![Vec::new(); if index.splits.is_empty() { 0 } else { index.shards as usize }];
+        index
+            .splits
+            .iter()
+            .for_each(|split| splits[index.shard_of(split.term.as_bytes()) as usize].push(split.clone()));
         Indexer {
-            placement: Index { name: String::new(), schema: Schema::default(), ..*index },
+            placement: Index { name: String::new(), schema: Schema::default(), splits: Vec::new(), ..*index },
+            splits,
             groups: (0..index.groups).map(|_| GroupChanges::default()).collect(),
             call: 0,
             totals: vec![FieldTotals::default(); index.schema.fields.len()],
@@ -88,42 +97,64 @@ impl Indexer {
         (self.placement.shard_of(id.as_bytes()), id)
     }
 
-    /// A term that the new version inherits from the old one is a removal as well, but changes no count.
+    /// The shards of a word's or keyword's postings for some versions.
+    #[inline(always)]
+    fn shards<const N: usize>(&self, term: &[u8], seqs: [Seq; N]) -> [u32; N] {
+        let home = self.placement.shard_of(term);
+        let split = self.splits.get(home as usize).and_then(|at| at.iter().find(|split| split.term.as_bytes() == term));
+        split.map_or([home; N], |split| seqs.map(|seq| split.shard_at(seq)))
+    }
+
     fn add_row(&mut self, seq: Seq, id: &str, analysis: &Analysis, old: Option<(Seq, &Analysis)>) {
         self.call += 1;
-        let (slot, (home, id)) = (Slot::of(id), self.home(id));
-        let Indexer { placement, groups, call, postings_written, .. } = self;
-        let mut post = |shard: u32, term: &[u8], frequency: u32, inherited_from: Option<Seq>| {
-            let group = &mut groups[usize::from(placement.group_of_shard(shard).0)];
-            if std::mem::replace(&mut group.last_row, *call) != *call {
-                start_row(&mut group.writer, seq, slot, analysis);
-            }
-            group.post(term, frequency, inherited_from, *call);
-            if frequency > 1 {
-                group.post(Term::repeated(term).as_bytes(), frequency, inherited_from, *call);
-            }
-            postings_written[shard as usize] += 1 + i64::from(inherited_from.is_some());
-        };
+        let (row, (home, id)) = ((seq, Slot::of(id), analysis), self.home(id));
+        for term in [id, Term::every_document()] {
+            self.post(row, home, term.as_bytes(), 1, old.map(|(seq, _)| seq));
+        }
         let kept = |field| old.filter(|(_, old)| old.kept(field)).map(|(seq, _)| seq);
-        let every_document = Term::every_document();
-        let own = [&id, &every_document].map(|term| (home, term.as_bytes(), 1, old.map(|(seq, _)| seq)));
-        let of_fields = analysis
-            .fields_terms()
-            .map(|(field, term, frequency)| (placement.shard_of(term), term, frequency, kept(field)));
-        for (shard, term, frequency, inherited_from) in own.into_iter().chain(of_fields) {
-            post(shard, term, frequency, inherited_from);
+        for (field, term, frequency) in analysis.fields_terms() {
+            let mut inherited_from = kept(field);
+            let [shard, old_shard] = self.shards(term, [seq, inherited_from.unwrap_or(seq)]);
+            if let Some(old) = inherited_from.take_if(|_| old_shard != shard) {
+                self.remove_posting(old, term, frequency);
+            }
+            self.post(row, shard, term, frequency, inherited_from);
         }
         self.adjust_totals(analysis.lengths().filter(|&(field, _)| kept(field).is_none()), 1);
     }
 
-    fn remove_fields(&mut self, seq: Seq, analysis: &Analysis) {
-        for (term, frequency) in analysis.terms() {
-            let writer = self.remove_term(seq, self.placement.shard_of(term), term);
-            if frequency > 1 {
-                writer.count(Term::repeated(term).as_bytes(), -1);
-            }
+    /// A term that the new version inherits from the old one is a removal as well, but changes no count.
+    #[inline(always)]
+    fn post(
+        &mut self,
+        (seq, slot, analysis): (Seq, Slot, &Analysis),
+        shard: u32,
+        term: &[u8],
+        frequency: u32,
+        inherited_from: Option<Seq>,
+    ) {
+        let group = &mut self.groups[usize::from(self.placement.group_of_shard(shard).0)];
+        if std::mem::replace(&mut group.last_row, self.call) != self.call {
+            start_row(&mut group.writer, seq, slot, analysis);
         }
+        group.post(term, frequency, inherited_from, self.call);
+        if frequency > 1 {
+            group.post(Term::repeated(term).as_bytes(), frequency, inherited_from, self.call);
+        }
+        self.postings_written[shard as usize] += 1 + i64::from(inherited_from.is_some());
+    }
+
+    fn remove_fields(&mut self, seq: Seq, analysis: &Analysis) {
+        analysis.terms().for_each(|(term, frequency)| self.remove_posting(seq, term, frequency));
         self.adjust_totals(analysis.lengths(), -1);
+    }
+
+    #[inline(always)]
+    fn remove_posting(&mut self, seq: Seq, term: &[u8], frequency: u32) {
+        let writer = self.remove_term(seq, self.shards(term, [seq])[0], term);
+        if frequency > 1 {
+            writer.count(Term::repeated(term).as_bytes(), -1);
+        }
     }
 
     #[inline(always)]

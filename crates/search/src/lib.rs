@@ -16,7 +16,8 @@
 //!   16,384 postings            those that have it          count, rank and aggregate
 //! ```
 //!
-//! - A *list* is the postings of some terms on one group.
+//! - A *list* is the postings of some terms on one group, or of one hot term that is *split* over several. A split
+//!   list drives from each of its groups, and a batch that is to be probed against it is dealt out among them.
 //! - A *cover* is a set of lists such that every match is in one of them: the rarest word if all are required, or
 //!   every word if any will do. Each list of the cover *drives* one *pass*.
 //! - A pass is a series of *trips*. A trip takes a *batch* of candidates along a route, making one *visit* to each
@@ -47,7 +48,7 @@ mod step;
 #[cfg(test)]
 mod tests;
 
-pub use gateway::{Estimates, Groups, search};
+pub use gateway::{Estimates, Groups, holders, search};
 pub use group::answer;
 pub use indexer::Indexer;
 pub use step::{Answer, Step};

@@ -50,6 +50,8 @@ pub enum Reply {
         outcome: Outcome,
         rest: Option<Range<Seq>>,
         statistics: Statistics,
+        /// For each of the visit's lists, how many postings were read from it or looked for in it.
+        work: SmallVec<[u64; 4]>,
     },
     /// The driver is longer than [`Drive::longest`], so nothing was done.
     Declined(Statistics),

@@ -1,6 +1,7 @@
 //! Turns a query into a condition and a score over lists and columns.
 
 use super::dictionary::TermRange;
+use super::place::Place;
 use super::{Estimates, Pace};
 use crate::condition::{Condition, ListId, Predicate};
 use crate::score::{Bm25, Score};
@@ -15,7 +16,7 @@ const MAX_BOOST: f32 = 1e30;
 
 /// A list, as the planner knows it.
 pub struct PlannedList {
-    pub group: GroupId,
+    pub place: Place,
     pub terms: Terms,
     /// Whether its frequencies go into the score.
     pub scored: bool,
@@ -27,6 +28,8 @@ pub struct PlannedList {
     pub length: Option<u64>,
     /// About how many postings it had when other searches measured its terms.
     pub estimate: Option<u64>,
+    /// If it is split, what its groups have said of it so far: their postings, and the shortest length of the field.
+    pub measured: BTreeMap<GroupId, (u64, u8)>,
 }
 
 pub struct Compiler<'a> {
@@ -53,7 +56,7 @@ impl<'a> Compiler<'a> {
         let (mut condition, score) = self.query(query, scored.then_some(1.0), 0)?;
         if condition.cover(&|_| 1).is_none() {
             let shards = 0..self.index.shards.min(self.index.groups.into());
-            let pieces = shards.map(|shard| (self.index.group_of_shard(shard), Term::every_document()));
+            let pieces = shards.map(|shard| (Place::Whole(self.index.group_of_shard(shard)), Term::every_document()));
             condition = Condition::all([self.disjoint_lists(pieces), condition]);
         }
         Ok((condition, score))
@@ -84,7 +87,7 @@ impl<'a> Compiler<'a> {
             Query::NumberRange(id, low, high) => column(*id, Predicate::NumberRange(*low, *high))?,
             Query::Exists(id) => column(*id, Predicate::Exists)?,
             Query::Ids(ids) => {
-                self.disjoint_lists(ids.iter().map(|id| Term::id(id)).map(|term| (index.group_of(&term), term)))
+                self.disjoint_lists(ids.iter().map(|id| Term::id(id)).map(|term| (Place::of(index, &term), term)))
             }
             Query::Bool(clauses) => return self.combination(clauses, boost, depth + 1),
             Query::Constant(inner) => self.query(inner, None, depth + 1)?.0,
@@ -141,7 +144,7 @@ impl<'a> Compiler<'a> {
     fn scored_term(&mut self, id: FieldId, value: &str, boost: f32) -> Result<(Condition, Score), Error> {
         let is_text = field(self.index, id)?.kind == FieldKind::Text;
         let term = Term::new(id, value.as_bytes());
-        let list = self.lists_of([(self.index.group_of(&term), term)])[0];
+        let list = self.lists_of([(Place::of(self.index, &term), term)])[0];
         self.lists[list.0 as usize].scored = is_text;
         let term = Bm25 { list, field: id, is_text, weight: boost, mean_length: None, shortest: 0, is_clipped: false };
         Ok((Condition::In(list), Score::Term(term)))
@@ -153,7 +156,7 @@ impl<'a> Compiler<'a> {
             return Ok(Condition::FALSE);
         }
         let terms = values.iter().filter(|_| field.indexed).map(|value| Term::new(id, value.as_bytes()));
-        let lists = self.lists_of(terms.map(|term| (index.group_of(&term), term)));
+        let lists = self.lists_of(terms.map(|term| (Place::of(index, &term), term)));
         if !field.doc_values {
             return Ok(Condition::in_any(lists));
         }
@@ -174,11 +177,11 @@ impl<'a> Compiler<'a> {
         }
         self.ranges.push(TermRange::new(id, from, to));
         let terms = self.expansions.next().unwrap_or_default();
-        Ok(Condition::in_any(self.lists_of(terms.into_iter().map(|term| (index.group_of(&term), term)))))
+        Ok(Condition::in_any(self.lists_of(terms.into_iter().map(|term| (Place::of(index, &term), term)))))
     }
 
     /// Any of some terms of which no document has two.
-    fn disjoint_lists(&mut self, terms: impl IntoIterator<Item = (GroupId, Term)>) -> Condition {
+    fn disjoint_lists(&mut self, terms: impl IntoIterator<Item = (Place, Term)>) -> Condition {
         let pieces = self.lists_of(terms);
         pieces.iter().for_each(|piece| self.lists[piece.0 as usize].piece_of = pieces.first().copied());
         Condition::in_any(pieces)
@@ -186,26 +189,28 @@ impl<'a> Compiler<'a> {
 
     /// Makes a list for each group that has some of the terms, since that saves steps. But long terms stay alone,
     /// which lets their groups sieve them by the values beside their postings.
-    fn lists_of(&mut self, terms: impl IntoIterator<Item = (GroupId, Term)>) -> Vec<ListId> {
-        let place = |(group, term): (GroupId, Term)| {
-            let estimate = self.estimates.get(self.index.id, group, &term);
-            (group, estimate > Some(self.shortest_alone), term, estimate)
+    fn lists_of(&mut self, terms: impl IntoIterator<Item = (Place, Term)>) -> Vec<ListId> {
+        let judge = |(place, term): (Place, Term)| {
+            let estimates = place.groups(self.index).into_iter().map(|at| self.estimates.get(self.index.id, at, &term));
+            let estimate: Option<u64> = estimates.sum();
+            let is_alone = place.whole().is_none() || estimate > Some(self.shortest_alone);
+            (place, is_alone, term, estimate)
         };
-        let mut terms: Vec<_> = terms.into_iter().collect();
-        terms.sort_unstable();
-        terms.dedup();
-        let mut terms: Vec<_> = terms.into_iter().map(place).collect();
-        terms.sort_by_key(|&(group, is_alone, ..)| (group, is_alone));
+        let mut terms: Vec<_> = terms.into_iter().map(judge).collect();
+        terms.sort_unstable_by(|a, b| (a.0.whole(), &a.2).cmp(&(b.0.whole(), &b.2)));
+        terms.dedup_by(|a, b| (&a.0, &a.2) == (&b.0, &b.2));
+        terms.sort_by_key(|(place, is_alone, ..)| (place.whole(), *is_alone));
         let first = self.lists.len() as u32;
-        self.lists.extend(terms.chunk_by(|a, &(group, is_alone, ..)| a.0 == group && !is_alone).map(|together| {
+        self.lists.extend(terms.chunk_by(|a, (place, is_alone, ..)| a.0 == *place && !is_alone).map(|together| {
             PlannedList {
-                group: together[0].0,
+                place: together[0].0.clone(),
                 terms: together.iter().map(|(_, _, term, _)| term.clone()).collect(),
                 scored: false,
                 piece_of: None,
                 keywords: None,
                 length: None,
                 estimate: together.iter().map(|&(.., estimate)| estimate).sum(),
+                measured: BTreeMap::new(),
             }
         }));
         (first..self.lists.len() as u32).map(ListId).collect()

@@ -4,13 +4,15 @@ mod compile;
 mod dictionary;
 mod estimates;
 mod pass;
+mod place;
 mod plan;
 mod route;
 mod run;
 mod tally;
+mod trip;
 
 use crate::step::{Answer, Reply, Request, Step};
-use epochal_model::{Error, ErrorKind, Found, GroupId, Index, Search};
+use epochal_model::{Error, ErrorKind, Found, GroupId, Hit, Index, Query, Search, Seq, SortBy, SortKey, Term};
 pub use estimates::Estimates;
 use plan::Plan;
 use tally::Tally;
@@ -19,6 +21,9 @@ use tally::Tally;
 pub trait Groups: Sync {
     /// Has some replica of the group [`answer`](crate::answer) the step. Retrying and hedging are up to this method.
     fn ask(&self, group: GroupId, step: Step) -> impl Future<Output = Result<Answer, Error>> + Send;
+
+    /// Is told that a step read or probed so many of a term's postings, which is how much-searched terms are found.
+    fn count_work(&self, _group: GroupId, _term: &Term, _postings: u64) {}
 }
 
 /// How a search is cut into steps. It never changes the result.
@@ -72,10 +77,35 @@ pub async fn search_at(
     Ok(Found { hits: page.hits, max_score: page.max_score, ..counts })
 }
 
+/// The newest versions below a seq that have a word or keyword, up to so many.
+pub async fn holders(
+    groups: &impl Groups,
+    estimates: &Estimates,
+    index: &Index,
+    term: &Term,
+    below: Seq,
+    most: usize,
+) -> Result<Vec<Hit>, Error> {
+    let Some((field, value)) = term.field_and_value() else { return Ok(Vec::new()) };
+    let search = Search {
+        query: Query::Term(field, String::from_utf8_lossy(value).into()),
+        sort: vec![SortKey { by: SortBy::Seq, descending: true, missing_first: false }],
+        after: None,
+        from: 0,
+        size: most,
+        count_up_to: 0,
+        aggregations: Vec::new(),
+    };
+    let mut plan = Plan::compile(Pace::NORMAL, groups, estimates, index, &search).await?;
+    plan.seqs.end = below;
+    Ok(execute(groups, plan, Tally::of_page(&search)).await?.hits)
+}
+
 async fn execute(groups: &impl Groups, mut plan: Plan<'_>, mut tally: Tally<'_>) -> Result<Found, Error> {
     if plan.needs_statistics() {
         plan.measure(groups).await?;
     }
+    plan.measure_split_lists(groups).await?;
     if let Some(total) = plan.total_from_statistics() {
         tally.set_total(total);
     }

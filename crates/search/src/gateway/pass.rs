@@ -20,7 +20,7 @@ use crate::condition::{Condition, ListId, Predicate};
 use crate::order::{self, Bar};
 use crate::packing::PackedSeqs;
 use crate::score::{Bm25, Score};
-use epochal_model::{Error, FieldId, Search, Seq, SortBy, Term};
+use epochal_model::{Error, FieldId, GroupId, Search, Seq, SortBy, Term};
 use std::collections::BTreeMap;
 
 /// How a trip of some pass is to go.
@@ -98,13 +98,14 @@ impl Passes {
     /// scored in full.
     fn longest(&self, plan: &Plan, pass: usize) -> Option<u64> {
         let [first, second, ..] = self.drivers[..] else { return None };
-        let is_guess = !first.repeaters && plan.list(first.list).length.is_none();
+        let is_guess =
+            !first.repeaters && plan.list(first.list).length.is_none() && plan.list(first.list).place.whole().is_some();
         (pass == 0 && is_guess && !self.are_disjoint && plan.scores_differ())
             .then(|| plan.postings(second).saturating_add(plan.pace.first_batch.into()))
     }
 
-    /// `None` if the pass can add nothing more.
-    pub fn course(&self, plan: &Plan, tally: &Tally, pass: usize) -> Option<Course<'_>> {
+    /// For a trip that starts at this one of the driver's groups. `None` if the pass can add nothing more.
+    pub fn course(&self, plan: &Plan, tally: &Tally, pass: usize, home: GroupId) -> Option<Course<'_>> {
         let (Driver { list: driver, repeaters }, earlier) = (self.drivers[pass], &self.drivers[..pass]);
         if plan.list(driver).length == Some(0) {
             return None;
@@ -137,7 +138,7 @@ impl Passes {
         if condition == Condition::FALSE {
             return None;
         }
-        let mut route = Route::new(plan, &rivals, condition, score);
+        let mut route = Route::new(plan, home, &rivals, condition, score);
         if repeaters {
             let list = &mut route.stops[0].1[0];
             list.narrowed_to = Some(Term::repeated(list.terms[0].as_bytes()));

@@ -6,9 +6,11 @@ use crate::condition::{Condition, ListId};
 use crate::order;
 use crate::score::Score;
 use crate::step::{List, Reply, Request, Statistics};
-use epochal_model::{Error, ErrorKind, GroupId, Index, IndexId, Search, SortBy};
+use epochal_model::{Error, ErrorKind, GroupId, Index, Search, Seq, SortBy};
 use futures::future::try_join_all;
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// A limit on the count that most searches do not reach.
 const HIGH_LIMIT: u64 = 16 << 10;
@@ -26,13 +28,15 @@ pub struct Driver {
 
 pub struct Plan<'a> {
     pub pace: Pace,
+    pub index: &'a Index,
     pub search: &'a Search,
     pub condition: Condition,
     pub score: Score,
+    /// The versions to look among.
+    pub seqs: Range<Seq>,
     /// The statistics show that there are at least so many matches.
     pub fewest_matches: u64,
     lists: Vec<PlannedList>,
-    index: IndexId,
     estimates: &'a Estimates,
 }
 
@@ -41,7 +45,7 @@ impl<'a> Plan<'a> {
         pace: Pace,
         groups: &impl Groups,
         estimates: &'a Estimates,
-        index: &Index,
+        index: &'a Index,
         search: &'a Search,
     ) -> Result<Self, Error> {
         check(index, search)?;
@@ -57,7 +61,7 @@ impl<'a> Plan<'a> {
             (condition, score) = compiler.compile(&search.query, scored)?;
         }
         let lists = compiler.lists;
-        Ok(Plan { pace, search, condition, score, fewest_matches: 0, lists, index: index.id, estimates })
+        Ok(Plan { pace, search, condition, score, seqs: 0..Seq::MAX, fewest_matches: 0, lists, index, estimates })
     }
 
     pub fn list(&self, id: ListId) -> &PlannedList {
@@ -123,32 +127,56 @@ impl<'a> Plan<'a> {
         is_guess && (has_choice() || order_matters()) || self.is_counted_by_statistics()
     }
 
-    /// Measures the lists that could drive, with one step to each of their groups.
+    /// Measures the lists that could drive.
     pub async fn measure(&mut self, groups: &impl Groups) -> Result<(), Error> {
+        self.measure_lists(groups, self.driving_lists()).await
+    }
+
+    /// Measures the split lists that cannot wait for a trip. One group knows only its own part of such a list, which
+    /// is not enough to weigh its term, or to decline to drive.
+    pub async fn measure_split_lists(&mut self, groups: &impl Groups) -> Result<(), Error> {
+        if self.lists.iter().all(|list| list.place.whole().is_some()) {
+            return Ok(());
+        }
         let mut lists = self.driving_lists();
-        lists.retain(|&list| self.list(list).length.is_none());
-        lists.sort_unstable_by_key(|&list| (self.list(list).group, list));
-        let steps = lists.chunk_by(|&a, &b| self.list(a).group == self.list(b).group).map(|lists| {
-            let group = self.list(lists[0]).group;
-            let lists: Vec<List> = lists.iter().map(|&list| self.list_to_send(list)).collect();
+        lists.retain(|&list| self.is_unknown(list));
+        self.score.for_each_term(&mut |term| lists.push(term.list));
+        lists.retain(|&list| self.list(list).place.whole().is_none());
+        self.measure_lists(groups, lists).await
+    }
+
+    /// Takes one step to each of the lists' groups.
+    async fn measure_lists(&mut self, groups: &impl Groups, mut lists: Vec<ListId>) -> Result<(), Error> {
+        lists.sort_unstable();
+        lists.dedup();
+        let mut by_group = BTreeMap::<GroupId, Vec<List>>::new();
+        for list in lists.into_iter().filter(|&list| self.list(list).length.is_none()) {
+            for group in self.list(list).place.groups(self.index) {
+                by_group.entry(group).or_default().push(self.list_to_send(list));
+            }
+        }
+        let steps = by_group.into_iter().map(|(group, lists)| {
             let request = Request::Measure { fields: self.score.fields_to_measure(&lists), lists };
             async move { Ok::<_, Error>((group, ask(groups, group, request).await?)) }
         });
         for (group, reply) in try_join_all(steps.collect::<Vec<_>>()).await? {
             let Reply::Measured(statistics) = reply else { return Err(unexpected(group)) };
-            self.learn(group, &statistics)?;
+            self.learn(group, statistics)?;
         }
         Ok(())
     }
 
     /// Takes in a group's statistics, and keeps them as estimates for later searches.
-    pub fn learn(&mut self, group: GroupId, statistics: &Statistics) -> Result<(), Error> {
+    pub fn learn(&mut self, group: GroupId, mut statistics: Statistics) -> Result<(), Error> {
+        for (id, counts) in &statistics.lists {
+            let list = self.lists.get(id.0 as usize).filter(|list| list.terms.len() == counts.len());
+            let terms = list.ok_or_else(|| unexpected(group))?.terms.iter();
+            terms.zip(counts).for_each(|(term, &count)| self.estimates.set(self.index.id, group, term, count));
+        }
+        self.add_up_split_lists(group, &mut statistics);
         statistics.weigh(&mut self.score);
         for (id, counts) in &statistics.lists {
-            let list = self.lists.get_mut(id.0 as usize).filter(|list| list.terms.len() == counts.len());
-            let list = list.ok_or_else(|| unexpected(group))?;
-            list.length = statistics.length(*id);
-            list.terms.iter().zip(counts).for_each(|(term, &count)| self.estimates.set(self.index, group, term, count));
+            self.lists[id.0 as usize].length = statistics.length(*id);
 
             let commonest = counts.iter().copied().max().unwrap_or(0);
             let is_this = |holds| move |list| (list == *id).then_some(holds);
@@ -163,6 +191,24 @@ impl<'a> Plan<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Makes one group's statistics true of whole lists. A split list is left out until all its groups have been heard.
+    fn add_up_split_lists(&mut self, group: GroupId, Statistics { lists, fields }: &mut Statistics) {
+        lists.retain_mut(|(id, counts)| {
+            let list = &mut self.lists[id.0 as usize];
+            if list.place.whole().is_some() {
+                return true;
+            }
+            let field = list.terms[0].field_and_value().map(|(field, _)| field);
+            let totals = fields.iter_mut().find(|(id, _)| Some(*id) == field).map(|(_, totals)| totals);
+            list.measured.insert(group, (counts[0], totals.as_ref().map_or(0, |totals| totals.shortest)));
+            counts[0] = list.measured.values().map(|&(count, _)| count).fold(0, u64::saturating_add);
+            if let Some(totals) = totals {
+                totals.shortest = list.measured.values().map(|&(_, shortest)| shortest).fold(totals.shortest, u8::min);
+            }
+            list.measured.len() == list.place.groups(self.index).len()
+        });
     }
 
     /// The number of matches, if the lengths of lists tell it.
@@ -210,8 +256,8 @@ impl<'a> Plan<'a> {
     /// The lists among which the group of the only driver is to choose, having measured them: all that are required
     /// there. With them comes the length above which it is better to start from another group.
     pub fn rivals(&self, driver: ListId) -> (Vec<ListId>, Option<u64>) {
-        let home = self.list(driver).group;
-        let is_rival = |&list: &ListId| self.list(list).group == home && self.list(list).length.is_none();
+        let Some(home) = self.list(driver).place.whole() else { return (vec![driver], None) };
+        let is_rival = |&list: &ListId| self.list(list).place.whole() == Some(home) && self.list(list).length.is_none();
         let rivals: Vec<ListId> =
             self.condition.clauses().iter().filter_map(Condition::as_list).filter(is_rival).collect();
         if !rivals.contains(&driver) {
@@ -244,7 +290,7 @@ impl<'a> Plan<'a> {
         self.score.probed_lists(&mut probed);
         move |id| {
             let list = self.list(id);
-            let is_detour = list.keywords.is_some() && probed.iter().all(|&other| self.list(other).group != list.group);
+            let is_detour = list.keywords.is_some() && probed.iter().all(|&other| self.list(other).place != list.place);
             self.length(id).saturating_add(if is_detour { u64::from(self.pace.first_batch) / 2 } else { 0 })
         }
     }

@@ -1,5 +1,6 @@
 //! The groups that one trip visits, and what it asks of them.
 
+use super::place::Place;
 use super::plan::Plan;
 use super::tally::Tally;
 use crate::condition::{Condition, ListId};
@@ -12,23 +13,25 @@ const USUAL_TESTS: usize = 8;
 
 pub struct Route {
     pub task: Task,
-    /// The groups to visit, each with the lists to consult there. The first drives and the last harvests.
-    pub stops: Vec<(GroupId, Vec<List>)>,
+    /// The places to visit, each with the lists to consult there. The first drives and the last harvests.
+    pub stops: Vec<(Place, Vec<List>)>,
     /// How many times the usual work each candidate takes.
     pub effort: u32,
 }
 
 impl Route {
-    /// Starts from one of the `rivals`, which share a group.
-    pub fn new(plan: &Plan, rivals: &[ListId], condition: Condition, score: Score) -> Route {
-        let home = plan.list(rivals[0]).group;
+    /// Starts from one of the `rivals`, in the group `home`.
+    pub fn new(plan: &Plan, home: GroupId, rivals: &[ListId], condition: Condition, score: Score) -> Route {
         let mut probed = lists_to_probe(&condition, &score);
 
         // In a group that is visited anyway, a keyword's postings are cheaper to consult than its column.
-        let mut visited: Vec<GroupId> = probed.iter().map(|&list| plan.list(list).group).chain([home]).collect();
+        let mut visited: Vec<GroupId> =
+            probed.iter().filter_map(|&list| plan.list(list).place.whole()).chain([home]).collect();
         visited.sort_unstable();
         let condition = Condition::all(condition.clauses().iter().map(|clause| match clause.as_list() {
-            Some(list) if visited.binary_search(&plan.list(list).group).is_ok() => Condition::In(list),
+            Some(list) if plan.list(list).place.whole().is_some_and(|group| visited.binary_search(&group).is_ok()) => {
+                Condition::In(list)
+            }
             _ => clause.clone(),
         }));
         let required: Vec<ListId> = (condition.clauses().iter())
@@ -51,7 +54,7 @@ impl Route {
             depth: Tally::depth(search),
             aggregations: search.aggregations.iter().map(|aggregation| aggregation.field.column()).collect(),
         };
-        Route { task, stops: stops(plan, rivals.iter().chain(&probed).copied(), &required), effort }
+        Route { task, stops: stops(plan, home, rivals, &probed, &required), effort }
     }
 }
 
@@ -64,19 +67,25 @@ pub fn lists_to_probe(condition: &Condition, score: &Score) -> Vec<ListId> {
 
 /// Visits the lists' groups in order, but ends at one that is sure to have the row of every match: the last that has
 /// a required list, or failing that the driver's.
-fn stops(plan: &Plan, lists: impl Iterator<Item = ListId>, required: &[ListId]) -> Vec<(GroupId, Vec<List>)> {
-    let mut stops: Vec<(GroupId, Vec<List>)> = Vec::new();
-    for id in lists {
+fn stops(
+    plan: &Plan,
+    home: GroupId,
+    rivals: &[ListId],
+    probed: &[ListId],
+    required: &[ListId],
+) -> Vec<(Place, Vec<List>)> {
+    let mut stops = vec![(Place::Whole(home), rivals.iter().map(|&id| plan.list_to_send(id)).collect::<Vec<_>>())];
+    for &id in probed {
         let (planned, list) = (plan.list(id), plan.list_to_send(id));
-        match stops.iter_mut().find(|(group, _)| *group == planned.group) {
+        match stops.iter_mut().find(|(place, _)| *place == planned.place) {
             Some((_, lists)) => lists.push(list),
-            None => stops.push((planned.group, vec![list])),
+            None => stops.push((planned.place.clone(), vec![list])),
         }
     }
     if stops.len() > 1 {
         let last = match stops.iter().rposition(|(_, lists)| required.contains(&lists[0].id)) {
             Some(sure) if sure > 0 => stops.remove(sure),
-            _ => (stops[0].0, Vec::new()),
+            _ => (Place::Whole(home), Vec::new()),
         };
         stops.push(last);
     }

@@ -6,6 +6,7 @@ use crate::step::List;
 use epochal_model::Seq;
 use epochal_store::{Part, Postings, Snapshot};
 use smallvec::SmallVec;
+use std::cell::Cell;
 use std::ops::Range;
 
 /// A list's postings in a snapshot.
@@ -13,6 +14,8 @@ pub struct ListReader<'a> {
     pub list: &'a List,
     /// Whether matches must be in the list, or must not be, if the condition says so outright.
     demand: Option<bool>,
+    /// How many postings have been read from it or looked for in it.
+    pub work: Cell<u64>,
     parts: &'a [Part<'a>],
     postings: Vec<SmallVec<[Postings<'a>; 1]>>,
 }
@@ -31,7 +34,7 @@ impl<'a> ListReader<'a> {
             let found = snapshot.postings(term.as_bytes()).filter(|(part, _)| !part.seqs().is_empty());
             postings.iter_mut().zip(found).for_each(|(postings, (_, found))| postings.extend(found));
         }
-        ListReader { list, demand, parts, postings }
+        ListReader { list, demand, work: Cell::new(0), parts, postings }
     }
 
     /// The postings in the `part`th part, for each of the terms that has any there.
@@ -51,6 +54,7 @@ impl<'a> ListReader<'a> {
         if let (Some(&first), Some(&last)) = (batch.seqs.first(), batch.seqs.last()) {
             self.open(first..last);
         }
+        self.work.update(|work| work + batch.len() as u64);
         let mut frequencies = vec![0; if self.list.scored { batch.len() } else { 0 }];
         let mut present = vec![false; batch.len()];
         for (number, part) in self.parts.iter().enumerate() {

@@ -166,6 +166,8 @@ impl<'a, 'list> Scan<'a, 'list> {
     fn read(&mut self, mut window: Window, aim: Aim) -> (Part<'a>, Batch) {
         let (part, terms) = (self.parts[window.part], self.driver.postings(window.part));
         window.blocks.sort_unstable_by_key(|block| (block.term, block.number));
+        let postings = window.blocks.iter().map(|block| terms[block.term].places(block.number).len() as u64);
+        self.driver.work.update(|work| work + postings.sum::<u64>());
         if terms.len() > MOST_SIEVES {
             let mut seqs = Vec::with_capacity(window.blocks.len() * BLOCK);
             window.blocks.iter().for_each(|block| terms[block.term].decode(block.number, &mut seqs));

@@ -46,7 +46,9 @@ pub fn visit(snapshot: &Snapshot, visit: &Visit) -> Result<Reply, Error> {
         Source::Drive(drive) => stop.drive(drive, &drive.skip.unpack()?),
         Source::Carried(batch) => (stop.carry(batch.unpack()?), None),
     };
-    Ok(Reply::Visited { outcome, rest, statistics })
+    let work =
+        |asked: &List| lists.iter().find(|reader| reader.list.id == asked.id).map_or(0, |reader| reader.work.get());
+    Ok(Reply::Visited { outcome, rest, statistics, work: visit.lists.iter().map(work).collect() })
 }
 
 /// Measures the lists that the gateway asks about, and weighs their terms in the score.

@@ -3,9 +3,10 @@
 use super::naive::{self, Collection, Fields};
 use crate::gateway::{Pace, search_at};
 use crate::step::{Outcome, Reply};
-use crate::{Answer, Estimates, Groups, Indexer, Step, answer};
+use crate::{Answer, Estimates, Groups, Indexer, Step, answer, holders};
 use epochal_model::{
-    Epoch, EpochHead, Error, FieldKind, Found, GroupId, Index, IndexId, LogTime, Schema, Search, Seq, Value,
+    Epoch, EpochHead, Error, FieldKind, Found, GroupId, Index, IndexId, LogTime, Placement, Schema, Search, Seq, Term,
+    Value,
 };
 use epochal_platform::Task;
 use epochal_platform::sim::World;
@@ -13,6 +14,7 @@ use epochal_source::Analysis;
 use epochal_store::{Options, Snapshot, Store};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +31,8 @@ pub struct Cluster {
     _maintenance: Vec<Task>,
     /// By epoch.
     history: Vec<Collection>,
+    /// Likewise, the index as it was then.
+    indexes: Vec<Index>,
     pinned: Vec<Epoch>,
     next_seq: Seq,
 }
@@ -54,9 +58,11 @@ impl Cluster {
             };
             replicas.push([open(1).await, open(memtable_bytes).await]);
         }
+        let index = Index { id: IndexId(3), name: "things".into(), shards, groups, schema, splits: Vec::new() };
         Cluster {
             world: world.clone(),
-            index: Index { id: IndexId(3), name: "things".into(), shards, groups, schema },
+            indexes: vec![index.clone()],
+            index,
             estimates: Estimates::default(),
             replicas,
             _maintenance: maintenance,
@@ -98,9 +104,28 @@ impl Cluster {
             replicas.iter().for_each(|store| store.apply(&head, &[(self.index.id, changes.clone())]).unwrap());
         }
         self.history.push(collection);
+        self.indexes.push(self.index.clone());
         self.pinned.extend(pinned.then_some(epoch));
         // Simulated time, in which the replicas get some way with their flushes and merges.
         tokio::time::sleep(Duration::from_millis(self.world.below(2000))).await;
+    }
+
+    /// Shares a term out over these shards, from the next epoch on.
+    pub fn place(&mut self, term: &Term, pieces: Vec<u32>) {
+        self.index.edit_split(term, |split| split.place(Placement { from: self.next_seq, pieces }));
+    }
+
+    /// Writes the documents that a term's old placements hold anew, and then forgets those placements.
+    pub async fn settle(&mut self, term: &Term) {
+        let Some(below) = self.index.split(term).map(|split| split.newest().from) else { return };
+        let (wire, index) =
+            (Wire { cluster: self, epoch: self.latest(), traffic: Mutex::default() }, self.indexes.last().unwrap());
+        let holders = holders(&wire, &self.estimates, index, term, below, usize::MAX).await.unwrap();
+        let seqs: BTreeSet<Seq> = holders.iter().map(|hit| hit.seq).collect();
+        let held = self.history.last().unwrap().iter().filter(|(_, (seq, _))| seqs.contains(seq));
+        let writes: Vec<_> = held.map(|(id, (_, fields))| (id.clone(), Some(Fields::clone(fields)))).collect();
+        self.write(writes, false).await;
+        self.index.edit_split(term, |split| split.settle(below));
     }
 
     pub fn latest(&self) -> Epoch {
@@ -124,7 +149,10 @@ impl Cluster {
 
     pub async fn search(&self, pace: Pace, epoch: Epoch, search: &Search) -> (Result<Found, Error>, Traffic) {
         let wire = Wire { cluster: self, epoch, traffic: Mutex::default() };
-        (sendable(search_at(pace, &wire, &self.estimates, &self.index, search)).await, wire.traffic.into_inner())
+        (
+            sendable(search_at(pace, &wire, &self.estimates, &self.indexes[epoch.0 as usize], search)).await,
+            wire.traffic.into_inner(),
+        )
     }
 
     /// Checks a search against the naive evaluator.

@@ -1,10 +1,10 @@
 //! Random searches of random histories get just the naive evaluator's answers, scores included, to the last bit.
-//! That holds whether the estimates are missing, of another epoch or plain wrong.
+//! That holds whether the estimates are missing, of another epoch or plain wrong, and however terms are split.
 
 use super::cluster::{Cluster, Traffic};
 use super::random::Random;
 use crate::step::{Request, Step, Visit};
-use epochal_model::{Search, Term};
+use epochal_model::{GroupId, Search, Term};
 use epochal_platform::sim::World;
 use proptest::prelude::*;
 
@@ -22,12 +22,32 @@ pub async fn edit(cluster: &mut Cluster, random: &mut Random, most: usize) {
     cluster.write(writes, random.rng.usize(..5) == 0).await;
 }
 
+/// The terms that a search named, each with a group that it asked about it.
+fn terms(traffic: &Traffic) -> impl Iterator<Item = (GroupId, &Term)> {
+    traffic.steps.iter().flat_map(|(group, Step(request))| {
+        let lists = match request {
+            Request::Measure { lists, .. } | Request::Visit(Visit { lists, .. }) => &lists[..],
+            _ => &[],
+        };
+        lists.iter().flat_map(|list| &list.terms).map(|term| (*group, term))
+    })
+}
+
 /// Gives the terms that a search named estimates that have nothing to do with them.
 fn mislead(cluster: &Cluster, random: &mut Random, traffic: &Traffic) {
-    for (group, Step(request)) in &traffic.steps {
-        let (Request::Measure { lists, .. } | Request::Visit(Visit { lists, .. })) = request else { continue };
-        for term in lists.iter().flat_map(|list| &list.terms) {
-            cluster.estimates.set(cluster.index.id, *group, term, random.pick(&[0, 0, 1, 30, 2000, u64::MAX]));
+    for (group, term) in terms(traffic) {
+        cluster.estimates.set(cluster.index.id, group, term, random.pick(&[0, 0, 1, 30, 2000, u64::MAX]));
+    }
+}
+
+/// Splits, moves, joins or settles some of the terms that a search named.
+async fn shuffle_terms(cluster: &mut Cluster, random: &mut Random, named: &[Term]) {
+    for _ in 0..named.len().min(random.pick(&[0, 2, 12])) {
+        let (term, shards) = (random.pick(named), cluster.index.shards);
+        match random.rng.usize(..8) {
+            0 | 1 => cluster.settle(&term).await,
+            2 => cluster.place(&term, vec![cluster.index.shard_of(term.as_bytes())]),
+            _ => cluster.place(&term, (0..random.rng.usize(1..6)).map(|_| random.rng.u32(..shards)).collect()),
         }
     }
 }
@@ -36,11 +56,14 @@ fn check_history(seed: u64, ids: usize, epochs: usize, searches_an_epoch: usize)
     World::run(seed, async |world| {
         let mut random = Random::new(seed, ids);
         let mut cluster = cluster(&world, &mut random).await;
+        let mut named = Vec::new();
         for _ in 0..epochs {
+            shuffle_terms(&mut cluster, &mut random, &named).await;
             edit(&mut cluster, &mut random, ids / 2).await;
             for _ in 0..searches_an_epoch {
                 let (epoch, search) = (random.pick(&cluster.readable_epochs()), random.search());
                 let (found, traffic) = cluster.check(random.pace(), epoch, &search).await;
+                named.extend(terms(&traffic).map(|(_, term)| term.clone()).filter(|it| it.field_and_value().is_some()));
                 if random.rng.bool() {
                     mislead(&cluster, &mut random, &traffic);
                     cluster.check(random.pace(), epoch, &search).await;

@@ -1,0 +1,68 @@
+//! Splits hot terms, and joins them again when they cool.
+//!
+//! One gateway does this at a time, as a rule. If two do, or none, then load is uneven for a while and no harm is
+//! done: each change is one proposal, and is right whatever others have been made. A successor needs no hand-over,
+//! since the catalog says what is unfinished.
+//!
+//! - [`watch`] samples the traffic, and proposes the placements that `epochal-heat` advises.
+//! - [`sweep`] empties the placements that those have superseded.
+//! - [`work`] is every gateway's record of what its searches read.
+
+mod sweep;
+mod watch;
+mod work;
+
+pub(crate) use work::{ReadWork, Work};
+
+use crate::status::ReadHealth;
+use crate::{Gateway, Shared, deadline};
+use epochal_coordinator::Intent;
+use epochal_model::{Error, IndexId, NodeState, Term};
+use futures::future::join;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+const ELECT_EVERY: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_secs(1);
+
+impl Gateway {
+    /// Shares a term out over these shards, from the next epoch on. Its earlier postings follow by and by.
+    pub async fn place_term(&self, index: IndexId, term: Term, pieces: Vec<u32>) -> Result<(), Error> {
+        self.0.decide(Intent::PlaceTerm(index, term, pieces), deadline(TIMEOUT)).await.map(drop)
+    }
+
+    pub(crate) async fn tend_hot_terms(self) {
+        self.0.coordinator.laid_out(0).await;
+        let until = async |in_charge| {
+            while self.0.is_in_charge().await != in_charge {
+                sleep(ELECT_EVERY).await;
+            }
+        };
+        loop {
+            until(true).await;
+            tokio::select! {
+                biased;
+                () = until(false) => {}
+                _ = join(watch::run(&self), sweep::run(&self)) => {}
+            }
+        }
+    }
+}
+
+impl Shared {
+    /// Whether none of the gateways before this one in the roster is serving.
+    async fn is_in_charge(&self) -> bool {
+        let roster = self.coordinator.roster();
+        for (node, _) in roster.members().filter(|(_, member)| member.roles.gateway) {
+            if roster.address(node) == self.rpc.address() {
+                return true;
+            }
+            let health = timeout(PATIENCE, self.rpc.call(roster.address(node), &ReadHealth)).await;
+            if matches!(health, Ok(Ok(health)) if health.state == NodeState::Serving) {
+                return false;
+            }
+        }
+        false
+    }
+}

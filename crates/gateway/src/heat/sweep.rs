@@ -1,0 +1,82 @@
+//! Empties the placements that have been superseded, so that searches need no longer visit them.
+//!
+//! A posting never moves. Its document is reissued, through the ordinary path of a write, and the new version's
+//! posting goes where the newest placement says. So every epoch on the way is exact, and pins keep what they need.
+
+use super::TIMEOUT;
+use crate::{Gateway, ReadOptions, Reader, deadline};
+use epochal_coordinator::Intent;
+use epochal_model::{Action, Error, Expect, Index, Seq, SourceFilter, Term, Write};
+use std::time::Duration;
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// At most 5,000 documents a second, which is a twelfth of Tallyhall's peak.
+const BATCH: usize = 250;
+const BETWEEN_BATCHES: Duration = Duration::from_millis(50);
+/// Then it is the next term's turn, so that a long sweep does not hold up a short one.
+const BATCHES_A_TURN: usize = 100;
+const IDLE: Duration = Duration::from_millis(500);
+
+pub(super) async fn run(gateway: &Gateway) {
+    loop {
+        sleep(IDLE).await;
+        let Ok(view) = gateway.0.watermarks.good_enough().await else { continue };
+        if view.catalog.current().all(|index| index.splits.iter().all(|split| split.unsettled() == 0)) {
+            continue;
+        }
+        // The catalog may be ahead of the watermark, and a sweep must see every version before the placements in it.
+        gateway.0.watermarks.confirm(view.sealed).await;
+        for index in view.catalog.current() {
+            for split in index.splits.iter().filter(|split| split.unsettled() > 0) {
+                if let Err(error) = sweep(gateway, index, &split.term, split.newest().from).await {
+                    tracing::debug!("the sweep of {:?} is put off: {error}", split.term);
+                    sleep(IDLE).await;
+                }
+            }
+        }
+    }
+}
+
+/// Reissues versions below a seq that have a term, and tells the coordinator if there are none.
+///
+/// All of those were written before the placement that starts at that seq, which is visible. So a fresh read sees
+/// them, and if it sees none, then no later epoch has any.
+async fn sweep(gateway: &Gateway, index: &Index, term: &Term, below: Seq) -> Result<(), Error> {
+    let mut unswept = below;
+    for _ in 0..BATCHES_A_TURN {
+        let next_batch = Instant::now() + BETWEEN_BATCHES;
+        let options = ReadOptions { min_epoch: None, pin: None, timeout: TIMEOUT };
+        match gateway.read(options, |reader| holders(reader, index, term, unswept)).await?.value {
+            Some((ids, oldest)) => {
+                let reissue = |id| Write {
+                    index: index.name.clone(),
+                    id: Some(id),
+                    action: Action::Reissue,
+                    if_seq: None,
+                    expect: Expect::Index,
+                    extras: None,
+                };
+                gateway.write(ids.into_iter().map(reissue).collect(), None, TIMEOUT).await?;
+                unswept = oldest;
+            }
+            // Only a look at all of them at one epoch is proof.
+            None if unswept < below => unswept = below,
+            None => {
+                gateway.0.decide(Intent::SettleTerm(index.id, term.clone(), below), deadline(TIMEOUT)).await?;
+                tracing::info!("settled the placement of {term:?} of [{}]", index.name);
+                break;
+            }
+        }
+        sleep_until(next_batch).await;
+    }
+    Ok(())
+}
+
+/// The ids of the newest such versions and the oldest seq among them, unless there are none.
+async fn holders(reader: Reader, index: &Index, term: &Term, below: Seq) -> Result<Option<(Vec<String>, Seq)>, Error> {
+    let index =
+        reader.indexes().into_iter().find(|it| it.id == index.id).ok_or_else(|| Error::no_such_index(&index.name))?;
+    let hits = reader.holders(&index, term, below, BATCH).await?;
+    let documents = reader.fetch(&index, &hits, &SourceFilter::Nothing).await?;
+    Ok(hits.last().map(|oldest| (documents.into_iter().map(|document| document.id).collect(), oldest.seq)))
+}

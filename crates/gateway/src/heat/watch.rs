@@ -1,0 +1,98 @@
+//! Samples the traffic, and acts on the advice.
+
+use super::PATIENCE;
+use super::work::TakeWork;
+use crate::{Gateway, Shared};
+use epochal_heat::Heat;
+use epochal_model::{Index, IndexId, PartitionId, ReplicaSet, Seq};
+use epochal_replica::{Hedge, messages::SampleWrites};
+use futures::future::join_all;
+use std::collections::BTreeMap;
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+
+/// While little is known of an index, every posting that goes to the wrong shard may have to be written again.
+const EAGER: Duration = Duration::from_millis(100);
+const CALM: Duration = Duration::from_secs(1);
+/// How long a new index is watched eagerly, even if nothing is written to it.
+const NEW_FOR: Duration = Duration::from_secs(10);
+const MOST_GATEWAYS_ASKED: usize = 16;
+
+struct Watched {
+    heat: Heat,
+    /// Versions from this one on have not been sampled.
+    unsampled: Seq,
+    since: Instant,
+    due: Instant,
+}
+
+pub(super) async fn run(gateway: &Gateway) {
+    let mut watched = BTreeMap::<IndexId, Watched>::new();
+    let mut searches_due = Instant::now();
+    loop {
+        sleep(EAGER).await;
+        let Ok(view) = gateway.0.watermarks.good_enough().await else { continue };
+        // Within one group there is nothing to even out.
+        let indexes: Vec<_> = view.catalog.current().filter(|index| index.groups > 1 && index.shards > 1).collect();
+        watched.retain(|id, _| indexes.iter().any(|index| index.id == *id));
+        let now = Instant::now();
+        if now >= searches_due && !indexes.is_empty() {
+            searches_due = now + CALM;
+            gateway.0.sample_searches(&mut watched).await;
+        }
+        for index in indexes {
+            let new = || Watched { heat: Heat::default(), unsampled: 0, since: now, due: now };
+            let watched = watched.entry(index.id).or_insert_with(new);
+            if now >= watched.due {
+                watched.look(gateway, index).await;
+            }
+        }
+    }
+}
+
+impl Watched {
+    async fn look(&mut self, gateway: &Gateway, index: &Arc<Index>) {
+        let versions = self.sample_writes(&gateway.0, index).await.unwrap_or(0);
+        let is_eager = !self.heat.is_sure() && (versions > 0 || self.since.elapsed() < NEW_FOR);
+        self.due = Instant::now() + if is_eager { Duration::ZERO } else { CALM };
+
+        let placements = self.heat.advise(index).into_iter().map(|(term, pieces)| async move {
+            tracing::info!("placing {term:?} of [{}] on shards {pieces:?}", index.name);
+            if let Err(error) = gateway.place_term(index.id, term, pieces).await {
+                tracing::info!("a term stays where it is for now: {error}");
+            }
+        });
+        if !join_all(placements.collect::<Vec<_>>()).await.is_empty() {
+            // The next look must start from the placements just made.
+            let _ = gateway.0.watermarks.fresh().await;
+        }
+    }
+
+    /// Documents are spread by a hash, so any one partition has a fair sample. Gives its size.
+    async fn sample_writes(&mut self, gateway: &Shared, index: &Arc<Index>) -> Option<u64> {
+        let partitions = gateway.coordinator.roster().layout.as_ref()?.partitions.len();
+        let partition = PartitionId((gateway.host.random() % partitions as u64) as u16);
+        let request = SampleWrites { partition, index: index.clone(), since: self.unsampled };
+        let sample = gateway.routes.ask(ReplicaSet::Partition(partition), &request, Hedge::Late);
+        let (sample, end) = timeout(PATIENCE, sample).await.ok()??;
+        let versions = sample.events;
+        self.unsampled = self.unsampled.max(end);
+        self.heat.add_writes(sample);
+        Some(versions)
+    }
+}
+
+impl Shared {
+    async fn sample_searches(&self, watched: &mut BTreeMap<IndexId, Watched>) {
+        let roster = self.coordinator.roster();
+        let mut gateways: Vec<_> = roster.members().filter(|(_, member)| member.roles.gateway).collect();
+        let first = self.host.random() as usize % gateways.len().max(1);
+        gateways.rotate_left(first);
+        let addresses = gateways.iter().map(|&(node, _)| roster.address(node));
+        let asked = addresses.filter(|address| self.rpc.is_responsive(address)).take(MOST_GATEWAYS_ASKED);
+        let replies = join_all(asked.map(|at| timeout(EAGER, self.rpc.call_bulk(at, &TakeWork))).collect::<Vec<_>>());
+        for (index, sample) in replies.await.into_iter().flatten().flatten().flatten() {
+            watched.entry(index).and_modify(|watched| watched.heat.add_searches(sample));
+        }
+    }
+}

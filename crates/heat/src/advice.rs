@@ -1,0 +1,192 @@
+//! Which terms to place anew, and where.
+
+use crate::{Heat, Sample};
+use epochal_model::{Index, Term};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+/// A shard with more load than this is relieved. All loads are in units of a mean shard's writes.
+const OVERLOADED: f64 = 1.25;
+/// A piece is cut so that it brings an idle shard to this load, which leaves room for chance.
+const FILLED: f64 = 1.18;
+const PIECE: RangeInclusive<f64> = 0.15..=0.6;
+/// A term with less load is not worth moving, and one with half of that goes home.
+const LEAST_MOVED: f64 = 0.08;
+const MOST_PIECES: usize = 32;
+/// Smaller samples count for nothing.
+const FEWEST_WRITES: u64 = 1000;
+const FEWEST_SEARCHES: u64 = 20_000;
+
+/// New pieces for some terms. A term that is to go home has just its home shard.
+pub type Advice = BTreeMap<Term, Vec<u32>>;
+
+/// Of writes, and of searches.
+type Load = [f64; 2];
+
+/// The loads that the shards would have if the advice so far were followed.
+struct Draft<'a> {
+    index: &'a Index,
+    shards: Vec<Load>,
+    /// Every term that is split or warm, with its pieces.
+    terms: BTreeMap<&'a Term, (Load, Vec<u32>)>,
+    /// The most that a piece should have.
+    piece: Load,
+    advice: Advice,
+}
+
+impl Heat {
+    /// The changes that would even the shards' loads out, and those that would spare searches a needless step.
+    pub fn advise(&self, index: &Index) -> Advice {
+        let (writes, searches) = (&self.writes, &self.searches);
+        let weight =
+            |sample: &Sample, fewest, weight| if sample.events >= fewest && sample.mean() > 0.0 { weight } else { 0.0 };
+        let samples = [
+            (writes, weight(writes, FEWEST_WRITES, 1.0)),
+            (searches, weight(searches, FEWEST_SEARCHES, search_weight(index))),
+        ];
+        let mut draft = Draft::new(index, samples);
+        if self.is_sure() {
+            draft.shrink();
+        }
+        // A shard must be over the limit by more than chance would put one of some hundreds.
+        let lists_a_shard = searches.events as f64 / f64::from(index.shards);
+        draft.relieve([4.0 / writes.mean().sqrt(), 6.0 / lists_a_shard.sqrt()].map(|chance| OVERLOADED + chance));
+        draft.advice
+    }
+}
+
+impl<'a> Draft<'a> {
+    fn new(index: &'a Index, samples: [(&'a Sample, f64); 2]) -> Draft<'a> {
+        let at_home = |shard: usize| {
+            samples.map(|(sample, weight)| match sample.by_home.get(shard) {
+                Some(&count) if weight > 0.0 => weight * count as f64 / sample.mean(),
+                _ => 0.0,
+            })
+        };
+        let shards = (0..index.shards as usize).map(at_home).collect();
+        let mut draft = Draft { index, shards, terms: BTreeMap::new(), piece: [0.0; 2], advice: Advice::new() };
+        for term in
+            samples.iter().flat_map(|(sample, _)| sample.terms.keys()).chain(index.splits.iter().map(|it| &it.term))
+        {
+            let load = samples.map(|(sample, weight)| weight * sample.share(term));
+            // Only words and keywords can be split.
+            if term.field_and_value().is_some() && (peak(load) >= LEAST_MOVED || index.split(term).is_some()) {
+                draft.terms.insert(term, (load, vec![index.shard_of(term.as_bytes())]));
+            }
+        }
+        for split in &index.splits {
+            draft.lift(&split.term);
+            draft.put(&split.term, split.newest().pieces.clone());
+        }
+        draft.piece = [0, 1].map(|kind| {
+            let mut loads: Vec<f64> = draft.shards.iter().map(|load| load[kind]).collect();
+            let idle = *loads.select_nth_unstable_by(index.shards as usize / 4, f64::total_cmp).1;
+            (FILLED - idle).clamp(*PIECE.start(), *PIECE.end())
+        });
+        draft
+    }
+
+    /// Sends cold terms home, and gives fewer pieces to those that have far too many.
+    fn shrink(&mut self) {
+        for split in &self.index.splits {
+            let (term, home) = (&split.term, vec![self.index.shard_of(split.term.as_bytes())]);
+            let (load, pieces) = &self.terms[term];
+            if peak(*load) < LEAST_MOVED / 2.0 && *pieces != home {
+                self.lift(term);
+                self.put(term, home.clone());
+                self.advice.insert(term.clone(), home);
+            } else if 2 * self.pieces_for(load.map(|load| 1.25 * load)) <= pieces.len() {
+                self.spread(term);
+            }
+        }
+    }
+
+    /// Takes the largest piece off the busiest shard, for as long as some shard is over its limits and can be helped.
+    fn relieve(&mut self, limits: Load) {
+        let mut hopeless = BTreeSet::new();
+        loop {
+            let cells = (0..self.index.shards).flat_map(|shard| [(shard, 0), (shard, 1)]);
+            let excess = |&(shard, kind): &(u32, usize)| self.shards[shard as usize][kind] - limits[kind];
+            let overloaded = cells.filter(|cell| excess(cell) > 0.0 && !hopeless.contains(cell));
+            let Some((shard, kind)) = overloaded.max_by(|a, b| excess(a).total_cmp(&excess(b))) else { return };
+
+            let here = self
+                .terms
+                .iter()
+                .filter(|(term, (_, pieces))| pieces.contains(&shard) && !self.advice.contains_key(**term));
+            let sizes = here.map(|(&term, (load, pieces))| (term, load[kind] / pieces.len() as f64));
+            let idlest = self.shards.iter().map(|load| load[kind]).fold(f64::INFINITY, f64::min);
+            let helps = |&(term, size): &(&Term, f64)| {
+                let (load, _) = self.terms[term];
+                let new_size = load[kind] / self.pieces_for(load) as f64;
+                size >= LEAST_MOVED
+                    && idlest + new_size + LEAST_MOVED < self.shards[shard as usize][kind]
+                    && (new_size <= self.piece[kind] || 2.0 * new_size <= size)
+            };
+            match sizes.filter(helps).max_by(|a, b| a.1.total_cmp(&b.1)) {
+                Some((term, _)) => self.spread(term),
+                None => _ = hopeless.insert((shard, kind)),
+            }
+        }
+    }
+
+    fn pieces_for(&self, load: Load) -> usize {
+        let pieces = peak([0, 1].map(|kind| load[kind] / self.piece[kind])).ceil() as usize;
+        pieces.clamp(1, MOST_PIECES.min(self.shards.len()))
+    }
+
+    /// Cuts a term into pieces, for the shards that they would leave least loaded.
+    fn spread(&mut self, term: &Term) {
+        let load = self.lift(term);
+        let count = self.pieces_for(load);
+        let with_piece = |shard: u32| {
+            let after = [0, 1].map(|kind| self.shards[shard as usize][kind] + load[kind] / count as f64);
+            peak(after)
+        };
+        let mut pieces: Vec<u32> = (0..self.index.shards).collect();
+        pieces.sort_by(|&a, &b| with_piece(a).total_cmp(&with_piece(b)));
+        if load[1] > load[0] {
+            // Searches are relieved only by pieces on other machines.
+            let mut used = BTreeSet::new();
+            pieces.sort_by_cached_key(|&shard| !used.insert(self.index.group_of_shard(shard)));
+        }
+        pieces.truncate(count);
+        pieces.sort_unstable();
+        self.put(term, pieces.clone());
+        let home = [self.index.shard_of(term.as_bytes())];
+        if pieces != self.index.split(term).map_or(&home[..], |split| &split.newest().pieces) {
+            self.advice.insert(term.clone(), pieces);
+        } else {
+            // It is where it is best off, and is not to be looked at again.
+            self.terms.remove(term);
+        }
+    }
+
+    /// Takes a term's load off its shards.
+    fn lift(&mut self, term: &Term) -> Load {
+        self.charge(term, -1.0);
+        self.terms[term].0
+    }
+
+    fn put(&mut self, term: &Term, pieces: Vec<u32>) {
+        self.terms.get_mut(term).expect("it was lifted").1 = pieces;
+        self.charge(term, 1.0);
+    }
+
+    fn charge(&mut self, term: &Term, sign: f64) {
+        let (load, pieces) = &self.terms[term];
+        for (&shard, kind) in pieces.iter().flat_map(|shard| [(shard, 0), (shard, 1)]) {
+            self.shards[shard as usize][kind] += sign * load[kind] / pieces.len() as f64;
+        }
+    }
+}
+
+/// What a mean shard's searching counts for. Splitting a term makes each search of it dearer, so that is done only once
+/// its searches weigh on the machine: when they are those of two mean shards, and half of a mean group besides.
+fn search_weight(index: &Index) -> f64 {
+    OVERLOADED / (2.0 + f64::from(index.shards) / f64::from(index.groups) / 2.0)
+}
+
+fn peak([writes, searches]: Load) -> f64 {
+    writes.max(searches)
+}

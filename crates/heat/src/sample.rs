@@ -1,0 +1,95 @@
+//! Work, counted by term and by the term's home shard. Where the terms' pieces are plays no part.
+
+use epochal_model::{Index, Term};
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A term is named in a sample if its work is at least this share of a mean shard's.
+const NAMED: f64 = 0.02;
+/// A counter that has more terms than this drops the lesser half.
+const MOST_TERMS: usize = 1 << 13;
+/// In bytes. Longer terms are never split, since a split travels with every epoch.
+const LONGEST_TERM: usize = 256;
+/// A smaller sample is no evidence of a sudden change.
+const FEWEST_FOR_NEWCOMER: u64 = 200;
+
+/// Some of an index's traffic.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sample {
+    /// How many versions were written, or lists read.
+    pub events: u64,
+    /// The postings of all terms.
+    pub(crate) by_home: Vec<u64>,
+    /// The postings of those that have many.
+    pub(crate) terms: BTreeMap<Term, u64>,
+}
+
+/// Makes a [`Sample`], in bounded memory.
+#[derive(Default)]
+pub struct Counter {
+    events: u64,
+    by_home: Vec<u64>,
+    terms: HashMap<Term, u64>,
+}
+
+impl Counter {
+    /// Counts a version written or a list read.
+    pub fn event(&mut self) {
+        self.events += 1;
+    }
+
+    /// Counts some postings of a term.
+    pub fn add(&mut self, index: &Index, term: &[u8], postings: u64) {
+        self.by_home.resize(index.shards as usize, 0);
+        self.by_home[index.shard_of(term) as usize] += postings;
+        if term.len() <= LONGEST_TERM {
+            *self.terms.entry(Term::from_bytes(term)).or_default() += postings;
+        }
+        if self.terms.len() > MOST_TERMS {
+            let mut counts: Vec<u64> = self.terms.values().copied().collect();
+            let median = *counts.select_nth_unstable(MOST_TERMS / 2).1;
+            self.terms.retain(|_, count| *count > median);
+        }
+    }
+
+    /// All that was counted.
+    pub fn finish(self) -> Sample {
+        let mut sample = Sample { events: self.events, by_home: self.by_home, terms: BTreeMap::new() };
+        let least = NAMED * sample.mean();
+        sample.terms.extend(self.terms.into_iter().filter(|&(_, count)| count as f64 >= least));
+        sample
+    }
+}
+
+impl Sample {
+    /// The postings of a mean shard.
+    pub(crate) fn mean(&self) -> f64 {
+        self.by_home.iter().sum::<u64>() as f64 / self.by_home.len().max(1) as f64
+    }
+
+    /// A term's postings, as a share of a mean shard's.
+    pub(crate) fn share(&self, term: &Term) -> f64 {
+        self.terms.get(term).map_or(0.0, |&count| count as f64 / self.mean())
+    }
+
+    /// Whether some term is hot here that was far from it in an earlier sample.
+    pub(crate) fn has_newcomer_to(&self, earlier: &Sample) -> bool {
+        self.events >= FEWEST_FOR_NEWCOMER
+            && self.terms.keys().any(|term| self.share(term) > 2.0 * earlier.share(term) + 0.5)
+    }
+
+    /// Adds a newer sample, having first halved this one if it is full.
+    pub(crate) fn absorb(&mut self, newer: Sample, full: u64) {
+        if self.events >= full {
+            self.events /= 2;
+            self.by_home.iter_mut().chain(self.terms.values_mut()).for_each(|count| *count /= 2);
+        }
+        self.events += newer.events;
+        self.by_home.resize(self.by_home.len().max(newer.by_home.len()), 0);
+        self.by_home.iter_mut().zip(newer.by_home).for_each(|(sum, count)| *sum += count);
+        newer.terms.into_iter().for_each(|(term, count)| *self.terms.entry(term).or_default() += count);
+        let least = NAMED / 4.0 * self.mean();
+        self.terms.retain(|_, count| *count as f64 >= least);
+    }
+}

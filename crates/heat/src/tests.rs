@@ -1,0 +1,118 @@
+use crate::{Counter, Heat, Sample};
+use epochal_model::{FieldId, Index, IndexId, Placement, Schema, Term};
+
+const SHARDS: u32 = 64;
+
+struct Bench {
+    index: Index,
+    heat: Heat,
+    state: u64,
+}
+
+fn term(name: &str) -> Term {
+    Term::new(FieldId(0), name.as_bytes())
+}
+
+impl Bench {
+    fn new() -> Bench {
+        let (schema, splits) = (Schema::default(), Vec::new());
+        let index = Index { id: IndexId(1), name: String::new(), shards: SHARDS, groups: 32, schema, splits };
+        Bench { index, heat: Heat::default(), state: 1 }
+    }
+
+    fn random(&mut self) -> u64 {
+        self.state = self.state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        self.state >> 33
+    }
+
+    /// Events that each have twelve of a million terms, and each hot term in so many cases of a hundred.
+    fn sample(&mut self, events: usize, hot: &[(&str, u64)]) -> Sample {
+        let mut counter = Counter::default();
+        for _ in 0..events {
+            counter.event();
+            let mut terms: Vec<Term> = (0..12).map(|_| term(&(self.random() % 1_000_000).to_string())).collect();
+            terms.extend(hot.iter().filter(|&&(_, share)| self.random() % 100 < share).map(|(name, _)| term(name)));
+            terms.iter().for_each(|term| counter.add(&self.index, term.as_bytes(), 1));
+        }
+        counter.finish()
+    }
+
+    /// Gives the number of changes.
+    fn follow_advice(&mut self) -> usize {
+        let advice = self.heat.advise(&self.index);
+        for (term, pieces) in &advice {
+            self.index.edit_split(term, |split| split.place(Placement { from: 0, pieces: pieces.clone() }));
+        }
+        advice.len()
+    }
+
+    fn write(&mut self, rounds: usize, hot: &[(&str, u64)]) -> usize {
+        let round = |_| {
+            let sample = self.sample(2000, hot);
+            self.heat.add_writes(sample);
+            self.follow_advice()
+        };
+        (0..rounds).map(round).sum()
+    }
+
+    fn pieces(&self, name: &str) -> Option<usize> {
+        self.index.split(&term(name)).map(|split| split.newest().pieces.len())
+    }
+}
+
+#[test]
+fn even_traffic_splits_nothing() {
+    assert_eq!(Bench::new().write(40, &[]), 0);
+}
+
+#[test]
+fn only_hot_terms_are_split_and_then_they_are_left_alone() {
+    let (mut bench, hot) = (Bench::new(), [("new", 60), ("sale", 30), ("vintage", 1)]);
+    bench.write(10, &hot);
+    assert_eq!(bench.index.splits.len(), 2);
+    assert!(bench.pieces("new") > bench.pieces("sale") && bench.pieces("sale") > Some(1));
+    assert_eq!(bench.write(40, &hot), 0);
+}
+
+#[test]
+fn a_flash_sale_is_split_widely_at_once_and_goes_home_when_it_ends() {
+    let mut bench = Bench::new();
+    bench.write(20, &[]);
+    bench.write(1, &[("flash", 100)]);
+    assert!(bench.pieces("flash") >= Some(10));
+    bench.write(40, &[]);
+    assert_eq!(bench.index.splits, []);
+}
+
+#[test]
+fn a_term_that_is_only_searched_is_split_too() {
+    let mut bench = Bench::new();
+    bench.write(10, &[]);
+    let sample = bench.sample(30_000, &[("oak", 80)]);
+    bench.heat.add_searches(sample);
+    bench.follow_advice();
+    assert!(bench.pieces("oak") > Some(1) && bench.index.splits.len() == 1);
+    assert_eq!(bench.write(10, &[]), 0);
+}
+
+#[test]
+fn searches_that_a_large_group_absorbs_split_nothing() {
+    let mut bench = Bench::new();
+    bench.index.groups = 2;
+    bench.write(10, &[]);
+    let sample = bench.sample(30_000, &[("oak", 80)]);
+    bench.heat.add_searches(sample);
+    assert_eq!(bench.follow_advice(), 0);
+}
+
+#[test]
+fn a_term_that_no_split_could_even_out_is_not_moved_for_ever() {
+    let mut bench = Bench::new();
+    for round in 0..20 {
+        let mut counter = Counter::default();
+        (0..2000).for_each(|_| counter.event());
+        counter.add(&bench.index, term("active").as_bytes(), 2000);
+        bench.heat.add_writes(counter.finish());
+        assert_eq!(bench.follow_advice(), usize::from(round == 0));
+    }
+}

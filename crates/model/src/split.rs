@@ -1,0 +1,93 @@
+//! Hot terms, whose postings are shared out over several shards.
+//!
+//! ```text
+//!  seqs:    0 ............ 80,000 ...............................
+//!  "sale":  [ shard 17    ][ shards 4, 93 and 210, by the seq's hash
+//!            placement 0    placement 1
+//! ```
+//!
+//! A version's posting goes where the placement in force for its [`Seq`] says, and never moves. So a new placement
+//! changes nothing that has been written, and is right from the epoch that makes it. To be rid of an old placement,
+//! its documents are given new versions ([`Action::Reissue`](crate::Action::Reissue)), and then it is forgotten.
+
+use crate::{Seq, Term};
+use serde::{Deserialize, Serialize};
+
+/// Where the postings of one term are, if not simply on its home shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Split {
+    /// A word or a keyword.
+    pub term: Term,
+    /// Oldest first. There is at least one, and the first is from seq 0.
+    placements: Vec<Placement>,
+}
+
+/// The shards among which a term's postings are shared, from one version on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// The first version that it applies to.
+    pub from: Seq,
+    /// The shard of each piece. There is at least one.
+    pub pieces: Vec<u32>,
+}
+
+impl Split {
+    /// A term that is still whole on its home shard.
+    pub fn whole(term: Term, home: u32) -> Split {
+        Split { term, placements: vec![Placement { from: 0, pieces: vec![home] }] }
+    }
+
+    /// The shard that has a version's posting, if the version has the term.
+    #[inline]
+    pub fn shard_at(&self, seq: Seq) -> u32 {
+        let pieces = &self.placements.iter().rfind(|placement| placement.from <= seq).expect("one is from 0").pieces;
+        // A hash, since a client's writes may well repeat a pattern.
+        pieces[(((seq.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * pieces.len() as u64) >> 32) as usize]
+    }
+
+    /// Every shard that may have a posting. Some may come twice.
+    pub fn shards(&self) -> impl Iterator<Item = u32> {
+        self.placements.iter().flat_map(|placement| placement.pieces.iter().copied())
+    }
+
+    /// The placement of new versions.
+    pub fn newest(&self) -> &Placement {
+        &self.placements[self.placements.len() - 1]
+    }
+
+    /// How many earlier placements may still have live postings.
+    pub fn unsettled(&self) -> usize {
+        self.placements.len() - 1
+    }
+
+    /// Adds a placement. No version at or above its `from` may exist yet.
+    pub fn place(&mut self, placement: Placement) {
+        self.placements.pop_if(|unused| unused.from == placement.from);
+        if self.placements.last().is_none_or(|last| last.pieces != placement.pieces) {
+            self.placements.push(placement);
+        }
+    }
+
+    /// Forgets the placements that are not needed, given that no live version below this seq has the term.
+    pub fn settle(&mut self, below: Seq) {
+        let begun = self.placements.partition_point(|placement| placement.from <= below);
+        self.placements.drain(..begun - 1);
+        self.placements[0].from = 0;
+    }
+}
+
+#[test]
+fn a_version_keeps_its_shard_until_its_placement_is_settled() {
+    let mut split = Split::whole(Term::id("hot"), 17);
+    split.place(Placement { from: 100, pieces: vec![1] });
+    split.place(Placement { from: 100, pieces: vec![4, 93] });
+    split.place(Placement { from: 5000, pieces: vec![8] });
+    let on = |split: &Split, shard| (0..6000).filter(|&seq| split.shard_at(seq) == shard).count();
+    assert_eq!((on(&split, 17), on(&split, 1), on(&split, 8)), (100, 0, 1000));
+    assert!(on(&split, 4).abs_diff(on(&split, 93)) < 50);
+
+    let before = split.clone();
+    split.settle(4999);
+    assert_eq!(split.shards().collect::<Vec<_>>(), [4, 93, 8]);
+    assert!((100..6000).all(|seq| split.shard_at(seq) == before.shard_at(seq)));
+}

@@ -1,0 +1,34 @@
+//! Tells which terms are being written, by reading the newest documents again. Applying an epoch pays nothing for it.
+
+use crate::documents::written_source;
+use crate::messages::SampleWrites;
+use epochal_heat::{Counter, Sample};
+use epochal_model::Seq;
+use epochal_source::Analysis;
+use epochal_store::Snapshot;
+
+const MOST_VERSIONS: usize = 2000;
+const MOST_BYTES: usize = 4 << 20;
+/// Other partitions have most of the seqs.
+const MOST_SEQS: Seq = 1 << 18;
+
+/// The sample, and the seq above the newest version.
+pub(crate) fn sample(snapshot: &Snapshot, SampleWrites { index, since, .. }: &SampleWrites) -> (Sample, Seq) {
+    let end = snapshot.parts().map(|part| part.seqs().end).max().unwrap_or(0);
+    let rows = (end.saturating_sub(MOST_SEQS).max(*since)..end).rev().filter_map(|seq| snapshot.row(seq));
+    let (mut counter, mut analysis, mut blob) = (Counter::default(), Analysis::default(), Vec::new());
+    let (mut versions, mut bytes) = (0, 0);
+    for row in rows {
+        // A reissue is no sign of heat: counting it would keep a term hot for as long as it was being sent home.
+        let Some(source) = written_source(&row, &mut blob) else { continue };
+        if analysis.read(&index.schema, source).is_ok() {
+            counter.event();
+            analysis.terms().for_each(|(term, _)| counter.add(index, term, 1));
+        }
+        (versions, bytes) = (versions + 1, bytes + source.len());
+        if versions == MOST_VERSIONS || bytes >= MOST_BYTES {
+            break;
+        }
+    }
+    (counter.finish(), end)
+}
