@@ -55,6 +55,8 @@ pub struct Replica<'a, S: StateMachine> {
     applier: &'a mut Applier<S>,
     unsynced: VecDeque<Unsynced>,
     ticks: u64,
+    /// The tick at which a peer last spoke, or at which this member was last not the leader.
+    supported_at: u64,
     last_leader: usize,
 }
 
@@ -87,7 +89,17 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             node.campaign().map_err(io::Error::other)?;
         }
         let links = Links::new(context);
-        Ok(Self { context, node, links, writes, applier, unsynced: VecDeque::new(), ticks: 0, last_leader: 0 })
+        Ok(Self {
+            context,
+            node,
+            links,
+            writes,
+            applier,
+            unsynced: VecDeque::new(),
+            ticks: 0,
+            supported_at: 0,
+            last_leader: 0,
+        })
     }
 
     /// Takes part until something fails. Returns the cause, and all that the replica knew.
@@ -148,6 +160,7 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             return;
         }
         for message in &envelope.messages {
+            self.supported_at = self.ticks;
             let raft = &self.node.raft;
             // The library panics on a heartbeat that commits entries which it does not have.
             let sound = |message: &Message| {
@@ -180,6 +193,14 @@ impl<'a, S: StateMachine> Replica<'a, S> {
             self.links.greet();
         }
         self.ticks += 1;
+
+        // The library looks back only at the end of each lease, so it could take two to notice. With three members,
+        // any one peer makes a majority.
+        if !self.is_leader() || self.context.is_alone() {
+            self.supported_at = self.ticks;
+        } else if self.ticks > self.supported_at + LEASE_TICKS as u64 {
+            self.node.raft.become_follower(self.node.raft.term, raft::INVALID_ID);
+        }
 
         // An election is not late while it waits for our own disk.
         let mut held = self.unsynced.iter().flat_map(|unsynced| &unsynced.messages);
