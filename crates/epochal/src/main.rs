@@ -7,6 +7,7 @@ mod allocator;
 mod client;
 mod cluster;
 mod demo;
+mod memory;
 mod node;
 mod nodes;
 mod settings;

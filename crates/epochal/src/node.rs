@@ -3,6 +3,7 @@
 //! There is no orderly shutdown. Whatever a node has promised is synced, so stopping is the same as crashing, and
 //! every restart exercises the one path that recovery has.
 
+use crate::memory::Memory;
 use crate::settings::Settled;
 use anyhow::{Context, Result};
 use epochal_node::Node;
@@ -42,8 +43,8 @@ pub fn run(settled: Settled) -> Result<()> {
     std::process::exit(0)
 }
 
-async fn start(Settled { config, dir, http, .. }: Settled) -> Result<Arc<Node>> {
-    let host = take_over(&dir).await?;
+async fn start(Settled { config, dir, http, memory, .. }: Settled) -> Result<Arc<Node>> {
+    let host = take_over(&dir).await?.with_memory(memory.map_or(Host::USUAL_MEMORY, Memory::bytes));
     let listener = match &http {
         Some(address) => Some(listen(address).await.with_context(|| format!("listening for clients on {address}"))?),
         None => None,

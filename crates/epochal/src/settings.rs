@@ -1,5 +1,6 @@
 //! What a node is told when it starts: by flags, by a TOML file with the same names, or by both.
 
+use crate::memory::Memory;
 use anyhow::{Context, Result, ensure};
 use epochal_model::{Member, Roles, Size};
 use serde::{Deserialize, Serialize};
@@ -14,6 +15,7 @@ pub struct Settled {
     /// Present exactly if the node is a gateway.
     pub http: Option<String>,
     pub threads: Option<NonZeroUsize>,
+    pub memory: Option<Memory>,
 }
 
 #[derive(clap::Args)]
@@ -89,6 +91,9 @@ pub struct Settings {
     /// Worker threads [default: one for each core]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
+    /// The memory to keep to, besides the page cache, such as 512M or 8G [default: 4G]
+    #[arg(long, value_name = "SIZE")]
+    pub memory: Option<Memory>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
@@ -127,11 +132,12 @@ impl Settings {
             http: self.http.or(other.http),
             dir: self.dir.or(other.dir),
             threads: self.threads.or(other.threads),
+            memory: self.memory.or(other.memory),
         }
     }
 
     fn settle(self, found: Option<Size>) -> Result<Settled> {
-        let Settings { name, zone, roles, listen, advertise, seeds, http, dir, threads } = self;
+        let Settings { name, zone, roles, listen, advertise, seeds, http, dir, threads, memory } = self;
         let missing = |key| format!("give --{key}, or `{key}` in the file of --config");
         let name = name.with_context(|| missing("name"))?;
         let zone = zone.with_context(|| missing("zone"))?;
@@ -158,7 +164,7 @@ impl Settings {
 
         let member = Member { name, zone, roles, address };
         let config = epochal_node::Config { member, listen, seeds, found, without: None };
-        Ok(Settled { config, dir, http, threads })
+        Ok(Settled { config, dir, http, threads, memory })
     }
 }
 
@@ -174,6 +180,9 @@ pub struct Standalone {
     /// The port for clients. The next one is taken too, on loopback
     #[arg(long, default_value_t = crate::DEFAULT_PORT, value_parser = clap::value_parser!(u16).range(1..65535))]
     port: u16,
+    /// The memory to keep to, besides the page cache, such as 512M or 8G [default: 4G]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<Memory>,
 }
 
 impl Standalone {
@@ -190,7 +199,7 @@ impl Standalone {
             without: None,
         };
         let http = Some(SocketAddr::new(self.host, self.port).to_string());
-        Settled { config, dir: self.dir, http, threads: None }
+        Settled { config, dir: self.dir, http, threads: None, memory: self.memory }
     }
 }
 

@@ -1,28 +1,148 @@
-//! Bounds the reads that a gateway has in hand, so that past its capacity it refuses some and completes the rest.
+//! Decides which requests a gateway takes on, so that past its capacity it refuses some and completes the rest.
+//!
+//! Reads and writes each have a [`Backlog`]. They use the same cores, but writes travel in batches and get what they
+//! ask for, so it is reads that pile up when there is too much of either. A write is therefore refused whenever a read
+//! would be, which cuts both by the same share, unless writes are no more frequent than before the trouble began.
 
-use epochal_model::{Error, ErrorKind};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use crate::backlog::Backlog;
+use epochal_model::{Error, ErrorKind, Quota};
+use epochal_platform::Host;
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
 
-/// Enough to keep every replica busy. More would only lengthen their queues, which writes must get through too.
-const MOST_RUNNING: usize = 96;
-const MOST_ADMITTED: usize = 1024;
+/// How long each kind may take during an overload.
+const READ_TARGET: Duration = Duration::from_millis(75);
+const WRITE_TARGET: Duration = Duration::from_millis(500);
+const LONGEST_QUEUEING: Duration = Duration::from_millis(500);
+/// About what a small request holds while it waits.
+const REQUEST_BYTES: usize = 32 << 10;
+const USUAL_MEMORY: Duration = Duration::from_secs(20);
+/// How much of their usual rate writes may save up, or owe.
+const USUAL_BURST: Duration = Duration::from_secs(1);
 
-pub(crate) struct Turns {
-    admitted: Semaphore,
-    running: Semaphore,
+/// The kinds of request that are refused in an overload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Work {
+    /// A search, or a fetch of documents.
+    Read,
+    /// Any number of writes.
+    Write,
 }
 
-impl Default for Turns {
-    fn default() -> Turns {
-        Turns { admitted: Semaphore::new(MOST_ADMITTED), running: Semaphore::new(MOST_RUNNING) }
+pub(crate) struct Admission {
+    host: Host,
+    door: Mutex<Door>,
+}
+
+/// A request's place in its backlog.
+pub(crate) struct Ticket {
+    admission: Arc<Admission>,
+    work: Work,
+    finished: bool,
+}
+
+impl Admission {
+    pub fn new(host: &Host) -> Arc<Admission> {
+        Arc::new(Admission { host: host.clone(), door: Mutex::new(Door::new(host.now())) })
+    }
+
+    pub fn admit(&self, work: Work) -> Result<(), Error> {
+        let mut door = self.door.lock();
+        if door.admits(work, self.host.now()) { Ok(()) } else { Err(overloaded()) }
+    }
+
+    /// Fails only if memory would run short, which takes a long stall or a flood.
+    pub fn enter(self: &Arc<Self>, work: Work) -> Result<Ticket, Error> {
+        let (mut door, most) = (self.door.lock(), Quota::Requests.of(self.host.memory()) / REQUEST_BYTES);
+        let backlog = door.backlog(work);
+        if backlog.in_hand() >= most {
+            return Err(ErrorKind::Overloaded.because(format!("{most} such requests are waiting at this gateway")));
+        }
+        backlog.enter();
+        Ok(Ticket { admission: self.clone(), work, finished: false })
     }
 }
 
-impl Turns {
-    /// Waits for a read's turn, which lasts for as long as the permits are held. Refuses if too many are waiting.
-    pub async fn take(&self) -> Result<[SemaphorePermit<'_>; 2], Error> {
-        let overloaded = || ErrorKind::Overloaded.because(format!("{MOST_ADMITTED} reads are waiting at this gateway"));
-        let admitted = self.admitted.try_acquire().map_err(|_| overloaded())?;
-        Ok([admitted, self.running.acquire().await.map_err(|_| overloaded())?])
+fn overloaded() -> Error {
+    ErrorKind::Overloaded.because("the cluster is being sent more than it can do; slow down")
+}
+
+impl Ticket {
+    /// Waits in a queue. What piled up before an overload was recognised is refused as it comes out, so that it does
+    /// not keep the replicas busy until it times out.
+    pub async fn queue<T>(&self, wait: impl Future<Output = T>) -> Result<T, Error> {
+        let Admission { host, door } = &*self.admission;
+        let (began, reached, now) = (host.now(), wait.await, host.now());
+        let is_too_late = now > began + LONGEST_QUEUEING && door.lock().backlog(self.work).is_shedding(now);
+        if is_too_late { Err(overloaded()) } else { Ok(reached) }
+    }
+
+    /// Counts the request as work that got done.
+    pub fn finish(mut self) {
+        self.finished = true;
     }
 }
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        let mut door = self.admission.door.lock();
+        if self.finished { door.finish(self.work, self.admission.host.now()) } else { door.backlog(self.work).leave() }
+    }
+}
+
+struct Door {
+    reads: Backlog,
+    writes: Backlog,
+    /// Writes a second while reads were not being refused.
+    usual_writes: f64,
+    /// How many more writes that rate allows now.
+    allowance: f64,
+    last_write: Duration,
+}
+
+impl Door {
+    fn new(now: Duration) -> Door {
+        let (reads, writes) = (Backlog::new(READ_TARGET, now), Backlog::new(WRITE_TARGET, now));
+        Door { reads, writes, usual_writes: 0.0, allowance: 0.0, last_write: now }
+    }
+
+    fn backlog(&mut self, work: Work) -> &mut Backlog {
+        match work {
+            Work::Read => &mut self.reads,
+            Work::Write => &mut self.writes,
+        }
+    }
+
+    fn finish(&mut self, work: Work, now: Duration) {
+        self.backlog(work).finish(now);
+        // Writes can starve reads altogether. If it is the other way round, a majority is missing.
+        self.reads.see_progress(now);
+    }
+
+    fn admits(&mut self, work: Work, now: Duration) -> bool {
+        match work {
+            Work::Read => !self.reads.refuses(now),
+            Work::Write => {
+                let is_usual = self.is_usual_write(now);
+                let admitted = !self.writes.refuses(now) && (is_usual || !self.reads.refuses(now));
+                self.allowance -= f64::from(admitted);
+                admitted
+            }
+        }
+    }
+
+    fn is_usual_write(&mut self, now: Duration) -> bool {
+        let gap = now - std::mem::replace(&mut self.last_write, now);
+        if !self.reads.is_shedding(now) {
+            let kept = 1.0 / (1.0 + gap.div_duration_f64(USUAL_MEMORY));
+            self.usual_writes = kept * (self.usual_writes + 1.0 / USUAL_MEMORY.as_secs_f64());
+            self.allowance = 0.0;
+        }
+        let most = 2.0 + self.usual_writes * USUAL_BURST.as_secs_f64();
+        self.allowance = (self.allowance + self.usual_writes * gap.as_secs_f64()).clamp(-most, most);
+        self.allowance >= 1.0
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -8,15 +8,18 @@
 
 mod admin;
 mod admission;
+mod backlog;
 mod batch;
 mod heat;
 mod read;
 mod renewal;
 mod status;
 mod targets;
+mod turns;
 mod watermark;
 mod write;
 
+pub use admission::Work;
 pub use epochal_coordinator::{Pin, PinInfo};
 pub use read::{PinUse, Read, ReadOptions, Reader};
 pub use status::{Health, ReadHealth};
@@ -46,7 +49,8 @@ struct Shared {
     queue: write::Queue,
     estimates: Estimates,
     work: Arc<heat::Work>,
-    reads: admission::Turns,
+    admission: Arc<admission::Admission>,
+    turns: Arc<turns::Turns>,
     /// The last renewal of each pin that is in use.
     renewals: Mutex<BTreeMap<Pin, renewal::Renewal>>,
     name: u64,
@@ -62,10 +66,11 @@ impl Gateway {
             coordinator: coordinator.clone(),
             routes: routes.clone(),
             watermarks: Watermarks::start(host, rpc, coordinator),
-            queue: write::Queue::default(),
+            queue: write::Queue::new(host.memory()),
             estimates: Estimates::default(),
             work: heat::Work::start(rpc),
-            reads: admission::Turns::default(),
+            admission: admission::Admission::new(host),
+            turns: turns::Turns::new(host.memory()),
             renewals: Mutex::default(),
             name: host.random(),
             ids_made: AtomicU64::new(0),
@@ -73,6 +78,16 @@ impl Gateway {
         host.spawn(gateway.clone().tend_hot_terms()).detach();
         host.spawn(write::gather_batches(gateway.0.clone())).detach();
         gateway
+    }
+
+    /// Refuses a request if the cluster is overloaded. It is cheap, and meant to be asked before anything else is done.
+    pub fn admit(&self, work: Work) -> Result<(), Error> {
+        self.0.admission.admit(work)
+    }
+
+    /// The node's memory budget, in bytes.
+    pub fn memory(&self) -> usize {
+        self.0.host.memory()
     }
 
     /// How many replicas there are of everything.

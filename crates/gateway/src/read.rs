@@ -1,5 +1,7 @@
 //! Reads: choose one epoch, and ask everything at it.
 
+use crate::admission::{Ticket, Work};
+use crate::turns::Turn;
 use crate::watermark::View;
 use crate::{Gateway, Pin, Shared, deadline};
 use epochal_coordinator::{Catalog, Intent};
@@ -58,6 +60,7 @@ pub struct Reader {
     epoch: Epoch,
     catalog: Arc<Catalog>,
     kind: Kind,
+    turn: Arc<Turn>,
     /// Set when a replica says that the epoch has been collected.
     outlived: Arc<AtomicBool>,
 }
@@ -102,12 +105,16 @@ impl Gateway {
         body: impl Fn(Reader) -> F,
     ) -> Result<Read<T>, Error> {
         let watermarks = &self.0.watermarks;
+        let mut ticket = self.ticket()?;
         let (mut view, stale) = watermarks.fresh_or_stale(min_epoch, deadline - Instant::now()).await?;
         if let Some(least) = min_epoch.filter(|&least| view.epoch < least) {
+            // Waiting for the future is no sign of an overload.
+            drop(ticket);
             watermarks.confirm(least).await;
+            ticket = self.ticket()?;
             view = watermarks.fresh().await?;
         }
-        match self.run(&view, view.epoch, Kind::Newest { stale }, &body).await {
+        match self.run(ticket, &view, view.epoch, Kind::Newest { stale }, &body).await {
             Some(_) if stale && !watermarks.is_recent(&view) => Err(crate::no_majority()),
             Some(value) => Ok(Read { epoch: view.epoch, stale, value: value? }),
             None => self.read_under_own_pin(deadline, body).await,
@@ -122,7 +129,8 @@ impl Gateway {
         let pin = self.0.open_pin(None, deadline - Instant::now(), deadline).await?;
         let _closer = ClosesPin(self.clone(), pin);
         let view = self.0.watermarks.fresh().await?;
-        let value = self.run(&view, pin.epoch, Kind::Newest { stale: false }, body).await.ok_or_else(collected)??;
+        let run = self.run(self.ticket()?, &view, pin.epoch, Kind::Newest { stale: false }, body);
+        let value = run.await.ok_or_else(collected)??;
         Ok(Read { epoch: pin.epoch, stale: false, value })
     }
 
@@ -139,30 +147,38 @@ impl Gateway {
             return Err(ErrorKind::IllegalArgument.because(reason));
         }
         let missing = || ErrorKind::PinMissing.because("the point in time has expired or was closed; open a new one");
+        let ticket = self.ticket()?;
         let view = self.0.watermarks.fresh().await?;
         let info =
             view.catalog.pin(pin).filter(|info| info.index.is_some() && epoch <= view.epoch).ok_or_else(missing)?;
         let renewal = self.0.renew(pin, keep_alive.unwrap_or(info.keep_alive), deadline);
-        let (open, value) = join(renewal, self.run(&view, epoch, Kind::Pinned(info.index), body)).await;
+        let (open, value) = join(renewal, self.run(ticket, &view, epoch, Kind::Pinned(info.index), body)).await;
         let value = if open? { value.ok_or_else(missing)?? } else { return Err(missing()) };
         Ok(Read { epoch, stale: false, value })
+    }
+
+    fn ticket(&self) -> Result<Ticket, Error> {
+        self.0.admission.enter(Work::Read)
     }
 
     /// `None` if the epoch was collected on the way.
     async fn run<T, F: Future<Output = Result<T, Error>>>(
         &self,
+        ticket: Ticket,
         view: &View,
         epoch: Epoch,
         kind: Kind,
         body: impl Fn(Reader) -> F,
     ) -> Option<F::Output> {
-        let _turn = match self.0.reads.take().await {
-            Ok(turn) => turn,
+        let turn = match self.0.turns.take(ticket).await {
+            Ok(turn) => Arc::new(turn),
             Err(overloaded) => return Some(Err(overloaded)),
         };
         let outlived = Arc::new(AtomicBool::new(false));
         let (gateway, catalog) = (self.0.clone(), view.catalog.clone());
-        let output = body(Reader { gateway, epoch, catalog, kind, outlived: outlived.clone() }).await;
+        let output =
+            body(Reader { gateway, epoch, catalog, kind, turn: turn.clone(), outlived: outlived.clone() }).await;
+        turn.finish();
         (!outlived.load(Relaxed)).then_some(output)
     }
 
@@ -270,10 +286,16 @@ impl Reader {
         }
         let fetches = shares.into_iter().map(|(partition, (places, mut rest))| async move {
             let mut found = Vec::new();
+            rest.reverse(); // A stack, since a reply may stop short and leave some to be put back.
             while !rest.is_empty() {
-                let wanted = rest.drain(..rest.len().min(MOST_DOCUMENTS_IN_A_FETCH)).collect();
-                let request = Fetch { partition, index: index.id, epoch: self.epoch, wanted, filter: filter.clone() };
-                found.extend(self.ask(ReplicaSet::Partition(partition), &request).await?);
+                let wanted = rest.drain(rest.len().saturating_sub(MOST_DOCUMENTS_IN_A_FETCH)..).rev().collect();
+                let mut request =
+                    Fetch { partition, index: index.id, epoch: self.epoch, wanted, filter: filter.clone() };
+                let _step = self.turn.step(1).await?;
+                let some = self.ask(ReplicaSet::Partition(partition), &request, Hedge::Soon).await?;
+                self.turn.hold(some.iter().flatten().map(Document::bytes).sum())?;
+                rest.extend(request.wanted.drain(..).skip(some.len()).rev());
+                found.extend(some);
             }
             Ok::<_, Error>(places.into_iter().zip(found))
         });
@@ -283,11 +305,11 @@ impl Reader {
         Ok(documents)
     }
 
-    async fn ask<T, R>(&self, set: ReplicaSet, request: &R) -> Result<T, Error>
+    async fn ask<T, R>(&self, set: ReplicaSet, request: &R, hedge: Hedge) -> Result<T, Error>
     where
         R: epochal_platform::rpc::Request<Reply = Result<T, Refusal>>,
     {
-        self.gateway.routes.ask(set, request, Hedge::Soon).await.ok_or_else(|| {
+        self.gateway.routes.ask(set, request, hedge).await.ok_or_else(|| {
             self.outlived.store(true, Relaxed);
             collected()
         })
@@ -301,8 +323,11 @@ struct IndexAtEpoch<'a> {
 
 impl Groups for IndexAtEpoch<'_> {
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
-        let request = RunStep { group, index: self.index.id, epoch: self.reader.epoch, step };
-        self.reader.ask(ReplicaSet::Group(group), &request).await?
+        let long_step = self.reader.turn.step(step.effort()).await?;
+        let request =
+            RunStep { group, index: self.index.id, epoch: self.reader.epoch, step, aside: long_step.is_some() };
+        let hedge = if request.aside { Hedge::IfSilent } else { Hedge::Soon };
+        self.reader.ask(ReplicaSet::Group(group), &request, hedge).await?
     }
 
     fn count_work(&self, group: GroupId, term: &Term, postings: u64) {

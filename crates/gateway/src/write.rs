@@ -1,31 +1,36 @@
 //! Takes write requests in, and gathers them into batches.
 
 use crate::admin::outcome_unknown;
+use crate::admission::Work;
 use crate::batch::Batch;
 use crate::targets::Targets;
 use crate::{Gateway, Shared, deadline};
-use epochal_model::{Action, Error, ErrorKind, IdempotencyKey, Write, WriteOutcome};
+use epochal_model::{Action, Error, ErrorKind, IdempotencyKey, Quota, Write, WriteOutcome};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::{collections::VecDeque, time::Duration};
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_128;
 
-/// Beyond this much in unanswered writes, more are refused. One request of any size is let in if it is alone.
-const MOST_BYTES: usize = 128 << 20;
+/// How much in large requests may wait for a majority of the replicas. Every write waits for all that was sealed before
+/// it, so the rest is kept back here, where small requests can pass it. A larger request than this goes alone.
+const WINDOW_BYTES: usize = 16 << 20;
 /// A batch this large gains nothing by growing, and small requests should not wait behind it.
 const FULL_BATCH_BYTES: usize = 512 << 10;
 /// While this many smaller batches are on their way to being sealed, the next one grows.
 const SMALL_BATCHES_AT_ONCE: usize = 1;
 const BYTES_FOR_EACH_WRITE: usize = 128;
 
-#[derive(Default)]
 pub(crate) struct Queue {
     requests: Mutex<VecDeque<Request>>,
     arrived: Notify,
     unanswered_bytes: Arc<AtomicUsize>,
+    /// Beyond this, more are refused. One request of any size is let in if it is alone.
+    most_bytes: usize,
+    window: Arc<Semaphore>,
 }
 
 /// One client's writes. They are applied in one epoch or not at all.
@@ -72,13 +77,22 @@ impl Gateway {
     ) -> Result<Vec<WriteOutcome>, Error> {
         let (Shared { queue, .. }, deadline) = (&*self.0, deadline(timeout));
         let size = queue.admit(writes.iter().map(size).sum())?;
+        let window =
+            if size.bytes >= FULL_BATCH_BYTES { Some(queue.enter_window(size.bytes, timeout).await?) } else { None };
+        let ticket = self.0.admission.enter(Work::Write)?;
         self.make_up_ids(&mut writes, key);
         let targets = self.0.aim(&writes, false, deadline).await?;
         let (claim, (reply, replied)) = (Arc::new(Claim::default()), oneshot::channel());
-        queue.requests.lock().push_back(Request { writes, targets, key, deadline, claim: claim.clone(), reply, size });
-        queue.arrived.notify_one();
+        let request = Request { writes, targets, key, deadline, claim: claim.clone(), reply, size };
+        if let Some(window) = window {
+            let batch = Batch::run(self.0.clone(), vec![request], None);
+            self.0.host.spawn(batch.map(|()| drop(window))).detach();
+        } else {
+            queue.requests.lock().push_back(request);
+            queue.arrived.notify_one();
+        }
         match timeout_at(deadline, replied).await {
-            Ok(Ok(outcomes)) => outcomes,
+            Ok(Ok(outcomes)) => outcomes.inspect(|_| ticket.finish()),
             _ if claim.take() => Err(ErrorKind::Unavailable.because(format!(
                 "not applied: no majority of the coordinator or of a partition answered within {timeout:?}"
             ))),
@@ -99,10 +113,22 @@ impl Gateway {
 }
 
 impl Queue {
+    pub fn new(memory: usize) -> Queue {
+        let ((requests, arrived, unanswered_bytes), most_bytes) = (Default::default(), Quota::Bodies.of(memory));
+        Queue { requests, arrived, unanswered_bytes, most_bytes, window: Arc::new(Semaphore::new(WINDOW_BYTES)) }
+    }
+
+    /// Waits for at most half of the request's time, so that it is refused rather than left with an unknown outcome.
+    async fn enter_window(&self, bytes: usize, time: Duration) -> Result<OwnedSemaphorePermit, Error> {
+        let room = self.window.clone().acquire_many_owned(bytes.min(WINDOW_BYTES) as u32);
+        let room = timeout_at(deadline(time / 2), room).await.ok().and_then(Result::ok);
+        room.ok_or_else(|| ErrorKind::Overloaded.because("the replicas are still busy with earlier large writes"))
+    }
+
     fn admit(&self, bytes: usize) -> Result<Admitted, Error> {
         let before = self.unanswered_bytes.fetch_add(bytes, SeqCst);
         let admitted = Admitted { bytes, of: self.unanswered_bytes.clone() };
-        if before > 0 && before + bytes > MOST_BYTES {
+        if before > 0 && before + bytes > self.most_bytes {
             return Err(ErrorKind::Overloaded.because(format!("{before} bytes of writes are waiting at this gateway")));
         }
         Ok(admitted)

@@ -4,7 +4,7 @@ use crate::failure::{Failure, Result};
 use crate::in_proportion_to;
 use crate::request::Deadline;
 use bytes::Bytes;
-use epochal_model::ErrorKind;
+use epochal_model::{ErrorKind, Quota};
 use flate2::read::MultiGzDecoder;
 use http_body_util::BodyExt;
 use hyper::HeaderMap;
@@ -15,16 +15,28 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::timeout;
 
-const MAX_BODY_BYTES: usize = 100 << 20;
-const BUDGET_BYTES: usize = 512 << 20;
 /// This much of each body is free, like its connection's buffers, so that large uploads cannot starve searches.
 const FREE_BYTES: usize = 64 << 10;
 /// How long the rest of a refused body is read and thrown away.
 const LINGER: Duration = Duration::from_secs(10);
 
 /// Counts the bytes of the bodies in memory.
-#[derive(Default)]
-pub struct Budget(AtomicUsize);
+pub struct Budget {
+    held: AtomicUsize,
+    for_one: usize,
+    for_all: usize,
+}
+
+impl Budget {
+    /// For a node with so much memory.
+    pub fn new(memory: usize) -> Budget {
+        Budget { held: AtomicUsize::new(0), for_one: Quota::Body.of(memory), for_all: Quota::Bodies.of(memory) }
+    }
+
+    fn too_large(&self) -> Failure {
+        Failure::too_large(format!("the request's body is over this node's limit of {} MB", self.for_one >> 20))
+    }
+}
 
 /// One body's share of the [`Budget`], returned when this is dropped.
 pub struct Charge<'a> {
@@ -36,13 +48,13 @@ impl Charge<'_> {
     /// Bytes are charged as they come, so a client that promises much and sends little holds little.
     fn append(&mut self, body: &mut Vec<u8>, more: &[u8]) -> Result<()> {
         let length = body.len() + more.len();
-        if length > MAX_BODY_BYTES {
-            return Err(too_large());
+        if length > self.budget.for_one {
+            return Err(self.budget.too_large());
         }
         let due = more.len().min(length.saturating_sub(FREE_BYTES));
         self.bytes += due;
-        if due > 0 && self.budget.0.fetch_add(due, Relaxed) + due > BUDGET_BYTES {
-            let reason = format!("this gateway already holds {} MB of request bodies", BUDGET_BYTES >> 20);
+        if due > 0 && self.budget.held.fetch_add(due, Relaxed) + due > self.budget.for_all {
+            let reason = format!("this gateway already holds {} MB of request bodies", self.budget.for_all >> 20);
             return Err(ErrorKind::Overloaded.because(reason).into());
         }
         body.extend_from_slice(more);
@@ -53,7 +65,7 @@ impl Charge<'_> {
 impl Drop for Charge<'_> {
     fn drop(&mut self) {
         if self.bytes > 0 {
-            self.budget.0.fetch_sub(self.bytes, Relaxed);
+            self.budget.held.fetch_sub(self.bytes, Relaxed);
         }
     }
 }
@@ -91,8 +103,8 @@ impl Upload {
     async fn collect(&mut self, charge: &mut Charge<'_>) -> Result<Vec<u8>> {
         let Some(rest) = &mut self.rest else { return Ok(Vec::new()) };
         let declared = rest.size_hint().lower();
-        if declared > MAX_BODY_BYTES as u64 {
-            return Err(too_large());
+        if declared > charge.budget.for_one as u64 {
+            return Err(charge.budget.too_large());
         }
         self.under_way = true;
         let mut body = Vec::with_capacity(declared as usize);
@@ -134,10 +146,6 @@ fn gunzip(compressed: &[u8], charge: &mut Charge<'_>) -> Result<Vec<u8>> {
     }
 }
 
-fn too_large() -> Failure {
-    Failure::too_large(format!("the request's body is over the limit of {} MB", MAX_BODY_BYTES >> 20))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -146,15 +154,15 @@ mod tests {
 
     #[test]
     fn a_spent_budget_refuses_large_bodies_only_until_it_is_returned() {
-        let budget = Budget::default();
+        let budget = Budget::new(4 << 30);
         let admit = |bytes| Charge { budget: &budget, bytes: 0 }.append(&mut Vec::new(), &vec![0; bytes]);
-        budget.0.store(BUDGET_BYTES, Relaxed);
-        let others = Charge { budget: &budget, bytes: BUDGET_BYTES };
+        budget.held.store(budget.for_all, Relaxed);
+        let others = Charge { budget: &budget, bytes: budget.for_all };
         assert_eq!(admit(FREE_BYTES + 1).unwrap_err().status, 429);
         assert!(admit(FREE_BYTES).is_ok());
         drop(others);
         assert!(admit(FREE_BYTES + 1).is_ok());
-        assert_eq!(budget.0.load(Relaxed), 0);
+        assert_eq!(budget.held.load(Relaxed), 0);
     }
 
     #[test]
@@ -162,7 +170,7 @@ mod tests {
         let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
         encoder.write_all(&vec![b' '; 1 << 20]).unwrap();
         let megabyte = encoder.finish().unwrap();
-        let budget = Budget::default();
+        let budget = Budget::new(4 << 30);
         let inflate = |copies| gunzip(&megabyte.repeat(copies), &mut Charge { budget: &budget, bytes: 0 });
         assert_eq!(inflate(2).unwrap().len(), 2 << 20);
         assert_eq!(inflate(1000).unwrap_err().status, 413);

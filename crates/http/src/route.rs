@@ -6,6 +6,7 @@ use crate::reply::Reply;
 use crate::request::Request;
 use crate::write::{self, Verb};
 use crate::{aliases, change, cluster, get, pins, search};
+use epochal_gateway::Work;
 use hyper::Method;
 use percent_encoding::percent_decode_str;
 use std::borrow::Cow;
@@ -61,6 +62,18 @@ pub async fn route(method: &Method, path: &str, request: Request<'_>, node_name:
         ("PUT", None, ["_epochal", "policy"]) => change::set_policy(request).await,
 
         _ => Err(Failure::illegal(format!("no handler found for uri [{path}] and method [{method}]"))),
+    }
+}
+
+/// The work that a request is, if it is of a kind that an overload refuses. An operator's requests never are.
+pub fn work(method: &Method, path: &str) -> Option<Work> {
+    let mut endpoint = path.split('/').skip_while(|segment| !segment.starts_with('_') || *segment == "_all");
+    match (endpoint.next()?, endpoint.next()) {
+        ("_search", Some("point_in_time")) => None,
+        ("_search" | "_count" | "_msearch" | "_mget" | "_source", _) => Some(Work::Read),
+        ("_doc", _) if matches!(method.as_str(), "GET" | "HEAD") => Some(Work::Read),
+        ("_doc" | "_bulk" | "_create" | "_update", _) => Some(Work::Write),
+        _ => None,
     }
 }
 

@@ -11,6 +11,7 @@ mod growth;
 mod head;
 mod layout;
 pub mod length;
+mod memory;
 mod names;
 mod query;
 mod schema;
@@ -26,6 +27,7 @@ pub use error::{Error, ErrorKind};
 pub use growth::{Extent, MappingChange};
 pub use head::Head;
 pub use layout::{GroupId, Layout, Member, NodeId, PartitionId, ReplicaSet, Roles, Slot};
+pub use memory::Quota;
 pub use names::{Alias, AliasChange, check_alias_name, check_index_name, fits};
 pub use query::{
     Bool, Bucket, BucketOrder, Found, Hit, Query, Search, SortBy, SortKey, SortMode, SourceFilter, TermsAggregation,

@@ -162,3 +162,10 @@ pub struct Document {
     /// Its JSON, as far as the [`SourceFilter`](crate::SourceFilter) let it through.
     pub source: Option<Bytes>,
 }
+
+impl Document {
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        size_of::<Document>() + self.id.len() + self.source.as_ref().map_or(0, Bytes::len)
+    }
+}

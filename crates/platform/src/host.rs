@@ -18,14 +18,29 @@ use crate::system::{Priority, Process};
 pub struct Host {
     pub(crate) process: Arc<dyn Process>,
     pub(crate) dir: Dir,
+    pub(crate) memory: usize,
 }
 
 impl Host {
+    /// The memory budget of a process that has not been given another.
+    pub const USUAL_MEMORY: usize = 4 << 30;
+
     /// The real world. Creates `data_dir`, and locks it for as long as the host or any [`Dir`] from it lives.
     pub fn real(data_dir: &Path) -> io::Result<Host> {
         let disk = RealDisk::lock(data_dir)
             .map_err(|error| io::Error::new(error.kind(), format!("data directory {}: {error}", data_dir.display())))?;
-        Ok(Host { process: Arc::new(RealProcess::new()), dir: Dir::new(Arc::new(disk), data_dir) })
+        let (process, dir) = (Arc::new(RealProcess::new()), Dir::new(Arc::new(disk), data_dir));
+        Ok(Host { process, dir, memory: Host::USUAL_MEMORY })
+    }
+
+    /// The same host, with a memory budget of so many bytes.
+    pub fn with_memory(self, memory: usize) -> Host {
+        Host { memory, ..self }
+    }
+
+    /// How many bytes the process should keep to. It is up to the host's users to do so.
+    pub fn memory(&self) -> usize {
+        self.memory
     }
 
     /// Runs a future as a task of this process.

@@ -15,6 +15,8 @@ use epochal_store::{ChangeWriter, Row, Snapshot};
 use hashbrown::HashMap;
 use std::{borrow::Cow, time::Duration};
 
+const FULL_FETCH_BYTES: usize = 1 << 20;
+
 // A document is a row whose one term is its id. Its blob is the id, any routing, and then the source.
 const VERSION: ColumnId = ColumnId(0);
 const EPOCH: ColumnId = ColumnId(1);
@@ -316,7 +318,7 @@ pub(crate) fn written_source<'a>(row: &Row, blob: &'a mut Vec<u8>) -> Option<&'a
     })
 }
 
-/// Each document, if it exists in the snapshot.
+/// Each document, if it exists in the snapshot. Stops short once it has [`FULL_FETCH_BYTES`].
 pub(crate) fn fetch(snapshot: &Snapshot, wanted: &[Wanted], filter: &SourceFilter) -> Vec<Option<Document>> {
     let projection = Projection::new(filter);
     let mut blob = Vec::new();
@@ -335,7 +337,13 @@ pub(crate) fn fetch(snapshot: &Snapshot, wanted: &[Wanted], filter: &SourceFilte
         let Stamp { number: version, seq, epoch } = Stamp::of(&row);
         Some(Document { id: String::from_utf8_lossy(id).into(), version, seq, epoch, routing, source })
     };
-    wanted.iter().map(read).collect()
+    let mut bytes = 0;
+    let has_room = |document: &Option<Document>| {
+        let before = bytes;
+        bytes += document.as_ref().map_or(0, Document::bytes);
+        before < FULL_FETCH_BYTES
+    };
+    wanted.iter().map(read).take_while(has_room).collect()
 }
 
 fn number(row: &Row, column: ColumnId) -> u64 {

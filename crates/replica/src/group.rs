@@ -21,7 +21,12 @@ pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
 
 pub(crate) async fn run_step(replica: &Replica, request: RunStep) -> Result<Result<Answer, Error>, Refusal> {
     let snapshot = replica.snapshot(request.index, request.epoch).await?;
-    Ok(epochal_search::answer(&snapshot, &request.step))
+    let (aside, answer) = (request.aside, move || epochal_search::answer(&snapshot, &request.step));
+    if !aside {
+        return Ok(answer());
+    }
+    let turn = replica.steps_aside.clone().acquire_owned().await;
+    Ok(replica.host.background(move || (answer(), turn).0).await)
 }
 
 pub(crate) fn count_written(replica: &Replica, request: CountWritten) -> Result<Vec<u64>, Refusal> {

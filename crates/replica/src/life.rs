@@ -9,7 +9,7 @@ use crate::partition::{Partition, SealedEpochs};
 use crate::replica::{Home, Replica};
 use crate::staging::Staging;
 use epochal_coordinator::Joined;
-use epochal_model::{NodeState, ReplicaSet};
+use epochal_model::{NodeState, Quota, ReplicaSet};
 use epochal_platform::is_damage;
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
@@ -120,8 +120,8 @@ impl Life {
         if let ReplicaSet::Group(_) = set {
             return self.keep_repaired(&home).await;
         }
-        let dir = home.staging.clone();
-        let (staging, staging_log) = jobs.run(move || Staging::open(&dir)).await?;
+        let (dir, most_bytes) = (home.staging.clone(), Quota::Staging.of(self.context.host.memory()));
+        let (staging, staging_log) = jobs.run(move || Staging::open(&dir, most_bytes)).await?;
         let staging = Arc::new(staging);
         *self.staging.write() = Some(staging.clone());
         let write_staging = async {

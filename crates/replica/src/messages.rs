@@ -142,7 +142,7 @@ pub struct ReadKeptResults {
     pub key: u128,
 }
 
-/// Asks for documents as they are at an epoch.
+/// Asks for documents as they are at an epoch. If they are large, the reply has only the first one or more.
 #[derive(Serialize, Deserialize)]
 pub struct Fetch {
     /// The partition.
@@ -177,6 +177,8 @@ pub struct RunStep {
     pub epoch: Epoch,
     /// The step.
     pub step: Step,
+    /// Whether it is part of an expensive search, and should give way to other requests.
+    pub aside: bool,
 }
 
 /// Asks how many postings have been written to each of some shards.

@@ -5,19 +5,21 @@ use crate::digests::Digests;
 use crate::jobs::Jobs;
 use crate::messages::{BeginCopy, CopyOffer, ReadCopy, ReadLog, Refusal};
 use bytes::Bytes;
-use epochal_model::{Epoch, IndexId, ReplicaSet};
+use epochal_model::{Epoch, IndexId, Quota, ReplicaSet};
 use epochal_platform::{Dir, Host, Log};
 use epochal_store::{Options, Snapshot, Store, Unreadable};
-use std::{io, time::Duration};
-use tokio::{sync::watch, time::timeout};
+use std::{io, sync::Arc, time::Duration};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::timeout;
 
-const MEMTABLE_BYTES: f64 = 100e6;
 const MEMTABLE_AGE: Duration = Duration::from_secs(20);
 const LONGEST_FLUSH_DELAY: Duration = Duration::from_secs(4);
 const LOG_FILE_BYTES: u64 = 16 << 20;
 const LOG_READ_BYTES: usize = 4 << 20;
 /// The watermark moves when two replicas of three hold an epoch, so the third is often asked a moment too early.
 const BRIEF_WAIT: Duration = Duration::from_millis(12);
+/// How many threads may run steps of expensive searches.
+const MOST_STEPS_ASIDE: usize = 2;
 
 pub(crate) struct Replica {
     pub host: Host,
@@ -27,6 +29,7 @@ pub(crate) struct Replica {
     pub loans: Loans,
     pub jobs: Jobs,
     pub digests: Digests,
+    pub steps_aside: Arc<Semaphore>,
     /// The last epoch sealed before this life of the node began.
     joined_at: Epoch,
 }
@@ -63,7 +66,7 @@ impl Replica {
         let scale = 0.7 + 0.6 * share();
         let options = Options {
             counts,
-            memtable_bytes: host.limit((MEMTABLE_BYTES * scale) as usize),
+            memtable_bytes: host.limit((Quota::Memtable.of(host.memory()) as f64 * scale) as usize),
             memtable_age: MEMTABLE_AGE.mul_f64(scale),
             flush_delay: LONGEST_FLUSH_DELAY.mul_f64(share()),
         };
@@ -81,6 +84,7 @@ impl Replica {
             joined_at,
             jobs: Jobs::new(host),
             digests: Digests::default(),
+            steps_aside: Arc::new(Semaphore::new(MOST_STEPS_ASIDE)),
         })
     }
 

@@ -7,12 +7,18 @@ use epochal_platform::Host;
 use epochal_platform::rpc::{Address, Request, Rpc};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// How long a replica that was slow or behind is asked last.
 const SHUN: Duration = Duration::from_millis(300);
 /// The pause before a replica that has failed is asked again.
 const RETRY: Duration = Duration::from_millis(15);
+/// When all replicas are slow, second copies only make them slower. So each small request earns one credit, and a
+/// hedge costs this many unless it wins.
+const HEDGE_COST: u32 = 20;
+/// Enough for all the requests that are under way to a node when it freezes.
+const MOST_CREDITS: u32 = 1000 * HEDGE_COST;
 
 /// Sends requests to replica sets: first to the replica in this node's zone, then to the others as need be.
 pub struct Routes {
@@ -21,6 +27,7 @@ pub struct Routes {
     coordinator: Arc<Client>,
     zone: String,
     shunned_until: Mutex<BTreeMap<(ReplicaSet, NodeId), Duration>>,
+    credits: AtomicU32,
 }
 
 /// When to ask a second replica without giving up on the first.
@@ -30,13 +37,16 @@ pub enum Hedge {
     Soon,
     /// The reply may be large, or take a while to make.
     Late,
+    /// The request is expensive, and is expected to be slow.
+    IfSilent,
 }
 
 impl Routes {
     /// Routes for a node in this zone.
     pub fn new(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>, zone: &str) -> Arc<Routes> {
         let (host, rpc, coordinator) = (host.clone(), rpc.clone(), coordinator.clone());
-        Arc::new(Routes { host, rpc, coordinator, zone: zone.into(), shunned_until: Mutex::default() })
+        let (shunned_until, credits) = (Mutex::default(), AtomicU32::new(MOST_CREDITS));
+        Arc::new(Routes { host, rpc, coordinator, zone: zone.into(), shunned_until, credits })
     }
 
     /// Asks until some replica answers, or says that what is asked for has been collected; then gives `None`.
@@ -62,7 +72,11 @@ impl Routes {
         let (mut patience, rounds_for_the_busy) = match hedge {
             Hedge::Soon => (Duration::from_millis(20), 4),
             Hedge::Late => (Duration::from_millis(50), 1),
+            Hedge::IfSilent => (Duration::from_millis(50), 40),
         };
+        // There are only so many of the others for each epoch or gateway, whatever the load.
+        let is_rationed = matches!(hedge, Hedge::Soon);
+        self.earn(is_rationed.into());
         let (mut version, mut idle) = (self.coordinator.roster().version, self.best_first(set));
         let mut untried = idle.len();
         let mut waiting: Vec<(NodeId, Address)> = Vec::new();
@@ -71,7 +85,7 @@ impl Routes {
             if !idle.is_empty() {
                 let (node, address) = idle.remove(0);
                 let call = match hedge {
-                    Hedge::Soon => self.rpc.call(&address, request).left_future(),
+                    Hedge::Soon | Hedge::IfSilent => self.rpc.call(&address, request).left_future(),
                     Hedge::Late => self.rpc.call_bulk(&address, request).right_future(),
                 };
                 calls.push(call.map(move |reply| (node, reply)));
@@ -81,6 +95,9 @@ impl Routes {
             let overdue = async {
                 due().await;
                 self.lose_patience(&waiting, patience, rounds_for_the_busy).await;
+                if is_rationed && !idle.is_empty() && !self.pay_for_hedge() {
+                    self.lose_patience(&waiting, SHUN, rounds_for_the_busy).await;
+                }
             };
             tokio::select! {
                 biased;
@@ -89,6 +106,7 @@ impl Routes {
                     match reply {
                         Ok(Ok(answer)) => {
                             waiting[..place].iter().for_each(|(outrun, _)| self.shun(set, *outrun));
+                            self.earn(if is_rationed { place as u32 * HEDGE_COST } else { 0 });
                             return Some(answer);
                         }
                         Ok(Err(Refusal::Collected)) => return None,
@@ -111,6 +129,16 @@ impl Routes {
                 }
             }
         }
+    }
+
+    fn earn(&self, credits: u32) {
+        if credits > 0 && self.credits.load(Relaxed) < MOST_CREDITS {
+            self.credits.fetch_add(credits, Relaxed);
+        }
+    }
+
+    fn pay_for_hedge(&self) -> bool {
+        self.credits.fetch_update(Relaxed, Relaxed, |credits| credits.checked_sub(HEDGE_COST)).is_ok()
     }
 
     /// Waits for one round of `patience` if the replicas that were asked fall silent, and for `rounds` if they are

@@ -11,19 +11,24 @@ use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
 use std::{io, time::Duration};
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 const LOG_FILE_BYTES: u64 = 16 << 20;
 const MOST_UNSYNCED: usize = 1024;
 /// How often the log is trimmed while no slices come.
 const IDLE_TRIM: Duration = Duration::from_secs(2);
-/// Slices that nobody seals must not fill the memory while they wait for their deadline.
-const MOST_BYTES: usize = 1 << 30;
+/// A little more than the time for which a slice is held: from its arrival until the horizon passes it.
+const HELD_FOR: Duration = Duration::from_secs(7);
+/// Smaller slices are never paced.
+const LARGE_SLICE_BYTES: usize = 64 << 10;
+/// Gateways ask again, so this bounds the slices that wait.
+const LONGEST_PACING: Duration = Duration::from_secs(1);
 
 pub(crate) struct Staging {
     held: Mutex<Held>,
     to_sync: mpsc::Sender<Unsynced>,
     pub arrived: Notify,
+    most_bytes: usize,
 }
 
 #[derive(Default)]
@@ -33,6 +38,8 @@ struct Held {
     /// The time of some epoch that the watermark covers. A slice with an earlier deadline will never be sealed, or
     /// else is in the epoch logs of a majority.
     settled: LogTime,
+    /// When the next large slice may come in, while they are being paced.
+    next_turn: Option<Instant>,
 }
 
 type Unsynced = (Stage, oneshot::Sender<()>);
@@ -47,8 +54,8 @@ pub(crate) struct StagingLog {
 
 impl Staging {
     /// Blocks. A damaged log is removed, and is still an error: only a new life of the node may start without it.
-    pub fn open(dir: &Dir) -> io::Result<(Staging, StagingLog)> {
-        Self::load(dir).or_else(|error| {
+    pub fn open(dir: &Dir, most_bytes: usize) -> io::Result<(Staging, StagingLog)> {
+        Self::load(dir, most_bytes).or_else(|error| {
             if is_damage(&error) {
                 dir.clear()?;
             }
@@ -56,7 +63,7 @@ impl Staging {
         })
     }
 
-    fn load(dir: &Dir) -> io::Result<(Staging, StagingLog)> {
+    fn load(dir: &Dir, most_bytes: usize) -> io::Result<(Staging, StagingLog)> {
         let log = Log::open(dir.clone(), LOG_FILE_BYTES)?;
         let (mut held, mut records) = (Held::default(), VecDeque::new());
         let mut next = log.range().start;
@@ -69,15 +76,19 @@ impl Staging {
             }
         }
         let (to_sync, unsynced) = mpsc::channel(MOST_UNSYNCED);
-        Ok((Staging { held: Mutex::new(held), to_sync, arrived: Notify::new() }, StagingLog { log, unsynced, records }))
+        let staging = Staging { held: Mutex::new(held), to_sync, arrived: Notify::new(), most_bytes };
+        Ok((staging, StagingLog { log, unsynced, records }))
     }
 
     /// Tells whether the slice is now on disk.
     pub async fn stage(&self, stage: Stage) -> bool {
+        if stage.slice.len() >= LARGE_SLICE_BYTES && !self.pace(stage.slice.len()).await {
+            return false;
+        }
         let Ok(place) = self.to_sync.try_reserve() else { return false };
         {
             let mut held = self.held.lock();
-            if held.bytes > MOST_BYTES {
+            if held.bytes > self.most_bytes {
                 return false;
             }
             held.insert(&stage);
@@ -86,6 +97,26 @@ impl Staging {
         let (synced, when_synced) = oneshot::channel();
         place.send((stage, synced));
         when_synced.await.is_ok()
+    }
+
+    /// Once half of the room is taken, lets large slices in only as fast as that half is freed. A bulk load then
+    /// slows down evenly, and leaves the other half to small writes. False if the wait would be too long.
+    async fn pace(&self, bytes: usize) -> bool {
+        let (half, now) = (self.most_bytes / 2, Instant::now());
+        let turn = {
+            let mut held = self.held.lock();
+            if held.bytes <= half {
+                return true;
+            }
+            let turn = held.next_turn.map_or(now, |turn| turn.max(now));
+            if turn > now + LONGEST_PACING {
+                return false;
+            }
+            held.next_turn = Some(turn + HELD_FOR.mul_f64((bytes as f64 / half as f64).min(1.0)));
+            turn
+        };
+        sleep_until(turn).await;
+        true
     }
 
     pub fn slice(&self, batch: ProposalId) -> Option<Bytes> {
@@ -102,11 +133,9 @@ impl Staging {
             held.settled = settled;
             let before = held.slices.len();
             held.slices.retain(|_, (deadline, _)| *deadline >= settled);
-            if held.slices.len() < before {
-                tracing::debug!(
-                    count = before - held.slices.len(),
-                    "dropped staged slices that are past their deadline"
-                );
+            let count = before - held.slices.len();
+            if count > 0 {
+                tracing::debug!(count, "dropped staged slices that are past their deadline");
             }
             held.bytes = held.slices.values().map(|(_, slice)| slice.len()).sum();
         }

@@ -15,6 +15,24 @@ use std::sync::Arc;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Step(pub(crate) Request);
 
+impl Step {
+    /// A rough guess at how many ordinary steps this one is worth. Its budget of postings does not cover the work for
+    /// each term and each hit, and the guess grows faster than they do, so as to tell an expensive search early.
+    pub fn effort(&self) -> u32 {
+        let mut scored = 0;
+        let (lists, depth) = match &self.0 {
+            Request::Measure { lists, .. } => (lists, 0),
+            Request::Visit(visit) => {
+                visit.task.score.for_each_term(&mut |_| scored += 1);
+                (&visit.lists, visit.task.depth)
+            }
+            _ => return 1,
+        };
+        let terms: usize = lists.iter().map(|list| list.terms.len()).sum();
+        1 + [terms / 16, scored / 8, depth / 128].iter().map(|&size| size.min(1000).pow(2) as u32).sum::<u32>()
+    }
+}
+
 /// The reply to a [`Step`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Answer(pub(crate) Reply);

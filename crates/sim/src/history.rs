@@ -1,7 +1,7 @@
 //! What clients asked, and what they were told.
 
 use crate::listing::{Request, schema};
-use epochal_gateway::{Gateway, Pin, PinUse, Read, ReadOptions, Reader};
+use epochal_gateway::{Gateway, Pin, PinUse, Read, ReadOptions, Reader, Work};
 use epochal_model::{Document, Epoch, Error, Found, Search, SourceFilter, WriteOutcome};
 use std::{sync::Arc, time::Duration};
 
@@ -11,6 +11,8 @@ pub(crate) struct History {
     pub calls: Vec<Call>,
     /// By number.
     pub requests: Vec<Arc<Request>>,
+    /// Whether the story sends more than the cluster can do. In no other may a read or a write be refused for that.
+    pub is_overload: bool,
     /// Each rise of the highest epoch that any client has been told of.
     shown: Vec<(Duration, Epoch)>,
 }
@@ -113,8 +115,12 @@ impl Answer {
 impl Question {
     pub async fn put_to(self, gateway: Gateway, timeout: Duration) -> Result<Answer, Error> {
         Ok(match self {
-            Question::Write(request) => Answer::Written(gateway.write(request.writes(), request.key, timeout).await?),
+            Question::Write(request) => {
+                gateway.admit(Work::Write)?;
+                Answer::Written(gateway.write(request.writes(), request.key, timeout).await?)
+            }
             Question::Read { lookup, min_epoch, pin } => {
+                gateway.admit(Work::Read)?;
                 let options = ReadOptions { min_epoch, pin: pin.map(|pin| PinUse { pin, keep_alive: None }), timeout };
                 Answer::Read(gateway.read(options, |reader| lookup.run(reader)).await?)
             }

@@ -82,6 +82,11 @@ impl Simulation {
         Self::play(seed, false, |_| shape, script)
     }
 
+    /// Says that this story sends more than the cluster can do, so that a refusal is a proper answer.
+    pub fn expect_overload(&self) {
+        self.history.lock().is_overload = true;
+    }
+
     fn play(seed: u64, log: bool, shape: impl FnOnce(&Dice) -> Shape, script: impl AsyncFnOnce(&Simulation)) -> Report {
         World::run(seed, |world| async move {
             let (lookout, _watching) = Lookout::start(&world, log);

@@ -98,6 +98,7 @@ impl Directory {
                 http,
                 dir: Some(dir),
                 threads: Some(node.threads),
+                memory: plan.memory,
             };
             entries.push(self.enter(&settings, lock)?);
         }

@@ -137,6 +137,7 @@ impl Cluster {
         } else {
             let is_fine = shape.sets == Sets::default() || dir.sets_to_found().is_ok_and(|sets| sets == shape.sets);
             ensure!(is_fine, "a cluster keeps its partitions and groups; leave out --partitions and --groups");
+            ensure!(shape.memory.is_none(), "to change a cluster's --memory, set `memory` in its config/*.toml");
         }
         let cluster = Cluster::open(path)?;
         let (count, first) = (cluster.names().count(), cluster.urls().into_iter().next().unwrap_or_default());

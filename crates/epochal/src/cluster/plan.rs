@@ -2,6 +2,7 @@
 //!
 //! Every machine of a cluster works the same plan out from the same flags, and starts its own share.
 
+use crate::memory::Memory;
 use crate::settings::Role::{self, Coordinator, Documents, Gateway, Terms};
 use crate::settings::Sets;
 use anyhow::{Context, Result, ensure};
@@ -27,6 +28,9 @@ pub struct Shape {
     /// A new cluster's first port. It takes up to 2N from there on, the gateways' first [default: 9200]
     #[arg(long)]
     pub port: Option<u16>,
+    /// The memory that each node of a new cluster keeps to, besides the page cache [default: 4G]
+    #[arg(long, value_name = "SIZE")]
+    pub memory: Option<Memory>,
     /// Spread a new cluster over these hosts, which go to zones a, b, c, a, ... Give each of them the same list
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', requires = "machine")]
     pub machines: Vec<String>,
@@ -39,6 +43,7 @@ pub struct Shape {
 
 pub struct Plan {
     pub nodes: Vec<PlannedNode>,
+    pub memory: Option<Memory>,
 }
 
 pub struct PlannedNode {
@@ -79,7 +84,7 @@ impl Plan {
                 roles,
             }
         });
-        Ok(Plan { nodes: nodes.collect() })
+        Ok(Plan { nodes: nodes.collect(), memory: shape.memory })
     }
 }
 

@@ -7,6 +7,7 @@ mod epochs;
 mod harness;
 mod indexes;
 mod mappings;
+mod overload;
 mod searches;
 mod transport;
 mod writes;

@@ -46,6 +46,7 @@ pub(super) fn check(history: &History, cluster: &Cluster) {
 
         match result {
             Ok(answer) => check_epoch(history, number, call, answer, *finished),
+            Err(error) if history.is_overload && error.kind == ErrorKind::Overloaded => {}
             Err(error) => promise!(failed || is_expected(call, error), number, call, "an error makes no sense"),
         }
     }

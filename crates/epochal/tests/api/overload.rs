@@ -1,0 +1,135 @@
+//! More than a cluster can do or hold.
+
+use crate::harness::{Cluster, stdout, wait_until};
+use crate::*;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+const OVERLOADED: &str = "rejected_execution_exception";
+
+/// Three nodes with the least memory that is allowed. A body or an answer may then have 8 MB.
+fn cramped_shop() -> (Cluster, Client) {
+    let cluster = Cluster::unstarted();
+    stdout(cluster.run(&["cluster", "up", "--memory", "256M", "--port", &cluster.ports.first.to_string()]));
+    let client = cluster.client(0);
+    create_shop(&client);
+    (cluster, client)
+}
+
+fn stock(client: &Client, count: u64) {
+    let lines = (0..count).flat_map(|n| [json!({"index": {}}), json!({"tags": format!("t{n}"), "price": n})]);
+    assert_eq!(client.post_lines("/shop/_bulk?timeout=30s", lines).ok()["errors"], false);
+}
+
+/// Ends the clients' loops even if the test panics.
+struct Stop<'a>(&'a AtomicBool);
+
+impl Drop for Stop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+#[test]
+fn in_a_flood_some_of_each_kind_are_refused_some_are_done_and_no_refused_write_appears() {
+    let (_server, client) = shop();
+    stock(&client, 1500);
+    let (stop, written, refused_writes) = (AtomicBool::new(false), Mutex::new(Vec::new()), Mutex::new(Vec::new()));
+    let [searched, refused_searches] = [0, 0].map(AtomicUsize::new);
+    let was_refused = |reply: Reply| {
+        let is_refusal = reply.status == 429;
+        if is_refusal {
+            assert!(reply.header("Retry-After").is_some());
+            refused(reply, 429, OVERLOADED, "slow down");
+            std::thread::sleep(Duration::from_millis(20));
+        } else {
+            reply.ok();
+        }
+        is_refusal
+    };
+    let shopper = || {
+        let client = Client::new(&client.url);
+        while !stop.load(Relaxed) {
+            let reply = client.post("/shop/_search?timeout=30s", json!({"size": 500, "sort": "price"}));
+            if was_refused(reply) { &refused_searches } else { &searched }.fetch_add(1, Relaxed);
+        }
+    };
+    let seller = |seller: usize| {
+        for id in (0..).map(|n| format!("{seller}-{n}")).take_while(|_| !stop.load(Relaxed)) {
+            let reply = client.put(&format!("/shop/_doc/{id}?timeout=30s"), json!({"price": 1}));
+            if was_refused(reply) { &refused_writes } else { &written }.lock().unwrap().push(id);
+        }
+    };
+    std::thread::scope(|scope| {
+        let _stop = Stop(&stop);
+        (0..200).for_each(|_| drop(scope.spawn(shopper)));
+        wait_until("searches are refused", || refused_searches.load(Relaxed) > 0);
+        let before = searched.load(Relaxed);
+        (0..20).for_each(|number| drop(scope.spawn(move || seller(number))));
+        wait_until("writes are refused, while work of both kinds goes on", || {
+            let counts = [&written, &refused_writes].map(|ids| ids.lock().unwrap().len());
+            searched.load(Relaxed) > before + 250 && counts.iter().all(|&count| count > 2)
+        });
+        client.get("/_epochal/status").ok();
+    });
+
+    assert_still_serves(&client);
+    for (ids, found) in [(written, true), (refused_writes, false)] {
+        let answer = client.post("/shop/_mget", json!({"ids": ids.into_inner().unwrap()})).ok();
+        assert!(answer["docs"].as_array().unwrap().iter().all(|document| document["found"] == found));
+    }
+}
+
+#[test]
+fn a_search_whose_client_has_gone_is_dropped() {
+    let (_cluster, client) = cramped_shop();
+    // More than the node has connections for, and each would wait for an hour.
+    for _ in 0..1100 {
+        let mut stream = TcpStream::connect(client.url.trim_start_matches("http://")).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        stream.write_all(b"GET /shop/_search?min_epoch=999999999&timeout=1h HTTP/1.1\r\n\r\n").unwrap();
+        stream.shutdown(Shutdown::Write).unwrap();
+        assert_eq!(stream.read(&mut [0]).expect("the node hangs up"), 0);
+    }
+    assert_still_serves(&client);
+}
+
+#[test]
+fn idle_connections_shut_nobody_out() {
+    let (_cluster, client) = cramped_shop();
+    let connect = |_| TcpStream::connect(client.url.trim_start_matches("http://")).unwrap();
+    let _idle: Vec<_> = (0..600).map(connect).collect();
+    let reply = Client::new(&client.url).get("/shop/_count");
+    assert_eq!((reply.status, reply.header("Connection")), (200, Some("close")));
+}
+
+#[test]
+fn bodies_and_answers_keep_to_the_memory_budget() {
+    let (_cluster, client) = cramped_shop();
+    refused(client.send("PUT", "/shop/_doc/1", vec![b' '; 9 << 20]), 413, "content_too_long_exception", "8 MB");
+    for id in 0..14 {
+        client.send("PUT", &format!("/shop/_doc/{id}"), format!("{{{}\"price\":{id}}}", " ".repeat(700_000))).ok();
+    }
+    // These take several replies from the partition.
+    let ids = [3, 99, 1, 4, 1, 5, 98, 2];
+    let answer = client.post("/shop/_mget", json!({"ids": ids})).ok();
+    let prices: Vec<_> =
+        answer["docs"].as_array().unwrap().iter().map(|doc| doc["_source"]["price"].as_u64()).collect();
+    assert_eq!(prices, ids.map(|id| (id < 14).then_some(id)));
+    refused(client.post("/shop/_search", json!({"size": 14})), 400, "illegal_argument_exception", "--memory");
+    assert_eq!(hits(&client.post("/shop/_search", json!({"size": 10})).ok()).len(), 10);
+}
+
+#[test]
+fn an_expensive_search_is_exact_though_it_runs_aside() {
+    let (_server, client) = shop();
+    stock(&client, 3000);
+    let tags: Vec<_> = (0..5000).step_by(2).map(|n| format!("t{n}")).collect();
+    let search = json!({"query": {"terms": {"tags": tags}}, "sort": "price", "from": 1400, "size": 1000});
+    let answer = client.post("/shop/_search", search).ok();
+    let prices: Vec<_> = hits(&answer).iter().map(|hit| hit["sort"][0].as_u64().unwrap()).collect();
+    assert_eq!(prices, (2800..3000).step_by(2).collect::<Vec<_>>());
+}

@@ -1,0 +1,101 @@
+//! The door in front of a model of a cluster: one processor, on which writes go before reads, as they do in effect.
+
+use super::*;
+
+/// Reads a second, with a quarter as many write requests, which take 40% of the processor.
+const CAPACITY: f64 = 2000.0;
+const WRITES_FOR_A_READ: f64 = 0.25;
+const COSTS: [f64; 2] = [0.6 / CAPACITY, 0.4 / (WRITES_FOR_A_READ * CAPACITY)];
+const KINDS: [Work; 2] = [Work::Read, Work::Write];
+const STEP: Duration = Duration::from_micros(50);
+
+struct Model {
+    door: Door,
+    now: Duration,
+    random: u64,
+    /// Processor time that has not been spent yet.
+    credit: f64,
+}
+
+/// By kind: the work that was finished, as a share of capacity, and how many requests were refused.
+#[derive(Debug, Default)]
+struct Tally {
+    finished: [f64; 2],
+    refused: [u32; 2],
+}
+
+impl Model {
+    fn at(load: f64) -> Model {
+        let mut model = Model { door: Door::new(Duration::ZERO), now: Duration::ZERO, random: 1, credit: 0.0 };
+        assert_eq!(model.run(60.0, [load; 2], 1.0).refused, [0; 2]);
+        model
+    }
+
+    /// Offers each kind at a share of its capacity, to a processor at a share of its speed.
+    fn run(&mut self, seconds: f64, loads: [f64; 2], speed: f64) -> Tally {
+        let (mut tally, end) = (Tally::default(), self.now + Duration::from_secs_f64(seconds));
+        let capacities = [CAPACITY, WRITES_FOR_A_READ * CAPACITY];
+        while self.now < end {
+            self.now += STEP;
+            for (kind, work) in KINDS.into_iter().enumerate() {
+                if self.chance(loads[kind] * capacities[kind] * STEP.as_secs_f64()) {
+                    match self.door.admits(work, self.now) {
+                        true => self.door.backlog(work).enter(),
+                        false => tally.refused[kind] += 1,
+                    }
+                }
+            }
+            let Some(kind) = (0..2).rfind(|&kind| self.door.backlog(KINDS[kind]).in_hand() > 0) else { continue };
+            self.credit += speed * STEP.as_secs_f64();
+            if self.credit >= COSTS[kind] {
+                self.credit -= COSTS[kind];
+                self.door.finish(KINDS[kind], self.now);
+                tally.finished[kind] += 1.0 / (seconds * capacities[kind]);
+            }
+        }
+        tally
+    }
+
+    fn chance(&mut self, probability: f64) -> bool {
+        self.random = self.random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407);
+        ((self.random >> 11) as f64) < probability * (1u64 << 53) as f64
+    }
+}
+
+#[test]
+fn nothing_is_refused_below_capacity_even_after_a_stall() {
+    for (load, stall) in [(0.7, 0.2), (0.7, 1.0), (0.3, 3.0), (0.9, 0.2)] {
+        let mut model = Model::at(load);
+        for _ in 0..10 {
+            assert_eq!(model.run(stall, [load; 2], 0.0).refused, [0; 2]);
+            assert_eq!(model.run(5.03, [load; 2], 1.0).refused, [0; 2], "at {load} after {stall} s");
+        }
+    }
+}
+
+#[test]
+fn a_surge_leaves_both_kinds_their_share_and_is_soon_forgotten() {
+    for surge in [1.2, 3.0, 8.0] {
+        let mut model = Model::at(0.7);
+        let tally = model.run(60.0, [surge; 2], 1.0);
+        assert!(tally.finished.iter().all(|&share| share > 0.8), "at {surge}: {tally:?}");
+        assert!(model.door.reads.in_hand() as f64 <= 1.5 * CAPACITY * READ_TARGET.as_secs_f64());
+        model.run(2.0, [0.7; 2], 1.0);
+        assert_eq!(model.run(10.0, [0.7; 2], 1.0).refused, [0; 2]);
+        assert!(!model.door.reads.is_shedding(model.now));
+    }
+}
+
+#[test]
+fn a_flood_of_reads_leaves_writes_their_usual_rate() {
+    let tally = Model::at(0.5).run(30.0, [8.0, 0.5], 1.0);
+    assert!(tally.finished[0] > 1.2 && tally.finished[1] > 0.45, "{tally:?}");
+}
+
+#[test]
+fn a_flood_of_writes_alone_is_refused_too() {
+    let mut model = Model::at(0.5);
+    let tally = model.run(30.0, [0.0, 8.0], 1.0);
+    assert!(tally.finished[1] > 2.4 && tally.refused[1] > 0, "{tally:?}");
+    assert!(model.door.writes.in_hand() as f64 <= 1.5 * WRITE_TARGET.as_secs_f64() / COSTS[1]);
+}

@@ -1,0 +1,112 @@
+//! Tells an overload from a stall or a burst, by how the requests of one kind pile up.
+//!
+//! By Little's law, the requests in hand divided by the rate at which they finish is how long each takes. So the
+//! *limit* is what finishes within a target time. Every stall exceeds it, and that is no reason to refuse anything.
+//! A backlog is an overload only if it stays above the limit for a second in which work was getting done, and is not
+//! draining. From then on, whatever would exceed the limit is refused, until a second passes without that.
+
+use std::time::Duration;
+
+/// A period also lasts until some work gets done, so a stall of any length is only one.
+const PERIOD: Duration = Duration::from_millis(100);
+/// The backlog is looked at after each run of so many periods above the limit, and compared with the run before.
+const RUN: u32 = 5;
+/// A backlog that shrinks to this share in one run will go by itself.
+const DRAINING: f64 = 0.95;
+const RATE_MEMORY: Duration = Duration::from_secs(1);
+const RECOVERY: Duration = Duration::from_secs(1);
+/// So few requests are never an overload, however slow they are.
+const LEAST_LIMIT: usize = 64;
+
+pub(crate) struct Backlog {
+    target: Duration,
+    in_hand: usize,
+    finished_per_second: f64,
+    period: Period,
+    /// For how many periods in a row the limit has been exceeded throughout.
+    standing: u32,
+    /// The fewest in hand during the last period of the last run.
+    last_look: usize,
+    shedding_until: Duration,
+}
+
+struct Period {
+    began: Duration,
+    finished: u32,
+    fewest_in_hand: usize,
+}
+
+impl Backlog {
+    pub fn new(target: Duration, now: Duration) -> Backlog {
+        Backlog {
+            target,
+            in_hand: 0,
+            finished_per_second: 0.0,
+            period: Period { began: now, finished: 0, fewest_in_hand: 0 },
+            standing: 0,
+            last_look: 0,
+            shedding_until: Duration::ZERO,
+        }
+    }
+
+    pub fn in_hand(&self) -> usize {
+        self.in_hand
+    }
+
+    pub fn is_shedding(&self, now: Duration) -> bool {
+        now < self.shedding_until
+    }
+
+    /// Whether a request that arrives now is one too many.
+    pub fn refuses(&mut self, now: Duration) -> bool {
+        let refuses = self.is_shedding(now) && self.in_hand >= self.limit();
+        if refuses {
+            self.shedding_until = now + RECOVERY;
+        }
+        refuses
+    }
+
+    pub fn enter(&mut self) {
+        self.in_hand += 1;
+    }
+
+    /// A request is no longer in hand, though it was not finished.
+    pub fn leave(&mut self) {
+        self.in_hand -= 1;
+        self.period.fewest_in_hand = self.period.fewest_in_hand.min(self.in_hand);
+    }
+
+    pub fn finish(&mut self, now: Duration) {
+        self.leave();
+        self.period.finished += 1;
+        self.see_progress(now);
+    }
+
+    /// Some work has got done, so the cluster is not stalled.
+    pub fn see_progress(&mut self, now: Duration) {
+        if now >= self.period.began + PERIOD {
+            let next = Period { began: now, finished: 0, fewest_in_hand: self.in_hand };
+            let ended = std::mem::replace(&mut self.period, next);
+            self.judge(&ended, now);
+        }
+    }
+
+    fn judge(&mut self, period: &Period, now: Duration) {
+        let length = now - period.began;
+        let weight = length.div_duration_f64(RATE_MEMORY).min(1.0);
+        let rate = f64::from(period.finished) / length.as_secs_f64();
+        self.finished_per_second += weight * (rate - self.finished_per_second);
+
+        self.standing = if period.fewest_in_hand > self.limit() { self.standing + 1 } else { 0 };
+        if self.standing > 0 && self.standing.is_multiple_of(RUN) {
+            if self.standing > RUN && period.fewest_in_hand as f64 > DRAINING * self.last_look as f64 {
+                self.shedding_until = now + RECOVERY;
+            }
+            self.last_look = period.fewest_in_hand;
+        }
+    }
+
+    fn limit(&self) -> usize {
+        LEAST_LIMIT.max((self.finished_per_second * self.target.as_secs_f64()) as usize)
+    }
+}

@@ -1,0 +1,140 @@
+//! Shares the replicas out among the reads that a gateway has taken on.
+//!
+//! Every read starts as a *short* one. One that sends a large step, or very many, becomes *long*: it gives its turn to
+//! the next read, and from then on its steps take turns with those of other long reads, and run aside at the replicas.
+//! So however many expensive searches there are, only a few of their steps are ahead of a cheap one.
+
+use crate::admission::Ticket;
+use epochal_model::{Error, ErrorKind, Quota};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+
+/// Enough to keep every replica busy. More would only lengthen their queues, which writes must get through too.
+const MOST_SHORT_READS: usize = 96;
+const MOST_LONG_READS: usize = 64;
+const MOST_LONG_STEPS: usize = 4;
+/// In ordinary steps, each of which takes up to about a millisecond.
+const EFFORT_OF_A_SHORT_READ: u32 = 256;
+/// This much of each read's documents is free, so that large answers cannot starve small ones.
+const FREE_BYTES: usize = 64 << 10;
+
+pub(crate) struct Turns {
+    short_reads: Arc<Semaphore>,
+    long_reads: Arc<Semaphore>,
+    long_steps: Semaphore,
+    fetched_bytes: AtomicUsize,
+    most_fetched_bytes: usize,
+}
+
+/// What one read has of the gateway, until this is dropped.
+pub(crate) struct Turn {
+    turns: Arc<Turns>,
+    held: Mutex<Held>,
+}
+
+struct Held {
+    /// Of the short reads, or of the long ones.
+    _place: OwnedSemaphorePermit,
+    /// `None` once the read is long, since its slowness then says nothing of the cluster.
+    ticket: Option<Ticket>,
+    effort: u32,
+    fetched_bytes: usize,
+}
+
+impl Turns {
+    pub fn new(memory: usize) -> Arc<Turns> {
+        Arc::new(Turns {
+            short_reads: Arc::new(Semaphore::new(MOST_SHORT_READS)),
+            long_reads: Arc::new(Semaphore::new(MOST_LONG_READS)),
+            long_steps: Semaphore::new(MOST_LONG_STEPS),
+            fetched_bytes: AtomicUsize::new(0),
+            most_fetched_bytes: Quota::Answers.of(memory),
+        })
+    }
+
+    pub async fn take(self: &Arc<Self>, ticket: Ticket) -> Result<Turn, Error> {
+        let _place = ticket.queue(self.short_reads.clone().acquire_owned()).await?.expect("it is never closed");
+        let held = Held { _place, ticket: Some(ticket), effort: 0, fetched_bytes: 0 };
+        Ok(Turn { turns: self.clone(), held: Mutex::new(held) })
+    }
+}
+
+impl Turn {
+    /// Waits until a step may be sent. That of a long read gets a permit, to hold until it is answered.
+    pub async fn step(&self, effort: u32) -> Result<Option<SemaphorePermit<'_>>, Error> {
+        {
+            let mut held = self.held.lock();
+            held.effort = held.effort.saturating_add(effort);
+            if held.ticket.is_some() {
+                if held.effort <= EFFORT_OF_A_SHORT_READ {
+                    return Ok(None);
+                }
+                let Ok(place) = self.turns.long_reads.clone().try_acquire_owned() else {
+                    let reason = format!("{MOST_LONG_READS} very expensive reads are under way at this gateway");
+                    return Err(ErrorKind::Overloaded.because(reason));
+                };
+                (held._place, held.ticket) = (place, None);
+            }
+        }
+        Ok(self.turns.long_steps.acquire().await.ok())
+    }
+
+    /// Charges the read for documents that it has fetched.
+    pub fn hold(&self, bytes: usize) -> Result<(), Error> {
+        let (mut held, most) = (self.held.lock(), self.turns.most_fetched_bytes);
+        held.fetched_bytes += bytes;
+        let of_all = self.turns.fetched_bytes.fetch_add(bytes, Relaxed) + bytes;
+        if held.fetched_bytes > most {
+            let reason = format!("an answer is limited to {} MB of documents by the node's --memory", most >> 20);
+            Err(ErrorKind::IllegalArgument.because(reason + "; ask for fewer at a time"))
+        } else if held.fetched_bytes > FREE_BYTES && of_all > most {
+            Err(ErrorKind::Overloaded.because(format!("this gateway already holds {} MB of answers", most >> 20)))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Counts the read as work that got done.
+    pub fn finish(&self) {
+        if let Some(ticket) = self.held.lock().ticket.take() {
+            ticket.finish();
+        }
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.turns.fetched_bytes.fetch_sub(self.held.get_mut().fetched_bytes, Relaxed);
+    }
+}
+
+#[test]
+fn expensive_reads_make_way_for_cheap_ones() {
+    use crate::admission::{Admission, Work};
+    use futures::FutureExt;
+
+    epochal_platform::sim::World::run(0, |world| {
+        tokio::task::unconstrained(async move {
+            let host = world.machine("gateway").boot();
+            let (admission, turns) = (Admission::new(&host), Turns::new(host.memory()));
+            let take = || turns.take(admission.enter(Work::Read).unwrap()).now_or_never()?.ok();
+            let reads: Vec<Turn> = std::iter::from_fn(take).collect();
+            assert_eq!(reads.len(), MOST_SHORT_READS);
+
+            for _ in 0..EFFORT_OF_A_SHORT_READ {
+                assert!(reads[0].step(1).await.unwrap().is_none());
+            }
+            assert!(reads[0].step(1).await.unwrap().is_some());
+            let steps: Vec<_> =
+                reads[1..MOST_LONG_READS].iter().filter_map(|read| read.step(1000).now_or_never()).collect();
+            assert_eq!(steps.len(), MOST_LONG_STEPS);
+            assert_eq!(reads[MOST_LONG_READS].step(1000).await.unwrap_err().kind, ErrorKind::Overloaded);
+
+            let cheap: Vec<Turn> = std::iter::from_fn(take).collect();
+            assert_eq!(cheap.len(), MOST_LONG_READS);
+            assert!(matches!(cheap[0].step(1).now_or_never(), Some(Ok(None))));
+        })
+    });
+}

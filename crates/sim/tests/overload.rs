@@ -1,0 +1,53 @@
+//! Whole clusters under open-loop traffic. Work takes no simulated time, so a slow network stands in for busy cores.
+
+use epochal_model::ErrorKind::Overloaded;
+use epochal_sim::Condition::{Down, Frozen, SlowNetwork};
+use epochal_sim::{Shape, Simulation};
+use futures::future::{join, join_all};
+use std::time::Duration;
+use tokio::time::sleep;
+
+const GATEWAY: usize = 0;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Sends requests at a steady rate, of which every twentieth is a write, and counts the refused reads and writes.
+/// Any other failure is a panic.
+async fn offer(simulation: &Simulation, per_second: u32, seconds: u32) -> [usize; 2] {
+    let requests = (0..per_second * seconds).map(|number| async move {
+        sleep(SECOND * number / per_second).await;
+        let (mut client, is_write) = (simulation.client(), number % 20 == 0);
+        let error = if is_write { client.write(GATEWAY).await.err() } else { client.read(GATEWAY).await.err() }?;
+        assert_eq!(error.kind, Overloaded, "{error:?}");
+        Some(is_write)
+    });
+    let refused: Vec<bool> = join_all(requests).await.into_iter().flatten().collect();
+    [false, true].map(|kind| refused.iter().filter(|&&is_write| is_write == kind).count())
+}
+
+#[test]
+fn no_stall_and_no_single_fault_makes_a_gateway_refuse() {
+    Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        let faults = async {
+            let leader = cluster.leader(GATEWAY).await.unwrap();
+            cluster.hold(&cluster.shape.except(&[GATEWAY]), &[Frozen], SECOND / 5).await;
+            sleep(SECOND / 2).await;
+            cluster.hold(&[leader], &[Frozen], 2 * SECOND).await;
+            sleep(SECOND).await;
+            cluster.hold(&[2], &[Down], SECOND).await;
+        };
+        assert_eq!(join(offer(simulation, 600, 5), faults).await.0, [0, 0]);
+    });
+}
+
+/// That no refused write appears is among the checks that follow every simulation.
+#[test]
+fn a_standing_backlog_is_refused_until_it_has_gone() {
+    Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        simulation.expect_overload();
+        let slow = cluster.impose(&[GATEWAY], &[SlowNetwork(SECOND / 10)]);
+        let [reads, writes] = offer(simulation, 600, 5).await;
+        assert!((100..2500).contains(&reads) && (1..130).contains(&writes), "refused {reads} and {writes}");
+        cluster.lift(slow);
+        assert_eq!(offer(simulation, 600, 1).await, [0, 0]);
+    });
+}
