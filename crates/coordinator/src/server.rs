@@ -1,7 +1,7 @@
 //! One member of the coordinator.
 
 use crate::messages::*;
-use crate::roster::TALLY_AHEAD;
+use crate::roster::{Change, TALLY_AHEAD};
 use crate::sealer::Sealer;
 use crate::state::{Command, State};
 use crate::tally::Tally;
@@ -222,10 +222,11 @@ impl Coordinator {
         loop {
             tokio::time::sleep(vigil::TICK).await;
             let roster = self.ledger.state.lock().roster.clone();
-            for change in self.vigil.tick(&roster) {
+            for (node, lost) in self.vigil.tick(&roster) {
                 if self.leader() == Some(self.me) {
-                    tracing::warn!(?change, "a node has fallen silent for too long, or has come back");
-                    let _ = self.consensus.propose(Command::Change(change)).await;
+                    let news = if lost { "has fallen silent for too long" } else { "is back" };
+                    tracing::warn!("{} {news}", roster.member(node).name);
+                    let _ = self.consensus.propose(Command::Change(Change::Lost(node, lost))).await;
                 }
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! A wrong guess costs copying and nothing else, since a move is safe whether or not the old node is alive.
 
-use crate::roster::{Change, Roster};
+use crate::Roster;
 use epochal_model::NodeId;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, time::Duration};
@@ -19,8 +19,8 @@ impl Vigil {
         self.0.lock().insert(node, Duration::ZERO);
     }
 
-    /// Lets a tick pass, and says what the roster has got wrong.
-    pub fn tick(&self, roster: &Roster) -> Vec<Change> {
+    /// Lets a tick pass, and says which nodes have been lost, or are no longer.
+    pub fn tick(&self, roster: &Roster) -> Vec<(NodeId, bool)> {
         let mut silences = self.0.lock();
         let data_nodes = roster.members().filter(|(_, member)| member.roles.documents || member.roles.terms);
         let changes = data_nodes.filter_map(|(node, _)| {
@@ -28,8 +28,8 @@ impl Vigil {
             let silence = silences.entry(node).or_default();
             *silence += TICK;
             match roster.is_lost(node) {
-                true => is_back.then_some(Change::Lost(node, false)),
-                false => (*silence > roster.policy.rebuild_after).then_some(Change::Lost(node, true)),
+                true => is_back.then_some((node, false)),
+                false => (*silence > roster.policy.rebuild_after).then_some((node, true)),
             }
         });
         changes.collect()

@@ -77,6 +77,8 @@ struct State {
     harmed: BTreeMap<usize, Duration>,
     /// Nodes whose disks have been tampered with, and that have not served since.
     forgetful: BTreeSet<usize>,
+    /// Nodes that are not part of the cluster: spares, and those that have been removed.
+    off: BTreeSet<usize>,
 }
 
 #[derive(Clone)]
@@ -94,7 +96,8 @@ impl Cluster {
         let machines = shape.members.iter().map(|member| world.machine(&member.name)).collect();
         let (state, timeline) = Default::default();
         let cluster = Cluster { shape, world: world.clone(), machines, state, timeline };
-        for node in cluster.shape.nodes() {
+        cluster.state.lock().off.extend(&cluster.shape.spares);
+        for node in cluster.shape.except(&cluster.shape.spares) {
             cluster.boot(node);
             cluster.harm(node);
         }
@@ -133,7 +136,8 @@ impl Cluster {
     pub(crate) async fn supervise(&self) -> Infallible {
         loop {
             sleep(POLL).await;
-            if self.shape.nodes().any(|node| !self.machines[node].is_running() && !self.has(node, &Condition::Down)) {
+            self.shape.nodes().filter(|&node| self.has_left(node)).for_each(|node| self.switch_off(node));
+            if self.shape.nodes().any(|node| !self.machines[node].is_running() && !self.is_kept_down(node)) {
                 self.enforce();
             }
             let now = self.world.elapsed();
@@ -141,14 +145,45 @@ impl Cluster {
                 if !self.timeline().holds(Plight::Out, node) || !self.conditions_of(node).is_empty() {
                     continue;
                 }
-                if self.state_of(node) == NodeState::Serving {
+                if self.does_its_part(node) {
                     let mut state = self.state.lock();
-                    state.has_served = true;
+                    state.has_served |= !state.off.contains(&node);
                     state.forgetful.remove(&node);
                     self.timeline().set(Plight::Out, node, now < state.harmed[&node] + CONVALESCENCE, now);
                 }
             }
         }
+    }
+
+    /// Whether a node is a spare, or has been removed.
+    pub fn is_off(&self, node: usize) -> bool {
+        self.state.lock().off.contains(&node)
+    }
+
+    /// Adds a node to the cluster, with an empty disk.
+    pub fn switch_on(&self, node: usize) {
+        tracing::info!("node {node} is added");
+        self.machines[node].wipe();
+        self.state.lock().off.remove(&node);
+        self.enforce();
+    }
+
+    fn has_left(&self, node: usize) -> bool {
+        matches!(self.state_of(node), NodeState::Failed(reason) if reason.contains("has been removed"))
+    }
+
+    fn switch_off(&self, node: usize) {
+        tracing::info!("node {node} has left, and is switched off");
+        self.state.lock().off.insert(node);
+        self.machines[node].wipe();
+    }
+
+    fn is_kept_down(&self, node: usize) -> bool {
+        self.is_off(node) || self.has(node, &Condition::Down)
+    }
+
+    fn does_its_part(&self, node: usize) -> bool {
+        self.is_off(node) || self.state_of(node) == NodeState::Serving
     }
 
     /// Puts each of some nodes in some conditions.
@@ -204,7 +239,7 @@ impl Cluster {
             machine.set_disk_full(self.has(node, &Condition::DiskFull));
             machine.set_disk_nearly_full(self.has(node, &Condition::DiskNearlyFull));
             machine.set_syncs_failing(self.has(node, &Condition::SyncsFailing));
-            if self.has(node, &Condition::Down) {
+            if self.is_kept_down(node) {
                 machine.kill();
             } else if !machine.is_running() {
                 self.harm(node);
@@ -283,13 +318,12 @@ impl Cluster {
 
     /// Waits until a node says that it serves, and tells whether it came to that in good time.
     pub async fn comes_to_serve(&self, node: usize) -> bool {
-        within(RECOVERY, || !self.state.lock().forgetful.contains(&node) && self.state_of(node) == NodeState::Serving)
-            .await
+        within(RECOVERY, || !self.state.lock().forgetful.contains(&node) && self.does_its_part(node)).await
     }
 
     /// Waits until every node has got over its faults, and tells whether they did in good time.
     pub(crate) async fn recovers(&self) -> bool {
-        let is_well = |node| !self.timeline().holds(Plight::Out, node) && self.state_of(node) == NodeState::Serving;
+        let is_well = |node| !self.timeline().holds(Plight::Out, node) && self.does_its_part(node);
         within(RECOVERY, || self.shape.nodes().all(is_well)).await
     }
 
@@ -302,8 +336,7 @@ impl Cluster {
 
     /// The node that leads the coordinator, as far as this gateway can tell.
     pub async fn leader(&self, gateway: usize) -> Option<usize> {
-        let status = self.run_on(gateway, |gateway| async move { gateway.status().await })?;
-        let name = timeout(Duration::from_secs(1), status).await.ok()?.ok()?.leader?;
+        let name = self.status(gateway).await?.leader?;
         self.machines.iter().position(|machine| machine.name() == name)
     }
 

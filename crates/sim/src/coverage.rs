@@ -48,6 +48,20 @@ landmarks! {
     MinorityCall => "checked a call on the minority side",
     ServedDespiteFault => "checked a call that had to succeed despite a fault",
     LeftoversCollected => "checked that leftovers are collected",
+    TakenOver => "asks to take over",
+    MovedAway => "no longer needed here",
+    StagerMoved => "a partition has moved",
+    NodeLost => "has fallen silent for too long",
+    NodeRemoved => "has left, and is switched off",
+    Settled => "checked that the cluster has settled",
+}
+
+impl Landmark {
+    /// Those that only a cluster which changes comes across.
+    pub const OF_MOVES: [Landmark; 6] = {
+        use Landmark::*;
+        [TakenOver, MovedAway, StagerMoved, NodeLost, NodeRemoved, Settled]
+    };
 }
 
 /// How often each [`Landmark`] was seen.

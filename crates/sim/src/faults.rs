@@ -5,6 +5,7 @@
 //! those seeds test that it stays available; the others test that it stays right.
 
 use crate::dice::Dice;
+use crate::operator::change_something;
 use crate::workload::Workload;
 use crate::{Cluster, Condition, Simulation};
 use epochal_platform::sim::DiskCopy;
@@ -77,7 +78,11 @@ pub(crate) async fn disturb_founding(Simulation { cluster, dice, .. }: &Simulati
 }
 
 /// Returns when the last fault has ended.
-pub(crate) async fn befall(Simulation { cluster, dice, .. }: &Simulation, workload: &Workload<'_>) {
+pub(crate) async fn befall(simulation @ Simulation { cluster, dice, .. }: &Simulation, workload: &Workload<'_>) {
+    let is_changing = !cluster.shape.spares.is_empty();
+    if is_changing {
+        cluster.rebuild_after(dice.millis(10_000..20_000)).await;
+    }
     let nemesis =
         Nemesis { cluster, dice, workload, backups: RefCell::new(vec![Vec::new(); cluster.shape.nodes().len()]) };
     let kinds = Vec::from_iter((0..dice.within(2..8)).map(|_| *dice.pick(&FAULTS)));
@@ -85,6 +90,12 @@ pub(crate) async fn befall(Simulation { cluster, dice, .. }: &Simulation, worklo
     let lane = async |_| {
         while Instant::now() < end {
             dice.pause(0..3000).await;
+            if is_changing {
+                change_something(simulation).await;
+                // So that the fault finds a move at its start, about its hand-over, or near its end.
+                workload.stir();
+                dice.pause(dice.pick(&[0..50, 50..1000, 50..1000, 1000..9000]).clone()).await;
+            }
             nemesis.inflict(*dice.pick(&kinds)).await;
             if lanes == 1 {
                 cluster.await_serving().await;
@@ -245,7 +256,7 @@ impl Nemesis<'_> {
     }
 
     fn lose_disk(&self, node: usize) {
-        if !self.cluster.may_forget(node) {
+        if self.cluster.is_off(node) || !self.cluster.may_forget(node) {
             return;
         }
         let machine = self.cluster.tamper(node);

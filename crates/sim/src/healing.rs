@@ -4,6 +4,7 @@ use crate::Simulation;
 use crate::client::everything;
 use crate::history::{Answer, Lookup, Question};
 use crate::listing::MAIN_INDEX;
+use crate::operator::await_settled;
 use epochal_gateway::Pin;
 use epochal_model::{Document, ErrorKind};
 use std::collections::BTreeMap;
@@ -22,6 +23,9 @@ pub(crate) async fn recover(simulation: &Simulation) -> Vec<Document> {
     tracing::info!("all faults are over");
     cluster.lift_all();
     cluster.await_serving().await;
+    if !cluster.shape.spares.is_empty() {
+        await_settled(simulation).await;
+    }
 
     // A gateway prefers its own zone's replicas, so together they read every copy.
     let gateways = cluster.shape.gateways();

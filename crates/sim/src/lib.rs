@@ -24,6 +24,7 @@ mod faults;
 mod healing;
 mod history;
 mod listing;
+mod operator;
 mod reference;
 mod shape;
 mod sweep;
@@ -64,9 +65,13 @@ pub struct Report {
     pub coverage: Coverage,
 }
 
+/// From this seed on, nodes are also added, removed and rebuilt elsewhere while the faults go on.
+pub const FIRST_CHANGING_SEED: u64 = 1_000_000_000;
+
 /// Runs the shape, workload and faults that a seed stands for. Panics if a promise is broken.
 pub fn run_seed(seed: u64, log: bool) -> Report {
-    Simulation::play(seed, log, Shape::draw, async |simulation| {
+    let draw = if seed < FIRST_CHANGING_SEED { Shape::draw } else { Shape::draw_changing };
+    Simulation::play(seed, log, draw, async |simulation| {
         let workload = workload::Workload::new(simulation);
         let faults = async {
             faults::befall(simulation, &workload).await;

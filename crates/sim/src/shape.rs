@@ -10,21 +10,37 @@ const ZONES: [char; 3] = ['a', 'b', 'c'];
 #[derive(Clone, Debug)]
 pub struct Shape {
     pub(crate) members: Vec<Member>,
+    /// The nodes that are switched off when the cluster is founded.
+    pub(crate) spares: Vec<usize>,
+    sets: Option<usize>,
 }
 
 impl Shape {
     /// Each zone is a word for each of its nodes, made of the initials of its roles: `g`ateway, `c`oordinator,
-    /// `d`ocuments and `t`erms.
+    /// `d`ocuments and `t`erms. A `+` marks a spare.
     pub fn new(zones: [&str; 3]) -> Shape {
-        let mut members = Vec::new();
+        let (mut members, mut spares) = (Vec::new(), Vec::new());
         for (zone, nodes) in ZONES.into_iter().zip(zones) {
             for (place, initials) in nodes.split(' ').enumerate() {
                 let [gateway, coordinator, documents, terms] = ['g', 'c', 'd', 't'].map(|role| initials.contains(role));
                 let (name, roles) = (format!("{zone}{place}"), Roles { gateway, coordinator, documents, terms });
+                spares.extend(initials.contains('+').then_some(members.len()));
                 members.push(Member { address: format!("{name}:9300"), name, zone: zone.into(), roles });
             }
         }
-        Shape { members }
+        Shape { members, spares, sets: None }
+    }
+
+    /// With this many partitions and as many groups, whatever the number of nodes.
+    pub fn with_sets(self, sets: usize) -> Shape {
+        Shape { sets: Some(sets), ..self }
+    }
+
+    /// A shape with spares, and with nodes that can be removed.
+    pub(crate) fn draw_changing(dice: &Dice) -> Shape {
+        const ZONE_KINDS: [&str; 5] = ["gcdt +dt", "gc dt +dt", "g c dt +dt", "gc dt +dt +dt", "gc d t +d +t"];
+        let zones = [(); 3].map(|()| *dice.pick(&ZONE_KINDS));
+        Shape::new(if dice.one_in(2) { zones } else { [zones[0]; 3] }).with_sets(dice.within(1..4))
     }
 
     pub(crate) fn draw(dice: &Dice) -> Shape {
@@ -67,17 +83,17 @@ impl Shape {
     pub(crate) fn size(&self) -> Size {
         let [partitions, groups] = [self.partitions(), self.sets(|roles| roles.terms)];
         let [partitions, groups] = [partitions, groups].map(|sets| NonZeroU16::new(sets as u16));
-        Size { nodes: self.members.len(), partitions, groups }
+        Size { nodes: self.members.len() - self.spares.len(), partitions, groups }
     }
 
     pub(crate) fn partitions(&self) -> usize {
         self.sets(|roles| roles.documents)
     }
 
-    /// As many as the largest zone has nodes for.
-    fn sets(&self, role: impl Fn(Roles) -> bool) -> usize {
+    /// Unless told otherwise, as many as the largest zone has nodes for.
+    pub(crate) fn sets(&self, role: impl Fn(Roles) -> bool) -> usize {
         let holders = self.having(role);
         let in_zone_of = |&node: &usize| self.zone_of(node).iter().filter(|other| holders.contains(other)).count();
-        holders.iter().map(in_zone_of).max().unwrap_or(0)
+        self.sets.or(holders.iter().map(in_zone_of).max()).unwrap_or(0)
     }
 }

@@ -1,6 +1,6 @@
 //! Random runs.
 
-use epochal_sim::{run_seed, sweep};
+use epochal_sim::{Landmark, run_seed, sweep};
 
 /// Each takes about a second of one core.
 const SEEDS_FOR_EACH_CORE: usize = 100;
@@ -12,7 +12,8 @@ fn every_promise_holds_under_random_faults() {
     let seeds = (SEEDS_FOR_EACH_CORE * cores.max(2)).min(MOST_SEEDS);
     let sweep = sweep(0..seeds as u64, cores, 1);
     assert!(sweep.failures.is_empty(), "replay with `--seeds N --log`: {:#?}", sweep.failures);
-    let unseen = Vec::from_iter(sweep.coverage.counts().filter(|&(_, count)| count == 0));
+    let unseen =
+        Vec::from_iter(sweep.coverage.counts().filter(|(it, count)| *count == 0 && !Landmark::OF_MOVES.contains(it)));
     assert_eq!(unseen, [], "the runs never came across these");
 }
 

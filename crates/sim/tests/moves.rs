@@ -1,0 +1,160 @@
+//! Replicas that move between nodes: stories of the hand-over, and random runs in which faults interrupt it.
+//!
+//! Besides what a story asserts, every call in it is checked as in a random run.
+
+use epochal_model::{ErrorKind, Status};
+use epochal_sim::Condition::{self, Down, Frozen, Mute};
+use epochal_sim::Landmark::{self, CheckpointCopied, PinCopied, StagerMoved};
+use epochal_sim::{Client, FIRST_CHANGING_SEED, Shape, Simulation, sweep};
+use futures::future::join;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+const GATEWAYS: [usize; 3] = [0, 6, 10];
+const MEMBERS: [usize; 3] = [1, 7, 11];
+/// The nodes with documents, and those with terms: in zone a the old and the new, then those of zones b and c.
+const DOCUMENTS: [usize; 4] = [2, 4, 8, 12];
+const TERMS: [usize; 4] = [3, 5, 9, 13];
+
+/// Plays a story a few times. There is one partition and one group, so the new nodes wait with nothing.
+fn play(story: impl AsyncFn(&Simulation, &mut Client)) {
+    for seed in 0..4 {
+        Simulation::run(seed, Shape::new(["g c d t +d +t", "g c d t", "g c d t"]).with_sets(1), async |simulation| {
+            let (cluster, mut client) = (&simulation.cluster, simulation.client());
+            [DOCUMENTS[1], TERMS[1]].into_iter().for_each(|node| cluster.switch_on(node));
+            cluster.await_serving().await;
+            for gateway in GATEWAYS {
+                client.read(gateway).await.unwrap();
+            }
+            story(simulation, &mut client).await;
+        });
+    }
+}
+
+fn is_handed_over(status: &Status) -> bool {
+    status.moves.iter().any(|it| it.handed_over)
+}
+
+fn is_still(status: &Status) -> bool {
+    status.moves.is_empty()
+}
+
+async fn keep_writing(client: &mut Client<'_>, length: Duration) {
+    let end = Instant::now() + length;
+    while Instant::now() < end {
+        client.write(GATEWAYS[1]).await.unwrap();
+        sleep(SECOND / 4).await;
+    }
+}
+
+#[test]
+fn every_promise_holds_while_faults_interrupt_moves() {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let seeds = (20 * cores as u64).clamp(40, 100);
+    let sweep = sweep(FIRST_CHANGING_SEED..FIRST_CHANGING_SEED + seeds, cores, 1);
+    assert!(sweep.failures.is_empty(), "replay with `--seeds N --log`: {:#?}", sweep.failures);
+    let unseen = Landmark::OF_MOVES.into_iter().filter(|&landmark| sweep.coverage.of(landmark) == 0);
+    assert_eq!(Vec::from_iter(unseen), [], "the runs never came across these");
+}
+
+#[test]
+fn trap_3_a_batch_that_was_staged_on_a_node_that_has_left_is_staged_again() {
+    play(async |simulation @ Simulation { cluster, .. }, client| {
+        let [old, _, other, third] = DOCUMENTS;
+        let held_up = cluster.impose(&[GATEWAYS[0]], &[Mute([&MEMBERS[..], &[third]].concat())]);
+        let move_and_lose_the_other_stager = async {
+            sleep(SECOND).await;
+            cluster.remove(GATEWAYS[1], old).await.unwrap().unwrap();
+            cluster.await_status(GATEWAYS[1], is_still).await;
+            let stays_down = cluster.impose(&[other], &[Down]);
+            cluster.lift(held_up);
+            stays_down
+        };
+        client.timeout = 25 * SECOND;
+        join(client.write(GATEWAYS[0]), move_and_lose_the_other_stager).await.0.unwrap();
+        assert!(simulation.coverage().of(StagerMoved) > 0);
+    });
+}
+
+#[test]
+fn trap_7_a_member_that_missed_a_hand_over_does_not_go_on_counting_the_old_node() {
+    play(async |Simulation { cluster, .. }, client| {
+        let [old, new, _, third] = TERMS;
+        let leader = cluster.leader(GATEWAYS[0]).await.unwrap();
+        let behind = MEMBERS.into_iter().find(|&member| member != leader).unwrap();
+        let informed = Vec::from_iter(MEMBERS.into_iter().filter(|&member| member != behind));
+        let _neither_hears_of_it = cluster.impose(&[behind, old], &Condition::apart_from(&informed));
+        cluster.remove(GATEWAYS[0], old).await.unwrap().unwrap();
+        cluster.await_status(GATEWAYS[0], is_handed_over).await;
+
+        // Of the three that now count only one is left, and the old node will delete what it has once it hears.
+        let _down = cluster.impose(&[new, third], &[Down]);
+        let mut acknowledged = 0;
+        while client.write(GATEWAYS[0]).await.is_ok() {
+            acknowledged += 1;
+            assert!(acknowledged <= 4, "epochs become visible on the word of a node that no longer counts");
+        }
+    });
+}
+
+#[test]
+fn trap_7_a_gateway_that_slept_through_every_move_answers_exactly_at_its_pin() {
+    play(async |simulation @ Simulation { cluster, .. }, client| {
+        keep_writing(client, 5 * SECOND).await;
+        let pin = client.open_pin(GATEWAYS[0], 3600 * SECOND).await.unwrap();
+        let asleep = cluster.impose(&[GATEWAYS[0]], &[Frozen]);
+        keep_writing(client, 120 * SECOND).await;
+        for old in [DOCUMENTS[0], TERMS[0]] {
+            cluster.remove(GATEWAYS[1], old).await.unwrap().unwrap();
+        }
+        cluster.await_status(GATEWAYS[1], is_still).await;
+        assert!(simulation.coverage().of(PinCopied) > 0);
+
+        let _only_the_new_are_left = cluster.impose(&[&DOCUMENTS[2..], &TERMS[2..]].concat(), &[Down]);
+        cluster.lift(asleep);
+        for _ in 0..10 {
+            client.read_pinned(GATEWAYS[0], pin).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_node_that_stays_dead_is_rebuilt_after_the_delay_and_not_before() {
+    play(async |simulation @ Simulation { cluster, .. }, client| {
+        cluster.rebuild_after(120 * SECOND).await;
+        let _dead = cluster.impose(&[DOCUMENTS[0], TERMS[0]], &[Down]);
+        keep_writing(client, 110 * SECOND).await;
+        assert!(cluster.status(GATEWAYS[0]).await.unwrap().nodes.iter().all(|node| !node.lost));
+        assert_eq!(simulation.coverage().of(CheckpointCopied), 0);
+
+        keep_writing(client, 20 * SECOND).await;
+        let _another_zone = cluster.impose(&[DOCUMENTS[2], TERMS[2]], &[Down]);
+        keep_writing(client, 10 * SECOND).await;
+        client.read(GATEWAYS[0]).await.unwrap();
+    });
+}
+
+#[test]
+fn a_move_to_a_node_that_dies_is_given_up_and_the_old_node_stays() {
+    play(async |Simulation { cluster, .. }, client| {
+        cluster.rebuild_after(10 * SECOND).await;
+        let [old, new, other, _] = TERMS;
+        let _dead = cluster.impose(&[new], &[Down]);
+        cluster.remove(GATEWAYS[0], old).await.unwrap().unwrap();
+        cluster.await_status(GATEWAYS[0], is_still).await;
+        let _another_zone = cluster.impose(&[other], &[Down]);
+        client.write(GATEWAYS[0]).await.unwrap();
+    });
+}
+
+#[test]
+fn what_cannot_be_spared_is_not_removed() {
+    play(async |Simulation { cluster, .. }, _| {
+        cluster.remove(GATEWAYS[0], TERMS[1]).await.unwrap().unwrap();
+        for node in [MEMBERS[0], TERMS[0], DOCUMENTS[2]] {
+            assert_eq!(cluster.remove(GATEWAYS[0], node).await.unwrap().unwrap_err().kind, ErrorKind::IllegalArgument);
+        }
+    });
+}
