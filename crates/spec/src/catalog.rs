@@ -1,7 +1,7 @@
 //! A gateway learns the watermark and the catalog from members that apply the log at their own pace.
 //!
 //! A gateway that pairs a new watermark with old metadata, or an old one with new, answers wrongly though every replica
-//! is right. Placement does not change yet, so the metadata here is the catalog: one index is created, deleted, and at
+//! is right. A term never changes its group, so the metadata here is the catalog: one index is created, deleted, and at
 //! last dropped from the catalog.
 
 use crate::{Epoch, THREE, assert_breaks, assert_holds, require};

@@ -6,6 +6,7 @@
 //! | `keys` | A request with an idempotency key is applied once, and a retry finds its result. |
 //! | `watermark` | A majority of every replica set has every visible epoch on disk, whole. |
 //! | `rejoining` | That stays so as disks are lost and logs trimmed, and no replica is ever stuck. |
+//! | `moving` | And as a replica is handed over, though some go by the old roster. |
 //! | `freshness` | A read sees all that any client was shown before it, whichever members restart. |
 //! | `staleness` | A gateway that is cut off gives no answer that is too old. |
 //! | `catalog` | A gateway knows the indexes of the epoch that it reads. |
@@ -25,6 +26,7 @@ mod catalog;
 mod collection;
 mod freshness;
 mod keys;
+mod moving;
 mod rejoining;
 mod sealing;
 mod staleness;
