@@ -2,12 +2,14 @@
 
 mod harness;
 
-use harness::{Client, Cluster, Ports, Server, Signal, epochal, read_nodes, signal, stdout, wait_until};
+use harness::{
+    Client, Cluster, Ledger, Ports, Server, Signal, Stopping, assert_refused, epochal, read_nodes, signal, stdout,
+    wait_until,
+};
 use serde_json::json;
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
-use std::process::{Child, Output, Stdio};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::process::Stdio;
 
 #[test]
 fn up_start_status_and_down_keep_their_contract() {
@@ -177,59 +179,6 @@ fn the_demo_answers_its_own_example_and_leaves_nothing_behind() {
         assert!(!dir.exists());
         wait_until("the ports are free", || (ports.first..ports.first + 6).all(is_free));
     }
-}
-
-/// An index of numbered documents, none of which may be missing.
-struct Ledger {
-    written: AtomicU64,
-}
-
-impl Ledger {
-    const DOCUMENTS_PER_WRITE: u64 = 20;
-
-    fn create(client: &Client) -> Ledger {
-        let properties = json!({"text": {"type": "text"}, "number": {"type": "long"}});
-        client.put("/ledger", json!({"mappings": {"properties": properties}})).ok();
-        Ledger { written: AtomicU64::new(0) }
-    }
-
-    /// One bulk, which the very next search must see whole.
-    fn write_and_find(&self, client: &Client) {
-        let first = self.written.fetch_add(Self::DOCUMENTS_PER_WRITE, Relaxed);
-        let lines = (first..first + Self::DOCUMENTS_PER_WRITE).flat_map(|number| {
-            let text = format!("entry bulk{first} word{number}");
-            [json!({"index": {"_id": number.to_string()}}), json!({"text": text, "number": number})]
-        });
-        assert_eq!(client.post_lines("/ledger/_bulk", lines).ok()["errors"], false);
-        let query = json!({"match": {"text": {"query": format!("entry bulk{first}"), "operator": "and"}}});
-        assert_eq!(client.post("/ledger/_count", json!({"query": query})).ok()["count"], Self::DOCUMENTS_PER_WRITE);
-    }
-
-    fn verify(&self, client: &Client) {
-        let search = json!({"query": {"match": {"text": "entry"}}, "sort": ["number"], "size": 10_000});
-        let answer = client.post("/ledger/_search", search).ok();
-        let hits = answer["hits"]["hits"].as_array().unwrap();
-        let numbers: Vec<u64> = hits.iter().map(|hit| hit["_source"]["number"].as_u64().unwrap()).collect();
-        assert_eq!(numbers, Vec::from_iter(0..self.written.load(Relaxed)));
-    }
-}
-
-/// A child that is asked to stop when the test ends, however that happens.
-struct Stopping(Child);
-
-impl Drop for Stopping {
-    fn drop(&mut self) {
-        if let Ok(None) = self.0.try_wait() {
-            signal(self.0.id() as i32, Signal::TERM);
-            let _ = self.0.wait();
-        }
-    }
-}
-
-#[track_caller]
-fn assert_refused(output: Output, cause: &str) {
-    let message = String::from_utf8_lossy(&output.stderr);
-    assert!(!output.status.success() && message.contains(cause), "{}: {message}", output.status);
 }
 
 fn is_free(port: u16) -> bool {

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 pub struct Cluster {
-    dir: PathBuf,
+    pub dir: PathBuf,
     pub nodes: Vec<Node>,
 }
 
@@ -57,11 +57,18 @@ impl Cluster {
         Usage { anonymous: memory("RssAnon:"), resident: memory("VmRSS:"), disk }
     }
 
-    /// The command that starts a running node again once it is gone.
+    /// The command that starts a node again once it is gone.
     pub fn restart_command(&self, node: &Node) -> Result<Command> {
-        let line = fs::read_to_string(format!("/proc/{}/cmdline", node.pid))?;
+        let mut command = self.command()?;
+        command.args(["start", &node.name, "--dir"]).arg(&self.dir);
+        Ok(command)
+    }
+
+    /// `epochal cluster`, of the build that the nodes run.
+    pub fn command(&self) -> Result<Command> {
+        let line = fs::read_to_string(format!("/proc/{}/cmdline", self.nodes.first().context("no nodes")?.pid))?;
         let mut command = Command::new(line.split('\0').next().unwrap_or_default());
-        command.args(["cluster", "start", &node.name, "--dir"]).arg(&self.dir);
+        command.arg("cluster");
         Ok(command)
     }
 }

@@ -8,6 +8,7 @@ mod cluster;
 mod curve;
 mod fault;
 mod flash_sale;
+mod resize;
 mod stage;
 mod steady;
 mod surge;
@@ -47,6 +48,8 @@ enum Scenario {
     Sustained(sustained::Options),
     /// One node frozen or killed for 10 s
     Fault(fault::Options),
+    /// As many nodes again are added, and then removed, while a point in time is held
+    Resize(resize::Options),
     /// Latency at each of several rates, added to a plot of such curves
     Curve(curve::Options),
 }
@@ -71,6 +74,7 @@ fn run(cli: Cli) -> Result<bool> {
         Scenario::Surge(options) => surge::run(&mut stage, &options),
         Scenario::Sustained(options) => sustained::run(&mut stage, &options),
         Scenario::Fault(options) => fault::run(&mut stage, &options),
+        Scenario::Resize(options) => resize::run(&mut stage, &options),
         Scenario::Curve(options) => curve::run(&mut stage, &options),
     }?;
     let missed = stage.verdicts.missed();

@@ -6,9 +6,11 @@
 #![allow(dead_code, unused_imports, reason = "each test file uses a part of this")]
 
 mod client;
+mod ledger;
 mod ports;
 
 pub use client::{Client, Reply};
+pub use ledger::Ledger;
 pub use ports::Ports;
 pub use rustix::process::Signal;
 
@@ -46,6 +48,24 @@ pub fn signal(pid: i32, signal: Signal) {
 pub fn stdout(output: Output) -> String {
     assert!(output.status.success(), "{}: {}", output.status, String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
+}
+
+/// A child that is asked to stop when the test ends, however that happens.
+pub struct Stopping(pub Child);
+
+impl Drop for Stopping {
+    fn drop(&mut self) {
+        if let Ok(None) = self.0.try_wait() {
+            signal(self.0.id() as i32, Signal::TERM);
+            let _ = self.0.wait();
+        }
+    }
+}
+
+#[track_caller]
+pub fn assert_refused(output: Output, cause: &str) {
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && message.contains(cause), "{}: {message}", output.status);
 }
 
 /// One process with every role.
@@ -170,6 +190,19 @@ impl Cluster {
     #[track_caller]
     pub fn start_node(&self, node: usize) {
         stdout(self.run(&["cluster", "start", &self.nodes()[node].name]));
+    }
+
+    /// Starts one more gateway by hand, at the far end of the ports, and returns once it serves.
+    pub fn start_gateway(&self) -> (Stopping, Client) {
+        let [http, listen] = [29, 30].map(|offset| format!("127.0.0.1:{}", self.ports.first + offset));
+        let mut command = epochal();
+        command.args(["node", "--name", "extra", "--roles", "gateway", "--http", &http, "--listen", &listen]);
+        command.arg("--config").arg(self.dir.path().join("config/a1.toml"));
+        command.arg("--dir").arg(self.dir.path().join("extra"));
+        let log = File::create(self.dir.path().join("logs/extra.log")).unwrap();
+        let process = Stopping(command.stderr(log).spawn().unwrap());
+        stdout(self.run(&["nodes", "wait", "extra"]));
+        (process, Client::new(&format!("http://{http}")))
     }
 
     /// Starts every stopped node, and returns once all serve.

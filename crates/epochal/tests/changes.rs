@@ -1,0 +1,138 @@
+//! Real clusters that grow, shrink, restart and have nodes replaced, while clients write and search.
+
+mod harness;
+
+use harness::{Client, Cluster, Ledger, assert_refused, stdout, wait_until};
+use serde_json::{Value, json};
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+/// Runs `change` while each client writes and finds. No request may fail.
+fn under_load(ledger: &Ledger, clients: &[Client], change: impl FnOnce()) {
+    struct Finish<'a>(&'a AtomicBool);
+    impl Drop for Finish<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, Relaxed);
+        }
+    }
+    let finished = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let _finish = Finish(&finished);
+        for client in clients {
+            scope.spawn(|| {
+                while !finished.load(Relaxed) {
+                    ledger.write_and_find(client);
+                    std::thread::sleep(Duration::from_millis(200));
+                }
+            });
+        }
+        change();
+    });
+}
+
+/// How many replicas each node holds, by name.
+fn loads(client: &Client) -> Value {
+    let status = client.get("/_epochal/status").ok();
+    let load = |node: &Value| (node["name"].as_str().unwrap().to_owned(), node["holds"].as_array().unwrap().len());
+    status["nodes"].as_array().unwrap().iter().map(load).collect()
+}
+
+#[test]
+fn a_cluster_doubles_and_shrinks_back_without_a_failed_request() {
+    let cluster = Cluster::start(6);
+    let clients = [cluster.client(0), cluster.client(4)];
+    let ledger = Ledger::create(&clients[0]);
+    ledger.write_and_find(&clients[0]);
+    let pin = clients[0].send("POST", "/ledger/_search/point_in_time?keep_alive=1h", "").ok()["pit_id"].take();
+    let search = json!({"pit": {"id": pin}, "query": {"match": {"text": "entry"}}, "size": 100});
+    let pinned = |client: &Client| client.post("/_search", search.clone()).ok()["hits"].take();
+    let (before, hits) = (loads(&clients[0]), pinned(&clients[0]));
+
+    under_load(&ledger, &clients, || {
+        assert_eq!(stdout(cluster.run(&["cluster", "add", "--nodes", "6"])).split(',').count(), 12);
+        let grown = loads(&clients[0]);
+        assert_eq!(Vec::from_iter(grown.as_object().unwrap().values()), [&json!(2); 12]);
+        (6..12).for_each(|node| assert_eq!(pinned(&cluster.client(node)), hits));
+
+        assert_refused(cluster.run(&["nodes", "remove", "a1"]), "can be replaced but not removed");
+        assert_refused(cluster.run(&["nodes", "remove", "z9"]), "there is no node called z9");
+        let removal = cluster.run(&["cluster", "remove", "a3", "a4", "b3", "b4", "c3", "c4"]);
+        assert!(String::from_utf8_lossy(&removal.stderr).contains(" from a3 to a"), "it shows progress");
+        stdout(removal);
+    });
+    assert_eq!((loads(&clients[0]), cluster.nodes().len()), (before, 6));
+    for client in (0..6).map(|node| cluster.client(node)) {
+        assert_eq!(pinned(&client), hits);
+        ledger.verify(&client);
+    }
+}
+
+#[test]
+fn a_rolling_restart_fails_no_request_to_a_running_gateway() {
+    let cluster = Cluster::start(6);
+    let ledger = Ledger::create(&cluster.client(0));
+    // A gateway that the launcher does not know of, and so leaves running.
+    let (gateway, client) = cluster.start_gateway();
+    let before = cluster.nodes();
+    under_load(&ledger, &[client.clone(), client.clone()], || drop(stdout(cluster.run(&["cluster", "restart"]))));
+    assert!(before.iter().zip(cluster.nodes()).all(|(old, new)| new.pid.is_some() && new.pid != old.pid));
+    ledger.verify(&client);
+    drop(gateway);
+}
+
+#[test]
+fn a_node_that_stays_dead_is_rebuilt_elsewhere_and_can_be_removed() {
+    let cluster = Cluster::start(6);
+    let client = cluster.client(0);
+    let ledger = Ledger::create(&client);
+    assert_refused(cluster.run(&["nodes", "set", "--rebuild-after", "1s"]), "at least 10s");
+    assert!(stdout(cluster.run(&["nodes", "set", "--rebuild-after", "10s"])).contains("after 10 s"));
+    under_load(&ledger, std::slice::from_ref(&client), || {
+        cluster.kill(3);
+        wait_until("a1 holds all of its zone", || loads(&client)["a1"] == 8);
+        stdout(cluster.run(&["cluster", "remove", "a2"]));
+        cluster.kill(4);
+    });
+    ledger.write_and_find(&client);
+    ledger.verify(&client);
+}
+
+#[test]
+fn a_dead_coordinator_is_replaced_at_its_address_or_at_another() {
+    let cluster = Cluster::start(3);
+    let client = cluster.client(0);
+    let ledger = Ledger::create(&client);
+    let config = cluster.dir.path().join("config/c1.toml");
+    let (old_address, old_settings) = (cluster.ports.first + 5, fs::read_to_string(&config).unwrap());
+    let old_data = cluster.dir.path().join("old");
+    under_load(&ledger, std::slice::from_ref(&client), || {
+        cluster.kill(1);
+        assert_refused(cluster.run(&["cluster", "replace", "c1"]), "b1 in zone b is unreachable");
+        stdout(cluster.run(&["cluster", "replace", "b1"]));
+
+        cluster.kill(2);
+        fs::rename(&cluster.nodes()[2].dir, &old_data).unwrap();
+        fs::write(&config, old_settings.replace(&format!(":{old_address}"), &format!(":{}", old_address + 1))).unwrap();
+        stdout(cluster.run(&["cluster", "replace", "c1"]));
+    });
+
+    // The old machine comes back with its disk, and must not take its place again.
+    let (old_config, old_log) = (cluster.dir.path().join("old.toml"), cluster.dir.path().join("logs/old.log"));
+    fs::write(&old_config, old_settings).unwrap();
+    let mut command = harness::epochal();
+    command.args(["node", "--http", &format!("127.0.0.1:{}", old_address + 2), "--config"]).arg(old_config);
+    command.arg("--dir").arg(old_data).stderr(fs::File::create(&old_log).unwrap());
+    let _old = harness::Stopping(command.spawn().unwrap());
+    wait_until("it is turned away", || fs::read_to_string(&old_log).unwrap().contains("c1 has been replaced"));
+
+    // Every majority now needs the new member, which b1 finds although its settings name the old one.
+    under_load(&ledger, &[cluster.client(2)], || {
+        cluster.kill(1);
+        cluster.start_node(1);
+        cluster.wait_serving(0);
+        cluster.kill(0);
+    });
+    ledger.write_and_find(&cluster.client(1));
+    ledger.verify(&cluster.client(2));
+}
