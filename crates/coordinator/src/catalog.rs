@@ -51,7 +51,7 @@ pub struct Pin {
 pub struct PinInfo {
     /// Its name.
     pub pin: Pin,
-    /// The index of a client's point in time. A gateway's own pin, for one slow read, has none.
+    /// The index of a client's point in time. A backup's has none, nor has a gateway's own, for one slow read.
     pub index: Option<IndexId>,
     /// How long it outlives its last use.
     pub keep_alive: Duration,

@@ -22,6 +22,7 @@ mod splits;
 mod state;
 mod tally;
 mod vigil;
+mod watchdog;
 
 pub use catalog::{Catalog, Pin, PinInfo};
 pub use client::{Client, Unanswered};

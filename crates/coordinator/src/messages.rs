@@ -3,7 +3,7 @@
 use crate::proposal::{Admission, Registration};
 use crate::roster::Change;
 use crate::{Catalog, Incarnation, Pin, Proposal, Roster, Sealed, Verdict};
-use epochal_model::{Epoch, LogTime, NodeId, ReplicaSet};
+use epochal_model::{Epoch, LogTime, NodeId, Progress, ReplicaSet};
 use epochal_platform::requests;
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -129,8 +129,8 @@ pub(crate) struct ReadOverview(pub u64);
 /// What one member knows, with no promise that it is up to date.
 #[derive(Serialize, Deserialize)]
 pub struct Overview {
-    /// Its watermark.
-    pub watermark: Epoch,
+    /// Its watermark, and the reports behind it.
+    pub progress: Progress,
     /// Whether it takes itself for the leader.
     pub leading: bool,
     pub(crate) roster: Option<Arc<Roster>>,

@@ -6,6 +6,7 @@ use crate::sealer::Sealer;
 use crate::state::{Command, State};
 use crate::tally::Tally;
 use crate::vigil::{self, Vigil};
+use crate::watchdog::Watchdog;
 use crate::{Joined, Roster, Seat, Verdict};
 use epochal_consensus::{Consensus, ProposeError, Standing, StateMachine};
 use epochal_model::{Epoch, NodeState};
@@ -21,14 +22,16 @@ const MOST_EPOCHS_IN_A_REPLY: usize = 64;
 
 /// One member of the coordinator. It runs for as long as its process does.
 pub struct Coordinator {
+    pub(crate) host: Host,
     rpc: Rpc,
     members: Vec<Address>,
     me: usize,
-    ledger: Arc<Ledger>,
+    pub(crate) ledger: Arc<Ledger>,
     consensus: Consensus<Ledger>,
     standing: watch::Receiver<Standing>,
     sealer: Arc<Sealer>,
-    tally: Mutex<Tally>,
+    pub(crate) tally: Mutex<Tally>,
+    pub(crate) watchdog: Watchdog,
     vigil: Vigil,
 }
 
@@ -119,9 +122,21 @@ impl Coordinator {
         let ledger = Arc::new(Ledger::default());
         let consensus = Consensus::start(host, rpc, seat, ledger.clone());
         let sealer = Sealer::start(host, &consensus, &ledger);
-        let (standing, (tally, vigil)) = (consensus.standing(), Default::default());
-        let this =
-            Arc::new(Coordinator { rpc: rpc.clone(), members, me, ledger, consensus, standing, sealer, tally, vigil });
+        let (standing, (tally, vigil, watchdog)) = (consensus.standing(), Default::default());
+        let this = Arc::new(Coordinator {
+            host: host.clone(),
+            rpc: rpc.clone(),
+            members,
+            me,
+            ledger,
+            consensus,
+            standing,
+            sealer,
+            tally,
+            vigil,
+            watchdog,
+        });
+        host.spawn(Watchdog::run(this.clone())).detach();
         rpc.serve_with(&this, Self::petition);
         rpc.serve_with(&this, Self::follow);
         rpc.serve_with(&this, Self::report);
@@ -148,6 +163,10 @@ impl Coordinator {
             _ if !self.ledger.progress.borrow().remembers_all() => NodeState::CatchingUp,
             _ => NodeState::Serving,
         }
+    }
+
+    pub(crate) fn watermark(&self) -> Epoch {
+        self.ledger.progress.borrow().watermark
     }
 
     fn leader(&self) -> Option<usize> {
@@ -248,8 +267,7 @@ impl Coordinator {
 
     async fn read_overview(self: Arc<Self>, ReadOverview(roster): ReadOverview) -> Overview {
         let roster = newer_roster(&self.ledger.state.lock(), roster);
-        let watermark = self.ledger.progress.borrow().watermark;
-        Overview { watermark, leading: self.leader() == Some(self.me), roster }
+        Overview { progress: self.progress(), leading: self.leader() == Some(self.me), roster }
     }
 }
 

@@ -25,7 +25,13 @@ impl Tally {
         sets.map(|set| self.held_by_majority(set, roster.replicas(set), lives)).min().unwrap_or_default()
     }
 
-    fn held_by_majority(&self, set: ReplicaSet, replicas: &[NodeId], lives: &[u64]) -> Epoch {
+    /// A replica's last report in its present life.
+    pub fn reported(&self, set: ReplicaSet, node: NodeId, lives: &[u64]) -> Option<Epoch> {
+        let &(from, durable) = self.reports.get(&set)?.iter().find(|(from, _)| from.node == node)?;
+        (from.number >= lives[usize::from(node.0)]).then_some(durable)
+    }
+
+    pub fn held_by_majority(&self, set: ReplicaSet, replicas: &[NodeId], lives: &[u64]) -> Epoch {
         let counted = || {
             let reports = self.reports.get(&set).into_iter().flatten();
             reports

@@ -1,34 +1,165 @@
-//! Just enough of an HTTP client to talk to a gateway.
+//! Just enough of an HTTP client to talk to gateways. Every request of the command line goes through [`Client::call`].
 
-use anyhow::{Context, Result, ensure};
+use crate::cluster::Cluster;
+use anyhow::{Context, Result, anyhow};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
-use std::time::Duration;
+use std::fmt;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
 use ureq::http::Request;
 
 /// Longer than a gateway's own default, so that its explanation arrives.
 const TIMEOUT: Duration = Duration::from_secs(6);
+/// What a gateway is given for one attempt at a page or a batch.
+const LONG_TIMEOUT: Duration = Duration::from_secs(15);
+/// Within the life of a backup's pin, and well within that of an idempotency key.
+const PATIENCE: Duration = Duration::from_secs(4 * 60);
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 
+/// Which cluster a command is for.
+#[derive(clap::Args)]
+pub struct Target {
+    /// Gateways, separated by commas. When one fails, the next is asked
+    #[arg(long, value_delimiter = ',', default_values_t = [format!("http://127.0.0.1:{}", crate::DEFAULT_PORT)])]
+    url: Vec<String>,
+    /// Use the gateways of the cluster that `cluster up` made in this directory
+    #[arg(long, conflicts_with = "url")]
+    dir: Option<PathBuf>,
+}
+
+impl Target {
+    pub fn urls(&self) -> Result<Vec<String>> {
+        match &self.dir {
+            Some(dir) => Ok(Cluster::open(dir)?.urls()),
+            None => Ok(self.url.clone()),
+        }
+    }
+
+    /// Fails at once if no gateway answers, since a wrong address is not worth waiting out.
+    pub fn connect(&self) -> Result<Gateways> {
+        let clients: Vec<Client> = self.urls()?.iter().map(|url| Client::new(url)).collect();
+        let mut failure = anyhow!("there is no gateway to ask");
+        for (next, client) in clients.iter().enumerate() {
+            match client.send::<serde::de::IgnoredAny>("GET", "/", "") {
+                Ok(_) => return Ok(Gateways { clients, next }),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
+    }
+}
+
+/// One gateway.
+#[derive(Clone)]
 pub struct Client {
     agent: ureq::Agent,
     url: String,
 }
 
+/// An answer with any status but success.
+#[derive(Debug)]
+pub struct Refused {
+    pub status: u16,
+    /// The answer's `error.type`, if it has one.
+    pub kind: String,
+    reason: String,
+}
+
 impl Client {
     pub fn new(url: &str) -> Client {
         let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
-        Client { agent: config.timeout_global(Some(TIMEOUT)).build().into(), url: url.trim_end_matches('/').into() }
+        Client { agent: config.max_idle_connections_per_host(16).build().into(), url: url.trim_end_matches('/').into() }
     }
 
-    /// Any status but success is an error.
+    /// One attempt. Any status but success is an error.
     pub fn send<T: DeserializeOwned>(&self, method: &str, path: &str, body: &str) -> Result<T> {
+        let answer = self.call(method, path, None, body.as_bytes(), TIMEOUT)?;
+        serde_json::from_slice(&answer).with_context(|| format!("the answer to {method} {}{path}", self.url))
+    }
+
+    fn call(&self, method: &str, path: &str, key: Option<&str>, body: &[u8], timeout: Duration) -> Result<Vec<u8>> {
         let url = format!("{}{path}", self.url);
         let exchange = || {
-            let request = Request::builder().method(method).uri(&url).header("Content-Type", "application/json");
-            let mut response = self.agent.run(request.body(body)?)?;
-            let text = response.body_mut().read_to_string()?;
-            ensure!(response.status().is_success(), "{}: {text}", response.status());
-            Ok(serde_json::from_str(&text)?)
+            let mut request = Request::builder().method(method).uri(&url).header("Content-Type", "application/json");
+            if let Some(key) = key {
+                request = request.header("Idempotency-Key", key);
+            }
+            let request = self.agent.configure_request(request.body(body)?).timeout_global(Some(timeout)).build();
+            let mut response = self.agent.run(request)?;
+            let answer = response.body_mut().with_config().limit(u64::MAX).read_to_vec()?;
+            match response.status() {
+                status if status.is_success() => anyhow::Ok(answer),
+                status => Err(Refused::new(status.as_u16(), &answer).into()),
+            }
         };
         exchange().with_context(|| format!("{method} {url}"))
     }
 }
+
+/// All of a cluster's gateways, for long jobs. It keeps to one until that fails.
+#[derive(Clone)]
+pub struct Gateways {
+    clients: Vec<Client>,
+    next: usize,
+}
+
+impl Gateways {
+    /// One for each of several threads, starting at different gateways.
+    pub fn spread(&self, threads: usize) -> impl Iterator<Item = Gateways> {
+        (0..threads).map(|thread| Gateways { next: self.next + thread, ..self.clone() })
+    }
+
+    /// Tries until a gateway gives a final answer, or for some minutes. The request must be safe to repeat, which a
+    /// write is only with a `key`.
+    pub fn insist(&mut self, method: &str, path: &str, key: Option<&str>, body: &[u8]) -> Result<Vec<u8>> {
+        let joint = if path.contains('?') { '&' } else { '?' };
+        let path = format!("{path}{joint}timeout={}s", LONG_TIMEOUT.as_secs());
+        let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
+        loop {
+            let client = &self.clients[self.next % self.clients.len()];
+            let error = match client.call(method, &path, key, body, LONG_TIMEOUT + Duration::from_secs(1)) {
+                Ok(answer) => return Ok(answer),
+                Err(error) => error,
+            };
+            if error.downcast_ref().is_some_and(|it: &Refused| !matches!(it.status, 429 | 502..=504)) {
+                return Err(error);
+            }
+            // The time is looked at last: this process may have been stopped for longer than the key is remembered.
+            std::thread::sleep(pause.mul_f64(0.5 + fastrand::f64()));
+            if began.elapsed() > PATIENCE {
+                return Err(error.context(format!("giving up after {} s", began.elapsed().as_secs())));
+            }
+            (self.next, pause) = (self.next + 1, (2 * pause).min(LONGEST_PAUSE));
+        }
+    }
+
+    /// [`Gateways::insist`], with JSON for an answer.
+    pub fn ask<T: DeserializeOwned>(&mut self, method: &str, path: &str, body: &str) -> Result<T> {
+        let answer = self.insist(method, path, None, body.as_bytes())?;
+        serde_json::from_slice(&answer).with_context(|| format!("the answer to {method} {path}"))
+    }
+}
+
+/// A name as one segment of a path.
+pub fn segment(name: &str) -> String {
+    const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
+    utf8_percent_encode(name, ESCAPED).collect()
+}
+
+impl Refused {
+    fn new(status: u16, answer: &[u8]) -> Refused {
+        let json: serde_json::Value = serde_json::from_slice(answer).unwrap_or_default();
+        let reason = json["error"]["reason"].as_str().map_or(String::from_utf8_lossy(answer), Into::into);
+        Refused { status, kind: json["error"]["type"].as_str().unwrap_or_default().into(), reason: reason.into() }
+    }
+}
+
+impl fmt::Display for Refused {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "status {}: {}", self.status, self.reason)
+    }
+}
+
+impl std::error::Error for Refused {}

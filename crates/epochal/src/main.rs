@@ -1,12 +1,14 @@
 //! The `epochal` command: runs a node, or a whole cluster of them on this machine.
 //!
-//! Only [`node`] links to the engine. The launcher, the demo and `status` are its clients: they start processes and
-//! speak HTTP, as an operator would.
+//! Only [`node`] links to the engine. The other commands are its clients: they start processes and speak HTTP, as an
+//! operator would.
 
 mod allocator;
+mod backup;
 mod client;
 mod cluster;
 mod demo;
+mod import;
 mod memory;
 mod node;
 mod nodes;
@@ -45,7 +47,13 @@ enum Command {
     #[command(subcommand)]
     Nodes(nodes::Command),
     /// Show the watermark, the leader and every node's state
-    Status(status::Gateways),
+    Status(client::Target),
+    /// Load a file with one JSON document on each line
+    Import(import::Options),
+    /// Write one epoch of every index to a directory, while the cluster carries on
+    Backup(backup::Options),
+    /// Load a backup into a cluster of any size
+    Restore(backup::restore::Options),
 }
 
 /// A node frees a memtable every few seconds and soon needs as much again. Left to itself, the allocator gives the
@@ -79,6 +87,9 @@ fn run(command: Command) -> Result<()> {
         Command::Node(options) => node::run(options.settle()?),
         Command::Cluster(command) => cluster::run(command),
         Command::Nodes(command) => nodes::run(command),
-        Command::Status(options) => status::run(&options),
+        Command::Status(target) => status::run(&target),
+        Command::Import(options) => import::run(&options),
+        Command::Backup(options) => backup::run(&options),
+        Command::Restore(options) => backup::restore::run(&options),
     }
 }

@@ -4,7 +4,7 @@
 //! every restart exercises the one path that recovery has.
 
 use crate::memory::Memory;
-use crate::settings::Settled;
+use crate::settings::{LogFormat, Settled};
 use anyhow::{Context, Result};
 use epochal_node::Node;
 use epochal_platform::Host;
@@ -24,7 +24,7 @@ const HTTP_BACKLOG: u32 = 4096;
 const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn run(settled: Settled) -> Result<()> {
-    log_to_stderr();
+    log_to_stderr(settled.log_format);
     raise_open_file_limit();
     #[cfg(target_os = "linux")]
     wake_without_preempting();
@@ -81,13 +81,15 @@ async fn listen(address: &str) -> io::Result<TcpListener> {
 }
 
 /// `RUST_LOG` chooses what is logged.
-fn log_to_stderr() {
-    tracing_subscriber::fmt()
+fn log_to_stderr(format: LogFormat) {
+    let logger = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy())
-        .with_ansi(io::stderr().is_terminal())
         .with_writer(io::stderr)
-        .log_internal_errors(false) // Complaining of a full disk, to a log on that disk, would panic.
-        .init();
+        .log_internal_errors(false); // Complaining of a full disk, to a log on that disk, would panic.
+    match format {
+        LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
 }
 
 /// The usual 1,024 would not cover a gateway's clients, or a large cluster's peers.

@@ -2,8 +2,8 @@
 //!
 //! The cluster does the work, so stopping a command stops nothing but the showing.
 
-use crate::client::Client;
-use crate::status::{Gateways, Status};
+use crate::client::{Client, Target};
+use crate::status::Status;
 use anyhow::{Result, anyhow};
 use serde::de::IgnoredAny;
 use std::num::NonZeroU32;
@@ -20,14 +20,14 @@ pub enum Command {
     Wait {
         names: Vec<String>,
         #[command(flatten)]
-        gateways: Gateways,
+        gateways: Target,
     },
     /// Move every replica off these nodes, dead or alive, and forget them. They can then be stopped
     Remove {
         #[arg(required = true)]
         names: Vec<String>,
         #[command(flatten)]
-        gateways: Gateways,
+        gateways: Target,
     },
     /// Say when and how fast replicas are moved, and show what holds from now on
     Set {
@@ -38,7 +38,7 @@ pub enum Command {
         #[arg(long, value_name = "MB/S")]
         copy_rate: Option<NonZeroU32>,
         #[command(flatten)]
-        gateways: Gateways,
+        gateways: Target,
     },
 }
 

@@ -16,6 +16,7 @@ pub struct Settled {
     pub http: Option<String>,
     pub threads: Option<NonZeroUsize>,
     pub memory: Option<Memory>,
+    pub log_format: LogFormat,
 }
 
 #[derive(clap::Args)]
@@ -94,6 +95,17 @@ pub struct Settings {
     /// The memory to keep to, besides the page cache, such as 512M or 8G [default: 4G]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<Memory>,
+    /// How to write the log, which goes to standard error [default: text]
+    #[arg(long)]
+    pub log_format: Option<LogFormat>,
+}
+
+#[derive(Clone, Copy, Debug, Default, clap::ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
@@ -133,11 +145,12 @@ impl Settings {
             dir: self.dir.or(other.dir),
             threads: self.threads.or(other.threads),
             memory: self.memory.or(other.memory),
+            log_format: self.log_format.or(other.log_format),
         }
     }
 
     fn settle(self, found: Option<Size>) -> Result<Settled> {
-        let Settings { name, zone, roles, listen, advertise, seeds, http, dir, threads, memory } = self;
+        let Settings { name, zone, roles, listen, advertise, seeds, http, dir, threads, memory, log_format } = self;
         let missing = |key| format!("give --{key}, or `{key}` in the file of --config");
         let name = name.with_context(|| missing("name"))?;
         let zone = zone.with_context(|| missing("zone"))?;
@@ -164,7 +177,7 @@ impl Settings {
 
         let member = Member { name, zone, roles, address };
         let config = epochal_node::Config { member, listen, seeds, found, without: None };
-        Ok(Settled { config, dir, http, threads, memory })
+        Ok(Settled { config, dir, http, threads, memory, log_format: log_format.unwrap_or_default() })
     }
 }
 
@@ -199,7 +212,7 @@ impl Standalone {
             without: None,
         };
         let http = Some(SocketAddr::new(self.host, self.port).to_string());
-        Settled { config, dir: self.dir, http, threads: None, memory: self.memory }
+        Settled { config, dir: self.dir, http, threads: None, memory: self.memory, log_format: LogFormat::Text }
     }
 }
 

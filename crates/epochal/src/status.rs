@@ -1,36 +1,14 @@
 //! `epochal status`: a gateway's `/_epochal/status`, as a table.
 
-use crate::client::Client;
-use crate::cluster::Cluster;
+use crate::client::{Client, Target};
 use anyhow::{Result, anyhow};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::io::Write;
-use std::path::PathBuf;
 
-#[derive(clap::Args)]
-pub struct Gateways {
-    /// Gateways, separated by commas. The first that answers is used
-    #[arg(long, value_delimiter = ',', default_values_t = [format!("http://127.0.0.1:{}", crate::DEFAULT_PORT)])]
-    url: Vec<String>,
-    /// Ask the gateways of the cluster that `cluster up` made in this directory
-    #[arg(long, conflicts_with = "url")]
-    dir: Option<PathBuf>,
-}
-
-impl Gateways {
-    pub fn urls(&self) -> Result<Vec<String>> {
-        match &self.dir {
-            Some(dir) => Ok(Cluster::open(dir)?.urls()),
-            None => Ok(self.url.clone()),
-        }
-    }
-}
-
-pub fn run(gateways: &Gateways) -> Result<()> {
-    let urls = gateways.urls()?;
-    Ok(std::io::stdout().write_all(Status::from_any(&urls)?.to_string().as_bytes())?)
+pub fn run(target: &Target) -> Result<()> {
+    Ok(std::io::stdout().write_all(Status::from_any(&target.urls()?)?.to_string().as_bytes())?)
 }
 
 #[derive(Deserialize)]

@@ -51,6 +51,12 @@ impl Admission {
         if door.admits(work, self.host.now()) { Ok(()) } else { Err(overloaded()) }
     }
 
+    /// How many such requests are in hand, and whether more are being refused.
+    pub fn load(&self, work: Work) -> (usize, bool) {
+        let mut door = self.door.lock();
+        (door.backlog(work).in_hand(), door.backlog(work).is_shedding(self.host.now()))
+    }
+
     /// Fails only if memory would run short, which takes a long stall or a flood.
     pub fn enter(self: &Arc<Self>, work: Work) -> Result<Ticket, Error> {
         let (mut door, most) = (self.door.lock(), Quota::Requests.of(self.host.memory()) / REQUEST_BYTES);

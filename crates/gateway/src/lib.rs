@@ -9,6 +9,7 @@
 mod admin;
 mod admission;
 mod backlog;
+mod backup;
 mod batch;
 mod heat;
 mod read;
@@ -16,6 +17,7 @@ mod renewal;
 mod status;
 mod targets;
 mod turns;
+mod usage;
 mod watermark;
 mod write;
 
@@ -23,6 +25,7 @@ pub use admission::Work;
 pub use epochal_coordinator::{Pin, PinInfo};
 pub use read::{PinUse, Read, ReadOptions, Reader};
 pub use status::{Health, ReadHealth};
+pub use usage::{Queues, ReplicaUsage};
 
 use epochal_coordinator::{Client, PROPOSAL_LIFE, ProposalId};
 use epochal_model::{Error, ErrorKind, LogTime};

@@ -56,8 +56,8 @@ pub struct Read<T> {
 /// The collection at one epoch.
 #[derive(Clone)]
 pub struct Reader {
-    gateway: Arc<Shared>,
-    epoch: Epoch,
+    pub(crate) gateway: Arc<Shared>,
+    pub(crate) epoch: Epoch,
     catalog: Arc<Catalog>,
     kind: Kind,
     turn: Arc<Turn>,
@@ -149,8 +149,7 @@ impl Gateway {
         let missing = || ErrorKind::PinMissing.because("the point in time has expired or was closed; open a new one");
         let ticket = self.ticket()?;
         let view = self.0.watermarks.fresh().await?;
-        let info =
-            view.catalog.pin(pin).filter(|info| info.index.is_some() && epoch <= view.epoch).ok_or_else(missing)?;
+        let info = view.catalog.pin(pin).filter(|_| epoch <= view.epoch).ok_or_else(missing)?;
         let renewal = self.0.renew(pin, keep_alive.unwrap_or(info.keep_alive), deadline);
         let (open, value) = join(renewal, self.run(ticket, &view, epoch, Kind::Pinned(info.index), body)).await;
         let value = if open? { value.ok_or_else(missing)?? } else { return Err(missing()) };
@@ -305,7 +304,7 @@ impl Reader {
         Ok(documents)
     }
 
-    async fn ask<T, R>(&self, set: ReplicaSet, request: &R, hedge: Hedge) -> Result<T, Error>
+    pub(crate) async fn ask<T, R>(&self, set: ReplicaSet, request: &R, hedge: Hedge) -> Result<T, Error>
     where
         R: epochal_platform::rpc::Request<Reply = Result<T, Refusal>>,
     {

@@ -3,8 +3,8 @@
 mod shards;
 
 use crate::Gateway;
-use epochal_coordinator::{Roster, majority};
-use epochal_model::{Epoch, Layout, MoveStatus, NodeId, NodeState, NodeStatus, ReplicaSet, Status};
+use epochal_coordinator::{Overview, Roster, majority};
+use epochal_model::{Epoch, Layout, MoveStatus, NodeId, NodeState, NodeStatus, Progress, ReplicaSet, Status};
 use epochal_platform::requests;
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
@@ -43,7 +43,8 @@ impl Gateway {
         let ((overviews, healths), (shards, split_terms)) =
             join(join(gateway.coordinator.overviews(PATIENCE), healths), gateway.shards()).await;
 
-        let watermark = overviews.iter().flatten().map(|overview| overview.watermark).max().unwrap_or_default();
+        let watermark =
+            overviews.iter().flatten().map(|overview| overview.progress.watermark).max().unwrap_or_default();
         let leader = overviews.iter().position(|overview| overview.as_ref().is_some_and(|overview| overview.leading));
         let healths: BTreeMap<NodeId, Health> =
             roster.members().zip(healths).filter_map(|((node, _), health)| Some((node, health.ok()?.ok()?))).collect();
@@ -73,10 +74,19 @@ impl Gateway {
             nodes: nodes.collect(),
             moves: moves.collect(),
             policy: roster.policy,
+            progress: best_informed(overviews),
             shards,
             split_terms,
         }
     }
+}
+
+/// A member that is cut off from the replicas may still hear of a high watermark, so this goes by their reports.
+fn best_informed(overviews: Vec<Option<Overview>>) -> Option<Progress> {
+    overviews.into_iter().flatten().map(|overview| overview.progress).max_by_key(|progress| {
+        let reports = progress.sets.iter().flat_map(|set| &set.replicas).filter_map(|(_, durable)| *durable);
+        (reports.map(|durable| durable.0).sum::<u64>(), progress.sealed)
+    })
 }
 
 fn has_majorities(roster: &Roster, healths: &BTreeMap<NodeId, Health>) -> bool {

@@ -54,6 +54,11 @@ impl Turns {
         })
     }
 
+    /// How many short reads have their turn, and how many long ones.
+    pub fn running(&self) -> (usize, usize) {
+        (MOST_SHORT_READS - self.short_reads.available_permits(), MOST_LONG_READS - self.long_reads.available_permits())
+    }
+
     pub async fn take(self: &Arc<Self>, ticket: Ticket) -> Result<Turn, Error> {
         let _place = ticket.queue(self.short_reads.clone().acquire_owned()).await?.expect("it is never closed");
         let held = Held { _place, ticket: Some(ticket), effort: 0, fetched_bytes: 0 };

@@ -125,6 +125,11 @@ impl Queue {
         room.ok_or_else(|| ErrorKind::Overloaded.because("the replicas are still busy with earlier large writes"))
     }
 
+    /// The size of all writes that have no answer yet.
+    pub fn unanswered_bytes(&self) -> usize {
+        self.unanswered_bytes.load(SeqCst)
+    }
+
     fn admit(&self, bytes: usize) -> Result<Admitted, Error> {
         let before = self.unanswered_bytes.fetch_add(bytes, SeqCst);
         let admitted = Admitted { bytes, of: self.unanswered_bytes.clone() };

@@ -1,6 +1,7 @@
 //! What the cluster says about itself.
 
 use crate::failure::Result;
+use crate::observe::{describe_progress, role_names, state_name};
 use crate::reply::Reply;
 use crate::request::Request;
 use epochal_model::{MoveStatus, NodeState, NodeStatus, ShardStatus, SplitStatus, Status};
@@ -41,6 +42,7 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
         "watermark": status.watermark,
         "leader": status.leader,
         "available": status.available,
+        "progress": status.progress.as_ref().map(describe_progress),
         "nodes": status.nodes.iter().map(describe_node).collect::<Json>(),
         "moves": status.moves.iter().map(describe_move).collect::<Json>(),
         "policy": {"rebuild_after_ms": status.policy.rebuild_after.as_millis() as u64, "copy_rate": status.policy.copy_rate},
@@ -70,23 +72,11 @@ fn describe_move(MoveStatus { set, from, to, handed_over, copied }: &MoveStatus)
 }
 
 fn describe_node(NodeStatus { member, state, durable_epoch, holds, leaving, lost }: &NodeStatus) -> Json {
-    let has = member.roles;
-    let roles = [
-        ("gateway", has.gateway),
-        ("coordinator", has.coordinator),
-        ("documents", has.documents),
-        ("terms", has.terms),
-    ];
     let mut node = json!({
         "name": member.name,
         "zone": member.zone,
-        "roles": roles.iter().filter(|(_, has)| *has).map(|(role, _)| *role).collect::<Json>(),
-        "state": match state {
-            NodeState::Serving => "serving",
-            NodeState::CatchingUp => "catching_up",
-            NodeState::Failed(_) => "failed",
-            NodeState::Unreachable => "unreachable",
-        },
+        "roles": role_names(member.roles),
+        "state": state_name(state),
         "durable_epoch": durable_epoch,
         "holds": holds.iter().map(ToString::to_string).collect::<Json>(),
         "leaving": leaving,
@@ -99,7 +89,7 @@ fn describe_node(NodeStatus { member, state, durable_epoch, holds, leaving, lost
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
-enum Health {
+pub enum Health {
     /// Something lacks a majority.
     Red,
     /// Requests succeed, but some node is not serving.
@@ -108,7 +98,7 @@ enum Health {
 }
 
 impl Health {
-    fn of(status: &Status, index: Option<&str>) -> Health {
+    pub fn of(status: &Status, index: Option<&str>) -> Health {
         if !status.available || (index.is_some() && shards(status, index) == 0) {
             Health::Red
         } else if status.nodes.iter().all(|node| node.state == NodeState::Serving) {
@@ -118,7 +108,7 @@ impl Health {
         }
     }
 
-    fn name(self) -> &'static str {
+    pub fn name(self) -> &'static str {
         match self {
             Health::Red => "red",
             Health::Yellow => "yellow",

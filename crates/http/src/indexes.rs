@@ -119,7 +119,7 @@ pub async fn refresh(mut request: Request<'_>, name: Option<&str>) -> Result<Rep
 }
 
 /// Looks at the named indexes, or else at all.
-async fn read<T>(
+pub async fn read<T>(
     mut request: Request<'_>,
     expression: Option<&str>,
     look: impl Fn(&Reader, &Index) -> T + Sync,
@@ -137,7 +137,7 @@ where
     Ok(request.gateway.read(options, look_up).await?)
 }
 
-fn description(reader: &Reader, index: &Index, copies: usize, part: Part) -> Json {
+pub fn description(reader: &Reader, index: &Index, copies: usize, part: Part) -> Json {
     let mappings = epochal_source::render_mapping(&index.schema);
     let settings = json!({"index": {
         "number_of_shards": index.shards.to_string(),

@@ -7,6 +7,7 @@
 //! entries that are understood, and whatever is left over is refused by name before any work starts.
 
 mod aliases;
+mod backup;
 mod body;
 mod change;
 mod cluster;
@@ -14,6 +15,7 @@ mod failure;
 mod get;
 mod indexes;
 mod json;
+mod observe;
 mod params;
 mod pins;
 mod reply;

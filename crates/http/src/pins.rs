@@ -84,7 +84,7 @@ pub fn encode(pin: Pin) -> String {
     format!("{:016x}{:016x}", pin.epoch.0, pin.token)
 }
 
-fn decode(id: &str) -> Result<Pin> {
+pub fn decode(id: &str) -> Result<Pin> {
     match u128::from_str_radix(id, 16) {
         Ok(bits) if id.len() == 32 => Ok(Pin { epoch: Epoch((bits >> 64) as u64), token: bits as u64 }),
         _ => Err(Failure::illegal(format!("[{id}] is not the id of a point in time"))),

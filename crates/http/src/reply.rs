@@ -16,15 +16,24 @@ use std::io::Write;
 /// A shorter body fits in one packet anyway.
 const LEAST_BYTES_TO_COMPRESS: usize = 1024;
 
+const JSON: &str = "application/json; charset=UTF-8";
+
 pub struct Reply {
     status: u16,
+    /// Unless it is JSON.
+    content_type: Option<&'static str>,
     body: Vec<u8>,
     epoch: Option<Epoch>,
 }
 
 impl Reply {
     pub fn new(status: u16, body: Vec<u8>) -> Reply {
-        Reply { status, body, epoch: None }
+        Reply { status, content_type: None, body, epoch: None }
+    }
+
+    /// A success that is not JSON.
+    pub fn typed(content_type: &'static str, body: Vec<u8>) -> Reply {
+        Reply { content_type: Some(content_type), ..Reply::new(200, body) }
     }
 
     pub fn ok(body: &Json) -> Reply {
@@ -50,6 +59,9 @@ impl Reply {
     }
 
     pub fn indented(self) -> Reply {
+        if self.content_type.is_some() {
+            return self;
+        }
         Reply { body: in_proportion_to(self.body.len(), || indent(&self.body)), ..self }
     }
 
@@ -59,7 +71,10 @@ impl Reply {
         let mut response = Response::new(Full::new(body.into()));
         *response.status_mut() = StatusCode::from_u16(self.status).expect("every status is a constant");
         let headers = response.headers_mut();
-        headers.insert(CONTENT_TYPE, const { HeaderValue::from_static("application/json; charset=UTF-8") });
+        headers.insert(
+            CONTENT_TYPE,
+            self.content_type.map_or(const { HeaderValue::from_static(JSON) }, HeaderValue::from_static),
+        );
         if is_compressed {
             headers.insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
         }

@@ -2,18 +2,31 @@
 
 use crate::failure::{Failure, Result};
 use crate::indexes::{self, Part};
+use crate::observe::{self, Traffic, cat, metrics, metrics::Scope};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::write::{self, Verb};
-use crate::{aliases, change, cluster, get, pins, search};
+use crate::{aliases, backup, change, cluster, get, pins, search};
 use epochal_gateway::Work;
 use hyper::Method;
 use percent_encoding::percent_decode_str;
 use std::borrow::Cow;
 
-pub async fn route(method: &Method, path: &str, request: Request<'_>, node_name: &str) -> Result<Reply> {
+pub async fn route(
+    method: &Method,
+    path: &str,
+    request: Request<'_>,
+    node_name: &str,
+    traffic: &Traffic,
+) -> Result<Reply> {
     let segments = segments(path)?;
     let segments: Vec<&str> = segments.iter().map(Cow::as_ref).collect();
+    match (method.as_str(), &segments[..]) {
+        // This hides `GET /{index}` for an index of that name, and nothing else of it.
+        ("GET", ["metrics"]) => return metrics::scrape(request, traffic, Scope::Cluster).await,
+        ("GET", ["metrics", "gateway"]) => return metrics::scrape(request, traffic, Scope::Gateway).await,
+        _ => {}
+    }
     // An index's name never starts with an underscore, and an endpoint's always does.
     let (index, rest) = match segments.split_first() {
         Some((&first, rest)) if !first.starts_with('_') || first == "_all" => (Some(first), rest),
@@ -60,6 +73,22 @@ pub async fn route(method: &Method, path: &str, request: Request<'_>, node_name:
         ("GET", None, ["_epochal", "status"]) => cluster::status(request).await,
         ("DELETE", None, ["_epochal", "nodes", names]) => change::remove_nodes(request, names).await,
         ("PUT", None, ["_epochal", "policy"]) => change::set_policy(request).await,
+        ("GET" | "HEAD", None, ["_epochal", "live"]) => observe::live(request),
+        ("GET" | "HEAD", None, ["_epochal", "ready"]) => observe::ready(request),
+        ("GET", None, ["_cat", "nodes"]) => cat::nodes(request).await,
+        ("GET", None, ["_cat", "indices", index @ ..]) if index.len() < 2 => {
+            cat::indices(request, index.first().copied()).await
+        }
+        ("GET", None, ["_cat", "shards", index @ ..]) if index.len() < 2 => {
+            cat::shards(request, index.first().copied()).await
+        }
+
+        ("POST", None, ["_epochal", "backup"]) => backup::open(request).await,
+        ("GET", None, ["_epochal", "backup", id]) => backup::describe(request, id).await,
+        ("GET", None, ["_epochal", "backup", id, index, partition]) => {
+            backup::page(request, id, index, partition).await
+        }
+        ("DELETE", None, ["_epochal", "backup", id]) => backup::close(request, id).await,
 
         _ => Err(Failure::illegal(format!("no handler found for uri [{path}] and method [{method}]"))),
     }

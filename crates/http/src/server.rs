@@ -2,6 +2,7 @@
 
 use crate::body::{Budget, Upload};
 use crate::failure::{Failure, Result};
+use crate::observe::Traffic;
 use crate::params::Params;
 use crate::reply::{Reply, accepts_gzip};
 use crate::request::{Deadline, Request};
@@ -30,12 +31,14 @@ struct Server {
     budget: Budget,
     /// Half of the connections may stay open. The others serve one request each, so idle clients shut nobody out.
     lasting: Semaphore,
+    traffic: Traffic,
 }
 
 /// Answers HTTP/1.1 clients for as long as it is polled.
 pub async fn serve(listener: TcpListener, gateway: Gateway, node_name: String) {
     let (budget, most) = (Budget::new(gateway.memory()), Quota::Connections.of(gateway.memory()) / CONNECTION_BYTES);
-    let server = Arc::new(Server { gateway, node_name, budget, lasting: Semaphore::new(most / 2) });
+    let server =
+        Arc::new(Server { gateway, node_name, budget, lasting: Semaphore::new(most / 2), traffic: Traffic::default() });
     let connections = Arc::new(Semaphore::new(most));
     loop {
         let place = connections.clone().acquire_owned().await;
@@ -66,10 +69,13 @@ impl Server {
     }
 
     async fn respond(&self, request: hyper::Request<Incoming>) -> hyper::Response<Full<Bytes>> {
+        let passage = self.traffic.begin(request.method(), request.uri().path());
         let (mut pretty, may_compress) = (false, accepts_gzip(request.headers()));
         let outcome = AssertUnwindSafe(self.answer(request, &mut pretty)).catch_unwind().await;
         let reply = outcome.unwrap_or_else(|_| Err(Failure::panic())).unwrap_or_else(Reply::from);
-        if pretty { reply.indented() } else { reply }.into_response(may_compress)
+        let response = if pretty { reply.indented() } else { reply }.into_response(may_compress);
+        passage.end(response.status());
+        response
     }
 
     async fn answer(&self, request: hyper::Request<Incoming>, pretty: &mut bool) -> Result<Reply> {
@@ -85,6 +91,6 @@ impl Server {
         }
         let (body, _charge) = upload.receive(&head.headers, &self.budget, &deadline).await?;
         let request = Request { gateway: &self.gateway, headers: &head.headers, params, body, deadline };
-        route(&head.method, head.uri.path(), request, &self.node_name).await
+        route(&head.method, head.uri.path(), request, &self.node_name, &self.traffic).await
     }
 }

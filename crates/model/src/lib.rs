@@ -35,7 +35,9 @@ pub use query::{
 };
 pub use schema::{ColumnId, Field, FieldId, FieldKind, Index, IndexId, Schema, UnknownFields, number};
 pub use split::{Placement, Split};
-pub use status::{MoveStatus, NodeState, NodeStatus, ShardStatus, SplitStatus, Status};
+pub use status::{
+    MoveStatus, NodeState, NodeStatus, Progress, SetProgress, ShardStatus, SplitStatus, Status, TableUsage, Usage,
+};
 pub use term::Term;
 pub use write::{
     Action, Change, Document, Expect, ExternalVersion, Extras, IdempotencyKey, Update, Write, WriteOutcome, Written,

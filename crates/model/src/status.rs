@@ -1,7 +1,8 @@
 //! What an operator is shown.
 
-use crate::{Epoch, Member, Policy, ReplicaSet};
+use crate::{Epoch, IndexId, Member, Policy, ReplicaSet};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// The cluster, as one gateway sees it.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -12,6 +13,8 @@ pub struct Status {
     pub leader: Option<String>,
     /// Whether the coordinator, every partition and every group each have a majority serving.
     pub available: bool,
+    /// As the best informed member of the coordinator has it, if any answers.
+    pub progress: Option<Progress>,
     /// Every node that has registered, and has not been removed.
     pub nodes: Vec<NodeStatus>,
     /// The replicas that are on their way from one node to another.
@@ -22,6 +25,70 @@ pub struct Status {
     pub shards: Vec<ShardStatus>,
     /// The terms that are not simply on their home shards.
     pub split_terms: Vec<SplitStatus>,
+}
+
+/// How far everything has got, by the replicas' reports to one member of the coordinator.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The newest epoch that has been sealed.
+    pub sealed: Epoch,
+    /// The member's watermark.
+    pub watermark: Epoch,
+    /// How long that has stood still.
+    pub watermark_age: Duration,
+    /// The epoch of each open pin.
+    pub pins: Vec<Epoch>,
+    /// Every partition, then every group.
+    pub sets: Vec<SetProgress>,
+}
+
+impl Progress {
+    /// The sets that the watermark is waiting for. There are none if it has reached all that is sealed.
+    pub fn holding_back(&self) -> impl Iterator<Item = &SetProgress> {
+        self.sets.iter().filter(|set| set.durable <= self.watermark && self.watermark < self.sealed)
+    }
+
+    /// How many sealed epochs come after this one.
+    pub fn lag(&self, epoch: Epoch) -> u64 {
+        self.sealed.0.saturating_sub(epoch.0)
+    }
+}
+
+/// How far one replica set has got.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SetProgress {
+    /// Which it is.
+    pub set: ReplicaSet,
+    /// The newest epoch that a majority of it has on disk.
+    pub durable: Epoch,
+    /// Each replica's node, and the last epoch that it has reported in its present life. A silent one's stays as it was.
+    pub replicas: Vec<(String, Option<Epoch>)>,
+}
+
+/// What one replica's store takes up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    /// The segments of its checkpoint.
+    pub tables: Vec<TableUsage>,
+    /// The segments that only pins still need.
+    pub pinned_bytes: u64,
+    /// The rows that are not in segments yet.
+    pub memtable_bytes: u64,
+    /// How many generations of memtables are ready to be flushed.
+    pub flush_queue: u64,
+}
+
+/// One index's segments in one store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableUsage {
+    /// The index.
+    pub index: IndexId,
+    /// How many there are.
+    pub segments: u64,
+    /// Their size.
+    pub bytes: u64,
+    /// About how much of that merging would free.
+    pub garbage_bytes: u64,
 }
 
 /// One node.

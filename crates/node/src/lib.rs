@@ -123,7 +123,7 @@ impl Node {
                 Ok(joined) => joined,
                 Err(reason) => break reason,
             };
-            tracing::info!("life {} begins after epoch {}", joined.incarnation.number, joined.sealed);
+            tracing::info!(life = joined.incarnation.number, sealed = joined.sealed.0, "registered");
             self.rpc.set_cluster(joined.cluster);
             if let Some(coordinator) = &self.coordinator {
                 coordinator.rejoined(&joined);

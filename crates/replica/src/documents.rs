@@ -3,7 +3,7 @@
 //! All of this runs on every replica of a partition. It must give the same result on each, and must not fail on any
 //! input, since a write that stops one replica would stop them all. Whatever is wrong becomes that item's error.
 
-use crate::messages::{ItemRef, Wanted};
+use crate::messages::{ItemRef, Page, Wanted};
 use bytes::Bytes;
 use epochal_model::{
     Action, Change, ColumnId, Document, EpochHead, Error, ErrorKind, Index, LogTime, Seq, SourceFilter, Written,
@@ -320,14 +320,43 @@ pub(crate) fn written_source<'a>(row: &Row, blob: &'a mut Vec<u8>) -> Option<&'a
 
 /// Each document, if it exists in the snapshot. Stops short once it has [`FULL_FETCH_BYTES`].
 pub(crate) fn fetch(snapshot: &Snapshot, wanted: &[Wanted], filter: &SourceFilter) -> Vec<Option<Document>> {
-    let projection = Projection::new(filter);
-    let mut blob = Vec::new();
-    let read = |wanted: &Wanted| {
-        let row = match wanted {
-            Wanted::Id(id) => snapshot.find(id.as_bytes()),
-            Wanted::Seq(seq) => snapshot.row(*seq),
-        };
-        let row = row.filter(|row| row.number(DELETED_UNTIL).is_none())?;
+    let mut read = reader(filter);
+    let find = |wanted: &Wanted| match wanted {
+        Wanted::Id(id) => snapshot.find(id.as_bytes()),
+        Wanted::Seq(seq) => snapshot.row(*seq),
+    };
+    let mut bytes = 0;
+    let has_room = |document: &Option<Document>| {
+        let before = bytes;
+        bytes += document.as_ref().map_or(0, Document::bytes);
+        before < FULL_FETCH_BYTES
+    };
+    wanted.iter().map(|wanted| read(find(wanted)?)).take_while(has_room).collect()
+}
+
+/// The documents from a version on, until they take about so many bytes.
+pub(crate) fn scan(snapshot: &Snapshot, from: Seq, most_bytes: usize) -> Page {
+    let whole = SourceFilter::default();
+    let (mut read, mut documents, mut bytes) = (reader(&whole), Vec::new(), 0);
+    for row in snapshot.rows_from(from) {
+        if bytes > most_bytes {
+            return Page { documents, next: Some(row.seq()) };
+        }
+        let document = read(row);
+        // Tombstones count too, so that a long run of them does not make a slow page.
+        bytes += size_of::<Document>() + document.as_ref().map_or(0, Document::bytes);
+        documents.extend(document);
+    }
+    Page { documents, next: None }
+}
+
+/// Gives a row's document, unless it is a tombstone.
+fn reader(filter: &SourceFilter) -> impl FnMut(Row) -> Option<Document> {
+    let (projection, mut blob) = (Projection::new(filter), Vec::new());
+    move |row| {
+        if row.number(DELETED_UNTIL).is_some() {
+            return None;
+        }
         blob.clear();
         row.blob(&mut blob);
         let (id, rest) = blob.split_at(number(&row, ID_LENGTH) as usize);
@@ -336,14 +365,7 @@ pub(crate) fn fetch(snapshot: &Snapshot, wanted: &[Wanted], filter: &SourceFilte
         let source = (*filter != SourceFilter::Nothing).then(|| project(whole, &projection));
         let Stamp { number: version, seq, epoch } = Stamp::of(&row);
         Some(Document { id: String::from_utf8_lossy(id).into(), version, seq, epoch, routing, source })
-    };
-    let mut bytes = 0;
-    let has_room = |document: &Option<Document>| {
-        let before = bytes;
-        bytes += document.as_ref().map_or(0, Document::bytes);
-        before < FULL_FETCH_BYTES
-    };
-    wanted.iter().map(read).take_while(has_room).collect()
+    }
 }
 
 fn number(row: &Row, column: ColumnId) -> u64 {

@@ -6,7 +6,7 @@ use epochal_coordinator::{Incarnation, ProposalId};
 use epochal_heat::Sample;
 use epochal_model::{
     Action, Document, Epoch, EpochHead, Error, Extras, GroupId, Index, IndexId, LogTime, PartitionId, ReplicaSet, Seq,
-    SourceFilter, Written,
+    SourceFilter, Usage, Written,
 };
 use epochal_platform::requests;
 use epochal_search::{Answer, Step};
@@ -28,6 +28,8 @@ requests! {
     330 => SampleWrites -> Result<(Sample, Seq), Refusal>,
     311 => ReadDigests -> Result<ByEpoch, Refusal>,
     370 => ReadLogged -> Result<Epoch, Refusal>,
+    390 => ReadUsage -> Vec<(ReplicaSet, Usage)>,
+    391 => Scan -> Result<Page, Refusal>,
 }
 
 /// Why a replica gives no answer. It never gives a short one instead.
@@ -156,6 +158,32 @@ pub struct Fetch {
     /// What to return of each.
     pub filter: SourceFilter,
 }
+
+/// Asks for a partition's documents as they are at an epoch, a page at a time.
+#[derive(Serialize, Deserialize)]
+pub struct Scan {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The index.
+    pub index: IndexId,
+    /// The snapshot.
+    pub epoch: Epoch,
+    /// The first version that is wanted.
+    pub from: Seq,
+}
+
+/// Some documents, in the order of their versions.
+#[derive(Serialize, Deserialize)]
+pub struct Page {
+    /// There may be none, even if more pages follow.
+    pub documents: Vec<Document>,
+    /// Where the next page starts, if there is one.
+    pub next: Option<Seq>,
+}
+
+/// Asks a node what its open replicas take up.
+#[derive(Serialize, Deserialize)]
+pub struct ReadUsage;
 
 /// Names a document.
 #[derive(Serialize, Deserialize)]

@@ -20,6 +20,7 @@ use tokio::time::sleep;
 
 const FEED_WAIT: Duration = Duration::from_secs(2);
 const FEED_BYTES: usize = 4 << 20;
+const PAGE_BYTES: usize = 1 << 20;
 const RESULTS_WAIT: Duration = Duration::from_millis(500);
 /// The third replica's slice is often still on its way when the epoch arrives.
 const SLICE_WAIT: Duration = Duration::from_millis(5);
@@ -184,6 +185,13 @@ impl Partition {
     pub async fn fetch(&self, request: Fetch) -> Result<Vec<Option<Document>>, Refusal> {
         let snapshot = self.replica.snapshot(request.index, request.epoch).await?;
         Ok(documents::fetch(&snapshot, &request.wanted, &request.filter))
+    }
+
+    pub async fn scan(&self, Scan { index, epoch, from, .. }: Scan) -> Result<Page, Refusal> {
+        let (snapshot, host) = (self.replica.snapshot(index, epoch).await?, &self.replica.host);
+        // A whole index is not likely to be in memory.
+        let most_bytes = host.limit(PAGE_BYTES);
+        Ok(host.blocking(move || documents::scan(&snapshot, from, most_bytes)).await)
     }
 }
 

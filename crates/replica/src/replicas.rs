@@ -10,7 +10,7 @@ use crate::routes::Routes;
 use crate::tenancy::{Lives, Tenancy};
 use bytes::Bytes;
 use epochal_coordinator::{Client, Joined};
-use epochal_model::{Epoch, NodeState, PartitionId, ReplicaSet};
+use epochal_model::{Epoch, NodeState, PartitionId, ReplicaSet, Usage};
 use epochal_platform::{Host, rpc::Rpc};
 use parking_lot::RwLock;
 use std::sync::Arc;
@@ -41,6 +41,8 @@ impl Replicas {
             &this,
             |this, r: SampleWrites| async move { this.partition(r.partition)?.sample_writes(r).await },
         );
+        rpc.serve_with(&this, |this, r: Scan| async move { this.partition(r.partition)?.scan(r).await });
+        rpc.serve_with(&this, |this, ReadUsage| async move { this.usage() });
         rpc.serve_with(&this, |this, r: ReadSlice| async move { this.slice(r) });
         rpc.serve_with(&this, |this, r: RunStep| async move {
             group::run_step(&*this.replica(ReplicaSet::Group(r.group))?, r).await
@@ -73,6 +75,11 @@ impl Replicas {
 
     fn slice(&self, ReadSlice { partition, batch }: ReadSlice) -> Result<Bytes, Refusal> {
         self.find(ReplicaSet::Partition(partition), |life| life.staging.read().as_ref()?.slice(batch))
+    }
+
+    fn usage(&self) -> Vec<(ReplicaSet, Usage)> {
+        let sets: Vec<ReplicaSet> = self.lives.read().iter().flat_map(|lives| lives.keys()).copied().collect();
+        sets.into_iter().filter_map(|set| Some((set, self.replica(set).ok()?.store.usage()))).collect()
     }
 
     /// How the replica that is worst off is doing, and the epoch through which all are durable, if there are any.

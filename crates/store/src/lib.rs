@@ -59,6 +59,7 @@ mod rank;
 mod read;
 mod segment;
 mod store;
+mod usage;
 
 pub use changes::ChangeWriter;
 pub use checkpoint::{Export, Space};

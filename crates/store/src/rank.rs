@@ -56,6 +56,15 @@ pub fn offsets(words: impl Iterator<Item = u64>) -> impl Iterator<Item = u32> {
     words.enumerate().flat_map(|(place, word)| ones(word & 0xffff_ffff).map(move |bit| place as u32 * WORD_SPAN + bit))
 }
 
+/// The first offset from this one on that is present in `len` words.
+pub fn next_offset(len: usize, word: impl Fn(usize) -> u64, from: u32) -> Option<u32> {
+    let first = (from / WORD_SPAN) as usize;
+    (first..len).find_map(|place| {
+        let wanted = if place == first { u32::MAX << (from % WORD_SPAN) } else { u32::MAX };
+        ones((word(place) as u32 & wanted).into()).next().map(|bit| place as u32 * WORD_SPAN + bit)
+    })
+}
+
 /// The positions of a word's set bits, ascending.
 pub fn ones(mut word: u64) -> impl Iterator<Item = u32> {
     std::iter::from_fn(move || {

@@ -99,6 +99,7 @@ impl Directory {
                 dir: Some(dir),
                 threads: Some(node.threads),
                 memory: plan.memory,
+                log_format: None,
             };
             entries.push(self.enter(&settings, lock)?);
         }

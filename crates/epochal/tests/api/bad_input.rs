@@ -6,7 +6,7 @@ use crate::*;
 fn what_is_not_supported_is_refused_by_name() {
     let (_server, client) = shop();
     for (method, path, body, cause) in [
-        ("GET", "/_cat/shards", "", "/_cat/shards"),
+        ("GET", "/_cat/plugins", "", "/_cat/plugins"),
         ("PUT", "/shop/_mapping", r#"{"_meta":{}}"#, "[_meta]"),
         ("GET", "/shop,other/_search", "", "several indexes"),
         ("GET", "/_search", "", "several indexes"),

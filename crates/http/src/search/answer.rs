@@ -52,7 +52,7 @@ impl Answer {
         self.write_shards(out);
     }
 
-    fn total(&self) -> (u64, &'static str) {
+    pub fn total(&self) -> (u64, &'static str) {
         match self.found.total {
             Total::Exactly(count) => (count, "eq"),
             Total::MoreThan(count) => (count, "gte"),

@@ -49,6 +49,12 @@ pub async fn count(mut request: Request<'_>, index: Option<&str>) -> Result<Repl
     }))
 }
 
+/// How many documents an index has.
+pub async fn count_documents(reader: &Reader, index: &str) -> Result<u64> {
+    let body = SearchBody::parse_count(Object::empty("count"), Some(index))?;
+    Ok(run(reader, &body).await?.total().0)
+}
+
 async fn read_one(request: &mut Request<'_>, body: &SearchBody) -> Result<Read<Result<Answer>>> {
     if let Some(timeout) = body.timeout {
         request.deadline.set(timeout);

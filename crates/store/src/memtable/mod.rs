@@ -146,7 +146,7 @@ impl Contents {
         }
     }
 
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         let rows = size_of_val(&self.ranks.words[..]) + size_of::<u32>() * self.ranks.rows as usize;
         let columns: usize = self.columns.iter().map(Column::bytes).sum();
         let blobs = size_of_val(&self.blobs[..]) + self.blob_bytes;

@@ -9,6 +9,7 @@ mod inline;
 mod lookup;
 mod part;
 mod postings;
+mod scan;
 
 pub use columns::{Keywords, Numbers};
 pub use glossary::Glossary;

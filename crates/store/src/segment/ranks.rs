@@ -59,6 +59,19 @@ impl Ranks {
         }
     }
 
+    /// The first offset from this one on that has a row.
+    pub fn next_offset(&self, file: &[u8], from: u64) -> Option<u64> {
+        match self {
+            Ranks::Dense(words) => {
+                rank::next_offset(words.len, |place| words.get(file, place), from as u32).map(u64::from)
+            }
+            Ranks::Sparse { offsets, .. } => {
+                let row = bisect(0, offsets.len, |row| offsets.get(file, row) < from);
+                (row < offsets.len).then(|| offsets.get(file, row))
+            }
+        }
+    }
+
     /// Where in the file `row` looks first.
     #[inline]
     pub fn position(&self, offset: u64) -> usize {

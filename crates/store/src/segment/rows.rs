@@ -110,6 +110,10 @@ impl Rows {
         self.footer.ranks.offsets(&self.file)
     }
 
+    pub fn next_offset(&self, from: u64) -> Option<u64> {
+        self.footer.ranks.next_offset(&self.file, from)
+    }
+
     pub fn rank_words(&self) -> Option<impl Iterator<Item = u64>> {
         self.footer.ranks.words(&self.file)
     }

@@ -139,6 +139,10 @@ impl History {
             assert_eq!((found.seq(), &blob[1..]), (*seq, &row.blob[..]));
             assert_eq!(found.number(ColumnId(3)).as_ref(), row.numbers[3].first());
         }
+        let middle = table.rows.keys().nth(table.rows.len() / 2).copied().unwrap_or(0);
+        for first in [0, middle, middle + 1] {
+            assert!(snapshot.rows_from(first).map(|row| row.seq()).eq(alive.range(first..).map(|(&seq, _)| seq)));
+        }
         let seqs: Vec<Seq> =
             BTreeSet::from_iter(table.rows.keys().flat_map(|&seq| [seq, seq + 1])).into_iter().collect();
         assert!(snapshot.parts().map(|part| part.seqs()).is_sorted_by(|a, b| a.end <= b.start));

@@ -278,3 +278,15 @@ fn a_closed_store_leaves_its_directory_alone() {
         assert!(host.dir().list().unwrap().is_empty());
     });
 }
+
+#[test]
+fn usage_tells_garbage_from_what_is_alive() {
+    story(|host, store| async move {
+        flush(&store, next(&store), rows(0..5000)).await;
+        assert_eq!(store.usage().tables[0].garbage_bytes, 0);
+        flush(&store, next(&store), kills(0..500)).await;
+        let table = &store.usage().tables[0];
+        assert!((table.bytes / 10..table.bytes / 4).contains(&table.garbage_bytes), "{table:?}");
+        assert!((table.bytes..table.bytes + 2000).contains(&disk_bytes(&host)), "{table:?}");
+    });
+}

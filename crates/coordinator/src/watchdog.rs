@@ -1,0 +1,68 @@
+//! Watches the watermark for operators: how long it has stood still, and who is keeping it there.
+
+use crate::server::Coordinator;
+use epochal_model::{Epoch, Progress, ReplicaSet, SetProgress};
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+/// Looking now and then, instead of being told of each step, keeps this off the path of writes.
+const POLL: Duration = Duration::from_millis(250);
+/// Even an idle cluster seals an epoch every second.
+const STALL: Duration = Duration::from_secs(3);
+
+/// The watermark at the last look, and the time at which it was first seen there.
+#[derive(Default)]
+pub(crate) struct Watchdog(Mutex<(Epoch, Duration)>);
+
+impl Watchdog {
+    /// Logs the beginning and the end of each stall.
+    pub async fn run(member: Arc<Coordinator>) {
+        let mut stalled = false;
+        loop {
+            let watermark = member.watermark();
+            let age = member.watchdog.age(watermark, member.host.now());
+            let stalls = age > STALL;
+            if stalls && !stalled {
+                let progress = member.progress();
+                let held_by: Vec<String> = progress.holding_back().map(|set| set.set.to_string()).collect();
+                let (sealed, held_by) = (progress.sealed.0, held_by.join(","));
+                tracing::warn!(watermark = watermark.0, sealed, held_by, "the watermark has stalled");
+            } else if stalled && !stalls {
+                tracing::info!(watermark = watermark.0, "the watermark moves again");
+            }
+            stalled = stalls;
+            sleep(POLL).await;
+        }
+    }
+
+    /// A cluster that is still being founded has no watermark to be late with.
+    fn age(&self, watermark: Epoch, now: Duration) -> Duration {
+        let mut seen = self.0.lock();
+        if seen.0 != watermark || watermark == Epoch(0) {
+            *seen = (watermark, now);
+        }
+        now.saturating_sub(seen.1)
+    }
+}
+
+impl Coordinator {
+    /// How far everything has got, by the reports that this member has had.
+    pub(crate) fn progress(&self) -> Progress {
+        let state = self.ledger.state.lock();
+        let (tally, roster, watermark) = (self.tally.lock(), &state.roster, self.watermark());
+        let of_set = |set: ReplicaSet| {
+            let replicas = roster.replicas(set);
+            let reported = |&node| (roster.member(node).name.clone(), tally.reported(set, node, &state.lives));
+            let durable = tally.held_by_majority(set, replicas, &state.lives);
+            SetProgress { set, durable: durable.max(watermark), replicas: replicas.iter().map(reported).collect() }
+        };
+        Progress {
+            sealed: state.sealed.max(watermark),
+            watermark,
+            watermark_age: self.watchdog.age(watermark, self.host.now()),
+            pins: state.catalog.pins.iter().map(|info| info.pin.epoch).collect(),
+            sets: roster.layout.iter().flat_map(|layout| layout.sets()).map(of_set).collect(),
+        }
+    }
+}

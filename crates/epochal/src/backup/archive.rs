@@ -1,0 +1,149 @@
+//! A backup on disk. Ordinary tools can read and check it.
+//!
+//! | File | Contents |
+//! | --- | --- |
+//! | `N-P.ndjson.gz` | the documents of the Nth index in partition P, a line each: `_id`, `_version`, `_routing`, `_source` |
+//! | `manifest.json` | a [`Manifest`] |
+//! | `SHA256SUMS` | a checksum of each of those, as `sha256sum` writes them |
+//!
+//! `SHA256SUMS` is written last, once all else is synced. A directory without it is not a backup.
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use sha2::{Digest, Sha256};
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+
+pub const FORMAT: u32 = 1;
+const MANIFEST: &str = "manifest.json";
+const SUMS: &str = "SHA256SUMS";
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub format: u32,
+    pub epoch: u64,
+    pub indexes: BTreeMap<String, SavedIndex>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SavedIndex {
+    /// What `GET /{index}` gave at the epoch: aliases, mappings and settings.
+    pub definition: Value,
+    pub documents: u64,
+    #[serde(default)]
+    pub files: Vec<String>,
+}
+
+impl Manifest {
+    pub fn files(&self) -> impl Iterator<Item = &String> {
+        self.indexes.values().flat_map(|index| &index.files)
+    }
+
+    pub fn summary(&self) -> String {
+        let documents: u64 = self.indexes.values().map(|index| index.documents).sum();
+        let indexes = if self.indexes.len() == 1 { "index" } else { "indexes" };
+        format!("epoch {}: {documents} documents in {} {indexes}", self.epoch, self.indexes.len())
+    }
+}
+
+pub struct Archive {
+    dir: PathBuf,
+    /// By file name, in hexadecimal.
+    sums: BTreeMap<String, String>,
+}
+
+impl Archive {
+    /// Never overwrites anything.
+    pub fn create(dir: &Path) -> Result<Archive> {
+        fs::create_dir_all(dir).with_context(|| format!("making {}", dir.display()))?;
+        ensure!(dir.read_dir()?.next().is_none(), "{} is not empty; a backup needs a new directory", dir.display());
+        Ok(Archive { dir: dir.canonicalize()?, sums: BTreeMap::new() })
+    }
+
+    /// Makes a file and syncs it. Returns its checksum, for [`Archive::commit`].
+    pub fn write(&self, name: &str, fill: impl FnOnce(&mut dyn Write) -> Result<()>) -> Result<String> {
+        let path = self.dir.join(name);
+        let write = || {
+            let mut file = Summed { file: File::create_new(&path)?, sum: Sha256::new() };
+            fill(&mut file)?;
+            file.file.sync_all()?;
+            anyhow::Ok(file.finish())
+        };
+        write().with_context(|| format!("writing {}", path.display()))
+    }
+
+    pub fn commit(&self, manifest: &Manifest, mut sums: BTreeMap<String, String>) -> Result<()> {
+        let text = serde_json::to_string_pretty(manifest)? + "\n";
+        sums.insert(MANIFEST.into(), self.write(MANIFEST, |file| Ok(file.write_all(text.as_bytes())?))?);
+        File::open(&self.dir)?.sync_all()?;
+        let text: String = sums.iter().map(|(name, sum)| format!("{sum}  {name}\n")).collect();
+        self.write(SUMS, |file| Ok(file.write_all(text.as_bytes())?))?;
+        self.dir.ancestors().take(2).try_for_each(|dir| Ok(File::open(dir)?.sync_all()?))
+    }
+
+    /// Checks the manifest, but none of the files that it names.
+    pub fn open(dir: &Path) -> Result<(Archive, Manifest)> {
+        let sums = fs::read(dir.join(SUMS));
+        let sums = sums.with_context(|| format!("{} is no backup, or an unfinished one: {SUMS}", dir.display()))?;
+        let sums = String::from_utf8_lossy(&sums);
+        let sums = sums.lines().filter_map(|line| line.split_once("  ")).map(|(sum, name)| (name.into(), sum.into()));
+        let archive = Archive { dir: dir.into(), sums: sums.collect() };
+
+        let mut text = Vec::new();
+        archive.read(MANIFEST, |file| Ok(file.read_to_end(&mut text).map(drop)?))?;
+        let manifest: Value = serde_json::from_slice(&text)?;
+        let format = &manifest["format"];
+        ensure!(format == FORMAT, "the backup has format {format}, and this build reads format {FORMAT}");
+        Ok((archive, serde_json::from_value(manifest)?))
+    }
+
+    pub fn len(&self, name: &str) -> Result<u64> {
+        Ok(fs::metadata(self.dir.join(name)).with_context(|| damaged(name))?.len())
+    }
+
+    /// Fails afterwards, unless `consume` has read exactly what was written.
+    pub fn read(&self, name: &str, consume: impl FnOnce(&mut dyn Read) -> Result<()>) -> Result<()> {
+        ensure!(!name.contains('/'), "{}: it is outside the backup", damaged(name));
+        let expected = self.sums.get(name).with_context(|| format!("{}: {SUMS} does not list it", damaged(name)))?;
+        let file = File::open(self.dir.join(name)).with_context(|| damaged(name))?;
+        let mut file = Summed { file, sum: Sha256::new() };
+        consume(&mut file).with_context(|| name.to_owned())?;
+        ensure!(file.finish() == *expected, "{}: its checksum is not the one in {SUMS}", damaged(name));
+        Ok(())
+    }
+}
+
+fn damaged(name: &str) -> String {
+    format!("the backup is damaged: {name}")
+}
+
+/// A file, and the checksum of all that has passed through it.
+struct Summed {
+    file: File,
+    sum: Sha256,
+}
+
+impl Summed {
+    fn finish(self) -> String {
+        format!("{:x}", self.sum.finalize())
+    }
+}
+
+impl Read for Summed {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.file.read(buffer).inspect(|&length| self.sum.update(&buffer[..length]))
+    }
+}
+
+impl Write for Summed {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes).inspect(|&length| self.sum.update(&bytes[..length]))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}

@@ -1,0 +1,139 @@
+//! `epochal backup` and `epochal restore`.
+//!
+//! A backup pins an epoch and reads every partition's documents at it, while writes go on. It holds documents, not
+//! postings, so it fits a cluster of any size and any later format of the store.
+
+mod archive;
+pub mod restore;
+
+use crate::client::{Gateways, Target, segment};
+use anyhow::{Context, Result, ensure};
+use archive::{Archive, FORMAT, Manifest, SavedIndex};
+use flate2::{Compression, write::GzEncoder};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::{Deserialize, de::IgnoredAny};
+use std::collections::BTreeMap;
+use std::io::{Write, stderr, stdout};
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+/// How many partitions are read at once.
+const THREADS: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// A new or empty directory
+    to: PathBuf,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Deserialize)]
+struct Pin {
+    id: String,
+    epoch: u64,
+}
+
+#[derive(Deserialize)]
+struct Contents {
+    partitions: u16,
+    indexes: BTreeMap<String, SavedIndex>,
+}
+
+/// The last line of a page.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PageEnd {
+    next: Option<u64>,
+}
+
+/// One index's documents in one partition.
+struct Share {
+    index: String,
+    /// Where to ask for its pages.
+    path: String,
+    file: String,
+}
+
+pub fn run(Options { to, target }: &Options) -> Result<()> {
+    let mut gateways = target.connect()?;
+    let archive = Archive::create(to)?;
+    let Pin { id, epoch } = gateways.ask("POST", "/_epochal/backup", "")?;
+    let pin = format!("/_epochal/backup/{id}");
+    let saved = save(&mut gateways, &pin, epoch, &archive);
+    if let Err(error) = gateways.ask::<IgnoredAny>("DELETE", &pin, "") {
+        writeln!(stderr(), "The epoch stays pinned for a few more minutes: {error:#}")?;
+    }
+    let manifest = saved.with_context(|| format!("the backup in {} is unfinished", to.display()))?;
+    Ok(writeln!(stdout(), "Backed up {}.", manifest.summary())?)
+}
+
+fn save(gateways: &mut Gateways, pin: &str, epoch: u64, archive: &Archive) -> Result<Manifest> {
+    let Contents { partitions, mut indexes } = gateways.ask("GET", pin, "")?;
+    let mut shares = Vec::new();
+    for (number, (name, index)) in indexes.iter_mut().enumerate() {
+        for partition in 0..partitions {
+            let file = format!("{number}-{partition}.ndjson.gz");
+            index.files.push(file.clone());
+            shares.push(Share { index: name.clone(), path: format!("{pin}/{}/{partition}", segment(name)), file });
+        }
+    }
+    let style = ProgressStyle::with_template("Backing up {wide_bar} {human_pos}/{human_len} documents, {eta} left")?;
+    let progress = ProgressBar::new(indexes.values().map(|index| index.documents).sum()).with_style(style);
+    let saved = in_parallel(gateways, shares, |gateways, share| {
+        let mut documents = 0;
+        let sum =
+            archive.write(&share.file, |file| copy(gateways, &share, file, &progress).map(|it| documents = it))?;
+        Ok((share, documents, sum))
+    })?;
+    progress.finish_and_clear();
+
+    let (mut sums, mut counts) = (BTreeMap::new(), BTreeMap::<String, u64>::new());
+    for (Share { index, file, .. }, documents, sum) in saved {
+        *counts.entry(index).or_default() += documents;
+        sums.insert(file, sum);
+    }
+    for (name, SavedIndex { documents, .. }) in &indexes {
+        let copied = counts[name];
+        ensure!(copied == *documents, "{name} has {documents} documents at epoch {epoch}, but {copied} were read");
+    }
+    let manifest = Manifest { format: FORMAT, epoch, indexes };
+    archive.commit(&manifest, sums)?;
+    Ok(manifest)
+}
+
+/// Returns the number of documents.
+fn copy(gateways: &mut Gateways, share: &Share, file: &mut dyn Write, progress: &ProgressBar) -> Result<u64> {
+    let (mut file, mut documents, mut next) = (GzEncoder::new(file, Compression::fast()), 0, Some(0));
+    while let Some(from) = next {
+        let page = gateways.insist("GET", &format!("{}?from={from}", share.path), None, &[])?;
+        let last_line = memchr::memrchr(b'\n', page.trim_ascii_end()).map_or(0, |at| at + 1);
+        let (lines, end) = page.split_at(last_line);
+        next = serde_json::from_slice::<PageEnd>(end).context("a page is cut short")?.next;
+        file.write_all(lines)?;
+        let count = memchr::memchr_iter(b'\n', lines).count() as u64;
+        documents += count;
+        progress.inc(count);
+    }
+    file.finish()?;
+    Ok(documents)
+}
+
+/// After a failure, no more shares are begun.
+fn in_parallel<T: Send>(
+    gateways: &Gateways,
+    shares: Vec<Share>,
+    work: impl Fn(&mut Gateways, Share) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let shares = Mutex::new(shares);
+    let left = || shares.lock().expect("it is held only to take from it");
+    let work_through = |mut gateways| {
+        let done = std::iter::from_fn(|| left().pop()).map(|share| work(&mut gateways, share));
+        done.collect::<Result<Vec<T>>>().inspect_err(|_| left().clear())
+    };
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = gateways.spread(THREADS).map(|it| scope.spawn(|| work_through(it))).collect();
+        let done = threads.into_iter().map(|thread| thread.join().expect("copying does not panic"));
+        Ok(done.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
+    })
+}

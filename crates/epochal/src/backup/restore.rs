@@ -1,0 +1,110 @@
+//! `epochal restore`: checks a backup from end to end, and only then makes its indexes and loads them.
+
+use super::archive::{Archive, Manifest, SavedIndex};
+use crate::client::{Gateways, Refused, Target, segment};
+use crate::import::{Loader, Reading, lines_of, progress_bar};
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::ProgressBar;
+use serde_json::{Value, json};
+use std::io::{self, Write, stdout};
+use std::path::PathBuf;
+
+/// They describe the cluster that was backed up, and the new one has its own.
+const SETTINGS_LEFT_BEHIND: [&str; 5] = ["creation_date", "number_of_replicas", "provided_name", "uuid", "version"];
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The directory that `epochal backup` wrote
+    from: PathBuf,
+    /// Only check that the backup is whole. This needs no cluster
+    #[arg(long)]
+    check: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(Options { from, check, target }: &Options) -> Result<()> {
+    let (archive, manifest) = Archive::open(from)?;
+    let bytes = manifest.files().map(|name| archive.len(name)).sum::<Result<u64>>()?;
+    let progress = progress_bar("Checking", Some(bytes))?;
+    for name in manifest.files() {
+        archive.read(name, |file| Ok(io::copy(&mut progress.wrap_read(file), &mut io::sink()).map(drop)?))?;
+    }
+    progress.finish_and_clear();
+    if *check {
+        return Ok(writeln!(stdout(), "The backup is whole, and holds {}.", manifest.summary())?);
+    }
+
+    let mut gateways = target.connect()?;
+    ensure_names_are_free(&mut gateways, &manifest)?;
+    let progress = progress_bar("Restoring", Some(bytes))?;
+    let restored = restore(&mut gateways, &archive, &manifest, &progress);
+    progress.finish_and_clear();
+    restored.context("the restore is unfinished; delete its indexes before trying again")?;
+    Ok(writeln!(stdout(), "Restored {}.", manifest.summary())?)
+}
+
+/// A restore never mixes with what is there.
+fn ensure_names_are_free(gateways: &mut Gateways, manifest: &Manifest) -> Result<()> {
+    let aliases = manifest.indexes.values().flat_map(|index| aliases(index).map(|(name, _)| name));
+    for name in manifest.indexes.keys().chain(aliases) {
+        match gateways.ask::<Value>("GET", &format!("/{}/_settings", segment(name)), "") {
+            Ok(_) => bail!("the cluster already has an index or an alias called {name}; nothing was restored"),
+            Err(error) if error.downcast_ref().is_some_and(|refused: &Refused| refused.status == 404) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+fn restore(gateways: &mut Gateways, archive: &Archive, manifest: &Manifest, progress: &ProgressBar) -> Result<()> {
+    for (name, index) in &manifest.indexes {
+        create(gateways, name, index)?;
+    }
+    for (name, SavedIndex { definition, documents, files }) in &manifest.indexes {
+        let loader = Loader::new(gateways, name, Reading::Restore, progress);
+        for file in files {
+            archive.read(file, |file| loader.load(lines_of(progress.wrap_read(file))?))?;
+        }
+        let dynamic = definition["mappings"].get("dynamic").unwrap_or(&Value::Bool(true));
+        gateways.ask::<Value>(
+            "PUT",
+            &format!("/{}/_mapping", segment(name)),
+            &json!({"dynamic": dynamic}).to_string(),
+        )?;
+        let count = &gateways.ask::<Value>("GET", &format!("/{}/_count", segment(name)), "")?["count"];
+        ensure!(count == documents, "{name} has {count} documents, where the backup has {documents}");
+    }
+    // Last, and all at once, so that clients who go by an alias never see part of an index.
+    let mut actions = Vec::new();
+    for (name, index) in &manifest.indexes {
+        for (alias, options) in aliases(index) {
+            let mut action = options.clone();
+            (action["index"], action["alias"]) = (json!(name), json!(alias));
+            actions.push(json!({"add": action}));
+        }
+    }
+    if !actions.is_empty() {
+        gateways.ask::<Value>("POST", "/_aliases", &json!({"actions": actions}).to_string())?;
+    }
+    Ok(())
+}
+
+fn create(gateways: &mut Gateways, name: &str, SavedIndex { definition, .. }: &SavedIndex) -> Result<()> {
+    let mut settings = definition["settings"]["index"].as_object().cloned().unwrap_or_default();
+    settings.retain(|setting, _| !SETTINGS_LEFT_BEHIND.contains(&setting.as_str()));
+    let mut body = json!({"settings": settings, "mappings": definition["mappings"]});
+    // Until the documents are in. Some may have fields from a time when unknown ones were ignored, and those must
+    // neither be refused now nor change the mapping.
+    body["mappings"]["dynamic"] = false.into();
+    // The name was free a moment ago, so this is an earlier attempt whose answer was lost.
+    let exists = |refused: &Refused| refused.kind == "resource_already_exists_exception";
+    match gateways.ask::<Value>("PUT", &format!("/{}", segment(name)), &body.to_string()) {
+        Err(error) if !error.downcast_ref().is_some_and(exists) => Err(error),
+        _ => Ok(()),
+    }
+}
+
+fn aliases(index: &SavedIndex) -> impl Iterator<Item = (&String, &Value)> {
+    index.definition["aliases"].as_object().into_iter().flatten()
+}

@@ -1,0 +1,130 @@
+//! Finds the id and the document in one line. Whatever would make a gateway refuse a whole `_bulk` is caught here.
+
+use serde::Serialize;
+use serde_json::value::RawValue;
+use std::collections::BTreeMap;
+
+const MAX_ID_BYTES: usize = 512;
+
+type Members<'a> = BTreeMap<String, &'a RawValue>;
+
+/// How lines are read.
+#[derive(Clone, Copy)]
+pub enum Reading<'a> {
+    /// Each is a new write. The id is in this field of the document, if one is named.
+    Import(Option<&'a str>),
+    /// They are from a backup, and keep their `_version`. Clients that number versions themselves rely on it.
+    Restore,
+}
+
+/// What the action line of a `_bulk` says of a document.
+#[derive(Debug, Default, PartialEq, Serialize)]
+pub struct Action {
+    #[serde(rename = "_id", skip_serializing_if = "Option::is_none")]
+    pub id: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    routing: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    version: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    version_type: Option<&'static str>,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Line<'a> {
+    Document {
+        action: Action,
+        source: &'a [u8],
+    },
+    /// The file is the body of a `_bulk`, and its actions would pass for documents.
+    BulkAction,
+}
+
+/// The error says what is wrong with the line.
+pub fn parse<'a>(line: &'a [u8], reading: Reading<'_>) -> Result<Line<'a>, String> {
+    let outer = members(line)?;
+    if is_bulk_action(&outer) {
+        return Ok(Line::BulkAction);
+    }
+    // No document has a field of this name.
+    let wrapped = outer.get("_source").map(|source| source.get().as_bytes());
+    let beside = |name| wrapped.and(outer.get(name).copied());
+    let field = |members: &Members<'a>, name| members.get(name).copied().ok_or(format!("it has no field [{name}]"));
+    let id = match (reading, wrapped) {
+        (Reading::Import(Some(name)), Some(source)) => Some(field(&members(source)?, name)?),
+        (Reading::Import(Some(name)), None) => Some(field(&outer, name)?),
+        _ => beside("_id"),
+    };
+    let version = beside("_version").filter(|_| matches!(reading, Reading::Restore));
+    let action = Action {
+        id: id.map(read_id).transpose()?,
+        routing: beside("_routing").map(|routing| read_text("routing", routing)).transpose()?,
+        version: version.map(|it| it.get().parse().map_err(|_| "its version is not a number")).transpose()?,
+        version_type: version.map(|_| "external"),
+    };
+    Ok(Line::Document { action, source: wrapped.unwrap_or(line) })
+}
+
+fn members(json: &[u8]) -> Result<Members<'_>, String> {
+    serde_json::from_slice(json).map_err(|error| match error.is_data() {
+        true => "it is not a JSON object".into(),
+        false => format!("it is not JSON: {}", error.to_string().replace("line 1 ", "")),
+    })
+}
+
+fn is_bulk_action(line: &Members<'_>) -> bool {
+    let is_metadata = |value: &RawValue| {
+        members(value.get().as_bytes()).is_ok_and(|metadata| metadata.keys().all(|key| key.starts_with('_')))
+    };
+    let is_verb = |key: &str| ["index", "create", "update", "delete"].contains(&key);
+    line.len() == 1 && line.iter().all(|(key, value)| is_verb(key) && is_metadata(value))
+}
+
+fn read_text(what: &str, json: &RawValue) -> Result<String, String> {
+    match json.get().as_bytes() {
+        [b'-' | b'0'..=b'9', ..] => Ok(json.get().to_owned()),
+        _ => serde_json::from_str(json.get()).map_err(|_| format!("its {what} is neither a string nor a number")),
+    }
+}
+
+fn read_id(json: &RawValue) -> Result<String, String> {
+    let id = read_text("id", json)?;
+    match id.len() {
+        1..=MAX_ID_BYTES => Ok(id),
+        bytes => Err(format!("its id has {bytes} bytes, and must have 1 to {MAX_ID_BYTES}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_id_comes_from_a_field_or_from_the_wrapper() {
+        for (line, id_field, id, source) in [
+            (r#"{"sku": 1.10}"#, None, None, r#"{"sku": 1.10}"#),
+            (r#"{"sku": 1.10}"#, Some("sku"), Some("1.10"), r#"{"sku": 1.10}"#),
+            (r#"{"_id": "a\"", "_source": {"sku": 7}}"#, None, Some("a\""), r#"{"sku": 7}"#),
+            (r#"{"_id": "a", "_version": 3, "_source": {"sku": 7}}"#, Some("sku"), Some("7"), r#"{"sku": 7}"#),
+            (r#"{"index": {"name": "a"}}"#, None, None, r#"{"index": {"name": "a"}}"#),
+        ] {
+            let action = Action { id: id.map(String::from), ..Action::default() };
+            let expected = Line::Document { action, source: source.as_bytes() };
+            assert_eq!(parse(line.as_bytes(), Reading::Import(id_field)), Ok(expected));
+        }
+        assert_eq!(parse(br#"{"index": {"_id": "1"}}"#, Reading::Import(None)), Ok(Line::BulkAction));
+    }
+
+    #[test]
+    fn a_bad_line_names_its_fault() {
+        for (line, fault) in [
+            (r#"{"sku": 1"#, "not JSON"),
+            ("[1]", "not a JSON object"),
+            ("{}", "no field [sku]"),
+            (r#"{"sku": null}"#, "neither"),
+            (r#"{"sku": ""}"#, "0 bytes"),
+        ] {
+            assert!(parse(line.as_bytes(), Reading::Import(Some("sku"))).unwrap_err().contains(fault), "{line}");
+        }
+    }
+}

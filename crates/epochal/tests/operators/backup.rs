@@ -1,0 +1,191 @@
+use crate::complaint;
+use crate::harness::{Client, Cluster, Server, epochal, stdout, wait_until};
+use crate::observe::Metrics;
+use crate::proxy::{Fate, through};
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::Output;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Mutex, Once};
+
+const IDS: u64 = 12_000;
+const WORDS: [&str; 5] = ["oak", "pine", "teak", "brass", "wool"];
+
+fn run(command: &str, dir: &Path, url: &str) -> Output {
+    epochal().arg(command).arg(dir).args(["--url", url]).output().unwrap()
+}
+
+/// Every acknowledged write to `shop`, by id, epoch and version. A deletion has no source.
+#[derive(Default)]
+struct History(Mutex<BTreeMap<(String, u64, u64), Option<Value>>>);
+
+impl History {
+    fn write(&self, client: &Client, ids: impl Iterator<Item = u64>) {
+        let listing = |id| {
+            let title = format!("{} {}", WORDS[fastrand::usize(..WORDS.len())], fastrand::u32(..));
+            (fastrand::u8(..8) > 0).then(|| json!({"number": id, "title": title, "notes": "é\n\"".repeat(100)}))
+        };
+        let writes: Vec<(String, Option<Value>)> = ids.map(|id| (format!("#{id}"), listing(id))).collect();
+        let lines = writes.iter().flat_map(|(id, source)| match source {
+            Some(source) => vec![json!({"index": {"_id": id}}), source.clone()],
+            None => vec![json!({"delete": {"_id": id}})],
+        });
+        let answer = client.post_lines("/shop/_bulk?timeout=25s", lines).ok();
+        assert_eq!(answer["errors"], false);
+        for (item, (id, source)) in answer["items"].as_array().unwrap().iter().zip(writes) {
+            let number = |name| item[if source.is_some() { "index" } else { "delete" }][name].as_u64().unwrap();
+            self.0.lock().unwrap().insert((id, number("_epoch"), number("_version")), source);
+        }
+    }
+
+    fn len(&self) -> usize {
+        self.0.lock().unwrap().len()
+    }
+
+    fn wait_for_more(&self) {
+        let before = self.len();
+        wait_until("more is written", || self.len() > before + 1000);
+    }
+
+    fn at(&self, epoch: u64) -> BTreeMap<String, Value> {
+        let writes = self.0.lock().unwrap();
+        let last: BTreeMap<_, _> =
+            writes.iter().filter(|(key, _)| key.1 <= epoch).map(|(key, it)| (&key.0, it)).collect();
+        last.into_iter().filter_map(|(id, source)| Some((id.clone(), source.clone()?))).collect()
+    }
+}
+
+/// All that a query finds in `shop`, by way of the postings.
+fn find(client: &Client, query: Value) -> BTreeMap<String, Value> {
+    let (mut found, mut after) = (BTreeMap::new(), json!([-1]));
+    loop {
+        let search = json!({"query": query, "sort": ["number"], "search_after": after, "size": 3000});
+        let answer = client.post("/shop/_search?timeout=25s", search).ok();
+        let hits = answer["hits"]["hits"].as_array().unwrap();
+        let Some(last) = hits.last() else { return found };
+        after = last["sort"].clone();
+        found.extend(hits.iter().map(|hit| (hit["_id"].as_str().unwrap().into(), hit["_source"].clone())));
+    }
+}
+
+/// Ends the writers even if the test fails.
+struct Stop<'a>(&'a AtomicBool);
+
+impl Drop for Stop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+#[test]
+fn a_backup_taken_under_load_and_restored_equals_the_collection_at_its_epoch() {
+    let (cluster, dir) = (Cluster::start(6), tempfile::tempdir().unwrap());
+    let (client, history) = (cluster.client(0), History::default());
+    let properties = json!({"number": {"type": "long"}, "title": {"type": "text"}});
+    let mappings = json!({"dynamic": false, "properties": properties});
+    client.put("/shop", json!({"settings": {"number_of_shards": 24}, "mappings": mappings})).ok();
+    client.put("/shop/_alias/live", json!({"is_write_index": true})).ok();
+    client.put("/empty", json!({})).ok();
+    let mappings = json!({"dynamic": false, "properties": {"name": {"type": "text"}}});
+    client.put("/m%C3%B6bel", json!({"mappings": mappings})).ok();
+    let source = "{\r\n\"name\": \"Café\", \"price\": 1.10\n}";
+    client.send("PUT", "/m%C3%B6bel/_doc/1?routing=r&version=41&version_type=external", source).ok();
+    client.put("/m%C3%B6bel/_mapping", json!({"dynamic": "strict"})).ok();
+    (0..IDS).step_by(1000).for_each(|first| history.write(&client, first..first + 1000));
+    let paths = ["/shop", "/empty", "/m%C3%B6bel"];
+    let definitions = paths.map(|path| definition(&client, path));
+
+    // In the middle of the backup, all that it reads is taken away: by edits, a deletion, collection and a crash.
+    let (upheaval, pages, stopped) = (Once::new(), AtomicUsize::new(0), AtomicBool::new(false));
+    let decide = |path: &str| {
+        if !path.contains("from=") {
+            return Fate::Pass;
+        }
+        let page = pages.fetch_add(1, Relaxed);
+        if !path.contains("from=0&") || path.contains("bel/") {
+            upheaval.call_once(|| {
+                client.delete("/m%C3%B6bel").ok();
+                client.put("/later", json!({"aliases": {"next": {}}})).ok();
+                client.delete("/shop/_alias/live").ok();
+                history.wait_for_more();
+                cluster.kill(3);
+                wait_until("the checkpoint has passed the backup's epoch", || {
+                    Metrics::of(&client).all("store_pinned_bytes", "partition").iter().all(|&bytes| bytes > 0.0)
+                });
+            });
+        }
+        if page % 4 == 3 { Fate::HangUp } else { Fate::Pass }
+    };
+    let said = std::thread::scope(|scope| {
+        let _stop = Stop(&stopped);
+        for gateway in [1, 2] {
+            let (client, history, stopped) = (cluster.client(gateway), &history, &stopped);
+            scope.spawn(move || {
+                while !stopped.load(Relaxed) {
+                    history.write(&client, (0..20).map(|_| fastrand::u64(..IDS)));
+                }
+            });
+        }
+        history.wait_for_more();
+        stdout(through(&client, decide, |url| run("backup", dir.path(), url)))
+    });
+    assert!(upheaval.is_completed() && pages.load(Relaxed) > 12, "{pages:?} pages");
+    assert_eq!(Metrics::of(&client).one("pins"), 0.0);
+    drop(cluster);
+
+    let epoch: u64 = said.split([' ', ':']).nth(3).unwrap().parse().expect(&said);
+    let expected = history.at(epoch);
+    assert!(expected != history.at(u64::MAX));
+    let check = |client: &Client| {
+        stdout(run("restore", dir.path(), &client.url));
+        assert!(find(client, json!({"match_all": {}})) == expected);
+        let oak = expected.iter().filter(|(_, source)| source["title"].as_str().unwrap().starts_with("oak "));
+        assert!(find(client, json!({"match": {"title": "oak"}})).iter().eq(oak));
+        assert_eq!(paths.map(|path| definition(client, path)), definitions);
+        assert_eq!(client.get("/m%C3%B6bel/_source/1?routing=r").text, source.replace(['\r', '\n'], " "));
+        let found = client.post("/m%C3%B6bel/_search?version", json!({"query": {"match": {"name": "café"}}})).ok();
+        assert_eq!(found["hits"]["hits"][0]["_version"], 41);
+        assert_eq!(client.get("/live/_count").ok()["count"], expected.len());
+        client.get("/later").expect(404);
+    };
+    check(&Cluster::start(3).client(0));
+    check(&Server::start().client());
+}
+
+/// Without what belongs to the cluster.
+fn definition(client: &Client, path: &str) -> Value {
+    let mut definition = client.get(path).ok().as_object().unwrap().values().next().unwrap().clone();
+    let settings = definition["settings"]["index"].as_object_mut().unwrap();
+    settings.retain(|name, _| !["uuid", "number_of_replicas", "creation_date"].contains(&name.as_str()));
+    definition
+}
+
+#[test]
+fn a_damaged_backup_is_refused_before_anything_is_restored() {
+    let (server, dir) = (Server::start(), tempfile::tempdir().unwrap());
+    let (client, dir) = (server.client(), dir.path());
+    client.put("/shop", json!({"mappings": {"dynamic": false}})).ok();
+    History::default().write(&client, 0..100);
+    stdout(run("backup", dir, &client.url));
+    assert!(complaint(run("backup", dir, &client.url)).contains("is not empty"));
+    assert!(complaint(run("restore", dir, &client.url)).contains("already has"));
+    client.delete("/shop").ok();
+
+    let files: Vec<_> = dir.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert_eq!(files.len(), 3);
+    for file in files {
+        let whole = std::fs::read(&file).unwrap();
+        let mut flipped = whole.clone();
+        flipped[whole.len() / 2] ^= 1;
+        for damaged in [Some(&flipped[..]), Some(&whole[..whole.len() - 2]), Some(&[]), None] {
+            damaged.map_or_else(|| std::fs::remove_file(&file), |bytes| std::fs::write(&file, bytes)).unwrap();
+            let complaint = complaint(run("restore", dir, &client.url));
+            assert!(complaint.contains("is damaged") || complaint.contains("unfinished one"), "{complaint}");
+            client.get("/shop").expect(404);
+        }
+        std::fs::write(&file, whole).unwrap();
+    }
+    assert!(stdout(epochal().args(["restore", "--check"]).arg(dir).output().unwrap()).contains("is whole"));
+    stdout(run("restore", dir, &client.url));
+}

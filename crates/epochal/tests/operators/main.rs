@@ -1,0 +1,18 @@
+//! What operators use, against real processes: metrics, tables, probes, logs, import, backup and restore.
+
+#[path = "../harness/mod.rs"]
+mod harness;
+
+mod backup;
+mod import;
+mod observe;
+mod proxy;
+
+use std::process::Output;
+
+/// What a command said on standard error, which must have failed.
+#[track_caller]
+fn complaint(output: Output) -> String {
+    assert!(!output.status.success(), "it succeeded: {}", String::from_utf8_lossy(&output.stdout));
+    String::from_utf8(output.stderr).unwrap()
+}

@@ -1,0 +1,27 @@
+//! Reading the whole collection at one epoch.
+
+use crate::{Gateway, Pin, Reader, deadline, no_majority};
+use epochal_model::{Error, Index, PartitionId, ReplicaSet, Seq};
+use epochal_replica::Hedge;
+use epochal_replica::messages::{Page, Scan};
+use std::time::Duration;
+
+impl Gateway {
+    /// Pins a fresh epoch of every index. The pin outlives the deletion of any of them.
+    pub async fn pin_everything(&self, keep_alive: Duration, timeout: Duration) -> Result<Pin, Error> {
+        self.0.open_pin(None, keep_alive, deadline(timeout)).await
+    }
+}
+
+impl Reader {
+    /// How many partitions the documents are spread over.
+    pub fn partitions(&self) -> Result<usize, Error> {
+        Ok(self.gateway.coordinator.roster().layout.as_ref().ok_or_else(no_majority)?.partitions.len())
+    }
+
+    /// Some of one partition's documents, from a version on. Any replica can give the next page.
+    pub async fn scan(&self, index: &Index, partition: PartitionId, from: Seq) -> Result<Page, Error> {
+        let request = Scan { partition, index: index.id, epoch: self.epoch, from };
+        self.ask(ReplicaSet::Partition(partition), &request, Hedge::Late).await
+    }
+}

@@ -1,0 +1,78 @@
+//! What `epochal backup` reads: one pinned epoch of every index, in pages that any gateway can give.
+
+use crate::failure::{Failure, Result, own_fault};
+use crate::indexes::{self, Part};
+use crate::reply::{Quoted, Reply, emit};
+use crate::request::Request;
+use crate::{in_proportion_to, pins, search};
+use epochal_gateway::{PinUse, Reader};
+use epochal_model::{Document, Error, PartitionId};
+use serde_json::{Map, json};
+use std::time::Duration;
+
+/// Each page renews the pin. This outlasts a client's retries, and frees the space soon after a client has died.
+const KEEP_ALIVE: Duration = Duration::from_secs(5 * 60);
+
+pub async fn open(request: Request<'_>) -> Result<Reply> {
+    request.finish_without_body()?;
+    let pin = request.gateway.pin_everything(KEEP_ALIVE, request.deadline.left()).await?;
+    Ok(Reply::ok(&json!({"id": pins::encode(pin), "epoch": pin.epoch})))
+}
+
+pub async fn close(request: Request<'_>, id: &str) -> Result<Reply> {
+    request.finish_without_body()?;
+    request.gateway.close_pins(vec![pins::decode(id)?], request.deadline.left()).await?;
+    Ok(Reply::ok(&json!({"acknowledged": true})))
+}
+
+/// The indexes as they were. Their counts come from the groups, and so are a check on the partitions' pages.
+pub async fn describe(mut request: Request<'_>, id: &str) -> Result<Reply> {
+    let options = request.read_options(Some(PinUse { pin: pins::decode(id)?, keep_alive: None }))?;
+    request.finish_without_body()?;
+    let copies = request.gateway.copies();
+    let describe_all = async |reader: &Reader| {
+        let mut all = Map::new();
+        for index in reader.indexes() {
+            let definition = indexes::description(reader, &index, copies, Part::All);
+            let documents = search::count_documents(reader, &index.name).await?;
+            all.insert(index.name.clone(), json!({"definition": definition, "documents": documents}));
+        }
+        Ok(json!({"partitions": reader.partitions()?, "indexes": all}))
+    };
+    let read = request.gateway.read(options, |reader| async move { own_fault(describe_all(&reader).await) }).await?;
+    Ok(Reply::of_read(read, |body, _| Reply::ok(&body)))
+}
+
+/// A line for each document, and a last one that says where to go on from.
+pub async fn page(mut request: Request<'_>, id: &str, index: &str, partition: &str) -> Result<Reply> {
+    let from = request.params.number("from")?.unwrap_or(0);
+    let options = request.read_options(Some(PinUse { pin: pins::decode(id)?, keep_alive: None }))?;
+    request.finish_without_body()?;
+    let scan = |reader: Reader| async move {
+        let partitions = reader.partitions()?;
+        let Some(number) = partition.parse().ok().filter(|&number| usize::from(number) < partitions) else {
+            return Ok(Err(Failure::illegal(format!("there is no partition [{partition}], of {partitions}"))));
+        };
+        Ok::<_, Error>(Ok(reader.scan(&*reader.index(index)?, PartitionId(number), from).await?))
+    };
+    Ok(Reply::of_read(request.gateway.read(options, scan).await?, |page, _| {
+        let bytes = page.documents.iter().flat_map(|document| &document.source).map(|source| source.len() + 64).sum();
+        let mut out = Vec::with_capacity(bytes);
+        in_proportion_to(bytes, || page.documents.iter().for_each(|document| write_line(&mut out, document)));
+        emit!(&mut out, r#"{"next":"#, Quoted(page.next), "}\n");
+        Reply::typed("application/x-ndjson", out)
+    }))
+}
+
+fn write_line(out: &mut Vec<u8>, Document { id, version, routing, source, .. }: &Document) {
+    emit!(out, r#"{"_id":"#, Quoted(id), r#","_version":"#, *version);
+    if let Some(routing) = routing {
+        emit!(out, r#","_routing":"#, Quoted(routing));
+    }
+    emit!(out, r#","_source":"#);
+    let start = out.len();
+    out.extend_from_slice(source.as_deref().unwrap_or_default());
+    // JSON has line breaks only between its tokens, where a space does as well.
+    out[start..].iter_mut().for_each(|byte| *byte = if matches!(byte, b'\n' | b'\r') { b' ' } else { *byte });
+    emit!(out, "}\n");
+}

@@ -1,0 +1,203 @@
+//! `_cat`: tables for people, or with `format=json` for scripts. An empty cell is something that nobody answered for.
+
+use super::{role_names, state_name};
+use crate::cluster::Health;
+use crate::failure::{Failure, Result};
+use crate::reply::Reply;
+use crate::request::Request;
+use crate::{indexes, search};
+use epochal_gateway::{Gateway, ReadOptions, Reader, ReplicaUsage};
+use epochal_model::{Index, NodeState, NodeStatus, ReplicaSet, TableUsage};
+use futures::future::{join, join_all, join3};
+use serde_json::{Map, json};
+use std::{collections::BTreeMap, time::Duration};
+
+/// These tables are wanted most when part of the cluster does not answer.
+const COUNT_PATIENCE: Duration = Duration::from_secs(1);
+const UNITS: [&str; 5] = ["b", "kb", "mb", "gb", "tb"];
+
+pub async fn indices(mut request: Request<'_>, name: Option<&str>) -> Result<Reply> {
+    let heads = ["health", "status", "index", "uuid", "pri", "rep", "docs.count", "store.size", "garbage.size"];
+    let (mut table, gateway) = (Table::new(heads, &mut request)?, request.gateway);
+    let indexes = read_indexes(request, name).await?;
+    let (status, usage, counts) = join3(gateway.status(), gateway.usage(), count_all(gateway, &indexes)).await;
+    for (index, count) in indexes.iter().zip(counts) {
+        let tables = || usage.iter().flat_map(|it| &it.usage.tables).filter(|table| table.index == index.id);
+        let size = |of: fn(&TableUsage) -> u64| Cell::Size(tables().map(of).sum());
+        table.rows.push([
+            Health::of(&status, None).name().into(),
+            "open".into(),
+            index.name.as_str().into(),
+            Cell::Number(index.id.0.into()),
+            Cell::Number(index.shards.into()),
+            Cell::Number(gateway.copies() as u64 - 1),
+            count.map_or(Cell::Unknown, Cell::Number),
+            size(|table| table.bytes),
+            size(|table| table.garbage_bytes),
+        ]);
+    }
+    Ok(table.finish())
+}
+
+pub async fn nodes(mut request: Request<'_>) -> Result<Reply> {
+    let heads = ["name", "zone", "address", "node.roles", "cluster_manager", "state", "lag", "store.size"];
+    let mut table = Table::new(heads, &mut request)?;
+    request.finish_without_body()?;
+    let (mut status, usage) = join(request.gateway.status(), request.gateway.usage()).await;
+    status.nodes.sort_by_cached_key(|it| (it.member.zone.clone(), it.member.name.len(), it.member.name.clone()));
+    for NodeStatus { member, state, .. } in &status.nodes {
+        let lag = status.progress.as_ref().and_then(|progress| {
+            let replicas = progress.sets.iter().flat_map(|set| &set.replicas).filter(|(node, _)| *node == member.name);
+            Some(progress.lag(replicas.map(|(_, durable)| *durable).min()??))
+        });
+        let stored = usage.iter().filter(|it| it.node == member.name).map(|ReplicaUsage { usage, .. }| {
+            usage.tables.iter().map(|table| table.bytes).sum::<u64>() + usage.pinned_bytes
+        });
+        table.rows.push([
+            member.name.as_str().into(),
+            member.zone.as_str().into(),
+            member.address.as_str().into(),
+            Cell::Text(role_names(member.roles).join(",")),
+            if status.leader.as_ref() == Some(&member.name) { "*" } else { "-" }.into(),
+            state_name(state).into(),
+            lag.map_or(Cell::Unknown, Cell::Number),
+            stored.reduce(|a, b| a + b).map_or(Cell::Unknown, Cell::Size),
+        ]);
+    }
+    Ok(table.finish())
+}
+
+/// A row for each replica of each term shard.
+pub async fn shards(mut request: Request<'_>, name: Option<&str>) -> Result<Reply> {
+    let heads = ["index", "shard", "set", "state", "node", "zone", "lag"];
+    let (mut table, gateway) = (Table::new(heads, &mut request)?, request.gateway);
+    let (indexes, status) = (read_indexes(request, name).await?, gateway.status().await);
+    let unknown = || epochal_model::ErrorKind::Unavailable.because("no member of the coordinator answered in time");
+    let progress = status.progress.ok_or_else(unknown)?;
+    let nodes: BTreeMap<&String, &NodeStatus> = status.nodes.iter().map(|node| (&node.member.name, node)).collect();
+    let sets: BTreeMap<ReplicaSet, _> = progress.sets.iter().map(|set| (set.set, &set.replicas)).collect();
+    for (index, shard) in indexes.iter().flat_map(|index| (0..index.shards).map(move |shard| (index, shard))) {
+        let set = ReplicaSet::Group(index.group_of_shard(shard));
+        for (name, durable) in sets.get(&set).copied().into_iter().flatten() {
+            let node = nodes.get(name);
+            let state = match node.map(|node| &node.state) {
+                Some(NodeState::Serving) => "STARTED",
+                Some(NodeState::CatchingUp) => "INITIALIZING",
+                _ => "UNASSIGNED",
+            };
+            table.rows.push([
+                index.name.as_str().into(),
+                Cell::Number(shard.into()),
+                Cell::Text(set.to_string()),
+                state.into(),
+                name.as_str().into(),
+                node.map_or(Cell::Unknown, |node| node.member.zone.as_str().into()),
+                durable.map_or(Cell::Unknown, |durable| Cell::Number(progress.lag(durable))),
+            ]);
+        }
+    }
+    Ok(table.finish())
+}
+
+async fn read_indexes(request: Request<'_>, name: Option<&str>) -> Result<Vec<Index>> {
+    let mut indexes = indexes::read(request, name, |_, index| index.clone()).await?.value?;
+    indexes.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(indexes)
+}
+
+/// At one epoch.
+async fn count_all(gateway: &Gateway, indexes: &[Index]) -> Vec<Option<u64>> {
+    let count_each = |reader: Reader| async move {
+        let count = |index| tokio::time::timeout(COUNT_PATIENCE, search::count_documents(&reader, index));
+        let counts = join_all(indexes.iter().map(|index| count(&index.name)).collect::<Vec<_>>()).await;
+        Ok(counts.into_iter().map(|count| count.ok()?.ok()).collect())
+    };
+    let options = ReadOptions { min_epoch: None, pin: None, timeout: 2 * COUNT_PATIENCE };
+    gateway.read(options, count_each).await.map_or_else(|_| vec![None; indexes.len()], |read| read.value)
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Cell {
+    Unknown,
+    Text(String),
+    Number(u64),
+    Size(u64),
+}
+
+impl From<&str> for Cell {
+    fn from(text: &str) -> Cell {
+        Cell::Text(text.into())
+    }
+}
+
+struct Table<const N: usize> {
+    heads: [&'static str; N],
+    rows: Vec<[Cell; N]>,
+    shown: Vec<usize>,
+    /// Columns, and whether each descends.
+    order: Vec<(usize, bool)>,
+    /// Its place in [`UNITS`], if all sizes are to be in one.
+    unit: Option<usize>,
+    with_heads: bool,
+    as_json: bool,
+}
+
+impl<const N: usize> Table<N> {
+    fn new(heads: [&'static str; N], request: &mut Request<'_>) -> Result<Table<N>> {
+        let params = &mut request.params;
+        params.ignore(&["local", "cluster_manager_timeout", "master_timeout"]);
+        let column = |name: &str| {
+            let unknown = || Failure::illegal(format!("there is no column [{name}], only [{}]", heads.join(", ")));
+            heads.iter().position(|head| *head == name).ok_or_else(unknown)
+        };
+        let key = |key: &str| match key.strip_suffix(":desc") {
+            Some(name) => Ok((column(name)?, true)),
+            None => Ok((column(key.strip_suffix(":asc").unwrap_or(key))?, false)),
+        };
+        let is_json = |format: &str| ["text", "json"].contains(&format).then_some(format == "json");
+        Ok(Table {
+            heads,
+            rows: Vec::new(),
+            shown: params.take("h").map_or(Ok((0..N).collect()), |names| names.split(',').map(column).collect())?,
+            order: params.take("s").map_or(Ok(Vec::new()), |keys| keys.split(',').map(key).collect::<Result<_>>())?,
+            unit: params.parsed("bytes", &UNITS.join(", "), |unit| UNITS.iter().position(|known| *known == unit))?,
+            with_heads: params.flag("v")?.unwrap_or(false),
+            as_json: params.parsed("format", &"text or json", is_json)?.unwrap_or(false),
+        })
+    }
+
+    fn finish(mut self) -> Reply {
+        for &(column, descends) in self.order.iter().rev() {
+            self.rows.sort_by(|a, b| if descends { b[column].cmp(&a[column]) } else { a[column].cmp(&b[column]) });
+        }
+        if self.as_json {
+            let object = |row: &[Cell; N]| -> Map<_, _> {
+                self.shown.iter().map(|&column| (self.heads[column].into(), json!(self.text(&row[column])))).collect()
+            };
+            return Reply::ok(&self.rows.iter().map(object).collect());
+        }
+        let heads = self.with_heads.then(|| self.heads.map(String::from));
+        let texts = self.rows.iter().map(|row| row.each_ref().map(|cell| self.text(cell).unwrap_or_default()));
+        let lines: Vec<[String; N]> = heads.into_iter().chain(texts).collect();
+        let widths: [usize; N] =
+            std::array::from_fn(|column| lines.iter().map(|line| line[column].chars().count()).fold(0, usize::max));
+        let lay_out = |line: &[String; N]| {
+            let cells = self.shown.iter().map(|&column| format!("{:1$} ", line[column], widths[column]));
+            format!("{}\n", cells.collect::<String>().trim_end())
+        };
+        Reply::typed("text/plain; charset=UTF-8", lines.iter().map(lay_out).collect::<String>().into_bytes())
+    }
+
+    fn text(&self, cell: &Cell) -> Option<String> {
+        Some(match (cell, self.unit) {
+            (Cell::Unknown, _) => return None,
+            (Cell::Text(text), _) => text.clone(),
+            (Cell::Number(number), _) => number.to_string(),
+            (Cell::Size(bytes), Some(unit)) => (bytes >> (10 * unit)).to_string(),
+            (&Cell::Size(bytes), None) => match (bytes.max(1).ilog2() as usize / 10).min(UNITS.len() - 1) {
+                0 => format!("{bytes}b"),
+                unit => format!("{:.1}{}", bytes as f64 / (1u64 << (10 * unit)) as f64, UNITS[unit]),
+            },
+        })
+    }
+}

@@ -1,0 +1,32 @@
+//! Visiting every row.
+
+use super::{Part, Row, Snapshot, part::Kind};
+use crate::rank::next_offset;
+use epochal_model::Seq;
+
+impl Snapshot {
+    /// The living rows from a seq on, ascending. Seqs that no row has here cost next to nothing, however many.
+    pub fn rows_from(&self, first: Seq) -> impl Iterator<Item = Row<'_>> {
+        self.parts().flat_map(move |part| {
+            let seqs = std::iter::successors(part.next_seq(first), move |seq| part.next_seq(seq + 1));
+            seqs.filter_map(move |seq| Row::find(part, seq))
+        })
+    }
+}
+
+impl Part<'_> {
+    /// The first seq from this one on that has a row here, dead or alive.
+    fn next_seq(&self, from: Seq) -> Option<Seq> {
+        let seqs = self.seqs();
+        let from = Some(from.max(seqs.start)).filter(|from| seqs.contains(from))?;
+        let offset = from - seqs.start;
+        let next = match self.kind {
+            Kind::Segment(segment, _) => segment.rows.next_offset(offset),
+            Kind::Memtable(memtable, _) => {
+                let words = &memtable.read().ranks.words;
+                next_offset(words.len(), |place| words[place], offset as u32).map(Seq::from)
+            }
+        };
+        Some(seqs.start + next?).filter(|next| seqs.contains(next))
+    }
+}

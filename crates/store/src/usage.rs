@@ -1,0 +1,36 @@
+//! What a store takes up, for operators. It is worked out when asked for, so nothing is counted along the way.
+
+use crate::Store;
+use crate::checkpoint::Settled;
+use epochal_model::{IndexId, TableUsage, Usage};
+
+impl Store {
+    /// Its size on disk and in memory, and how much of that is garbage.
+    pub fn usage(&self) -> Usage {
+        let state = self.0.state.read();
+        let (checkpoint, tables) = (state.checkpoint.clone(), state.tables.clone());
+        let (pinned_bytes, flush_queue) = (state.export.space().pinned_bytes, state.flushable().count() as u64);
+        drop(state);
+
+        let memtables = tables.values().flat_map(|table| &table.memtables);
+        Usage {
+            tables: checkpoint.tables.iter().map(|(&index, segments)| of_table(index, segments)).collect(),
+            pinned_bytes,
+            memtable_bytes: memtables.map(|memtable| memtable.read().bytes() as u64).sum(),
+            flush_queue,
+        }
+    }
+}
+
+fn of_table(index: IndexId, segments: &[Settled]) -> TableUsage {
+    let garbage = |Settled { segment, dead }: &Settled| {
+        let dead_share = f64::from(dead.len()) / f64::from(segment.rows.len().max(1));
+        (segment.bytes().saturating_sub(segment.debt_bytes()) as f64 * dead_share) as u64 + segment.debt_bytes()
+    };
+    TableUsage {
+        index,
+        segments: segments.len() as u64,
+        bytes: segments.iter().map(|settled| settled.segment.bytes()).sum(),
+        garbage_bytes: segments.iter().map(garbage).sum(),
+    }
+}
