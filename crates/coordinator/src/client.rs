@@ -251,6 +251,11 @@ impl Client {
         Some(epochs)
     }
 
+    /// Sends other nodes' reports to one member, if it can be reached.
+    pub async fn pass_on(&self, member: &Address, reports: Vec<Report>) {
+        let _ = self.rpc.call(member, &Reports(reports)).await;
+    }
+
     /// Sends a report to one member, and tells whether the life that it is from has been superseded.
     pub async fn report(&self, member: &Address, report: &Report) -> Result<bool, rpc::Error> {
         let receipt = self.rpc.call(member, report).await?;

@@ -12,6 +12,7 @@ requests! {
     200 => Petition -> Ruling,
     201 => Follow -> Followed,
     202 => Report -> Receipt,
+    230 => Reports -> (),
     203 => ReadWatermark -> Option<Watermark>,
     204 => ReadOverview -> Overview,
     220 => CheckIn -> (Epoch, Option<Arc<Roster>>),
@@ -77,6 +78,10 @@ pub struct Report {
     /// The version of the roster that it has.
     pub roster: u64,
 }
+
+/// Reports that another node passes on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Reports(pub Vec<Report>);
 
 #[derive(Serialize, Deserialize)]
 pub struct Receipt {

@@ -16,12 +16,16 @@ use tokio::time::{sleep, timeout};
 /// How far sealing may run ahead of the watermark. Beyond this, proposals wait and epochs grow.
 const MOST_EPOCHS_AHEAD: u64 = 6;
 const MOST_SEALS_UNCOMMITTED: usize = 2;
-/// An epoch costs a sync on every replica and a message between each pair of nodes, however little it holds. So the
+/// An epoch costs a sync and some messages on every replica, however little it holds. So the
 /// pause after one grows from the first of these to the second with the number of requests that could share the next.
 const SHORTEST_EPOCH: Duration = Duration::from_millis(3);
 const BUSY_EPOCH: Duration = Duration::from_millis(25);
 /// The requests a second at which the pause is longest.
 const BUSY_RATE: f64 = 3000.0;
+/// In a large cluster even a small epoch is much work, so the pause is at least this for each node.
+const PAUSE_FOR_EACH_NODE: Duration = Duration::from_micros(50);
+/// But no more than this on that account, as an edit waits for up to two epochs to be sealed.
+const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 /// Empty epochs keep log time moving, so that pins expire and old versions are collected.
 const LONGEST_EPOCH: Duration = Duration::from_secs(1);
 /// How long an epoch stays readable after the watermark has passed it: a stale read's 5 s, and some slack.
@@ -92,7 +96,8 @@ impl Sealer {
                 drop(permit);
             };
             self.host.spawn(tell).detach();
-            sleep(load.pause()).await;
+            let nodes = ledger.state.lock().lives.len() as u32;
+            sleep(load.pause().max(LONGEST_PAUSE.min(PAUSE_FOR_EACH_NODE * nodes))).await;
         }
     }
 

@@ -140,6 +140,7 @@ impl Coordinator {
         rpc.serve_with(&this, Self::petition);
         rpc.serve_with(&this, Self::follow);
         rpc.serve_with(&this, Self::report);
+        rpc.serve_with(&this, |this, Reports(reports)| async move { this.count(&this.ledger.state.lock(), &reports) });
         rpc.serve_with(&this, Self::read_watermark);
         rpc.serve_with(&this, Self::read_overview);
         rpc.serve_with(&this, Self::check_in);
@@ -218,15 +219,9 @@ impl Coordinator {
         }
     }
 
-    async fn report(self: Arc<Self>, Report { set, from, durable, roster }: Report) -> Receipt {
+    async fn report(self: Arc<Self>, report @ Report { from, roster, .. }: Report) -> Receipt {
         let state = self.ledger.state.lock();
-        if let Some(durable) = durable {
-            let mut tally = self.tally.lock();
-            tally.record(set, from, durable);
-            // Further on, a replica may have been handed over without this member's knowing.
-            let trusted = Epoch(state.sealed.0 + TALLY_AHEAD);
-            self.ledger.raise_watermark(tally.watermark(&state.roster, &state.lives).min(trusted));
-        }
+        self.count(&state, &[report]);
         let superseded = state.lives.get(usize::from(from.node.0)).is_some_and(|&life| life > from.number);
         Receipt { sealed: state.sealed, superseded, roster: newer_roster(&state, roster) }
     }
@@ -248,6 +243,18 @@ impl Coordinator {
                     let _ = self.consensus.propose(Command::Change(Change::Lost(node, lost))).await;
                 }
             }
+        }
+    }
+
+    fn count(&self, state: &State, reports: &[Report]) {
+        let mut tally = self.tally.lock();
+        for &Report { set, from, durable, .. } in reports {
+            durable.inspect(|&durable| tally.record(set, from, durable));
+        }
+        let known = self.ledger.progress.borrow().watermark;
+        if let Some(watermark) = tally.watermark_above(known, &state.roster, &state.lives) {
+            // Further on, a replica may have been handed over without this member's knowing.
+            self.ledger.raise_watermark(watermark.min(Epoch(state.sealed.0 + TALLY_AHEAD)));
         }
     }
 

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 #[derive(Default)]
 pub(crate) struct Tally {
     reports: BTreeMap<ReplicaSet, Vec<(Incarnation, Epoch)>>,
+    /// The set that last held the watermark back. While it still does, no other needs to be looked at.
+    laggard: Option<ReplicaSet>,
 }
 
 impl Tally {
@@ -19,10 +21,15 @@ impl Tally {
         }
     }
 
-    /// The newest epoch that a majority of every set holds, given each node's present life.
-    pub fn watermark(&self, roster: &Roster, lives: &[u64]) -> Epoch {
-        let sets = roster.layout.iter().flat_map(|layout| layout.sets());
-        sets.map(|set| self.held_by_majority(set, roster.replicas(set), lives)).min().unwrap_or_default()
+    /// The newest epoch that a majority of every set holds, given each node's present life, if that is news.
+    pub fn watermark_above(&mut self, known: Epoch, roster: &Roster, lives: &[u64]) -> Option<Epoch> {
+        let held = |set| self.held_by_majority(set, roster.replicas(set), lives);
+        if self.laggard.is_some_and(|set| held(set) <= known) {
+            return None;
+        }
+        let (watermark, laggard) = roster.layout.as_ref()?.sets().map(|set| (held(set), set)).min()?;
+        self.laggard = Some(laggard);
+        (watermark > known).then_some(watermark)
     }
 
     /// A replica's last report in its present life.

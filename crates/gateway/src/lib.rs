@@ -68,7 +68,7 @@ impl Gateway {
             rpc: rpc.clone(),
             coordinator: coordinator.clone(),
             routes: routes.clone(),
-            watermarks: Watermarks::start(host, rpc, coordinator),
+            watermarks: Watermarks::start(host, rpc, coordinator, routes.zone()),
             queue: write::Queue::new(host.memory()),
             estimates: Estimates::default(),
             work: heat::Work::start(rpc),

@@ -9,13 +9,13 @@
 //! One such *round* serves all the reads that arrived before it began.
 
 use crate::{no_majority, status::ReadHealth};
-use epochal_coordinator::{Catalog, Client, ReadWatermark, Watermark, majority};
-use epochal_model::{Epoch, Error, LogTime};
+use epochal_coordinator::{Catalog, Client, ReadWatermark, Roster, Watermark, majority};
+use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet};
 use epochal_platform::{Host, rpc::Rpc};
 use futures::future::{join, join_all};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -42,6 +42,7 @@ pub(crate) struct Watermarks {
     host: Host,
     rpc: Rpc,
     coordinator: Arc<Client>,
+    zone: String,
     heard: Mutex<Heard>,
     rounds_begun: AtomicU64,
     wanted: Notify,
@@ -80,10 +81,19 @@ struct Latest {
 }
 
 impl Watermarks {
-    pub fn start(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>) -> Arc<Watermarks> {
+    pub fn start(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>, zone: &str) -> Arc<Watermarks> {
         let (heard, rounds_begun, wanted, latest) = Default::default();
         let (rpc, coordinator) = (rpc.clone(), coordinator.clone());
-        let this = Arc::new(Watermarks { host: host.clone(), rpc, coordinator, heard, rounds_begun, wanted, latest });
+        let this = Arc::new(Watermarks {
+            host: host.clone(),
+            rpc,
+            coordinator,
+            zone: zone.into(),
+            heard,
+            rounds_begun,
+            wanted,
+            latest,
+        });
         host.spawn(this.clone().run_rounds()).detach();
         this
     }
@@ -180,13 +190,31 @@ impl Watermarks {
     /// The newest epoch that some replica of every set holds, among the nodes that answer within a tick.
     async fn held_within_reach(&self) -> Option<Epoch> {
         let roster = self.coordinator.roster();
+        let layout = roster.layout.as_ref()?;
         let ask =
             |node| timeout(TICK, self.rpc.call(roster.address(node), &ReadHealth)).map(move |reply| (node, reply));
-        let replies = join_all(roster.members().map(|(node, _)| ask(node)).collect::<Vec<_>>()).await;
+        let replies = join_all(
+            layout
+                .sets()
+                .flat_map(|set| self.worth_asking(&roster, set))
+                .collect::<BTreeSet<_>>()
+                .into_iter()
+                .map(ask)
+                .collect::<Vec<_>>(),
+        )
+        .await;
         let held: BTreeMap<_, _> =
             replies.into_iter().filter_map(|(node, reply)| Some((node, reply.ok()?.ok()?.durable?))).collect();
-        let layout = roster.layout.as_ref()?;
         layout.sets().map(|set| layout.replicas(set).iter().filter_map(|node| held.get(node)).max()).min()?.copied()
+    }
+
+    /// A set's replicas, less those that no search has needed: if every gateway of a large cluster connected to every
+    /// node whenever a round was slow, that alone would keep the rounds slow.
+    fn worth_asking(&self, roster: &Roster, set: ReplicaSet) -> Vec<NodeId> {
+        let is_near = |node: NodeId| roster.member(node).zone == self.zone;
+        let replicas = roster.replicas(set).iter().copied();
+        let has_near = replicas.clone().any(|node| is_near(node) && self.rpc.is_responsive(roster.address(node)));
+        replicas.filter(|&node| !has_near || is_near(node) || self.rpc.has_called(roster.address(node))).collect()
     }
 
     async fn round(&self) -> Heard {

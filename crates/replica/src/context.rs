@@ -3,7 +3,7 @@
 use crate::messages::Refusal;
 use crate::routes::Routes;
 use epochal_coordinator::Client;
-use epochal_model::{NodeId, ReplicaSet};
+use epochal_model::{Epoch, NodeId, ReplicaSet};
 use epochal_platform::Host;
 use epochal_platform::rpc::{Address, Request, Rpc};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -25,6 +25,11 @@ impl Context {
     /// The other replicas of a set that count, most promising first.
     pub fn peers(&self, set: ReplicaSet, me: NodeId) -> Vec<Address> {
         self.routes.best_first(set).into_iter().filter(|(node, _)| *node != me).map(|(_, address)| address).collect()
+    }
+
+    /// Waits until an epoch is known to exist.
+    pub async fn is_sealed(&self, epoch: Epoch) {
+        let _ = self.coordinator.sealed().wait_for(|&sealed| sealed >= epoch).await;
     }
 
     /// The peers, and then those that have just handed over. Such a one may be all that holds something.

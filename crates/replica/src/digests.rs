@@ -33,21 +33,24 @@ impl Digests {
         }
     }
 
-    pub fn recent(&self) -> ByEpoch {
-        self.0.lock().clone()
+    pub fn since(&self, first: Epoch) -> ByEpoch {
+        self.0.lock().range(first..).map(|(&epoch, &digest)| (epoch, digest)).collect()
     }
 
     /// Returns an epoch on which both peers agree against this replica, if there ever is one.
     pub async fn until_outvoted(&self, context: &Context, set: ReplicaSet, me: NodeId) -> Epoch {
+        let mut first = Epoch(0);
         loop {
             sleep(COMPARE_EVERY).await;
-            let ask = |peer| timeout(COMPARE_EVERY, context.rpc.call_bulk(&peer, &ReadDigests(set)));
+            let ask = |peer| timeout(COMPARE_EVERY, context.rpc.call_bulk(&peer, &ReadDigests { set, first }));
             let replies = join_all(context.peers(set, me).into_iter().map(ask).collect::<Vec<_>>()).await;
-            if let [Ok(Ok(Ok(one))), Ok(Ok(Ok(other)))] = &replies[..]
-                && let Some(epoch) = self.outvoted_by(one, other)
-            {
+            let [Ok(Ok(Ok(one))), Ok(Ok(Ok(other)))] = &replies[..] else { continue };
+            let last = |digests: &ByEpoch| digests.keys().next_back().copied();
+            let held_by_all = last(&self.0.lock()).min(last(one)).min(last(other));
+            if let Some(epoch) = self.outvoted_by(one, other) {
                 return epoch;
             }
+            first = held_by_all.unwrap_or(first);
         }
     }
 
@@ -67,7 +70,7 @@ fn only_a_replica_that_differs_from_both_peers_is_outvoted() {
         digests
     };
     let (right, behind, wrong) = (replica(&["a", "b", "c"]), replica(&["a"]), replica(&["a", "B", "c"]));
-    assert_eq!(wrong.outvoted_by(&right.recent(), &right.recent()), Some(Epoch(2)));
-    assert_eq!(right.outvoted_by(&wrong.recent(), &right.recent()), None);
-    assert_eq!(right.outvoted_by(&wrong.recent(), &behind.recent()), None);
+    assert_eq!(wrong.outvoted_by(&right.since(Epoch(0)), &right.since(Epoch(0))), Some(Epoch(2)));
+    assert_eq!(right.outvoted_by(&wrong.since(Epoch(0)), &right.since(Epoch(0))), None);
+    assert_eq!(right.outvoted_by(&wrong.since(Epoch(0)), &behind.since(Epoch(0))), None);
 }

@@ -1,14 +1,16 @@
 //! Keeps one replica up with the sealed epochs: fetch, log, apply, report.
 
 use crate::context::Context;
-use crate::messages::{ReadLog, Refusal};
+use crate::messages::{PassOn, ReadLog, Refusal};
+use crate::relay::relay_of;
 use crate::replica::Replica;
+use crate::routes::Hedge;
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, Report};
 use epochal_model::{Epoch, ReplicaSet};
 use epochal_platform::rpc::Address;
 use futures::{StreamExt, stream::FuturesUnordered};
-use std::{io, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -21,6 +23,8 @@ const UPSTREAM_PATIENCE: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(5);
 /// A restarted member of the coordinator knows nothing, so reports are repeated even when there is no news.
 const REPORT_AGAIN: Duration = Duration::from_millis(500);
+/// A group that has a relay still reports for itself this often, in case that the relay's nodes have all moved.
+const REPORT_PAST_RELAY: Duration = Duration::from_secs(5);
 
 /// Where a replica's records normally come from.
 pub(crate) trait Upstream: Send {
@@ -68,6 +72,7 @@ impl Keeper<'_> {
             Err(halt) = self.follow(upstream, to_log) => halt,
             Err(error) = self.write_log(unlogged) => error.into(),
             _ = reporters.next() => Halt::Superseded,
+            never = self.report_to_relay() => match never {},
             epoch = self.replica.digests.until_outvoted(self.context, self.set, self.incarnation.node) => {
                 Halt::Outvoted(epoch)
             }
@@ -102,7 +107,7 @@ impl Keeper<'_> {
     async fn fetch(&self, upstream: &mut impl Upstream, first: Epoch) -> Result<Vec<Bytes>, Halt> {
         loop {
             let from_peers_if_overdue = async {
-                let _ = self.context.coordinator.sealed().wait_for(|&sealed| sealed >= first).await;
+                self.context.is_sealed(first).await;
                 loop {
                     sleep(UPSTREAM_PATIENCE).await;
                     if let Some(records) = self.fetch_from_peers(first).await? {
@@ -160,19 +165,47 @@ impl Keeper<'_> {
 
     /// Returns once the node has been registered again by somebody else.
     async fn report_to(&self, member: &Address) {
-        let (coordinator, mut progress) = (&self.context.coordinator, self.replica.progress.subscribe());
         loop {
-            let durable = self.replica.durable();
-            let report =
-                Report { set: self.set, from: self.incarnation, durable, roster: coordinator.roster().version };
-            match coordinator.report(member, &report).await {
+            let report = self.report();
+            match self.context.coordinator.report(member, &report).await {
                 Ok(true) => return,
-                Ok(false) => {
-                    let news = async { while self.replica.durable() == durable && progress.changed().await.is_ok() {} };
-                    let _ = timeout(REPORT_AGAIN, news).await;
-                }
+                _ if self.relay().is_some() => sleep(REPORT_PAST_RELAY).await,
+                Ok(false) => self.news_since(report).await,
                 Err(_) => sleep(10 * RETRY).await,
             }
         }
+    }
+
+    async fn report_to_relay(&self) -> Infallible {
+        let Context { routes, coordinator, .. } = self.context;
+        loop {
+            let Some(relay) = self.relay() else {
+                sleep(REPORT_AGAIN).await;
+                continue;
+            };
+            let report = self.report();
+            if let Ok(Some(answer)) = timeout(REPORT_AGAIN, routes.ask(relay, &PassOn(report), Hedge::Soon)).await {
+                coordinator.learn_sealed(answer.sealed);
+                coordinator.learn_roster(answer.roster);
+                self.news_since(report).await;
+            }
+        }
+    }
+
+    fn relay(&self) -> Option<ReplicaSet> {
+        let ReplicaSet::Group(group) = self.set else { return None };
+        relay_of(&self.context.coordinator.roster(), group).map(ReplicaSet::Partition)
+    }
+
+    fn report(&self) -> Report {
+        let roster = self.context.coordinator.roster().version;
+        Report { set: self.set, from: self.incarnation, durable: self.replica.durable(), roster }
+    }
+
+    /// Waits until there is more to report, or it is time to repeat the same.
+    async fn news_since(&self, Report { durable, .. }: Report) {
+        let mut progress = self.replica.progress.subscribe();
+        let news = async { while self.replica.durable() == durable && progress.changed().await.is_ok() {} };
+        let _ = timeout(REPORT_AGAIN, news).await;
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::copy::{Chunk, copy};
-use crate::group::{self, Feeds};
+use crate::group::{self, Records};
 use crate::jobs::Jobs;
 use crate::keeper::{Halt, Keeper};
 use crate::partition::{Partition, SealedEpochs};
@@ -219,7 +219,7 @@ impl Life {
                 *self.slot.write() = Slot::Group(replica.clone());
                 let owned = replica.clone();
                 let apply = Arc::new(move |record: &[u8]| group::apply(&owned, record));
-                Keeper { context, incarnation, set, replica, apply }.run(Feeds::new(context, id)).await
+                Keeper { context, incarnation, set, replica, apply }.run(Records::new(context, id)).await
             }
             ReplicaSet::Partition(id) => {
                 let staging = self.staging.read().clone().expect("a partition opens its staging first");

@@ -2,7 +2,7 @@
 
 use crate::digests::ByEpoch;
 use bytes::Bytes;
-use epochal_coordinator::{Incarnation, ProposalId};
+use epochal_coordinator::{Incarnation, ProposalId, Report, Roster};
 use epochal_heat::Sample;
 use epochal_model::{
     Action, Document, Epoch, EpochHead, Error, Extras, GroupId, Index, IndexId, LogTime, PartitionId, ReplicaSet, Seq,
@@ -17,6 +17,8 @@ requests! {
     300 => Stage -> Result<Incarnation, Refusal>,
     301 => ReadSlice -> Result<Bytes, Refusal>,
     302 => ReadFeed -> Result<Vec<Feed>, Refusal>,
+    330 => ReadRelayed -> Result<Vec<Bytes>, Refusal>,
+    331 => PassOn -> Result<PassedOn, Refusal>,
     303 => ReadResults -> Result<Vec<ItemResult>, Refusal>,
     304 => ReadKeptResults -> Result<Vec<ItemResult>, Refusal>,
     305 => Fetch -> Result<Vec<Option<Document>>, Refusal>,
@@ -236,19 +238,45 @@ pub(crate) struct ReadSlice {
     pub batch: ProposalId,
 }
 
-/// Asks a partition for a group's feed from an epoch on, and waits a while for the first.
+/// Asks a partition for some groups' feeds from an epoch on, and waits a while for the first.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadFeed {
     pub partition: PartitionId,
+    pub groups: Vec<GroupId>,
+    pub first: Epoch,
+}
+
+/// What an epoch changes in those groups. There is one for every epoch, since silence would not prove completeness.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Feed {
+    pub head: EpochHead,
+    pub by_group: Vec<Vec<(IndexId, Bytes)>>,
+}
+
+/// What an epoch changes in one group: the changes of all partitions, in their order.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GroupRecord {
+    pub head: EpochHead,
+    pub changes: Vec<(IndexId, Bytes)>,
+}
+
+/// Asks a relay for a group's records from an epoch on, and waits a while for the first.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadRelayed {
     pub group: GroupId,
     pub first: Epoch,
 }
 
-/// What an epoch changes in one group. There is one for every epoch, since silence would not prove completeness.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Feed {
-    pub head: EpochHead,
-    pub changes: Vec<(IndexId, Bytes)>,
+/// Asks a relay to pass a report on to the coordinator's members.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PassOn(pub Report);
+
+/// What the relay has heard from them.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PassedOn {
+    pub sealed: Epoch,
+    /// Only if it is newer.
+    pub roster: Option<Arc<Roster>>,
 }
 
 /// Asks a peer for its records from an epoch on.
@@ -258,9 +286,12 @@ pub(crate) struct ReadLog {
     pub first: Epoch,
 }
 
-/// Asks a peer what came of its latest epochs.
+/// Asks a peer what came of its latest epochs, from one on.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ReadDigests(pub ReplicaSet);
+pub(crate) struct ReadDigests {
+    pub set: ReplicaSet,
+    pub first: Epoch,
+}
 
 /// Asks a peer how far its own disk could bring it.
 #[derive(Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use crate::{decode, encode, sampling};
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, KEY_LIFE, ProposalId, RESULTS, Sealed, SealedBatch};
 use epochal_heat::Sample;
-use epochal_model::{Action, Document, Epoch, EpochHead, Error, IndexId, PartitionId, ReplicaSet, Seq};
+use epochal_model::{Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, PartitionId, ReplicaSet, Seq};
 use epochal_store::ChangeWriter;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,15 @@ struct Output {
     /// For each index, its changes by group.
     feeds: Vec<(IndexId, Vec<Bytes>)>,
     results: Vec<(ProposalId, Vec<ItemResult>)>,
+}
+
+impl Output {
+    fn changes_of(&self, GroupId(group): GroupId) -> Vec<(IndexId, Bytes)> {
+        let of_group = self.feeds.iter().filter_map(|(index, by_group)| {
+            Some((*index, by_group.get(usize::from(group)).filter(|changes| !changes.is_empty())?.clone()))
+        });
+        of_group.collect()
+    }
 }
 
 impl Partition {
@@ -138,17 +147,15 @@ impl Partition {
         (synced && self.replica.durable().is_some()).then_some(self.incarnation).ok_or(Refusal::Behind)
     }
 
-    pub async fn read_feed(&self, ReadFeed { group, first, .. }: ReadFeed) -> Result<Vec<Feed>, Refusal> {
+    pub async fn read_feed(&self, ReadFeed { groups, first, .. }: ReadFeed) -> Result<Vec<Feed>, Refusal> {
         self.replica.reach(first, FEED_WAIT).await?;
         self.recall(first, |outputs| {
             let mut bytes = 0;
             let feeds = outputs.map_while(|output| {
-                let of_group = output.feeds.iter().filter_map(|(index, by_group)| {
-                    Some((*index, by_group.get(usize::from(group.0)).filter(|changes| !changes.is_empty())?.clone()))
-                });
+                let by_group = || groups.iter().map(|&group| output.changes_of(group)).collect();
                 let feed = (bytes < self.replica.host.limit(FEED_BYTES))
-                    .then(|| Feed { head: output.head.clone(), changes: of_group.collect() })?;
-                bytes += feed.changes.iter().map(|(_, changes)| changes.len()).sum::<usize>();
+                    .then(|| Feed { head: output.head.clone(), by_group: by_group() })?;
+                bytes += feed.by_group.iter().flatten().map(|(_, changes)| changes.len()).sum::<usize>();
                 Some(feed)
             });
             feeds.collect()

@@ -5,6 +5,7 @@ use crate::group;
 use crate::life::{Life, Slot, Stopped};
 use crate::messages::*;
 use crate::partition::Partition;
+use crate::relay::Relay;
 use crate::replica::Replica;
 use crate::routes::Routes;
 use crate::tenancy::{Lives, Tenancy};
@@ -54,7 +55,10 @@ impl Replicas {
         rpc.serve_with(&this, |this, r: ReadLogged| async move { Ok(this.replica(r.0)?.progress.borrow().logged) });
         rpc.serve_with(&this, |this, r: BeginCopy| async move { this.replica(r.0)?.begin_copy(r) });
         rpc.serve_with(&this, |this, r: ReadCopy| async move { this.replica(r.set)?.read_copy(r) });
-        rpc.serve_with(&this, |this, r: ReadDigests| async move { Ok(this.replica(r.0)?.digests.recent()) });
+        rpc.serve_with(&this, |this, r: ReadDigests| async move { Ok(this.replica(r.set)?.digests.since(r.first)) });
+        let relay = Relay::start(&this.context);
+        rpc.serve_with(&relay, Relay::read);
+        rpc.serve_with(&relay, Relay::pass_on);
         this
     }
 

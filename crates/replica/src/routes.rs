@@ -49,6 +49,11 @@ impl Routes {
         Arc::new(Routes { host, rpc, coordinator, zone: zone.into(), shunned_until, credits })
     }
 
+    /// The zone that is asked first.
+    pub fn zone(&self) -> &str {
+        &self.zone
+    }
+
     /// Asks until some replica answers, or says that what is asked for has been collected; then gives `None`.
     /// It never gives up otherwise, so the caller sets the time limit.
     pub async fn ask<T, R>(&self, set: ReplicaSet, request: &R, hedge: Hedge) -> Option<T>

@@ -71,17 +71,20 @@ pub const FIRST_CHANGING_SEED: u64 = 1_000_000_000;
 /// Runs the shape, workload and faults that a seed stands for. Panics if a promise is broken.
 pub fn run_seed(seed: u64, log: bool) -> Report {
     let draw = if seed < FIRST_CHANGING_SEED { Shape::draw } else { Shape::draw_changing };
-    Simulation::play(seed, log, draw, async |simulation| {
-        let workload = workload::Workload::new(simulation);
-        let faults = async {
-            faults::befall(simulation, &workload).await;
-            workload.finish();
-        };
-        futures::future::join(workload.run(), faults).await;
-    })
+    Simulation::play(seed, log, draw, Simulation::random_script)
 }
 
 impl Simulation {
+    /// The script of [`run_seed`]: a workload, and faults that befall it.
+    pub async fn random_script(&self) {
+        let workload = workload::Workload::new(self);
+        let faults = async {
+            faults::befall(self, &workload).await;
+            workload.finish();
+        };
+        futures::future::join(workload.run(), faults).await;
+    }
+
     /// Plays a script on a new cluster, then heals it and checks the history. Panics if a promise is broken.
     pub fn run(seed: u64, shape: Shape, script: impl AsyncFnOnce(&Simulation)) -> Report {
         Self::play(seed, false, |_| shape, script)

@@ -68,9 +68,9 @@ fn trap_3_reports_of_an_earlier_life_do_not_count() {
     for set in [ReplicaSet::Partition(PartitionId(0)), ReplicaSet::Group(GroupId(0))] {
         [9, 7, 2].into_iter().zip(0..).for_each(|(durable, node)| tally.record(set, life(node, 1), Epoch(durable)));
     }
-    assert_eq!(tally.watermark(&state.roster, &state.lives), Epoch(7));
+    assert_eq!(tally.watermark_above(Epoch(0), &state.roster, &state.lives), Some(Epoch(7)));
     state.register(registration(0, 1));
-    assert_eq!(tally.watermark(&state.roster, &state.lives), Epoch(2));
+    assert_eq!(tally.watermark_above(Epoch(0), &state.roster, &state.lives), Some(Epoch(2)));
 }
 
 #[test]

@@ -174,6 +174,11 @@ impl Rpc {
         self.0.links.read().get(peer).is_none_or(|link| link.is_responsive())
     }
 
+    /// Whether a call to this peer would need no new connection, other than in place of one that has failed.
+    pub fn has_called(&self, peer: &Address) -> bool {
+        self.0.links.read().contains_key(peer)
+    }
+
     fn link(&self, links: &Links, peer: &Address) -> Arc<Link> {
         if let Some(link) = links.read().get(peer) {
             return link.clone();

@@ -1,0 +1,166 @@
+//! Stands between many term nodes and the rest of the cluster.
+//!
+//! Left to themselves, T groups would each pull a feed from P partitions and report to three members, for every epoch.
+//! So where groups are many they are dealt out to the partitions, whose nodes *relay* for them: each gathers the feeds
+//! of all its groups at once, and passes their reports on in bundles. An epoch then takes P x P + 2 T calls in a zone,
+//! not (P + 3) x T, and the coordinator hears from P nodes.
+//!
+//! A relay decides nothing and promises nothing. A group turns to another zone's as it would to any other replica of the
+//! partition, and to the partitions themselves for what a relay no longer has.
+
+use crate::context::Context;
+use crate::feeds::{Feeds, Gathered};
+use crate::messages::{PassOn, PassedOn, ReadRelayed, Refusal};
+use bytes::Bytes;
+use epochal_coordinator::{Report, Roster, majority};
+use epochal_model::{Epoch, GroupId, NodeId, PartitionId, ReplicaSet};
+use epochal_platform::rpc::Address;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, VecDeque};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+const RECORD_WAIT: Duration = Duration::from_secs(2);
+const RECORD_BYTES: usize = 4 << 20;
+/// The groups get an epoch at the same moment, so their reports come close together.
+const BUNDLE_WAIT: Duration = Duration::from_millis(2);
+const MEMBER_PATIENCE: Duration = Duration::from_millis(100);
+
+/// The partition whose nodes relay for a group. With few groups, or on nodes that hold documents, the extra step would
+/// cost more than it saves.
+pub(crate) fn relay_of(roster: &Roster, group: GroupId) -> Option<PartitionId> {
+    let layout = roster.layout.as_ref()?;
+    let apart = layout.replicas(ReplicaSet::Group(group)).iter().all(|&node| !roster.member(node).roles.documents);
+    (apart && layout.groups.len() >= 2 * layout.partitions.len()).then(|| place_of(roster, group).0)
+}
+
+/// The partition that a group is dealt to, and how many groups were dealt to it before.
+fn place_of(roster: &Roster, GroupId(group): GroupId) -> (PartitionId, usize) {
+    let partitions = roster.layout.as_ref().map_or(1, |layout| layout.partitions.len() as u16);
+    (PartitionId(group % partitions), usize::from(group / partitions))
+}
+
+/// One node's relaying. It costs nothing until a group asks.
+pub(crate) struct Relay {
+    context: Arc<Context>,
+    blocks: Mutex<BTreeMap<PartitionId, Arc<Block>>>,
+    /// By member.
+    bundles: Vec<Arc<Bundle>>,
+}
+
+/// The groups that are dealt to one partition.
+struct Block {
+    /// Held by the request that gathers the next epoch for all.
+    feeds: tokio::sync::Mutex<Feeds>,
+    /// Consecutive epochs, down to the horizon.
+    recent: watch::Sender<VecDeque<Gathered>>,
+}
+
+/// The reports that wait to be sent to one member. Replicas repeat themselves, so one that is lost is not sent again.
+#[derive(Default)]
+struct Bundle {
+    reports: Mutex<BTreeMap<(ReplicaSet, NodeId), Report>>,
+    arrived: Notify,
+}
+
+impl Relay {
+    pub fn start(context: &Arc<Context>) -> Arc<Relay> {
+        let bundles = context.coordinator.members().iter().map(|member| {
+            let bundle = Arc::new(Bundle::default());
+            context.host.spawn(bundle.clone().send_to(member.clone(), context.clone())).detach();
+            bundle
+        });
+        Arc::new(Relay { context: context.clone(), blocks: Mutex::default(), bundles: bundles.collect() })
+    }
+
+    pub async fn read(self: Arc<Self>, ReadRelayed { group, first }: ReadRelayed) -> Result<Vec<Bytes>, Refusal> {
+        let (block, place) = self.block_of(group).ok_or(Refusal::Behind)?;
+        timeout(RECORD_WAIT, block.reach(&self.context, first)).await.map_err(|_| Refusal::Behind)?;
+        let recent = block.recent.borrow();
+        let start = recent.binary_search_by_key(&first, |gathered| gathered.head.epoch).or(Err(Refusal::Collected))?;
+        let mut room = self.context.host.limit(RECORD_BYTES);
+        let records = recent.range(start..).map_while(|gathered| {
+            let record = gathered.records.get(place).filter(|_| room > 0)?;
+            room = room.saturating_sub(record.len());
+            Some(record.clone())
+        });
+        Some(records.collect::<Vec<_>>()).filter(|records| !records.is_empty()).ok_or(Refusal::Collected)
+    }
+
+    fn block_of(&self, group: GroupId) -> Option<(Arc<Block>, usize)> {
+        let roster = self.context.coordinator.roster();
+        let (layout, (partition, place)) = (roster.layout.as_ref()?, place_of(&roster, group));
+        let new = || {
+            let groups = layout.group_ids().filter(|&group| place_of(&roster, group).0 == partition).collect();
+            Arc::new(Block { feeds: Feeds::new(&self.context, groups).into(), recent: watch::Sender::default() })
+        };
+        Some((self.blocks.lock().entry(partition).or_insert_with(new).clone(), place))
+    }
+
+    pub async fn pass_on(self: Arc<Self>, PassOn(report): PassOn) -> Result<PassedOn, Refusal> {
+        for bundle in &self.bundles {
+            bundle.reports.lock().insert((report.set, report.from.node), report);
+            bundle.arrived.notify_one();
+        }
+        let Context { rpc, coordinator, .. } = &*self.context;
+        let members = coordinator.members();
+        if members.iter().filter(|member| rpc.is_responsive(member)).count() < majority(members.len()) {
+            // If every relay refuses, all of their groups keep trying.
+            sleep(MEMBER_PATIENCE).await;
+            return Err(Refusal::Behind);
+        }
+        let roster = Some(coordinator.roster()).filter(|roster| roster.version > report.roster);
+        Ok(PassedOn { sealed: *coordinator.sealed().borrow(), roster })
+    }
+}
+
+impl Block {
+    /// Returns once `recent` has got as far as an epoch, or the partitions no longer have that one.
+    async fn reach(&self, context: &Context, epoch: Epoch) {
+        let next = |recent: &VecDeque<Gathered>| recent.back().map_or(epoch, |last| last.head.epoch.next());
+        let gather = async {
+            let mut feeds = self.feeds.lock().await;
+            loop {
+                let first = next(&self.recent.borrow());
+                if first > epoch {
+                    return;
+                }
+                match feeds.gather(context, first).await {
+                    Some(gathered) => self.recent.send_modify(|recent| {
+                        recent.extend(gathered);
+                        let horizon = recent.back().map(|last| last.head.horizon);
+                        recent.drain(..recent.partition_point(|old| Some(old.head.epoch) <= horizon));
+                    }),
+                    None if first == epoch => return,
+                    // Nobody has asked for a long time.
+                    None => self.recent.send_modify(VecDeque::clear),
+                }
+            }
+        };
+        let mut recent = self.recent.subscribe();
+        tokio::select! {
+            biased;
+            _ = recent.wait_for(|recent| next(recent) > epoch) => {}
+            () = gather => {}
+        }
+    }
+}
+
+impl Bundle {
+    async fn send_to(self: Arc<Self>, member: Address, context: Arc<Context>) {
+        loop {
+            self.arrived.notified().await;
+            sleep(BUNDLE_WAIT).await;
+            let reports = Vec::from_iter(std::mem::take(&mut *self.reports.lock()).into_values());
+            if reports.is_empty() {
+                continue;
+            }
+            let mut sent = std::pin::pin!(context.coordinator.pass_on(&member, reports));
+            if timeout(MEMBER_PATIENCE, &mut sent).await.is_err() {
+                context.rpc.suspect(&member);
+                sent.await;
+            }
+        }
+    }
+}
