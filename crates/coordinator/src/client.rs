@@ -127,12 +127,12 @@ impl Client {
         }
     }
 
-    /// Asks every member for a newer roster.
+    /// Asks every member for a newer roster that has a layout.
     pub async fn refresh_roster(&self) {
-        let request = &ReadOverview(self.roster().version);
+        let request = &ReadLaidOut(self.roster().version);
         let ask = async |member| {
-            if let Ok(Ok(overview)) = timeout(CALM_RETRY, self.rpc.call(member, request)).await {
-                self.learn_roster(overview.roster);
+            if let Ok(Ok(roster)) = timeout(CALM_RETRY, self.rpc.call(member, request)).await {
+                self.learn_roster(roster);
             }
         };
         join_all(self.members.iter().map(ask).collect::<Vec<_>>()).await;

@@ -13,6 +13,7 @@ requests! {
     201 => Follow -> Followed,
     202 => Report -> Receipt,
     230 => Reports -> (),
+    231 => ReadLaidOut -> Option<Arc<Roster>>,
     203 => ReadWatermark -> Option<Watermark>,
     204 => ReadOverview -> Overview,
     220 => CheckIn -> (Epoch, Option<Arc<Roster>>),
@@ -126,6 +127,11 @@ pub struct Watermark {
     /// Only if it is newer than the asker's. Either way, the asker's then covers `sealed`.
     pub catalog: Option<Arc<Catalog>>,
 }
+
+/// Asks for the roster, if it is newer than this version and has a layout. Until then it changes with each founding
+/// node, and is of no use to them.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadLaidOut(pub u64);
 
 /// Asks for whatever a member knows. It holds the version of the asker's roster.
 #[derive(Serialize, Deserialize)]

@@ -142,6 +142,7 @@ impl Coordinator {
         rpc.serve_with(&this, Self::report);
         rpc.serve_with(&this, |this, Reports(reports)| async move { this.count(&this.ledger.state.lock(), &reports) });
         rpc.serve_with(&this, Self::read_watermark);
+        rpc.serve_with(&this, |this, ReadLaidOut(than)| async move { newer_layout(&this.ledger.state.lock(), than) });
         rpc.serve_with(&this, Self::read_overview);
         rpc.serve_with(&this, Self::check_in);
         host.spawn(this.clone().keep_vigil()).detach();
@@ -267,7 +268,7 @@ impl Coordinator {
             epoch: self.ledger.progress.borrow().watermark,
             sealed: state.sealed,
             time: state.time(),
-            roster: newer_roster(&state, asked.roster),
+            roster: newer_layout(&state, asked.roster),
             catalog: (state.catalog.version > asked.catalog).then(|| state.catalog.clone()),
         })
     }
@@ -276,6 +277,10 @@ impl Coordinator {
         let roster = newer_roster(&self.ledger.state.lock(), roster);
         Overview { progress: self.progress(), leading: self.leader() == Some(self.me), roster }
     }
+}
+
+fn newer_layout(state: &State, than: u64) -> Option<Arc<Roster>> {
+    newer_roster(state, than).filter(|roster| roster.layout.is_some())
 }
 
 fn newer_roster(state: &State, than: u64) -> Option<Arc<Roster>> {

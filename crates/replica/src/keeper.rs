@@ -23,7 +23,7 @@ const UPSTREAM_PATIENCE: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(5);
 /// A restarted member of the coordinator knows nothing, so reports are repeated even when there is no news.
 const REPORT_AGAIN: Duration = Duration::from_millis(500);
-/// A group that has a relay still reports for itself this often, in case that the relay's nodes have all moved.
+/// A group that has a relay still reports for itself this often, to learn whether its life has been superseded.
 const REPORT_PAST_RELAY: Duration = Duration::from_secs(5);
 
 /// Where a replica's records normally come from.

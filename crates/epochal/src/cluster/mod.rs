@@ -20,6 +20,8 @@ use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+/// Huge pages make a node faster, and 10 to 15 MB larger however little it holds. So many on one machine do without.
+const CROWD: usize = 100;
 /// How long a process that was just told to stop may go on looking alive, or holding its ports.
 const MOMENT: Duration = Duration::from_secs(1);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -256,6 +258,9 @@ impl Cluster {
 
         let mut command = std::process::Command::new(std::env::current_exe()?);
         command.arg("node").arg("--config").arg(config);
+        if self.nodes.len() >= CROWD {
+            command.env("MIMALLOC_ALLOW_THP", "0");
+        }
         if self.dir.is_founding() && node.roles.contains(&Role::Coordinator) {
             command.arg("--found").arg(self.names().count().to_string());
             let Sets { partitions, groups } = self.dir.sets_to_found()?;

@@ -19,6 +19,11 @@ const MIN_READ_BYTES: usize = 1 << 10;
 /// A frame's length is only the peer's word, so memory is reserved at most this far ahead of the bytes.
 const MAX_RESERVE_BYTES: usize = 1 << 20;
 
+/// A larger buffer for sending is kept only while large writes recur within so many. One roster sent to each of a
+/// thousand peers would otherwise stay with every connection for good.
+const SMALL_WRITE_BYTES: usize = 4 << 10;
+const WRITES_REMEMBERED: u8 = 64;
+
 /// Frames that wait for their connection's task.
 #[derive(Default)]
 pub struct Outbox(Mutex<Queue>);
@@ -77,11 +82,21 @@ pub struct Connection {
     sending: Vec<u8>,
     /// How much of `sending` the stream has accepted.
     sent: usize,
+    /// For how many more writes the last large one is remembered.
+    large_write: u8,
 }
 
 impl Connection {
     pub fn new(stream: Box<dyn Stream>) -> Connection {
-        Connection { stream, received: Vec::new(), parsed: 0, appetite: MIN_READ_BYTES, sending: Vec::new(), sent: 0 }
+        Connection {
+            stream,
+            received: Vec::new(),
+            parsed: 0,
+            appetite: MIN_READ_BYTES,
+            sending: Vec::new(),
+            sent: 0,
+            large_write: 0,
+        }
     }
 
     /// The next frame among the bytes already received.
@@ -123,9 +138,14 @@ impl Connection {
     pub fn flush(&mut self, cx: &mut Context, outbox: &Outbox) -> io::Result<()> {
         loop {
             if self.sent == self.sending.len() {
-                self.sent = 0;
+                let kept = if self.large_write > 0 { KEPT_BUFFER_BYTES } else { SMALL_WRITE_BYTES };
+                self.large_write = match std::mem::take(&mut self.sent) {
+                    0 => self.large_write,
+                    1..SMALL_WRITE_BYTES => self.large_write.saturating_sub(1),
+                    _ => WRITES_REMEMBERED,
+                };
                 self.sending.clear();
-                if self.sending.capacity() > KEPT_BUFFER_BYTES {
+                if self.sending.capacity() > kept {
                     self.sending = Vec::new();
                 }
                 let mut queue = outbox.0.lock();
