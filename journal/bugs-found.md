@@ -76,6 +76,18 @@ nodes in reach what they hold. Test: `a_zone_that_was_behind_when_it_was_cut_off
 form: a follower that had missed the last commit gave no watermark until there was a new leader. That build predates the
 fix, and the five later cuts of the leader's zone did not show it.
 
+## Found while hot terms were being built
+
+None gave a wrong answer in any run.
+
+- **A member of the coordinator with an empty log was shown as serving.** It had the watermark, which can be learnt without
+  the log, and was still waiting for a snapshot. An operator could have taken another member down. Trap 8's test found it
+  once new background tasks had changed what its seed draws. Serving now needs the log up to the member's own registration.
+- **A deaf leader could take two leases to step down**, which left almost nothing of the second that is allowed. That was
+  the first guess at the failure above, and the wrong one; the fault table had shown 872 ms. It now takes one lease.
+- **A gateway held up for seconds could pair an old epoch with a catalog that had forgotten it**, and so miss an index that
+  had been deleted since. Found by reading. A catalog now says from which epoch it is complete.
+
 ## Checks that were changed
 
 A test that is wrong may be replaced only by one as strict. Each of these was changed after a failing run, and then

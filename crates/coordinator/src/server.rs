@@ -7,13 +7,17 @@ use crate::state::{Command, State};
 use crate::tally::Tally;
 use crate::vigil::{self, Vigil};
 use crate::watchdog::Watchdog;
-use crate::{Joined, Roster, Seat, Verdict};
+use crate::{Incarnation, Joined, Roster, Seat, Verdict};
 use epochal_consensus::{Consensus, ProposeError, Standing, StateMachine};
 use epochal_model::{Epoch, NodeState};
 use epochal_platform::Host;
 use epochal_platform::rpc::{self, Address, Rpc};
 use parking_lot::Mutex;
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 use tokio::{sync::watch, time::timeout};
 
 /// How long a request may wait here for something to happen, before it is told to ask again.
@@ -33,6 +37,8 @@ pub struct Coordinator {
     pub(crate) tally: Mutex<Tally>,
     pub(crate) watchdog: Watchdog,
     vigil: Vigil,
+    /// The first life of this process.
+    life: OnceLock<Incarnation>,
 }
 
 /// The state, and a way to wait for it to change.
@@ -122,7 +128,7 @@ impl Coordinator {
         let ledger = Arc::new(Ledger::default());
         let consensus = Consensus::start(host, rpc, seat, ledger.clone());
         let sealer = Sealer::start(host, &consensus, &ledger);
-        let (standing, (tally, vigil, watchdog)) = (consensus.standing(), Default::default());
+        let (standing, (tally, vigil, watchdog, life)) = (consensus.standing(), Default::default());
         let this = Arc::new(Coordinator {
             host: host.clone(),
             rpc: rpc.clone(),
@@ -135,6 +141,7 @@ impl Coordinator {
             tally,
             vigil,
             watchdog,
+            life,
         });
         host.spawn(Watchdog::run(this.clone())).detach();
         rpc.serve_with(&this, Self::petition);
@@ -152,6 +159,7 @@ impl Coordinator {
     /// Tells the member that its process has registered. Until then it gives nobody a watermark: its own log cannot
     /// say how much had been sealed before the restart, and nor can a leader that may have been deposed.
     pub fn rejoined(&self, joined: &Joined) {
+        self.life.get_or_init(|| joined.incarnation);
         self.ledger
             .progress
             .send_modify(|progress| progress.rejoined_at = progress.rejoined_at.or(Some(joined.sealed)));
@@ -159,10 +167,14 @@ impl Coordinator {
 
     /// How this member is doing.
     pub fn state(&self) -> NodeState {
+        // The watermark can be learnt without the log, but until a member has the log no other may fail.
+        let has_log = self.life.get().is_some_and(|life| {
+            self.ledger.state.lock().lives.get(usize::from(life.node.0)).is_some_and(|&number| number >= life.number)
+        });
         match &*self.standing.borrow() {
             Standing::Failed(reason) => NodeState::Failed(reason.clone()),
             Standing::Recovering => NodeState::CatchingUp,
-            _ if !self.ledger.progress.borrow().remembers_all() => NodeState::CatchingUp,
+            _ if !has_log || !self.ledger.progress.borrow().remembers_all() => NodeState::CatchingUp,
             _ => NodeState::Serving,
         }
     }
