@@ -1,0 +1,93 @@
+//! `filter_path`: cuts a response down to the members that the client names.
+
+use crate::failure::{Failure, Result};
+use crate::reply::{Quoted, emit};
+use epochal_model::fits;
+use serde_json::value::RawValue;
+use std::collections::BTreeMap;
+
+const MAX_PARTS: usize = 256;
+
+/// Dotted paths, in which `*` stands for any characters of one key. Arrays are looked through.
+pub struct FilterPath {
+    includes: Vec<Vec<String>>,
+    excludes: Vec<Vec<String>>,
+}
+
+impl FilterPath {
+    pub fn parse(list: &str) -> Result<FilterPath> {
+        if list.contains("**") || list.split([',', '.']).count() > MAX_PARTS {
+            return Err(Failure::illegal(format!("[filter_path] supports no [**], and at most {MAX_PARTS} keys")));
+        }
+        let (excludes, includes) = list.split_terminator(',').map(str::trim).partition(|path| path.starts_with('-'));
+        let keys = |path: &str| path.trim_start_matches('-').split('.').map(String::from).collect();
+        let [includes, excludes] = [includes, excludes].map(|paths: Vec<&str>| paths.into_iter().map(keys).collect());
+        Ok(FilterPath { includes, excludes })
+    }
+
+    /// What is kept whole keeps its exact text.
+    pub fn apply(&self, json: &[u8]) -> Vec<u8> {
+        let Ok(json) = serde_json::from_slice(json) else { return json.to_vec() };
+        let [includes, excludes] =
+            [&self.includes, &self.excludes].map(|paths| Vec::from_iter(paths.iter().map(Vec::as_slice)));
+        let mut out = Vec::new();
+        if copy(json, (!includes.is_empty()).then_some(&includes), &excludes, &mut out) { out } else { b"{}".into() }
+    }
+}
+
+/// The paths are what is left of them at this depth, and `includes` is `None` once one has been followed to its end.
+/// If it returns false, there is nothing to show, and the caller takes back what was written.
+fn copy(json: &RawValue, includes: Option<&[&[String]]>, excludes: &[&[String]], out: &mut Vec<u8>) -> bool {
+    let text = json.get();
+    if includes.is_none() && (excludes.is_empty() || !text.starts_with(['{', '['])) {
+        emit!(out, text);
+        return true;
+    }
+    let is_object = text.starts_with('{');
+    let inside: Vec<(Option<String>, &RawValue)> = if is_object {
+        let members: BTreeMap<String, _> = serde_json::from_str(text).unwrap_or_default();
+        members.into_iter().map(|(key, value)| (Some(key), value)).collect()
+    } else {
+        serde_json::from_str::<Vec<_>>(text).unwrap_or_default().into_iter().map(|value| (None, value)).collect()
+    };
+
+    out.push(if is_object { b'{' } else { b'[' });
+    let empty = out.len();
+    for (key, value) in inside {
+        let (start, excludes) = (out.len(), follow(excludes, key.as_deref()));
+        let includes = includes.and_then(|paths| follow(paths, key.as_deref()));
+        let Some(excludes) = excludes.filter(|_| includes.as_ref().is_none_or(|paths| !paths.is_empty())) else {
+            continue;
+        };
+        emit!(out, if start > empty { "," } else { "" });
+        if let Some(key) = key {
+            emit!(out, Quoted(key), ":");
+        }
+        if !copy(value, includes.as_deref(), &excludes, out) {
+            out.truncate(start);
+        }
+    }
+    let is_shown = out.len() > empty || includes.is_none();
+    out.push(if is_object { b'}' } else { b']' });
+    is_shown
+}
+
+/// The rests of the paths that lead into a member or an element. `None` if one of them ends there.
+fn follow<'a>(paths: &[&'a [String]], key: Option<&str>) -> Option<Vec<&'a [String]>> {
+    let Some(key) = key else { return Some(paths.to_vec()) };
+    let rests = paths.iter().filter(|path| fits(&path[0], key)).map(|path| &path[1..]);
+    rests.map(|rest| (!rest.is_empty()).then_some(rest)).collect()
+}
+
+#[test]
+fn only_the_named_members_are_left() {
+    let json = br#"{"errors":true,"items":[{"index":{"status":201}},{"create":{"error":{"at":1.10},"status":409}}]}"#;
+    for (list, expected) in [
+        ("errors,items.*.error", r#"{"errors":true,"items":[{"create":{"error":{"at":1.10}}}]}"#),
+        ("items,-items.cr*", r#"{"items":[{"index":{"status":201}},{}]}"#),
+        ("-items", r#"{"errors":true}"#),
+        ("errors.more,*.status", "{}"),
+    ] {
+        assert_eq!(FilterPath::parse(list).unwrap().apply(json), expected.as_bytes(), "{list}");
+    }
+}
