@@ -12,6 +12,7 @@ mod body;
 mod change;
 mod cluster;
 mod failure;
+mod filter_path;
 mod get;
 mod indexes;
 mod json;

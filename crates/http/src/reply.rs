@@ -1,6 +1,7 @@
 //! Responses. Those of searches and writes are written straight into their buffer, piece by piece.
 
 use crate::failure::Result;
+use crate::filter_path::FilterPath;
 use crate::in_proportion_to;
 use bytes::Bytes;
 use epochal_gateway::Read;
@@ -56,6 +57,12 @@ impl Reply {
         write(&mut self.body);
         self.body.push(b'}');
         self
+    }
+
+    /// An error is left whole.
+    pub fn filtered(self, filter: Option<FilterPath>) -> Reply {
+        let Some(filter) = filter.filter(|_| self.status < 400) else { return self };
+        Reply { body: in_proportion_to(self.body.len() * 4, || filter.apply(&self.body)), ..self }
     }
 
     pub fn indented(self) -> Reply {

@@ -3,6 +3,7 @@
 use crate::body::{Budget, Upload};
 use crate::failure::{Failure, Result};
 use crate::observe::Traffic;
+use crate::filter_path::FilterPath;
 use crate::params::Params;
 use crate::reply::{Reply, accepts_gzip};
 use crate::request::{Deadline, Request};
@@ -85,12 +86,13 @@ impl Server {
         work(&head.method, head.uri.path()).map_or(Ok(()), |work| self.gateway.admit(work))?;
         let mut params = Params::parse(head.uri.query().unwrap_or_default())?;
         *pretty = params.flag("pretty")?.unwrap_or(false);
+        let filter = params.take("filter_path").as_deref().map(FilterPath::parse).transpose()?;
         params.ignore(&["human", "error_trace"]);
         if let Some(timeout) = params.duration("timeout")? {
             deadline.set(timeout);
         }
         let (body, _charge) = upload.receive(&head.headers, &self.budget, &deadline).await?;
         let request = Request { gateway: &self.gateway, headers: &head.headers, params, body, deadline };
-        route(&head.method, head.uri.path(), request, &self.node_name, &self.traffic).await
+        route(&head.method, head.uri.path(), request, &self.node_name, &self.traffic).await.map(|reply| reply.filtered(filter))
     }
 }

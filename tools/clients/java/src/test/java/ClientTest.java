@@ -24,6 +24,7 @@ import org.opensearch.client.opensearch._types.SortOrder;
 import org.opensearch.client.opensearch.core.BulkRequest;
 import org.opensearch.client.opensearch.core.SearchRequest;
 import org.opensearch.client.opensearch.core.search.Hit;
+import org.opensearch.client.opensearch.core.search.Pit;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 
 /** OpenSearch's Java client, used as its own guide uses it. */
@@ -103,7 +104,7 @@ class ClientTest {
         load("java-pages");
         var pit = client.createPit(c -> c.index("java-pages").keepAlive(t -> t.time("1m"))).pitId();
         assertEquals(pit, client.getAllPits().pits().get(0).pitId());
-        var first = SearchRequest.of(s -> s.pit(p -> p.id(pit)).sort(o -> o.field(f -> f.field("price"))).size(250));
+        var first = SearchRequest.of(s -> s.pit(Pit.of(p -> p.id(pit))).sort(o -> o.field(f -> f.field("price"))).size(250));
         var search = first;
         var seen = new ArrayList<Listing>();
         for (List<Hit<Listing>> hits; !(hits = client.search(search, Listing.class).hits().hits()).isEmpty(); ) {
