@@ -37,6 +37,8 @@ landmarks! {
     DiskFailed => "no longer counts as a replica",
     Resubmitted => "was decided before",
     StagerRestarted => "a stager has restarted",
+    TargetsChanged => "its targets have changed",
+    Migration => "checked a migration",
     WriteAcknowledged => "checked an acknowledged write",
     WriteRefused => "checked a refused write",
     UnknownApplied => "checked an unanswered write that was applied",

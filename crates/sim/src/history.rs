@@ -2,7 +2,9 @@
 
 use crate::listing::{Request, schema};
 use epochal_gateway::{Gateway, Pin, PinUse, Read, ReadOptions, Reader, Work};
-use epochal_model::{Document, Epoch, Error, Found, Search, SourceFilter, WriteOutcome};
+use epochal_model::{
+    AliasChange, Document, Epoch, Error, Found, Index, MappingChange, Search, SourceFilter, Write, WriteOutcome,
+};
 use std::{sync::Arc, time::Duration};
 
 #[derive(Default)]
@@ -32,11 +34,19 @@ pub(crate) struct Call {
 #[derive(Clone, Debug)]
 pub(crate) enum Question {
     Write(Arc<Request>),
-    Read { lookup: Arc<Lookup>, min_epoch: Option<Epoch>, pin: Option<Pin> },
+    Read {
+        lookup: Arc<Lookup>,
+        min_epoch: Option<Epoch>,
+        pin: Option<Pin>,
+    },
     OpenPin(String, Duration),
     ClosePin(Pin),
     CreateIndex(String, u32),
     DeleteIndex(String),
+    Remap(String, MappingChange),
+    ChangeAliases(Vec<AliasChange>),
+    /// Writes to other indexes than the main one, which their client checks by itself.
+    WriteAside(Vec<Write>),
 }
 
 /// What to read at one epoch.
@@ -57,6 +67,7 @@ pub(crate) enum Answer {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Seen {
+    pub index: Arc<Index>,
     /// One for each id.
     pub documents: Vec<Option<Document>>,
     /// With the document of each hit.
@@ -131,6 +142,13 @@ impl Question {
             Question::CreateIndex(name, shards) => {
                 gateway.create_index(&name, shards, schema(), timeout).await.map(|()| Answer::Done)?
             }
+            Question::Remap(name, change) => {
+                gateway.remap(&name, |_| Ok(change.clone()), timeout).await.map(|()| Answer::Done)?
+            }
+            Question::ChangeAliases(changes) => {
+                gateway.change_aliases(changes, timeout).await.map(|()| Answer::Done)?
+            }
+            Question::WriteAside(writes) => Answer::Written(gateway.write(writes, None, timeout).await?),
             Question::DeleteIndex(name) => gateway.delete_index(&name, timeout).await.map(|()| Answer::Done)?,
         })
     }
@@ -144,6 +162,6 @@ impl Lookup {
             let documents = reader.fetch(&index, &page.hits, &SourceFilter::All).await?;
             found = Some((page, documents));
         }
-        Ok(Seen { documents: reader.get(&index, &self.ids, &SourceFilter::All).await?, found })
+        Ok(Seen { documents: reader.get(&index, &self.ids, &SourceFilter::All).await?, found, index })
     }
 }

@@ -24,6 +24,7 @@ mod faults;
 mod healing;
 mod history;
 mod listing;
+mod migration;
 mod operator;
 mod reference;
 mod shape;

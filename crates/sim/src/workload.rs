@@ -6,6 +6,7 @@
 use crate::client::{DEFAULT_TIMEOUT, key};
 use crate::history::{Answer, Lookup, Question};
 use crate::listing::{Edit, Item, Listing};
+use crate::migration::keep_migrating;
 use crate::{Client, Simulation};
 use epochal_gateway::Pin;
 use epochal_model::{Error, ErrorKind};
@@ -47,18 +48,22 @@ impl<'a> Workload<'a> {
         let dice = &self.simulation.dice;
         // Those who only read are not held up behind a write that cannot be made.
         let roles = [vec![true; dice.within(3..6)], vec![false; 3]].concat();
-        join(join_all(roles.into_iter().map(|writes| self.keep_busy(writes))), self.cycle_side_index()).await;
+        join(
+            join_all(roles.into_iter().map(|writes| self.keep_busy(writes))),
+            join(self.cycle_side_index(), keep_migrating(self.simulation, self)),
+        )
+        .await;
     }
 
     /// Tells whether to carry on.
-    async fn doze(&self) -> bool {
+    pub async fn doze(&self) -> bool {
         if !self.finished.get() {
             let _ = timeout(self.simulation.dice.millis(0..8000), self.stirred.notified()).await;
         }
         !self.finished.get()
     }
 
-    fn gateway(&self) -> usize {
+    pub fn gateway(&self) -> usize {
         *self.simulation.dice.pick(&self.simulation.cluster.shape.gateways())
     }
 
@@ -176,7 +181,7 @@ impl<'a> Workload<'a> {
 }
 
 /// Sets apart the errors that faults can explain.
-fn unless_unreachable<T>(result: Result<T, Error>) -> Result<Result<T, ErrorKind>, Error> {
+pub(crate) fn unless_unreachable<T>(result: Result<T, Error>) -> Result<Result<T, ErrorKind>, Error> {
     match result {
         Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown) => Err(error),
         result => Ok(result.map_err(|error| error.kind)),
