@@ -3,13 +3,13 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.URI;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.hc.core5.http.HttpHost;
 import org.opensearch.client.opensearch.OpenSearchClient;
 import org.opensearch.client.opensearch.generic.OpenSearchGenericClient;
 import org.opensearch.client.opensearch.generic.Requests;
+import org.opensearch.client.transport.httpclient5.ApacheHttpClient5Options;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
 
 /**
@@ -23,22 +23,26 @@ public class Session {
     private long epoch = 0;
 
     Session(OpenSearchClient client) {
-        this.client = client.generic().withClientOptions(OpenSearchGenericClient.ClientOptions.throwOnHttpErrors());
+        this.client = client.generic();
     }
 
     JsonNode add(String index, String document, String key) throws IOException {
         // The client's own retries repeat the header, so they cannot add the document twice.
-        var headers = List.of(Map.entry("Idempotency-Key", key));
-        return send(Requests.builder().endpoint("/" + index + "/_doc").headers(headers).json(document), "_epoch");
+        // It goes in the options, as this transport drops the headers of a generic request.
+        var options = ApacheHttpClient5Options.DEFAULT.toBuilder().addHeader("Idempotency-Key", key).build();
+        var request = Requests.builder().endpoint("/" + index + "/_doc").json(document);
+        return send(client.withTransportOptions(options), request, "_epoch");
     }
 
     JsonNode search(String index, String search) throws IOException {
         var query = Map.of("min_epoch", Long.toString(epoch));
-        return send(Requests.builder().endpoint("/" + index + "/_search").query(query).json(search), "epoch");
+        return send(client, Requests.builder().endpoint("/" + index + "/_search").query(query).json(search), "epoch");
     }
 
-    private JsonNode send(Requests.JsonBodyBuilder request, String epochField) throws IOException {
-        try (var response = client.execute(request.method("POST").build())) {
+    private JsonNode send(OpenSearchGenericClient via, Requests.JsonBodyBuilder request, String epochField)
+            throws IOException {
+        var checking = via.withClientOptions(OpenSearchGenericClient.ClientOptions.throwOnHttpErrors());
+        try (var response = checking.execute(request.method("POST").build())) {
             var body = new ObjectMapper().readTree(response.getBody().orElseThrow().body());
             epoch = Math.max(epoch, body.get(epochField).asLong());
             return body;

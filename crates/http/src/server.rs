@@ -2,8 +2,8 @@
 
 use crate::body::{Budget, Upload};
 use crate::failure::{Failure, Result};
-use crate::observe::Traffic;
 use crate::filter_path::FilterPath;
+use crate::observe::Traffic;
 use crate::params::Params;
 use crate::reply::{Reply, accepts_gzip};
 use crate::request::{Deadline, Request};
@@ -93,6 +93,8 @@ impl Server {
         }
         let (body, _charge) = upload.receive(&head.headers, &self.budget, &deadline).await?;
         let request = Request { gateway: &self.gateway, headers: &head.headers, params, body, deadline };
-        route(&head.method, head.uri.path(), request, &self.node_name, &self.traffic).await.map(|reply| reply.filtered(filter))
+        route(&head.method, head.uri.path(), request, &self.node_name, &self.traffic)
+            .await
+            .map(|reply| reply.filtered(filter))
     }
 }
