@@ -1,7 +1,7 @@
-//! Times what a replica does with one listing: `cargo bench -p epochal-source`.
+//! Times what a gateway and a replica do with one listing: `cargo bench -p epochal-source`.
 
 use epochal_model::SourceFilter;
-use epochal_source::{Analysis, Projection, merge, parse_mapping};
+use epochal_source::{Analysis, Discovery, Projection, merge, parse_mapping};
 use serde_json::{Value, json};
 use std::hint::black_box;
 use std::time::Instant;
@@ -19,6 +19,10 @@ fn main() {
 
     let mut analysis = Analysis::default();
     time("analysis", &listings, |source| analysis.read(&schema, source).unwrap());
+    let mut discovery = Discovery::new(&schema);
+    time("glance", &listings, |source| discovery.read(source).unwrap());
+    let patches = vec![br#"{"price":1234,"rev":8}"#.to_vec(); 4096];
+    time("glance at a patch", &patches, |patch| discovery.read(patch).unwrap());
     time("merge", &listings, |source| drop(black_box(merge(source, br#"{"price":1234,"rev":8}"#))));
 
     let filter = SourceFilter::Paths { includes: ["title", "price", "rev"].map(String::from).into(), excludes: vec![] };
