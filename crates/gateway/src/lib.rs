@@ -23,6 +23,7 @@ mod write;
 
 pub use admission::Work;
 pub use epochal_coordinator::{Pin, PinInfo};
+pub use epochal_search::{Profile, Speller, occurrences};
 pub use read::{PinUse, Read, ReadOptions, Reader};
 pub use status::{Health, ReadHealth};
 pub use usage::{Queues, ReplicaUsage};

@@ -4,6 +4,7 @@ use crate::admission::{Ticket, Work};
 use crate::turns::Turn;
 use crate::watermark::View;
 use crate::{Gateway, Pin, Shared, deadline};
+use bytes::Bytes;
 use epochal_coordinator::{Catalog, Intent};
 use epochal_model::{
     Alias, Document, Epoch, Error, ErrorKind, Found, GroupId, Hit, Index, IndexId, PartitionId, ReplicaSet, Search,
@@ -11,8 +12,9 @@ use epochal_model::{
 };
 use epochal_replica::Hedge;
 use epochal_replica::messages::{Fetch, Refusal, RunStep, Wanted};
-use epochal_search::{Answer, Groups, Step};
+use epochal_search::{Answer, Groups, Profile, Step, Watched};
 use futures::future::{join, try_join_all};
+use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{collections::BTreeMap, time::Duration};
@@ -240,6 +242,12 @@ impl Reader {
         epochal_search::search(&groups, &self.gateway.estimates, index, search).await
     }
 
+    /// The same, adding what it cost to a profile.
+    pub async fn profile(&self, index: &Index, search: &Search, profile: &Mutex<Profile>) -> Result<Found, Error> {
+        let groups = Watched { groups: IndexAtEpoch { reader: self, index }, index, profile };
+        epochal_search::search(&groups, &self.gateway.estimates, index, search).await
+    }
+
     pub(crate) async fn holders(&self, index: &Index, term: &Term, below: Seq, most: usize) -> Result<Vec<Hit>, Error> {
         epochal_search::holders(
             &IndexAtEpoch { reader: self, index },
@@ -331,6 +339,12 @@ impl Groups for IndexAtEpoch<'_> {
 
     fn count_work(&self, group: GroupId, term: &Term, postings: u64) {
         self.reader.gateway.work.count(self.index, group, term, postings);
+    }
+
+    async fn sources(&self, hits: &[Hit], path: &str) -> Result<Vec<Bytes>, Error> {
+        let filter = SourceFilter::Paths { includes: vec![path.into()], excludes: Vec::new() };
+        let documents = self.reader.fetch(self.index, hits, &filter).await?;
+        Ok(documents.into_iter().map(|document| document.source.unwrap_or_default()).collect())
     }
 }
 

@@ -139,12 +139,15 @@ where
 
 pub fn description(reader: &Reader, index: &Index, copies: usize, part: Part) -> Json {
     let mappings = epochal_source::render_mapping(&index.schema);
-    let settings = json!({"index": {
+    let mut settings = json!({"index": {
         "number_of_shards": index.shards.to_string(),
         "number_of_replicas": (copies - 1).to_string(),
         "provided_name": index.name,
         "uuid": index.id.0.to_string(),
     }});
+    if let Ok(analysis) = serde_json::from_str(&index.schema.analyzers.definition) {
+        settings["index"]["analysis"] = analysis;
+    }
     match part {
         Part::All => {
             json!({"aliases": aliases::describe(reader, index, "*"), "mappings": mappings, "settings": settings})
@@ -162,7 +165,7 @@ fn parse_definition(mut body: Object, copies: usize) -> Result<(u32, Schema, Vec
     let aliases = body.read("aliases", aliases::parse_all)?.unwrap_or_default();
     body.finish()?;
 
-    let mut shards = Index::USUAL_SHARDS;
+    let (mut shards, mut analysis) = (Index::USUAL_SHARDS, Json::Null);
     for (name, value) in settings {
         match name.strip_prefix("index.").unwrap_or(&name) {
             "number_of_shards" => match json::count(&name, value)? {
@@ -177,11 +180,13 @@ fn parse_definition(mut body: Object, copies: usize) -> Result<(u32, Schema, Vec
                     return Err(Failure::illegal(reason));
                 }
             }
+            other if other.starts_with("analysis.") => nest(&mut analysis, other, value)?,
             other if is_harmless(other) => {}
             other => return Err(Failure::illegal(format!("the setting [index.{other}] is not supported"))),
         }
     }
-    let schema = epochal_source::parse_mapping(&mappings);
+    let analyzers = analysis.get("analysis").map(epochal_source::parse_analyzers).transpose()?.unwrap_or_default();
+    let schema = epochal_source::parse_mapping_with(analyzers, &mappings);
     Ok((shards, schema.map_err(|error| Failure::bad_request("mapper_parsing_exception", error.reason))?, aliases))
 }
 
@@ -193,6 +198,15 @@ fn flatten(prefix: &str, settings: Map<String, Json>, out: &mut Vec<(String, Jso
             value => out.push((format!("{prefix}{key}"), value)),
         }
     }
+}
+
+/// Undoes [`flatten`] for a setting of the form `analysis.filter.name.option`.
+fn nest(settings: &mut Json, name: &str, value: Json) -> Result<()> {
+    let [analysis, section, item, option] = name.split('.').collect::<Vec<_>>()[..] else {
+        return Err(Failure::illegal(format!("the setting [index.{name}] is not supported")));
+    };
+    settings[analysis][section][item][option] = value;
+    Ok(())
 }
 
 fn is_harmless(setting: &str) -> bool {

@@ -159,6 +159,11 @@ pub fn count(name: &str, json: Json) -> Result<u64> {
     count.ok_or_else(|| Failure::illegal(format!("[{name}] must be a whole number that is not negative, not [{json}]")))
 }
 
+pub fn number(name: &str, json: Json) -> Result<f64> {
+    let number = json.as_f64().or_else(|| json.as_str()?.parse().ok());
+    number.filter(|number| number.is_finite()).ok_or_else(|| expected(name, "a number", &json))
+}
+
 pub fn choice<T: Copy>(name: &str, json: Json, choices: &[(&str, T)]) -> Result<T> {
     let chosen = json.as_str().and_then(|given| choices.iter().find(|(word, _)| word.eq_ignore_ascii_case(given)));
     chosen.map(|&(_, meaning)| meaning).ok_or_else(|| {

@@ -29,8 +29,8 @@ pub enum WordFilter {
     Synonyms(BTreeMap<Vec<String>, BTreeSet<Vec<String>>>),
 }
 
-/// One stretch of a search's text, with every reading of it. Without synonyms, that is one reading of one word.
-pub type Place = Vec<Reading>;
+/// One part of a search's text, with every reading of it. Without synonyms, that is one reading of one word.
+pub type Stretch = Vec<Reading>;
 
 /// Words in a row. `None` is the gap that a stop word left.
 pub type Reading = Vec<Option<String>>;

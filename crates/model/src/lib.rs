@@ -3,6 +3,7 @@
 //! Time is counted in [`Epoch`]s. Every write makes a new *version* of a document, named by a [`Seq`]. A version is
 //! cut into [`Term`]s, and the [`Layout`] says which nodes hold each term and each document.
 
+mod aggregation;
 mod analyzer;
 mod change;
 mod epoch;
@@ -20,7 +21,8 @@ mod status;
 mod term;
 mod write;
 
-pub use analyzer::{Analyzers, Place, Reading, WordFilter};
+pub use aggregation::{Aggregated, Aggregation, Arithmetic, Stats};
+pub use analyzer::{Analyzers, Reading, Stretch, WordFilter};
 pub use change::{Order, Policy, Size};
 pub use epoch::{Epoch, EpochHead, LogTime, Seq};
 pub use error::{Error, ErrorKind};
@@ -30,8 +32,8 @@ pub use layout::{GroupId, Layout, Member, NodeId, PartitionId, ReplicaSet, Roles
 pub use memory::Quota;
 pub use names::{Alias, AliasChange, check_alias_name, check_index_name, fits};
 pub use query::{
-    Bool, Bucket, BucketOrder, Found, Hit, Query, Search, SortBy, SortKey, SortMode, SourceFilter, TermsAggregation,
-    TermsResult, Total, Value,
+    Bool, Bucket, BucketOrder, Effect, Factor, Found, Fuzzy, Hit, Modifier, Query, Search, SortBy, SortKey, SortMode,
+    SourceFilter, TermsAggregation, TermsResult, Total, Value, Weight,
 };
 pub use schema::{ColumnId, Field, FieldId, FieldKind, Index, IndexId, Schema, UnknownFields, number};
 pub use split::{Placement, Split};

@@ -1,6 +1,6 @@
 //! Searches and their answers. Field names are already resolved, and text is already cut into words.
 
-use crate::{FieldId, Seq, Slot};
+use crate::{Aggregated, Aggregation, FieldId, Seq, Slot, Stretch};
 use serde::{Deserialize, Serialize};
 use std::ops::Bound;
 
@@ -11,7 +11,7 @@ pub enum Query {
     All,
     /// No document.
     None,
-    /// A word of a text field or a value of a keyword field, scored by BM25 (by 1 if the field is not indexed).
+    /// A word of a text field, a keyword, or `true` or `false`, scored by BM25 (by 1 if the field is not indexed).
     Term(FieldId, String),
     /// Any of these words or keywords, with score 1.
     Terms(FieldId, Vec<String>),
@@ -31,6 +31,93 @@ pub enum Query {
     Constant(Box<Query>),
     /// The query, with its score multiplied by a factor that is not negative.
     Boost(Box<Query>, f32),
+    /// Any of the queries, scored by the best, and by this share of the others, from 0 to 1.
+    Best(Vec<Query>, f32),
+    /// The query, with its score changed by a function of a field.
+    Scaled(Box<Query>, Factor),
+    /// Any of these distinct words, scored as if they were one word, as common as the commonest of them.
+    Synonyms(FieldId, Vec<String>),
+    /// Words that are spelled nearly as one is.
+    Fuzzy(Fuzzy),
+    /// One reading of each stretch, in a row in one value of a text field. Scored by BM25, as if it were a word that is
+    /// as rare as all of its words together. It neither begins nor ends with a gap.
+    Phrase(FieldId, Vec<Stretch>),
+    /// Any of these distinct words, scored as one word of this weight. It is what the engine makes of the above.
+    Weighed(FieldId, Vec<String>, Weight),
+    /// These versions, ascending, each with its score. Likewise.
+    Versions(Vec<(Seq, f32)>),
+}
+
+/// What BM25 needs to know of the whole collection.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Weight {
+    /// The inverse document frequency.
+    pub rarity: f32,
+    /// Of the field.
+    pub mean_length: f32,
+}
+
+/// Stands for the likest words that documents have, and among equals the first. *Likeness* is 1 less the edits for
+/// each character of the shorter word. Each word scores as if it were the commonest of them, times its likeness.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fuzzy {
+    /// A text or keyword that is indexed.
+    pub field: FieldId,
+    /// Of at most [`Fuzzy::LONGEST`] characters.
+    pub word: String,
+    /// How many characters may be added, removed or replaced.
+    pub edits: u8,
+    /// Whether swapping two neighbours is one edit, rather than two.
+    pub swaps: bool,
+    /// How many of the first characters must be as they are. At most all.
+    pub fixed: usize,
+    /// How many words it may stand for.
+    pub most_words: usize,
+}
+
+impl Fuzzy {
+    /// No word of a text is longer.
+    pub const LONGEST: usize = 255;
+}
+
+/// A function of a document's lowest number in a field. It is 0 where it would be negative or undefined.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Factor {
+    /// A field of numbers with `doc_values`.
+    pub field: FieldId,
+    /// Stands in for a number that the document lacks.
+    pub missing: Option<f64>,
+    /// First the number is multiplied by this,
+    pub scale: f32,
+    /// then modified,
+    pub modifier: Modifier,
+    /// then multiplied by this,
+    pub weight: f32,
+    /// and last limited to this.
+    pub most: f32,
+    /// What becomes of the query's own score.
+    pub effect: Effect,
+}
+
+/// How a [`Factor`] changes a score. As in OpenSearch, boosts apply to the query's score alone.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say it")]
+pub enum Effect {
+    Multiply,
+    Add,
+    Replace,
+}
+
+/// The curve of a [`Factor`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say it")]
+pub enum Modifier {
+    None,
+    Log10 { plus: u8 },
+    Ln { plus: u8 },
+    Square,
+    SquareRoot,
+    Reciprocal,
 }
 
 /// A combination of queries, scored by the sum of the `must` and `should` clauses that match.
@@ -65,7 +152,7 @@ pub struct Search {
     /// The total is exact up to and including this.
     pub count_up_to: u64,
     /// Counts over all matches.
-    pub aggregations: Vec<TermsAggregation>,
+    pub aggregations: Vec<Aggregation>,
 }
 
 /// One level of a sort order.
@@ -144,7 +231,7 @@ pub struct Found {
     /// The best score of any match, if the first sort key is the descending score and the page is not empty.
     pub max_score: Option<f32>,
     /// One for each aggregation asked for.
-    pub aggregations: Vec<TermsResult>,
+    pub aggregations: Vec<Aggregated>,
 }
 
 /// A count of matches.

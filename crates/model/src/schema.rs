@@ -217,6 +217,11 @@ pub mod number {
         f64::from_bits(flip(number) as u64)
     }
 
+    /// The value that an encoded number of this kind stands for, to the nearest double.
+    pub fn decode(kind: super::FieldKind, number: i64) -> f64 {
+        if matches!(kind, super::FieldKind::Float | super::FieldKind::Double) { to_f64(number) } else { number as f64 }
+    }
+
     /// Negative floats sort backwards as integers, unless all but their sign is inverted.
     fn flip(bits: i64) -> i64 {
         bits ^ ((bits >> 63) & i64::MAX)

@@ -8,8 +8,8 @@
 use anyhow::{Context, Result};
 use epochal_heat::{Counter, Heat};
 use epochal_model::{
-    Bool, BucketOrder, Epoch, EpochHead, Error, GroupId, Index, IndexId, LogTime, Placement, Query, Search, SortBy,
-    SortKey, SortMode, TermsAggregation,
+    Aggregation, Bool, BucketOrder, Epoch, EpochHead, Error, GroupId, Hit, Index, IndexId, LogTime, Placement, Query,
+    Search, SortBy, SortKey, SortMode, TermsAggregation,
 };
 use epochal_platform::Host;
 use epochal_search::{Answer, Estimates, Groups, Indexer, Step, answer, search};
@@ -227,7 +227,7 @@ fn translate(market: &Market, index: &Index, search: &market::Search) -> Search 
         from: search.from,
         size: market.workload.searches.page,
         count_up_to: market.workload.searches.count_up_to,
-        aggregations: search.facet.then_some(facet).into_iter().collect(),
+        aggregations: search.facet.then_some(Aggregation::Terms(facet)).into_iter().collect(),
     }
 }
 
@@ -250,5 +250,9 @@ impl Groups for Meter {
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
         self.steps.fetch_add(1, Relaxed);
         Ok(self.send(&answer(&self.snapshots[usize::from(group.0)], &self.send(&step))?))
+    }
+
+    async fn sources(&self, _: &[Hit], _: &str) -> Result<Vec<bytes::Bytes>, Error> {
+        unreachable!("the main job has no phrases")
     }
 }

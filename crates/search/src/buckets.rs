@@ -3,7 +3,10 @@
 //! A facet may have thousands of values in every part and every step, of which the client gets a few. So they stay
 //! bytes in one sorted buffer, which merges without hashing or allocating, and only those few become [`Value`]s.
 
-use epochal_model::{Bucket, BucketOrder, TermsAggregation, TermsResult, Value};
+use crate::arithmetic::Summary;
+use epochal_model::{
+    Aggregated, Aggregation, Arithmetic, Bucket, BucketOrder, TermsAggregation, TermsResult, Value, number,
+};
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
 
@@ -17,6 +20,8 @@ pub struct Buckets {
     keys: Vec<u8>,
     /// The length of each key, and its count.
     counts: Vec<(usize, u64)>,
+    /// What statistics have in place of those.
+    pub summary: Option<Box<Summary>>,
 }
 
 impl Buckets {
@@ -49,12 +54,18 @@ impl Buckets {
     }
 
     pub fn merge(&mut self, other: Buckets) {
-        if self.counts.is_empty() {
+        if let Some(theirs) = other.summary {
+            return self.summary.get_or_insert_default().merge(*theirs);
+        }
+        if self.counts.is_empty() && self.summary.is_none() {
             *self = other;
             return;
         }
-        let mut sum =
-            Buckets { keys: Vec::with_capacity(self.keys.len()), counts: Vec::with_capacity(self.counts.len()) };
+        let mut sum = Buckets {
+            keys: Vec::with_capacity(self.keys.len()),
+            counts: Vec::with_capacity(self.counts.len()),
+            summary: self.summary.take(),
+        };
         let mut theirs = other.iter().peekable();
         for (key, mut count) in self.iter() {
             while let Some(&entry) = theirs.peek() {
@@ -75,8 +86,22 @@ impl Buckets {
         *self = sum;
     }
 
+    pub fn result(&self, aggregation: &Aggregation) -> Aggregated {
+        let keyed = |(key, count)| match value(key) {
+            Value::Number(key) => Some((number::to_f64(key), count)),
+            Value::Keyword(_) => None,
+        };
+        match aggregation {
+            Aggregation::Terms(terms) => Aggregated::Terms(self.first(terms)),
+            Aggregation::Numbers(_, Arithmetic::Stats) => {
+                Aggregated::Stats(self.summary.as_deref().and_then(Summary::stats))
+            }
+            Aggregation::Numbers(..) => Aggregated::Counts(self.iter().filter_map(keyed).collect()),
+        }
+    }
+
     /// The buckets that the aggregation asks for.
-    pub fn first(&self, aggregation: &TermsAggregation) -> TermsResult {
+    fn first(&self, aggregation: &TermsAggregation) -> TermsResult {
         let all = self.iter().map(|(_, count)| count).fold(0, u64::saturating_add);
         let mut entries: Vec<_> =
             self.iter().enumerate().filter(|(_, (_, count))| *count >= aggregation.min_count).collect();

@@ -1,7 +1,7 @@
 //! Which documents match: a formula over lists and columns, kept in its simplest form.
 
 use crate::step::nested;
-use epochal_model::ColumnId;
+use epochal_model::{ColumnId, Seq};
 use serde::{Deserialize, Serialize};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -25,6 +25,8 @@ pub enum Condition {
     Not(#[serde(deserialize_with = "nested")] Box<Condition>),
     All(#[serde(deserialize_with = "nested")] Vec<Condition>),
     AtLeast(usize, #[serde(deserialize_with = "nested")] Vec<Condition>),
+    /// The version is one of these, which ascend.
+    Among(Arc<[Seq]>),
 }
 
 /// A test of one value of a column.
@@ -46,6 +48,10 @@ impl Condition {
 
     pub fn column(column: ColumnId, predicate: Predicate, twins: Vec<ListId>) -> Condition {
         Condition::Column { column, predicate: Arc::new(predicate), twins }
+    }
+
+    pub fn among(seqs: Arc<[Seq]>) -> Condition {
+        if seqs.is_empty() { Condition::FALSE } else { Condition::Among(seqs) }
     }
 
     pub fn all(clauses: impl IntoIterator<Item = Condition>) -> Condition {
@@ -104,7 +110,7 @@ impl Condition {
             Condition::Column { twins, .. } if !twins.is_empty() && twins.iter().all(|&list| known(list).is_some()) => {
                 Condition::FALSE
             }
-            Condition::Column { .. } => self.clone(),
+            Condition::Column { .. } | Condition::Among(_) => self.clone(),
             Condition::Not(inner) => inner.given(known).negated(),
             Condition::All(clauses) => Condition::all(clauses.iter().map(|clause| clause.given(known))),
             Condition::AtLeast(needed, clauses) => {
@@ -134,7 +140,7 @@ impl Condition {
     pub fn probed_lists(&self, out: &mut Vec<ListId>) {
         match self {
             Condition::In(list) => out.push(*list),
-            Condition::Column { .. } => {}
+            Condition::Column { .. } | Condition::Among(_) => {}
             Condition::Not(inner) => inner.probed_lists(out),
             Condition::All(clauses) | Condition::AtLeast(_, clauses) => {
                 clauses.iter().for_each(|clause| clause.probed_lists(out));
@@ -147,7 +153,7 @@ impl Condition {
         match self {
             Condition::In(list) => out.push(*list),
             Condition::Column { twins, .. } => out.extend(twins),
-            Condition::Not(_) => {}
+            Condition::Not(_) | Condition::Among(_) => {}
             Condition::All(clauses) | Condition::AtLeast(_, clauses) => {
                 clauses.iter().for_each(|clause| clause.driving_lists(out));
             }
@@ -161,7 +167,7 @@ impl Condition {
             Condition::Column { twins, .. } if !twins.is_empty() => {
                 Some((twins.iter().map(|&list| cost(list)).fold(0, u64::saturating_add), twins.clone()))
             }
-            Condition::Column { .. } | Condition::Not(_) => None,
+            Condition::Column { .. } | Condition::Not(_) | Condition::Among(_) => None,
             Condition::All(clauses) => clauses.iter().filter_map(|clause| clause.cover(cost)).min(),
             Condition::AtLeast(needed, clauses) => {
                 // A match fails at most `len - needed` clauses, so it meets one of any `len - needed + 1`.
@@ -178,7 +184,7 @@ impl Condition {
     /// The number of tests in the formula, as a measure of the work for each candidate.
     pub fn size(&self) -> usize {
         match self {
-            Condition::In(_) | Condition::Column { .. } => 1,
+            Condition::In(_) | Condition::Column { .. } | Condition::Among(_) => 1,
             Condition::Not(inner) => inner.size(),
             Condition::All(clauses) | Condition::AtLeast(_, clauses) => clauses.iter().map(Condition::size).sum(),
         }

@@ -30,11 +30,14 @@
 //! - The gateway chooses drivers by [`Estimates`] that it has kept from earlier searches. Visits *measure* their lists
 //!   exactly on the way, which gives scores their weights, and a driver that is far longer than thought is *declined*.
 //!
+//! A query with phrases, fuzzy words or synonyms is first *rewritten* into one without, by searches of its own.
+//!
 //! Steps are stateless and speak only of terms and [`Seq`](epochal_model::Seq)s, which mean the same on every
 //! replica. So any step may go to any replica, or to two, and the result is the same.
 //!
 //! This crate does no I/O, and knows nothing of JSON, nodes or retries.
 
+mod arithmetic;
 mod batch;
 mod buckets;
 mod condition;
@@ -44,11 +47,13 @@ mod indexer;
 mod order;
 mod packing;
 mod score;
+mod spelling;
 mod step;
 #[cfg(test)]
 mod tests;
 
-pub use gateway::{Estimates, Groups, holders, search};
+pub use gateway::{Estimates, Groups, Profile, Watched, holders, occurrences, search};
 pub use group::answer;
 pub use indexer::Indexer;
+pub use spelling::Speller;
 pub use step::{Answer, Step};

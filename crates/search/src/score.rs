@@ -6,11 +6,14 @@
 
 use crate::condition::{Condition, ListId};
 use crate::step::{List, nested};
-use epochal_model::{FieldId, length};
+use epochal_model::{ColumnId, Factor, FieldId, FieldKind, Seq, Weight, length};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 const K1: f32 = 1.2;
 const B: f32 = 0.75;
+/// Keeps a product finite, even in a sum with many others.
+const MAX_PRODUCT: f64 = 1e30;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Score {
@@ -20,6 +23,31 @@ pub enum Score {
     Sum(#[serde(deserialize_with = "nested")] Vec<Score>),
     /// Zero for a document that does not meet the condition.
     When(Condition, #[serde(deserialize_with = "nested")] Box<Score>),
+    /// Several terms of one field and one weight, scored as one term with the sum of their frequencies.
+    Pooled(Vec<Bm25>),
+    /// The highest, and this share of the others.
+    Best(#[serde(deserialize_with = "nested")] Vec<Score>, f32),
+    Scaled(#[serde(deserialize_with = "nested")] Box<Score>, Box<Scale>),
+    /// By ascending seq, and zero for other versions. With it comes the highest.
+    Listed(Arc<[(Seq, f32)]>, f32),
+}
+
+/// A [`Factor`], as a group needs to know it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scale {
+    pub column: ColumnId,
+    pub kind: FieldKind,
+    pub factor: Factor,
+}
+
+/// A product in which zero beats even the infinite bound of a term that is not weighed yet.
+pub fn times(a: f64, b: f64) -> f64 {
+    if a == 0.0 || b == 0.0 { 0.0 } else { (a * b).min(MAX_PRODUCT) }
+}
+
+/// The value of a [`Score::Best`], written so that it never falls when a part rises.
+pub fn blend(highest: f64, sum: f64, others: f32) -> f64 {
+    times(highest, 1.0 - f64::from(others)) + times(sum, others.into())
 }
 
 /// One term's share of a score, by Lucene's formula.
@@ -60,6 +88,29 @@ impl Score {
         }
     }
 
+    pub fn pooled(mut terms: Vec<Bm25>) -> Score {
+        match terms.len() {
+            0 => Score::ZERO,
+            1 => Score::Term(terms.remove(0)),
+            _ => Score::Pooled(terms),
+        }
+    }
+
+    pub fn best(parts: impl IntoIterator<Item = Score>, others: f32) -> Score {
+        let parts: Vec<Score> = parts.into_iter().filter(|part| *part != Score::ZERO).collect();
+        if parts.is_empty() { Score::ZERO } else { Score::Best(parts, others) }
+    }
+
+    pub fn listed(scores: &[(Seq, f32)], boost: f32) -> Score {
+        let scores: Arc<[(Seq, f32)]> = scores.iter().map(|&(seq, score)| (seq, score * boost)).collect();
+        let highest = scores.iter().map(|&(_, score)| score).fold(0.0, f32::max);
+        Score::Listed(scores, highest)
+    }
+
+    pub fn scaled(self, column: ColumnId, kind: FieldKind, factor: Factor) -> Score {
+        if self == Score::ZERO { self } else { Score::Scaled(self.into(), Scale { column, kind, factor }.into()) }
+    }
+
     /// This score for documents that meet the condition, and zero for the others.
     pub fn when(self, condition: Condition) -> Score {
         match &self {
@@ -74,7 +125,12 @@ impl Score {
     pub fn given(&self, known: &impl Fn(ListId) -> Option<bool>) -> Score {
         match self {
             Score::Term(term) if known(term.list) == Some(false) => Score::ZERO,
-            Score::Term(_) | Score::Constant(_) => self.clone(),
+            Score::Term(_) | Score::Constant(_) | Score::Listed(..) => self.clone(),
+            Score::Pooled(terms) => {
+                Score::pooled(terms.iter().filter(|term| known(term.list) != Some(false)).cloned().collect())
+            }
+            Score::Best(parts, others) => Score::best(parts.iter().map(|part| part.given(known)), *others),
+            Score::Scaled(inner, scale) => inner.given(known).scaled(scale.column, scale.kind, scale.factor),
             Score::Sum(parts) => Score::sum(parts.iter().map(|part| part.given(known))),
             Score::When(condition, inner) => inner.given(known).when(condition.given(known)),
         }
@@ -92,19 +148,20 @@ impl Score {
                 term.mean_length = Some((field.length.max(1) as f64 / documents) as f32);
                 term.shortest = field.shortest;
             }
-            Score::Term(_) | Score::Constant(_) => {}
-            Score::Sum(parts) => parts.iter_mut().for_each(|part| part.weigh(statistics)),
-            Score::When(_, inner) => inner.weigh(statistics),
+            Score::Term(_) | Score::Constant(_) | Score::Pooled(_) | Score::Listed(..) => {}
+            Score::Sum(parts) | Score::Best(parts, _) => parts.iter_mut().for_each(|part| part.weigh(statistics)),
+            Score::When(_, inner) | Score::Scaled(inner, _) => inner.weigh(statistics),
         }
     }
 
     /// See [`Bm25::is_clipped`].
     pub fn clip(&mut self, is_clipped: &impl Fn(ListId) -> bool) {
         match self {
-            Score::Constant(_) => {}
+            Score::Constant(_) | Score::Listed(..) => {}
             Score::Term(term) => term.is_clipped = is_clipped(term.list),
-            Score::Sum(parts) => parts.iter_mut().for_each(|part| part.clip(is_clipped)),
-            Score::When(_, inner) => inner.clip(is_clipped),
+            Score::Pooled(terms) => terms.iter_mut().for_each(|term| term.is_clipped = is_clipped(term.list)),
+            Score::Sum(parts) | Score::Best(parts, _) => parts.iter_mut().for_each(|part| part.clip(is_clipped)),
+            Score::When(_, inner) | Score::Scaled(inner, _) => inner.clip(is_clipped),
         }
     }
 
@@ -126,33 +183,49 @@ impl Score {
             Score::Term(term) => f64::from(share(term)),
             Score::Sum(parts) => parts.iter().fold(0.0, |sum, part| sum + part.bound(share)),
             Score::When(_, inner) => inner.bound(share),
+            // Only a term that is absent has no share. Two that are present may have any frequency between them.
+            Score::Pooled(terms) => f64::from(terms.iter().fold(0.0, |sum, term| match share(term) {
+                0.0 => sum,
+                alone if sum == 0.0 => alone,
+                _ => term.weight,
+            })),
+            Score::Best(parts, others) => {
+                let bounds = parts.iter().map(|part| part.bound(share));
+                let (highest, sum) = bounds.fold((0.0, 0.0), |(highest, sum), part| (part.max(highest), sum + part));
+                blend(highest, sum, *others)
+            }
+            Score::Scaled(inner, scale) => times(inner.bound(share), scale.factor.most.into()),
+            Score::Listed(_, highest) => f64::from(*highest),
         }
     }
 
-    /// Whether part of the score depends on a condition.
+    /// Whether part of the score depends on more than its terms.
     pub fn is_conditional(&self) -> bool {
         match self {
-            Score::Constant(_) | Score::Term(_) => false,
-            Score::Sum(parts) => parts.iter().any(Score::is_conditional),
-            Score::When(..) => true,
+            Score::Constant(_) | Score::Term(_) | Score::Pooled(_) => false,
+            Score::Sum(parts) | Score::Best(parts, _) => parts.iter().any(Score::is_conditional),
+            Score::When(..) | Score::Scaled(..) | Score::Listed(..) => true,
         }
     }
 
     pub fn for_each_term<'a>(&'a self, each: &mut impl FnMut(&'a Bm25)) {
         match self {
-            Score::Constant(_) => {}
+            Score::Constant(_) | Score::Listed(..) => {}
             Score::Term(term) => each(term),
-            Score::Sum(parts) => parts.iter().for_each(|part| part.for_each_term(each)),
-            Score::When(_, inner) => inner.for_each_term(each),
+            Score::Pooled(terms) => terms.iter().for_each(each),
+            Score::Sum(parts) | Score::Best(parts, _) => parts.iter().for_each(|part| part.for_each_term(each)),
+            Score::When(_, inner) | Score::Scaled(inner, _) => inner.for_each_term(each),
         }
     }
 
     /// Adds the lists that must be probed to compute this.
     pub fn probed_lists(&self, out: &mut Vec<ListId>) {
         match self {
-            Score::Constant(_) => {}
+            Score::Constant(_) | Score::Listed(..) => {}
             Score::Term(term) => out.push(term.list),
-            Score::Sum(parts) => parts.iter().for_each(|part| part.probed_lists(out)),
+            Score::Pooled(terms) => out.extend(terms.iter().map(|term| term.list)),
+            Score::Sum(parts) | Score::Best(parts, _) => parts.iter().for_each(|part| part.probed_lists(out)),
+            Score::Scaled(inner, _) => inner.probed_lists(out),
             Score::When(condition, inner) => {
                 condition.probed_lists(out);
                 inner.probed_lists(out);
@@ -162,10 +235,15 @@ impl Score {
 }
 
 impl Bm25 {
+    /// The score of something that has no list, in a text whose length has this code.
+    pub fn score(Weight { rarity, mean_length }: Weight, frequency: u32, length_code: u8) -> f32 {
+        rarity - rarity / (1.0 + frequency as f32 * density(length::decode(length_code), mean_length))
+    }
+
     /// What each occurrence is worth in a field whose length has this one-byte code.
     pub fn density(&self, length_code: i64) -> f32 {
         let length = if self.is_text { length::decode(length_code.clamp(0, 255) as u8) } else { 1 };
-        1.0 / (K1 * (1.0 - B + B * length as f32 / self.mean_length.unwrap_or(1.0)))
+        density(length, self.mean_length.unwrap_or(1.0))
     }
 
     pub fn share(&self, frequency: u32, density: f32) -> f32 {
@@ -185,4 +263,8 @@ impl Bm25 {
             Some(_) => self.share(1, self.density(length_code.max(self.shortest.into()))),
         }
     }
+}
+
+fn density(length: u32, mean_length: f32) -> f32 {
+    1.0 / (K1 * (1.0 - B + B * length as f32 / mean_length))
 }

@@ -4,7 +4,9 @@ use crate::buckets::Buckets;
 use crate::condition::{Condition, ListId};
 use crate::packing::{PackedBatch, PackedSeqs};
 use crate::score::{FieldStatistics, Score};
-use epochal_model::{ColumnId, FieldId, Hit, Seq, SortKey, Term, Value};
+use epochal_model::{
+    Aggregation, Arithmetic, ColumnId, FieldId, FieldKind, Fuzzy, Hit, Schema, Seq, SortKey, Term, Value,
+};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use smallvec::SmallVec;
 use std::cell::Cell;
@@ -51,6 +53,8 @@ pub enum Request {
     Expand {
         from: Bound<Term>,
         to: Bound<Term>,
+        /// If set, only those that are spelled nearly so.
+        near: Option<Fuzzy>,
         budget: u32,
     },
     Visit(Visit),
@@ -119,8 +123,26 @@ pub struct Task {
     pub after: Option<Vec<Option<Value>>>,
     /// How many of the best hits are wanted: the page and all before it.
     pub depth: usize,
-    /// The columns whose values are counted over all matches.
-    pub aggregations: Vec<ColumnId>,
+    /// What is counted over all matches.
+    pub aggregations: Vec<Counted>,
+}
+
+/// An aggregation, as a group needs to know it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Counted {
+    pub column: ColumnId,
+    /// What to do with its numbers, which are of this kind. Otherwise each value has a bucket.
+    pub arithmetic: Option<(FieldKind, Arithmetic)>,
+}
+
+impl Counted {
+    pub fn new(schema: &Schema, aggregation: &Aggregation) -> Counted {
+        let arithmetic = match aggregation {
+            Aggregation::Terms(_) => None,
+            Aggregation::Numbers(field, arithmetic) => Some((schema.field(*field).kind, arithmetic.clone())),
+        };
+        Counted { column: aggregation.field().column(), arithmetic }
+    }
 }
 
 /// How far the search had come when the trip began.

@@ -5,8 +5,8 @@ use crate::history::{Answer, Lookup, Question, Seen};
 use crate::listing::{CATEGORY, Edit, Item, Listing, MAIN_INDEX, PRICE, Request, TITLE};
 use epochal_gateway::{Gateway, Pin, Read, ReadOptions, Reader};
 use epochal_model::{
-    Bool, BucketOrder, Epoch, Error, ErrorKind, IdempotencyKey, Query, Search, Seq, Slot, SortBy, SortKey, SortMode,
-    TermsAggregation,
+    Aggregation, Bool, BucketOrder, Epoch, Error, ErrorKind, IdempotencyKey, Query, Search, Seq, Slot, SortBy, SortKey,
+    SortMode, TermsAggregation,
 };
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
@@ -232,7 +232,7 @@ impl<'a> Client<'a> {
             query: Query::Bool(clauses),
             sort: vec![SortKey { by, descending, missing_first: false }],
             size: dice.within(0..8),
-            aggregations: Vec::from_iter(dice.one_in(2).then_some(categories)),
+            aggregations: Vec::from_iter(dice.one_in(2).then_some(Aggregation::Terms(categories))),
             ..everything()
         }
     }

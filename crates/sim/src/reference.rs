@@ -3,8 +3,8 @@
 use crate::history::{Lookup, Seen};
 use crate::listing::{CATEGORY, Edit, Item, Listing, TITLE};
 use epochal_model::{
-    Bucket, Change, Document, Epoch, ErrorKind, Found, Query, Search, Seq, SortBy, TermsResult, Total, Value, Written,
-    number,
+    Aggregated, Bucket, Change, Document, Epoch, ErrorKind, Found, Query, Search, Seq, SortBy, TermsResult, Total,
+    Value, Written, number,
 };
 use std::collections::BTreeMap;
 
@@ -111,7 +111,7 @@ impl Reference {
         let mut counts = BTreeMap::<&str, u64>::new();
         matches.iter().for_each(|(.., listing)| *counts.entry(&listing.category).or_default() += 1);
         let buckets = counts.into_iter().map(|(value, count)| Bucket { value: Value::Keyword(value.into()), count });
-        let categories = TermsResult { buckets: buckets.collect(), others: 0 };
+        let categories = Aggregated::Terms(TermsResult { buckets: buckets.collect(), others: 0 });
         same("the aggregations", &found.aggregations, &vec![categories; search.aggregations.len()])
     }
 

@@ -53,7 +53,7 @@ fn a_bad_definition_creates_nothing() {
     let point = json!({"mappings": {"properties": {"at": {"type": "geo_point"}}}});
     refused(client.put("/shop", point), 400, "mapper_parsing_exception", "geo_point");
     let analysis = json!({"settings": {"analysis": {"analyzer": {"mine": {"type": "simple"}}}}});
-    refused(client.put("/shop", analysis), 400, "illegal_argument_exception", "analysis");
+    refused(client.put("/shop", analysis), 400, "illegal_argument_exception", "simple");
     refused(client.put("/shop", json!({"aliases": {"shop": {}}})), 400, "invalid_alias_name_exception", "shop");
     assert_eq!(client.get("/_mapping").ok(), json!({}));
 }

@@ -6,6 +6,7 @@ use super::sort::Order;
 use crate::reply::{Quoted, emit, separated};
 use crate::{PRIMARY_TERM, get, in_proportion_to, pins};
 use epochal_model::{Document, Found, Hit, Index, Total};
+use serde_json::{Map, Value as Json};
 use std::sync::Arc;
 
 /// Room for all but the hits.
@@ -18,6 +19,9 @@ pub struct Answer {
     pub found: Found,
     /// One for each hit.
     pub documents: Vec<Document>,
+    /// One for each hit, if they were asked for.
+    pub highlights: Vec<Map<String, Json>>,
+    pub profile: Option<Json>,
 }
 
 impl Answer {
@@ -38,13 +42,21 @@ impl Answer {
         let mut opening = Vec::new();
         emit!(&mut opening, r#"{"_index":"#, Quoted(&self.index.name), r#","_id":"#);
         in_proportion_to(bytes, || {
+            let mut highlights = self.highlights.iter();
             separated(out, self.found.hits.iter().zip(&self.documents), |out, (hit, document)| {
                 emit!(out, &opening[..], Quoted(&document.id));
                 self.write_hit(out, body, hit, document);
+                if let Some(highlights) = highlights.next().filter(|fields| !fields.is_empty()) {
+                    emit!(out, r#","highlight":"#, Quoted(highlights));
+                }
+                out.push(b'}');
             });
         });
         emit!(out, "]}");
-        aggregations::write(out, &self.aggregations, &self.found.aggregations, typed_keys);
+        aggregations::write(out, &self.aggregations, typed_keys);
+        if let Some(profile) = &self.profile {
+            emit!(out, r#","profile":"#, Quoted(profile));
+        }
     }
 
     pub fn write_count(&self, out: &mut Vec<u8>) {
@@ -80,6 +92,5 @@ impl Answer {
             emit!(out, r#","_source":"#, &source[..]);
         }
         self.order.write_values(out, hit);
-        out.push(b'}');
     }
 }

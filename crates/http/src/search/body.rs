@@ -27,9 +27,12 @@ pub struct SearchBody {
     pub track_scores: bool,
     pub show_version: bool,
     pub show_seq_no: bool,
+    pub profile: bool,
+    pub highlight: Option<Json>,
     from: usize,
     size: usize,
     query: Option<Json>,
+    post_filter: Option<Json>,
     sort: Vec<Json>,
     search_after: Option<Vec<Json>>,
     aggregations: Option<Json>,
@@ -38,6 +41,8 @@ pub struct SearchBody {
 /// A search for the engine, and what is needed to read its result.
 pub struct Plan {
     pub search: Search,
+    /// What the hits must match too, but not what is aggregated.
+    pub post_filter: Option<Query>,
     pub order: Order,
     pub aggregations: Vec<Aggregation>,
 }
@@ -94,7 +99,10 @@ impl SearchBody {
             show_seq_no: body.read("seq_no_primary_term", json::flag)?.unwrap_or(false),
             from: from as usize,
             size: size as usize,
+            profile: body.read("profile", json::flag)?.unwrap_or(false),
+            highlight: body.take("highlight"),
             query: body.take("query"),
+            post_filter: body.take("post_filter"),
             sort: body.take("sort").map(json::one_or_many).unwrap_or_default(),
             search_after: body.read("search_after", json::array)?,
             aggregations: body.take("aggs").or_else(|| body.take("aggregations")),
@@ -103,7 +111,6 @@ impl SearchBody {
             return Err(Failure::illegal("[from] must be 0 when [search_after] is used").in_search_phase());
         }
         body.allow("explain", false)?;
-        body.allow("profile", false)?;
         body.finish().map(|()| search)
     }
 
@@ -129,7 +136,8 @@ impl SearchBody {
             count_up_to: self.count_up_to.unwrap_or(0),
             aggregations: aggregations.iter().filter_map(Aggregation::request).collect(),
         };
-        Ok(Plan { search, order, aggregations })
+        let post_filter = self.post_filter.clone().map(|filter| query::compile(schema, filter)).transpose()?;
+        Ok(Plan { search, post_filter, order, aggregations })
     }
 }
 
@@ -160,7 +168,7 @@ mod tests {
     #[test]
     fn a_bad_body_names_its_fault() {
         for (body, fault) in [
-            (json!({"highlight": {}}), "[highlight]"),
+            (json!({"collapse": {}}), "[collapse]"),
             (json!({"explain": true}), "[explain]"),
             (json!({"size": -1}), "[size]"),
             (json!({"from": 9991}), "[10001]"),

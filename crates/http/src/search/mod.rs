@@ -8,7 +8,9 @@ mod answer;
 mod body;
 #[cfg(test)]
 mod fixture;
+mod highlight;
 mod minimum_should_match;
+mod profile;
 mod query;
 mod sort;
 
@@ -20,8 +22,11 @@ use crate::{in_proportion_to, indexes};
 use answer::Answer;
 use body::{Plan, SearchBody};
 use epochal_gateway::{PinUse, Read, Reader};
-use epochal_model::{Error, ErrorKind, Index, Search};
+use epochal_model::{Bool, Document, Error, ErrorKind, Found, Index, Query, Search, SourceFilter};
 use futures::{StreamExt, TryStreamExt, stream};
+use highlight::Highlighter;
+use profile::Searcher;
+use serde_json::{Map, Value as Json};
 use std::sync::Arc;
 
 const MAX_SEARCHES: usize = 1024;
@@ -167,18 +172,52 @@ impl Target {
 
 async fn run(reader: &Reader, body: &SearchBody) -> Result<Answer> {
     let index = body.target.resolve(reader)?;
-    let Plan { search, order, aggregations } = body.plan(&index.schema)?;
-    let mut found = reader.search(&index, &search).await?;
-    aggregations::finish(&aggregations, &mut found.aggregations)?;
+    let Plan { search, post_filter, order, mut aggregations } = body.plan(&index.schema)?;
+    let highlighter = body.highlight.clone().map(|options| Highlighter::parse(&index.schema, &search.query, options));
+    let highlighter = highlighter.transpose()?;
+    let searcher = Searcher { reader, index: &index, profile: body.profile.then(Default::default) };
+
+    let filtered = post_filter.map(|filter| {
+        let query = Query::Bool(Bool { must: vec![search.query.clone()], filter: vec![filter], ..Bool::default() });
+        Search { query, aggregations: Vec::new(), ..search.clone() }
+    });
+    let for_hits = filtered.as_ref().unwrap_or(&search);
+    let mut found = searcher.search(for_hits).await?;
+    if filtered.is_some() && !search.aggregations.is_empty() {
+        let counts = Search { size: 0, count_up_to: 0, ..search.clone() };
+        found.aggregations = searcher.search(&counts).await?.aggregations;
+    }
+    aggregations::finish(&mut aggregations, std::mem::take(&mut found.aggregations))?;
     if body.track_scores && found.max_score.is_none() && !found.hits.is_empty() {
         // The best match need not be on a page that is sorted by something else.
-        let (sort, aggregations) = (vec![sort::BEST_FIRST], Vec::new());
-        let best = Search { query: search.query, sort, after: None, from: 0, size: 1, count_up_to: 0, aggregations };
-        found.max_score = reader.search(&index, &best).await?.max_score;
+        let (query, sort, aggregations) = (for_hits.query.clone(), vec![sort::BEST_FIRST], Vec::new());
+        let best = Search { query, sort, after: None, from: 0, size: 1, count_up_to: 0, aggregations };
+        found.max_score = searcher.search(&best).await?.max_score;
     }
-    let documents =
-        if found.hits.is_empty() { Vec::new() } else { reader.fetch(&index, &found.hits, &body.source).await? };
-    Ok(Answer { index, order, aggregations, found, documents })
+    let documents = fetch(&searcher, &found, &body.source).await?;
+    let highlights = match highlighter {
+        None => Vec::new(),
+        Some(highlighter) if body.source == SourceFilter::All => highlight(&highlighter, &documents)?,
+        Some(highlighter) => highlight(&highlighter, &fetch(&searcher, &found, &highlighter.source()).await?)?,
+    };
+    let profile = searcher.into_profile();
+    Ok(Answer { index, order, aggregations, found, documents, highlights, profile })
+}
+
+async fn fetch(searcher: &Searcher<'_>, found: &Found, filter: &SourceFilter) -> Result<Vec<Document>> {
+    Ok(if found.hits.is_empty() {
+        Vec::new()
+    } else {
+        searcher.reader.fetch(searcher.index, &found.hits, filter).await?
+    })
+}
+
+fn highlight(highlighter: &Highlighter, documents: &[Document]) -> Result<Vec<Map<String, Json>>> {
+    let sources = || documents.iter().map(|document| document.source.as_deref().unwrap_or_default());
+    // Analyzing costs about twenty times as much as copying.
+    in_proportion_to(sources().map(<[u8]>::len).sum::<usize>() * 20, || {
+        sources().map(|it| highlighter.apply(it)).collect()
+    })
 }
 
 #[cfg(test)]

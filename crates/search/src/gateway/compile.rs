@@ -6,7 +6,7 @@ use super::{Estimates, Pace};
 use crate::condition::{Condition, ListId, Predicate};
 use crate::score::{Bm25, Score};
 use crate::step::Terms;
-use epochal_model::{Bool, Error, ErrorKind, Field, FieldId, FieldKind, GroupId, Index, Query, Term};
+use epochal_model::{Bool, Effect, Error, ErrorKind, Field, FieldId, FieldKind, GroupId, Index, Query, Term, Weight};
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
@@ -94,6 +94,27 @@ impl<'a> Compiler<'a> {
             Query::Boost(inner, factor) => {
                 return self.query(inner, boost.map(|boost| (boost * factor.abs()).min(MAX_BOOST)), depth + 1);
             }
+            Query::Best(options, _) if boost.is_none() => self.disjunction(options, depth + 1)?,
+            Query::Best(options, others) => return self.best(options, *others, boost, depth + 1),
+            Query::Scaled(inner, factor) => {
+                let inner_boost = boost.filter(|_| factor.effect != Effect::Replace);
+                let (condition, score) = self.query(inner, inner_boost, depth + 1)?;
+                let kind = field(index, factor.field)?.kind;
+                let scaled = |score: Score| score.scaled(factor.field.column(), kind, *factor);
+                if boost.is_none() || factor.effect == Effect::Multiply {
+                    return Ok((condition, scaled(score)));
+                }
+                return Ok((condition, Score::sum([score, scaled(Score::Constant(1.0))])));
+            }
+            Query::Weighed(id, words, weight) => match boost {
+                Some(boost) => return self.weighed(*id, words, *weight, boost),
+                None => self.any_of(*id, words.iter().collect())?,
+            },
+            Query::Versions(scores) => {
+                let seqs = scores.iter().map(|&(seq, _)| seq).collect();
+                return Ok((Condition::among(seqs), boost.map_or(Score::ZERO, |boost| Score::listed(scores, boost))));
+            }
+            Query::Synonyms(..) | Query::Fuzzy(_) | Query::Phrase(..) => unreachable!("these have been rewritten"),
         };
         Ok((condition, Score::Constant(boost.unwrap_or(0.0))))
     }
@@ -122,6 +143,40 @@ impl<'a> Compiler<'a> {
         }
         clauses.push(self.disjunction(&query.must_not, depth)?.negated());
         Ok((Condition::all(clauses), Score::sum(scores)))
+    }
+
+    fn best(
+        &mut self,
+        queries: &[Query],
+        others: f32,
+        boost: Option<f32>,
+        depth: usize,
+    ) -> Result<(Condition, Score), Error> {
+        let (mut options, mut scores) = (Vec::new(), Vec::new());
+        for query in queries {
+            let (condition, score) = self.query(query, boost, depth)?;
+            scores.push(score.when(condition.clone()));
+            options.push(condition);
+        }
+        Ok((Condition::at_least(1, options), Score::best(scores, others.clamp(0.0, 1.0))))
+    }
+
+    fn weighed(
+        &mut self,
+        id: FieldId,
+        words: &[String],
+        given: Weight,
+        boost: f32,
+    ) -> Result<(Condition, Score), Error> {
+        let (mut options, mut terms) = (Vec::new(), Vec::new());
+        for word in words {
+            let (condition, score) = self.scored_term(id, word, boost)?;
+            options.push(condition);
+            score.for_each_term(&mut |term| {
+                terms.push(Bm25 { weight: boost * given.rarity, mean_length: Some(given.mean_length), ..term.clone() });
+            });
+        }
+        Ok((Condition::at_least(1, options), Score::pooled(terms)))
     }
 
     /// Any of the queries, unscored. Terms of one field that share a group become one list, and so one pass.
@@ -157,7 +212,7 @@ impl<'a> Compiler<'a> {
         }
         let terms = values.iter().filter(|_| field.indexed).map(|value| Term::new(id, value.as_bytes()));
         let lists = self.lists_of(terms.map(|term| (Place::of(index, &term), term)));
-        if !field.doc_values {
+        if !field.doc_values || field.kind == FieldKind::Boolean {
             return Ok(Condition::in_any(lists));
         }
         let prefix = Term::new(id, b"").as_bytes().len();

@@ -1,8 +1,8 @@
-//! Finds the terms in a range, for fields that have no column to test.
+//! Finds the terms in a range, for fields that have no column to test, and those that are spelled nearly as a word is.
 
 use super::{Groups, Pace, ask, unexpected};
 use crate::step::{Reply, Request};
-use epochal_model::{Error, ErrorKind, FieldId, GroupId, Index, Term};
+use epochal_model::{Error, ErrorKind, FieldId, Fuzzy, GroupId, Index, Term};
 use futures::future::try_join_all;
 use std::ops::Bound;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -16,6 +16,7 @@ pub struct TermRange {
     field: FieldId,
     from: Bound<Term>,
     to: Bound<Term>,
+    near: Option<Fuzzy>,
 }
 
 impl TermRange {
@@ -25,7 +26,13 @@ impl TermRange {
             _ => bound.as_ref().map(|value| Term::new(field, value.as_bytes())),
         };
         // No UTF-8 string has the byte 0xff.
-        TermRange { field, from: within_field(from, b""), to: within_field(to, b"\xff") }
+        TermRange { field, from: within_field(from, b""), to: within_field(to, b"\xff"), near: None }
+    }
+
+    pub fn near(fuzzy: &Fuzzy) -> TermRange {
+        let fixed: String = fuzzy.word.chars().take(fuzzy.fixed).collect();
+        let bound = |end: &[u8]| Bound::Included(Term::new(fuzzy.field, &[fixed.as_bytes(), end].concat()));
+        TermRange { field: fuzzy.field, from: bound(b""), to: bound(b"\xff"), near: Some(fuzzy.clone()) }
     }
 
     /// The terms in the range that some document has.
@@ -46,13 +53,14 @@ impl TermRange {
     ) -> Result<Vec<Term>, Error> {
         let (mut all, mut from) = (Vec::new(), self.from.clone());
         loop {
-            let request = Request::Expand { from, to: self.to.clone(), budget: pace.full_batch / TERM_COST };
+            let (to, near) = (self.to.clone(), self.near.clone());
+            let request = Request::Expand { from, to, near, budget: pace.full_batch / TERM_COST };
             let Reply::Expanded { terms, resume_after } = ask(groups, group, request).await? else {
                 return Err(unexpected(group));
             };
             if found.fetch_add(terms.len(), Ordering::Relaxed) + terms.len() > MAX_TERMS {
                 return Err(ErrorKind::IllegalArgument.because(format!(
-                    "the range on [{}] covers more than {MAX_TERMS} terms; narrow it, or use a keyword with doc_values",
+                    "a range, prefix or fuzzy word on [{}] covers more than {MAX_TERMS} terms; narrow it",
                     index.schema.field(self.field).name
                 )));
             }

@@ -4,23 +4,33 @@ mod compile;
 mod dictionary;
 mod estimates;
 mod pass;
+mod phrase;
 mod place;
 mod plan;
+mod profile;
+mod rewrite;
 mod route;
 mod run;
 mod tally;
 mod trip;
 
 use crate::step::{Answer, Reply, Request, Step};
+use bytes::Bytes;
 use epochal_model::{Error, ErrorKind, Found, GroupId, Hit, Index, Query, Search, Seq, SortBy, SortKey, Term};
 pub use estimates::Estimates;
+pub use phrase::occurrences;
 use plan::Plan;
+pub use profile::{Profile, Watched};
+use rewrite::Rewriter;
 use tally::Tally;
 
 /// The groups of one index at one epoch.
 pub trait Groups: Sync {
     /// Has some replica of the group [`answer`](crate::answer) the step. Retrying and hedging are up to this method.
     fn ask(&self, group: GroupId, step: Step) -> impl Future<Output = Result<Answer, Error>> + Send;
+
+    /// The sources of some hits, in order. Each may leave out all but this dotted path. Only phrases need them.
+    fn sources(&self, hits: &[Hit], path: &str) -> impl Future<Output = Result<Vec<Bytes>, Error>> + Send;
 
     /// Is told that a step read or probed so many of a term's postings, which is how much-searched terms are found.
     fn count_work(&self, _group: GroupId, _term: &Term, _postings: u64) {}
@@ -57,6 +67,24 @@ pub async fn search(
 }
 
 pub async fn search_at(
+    pace: Pace,
+    groups: &impl Groups,
+    estimates: &Estimates,
+    index: &Index,
+    search: &Search,
+) -> Result<Found, Error> {
+    let rewritten;
+    let search = if rewrite::is_plain(&search.query) {
+        search
+    } else {
+        let query = Rewriter { pace, groups, estimates, index }.rewrite(&search.query, &[]).await?;
+        rewritten = Search { query, ..search.clone() };
+        &rewritten
+    };
+    search_plainly(pace, groups, estimates, index, search).await
+}
+
+async fn search_plainly(
     pace: Pace,
     groups: &impl Groups,
     estimates: &Estimates,

@@ -323,7 +323,7 @@ fn check(index: &Index, search: &Search) -> Result<(), Error> {
         return Err(ErrorKind::IllegalArgument.because("a search needs a sort key, and search_after a value for each"));
     }
     let sorted = search.sort.iter().filter_map(|key| if let SortBy::Field(id, _) = key.by { Some(id) } else { None });
-    for id in sorted.chain(search.aggregations.iter().map(|aggregation| aggregation.field)) {
+    for id in sorted.chain(search.aggregations.iter().map(|aggregation| aggregation.field())) {
         let field = field(index, id)?;
         if !field.doc_values {
             let reason = format!("[{}] has no doc_values, so it cannot be sorted or aggregated on", field.name);

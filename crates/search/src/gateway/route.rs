@@ -5,7 +5,7 @@ use super::plan::Plan;
 use super::tally::Tally;
 use crate::condition::{Condition, ListId};
 use crate::score::Score;
-use crate::step::{List, Task};
+use crate::step::{Counted, List, Task};
 use epochal_model::GroupId;
 
 /// Lists and columns up to this many are what [`Pace`](super::Pace)'s batch sizes allow for.
@@ -52,7 +52,11 @@ impl Route {
             sort: search.sort.clone(),
             after: search.after.clone(),
             depth: Tally::depth(search),
-            aggregations: search.aggregations.iter().map(|aggregation| aggregation.field.column()).collect(),
+            aggregations: search
+                .aggregations
+                .iter()
+                .map(|aggregation| Counted::new(&plan.index.schema, aggregation))
+                .collect(),
         };
         Route { task, stops: stops(plan, home, rivals, &probed, &required), effort }
     }

@@ -79,7 +79,7 @@ impl<'a> Tally<'a> {
             aggregations: aggregations
                 .iter()
                 .zip(self.buckets)
-                .map(|(aggregation, buckets)| buckets.first(aggregation))
+                .map(|(aggregation, buckets)| buckets.result(aggregation))
                 .collect(),
         }
     }

@@ -1,9 +1,11 @@
 //! Counting the values of a column over matches.
 
+use crate::arithmetic::Summary;
 use crate::batch::Batch;
 use crate::buckets::Buckets;
-use epochal_model::ColumnId;
-use epochal_store::{Keywords, Part};
+use crate::step::Counted;
+use epochal_model::{Arithmetic, ColumnId, FieldKind, number};
+use epochal_store::{Keywords, Numbers, Part, RowId};
 
 /// Ordinals are counted in an array once there is a match for so many of its places. Until then they are gathered.
 const PLACES_PER_MATCH: usize = 16;
@@ -11,6 +13,8 @@ const PLACES_PER_MATCH: usize = 16;
 /// One aggregation's counts in one step.
 pub struct Counter<'a> {
     column: ColumnId,
+    arithmetic: Option<&'a (FieldKind, Arithmetic)>,
+    /// A bucket's key for each match that is in it.
     numbers: Vec<i64>,
     buckets: Buckets,
     /// Keywords are counted by ordinal for as long as the part stays the same.
@@ -28,8 +32,9 @@ struct Ordinals<'a> {
 }
 
 impl<'a> Counter<'a> {
-    pub fn new(column: ColumnId) -> Counter<'a> {
-        Counter { column, numbers: Vec::new(), buckets: Buckets::default(), current: None }
+    pub fn new(counted: &'a Counted) -> Counter<'a> {
+        let (column, arithmetic) = (counted.column, counted.arithmetic.as_ref());
+        Counter { column, arithmetic, numbers: Vec::new(), buckets: Buckets::default(), current: None }
     }
 
     /// Whether [`add`](Self::add) can do without the batch's rows.
@@ -52,8 +57,35 @@ impl<'a> Counter<'a> {
                 }
             }
         } else if let Some(numbers) = part.numbers(self.column) {
-            numbers.each_distinct(rows, |number| self.numbers.push(number));
+            match self.arithmetic {
+                None => numbers.each_distinct(rows, |number| self.numbers.push(number)),
+                Some((kind, arithmetic)) => self.calculate(*kind, arithmetic, numbers, rows),
+            }
         }
+    }
+
+    fn calculate(&mut self, kind: FieldKind, arithmetic: &Arithmetic, numbers: Numbers, rows: &[RowId]) {
+        let mut keys: Vec<(usize, i64)> = Vec::new();
+        numbers.each(rows, |place, encoded| {
+            let value = number::decode(kind, encoded);
+            // Adding zero makes a negative zero positive.
+            let mut count_in = |key: f64| keys.push((place, number::from_f64(key + 0.0)));
+            match arithmetic {
+                Arithmetic::Ranges(ranges) => {
+                    let holding = (0..).zip(ranges).filter(|(_, (from, to))| *from <= value && value < *to);
+                    holding.for_each(|(key, _)| count_in(f64::from(key)));
+                }
+                Arithmetic::Histogram { width, offset } => count_in(((value - offset) / width).floor()),
+                Arithmetic::Stats => {
+                    self.buckets.summary.get_or_insert_with(Box::<Summary>::default).add(kind, encoded)
+                }
+            }
+        });
+        if numbers.is_multi_valued() {
+            keys.sort_unstable();
+            keys.dedup();
+        }
+        self.numbers.extend(keys.into_iter().map(|(_, key)| key));
     }
 
     pub fn finish(mut self) -> Buckets {

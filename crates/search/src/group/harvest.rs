@@ -24,7 +24,7 @@ impl<'a> Harvester<'a> {
     /// `has_repeats` says that a match may be taken twice once counting is over.
     pub fn new(judge: &'a Judge<'a>, progress: &'a Progress, has_repeats: bool) -> Harvester<'a> {
         let contest = Contest::new(judge, progress.bar.as_ref(), has_repeats);
-        let counters = judge.task.aggregations.iter().copied().map(Counter::new).collect();
+        let counters = judge.task.aggregations.iter().map(Counter::new).collect();
         Harvester { judge, progress, count: 0, contest, counters, matches: Vec::new() }
     }
 

@@ -4,12 +4,13 @@
 //! condition undecided and a score an upper bound. With everything known, the same code gives the exact answer.
 
 use super::columns;
+use crate::arithmetic;
 use crate::batch::{Batch, Values};
 use crate::condition::{Condition, ListId, Predicate};
 use crate::order::{self, Bar, Merit};
-use crate::score::{Bm25, Score};
+use crate::score::{Bm25, Scale, Score, blend, times};
 use crate::step::Task;
-use epochal_model::{FieldId, Seq, SortBy, SortKey, SortMode};
+use epochal_model::{FieldId, Seq, SortBy, SortKey, SortMode, number};
 use epochal_store::{BlockBounds, Part, Postings};
 
 /// In this order, so that "and" is the minimum.
@@ -175,7 +176,7 @@ impl BlockFilter<'_> {
 
 fn reads_columns(condition: &Condition) -> bool {
     match condition {
-        Condition::In(_) => false,
+        Condition::In(_) | Condition::Among(_) => false,
         Condition::Column { .. } => true,
         Condition::Not(inner) => reads_columns(inner),
         Condition::All(clauses) | Condition::AtLeast(_, clauses) => clauses.iter().any(reads_columns),
@@ -192,6 +193,9 @@ fn truth(condition: &Condition, part: Option<Part>, batch: &Batch) -> Values<Tru
             (Some(part), Some(rows)) => Values::Each(columns::test(part, *column, predicate, rows)).map(Truth::from),
             _ => Values::Same(Truth::Undecided),
         },
+        Condition::Among(seqs) => {
+            Values::Each(batch.seqs.iter().map(|seq| seqs.binary_search(seq).is_ok().into()).collect())
+        }
         Condition::Not(inner) => truth(inner, part, batch).map(|truth| match truth {
             Truth::No => Truth::Yes,
             Truth::Undecided => Truth::Undecided,
@@ -241,6 +245,36 @@ impl Scoring<'_> {
             }
             Score::When(condition, inner) => truth(condition, self.part, self.batch)
                 .zip(&self.of(inner), |truth, score| if truth == Truth::No { 0.0 } else { score }),
+            Score::Pooled(terms) => self.pooled(terms),
+            Score::Best(parts, others) => {
+                let take = |(highest, sum): (f64, f64), part: f64| (part.max(highest), sum + part);
+                let both = parts.iter().fold(Values::Same((0.0, 0.0)), |both, part| both.zip(&self.of(part), take));
+                both.map(|(highest, sum)| blend(highest, sum, *others))
+            }
+            Score::Scaled(inner, scale) => self.of(inner).zip(&self.factors(scale), times),
+            Score::Listed(scores, _) => {
+                let find =
+                    |seq| scores.binary_search_by_key(seq, |&(seq, _)| seq).map_or(0.0, |at| scores[at].1.into());
+                Values::Each(self.batch.seqs.iter().map(find).collect())
+            }
+        }
+    }
+
+    fn pooled(&mut self, terms: &[Bm25]) -> Values<f64> {
+        let Some(first) = terms.first() else { return Values::Same(0.0) };
+        let add =
+            |sums: Values<u32>, term: &Bm25| Some(sums.zip(self.batch.frequencies(term.list)?, u32::saturating_add));
+        match terms.iter().try_fold(Values::Same(0), add) {
+            Some(sums) => sums.zip(self.densities(first), |frequency, density| first.share(frequency, density).into()),
+            None => Values::Same(first.weight.into()),
+        }
+    }
+
+    fn factors(&self, &Scale { column, kind, ref factor }: &Scale) -> Values<f64> {
+        match (self.part, &self.batch.rows) {
+            (Some(part), Some(rows)) => Values::Each(columns::numbers(part, column, SortMode::Min, rows))
+                .map(|encoded| arithmetic::factor(factor, encoded.map(|encoded| number::decode(kind, encoded)))),
+            _ => Values::Same(factor.most.into()),
         }
     }
 

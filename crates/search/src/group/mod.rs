@@ -11,10 +11,14 @@ mod sieve;
 mod visit;
 
 use crate::score::FieldStatistics;
+use crate::spelling::Speller;
 use crate::step::{Answer, List, Reply, Request, Statistics, Step};
-use epochal_model::{Error, FieldId, Term};
+use epochal_model::{Error, FieldId, Fuzzy, Term};
 use epochal_store::Snapshot;
 use std::ops::Bound;
+
+/// How many terms can be passed over for their spelling in the time that it takes to keep one.
+const PASSED_FOR_ONE: usize = 16;
 
 /// Does one step of a search. It keeps no state, and its work is bounded by a budget that the step carries.
 ///
@@ -22,7 +26,7 @@ use std::ops::Bound;
 pub fn answer(snapshot: &Snapshot, step: &Step) -> Result<Answer, Error> {
     Ok(Answer(match &step.0 {
         Request::Measure { lists, fields } => Reply::Measured(measure(snapshot, lists, fields)),
-        Request::Expand { from, to, budget } => expand(snapshot, from, to, *budget as usize),
+        Request::Expand { from, to, near, budget } => expand(snapshot, from, to, near.as_ref(), *budget as usize),
         Request::Visit(request) => visit::visit(snapshot, request)?,
     }))
 }
@@ -49,21 +53,29 @@ fn field_statistics(snapshot: &Snapshot, field: FieldId) -> FieldStatistics {
     }
 }
 
-fn expand(snapshot: &Snapshot, from: &Bound<Term>, to: &Bound<Term>, budget: usize) -> Reply {
+fn expand(snapshot: &Snapshot, from: &Bound<Term>, to: &Bound<Term>, near: Option<&Fuzzy>, budget: usize) -> Reply {
     let budget = budget.max(1);
-    let mut terms = Vec::new();
+    let mut speller = near.map(|fuzzy| (Term::prefix(fuzzy.field).1, Speller::new(fuzzy)));
+    let mut is_wanted = |term: &[u8]| {
+        let Some((prefix, speller)) = &mut speller else { return true };
+        term.get(*prefix..).and_then(|word| str::from_utf8(word).ok()).is_none_or(|word| speller.edits(word).is_some())
+    };
+    // Where each part ran out of looks, if it did.
+    let (mut terms, mut stops) = (Vec::new(), Vec::new());
     for part in snapshot.parts() {
-        let enough = terms.len() + budget;
+        let (enough, mut looks) = (terms.len() + budget, budget * PASSED_FOR_ONE);
         part.terms(from.as_ref().map(Term::as_bytes), to.as_ref().map(Term::as_bytes), |term| {
-            terms.push(Term::from_bytes(term));
-            terms.len() < enough
+            looks -= 1;
+            terms.extend(is_wanted(term).then(|| Term::from_bytes(term)));
+            stops.extend((looks == 0).then(|| Term::from_bytes(term)));
+            terms.len() < enough && looks > 0
         });
     }
     // The first terms of all are among the first of each part.
     terms.sort();
     terms.dedup();
     terms.truncate(budget);
-    let resume_after = terms.get(budget - 1).cloned();
-    terms.retain(|term| count(snapshot, term) > 0);
+    let resume_after = stops.into_iter().chain(terms.get(budget - 1).cloned()).min();
+    terms.retain(|term| resume_after.as_ref().is_none_or(|last| term <= last) && count(snapshot, term) > 0);
     Reply::Expanded { terms, resume_after }
 }

@@ -90,7 +90,7 @@ impl<'a> Sieve<'a> {
             postings,
             filters: judge.task.condition.clauses().iter().enumerate().filter_map(filter).collect(),
             lead,
-            facets: judge.task.aggregations.iter().filter_map(|&column| Some((column, ordinals(column)?))).collect(),
+            facets: judge.task.aggregations.iter().filter_map(|it| Some((it.column, ordinals(it.column)?))).collect(),
             longest: Vec::new(),
         }
     }

@@ -4,9 +4,10 @@ use super::naive::{self, Collection, Fields};
 use crate::gateway::{Pace, search_at};
 use crate::step::{Outcome, Reply};
 use crate::{Answer, Estimates, Groups, Indexer, Step, answer, holders};
+use bytes::Bytes;
 use epochal_model::{
-    Epoch, EpochHead, Error, FieldKind, Found, GroupId, Index, IndexId, LogTime, Placement, Schema, Search, Seq, Term,
-    Value,
+    Epoch, EpochHead, Error, FieldKind, Found, GroupId, Hit, Index, IndexId, LogTime, Placement, Schema, Search, Seq,
+    Term, Value,
 };
 use epochal_platform::Task;
 use epochal_platform::sim::World;
@@ -14,7 +15,7 @@ use epochal_source::Analysis;
 use epochal_store::{Options, Snapshot, Store};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -186,6 +187,8 @@ pub struct Traffic {
     pub steps: Vec<(GroupId, Step)>,
     /// Candidates that left a group for another.
     pub moved: usize,
+    /// Documents that were read for phrases.
+    pub read: usize,
 }
 
 struct Wire<'a> {
@@ -207,6 +210,12 @@ impl Groups for Wire<'_> {
             traffic.moved += batch.len();
         }
         Ok(answer)
+    }
+
+    async fn sources(&self, hits: &[Hit], _: &str) -> Result<Vec<Bytes>, Error> {
+        let versions: BTreeMap<_, _> = self.cluster.history[self.epoch.0 as usize].values().cloned().collect();
+        self.traffic.lock().read += hits.len();
+        Ok(hits.iter().map(|hit| self.cluster.source(&versions[&hit.seq]).into()).collect())
     }
 }
 

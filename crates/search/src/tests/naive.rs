@@ -1,8 +1,9 @@
 //! Searches by looking at every document. It shares no code with the engine or the analyzer.
 
 use epochal_model::{
-    Bucket, BucketOrder, FieldId, FieldKind, Found, Hit, Query, Schema, Search, Seq, Slot, SortBy, SortMode,
-    TermsAggregation, TermsResult, Total, Value, length, number,
+    Aggregated, Aggregation, Arithmetic, Bucket, BucketOrder, Effect, Factor, FieldId, FieldKind, Found, Fuzzy, Hit,
+    Modifier, Query, Schema, Search, Seq, Slot, SortBy, SortMode, Stats, Stretch, TermsAggregation, TermsResult, Total,
+    Value, length, number,
 };
 use std::cell::RefCell;
 use std::cmp::{Ordering, Reverse};
@@ -17,7 +18,7 @@ pub type Fields = Vec<Vec<Value>>;
 pub type Collection = BTreeMap<String, (Seq, Arc<Fields>)>;
 
 pub fn search(schema: &Schema, collection: &Collection, search: &Search) -> Found {
-    let naive = Naive { schema, collection, statistics: RefCell::default() };
+    let naive = Naive { schema, collection, statistics: RefCell::default(), spellings: RefCell::default() };
     let matches: Vec<_> = (collection.iter())
         .filter_map(|(id, (seq, fields))| Some((id, *seq, &**fields, naive.score(&search.query, 1.0, id, fields)?)))
         .collect();
@@ -60,7 +61,43 @@ fn compare(search: &Search, a: &[Option<Value>], b: &[Option<Value>]) -> Orderin
     Ordering::Equal
 }
 
-fn aggregate<'a>(aggregation: &TermsAggregation, matches: impl Iterator<Item = &'a Fields>) -> TermsResult {
+fn aggregate<'a>(aggregation: &Aggregation, matches: impl Iterator<Item = &'a Fields>) -> Aggregated {
+    let (field, arithmetic) = match aggregation {
+        Aggregation::Terms(terms) => return Aggregated::Terms(count_terms(terms, matches)),
+        Aggregation::Numbers(field, arithmetic) => (*field, arithmetic),
+    };
+    let documents: Vec<Vec<i64>> = matches.map(|fields| numbers_of(fields, field)).collect();
+    let all = || documents.iter().flatten().copied();
+    let count = |key: f64, holds: &dyn Fn(f64) -> bool| {
+        let count = documents.iter().filter(|numbers| numbers.iter().any(|&number| holds(number as f64))).count();
+        (count > 0).then_some((key, count as u64))
+    };
+    match arithmetic {
+        Arithmetic::Ranges(ranges) => {
+            let each = |(key, &(from, to)): (usize, &(f64, f64))| count(key as f64, &|it| (from..to).contains(&it));
+            Aggregated::Counts(ranges.iter().enumerate().filter_map(each).collect())
+        }
+        Arithmetic::Histogram { width, offset } => {
+            let key_of = |number: f64| ((number - offset) / width).floor();
+            let mut keys: Vec<f64> = BTreeSet::from_iter(all()).into_iter().map(|it| key_of(it as f64)).collect();
+            keys.dedup();
+            Aggregated::Counts(keys.into_iter().filter_map(|key| count(key, &|it| key_of(it) == key)).collect())
+        }
+        Arithmetic::Stats => Aggregated::Stats(all().min().zip(all().max()).map(|(min, max)| Stats {
+            count: all().count() as u64,
+            min: min as f64,
+            max: max as f64,
+            sum: all().map(i128::from).sum::<i128>() as f64,
+        })),
+    }
+}
+
+fn numbers_of(fields: &Fields, field: FieldId) -> Vec<i64> {
+    let number = |value: &Value| if let Value::Number(number) = value { Some(*number) } else { None };
+    fields[usize::from(field.0)].iter().filter_map(number).collect()
+}
+
+fn count_terms<'a>(aggregation: &TermsAggregation, matches: impl Iterator<Item = &'a Fields>) -> TermsResult {
     let mut counts: BTreeMap<&Value, u64> = BTreeMap::new();
     for fields in matches {
         for value in BTreeSet::from_iter(&fields[usize::from(aggregation.field.0)]) {
@@ -80,11 +117,16 @@ fn aggregate<'a>(aggregation: &TermsAggregation, matches: impl Iterator<Item = &
     TermsResult { buckets, others }
 }
 
+type Statistics<'a> = BTreeMap<(FieldId, &'a str), Option<[f32; 2]>>;
+type Spellings<'a> = Vec<(&'a str, f32)>;
+
 struct Naive<'a> {
     schema: &'a Schema,
     collection: &'a Collection,
     /// Each scored term's rarity and its field's mean length.
-    statistics: RefCell<BTreeMap<(FieldId, &'a str), [f32; 2]>>,
+    statistics: RefCell<Statistics<'a>>,
+    /// The words that each fuzzy one stands for, with their likeness.
+    spellings: RefCell<Vec<(&'a Fuzzy, Spellings<'a>)>>,
 }
 
 impl<'a> Naive<'a> {
@@ -100,7 +142,7 @@ impl<'a> Naive<'a> {
             Query::None => false,
             Query::Term(field, word) if self.schema.field(*field).indexed => {
                 let frequency = words(field).filter(|other| *other == word).count();
-                return (frequency > 0).then(|| self.bm25(*field, word, boost, frequency, values(field).len()).into());
+                return self.bm25(*field, self.statistics(*field, word)?, boost, frequency, fields).map(f64::from);
             }
             Query::Term(field, word) => words(field).any(|other| other == word),
             Query::Terms(field, wanted) => words(field).any(|word| wanted.contains(word)),
@@ -111,6 +153,47 @@ impl<'a> Naive<'a> {
             Query::Ids(ids) => ids.contains(id),
             Query::Constant(inner) => self.score(inner, boost, id, fields).is_some(),
             Query::Boost(inner, factor) => return self.score(inner, boost * factor, id, fields),
+            Query::Best(options, others) => {
+                let scores: Vec<f64> =
+                    options.iter().filter_map(|query| self.score(query, boost, id, fields)).collect();
+                let (best, others) = (scores.iter().copied().reduce(f64::max)?, f64::from(*others));
+                return Some(best * (1.0 - others) + scores.iter().fold(0.0, |sum, score| sum + score) * others);
+            }
+            Query::Scaled(inner, factor) => {
+                let (score, value) = (self.score(inner, boost, id, fields)?, apply(factor, fields));
+                return Some(match factor.effect {
+                    Effect::Multiply => (score * value).min(1e30),
+                    Effect::Add => score + value.min(1e30),
+                    Effect::Replace => value.min(1e30),
+                });
+            }
+            Query::Synonyms(field, wanted) => {
+                let frequency = words(field).filter(|word| wanted.contains(word)).count();
+                let commonest = self.commonest(*field, wanted.iter().map(String::as_str))?;
+                return self.bm25(*field, commonest, boost, frequency, fields).map(f64::from);
+            }
+            Query::Fuzzy(fuzzy) => {
+                let spellings = self.spellings(fuzzy);
+                let commonest = self.commonest(fuzzy.field, spellings.iter().map(|&(word, _)| word))?;
+                let scores = spellings.iter().filter_map(|&(word, likeness)| {
+                    let frequency = words(&fuzzy.field).filter(|other| *other == word).count();
+                    self.bm25(fuzzy.field, commonest, boost * likeness.max(0.0), frequency, fields)
+                });
+                return scores.map(f64::from).reduce(|sum, score| sum + score);
+            }
+            Query::Phrase(field, stretches) => {
+                let text: Vec<&String> = words(field).collect();
+                let frequency = (0..text.len()).filter(|&start| begins_with(&text[start..], stretches)).count();
+                let mut words: Vec<&String> = stretches.iter().flatten().flatten().flatten().collect();
+                if stretches.iter().any(|stretch| stretch.len() > 1 && stretch.iter().any(|reading| reading.len() > 1))
+                {
+                    words = Vec::from_iter(BTreeSet::from_iter(words));
+                }
+                let each: Vec<[f32; 2]> = words.iter().filter_map(|word| self.statistics(*field, word)).collect();
+                let together = [each.iter().map(|it| f64::from(it[0])).sum::<f64>() as f32, each.first()?[1]];
+                return self.bm25(*field, together, 1.0, frequency, fields).map(|score| f64::from(score * boost));
+            }
+            Query::Weighed(..) | Query::Versions(_) => unreachable!("only the engine makes these"),
             Query::Bool(clauses) => {
                 let scores = |queries: &'a [Query]| queries.iter().map(|query| self.score(query, boost, id, fields));
                 let must: Vec<f64> = scores(&clauses.must).collect::<Option<_>>()?;
@@ -124,21 +207,93 @@ impl<'a> Naive<'a> {
         matches.then_some(boost.into())
     }
 
-    /// With Lucene's own roundings, so that the engine's scores can be compared exactly.
-    fn bm25(&self, field: FieldId, word: &'a str, boost: f32, frequency: usize, words: usize) -> f32 {
+    /// `None` if no document has the word.
+    fn statistics(&self, field: FieldId, word: &'a str) -> Option<[f32; 2]> {
         let is_text = self.schema.field(field).kind == FieldKind::Text;
-        let [rarity, mean] = *self.statistics.borrow_mut().entry((field, word)).or_insert_with(|| {
+        *self.statistics.borrow_mut().entry((field, word)).or_insert_with(|| {
             let (mut documents, mut holders, mut total) = (0.0, 0.0, 0.0);
             for values in self.collection.values().map(|(_, fields)| &fields[usize::from(field.0)]) {
                 documents += f64::from(!values.is_empty());
                 holders += f64::from(values.iter().any(|value| matches!(value, Value::Keyword(it) if it == word)));
                 total += if is_text { values.len() } else { BTreeSet::from_iter(values).len() } as f64;
             }
-            [libm::log(1.0 + (documents - holders + 0.5) / (holders + 0.5)) as f32, (total / documents) as f32]
-        });
-        let (frequency, words) =
-            if is_text { (frequency, length::decode(length::encode(words as u32))) } else { (1, 1) };
-        let inverse_norm = 1.0 / (1.2 * (0.25 + 0.75 * words as f32 / mean));
-        boost * rarity - boost * rarity / (1.0 + frequency as f32 * inverse_norm)
+            let rarity = libm::log(1.0 + (documents - holders + 0.5) / (holders + 0.5));
+            (holders > 0.0).then_some([rarity as f32, (total / documents) as f32])
+        })
     }
+
+    fn commonest(&self, field: FieldId, words: impl Iterator<Item = &'a str>) -> Option<[f32; 2]> {
+        words.filter_map(|word| self.statistics(field, word)).min_by(|a, b| a[0].total_cmp(&b[0]))
+    }
+
+    fn spellings(&self, fuzzy: &'a Fuzzy) -> Spellings<'a> {
+        let mut known = self.spellings.borrow_mut();
+        if let Some((_, spellings)) = known.iter().find(|(other, _)| *other == fuzzy) {
+            return spellings.clone();
+        }
+        let all = self.collection.values().flat_map(|(_, fields)| &fields[usize::from(fuzzy.field.0)]);
+        let (fixed, rest) = fuzzy.word.split_at(fuzzy.fixed);
+        let with_likeness = |value: &'a Value| {
+            let Value::Keyword(word) = value else { return None };
+            let other = word.strip_prefix(fixed)?.as_bytes();
+            let edits = (0..=fuzzy.edits).find(|&edits| is_within(rest.as_bytes(), other, edits, fuzzy.swaps))?;
+            Some((word.as_str(), 1.0 - f32::from(edits) / word.len().min(fuzzy.word.len()) as f32))
+        };
+        let mut spellings: Spellings = BTreeSet::from_iter(all).into_iter().filter_map(with_likeness).collect();
+        spellings.sort_by(|a, b| b.1.total_cmp(&a.1));
+        spellings.truncate(fuzzy.most_words);
+        known.push((fuzzy, spellings.clone()));
+        spellings
+    }
+
+    /// With Lucene's own roundings, so that the engine's scores can be compared exactly. `None` at no frequency.
+    fn bm25(
+        &self,
+        field: FieldId,
+        [rarity, mean]: [f32; 2],
+        boost: f32,
+        frequency: usize,
+        fields: &Fields,
+    ) -> Option<f32> {
+        let (counted, words) = match self.schema.field(field).kind {
+            FieldKind::Text => (frequency, length::decode(length::encode(fields[usize::from(field.0)].len() as u32))),
+            _ => (1, 1),
+        };
+        let inverse_norm = 1.0 / (1.2 * (0.25 + 0.75 * words as f32 / mean));
+        (frequency > 0).then(|| boost * rarity - boost * rarity / (1.0 + counted as f32 * inverse_norm))
+    }
+}
+
+fn is_within(a: &[u8], b: &[u8], edits: u8, swaps: bool) -> bool {
+    let after_one = |from_a: usize, from_b: usize| {
+        edits > 0 && a.get(from_a..).zip(b.get(from_b..)).is_some_and(|(a, b)| is_within(a, b, edits - 1, swaps))
+    };
+    match (a, b) {
+        ([], []) => true,
+        ([x, a @ ..], [y, b @ ..]) if x == y => is_within(a, b, edits, swaps),
+        ([w, x, ..], [y, z, ..]) if swaps && (w, x) == (z, y) && after_one(2, 2) => true,
+        _ => after_one(1, 1) || after_one(1, 0) || after_one(0, 1),
+    }
+}
+
+fn begins_with(text: &[&String], stretches: &[Stretch]) -> bool {
+    let Some((stretch, later)) = stretches.split_first() else { return true };
+    stretch.iter().any(|reading| {
+        text.split_at_checked(reading.len()).is_some_and(|(here, rest)| {
+            reading.iter().zip(here).all(|(wanted, word)| wanted.as_ref().is_none_or(|wanted| wanted == *word))
+                && begins_with(rest, later)
+        })
+    })
+}
+
+fn apply(factor: &Factor, fields: &Fields) -> f64 {
+    let number = numbers_of(fields, factor.field).into_iter().min().map(|number| number as f64).or(factor.missing);
+    let number = number.unwrap_or(f64::NAN) * f64::from(factor.scale);
+    let modified = match factor.modifier {
+        Modifier::None => number,
+        Modifier::Log10 { plus } => libm::log10(number + f64::from(plus)),
+        Modifier::Reciprocal => 1.0 / number,
+        other => unreachable!("{other:?} is left to the comparison with OpenSearch"),
+    };
+    (modified * f64::from(factor.weight)).max(0.0).min(factor.most.into())
 }

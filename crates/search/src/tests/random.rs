@@ -3,10 +3,11 @@
 use super::naive::Fields;
 use crate::gateway::Pace;
 use epochal_model::{
-    Bool, BucketOrder, Field, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, SortMode, TermsAggregation,
-    Value,
+    Aggregation, Arithmetic, Bool, BucketOrder, Effect, Factor, Field, FieldId, FieldKind, Fuzzy, Modifier, Query,
+    Schema, Search, SortBy, SortKey, SortMode, Stretch, TermsAggregation, Value,
 };
 use fastrand::Rng;
+use std::collections::BTreeSet;
 use std::ops::Bound;
 
 pub fn field(number: usize, kind: FieldKind, indexed: bool, doc_values: bool) -> Field {
@@ -80,6 +81,9 @@ impl Random {
     fn query(&mut self, depth: usize) -> Query {
         let words = self.field(|field| field.kind != FieldKind::Long);
         let numbers = self.field(|field| field.kind == FieldKind::Long);
+        if self.rng.usize(..6) == 0 {
+            return if depth == 0 { self.rewritten() } else { self.rescored(depth - 1) };
+        }
         match if depth == 0 { self.rng.usize(..16) } else { self.rng.usize(14..26) } {
             0 => self.pick(&[Query::All, Query::All, Query::None]),
             1 => Query::Terms(words, (0..self.pick(&[0, 2, 5, 40])).map(|_| self.word()).collect()),
@@ -108,6 +112,48 @@ impl Random {
         }
     }
 
+    /// A query that the engine has to rewrite.
+    fn rewritten(&mut self) -> Query {
+        let text = self.field(|field| field.kind == FieldKind::Text);
+        match self.rng.usize(..3) {
+            0 => Query::Synonyms(text, Vec::from_iter((0..3).map(|_| self.word()).collect::<BTreeSet<_>>())),
+            1 => {
+                let mut stretches: Vec<Stretch> = (0..self.pick(&[2, 2, 3])).map(|_| self.stretch()).collect();
+                stretches.splice(1..1, self.pick(&[None, None, Some(vec![vec![None]])]));
+                Query::Phrase(text, stretches)
+            }
+            _ => Query::Fuzzy(Fuzzy {
+                field: self.field(|field| field.indexed && field.kind != FieldKind::Long),
+                word: self.word(),
+                edits: self.rng.u8(..=2),
+                swaps: self.rng.bool(),
+                fixed: self.pick(&[0, 0, 2]),
+                most_words: self.pick(&[1, 3, 12]),
+            }),
+        }
+    }
+
+    fn stretch(&mut self) -> Stretch {
+        (0..self.pick(&[1, 1, 3])).map(|_| (0..self.pick(&[1, 1, 1, 2])).map(|_| Some(self.word())).collect()).collect()
+    }
+
+    /// A score that is not a sum.
+    fn rescored(&mut self, depth: usize) -> Query {
+        if self.rng.bool() {
+            return Query::Best(self.queries(&[1, 2, 4], depth), self.pick(&[0.0, 0.3, 1.0]));
+        }
+        let factor = Factor {
+            field: self.field(|field| field.kind == FieldKind::Long && field.doc_values),
+            missing: self.pick(&[None, Some(2.0)]),
+            scale: self.pick(&[1.0, 0.1, -2.0]),
+            modifier: self.pick(&[Modifier::None, Modifier::Log10 { plus: 2 }, Modifier::Reciprocal]),
+            weight: self.pick(&[1.0, 3.0]),
+            most: self.pick(&[f32::MAX, 2.0]),
+            effect: self.pick(&[Effect::Multiply, Effect::Add, Effect::Replace]),
+        };
+        Query::Scaled(Box::new(self.query(depth)), factor)
+    }
+
     fn queries(&mut self, counts: &[usize], depth: usize) -> Vec<Query> {
         (0..self.pick(counts)).map(|_| self.query(depth)).collect()
     }
@@ -119,7 +165,17 @@ impl Random {
         SortKey { by, descending, missing_first: self.rng.usize(..4) == 0 }
     }
 
-    fn aggregation(&mut self) -> TermsAggregation {
+    fn aggregation(&mut self) -> Aggregation {
+        let arithmetic = match self.rng.usize(..6) {
+            0 => Arithmetic::Ranges((0..4).map(|_| (self.number() as f64 / 2.0, self.number() as f64)).collect()),
+            1 => Arithmetic::Histogram { width: self.pick(&[0.5, 7.0, 1e4]), offset: self.pick(&[0.0, 2.5]) },
+            2 => Arithmetic::Stats,
+            _ => return Aggregation::Terms(self.terms_aggregation()),
+        };
+        Aggregation::Numbers(self.field(|field| field.kind == FieldKind::Long && field.doc_values), arithmetic)
+    }
+
+    fn terms_aggregation(&mut self) -> TermsAggregation {
         use BucketOrder::*;
         TermsAggregation {
             field: self.field(|field| field.doc_values),

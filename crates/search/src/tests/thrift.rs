@@ -4,8 +4,8 @@ use super::cluster::{Cluster, Traffic};
 use super::random::field;
 use crate::gateway::Pace;
 use epochal_model::{
-    Bool, BucketOrder, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, SortMode, Term, TermsAggregation,
-    Value, number,
+    Aggregation, Bool, BucketOrder, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, SortMode, Term,
+    TermsAggregation, Value, number,
 };
 use epochal_platform::sim::World;
 
@@ -72,7 +72,7 @@ fn page(query: Query, by: SortBy) -> Search {
 }
 
 async fn cost(cluster: &Cluster, search: Search) -> (usize, usize) {
-    let (_, Traffic { steps, moved }) = cluster.check(PACE, cluster.latest(), &search).await;
+    let (_, Traffic { steps, moved, .. }) = cluster.check(PACE, cluster.latest(), &search).await;
     (steps.len(), moved)
 }
 
@@ -111,7 +111,7 @@ fn when_any_word_will_do_the_longest_list_stays_where_it_is() {
         for search in [
             page(query(), by(SCATTERED)),
             Search { count_up_to: 10, ..page(query(), SortBy::Score) },
-            Search { aggregations: vec![facet], ..page(query(), SortBy::Score) },
+            Search { aggregations: vec![Aggregation::Terms(facet)], ..page(query(), SortBy::Score) },
         ] {
             let (_, moved) = cost(cluster, search).await;
             assert!(moved < 300, "{moved} postings moved");

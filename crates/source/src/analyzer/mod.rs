@@ -6,7 +6,7 @@ mod porter;
 mod settings;
 
 use crate::words::{lower_case_into, spans};
-use epochal_model::{Field, Place, Schema, WordFilter};
+use epochal_model::{Field, Schema, Stretch, WordFilter};
 pub use settings::parse_analyzers;
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -14,7 +14,6 @@ use std::sync::LazyLock;
 const ENGLISH_STOP_WORDS: &str = "a an and are as at be but by for if in into is it no not of on or such that the \
                                   their then there these they this to was will with";
 
-static STANDARD: [WordFilter; 1] = [WordFilter::Lowercase];
 static ENGLISH: LazyLock<[WordFilter; 4]> =
     LazyLock::new(|| [WordFilter::Possessive, WordFilter::Lowercase, english_stop_words(), WordFilter::Stem]);
 
@@ -37,11 +36,14 @@ pub struct Token<'a> {
 }
 
 impl<'a> Analyzer<'a> {
+    /// Unicode words, lower-cased.
+    pub const STANDARD: Analyzer<'static> = Analyzer(&[WordFilter::Lowercase]);
+
     /// One that the index defines, or one that is built in.
     pub fn named(schema: &'a Schema, name: &str) -> Option<Analyzer<'a>> {
         match (schema.analyzers.by_name.get(name), name) {
             (Some(filters), _) => Some(Analyzer(filters)),
-            (None, "standard" | "default") => Some(Analyzer(&STANDARD)),
+            (None, "standard" | "default") => Some(Analyzer::STANDARD),
             (None, "english") => Some(Analyzer(&*ENGLISH)),
             (None, _) => None,
         }
@@ -50,7 +52,7 @@ impl<'a> Analyzer<'a> {
     /// The one for a text field's values.
     #[inline]
     pub fn of_documents(schema: &'a Schema, field: &Field) -> Analyzer<'a> {
-        Analyzer::named(schema, field.analyzer.as_deref().unwrap_or("default")).unwrap_or(Analyzer(&STANDARD))
+        Analyzer::named(schema, field.analyzer.as_deref().unwrap_or("default")).unwrap_or(Analyzer::STANDARD)
     }
 
     /// The one for what is searched for in a text field.
@@ -82,26 +84,42 @@ impl<'a> Analyzer<'a> {
     }
 
     /// The words of a search's text, with their synonyms. `None` if the text has more than `most`.
-    pub fn places(self, text: &str, most: usize) -> Option<Vec<Place>> {
-        let mut places: Vec<Place> = Vec::new();
+    pub fn stretches(self, text: &str, most: usize) -> Option<Vec<Stretch>> {
+        let mut stretches: Vec<Stretch> = Vec::new();
         spans(text, |span| {
-            if places.len() <= most {
-                places.push(vec![vec![Some(text[span].to_owned())]]);
+            if stretches.len() <= most {
+                stretches.push(vec![vec![Some(text[span].to_owned())]]);
             }
         });
-        if places.len() > most {
+        if stretches.len() > most {
             return None;
         }
         let mut spare = String::new();
         for filter in self.0 {
             if let WordFilter::Synonyms(rules) = filter {
-                places = with_synonyms(rules, places);
+                stretches = with_synonyms(rules, stretches);
             }
-            for word in places.iter_mut().flatten().flatten() {
+            for word in stretches.iter_mut().flatten().flatten() {
                 word.take_if(|word| !apply(filter, word, &mut spare));
             }
         }
-        Some(places)
+        Some(if self.has_synonyms() { stretches.into_iter().flat_map(tidied).collect() } else { stretches })
+    }
+}
+
+/// Later filters may have made readings alike, or left gaps at their ends. A lone reading is a stretch for each word.
+fn tidied(mut stretch: Stretch) -> Vec<Stretch> {
+    for reading in &mut stretch {
+        while reading.pop_if(|word| word.is_none()).is_some() {}
+        reading.drain(..reading.iter().take_while(|word| word.is_none()).count());
+    }
+    stretch.retain(|reading| !reading.is_empty());
+    stretch.sort_unstable();
+    stretch.dedup();
+    match stretch.len() {
+        0 => vec![vec![vec![None]]],
+        1 => stretch.into_iter().flatten().map(|word| vec![vec![word]]).collect(),
+        _ => vec![stretch],
     }
 }
 
@@ -141,7 +159,7 @@ fn folded(character: char) -> Option<&'static str> {
         'Þ' => Some("TH"),
         'ĸ' => Some("q"),
         'Ŋ' => Some("N"),
-        'ŋ' => Some("n"),
+        'ŉ' | 'ŋ' => Some("n"),
         'Ə' => Some("A"),
         'ə' => Some("a"),
         'ẞ' => Some("SS"),
@@ -154,12 +172,12 @@ fn folded(character: char) -> Option<&'static str> {
 
 type Rules = std::collections::BTreeMap<Vec<String>, std::collections::BTreeSet<Vec<String>>>;
 
-/// There is at most one filter of synonyms, so each place is still a single word or a gap.
-fn with_synonyms(rules: &Rules, places: Vec<Place>) -> Vec<Place> {
-    let (mut replaced, mut rest) = (Vec::new(), &places[..]);
+/// There is at most one filter of synonyms, so each stretch is still a single word or a gap.
+fn with_synonyms(rules: &Rules, stretches: Vec<Stretch>) -> Vec<Stretch> {
+    let (mut replaced, mut rest) = (Vec::new(), &stretches[..]);
     while !rest.is_empty() {
         let (mut run, mut longest) = (Vec::new(), None);
-        for word in rest.iter().map_while(|place| place[0][0].as_ref()) {
+        for word in rest.iter().map_while(|stretch| stretch[0][0].as_ref()) {
             run.push(word.clone());
             match rules.range(run.clone()..).next() {
                 Some((from, to)) if *from == run => longest = Some((run.len(), to)),
@@ -221,11 +239,14 @@ mod tests {
     #[test]
     fn the_longest_rule_applies_and_later_filters_see_its_words() {
         let read = |text| {
-            let places = Analyzer::named(&schema(), "asking").unwrap().places(text, 9).unwrap();
+            let stretches = Analyzer::named(&schema(), "asking").unwrap().stretches(text, 9).unwrap();
             let reading = |words: &Vec<Option<String>>| {
                 words.iter().map(|word| word.as_deref().unwrap_or("_")).collect::<Vec<_>>().join("+")
             };
-            places.iter().map(|place| place.iter().map(reading).collect::<Vec<_>>().join("|")).collect::<Vec<_>>()
+            stretches
+                .iter()
+                .map(|stretch| stretch.iter().map(reading).collect::<Vec<_>>().join("|"))
+                .collect::<Vec<_>>()
         };
         assert_eq!(read("Sofa and chaise longue"), ["couch|sofa", "_", "dayb"]);
         assert_eq!(read("flat screen tv flat screen flat"), ["televis", "flat+screen|tv", "flat"]);
@@ -236,7 +257,7 @@ mod tests {
         fn the_standard_analyzer_has_the_words_of_the_quick_path(text in "[aÉ1İ𐐀 '.-]{0,30}|[aÉ𐐀]{120,300}|[aB]{250,520}") {
             let (mut quick, mut general) = (Vec::new(), Vec::new());
             crate::words(&text, |word| quick.push(word.to_owned()));
-            Analyzer(&STANDARD).tokens(&text, |token| general.push(token.word.to_owned()));
+            Analyzer::STANDARD.tokens(&text, |token| general.push(token.word.to_owned()));
             prop_assert_eq!(quick, general);
         }
 

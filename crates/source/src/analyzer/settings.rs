@@ -1,6 +1,6 @@
 //! The `analysis` settings of an index.
 
-use super::{Analyzer, ENGLISH, Rules, STANDARD, english_stop_words};
+use super::{Analyzer, ENGLISH, Rules, english_stop_words};
 use crate::mapping::{as_object, invalid, show};
 use crate::{excerpt, parse_keyword};
 use epochal_model::{Analyzers, Error, WordFilter};
@@ -49,7 +49,7 @@ impl Reader<'_> {
     fn analyzer(&mut self, name: &str, options: &Object) -> Result<Vec<WordFilter>, Error> {
         let mut filters = match options.get("type").map_or("custom".into(), show).as_str() {
             "custom" => return self.custom(name, options),
-            "standard" => STANDARD.to_vec(),
+            "standard" => Analyzer::STANDARD.0.to_vec(),
             "english" => ENGLISH.to_vec(),
             other => return Err(invalid(format!("type [{other}] of analyzer [{}] is not supported", excerpt(name)))),
         };
@@ -140,8 +140,8 @@ impl Reader<'_> {
             }
             let bad = |problem| invalid(format!("the synonym rule [{}] {problem}", excerpt(&rule)));
             let run = |text: &str| {
-                let places = Analyzer(earlier).places(text, MAX_WORDS).unwrap_or_default();
-                match places.into_iter().flatten().flatten().collect::<Option<Vec<String>>>() {
+                let stretches = Analyzer(earlier).stretches(text, MAX_WORDS).unwrap_or_default();
+                match stretches.into_iter().flatten().flatten().collect::<Option<Vec<String>>>() {
                     Some(words) if words.len() > 1 && !is_graph => {
                         Err(bad("has a phrase, which needs [synonym_graph]"))
                     }

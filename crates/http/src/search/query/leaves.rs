@@ -1,24 +1,20 @@
 //! The queries that look at a field. One that is not mapped matches nothing.
 
-use super::{Compiler, MAX_CLAUSES, require_optional};
+use super::Compiler;
 use crate::failure::{Failure, Result};
-use crate::in_proportion_to;
 use crate::json::{self, Object};
 use epochal_model::{Bool, Error, Field, FieldId, FieldKind, Query};
-use epochal_source::{Analyzer, parse_keyword, parse_range, parse_term};
+use epochal_source::{parse_keyword, parse_range, parse_term};
 use serde_json::Value as Json;
 use std::ops::{Bound, RangeInclusive};
 
 const MAX_TERMS: usize = 65_536;
 /// OpenSearch can search these, so to treat them as unmapped would give another answer.
 const METADATA_FIELDS: &[&str] = &["_field_names", "_ignored", "_index", "_routing", "_seq_no", "_source", "_version"];
-/// Options of `match` that matter only with `fuzziness` or synonyms, which are refused.
-const IDLE_MATCH_OPTIONS: &[&str] =
-    &["auto_generate_synonyms_phrase_query", "fuzzy_transpositions", "max_expansions", "prefix_length"];
 
 /// What a field's name turns out to mean.
 #[derive(Clone, Copy)]
-enum Searched {
+pub enum Searched {
     Unmapped,
     Id,
     Text(FieldId),
@@ -50,7 +46,7 @@ impl Compiler<'_> {
                 // A date without a time stands for its whole day.
                 let (points, spans): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|it| it.start() == it.end());
                 let points = distinct(points.iter().map(|point| *point.start()).collect());
-                let points = (!points.is_empty()).then_some(Query::Numbers(field, points));
+                let points = (!points.is_empty()).then(|| self.numbers(field, points));
                 self.any_of(spans.into_iter().map(|span| between(field, span)).chain(points).collect())?
             }
         })
@@ -59,36 +55,6 @@ impl Compiler<'_> {
     pub(super) fn ids(&mut self, options: &mut Object) -> Result<Query> {
         let ids = limited("ids", options.read("values", json::strings)?.unwrap_or_default())?;
         Ok(if ids.is_empty() { Query::None } else { Query::Ids(distinct(ids)) })
-    }
-
-    /// The `match` query.
-    pub(super) fn full_text(&mut self, name: &str, options: &mut Object) -> Result<Query> {
-        let value = options.require("query")?;
-        let needs_all = options.choice("operator", &[("or", false), ("and", true)])?.unwrap_or(false);
-        let rule = options.read("minimum_should_match", json::string)?;
-        let wordless_matches = options.choice("zero_terms_query", &[("none", false), ("all", true)])?.unwrap_or(false);
-        options.allow("lenient", false)?;
-        options.ignore(IDLE_MATCH_OPTIONS);
-        let field = match self.look_up(name)? {
-            Searched::Text(field) => field,
-            other => return self.equal_to(name, other, &value),
-        };
-
-        let (text, mut terms) = (text(name, &value)?, Vec::new());
-        in_proportion_to(text.len() * 10, || {
-            Analyzer::of_searches(self.schema, self.schema.field(field)).tokens(&text, |token| {
-                if terms.len() <= MAX_CLAUSES {
-                    terms.push(Query::Term(field, token.word.to_owned()));
-                }
-            });
-        });
-        self.add_clauses(terms.len())?;
-        match terms.len() {
-            0 => Ok(if wordless_matches { Query::All } else { Query::None }),
-            1 => Ok(terms.remove(0)),
-            _ if needs_all => require_optional(Bool { must: terms, ..Bool::default() }, rule.as_deref()),
-            _ => require_optional(Bool { should: terms, ..Bool::default() }, rule.as_deref()),
-        }
     }
 
     pub(super) fn range(&mut self, name: &str, options: &mut Object) -> Result<Query> {
@@ -110,7 +76,10 @@ impl Compiler<'_> {
             }
             Searched::Number(field, kind) => {
                 let range = parse_range(kind, lower.as_ref(), upper.as_ref()).map_err(unfit(name))?;
-                range.map_or(Query::None, |range| between(field, range))
+                range.map_or(Query::None, |range| match kind {
+                    FieldKind::Boolean => self.numbers(field, (0..=1).filter(|it| range.contains(it)).collect()),
+                    _ => between(field, range),
+                })
             }
         })
     }
@@ -132,7 +101,7 @@ impl Compiler<'_> {
         self.any_of(fields.map(|(field, _)| Query::Exists(field)).collect())
     }
 
-    fn equal_to(&self, name: &str, searched: Searched, value: &Json) -> Result<Query> {
+    pub(super) fn equal_to(&self, name: &str, searched: Searched, value: &Json) -> Result<Query> {
         let text = text(name, value)?;
         Ok(match searched {
             Searched::Unmapped => Query::None,
@@ -142,10 +111,21 @@ impl Compiler<'_> {
             Searched::Keyword(field) => self.constant(Query::Term(field, text)),
             Searched::Number(field, kind) => match parse_term(kind, value).map_err(unfit(name))? {
                 None => Query::None,
-                Some(point) if point.start() == point.end() => Query::Numbers(field, vec![*point.start()]),
+                Some(point) if point.start() == point.end() => self.numbers(field, vec![*point.start()]),
                 Some(span) => between(field, span),
             },
         })
+    }
+
+    /// One boolean, unlike a number, scores by how many documents have it.
+    fn numbers(&self, id: FieldId, numbers: Vec<i64>) -> Query {
+        let field = self.schema.field(id);
+        match numbers[..] {
+            [one] if field.kind == FieldKind::Boolean && field.indexed && self.scoring => {
+                Query::Term(id, (one == 1).to_string())
+            }
+            _ => Query::Numbers(id, numbers),
+        }
     }
 
     /// Joins queries that each score 1 into one that does.
@@ -158,7 +138,7 @@ impl Compiler<'_> {
         })
     }
 
-    fn look_up(&self, name: &str) -> Result<Searched> {
+    pub(super) fn look_up(&self, name: &str) -> Result<Searched> {
         let refuse = |why| Err(Failure::against_mapping(format!("Cannot search on field [{name}] since {why}")));
         match self.schema.find(name) {
             None if name == "_id" => Ok(Searched::Id),
@@ -197,7 +177,7 @@ fn between(field: FieldId, range: RangeInclusive<i64>) -> Query {
     Query::NumberRange(field, *range.start(), *range.end())
 }
 
-fn text(field: &str, value: &Json) -> Result<String> {
+pub fn text(field: &str, value: &Json) -> Result<String> {
     let text = parse_keyword(value).map_err(|error| Failure::malformed(format!("field [{field}]: {error}")))?;
     Ok(text.into_owned())
 }

@@ -1,20 +1,25 @@
 //! The query DSL. Every default of OpenSearch's is spelled out here, as the engine's [`Query`] has none.
 
 mod leaves;
+mod scoring;
 #[cfg(test)]
 mod tests;
+mod text;
 
 use super::minimum_should_match;
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use epochal_model::{Bool, Query, Schema};
 use serde_json::Value as Json;
+use text::Manner;
 
 const MAX_DEPTH: usize = 30;
 const MAX_CLAUSES: usize = 1024;
+/// Each word that a fuzzy one stands for is a list to probe.
+const MAX_EXPANSIONS: usize = 4096;
 
 pub fn compile(schema: &Schema, query: Json) -> Result<Query> {
-    Compiler { schema, depth: 0, clauses: 0, scoring: true }.query(query)
+    Compiler { schema, depth: 0, clauses: 0, expansions: 0, scoring: true }.query(query)
 }
 
 struct Compiler<'a> {
@@ -22,6 +27,8 @@ struct Compiler<'a> {
     depth: usize,
     /// The leaves so far.
     clauses: usize,
+    /// How many words the fuzzy ones so far may stand for.
+    expansions: usize,
     /// False inside a filter, where whatever only shapes the score is left out.
     scoring: bool,
 }
@@ -43,7 +50,14 @@ impl Compiler<'_> {
             "ids" => self.with_options(Object::new("ids", body)?, Self::ids),
             "terms" => self.with_options(Object::new("terms", body)?, Self::terms),
             "term" => self.on_field("term", Some("value"), body, Self::term),
-            "match" => self.on_field("match", Some("query"), body, Self::full_text),
+            "prefix" => self.on_field("prefix", Some("value"), body, Self::prefix),
+            "fuzzy" => self.on_field("fuzzy", Some("value"), body, Self::fuzzy),
+            "match" => self.on_text("match", Manner::Words, body),
+            "match_bool_prefix" => self.on_text("match_bool_prefix", Manner::AsTyped, body),
+            "match_phrase" => self.on_text("match_phrase", Manner::Phrase, body),
+            "multi_match" => self.with_options(Object::new("multi_match", body)?, Self::multi_match),
+            "dis_max" => self.with_options(Object::new("dis_max", body)?, Self::dis_max),
+            "function_score" => self.with_options(Object::new("function_score", body)?, Self::function_score),
             "range" => self.on_field("range", None, body, Self::range),
             _ => Err(Failure::malformed(format!("unknown query [{kind}]: it is not supported"))),
         }?;
@@ -61,7 +75,15 @@ impl Compiler<'_> {
         let boost = options.read("boost", boost)?.unwrap_or(1.0);
         let query = build(self, &mut options)?;
         options.finish()?;
-        Ok(if self.scoring && boost != 1.0 { Query::Boost(Box::new(query), boost) } else { query })
+        Ok(self.boosted(query, boost))
+    }
+
+    fn boosted(&self, query: Query, boost: f32) -> Query {
+        if self.scoring && boost != 1.0 { Query::Boost(Box::new(query), boost) } else { query }
+    }
+
+    fn on_text(&mut self, kind: &'static str, manner: Manner, body: Json) -> Result<Query> {
+        self.on_field(kind, Some("query"), body, |compiler, name, options| compiler.full_text(manner, name, options))
     }
 
     /// Reads `{field: {options}}`, or `{field: value}` as short for the one option named by `shorthand`.
@@ -117,6 +139,15 @@ impl Compiler<'_> {
         if self.scoring { Query::Constant(Box::new(query)) } else { query }
     }
 
+    fn add_expansions(&mut self, count: usize) -> Result<()> {
+        self.expansions += count;
+        if self.expansions > MAX_EXPANSIONS {
+            let reason = format!("the [max_expansions] of all fuzzy words together are limited to {MAX_EXPANSIONS}");
+            return Err(Failure::bad_request("too_many_clauses", reason).in_search_phase());
+        }
+        Ok(())
+    }
+
     fn add_clauses(&mut self, count: usize) -> Result<()> {
         self.clauses += count;
         if self.clauses > MAX_CLAUSES {
@@ -143,4 +174,9 @@ fn boost(name: &str, json: Json) -> Result<f32> {
     let boost = json.as_f64().or_else(|| json.as_str()?.parse().ok()).map(|boost| boost as f32);
     let boost = boost.filter(|boost| boost.is_finite() && boost.is_sign_positive());
     boost.ok_or_else(|| json::expected(name, "a finite number that is not negative", &json))
+}
+
+fn fraction(name: &str, json: Json) -> Result<f32> {
+    let fraction = json::number(name, json.clone())? as f32;
+    Some(fraction).filter(|it| (0.0..=1.0).contains(it)).ok_or_else(|| json::expected(name, "from 0 to 1", &json))
 }

@@ -94,8 +94,22 @@ fn an_unmapped_field_matches_nothing() {
 fn a_bad_query_names_its_fault() {
     let nested = (0..=MAX_DEPTH).fold(json!({"match_all": {}}), |inner, _| json!({"bool": {"must": inner}}));
     for (query, fault) in [
-        (json!({"fuzzy": {"title": "a"}}), "[fuzzy]"),
-        (json!({"match": {"title": {"query": "a", "fuzziness": 1}}}), "[fuzziness]"),
+        (json!({"wildcard": {"title": "a"}}), "[wildcard]"),
+        (json!({"match": {"title": {"query": "a", "fuzziness": 3}}}), "[fuzziness]"),
+        (json!({"match": {"price": {"query": 1, "fuzziness": 1}}}), "[price]"),
+        (json!({"match": {"title": {"query": "abc ".repeat(90), "fuzziness": 1}}}), "[max_expansions]"),
+        (json!({"match": {"title": {"query": "a", "analyzer": "french"}}}), "[french]"),
+        (json!({"match_phrase": {"title": {"query": "a b", "slop": 1}}}), "[slop]"),
+        (json!({"multi_match": {"query": "a", "fields": ["title"], "type": "cross_fields"}}), "cross_fields"),
+        (json!({"multi_match": {"query": "a", "fields": ["t*"]}}), "[*]"),
+        (json!({"multi_match": {"query": "a", "fields": ["title^much"]}}), "[title^much]"),
+        (json!({"prefix": {"price": "1"}}), "[price]"),
+        (json!({"function_score": {"random_score": {}}}), "[random_score]"),
+        (json!({"function_score": {"field_value_factor": {"field": "tags"}}}), "[tags]"),
+        (
+            json!({"function_score": {"functions": [{"field_value_factor": {"field": "price"}, "filter": {}}]}}),
+            "[filter]",
+        ),
         (json!({"match": {"title": "a", "tags": "b"}}), "[title, tags]"),
         (json!({"match": {"title": {"query": "a", "operator": "xor"}}}), "xor"),
         (json!({"term": {"tags": {"value": "a", "case_insensitive": true}}}), "[case_insensitive]"),

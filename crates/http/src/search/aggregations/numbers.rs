@@ -1,0 +1,204 @@
+//! The aggregations of numbers: `range`, `histogram`, and `stats` with its parts.
+
+use super::MAX_BUCKETS;
+use crate::failure::{Failure, Result};
+use crate::json::{self, Object};
+use crate::search::sort::kind_with_doc_values;
+use epochal_model::{Aggregated, Aggregation, Arithmetic, Field, FieldId, FieldKind, Stats};
+use epochal_source::{key_as_string, parse_number};
+use serde_json::{Map, Value as Json, json};
+
+pub const TYPES: &[&str] = &["range", "histogram", "stats", "min", "max", "sum", "avg"];
+/// Every match is tested against each.
+const MAX_RANGES: usize = 256;
+
+pub struct Numbers {
+    pub type_name: &'static str,
+    field: Option<FieldId>,
+    kind: FieldKind,
+    /// Whether the buckets are an object, rather than an array.
+    keyed: bool,
+    shape: Shape,
+}
+
+enum Shape {
+    Ranges(Vec<Range>),
+    /// `extent` is the lowest and highest value to have a bucket, even if it is empty.
+    Histogram {
+        width: f64,
+        offset: f64,
+        min_count: u64,
+        extent: [Option<f64>; 2],
+    },
+    Stats,
+}
+
+struct Range {
+    key: Option<String>,
+    from: f64,
+    to: f64,
+}
+
+impl Numbers {
+    pub fn parse(type_name: &'static str, field: Option<(FieldId, &Field)>, options: &mut Object) -> Result<Numbers> {
+        let kind = field.map_or(Ok(FieldKind::Double), |(_, field)| kind_with_doc_values(field))?;
+        if let Some((_, Field { name, kind: FieldKind::Keyword, .. })) = field {
+            let reason = format!("Field [{name}] of type [keyword] is not supported for aggregation [{type_name}]");
+            return Err(Failure::illegal(reason).in_search_phase());
+        }
+        let shape = match type_name {
+            "range" => Shape::Ranges(parse_ranges(kind, options.require("ranges")?)?),
+            "histogram" => parse_histogram(options)?,
+            _ => Shape::Stats,
+        };
+        let keyed = !matches!(shape, Shape::Stats) && options.read("keyed", json::flag)?.unwrap_or(false);
+        Ok(Numbers { type_name, field: field.map(|(id, _)| id), kind, keyed, shape })
+    }
+
+    pub fn request(&self) -> Option<Aggregation> {
+        let arithmetic = match self.shape {
+            Shape::Ranges(ref ranges) => {
+                Arithmetic::Ranges(ranges.iter().map(|range| (range.from, range.to)).collect())
+            }
+            Shape::Histogram { width, offset, .. } => Arithmetic::Histogram { width, offset },
+            Shape::Stats => Arithmetic::Stats,
+        };
+        Some(Aggregation::Numbers(self.field?, arithmetic))
+    }
+
+    /// Makes the result hold just the buckets to show, empty ones included, and tells how many they are.
+    pub fn finish(&self, result: &mut Option<Aggregated>) -> usize {
+        let counts = if let Some(Aggregated::Counts(counts)) = result { &counts[..] } else { &[] };
+        let counted = |key: f64| {
+            (key, counts.binary_search_by(|(other, _)| other.total_cmp(&key)).map_or(0, |place| counts[place].1))
+        };
+        let shown: Vec<(f64, u64)> = match self.shape {
+            Shape::Stats => return 0,
+            Shape::Ranges(ref ranges) => (0..ranges.len()).map(|place| counted(place as f64)).collect(),
+            Shape::Histogram { width, offset, min_count: 0, extent } => {
+                let [low, high] = extent.map(|value| Some(((value? - offset) / width).floor()));
+                let first = counts.first().map(|&(key, _)| key).into_iter().chain(low).reduce(f64::min);
+                let last = counts.last().map(|&(key, _)| key).into_iter().chain(high).reduce(f64::max);
+                let keys = first.zip(last).map(|(first, last)| {
+                    (0..).map(f64::from).take_while(move |&step| step <= last - first).map(move |step| first + step)
+                });
+                keys.into_iter().flatten().take(MAX_BUCKETS + 1).map(counted).collect()
+            }
+            Shape::Histogram { min_count, .. } => counts.iter().copied().filter(|it| it.1 >= min_count).collect(),
+        };
+        let buckets = shown.len();
+        *result = Some(Aggregated::Counts(shown));
+        buckets
+    }
+
+    pub fn render(&self, result: &Option<Aggregated>) -> Json {
+        let counts = match result {
+            Some(Aggregated::Counts(counts)) => counts,
+            Some(Aggregated::Stats(stats)) => return self.render_stats(*stats),
+            _ => return self.render_stats(None),
+        };
+        let buckets = counts.iter().map(|&(key, count)| {
+            let mut bucket = Map::new();
+            let name = match self.shape {
+                Shape::Ranges(ref ranges) => self.describe_range(&mut bucket, &ranges[key as usize]),
+                Shape::Histogram { width, offset, .. } => {
+                    self.put(&mut bucket, "key", Some(key * width + offset));
+                    self.spell(key * width + offset)
+                }
+                Shape::Stats => String::new(),
+            };
+            bucket.insert("doc_count".into(), count.into());
+            (name, Json::Object(bucket))
+        });
+        let buckets: Json = if self.keyed { buckets.collect() } else { buckets.map(|(_, bucket)| bucket).collect() };
+        json!({"buckets": buckets})
+    }
+
+    /// Returns its name.
+    fn describe_range(&self, bucket: &mut Map<String, Json>, Range { key, from, to }: &Range) -> String {
+        let end = |value: f64| if value.is_finite() { self.spell(value) } else { "*".into() };
+        let name = key.clone().unwrap_or_else(|| format!("{}-{}", end(*from), end(*to)));
+        if !self.keyed {
+            bucket.insert("key".into(), name.clone().into());
+        }
+        for (end, value) in [("from", *from), ("to", *to)].into_iter().filter(|(_, value)| value.is_finite()) {
+            self.put(bucket, end, Some(value));
+        }
+        name
+    }
+
+    fn render_stats(&self, stats: Option<Stats>) -> Json {
+        let parts = [
+            ("min", stats.map(|stats| stats.min)),
+            ("max", stats.map(|stats| stats.max)),
+            ("avg", stats.map(|stats| stats.sum / stats.count as f64)),
+            ("sum", Some(stats.map_or(0.0, |stats| stats.sum))),
+        ];
+        let mut out = Map::new();
+        if let Some(&(_, value)) = parts.iter().find(|(name, _)| *name == self.type_name) {
+            self.put(&mut out, "value", value);
+        } else {
+            out.insert("count".into(), stats.map_or(0, |stats| stats.count).into());
+            parts.into_iter().for_each(|(name, value)| self.put(&mut out, name, value));
+            out.retain(|name, _| stats.is_some() || !name.ends_with("_as_string"));
+        }
+        out.into()
+    }
+
+    /// Adds a number, and for a date or a boolean how it reads.
+    fn put(&self, out: &mut Map<String, Json>, name: &str, value: Option<f64>) {
+        out.insert(name.into(), value.into());
+        let text = value.and_then(|value| key_as_string(self.kind, value as i64));
+        out.extend(text.map(|text| (format!("{name}_as_string"), text.into())));
+    }
+
+    /// As Java writes it, since clients find buckets by these names.
+    fn spell(&self, value: f64) -> String {
+        key_as_string(self.kind, value as i64).unwrap_or_else(|| match format!("{value:E}") {
+            _ if value == 0.0 || (1e-3..1e7).contains(&value.abs()) => format!("{value:?}"),
+            text if text.contains('.') => text,
+            text => text.replace('E', ".0E"),
+        })
+    }
+}
+
+fn parse_ranges(kind: FieldKind, ranges: Json) -> Result<Vec<Range>> {
+    let end = |name: &str, value: Json| match value {
+        Json::Null => Ok(None),
+        Json::String(_) if kind == FieldKind::Date => Ok(parse_number(kind, &value)?.map(|date| date as f64)),
+        value => json::number(name, value).map(Some),
+    };
+    let mut parsed = Vec::new();
+    for range in json::array("ranges", ranges)? {
+        let mut range = Object::new("ranges", range)?;
+        parsed.push(Range {
+            key: range.read("key", json::string)?,
+            from: range.read("from", end)?.flatten().unwrap_or(f64::NEG_INFINITY),
+            to: range.read("to", end)?.flatten().unwrap_or(f64::INFINITY),
+        });
+        range.finish()?;
+    }
+    if !(1..=MAX_RANGES).contains(&parsed.len()) {
+        return Err(Failure::illegal(format!("[ranges] must have 1 to {MAX_RANGES} ranges")));
+    }
+    parsed.sort_by(|a, b| a.from.total_cmp(&b.from).then(a.to.total_cmp(&b.to)));
+    Ok(parsed)
+}
+
+fn parse_histogram(options: &mut Object) -> Result<Shape> {
+    let width = json::number("interval", options.require("interval")?)?;
+    if width <= 0.0 {
+        return Err(Failure::illegal("[interval] must be greater than 0"));
+    }
+    let mut extent = [None; 2];
+    if let Some(bounds) = options.take("extended_bounds") {
+        let mut bounds = Object::new("extended_bounds", bounds)?;
+        extent = [bounds.read("min", json::number)?, bounds.read("max", json::number)?];
+        bounds.finish()?;
+    }
+    if matches!(extent, [Some(low), Some(high)] if low > high) {
+        return Err(Failure::illegal("[extended_bounds] has its [max] below its [min]"));
+    }
+    let offset = options.read("offset", json::number)?.unwrap_or(0.0);
+    Ok(Shape::Histogram { width, offset, min_count: options.read("min_doc_count", json::count)?.unwrap_or(0), extent })
+}

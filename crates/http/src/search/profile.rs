@@ -1,0 +1,40 @@
+//! `"profile": true`. What a search costs here is steps and postings, so those are shown in place of Lucene's timings.
+
+use epochal_gateway::{Profile, Reader};
+use epochal_model::{Error, Found, Index, Search};
+use parking_lot::Mutex;
+use serde_json::{Value as Json, json};
+
+/// Runs the searches of one request, and adds up their cost if that is wanted.
+pub struct Searcher<'a> {
+    pub reader: &'a Reader,
+    pub index: &'a Index,
+    pub profile: Option<Mutex<Profile>>,
+}
+
+impl Searcher<'_> {
+    pub async fn search(&self, search: &Search) -> Result<Found, Error> {
+        match &self.profile {
+            None => self.reader.search(self.index, search).await,
+            Some(profile) => Box::pin(self.reader.profile(self.index, search, profile)).await,
+        }
+    }
+
+    /// The clients that have types for a profile require each shard's `id`, `searches` and `aggregations`.
+    pub fn into_profile(self) -> Option<Json> {
+        let (index, Profile { shards, steps, postings_moved, documents_checked }) =
+            (self.index, self.profile?.into_inner());
+        let shard = |(shard, steps): (u32, u64)| {
+            let group = index.group_of_shard(shard).0;
+            let id = format!("[group-{group}][{}][{shard}]", index.name);
+            json!({"id": id, "shard": shard, "group": group, "steps": steps, "searches": [], "aggregations": []})
+        };
+        Some(json!({
+            "shards_touched": shards.len(),
+            "steps": steps,
+            "postings_moved": postings_moved,
+            "documents_checked": documents_checked,
+            "shards": Vec::from_iter(shards.into_iter().map(shard)),
+        }))
+    }
+}

@@ -1,0 +1,280 @@
+//! The queries whose text is analyzed, and those for words that are unfinished or misspelled.
+
+use super::leaves::{Searched, text};
+use super::{Compiler, MAX_CLAUSES, boost, fraction, require_optional};
+use crate::failure::{Failure, Result};
+use crate::in_proportion_to;
+use crate::json::{self, Object};
+use epochal_model::{Bool, FieldId, Fuzzy, Query, Stretch};
+use epochal_source::Analyzer;
+use serde_json::Value as Json;
+use std::ops::Bound;
+
+const DEFAULT_EXPANSIONS: u64 = 50;
+/// Stop words are no clauses, so a text may have more words than a query has clauses.
+const MAX_WORDS: usize = 4 * MAX_CLAUSES;
+
+/// How the words of a text are to be found.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Manner {
+    /// `match`
+    Words,
+    /// `match_bool_prefix`: the last word may be unfinished.
+    AsTyped,
+    /// `match_phrase`
+    Phrase,
+}
+
+/// A text, and the options that hold for every field that it is looked for in.
+struct Wanted {
+    manner: Manner,
+    value: Json,
+    analyzer: Option<String>,
+    needs_all: bool,
+    rule: Option<String>,
+    wordless_matches: bool,
+    /// Whether a synonym of several words is a phrase.
+    keeps_synonyms_whole: bool,
+    fuzziness: Option<Fuzziness>,
+}
+
+struct Fuzziness {
+    /// The lengths from which a word may have one edit, and two.
+    lengths: [usize; 2],
+    swaps: bool,
+    fixed: usize,
+    most_words: usize,
+}
+
+impl Compiler<'_> {
+    pub(super) fn full_text(&mut self, manner: Manner, name: &str, options: &mut Object) -> Result<Query> {
+        self.in_field(name, &Wanted::parse(manner, options)?)
+    }
+
+    pub(super) fn multi_match(&mut self, options: &mut Object) -> Result<Query> {
+        const TYPES: &[(&str, (Manner, f32))] = &[
+            ("best_fields", (Manner::Words, 0.0)),
+            ("most_fields", (Manner::Words, 1.0)),
+            ("phrase", (Manner::Phrase, 0.0)),
+            ("bool_prefix", (Manner::AsTyped, 1.0)),
+        ];
+        let (manner, others) = options.choice("type", TYPES)?.unwrap_or(TYPES[0].1);
+        let others = options.read("tie_breaker", fraction)?.unwrap_or(others);
+        let (wanted, fields) = (Wanted::parse(manner, options)?, options.read("fields", json::strings)?);
+        let fields = fields.filter(|fields| !fields.is_empty() && !fields.iter().any(|field| field.contains('*')));
+        let fields = fields.ok_or_else(|| Failure::malformed("[multi_match] needs [fields], named without [*]"))?;
+
+        let mut boosts = std::collections::BTreeMap::new();
+        for field in &fields {
+            let (name, factor) = field.split_once('^').unwrap_or((field, "1"));
+            boosts.insert(name, boost(field, factor.into())?);
+        }
+        let mut queries = Vec::new();
+        for (name, factor) in boosts {
+            let query = self.in_field(name, &wanted)?;
+            self.add_clauses(1)?;
+            queries.extend((query != Query::None).then(|| self.boosted(query, factor)));
+        }
+        Ok(if queries.len() == 1 { queries.remove(0) } else { Query::Best(queries, others) })
+    }
+
+    pub(super) fn prefix(&mut self, name: &str, options: &mut Object) -> Result<Query> {
+        options.allow("case_insensitive", false)?;
+        let value = text(name, &options.require("value")?)?;
+        Ok(self.words_of("prefix", name)?.map_or(Query::None, |field| beginning_with(field, value)))
+    }
+
+    pub(super) fn fuzzy(&mut self, name: &str, options: &mut Object) -> Result<Query> {
+        let (value, lengths) = (text(name, &options.require("value")?)?, options.read("fuzziness", lengths)?);
+        let fuzziness = Fuzziness::parse(lengths.unwrap_or(AUTO), "transpositions", options)?;
+        self.words_of("fuzzy", name)?.map_or(Ok(Query::None), |field| self.near(field, value, &fuzziness))
+    }
+
+    /// The field, if it is mapped, for a query that only texts and keywords have.
+    fn words_of(&self, query: &str, name: &str) -> Result<Option<FieldId>> {
+        match self.look_up(name)? {
+            Searched::Unmapped => Ok(None),
+            Searched::Text(field) | Searched::Keyword(field) => Ok(Some(field)),
+            _ => Err(Failure::against_mapping(format!("[{query}] needs a text or a keyword, and [{name}] is neither"))),
+        }
+    }
+
+    fn in_field(&mut self, name: &str, wanted: &Wanted) -> Result<Query> {
+        let text = text(name, &wanted.value)?;
+        let field = match (self.look_up(name)?, &wanted.fuzziness) {
+            (Searched::Text(field), _) => field,
+            (Searched::Unmapped, _) => return Ok(Query::None),
+            _ if wanted.analyzer.is_some() => {
+                return Err(Failure::against_mapping(format!("[analyzer] needs a text, and [{name}] is not one")));
+            }
+            (Searched::Keyword(field), _) if wanted.manner == Manner::AsTyped => {
+                return Ok(beginning_with(field, text));
+            }
+            (other, None) => return self.equal_to(name, other, &wanted.value),
+            (_, Some(fuzziness)) => {
+                return self.words_of("fuzziness", name)?.map_or(Ok(Query::None), |it| self.near(it, text, fuzziness));
+            }
+        };
+        let analyzer = match &wanted.analyzer {
+            None => Analyzer::of_searches(self.schema, self.schema.field(field)),
+            Some(name) => Analyzer::named(self.schema, name)
+                .ok_or_else(|| Failure::against_mapping(format!("analyzer [{name}] not found")))?,
+        };
+        let stretches = in_proportion_to(text.len() * 10, || analyzer.stretches(&text, MAX_WORDS));
+        self.add_clauses(stretches.as_ref().map_or(MAX_WORDS, |it| it.iter().flatten().flatten().flatten().count()))?;
+        let mut stretches = stretches.unwrap_or_default();
+
+        let is_unfinished =
+            wanted.manner == Manner::AsTyped && !stretches.last().is_some_and(is_gap) && ends_in_a_word(&text);
+        while stretches.pop_if(|stretch| is_gap(stretch)).is_some() {}
+        let skipped = stretches.drain(..stretches.iter().take_while(|stretch| is_gap(stretch)).count()).len();
+        if stretches.is_empty() {
+            return Ok(if wanted.wordless_matches { Query::All } else { Query::None });
+        }
+        if wanted.manner == Manner::Phrase && (stretches.len() > 1 || has_several_words(&stretches[0])) {
+            return Ok(Query::Phrase(field, stretches));
+        }
+        if wanted.manner == Manner::Phrase && skipped > 0 && stretches[0].len() > 1 {
+            // After a stop word Lucene takes this for a phrase of one stretch, and scores its synonyms apart.
+            let should =
+                stretches.into_iter().flatten().flatten().flatten().map(|word| Query::Term(field, word)).collect();
+            return require_optional(Bool { should, ..Bool::default() }, None);
+        }
+        let (last, is_lone) = (stretches.len() - 1, stretches.len() == 1 && !has_several_words(&stretches[0]));
+        let mut clauses = Vec::with_capacity(stretches.len());
+        for (number, stretch) in stretches.into_iter().enumerate().filter(|(_, stretch)| !is_gap(stretch)) {
+            clauses.push(self.stretch(field, stretch, wanted, is_unfinished && number == last)?);
+        }
+        match wanted.needs_all {
+            _ if is_lone => Ok(clauses.remove(0)),
+            true => require_optional(Bool { must: clauses, ..Bool::default() }, wanted.rule.as_deref()),
+            false => require_optional(Bool { should: clauses, ..Bool::default() }, wanted.rule.as_deref()),
+        }
+    }
+
+    fn stretch(&mut self, field: FieldId, mut stretch: Stretch, wanted: &Wanted, is_unfinished: bool) -> Result<Query> {
+        if let [reading] = &mut stretch[..]
+            && let [Some(word)] = &mut reading[..]
+        {
+            let word = std::mem::take(word);
+            return match &wanted.fuzziness {
+                _ if is_unfinished => Ok(beginning_with(field, word)),
+                Some(fuzziness) => self.near(field, word, fuzziness),
+                None => Ok(Query::Term(field, word)),
+            };
+        }
+        if !has_several_words(&stretch) {
+            return Ok(Query::Synonyms(field, stretch.into_iter().flatten().flatten().collect()));
+        }
+        let mut should = Vec::new();
+        for reading in stretch {
+            let mut words: Vec<Stretch> = reading.into_iter().map(|word| vec![vec![word]]).collect();
+            should.push(if words.len() > 1 && wanted.keeps_synonyms_whole {
+                Query::Phrase(field, words)
+            } else {
+                words.retain(|word| !is_gap(word));
+                let must =
+                    words.into_iter().map(|word| self.stretch(field, word, wanted, false)).collect::<Result<_>>()?;
+                Query::Bool(Bool { must, ..Bool::default() })
+            });
+        }
+        require_optional(Bool { should, ..Bool::default() }, None)
+    }
+
+    fn near(&mut self, field: FieldId, word: String, fuzziness: &Fuzziness) -> Result<Query> {
+        let (length, mapped) = (word.chars().count(), self.schema.field(field));
+        if length > Fuzzy::LONGEST || !mapped.indexed {
+            let (name, longest) = (&mapped.name, Fuzzy::LONGEST);
+            let reason =
+                format!("[fuzziness] needs [{name}] to be indexed, and at most {longest} characters in a word");
+            return Err(Failure::against_mapping(reason));
+        }
+        let Fuzziness { lengths, swaps, fixed, most_words } = *fuzziness;
+        match lengths.iter().filter(|&&least| length >= least).count() as u8 {
+            0 => Ok(Query::Term(field, word)),
+            edits => {
+                self.add_expansions(most_words)?;
+                Ok(Query::Fuzzy(Fuzzy { field, word, edits, swaps, fixed: fixed.min(length), most_words }))
+            }
+        }
+    }
+}
+
+impl Wanted {
+    fn parse(manner: Manner, options: &mut Object) -> Result<Wanted> {
+        if options.read("slop", json::count)?.is_some_and(|slop| slop > 0) {
+            return Err(Failure::malformed("[slop] is not supported: the words of a phrase must be side by side"));
+        }
+        options.allow("lenient", false)?;
+        let lengths = options.read("fuzziness", lengths)?;
+        if lengths.is_some() && manner == Manner::Phrase {
+            return Err(Failure::malformed("[fuzziness] is not allowed in a phrase"));
+        }
+        let fuzziness = Fuzziness::parse(lengths.unwrap_or(AUTO), "fuzzy_transpositions", options)?;
+        Ok(Wanted {
+            manner,
+            value: options.require("query")?,
+            analyzer: options.read("analyzer", json::string)?,
+            needs_all: options.choice("operator", &[("or", false), ("and", true)])?.unwrap_or(false),
+            rule: options.read("minimum_should_match", json::string)?,
+            wordless_matches: options.choice("zero_terms_query", &[("none", false), ("all", true)])?.unwrap_or(false),
+            keeps_synonyms_whole: options.read("auto_generate_synonyms_phrase_query", json::flag)?.unwrap_or(true),
+            fuzziness: lengths.map(|_| fuzziness),
+        })
+    }
+}
+
+impl Fuzziness {
+    fn parse(lengths: [usize; 2], swaps: &str, options: &mut Object) -> Result<Fuzziness> {
+        let most_words = options.read("max_expansions", json::count)?.unwrap_or(DEFAULT_EXPANSIONS);
+        if most_words == 0 {
+            return Err(Failure::illegal("[max_expansions] must be at least 1"));
+        }
+        Ok(Fuzziness {
+            lengths,
+            swaps: options.read(swaps, json::flag)?.unwrap_or(true),
+            fixed: options.read("prefix_length", json::count)?.unwrap_or(0) as usize,
+            most_words: most_words.min(MAX_CLAUSES as u64) as usize,
+        })
+    }
+}
+
+const AUTO: [usize; 2] = [3, 6];
+
+/// Reads `fuzziness`. See [`Fuzziness::lengths`].
+fn lengths(name: &str, json: Json) -> Result<[usize; 2]> {
+    let given = json::string(name, json.clone())?.to_ascii_uppercase();
+    let chosen = || {
+        let (one, two) = given.strip_prefix("AUTO:")?.split_once(',')?;
+        Some([one.parse().ok()?, two.parse().ok()?]).filter(|[one, two]| one <= two)
+    };
+    match given.as_str() {
+        "AUTO" => Ok(AUTO),
+        "0" => Ok([usize::MAX; 2]),
+        "1" => Ok([0, usize::MAX]),
+        "2" => Ok([0; 2]),
+        _ => chosen().ok_or_else(|| json::expected(name, "0, 1, 2, AUTO or AUTO:low,high", &json)),
+    }
+}
+
+fn beginning_with(field: FieldId, prefix: String) -> Query {
+    // The first string that is above all of them has the next character in stretch of the last that has a next.
+    let next = |(at, last): (usize, char)| Some(format!("{}{}", &prefix[..at], (last..=char::MAX).nth(1)?));
+    let end = prefix.char_indices().rev().find_map(next).map_or(Bound::Unbounded, Bound::Excluded);
+    Query::TermRange(field, Bound::Included(prefix), end)
+}
+
+/// A word with a space or a stop after it is finished.
+fn ends_in_a_word(text: &str) -> bool {
+    let mut end = 0;
+    Analyzer::STANDARD.tokens(text, |token| end = token.span.end);
+    end == text.len()
+}
+
+fn is_gap(stretch: &Stretch) -> bool {
+    stretch.iter().flatten().all(Option::is_none)
+}
+
+fn has_several_words(stretch: &Stretch) -> bool {
+    stretch.iter().any(|reading| reading.len() > 1)
+}

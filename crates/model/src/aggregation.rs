@@ -1,0 +1,62 @@
+//! What a search can work out over all of its matches.
+
+use crate::{FieldId, TermsAggregation, TermsResult};
+use serde::{Deserialize, Serialize};
+
+/// A question about a field with `doc_values`. A match counts once in a bucket, however many of its values are in it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Aggregation {
+    /// A bucket for each value.
+    Terms(TermsAggregation),
+    /// Something that only numbers have.
+    Numbers(FieldId, Arithmetic),
+}
+
+impl Aggregation {
+    /// The field that it is about.
+    pub fn field(&self) -> FieldId {
+        match *self {
+            Aggregation::Terms(TermsAggregation { field, .. }) | Aggregation::Numbers(field, _) => field,
+        }
+    }
+}
+
+/// What to do with numbers. As in OpenSearch, they are taken as doubles.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Arithmetic {
+    /// A bucket for each pair, from the first number up to but not including the second. Its key is its place here.
+    Ranges(Vec<(f64, f64)>),
+    /// Buckets of one width. A bucket's key is how many widths after the offset it starts.
+    Histogram {
+        /// Above zero.
+        width: f64,
+        /// Where one of the buckets starts.
+        offset: f64,
+    },
+    /// See [`Stats`].
+    Stats,
+}
+
+/// The answer to an [`Aggregation`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Aggregated {
+    /// To [`Aggregation::Terms`].
+    Terms(TermsResult),
+    /// To ranges and histograms: the key and the count of each bucket that is not empty, by ascending key.
+    Counts(Vec<(f64, u64)>),
+    /// `None` if no match has a value.
+    Stats(Option<Stats>),
+}
+
+/// A summary of all the values that the matches have.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stats {
+    /// How many there are.
+    pub count: u64,
+    /// The lowest.
+    pub min: f64,
+    /// The highest.
+    pub max: f64,
+    /// Their sum, which does not depend on the order in which they were found.
+    pub sum: f64,
+}

@@ -1,0 +1,84 @@
+//! Sums and functions of the numbers in columns.
+
+use epochal_model::{Factor, FieldKind, Modifier, Stats, number};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The makings of [`Stats`].
+///
+/// Which step finds which match depends on the plan and on the replicas that answer, and floating-point addition
+/// depends on its order. So that equal requests get equal answers, nothing is rounded until all is added.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Summary {
+    count: u64,
+    min: f64,
+    max: f64,
+    /// For each power of two, the sum of the whole numbers that it multiplies.
+    sums: BTreeMap<i32, i128>,
+}
+
+impl Default for Summary {
+    fn default() -> Summary {
+        Summary { count: 0, min: f64::INFINITY, max: f64::NEG_INFINITY, sums: BTreeMap::new() }
+    }
+}
+
+impl Summary {
+    /// Takes in an encoded number.
+    pub fn add(&mut self, kind: FieldKind, encoded: i64) {
+        let value = number::decode(kind, encoded);
+        (self.count, self.min, self.max) = (self.count + 1, self.min.min(value), self.max.max(value));
+        let (power, whole) = if matches!(kind, FieldKind::Float | FieldKind::Double) {
+            let (fraction, power) = libm::frexp(value);
+            (power - f64::MANTISSA_DIGITS as i32, libm::ldexp(fraction, f64::MANTISSA_DIGITS as i32) as i64)
+        } else {
+            (0, encoded)
+        };
+        *self.sums.entry(power).or_default() += i128::from(whole);
+    }
+
+    pub fn merge(&mut self, other: Summary) {
+        self.count = self.count.saturating_add(other.count);
+        (self.min, self.max) = (self.min.min(other.min), self.max.max(other.max));
+        for (power, theirs) in other.sums {
+            let ours = self.sums.entry(power).or_default();
+            *ours = ours.saturating_add(theirs);
+        }
+    }
+
+    pub fn stats(&self) -> Option<Stats> {
+        let sum = self.sums.iter().fold(0.0, |sum, (&power, &whole)| sum + libm::ldexp(whole as f64, power));
+        (self.count > 0).then_some(Stats { count: self.count, min: self.min, max: self.max, sum })
+    }
+}
+
+/// What a score is multiplied by, for a document that has this number.
+pub fn factor(factor: &Factor, value: Option<f64>) -> f64 {
+    let Some(value) = value.or(factor.missing) else { return 0.0 };
+    let value = value * f64::from(factor.scale);
+    let modified = match factor.modifier {
+        Modifier::None => value,
+        Modifier::Log10 { plus } => libm::log10(value + f64::from(plus)),
+        Modifier::Ln { plus: 0 } => libm::log(value),
+        Modifier::Ln { plus } => libm::log1p(value + f64::from(plus - 1)),
+        Modifier::Square => value * value,
+        Modifier::SquareRoot => value.sqrt(),
+        Modifier::Reciprocal => 1.0 / value,
+    };
+    let weighted = modified * f64::from(factor.weight);
+    if weighted > 0.0 { weighted.min(factor.most.into()) } else { 0.0 }
+}
+
+#[test]
+fn a_sum_of_floats_does_not_depend_on_their_order() {
+    let sum = |values: [f64; 5]| {
+        let mut all = Summary::default();
+        for value in values {
+            let mut one = Summary::default();
+            one.add(FieldKind::Double, number::from_f64(value));
+            all.merge(one);
+        }
+        all.stats().unwrap().sum
+    };
+    assert_eq!([sum([1e17, 0.25, -1e17, 0.0, -3.5]), sum([-3.5, -1e17, 1e17, 0.25, 0.0])], [-3.25; 2]);
+}

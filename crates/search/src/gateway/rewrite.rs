@@ -1,0 +1,120 @@
+//! Replaces the queries that postings cannot answer by themselves with ones that they can.
+//!
+//! A fuzzy word becomes the words that it stands for, synonyms get a weight to share, and a [`phrase`] becomes the
+//! versions that have it. All of it is read at the search's epoch, so the new query means just what the old one did.
+
+use super::compile::field;
+use super::dictionary::TermRange;
+use super::plan::Plan;
+use super::{Estimates, Groups, Pace, phrase};
+use crate::spelling::Speller;
+use epochal_model::{Bool, Error, FieldId, Fuzzy, Index, Query, Search, SortBy, SortKey, Term, Weight};
+use futures::future::{BoxFuture, FutureExt, try_join_all};
+
+pub struct Rewriter<'a, G> {
+    pub pace: Pace,
+    pub groups: &'a G,
+    pub estimates: &'a Estimates,
+    pub index: &'a Index,
+}
+
+/// Whether a query can be compiled as it is.
+pub fn is_plain(query: &Query) -> bool {
+    match query {
+        Query::Synonyms(..) | Query::Fuzzy(_) | Query::Phrase(..) => false,
+        Query::Constant(inner) | Query::Boost(inner, _) | Query::Scaled(inner, _) => is_plain(inner),
+        Query::Best(options, _) => options.iter().all(is_plain),
+        Query::Bool(Bool { must, filter, should, must_not, .. }) => {
+            [must, filter, should, must_not].into_iter().flatten().all(is_plain)
+        }
+        _ => true,
+    }
+}
+
+/// A search for some matches alone, by one key.
+pub fn bare_search(query: Query, by: SortBy, size: usize) -> Search {
+    let sort = vec![SortKey { by, descending: true, missing_first: false }];
+    Search { query, sort, after: None, from: 0, size, count_up_to: 0, aggregations: Vec::new() }
+}
+
+impl<G: Groups> Rewriter<'_, G> {
+    /// The result need only be right about documents that match all of the `context`: the clauses that are required
+    /// around the query. That spares a phrase most of its candidates.
+    pub fn rewrite<'a>(&'a self, query: &'a Query, context: &'a [&'a Query]) -> BoxFuture<'a, Result<Query, Error>> {
+        let rewritten = async move {
+            Ok(match query {
+                Query::Synonyms(field, words) => match self.weigh(*field, words).await? {
+                    Some(weight) => Query::Weighed(*field, words.clone(), weight),
+                    None => Query::None,
+                },
+                Query::Fuzzy(fuzzy) => self.respell(fuzzy).await?,
+                Query::Phrase(field, stretches) => phrase::find(self, *field, stretches, context).await?,
+                Query::Constant(inner) => Query::Constant(self.rewrite(inner, context).await?.into()),
+                Query::Boost(inner, factor) => Query::Boost(self.rewrite(inner, context).await?.into(), *factor),
+                Query::Scaled(inner, factor) => Query::Scaled(self.rewrite(inner, context).await?.into(), *factor),
+                Query::Best(options, others) => Query::Best(self.each(options, context).await?, *others),
+                Query::Bool(clauses) => {
+                    let required = clauses.must.iter().chain(&clauses.filter).filter(|clause| is_plain(clause));
+                    let context: Vec<&Query> = context.iter().copied().chain(required).collect();
+                    let (must, filter, should, must_not) = futures::future::try_join4(
+                        self.each(&clauses.must, &context),
+                        self.each(&clauses.filter, &context),
+                        self.each(&clauses.should, &context),
+                        self.each(&clauses.must_not, &context),
+                    )
+                    .await?;
+                    Query::Bool(Bool { must, filter, should, must_not, ..*clauses })
+                }
+                plain => plain.clone(),
+            })
+        };
+        rewritten.boxed()
+    }
+
+    async fn each(&self, queries: &[Query], context: &[&Query]) -> Result<Vec<Query>, Error> {
+        let mut rewritten = Vec::with_capacity(queries.len());
+        for some in queries.chunks(self.pace.trips) {
+            rewritten.extend(try_join_all(some.iter().map(|query| self.rewrite(query, context))).await?);
+        }
+        Ok(rewritten)
+    }
+
+    /// The weight of the commonest of some words, unless no document has any.
+    pub async fn weigh(&self, field: FieldId, words: &[String]) -> Result<Option<Weight>, Error> {
+        let should = words.iter().map(|word| Query::Term(field, word.clone())).collect();
+        let any = Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() });
+        let search = bare_search(any, SortBy::Score, 1);
+        let mut plan = Plan::compile(self.pace, self.groups, self.estimates, self.index, &search).await?;
+        plan.measure(self.groups).await?;
+        let mut weights = Vec::new();
+        plan.score.for_each_term(&mut |term| {
+            weights.extend(term.mean_length.map(|mean_length| Weight { rarity: term.weight, mean_length }));
+        });
+        Ok(weights.into_iter().min_by(|a, b| a.rarity.total_cmp(&b.rarity)))
+    }
+
+    /// Weighs the nearest words alike, as Lucene does. Otherwise a misprint would beat the word for being rarer.
+    async fn respell(&self, fuzzy: &Fuzzy) -> Result<Query, Error> {
+        field(self.index, fuzzy.field)?;
+        let terms = TermRange::near(fuzzy).expand(self.pace, self.groups, self.index).await?;
+        let mut speller = Speller::new(fuzzy);
+        let with_likeness = |term: &Term| {
+            let word = str::from_utf8(term.field_and_value()?.1).ok()?;
+            let (edits, length) = (speller.edits(word)?, word.chars().count().min(fuzzy.word.chars().count()));
+            Some((word.to_owned(), if edits == 0 { 1.0 } else { 1.0 - edits as f32 / length as f32 }))
+        };
+        let mut nearest: Vec<(String, f32)> = terms.iter().filter_map(with_likeness).collect();
+        nearest.sort_by(|a, b| b.1.total_cmp(&a.1).then(a.0.cmp(&b.0)));
+        // A term that is split comes from each of its groups.
+        nearest.dedup();
+        nearest.truncate(fuzzy.most_words);
+
+        let words: Vec<String> = nearest.iter().map(|(word, _)| word.clone()).collect();
+        let Some(weight) = self.weigh(fuzzy.field, &words).await? else { return Ok(Query::None) };
+        let option = |(word, likeness): (String, f32)| {
+            Query::Boost(Query::Weighed(fuzzy.field, vec![word], weight).into(), likeness.max(0.0))
+        };
+        let should = nearest.into_iter().map(option).collect();
+        Ok(Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() }))
+    }
+}
