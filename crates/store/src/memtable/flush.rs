@@ -56,6 +56,10 @@ impl Source for Contents {
         self.column(key).map(|place| &self.columns[place])
     }
 
+    fn has_blobs(&self) -> bool {
+        self.blob_bytes > 0
+    }
+
     fn append_blob(&self, row: RowId, out: &mut Vec<u8>) {
         if let Some(blob) = self.blobs.get(row as usize) {
             out.extend_from_slice(blob);
@@ -70,6 +74,13 @@ impl Source for Contents {
 impl<'a> SourceColumn<'a> for &'a Column {
     fn values(&self, row: RowId) -> impl ExactSizeIterator<Item = i64> {
         self.of(row).iter().copied()
+    }
+
+    #[inline(always)]
+    fn each(&self, rows: &[RowId], mut each: impl FnMut(usize, i64)) {
+        for (place, &row) in rows.iter().enumerate() {
+            self.of(row).iter().for_each(|&value| each(place, value));
+        }
     }
 
     fn distinct(&self) -> usize {

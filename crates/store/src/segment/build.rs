@@ -16,6 +16,7 @@ pub trait Source {
     fn offsets(&self) -> impl Iterator<Item = u64>;
     fn column_keys(&self) -> impl Iterator<Item = ColumnKey>;
     fn source_column(&self, key: ColumnKey) -> Option<impl SourceColumn<'_>>;
+    fn has_blobs(&self) -> bool;
     fn append_blob(&self, row: RowId, out: &mut Vec<u8>);
     /// Its rows, if their blobs are stored with these symbols.
     fn stored_blobs(&self, _symbols: &[(u64, u8)]) -> Option<&Rows> {
@@ -26,6 +27,8 @@ pub trait Source {
 
 pub trait SourceColumn<'a> {
     fn values(&self, row: RowId) -> impl ExactSizeIterator<Item = i64>;
+    /// Visits the values of some rows, each with the place of its row.
+    fn each(&self, rows: &[RowId], each: impl FnMut(usize, i64));
     /// The number of keywords.
     fn distinct(&self) -> usize;
     fn keyword(&self, ordinal: u32) -> &'a [u8];

@@ -289,7 +289,9 @@ impl<'a> ListWriter<'a> {
     /// Adds a posting to the list, if its row is in the segment. Seqs ascend.
     #[inline]
     pub fn offer(&mut self, seq: Seq, frequency: u32) {
-        self.rows.prefetch_rank(seq);
+        if !self.rows.is_gapless() {
+            self.rows.prefetch_rank(seq);
+        }
         self.offered.push((seq, frequency));
         if self.offered.len() == BLOCK {
             self.admit();
@@ -313,10 +315,12 @@ impl<'a> ListWriter<'a> {
     }
 
     fn admit(&mut self) {
-        let base = self.rows.seqs().start;
+        let (seqs, is_gapless) = (self.rows.seqs(), self.rows.is_gapless());
+        let base = seqs.start;
         for place in 0..self.offered.len() {
             let (seq, frequency) = self.offered[place];
-            let Some(row) = self.rows.find(seq) else { continue };
+            let row = if is_gapless { seqs.contains(&seq).then(|| (seq - base) as RowId) } else { self.rows.find(seq) };
+            let Some(row) = row else { continue };
             if self.offsets.len() == BLOCK {
                 self.end_block();
             }
@@ -328,8 +332,8 @@ impl<'a> ListWriter<'a> {
     }
 
     fn end_block(&mut self) {
-        for (cells, _) in [self.columns.first(), self.columns.last()].into_iter().flatten() {
-            self.block_rows.iter().for_each(|&row| cells.prefetch(row));
+        if let Some(((first, _), (last, _))) = self.columns.first().zip(self.columns.last()) {
+            self.block_rows.iter().for_each(|&row| first.prefetch_through(last, row));
         }
         self.starts.push(self.blocks.len() as u32);
         block::put(&mut self.blocks, self.lasts.last().copied(), &self.offsets, &self.frequencies);
@@ -339,10 +343,8 @@ impl<'a> ListWriter<'a> {
             let column = cells.layout.bounds;
             // A block with no values keeps these, which are the wrong way round.
             let mut bounds = Bounds { min: column.max, max: column.min, missing: false };
-            for values in self.block_rows.iter().map(|&row| cells.values(row)) {
-                bounds.missing |= values.len() == 0;
-                values.for_each(|value| bounds.include(value));
-            }
+            cells.each(&self.block_rows, |_, value| bounds.include(value));
+            bounds.missing = column.missing && self.block_rows.iter().any(|&row| cells.values(row).len() == 0);
             for value in [bounds.min, bounds.max] {
                 put_fixed(out, value.abs_diff(column.min), cells.layout.value_width());
             }

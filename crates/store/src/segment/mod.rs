@@ -9,6 +9,7 @@ mod block;
 mod build;
 mod census;
 mod dictionary;
+mod encoder;
 mod file;
 mod list;
 mod map;
@@ -173,6 +174,10 @@ impl Source for Segment {
 
     fn source_column(&self, key: ColumnKey) -> Option<impl SourceColumn<'_>> {
         self.rows.column(key)
+    }
+
+    fn has_blobs(&self) -> bool {
+        self.rows.has_blobs()
     }
 
     fn append_blob(&self, row: RowId, out: &mut Vec<u8>) {

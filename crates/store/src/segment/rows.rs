@@ -16,7 +16,7 @@ use super::blobs::{BlobReader, StoredSymbols};
 use super::file::{self, Array};
 use super::{SPAN, SourceColumn, ranks::Ranks};
 use crate::RowId;
-use crate::codec::{bisect, fixed_at, prefetch, width_of};
+use crate::codec::{bisect, fixed_at, prefetch, u64_at, width_of};
 use crate::column::{Bounds, ColumnKey};
 use bytes::Bytes;
 use epochal_model::Seq;
@@ -123,6 +123,12 @@ impl Rows {
         self.footer.ranks.row(&self.file, self.offset(seq)?)
     }
 
+    /// Whether every seq in its range has a row.
+    #[inline]
+    pub fn is_gapless(&self) -> bool {
+        self.footer.seqs.end - self.footer.seqs.start == self.footer.rows.into()
+    }
+
     /// Appends the row of each seq.
     pub fn find_all(&self, seqs: &[Seq], out: &mut Vec<Option<RowId>>) {
         for seqs in seqs.chunks(64) {
@@ -157,6 +163,10 @@ impl Rows {
         if !stored.is_empty() {
             self.blobs.append(stored, out);
         }
+    }
+
+    pub fn has_blobs(&self) -> bool {
+        self.footer.blob_field.width > 0
     }
 
     pub fn blob_symbols(&self) -> &[(u64, u8)] {
@@ -210,6 +220,13 @@ impl Cells<'_> {
         prefetch(self.fields, row as usize * self.record_bytes + 7);
     }
 
+    /// The same for a row's fields from this one to a later one.
+    #[inline]
+    pub fn prefetch_through(&self, last: &Cells<'_>, row: RowId) {
+        prefetch(self.fields, row as usize * self.record_bytes);
+        prefetch(last.fields, row as usize * self.record_bytes + 7);
+    }
+
     pub fn ordinal(&self, keyword: &[u8]) -> Option<u32> {
         let place = bisect(0, self.distinct(), |ordinal| self.keyword(ordinal as u32) < keyword);
         (place < self.distinct() && self.keyword(place as u32) == keyword).then_some(place as u32)
@@ -235,6 +252,19 @@ impl<'a> SourceColumn<'a> for Cells<'a> {
                 list.as_ref().map_or_else(|| field - u64::from(bounds.missing), |list| list.get(self.file, place));
             bounds.min.wrapping_add_unsigned(distance)
         })
+    }
+
+    #[inline(always)]
+    fn each(&self, rows: &[RowId], mut each: impl FnMut(usize, i64)) {
+        let (Layout { list, bounds, field, .. }, rows) = (self.layout, rows.iter().copied().enumerate());
+        if list.is_some() || bounds.missing {
+            return rows.for_each(|(place, row)| self.values(row).for_each(|value| each(place, value)));
+        }
+        let (Cells { fields, record_bytes, .. }, min) = (*self, bounds.min);
+        let mask = u64::MAX.unbounded_shr(64 - 8 * field.width as u32);
+        for (place, row) in rows {
+            each(place, min.wrapping_add_unsigned(u64_at(fields, row as usize * record_bytes) & mask));
+        }
     }
 
     fn distinct(&self) -> usize {

@@ -15,15 +15,30 @@ use std::{collections::BTreeSet, io};
 const MOST_BOUNDED_COLUMNS: usize = 16;
 const SAMPLED_BLOBS: usize = 256;
 const SAMPLED_BYTES_PER_BLOB: usize = 4 << 10;
+/// Records are filled a column at a time, so many at once.
+const RECORDS_AT_ONCE: usize = 1024;
+
+/// An input's source, and the rows to take from it.
+struct Kept<'a, S> {
+    source: &'a S,
+    rows: Vec<RowId>,
+}
 
 pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symbols: &[(u64, u8)]) -> io::Result<()> {
+    let kept = |input: &Input<'_, S>| {
+        let mut rows = Vec::with_capacity(input.kept_len() as usize);
+        rows.extend((0..input.rows).filter(|&row| !input.dropped.contains(row)));
+        rows
+    };
+    let kept: Vec<_> = inputs.iter().map(|input| Kept { source: input.source, rows: kept(input) }).collect();
     let rows: u32 = inputs.iter().map(Input::kept_len).sum();
     let start = kept_seqs(inputs).next().unwrap_or(inputs[0].base);
-    let end = kept_seqs(inputs).last().map_or(start, |last| last + 1);
+    let end = inputs.chunks(1).rev().find_map(|input| kept_seqs(input).last()).map_or(start, |last| last + 1);
 
     let blobs_start = out.position();
-    let blobs = BlobWriter::train(&sample_blobs(inputs, rows), usual_symbols);
-    let blob_ends = write_blobs(&mut out, inputs, &blobs)?;
+    let mut blobs = BlobWriter::train(&sample_blobs(&kept, rows), usual_symbols);
+    let has_blobs = kept.iter().any(|kept| kept.source.has_blobs());
+    let blob_ends = if has_blobs { write_blobs(&mut out, &kept, &mut blobs)? } else { Vec::new() };
     let blob_field = Field { at: 0, width: width_of((out.position() - blobs_start) as u64) };
 
     let offsets = kept_seqs(inputs).map(|seq| seq - start);
@@ -33,7 +48,7 @@ pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symb
     let mut columns: Vec<ColumnWriter<_>> = Vec::new();
     for key in inputs.iter().flat_map(|input| input.source.column_keys()).collect::<BTreeSet<_>>() {
         let sources = inputs.iter().map(|input| input.source.source_column(key)).collect();
-        if let Some(mut column) = ColumnWriter::begin(&mut out, inputs, key, sources)? {
+        if let Some(mut column) = ColumnWriter::begin(&mut out, &kept, key, sources)? {
             column.layout.field.at = record_bytes;
             record_bytes += column.layout.field.width;
             columns.push(column);
@@ -47,11 +62,15 @@ pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symb
 
     let records_start = out.position();
     let mut blob_starts = [0].into_iter().chain(blob_ends);
-    for row in kept_rows(inputs).map(Some).chain([None]) {
-        put_fixed(&mut out.buffer, blob_starts.next().unwrap_or(0), blob_field.width);
+    let runs = kept.iter().enumerate().flat_map(|(input, it)| it.rows.chunks(RECORDS_AT_ONCE).map(move |it| (input, it)));
+    for run in runs.map(Some).chain([None]) {
+        let len = run.map_or(1, |(_, rows)| rows.len());
+        let mut records = Records::append(&mut out.buffer, len, record_bytes);
+        blob_starts.by_ref().take(len).enumerate().for_each(|(place, start)| records.set(place, blob_field, start));
         for column in columns.iter_mut().filter(|column| column.layout.field.width > 0) {
-            put_fixed(&mut out.buffer, column.next_field(row), column.layout.field.width);
+            column.fill(run, &mut records);
         }
+        drop(records);
         out.drain()?;
     }
 
@@ -64,17 +83,37 @@ pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symb
         columns: columns.into_iter().map(|column| column.layout).collect(),
         blob_field,
         blobs_start,
-        blob_symbols: blobs.symbols(),
+        blob_symbols: blobs.symbols,
     })
 }
 
-/// A row of one of the inputs.
-type InputRow = (usize, RowId);
+/// Records at the end of a buffer, whose fields are zero until they are set.
+struct Records<'a> {
+    buffer: &'a mut Vec<u8>,
+    start: usize,
+    record_bytes: usize,
+}
 
-fn kept_rows<S: Source>(inputs: &[Input<'_, S>]) -> impl Iterator<Item = InputRow> {
-    inputs.iter().enumerate().flat_map(|(place, input)| {
-        (0..input.rows).filter(|&row| !input.dropped.contains(row)).map(move |row| (place, row))
-    })
+impl<'a> Records<'a> {
+    /// A field is set by way of a whole word, so the buffer has one more until the records are dropped.
+    fn append(buffer: &'a mut Vec<u8>, len: usize, record_bytes: usize) -> Records<'a> {
+        let start = buffer.len();
+        buffer.resize(start + len * record_bytes + size_of::<u64>(), 0);
+        Records { buffer, start, record_bytes }
+    }
+
+    #[inline]
+    fn set(&mut self, place: usize, field: Field, value: u64) {
+        let at = self.start + place * self.record_bytes + field.at;
+        let word = self.buffer[at..].first_chunk_mut().expect("there is a word to spare");
+        *word = (u64::from_le_bytes(*word) | value).to_le_bytes();
+    }
+}
+
+impl Drop for Records<'_> {
+    fn drop(&mut self) {
+        self.buffer.truncate(self.buffer.len() - size_of::<u64>());
+    }
 }
 
 fn kept_seqs<S: Source>(inputs: &[Input<'_, S>]) -> impl Iterator<Item = Seq> {
@@ -84,34 +123,34 @@ fn kept_seqs<S: Source>(inputs: &[Input<'_, S>]) -> impl Iterator<Item = Seq> {
     })
 }
 
-fn sample_blobs<S: Source>(inputs: &[Input<'_, S>], rows: u32) -> Vec<Vec<u8>> {
-    let sample = kept_rows(inputs).step_by(rows as usize / SAMPLED_BLOBS + 1).map(|(input, row)| {
+fn sample_blobs<S: Source>(kept: &[Kept<'_, S>], rows: u32) -> Vec<Vec<u8>> {
+    let all = kept.iter().flat_map(|kept| kept.rows.iter().map(|&row| (kept.source, row)));
+    let sample = all.step_by(rows as usize / SAMPLED_BLOBS + 1).map(|(source, row)| {
         let mut blob = Vec::new();
-        inputs[input].source.append_blob(row, &mut blob);
+        source.append_blob(row, &mut blob);
         blob[..blob.len().min(SAMPLED_BYTES_PER_BLOB)].to_vec()
     });
     sample.collect()
 }
 
-/// Returns where each row's blob ends, or nothing if all are empty.
-fn write_blobs<S: Source>(out: &mut Output<'_>, inputs: &[Input<'_, S>], blobs: &BlobWriter) -> io::Result<Vec<u64>> {
-    let start = out.position();
-    let (mut blob, mut ends) = (Vec::new(), Vec::new());
-    let symbols = blobs.symbols();
-    let copyable: Vec<_> = inputs.iter().map(|input| input.source.stored_blobs(&symbols)).collect();
-    for (place, (input, row)) in kept_rows(inputs).enumerate() {
-        if let Some(rows) = copyable[input] {
-            out.buffer.extend_from_slice(rows.stored_blob(row));
-        } else {
-            blob.clear();
-            inputs[input].source.append_blob(row, &mut blob);
-            blobs.append(&blob, &mut out.buffer);
-        }
-        if out.position() > start {
-            ends.resize(place, 0);
-            ends.push((out.position() - start) as u64);
+/// Returns where each row's blob ends.
+fn write_blobs<S: Source>(out: &mut Output<'_>, kept: &[Kept<'_, S>], blobs: &mut BlobWriter) -> io::Result<Vec<u64>> {
+    let (start, mut ends) = (out.position(), Vec::with_capacity(kept.iter().map(|kept| kept.rows.len()).sum()));
+    let mut put = |out: &mut Output<'_>, stored: &[u8]| {
+        out.buffer.extend_from_slice(stored);
+        ends.push((out.position() - start) as u64);
+    };
+    for Kept { source, rows } in kept {
+        let copyable = source.stored_blobs(&blobs.symbols);
+        for &row in rows {
+            match copyable {
+                Some(stored) => put(out, stored.stored_blob(row)),
+                None if blobs.add(|plain| source.append_blob(row, plain)) => blobs.drain(|stored| put(out, stored)),
+                None => {}
+            }
             out.drain()?;
         }
+        blobs.drain(|stored| put(out, stored));
     }
     Ok(ends)
 }
@@ -122,7 +161,7 @@ struct ColumnWriter<C> {
     sources: Vec<Option<C>>,
     /// For keywords, each input's ordinals as they will be.
     ordinals: Vec<Vec<u32>>,
-    /// The values of the rows whose fields have been written.
+    /// How many values of the list belong to the rows whose fields have been written.
     listed: u64,
 }
 
@@ -130,7 +169,7 @@ impl<'a, C: SourceColumn<'a>> ColumnWriter<C> {
     /// Chooses the layout, and writes all that goes outside the records. There is no column if no row has a value.
     fn begin<S: Source>(
         out: &mut Output<'_>,
-        inputs: &[Input<'_, S>],
+        kept: &[Kept<'_, S>],
         key: ColumnKey,
         sources: Vec<Option<C>>,
     ) -> io::Result<Option<ColumnWriter<C>>> {
@@ -138,26 +177,34 @@ impl<'a, C: SourceColumn<'a>> ColumnWriter<C> {
         let layout = Layout { key, bounds: Bounds::EMPTY, field, list: None, keywords, bounded: false };
         let mut column = ColumnWriter { layout, sources, ordinals: Vec::new(), listed: 0 };
         if let ColumnKey::Keywords(_) = key {
-            column.layout.keywords = column.write_keywords(out, inputs)?;
+            column.layout.keywords = column.write_keywords(out, kept)?;
         }
-        let (mut bounds, mut total, mut most) = (Bounds::EMPTY, 0, 0);
-        for row in kept_rows(inputs) {
-            let count = column.each_value(row, |value| bounds.include(value));
-            bounds.missing |= count == 0;
-            total += count;
-            most = most.max(count);
+        let (mut bounds, mut total, mut is_multi_valued) = (Bounds::EMPTY, 0, false);
+        for (input, Kept { rows, .. }) in kept.iter().enumerate() {
+            let before = total;
+            let (mut last, mut valued) = (usize::MAX, 0);
+            column.each_value(input, rows, |place, value| {
+                bounds.include(value);
+                valued += usize::from(std::mem::replace(&mut last, place) != place);
+                total += 1;
+            });
+            bounds.missing |= valued < rows.len();
+            is_multi_valued |= total - before > valued;
         }
         if total == 0 {
             return Ok(None);
         }
         column.layout.bounds = bounds;
         match bounds.max.abs_diff(bounds.min).checked_add(bounds.missing.into()) {
-            Some(highest) if most == 1 => column.layout.field.width = width_of(highest),
+            Some(highest) if !is_multi_valued => column.layout.field.width = width_of(highest),
             _ => {
                 let list = Array { start: out.position(), len: total, width: column.layout.value_width() };
-                for row in kept_rows(inputs) {
-                    column.each_value(row, |value| put_fixed(&mut out.buffer, value.abs_diff(bounds.min), list.width));
-                    out.drain()?;
+                for (input, Kept { rows, .. }) in kept.iter().enumerate() {
+                    for rows in rows.chunks(RECORDS_AT_ONCE) {
+                        let put = |_, value: i64| put_fixed(&mut out.buffer, value.abs_diff(bounds.min), list.width);
+                        column.each_value(input, rows, put);
+                        out.drain()?;
+                    }
                 }
                 column.layout.list = Some(list);
                 column.layout.field.width = width_of(total as u64);
@@ -167,18 +214,18 @@ impl<'a, C: SourceColumn<'a>> ColumnWriter<C> {
     }
 
     /// Writes the keywords that are still in use, in order, and numbers them.
-    fn write_keywords<S: Source>(&mut self, out: &mut Output<'_>, inputs: &[Input<'_, S>]) -> io::Result<Array> {
+    fn write_keywords<S: Source>(&mut self, out: &mut Output<'_>, kept: &[Kept<'_, S>]) -> io::Result<Array> {
         const UNUSED: u32 = u32::MAX;
         self.ordinals =
             self.sources.iter().map(|source| vec![UNUSED; source.as_ref().map_or(0, C::distinct)]).collect();
         let mut used = Vec::new();
-        for (input, row) in kept_rows(inputs) {
-            let Some(source) = &self.sources[input] else { continue };
-            for ordinal in source.values(row) {
-                if std::mem::replace(&mut self.ordinals[input][ordinal as usize], 0) == UNUSED {
+        for (input, Kept { rows, .. }) in kept.iter().enumerate() {
+            let (Some(source), ordinals) = (&self.sources[input], &mut self.ordinals[input]) else { continue };
+            source.each(rows, |_, ordinal| {
+                if std::mem::replace(&mut ordinals[ordinal as usize], 0) == UNUSED {
                     used.push((source.keyword(ordinal as u32), input as u32, ordinal as u32));
                 }
-            }
+            });
         }
         used.sort_unstable();
         let mut positions = vec![out.position() as u64];
@@ -191,25 +238,30 @@ impl<'a, C: SourceColumn<'a>> ColumnWriter<C> {
         out.array(out.position() as u64, positions)
     }
 
-    /// Visits a row's values as they will be stored, and counts them.
-    #[inline]
-    fn each_value(&self, (input, row): InputRow, mut each: impl FnMut(i64)) -> usize {
-        let Some(source) = &self.sources[input] else { return 0 };
-        let (values, ordinals) = (source.values(row), self.ordinals.get(input));
-        let count = values.len();
-        values.for_each(|value| each(ordinals.map_or(value, |ordinals| ordinals[value as usize].into())));
-        count
+    /// Visits the values of some of an input's rows as they will be stored, each with the place of its row.
+    #[inline(always)]
+    fn each_value(&self, input: usize, rows: &[RowId], mut each: impl FnMut(usize, i64)) {
+        match (&self.sources[input], self.ordinals.get(input)) {
+            (None, _) => {}
+            (Some(source), None) => source.each(rows, each),
+            (Some(source), Some(ordinals)) => source.each(rows, |place, old| each(place, ordinals[old as usize].into())),
+        }
     }
 
-    /// The field of the next record, which is that of a row or the one after them all.
-    #[inline]
-    fn next_field(&mut self, row: Option<InputRow>) -> u64 {
-        let (Bounds { min, missing, .. }, first) = (self.layout.bounds, self.listed);
-        let mut single = 0;
-        if let Some(row) = row {
-            self.listed +=
-                self.each_value(row, |value| single = value.abs_diff(min).wrapping_add(missing.into())) as u64;
+    /// Sets its field in the next records, which are those of some of an input's rows or the one after them all.
+    fn fill(&mut self, run: Option<(usize, &[RowId])>, records: &mut Records<'_>) {
+        let Layout { bounds: Bounds { min, missing, .. }, field, list, .. } = self.layout;
+        match run {
+            None => records.set(0, field, self.listed),
+            Some((input, rows)) if list.is_none() => self.each_value(input, rows, |place, value| {
+                records.set(place, field, value.abs_diff(min).wrapping_add(missing.into()));
+            }),
+            Some((input, rows)) => {
+                for (place, &row) in rows.iter().enumerate() {
+                    records.set(place, field, self.listed);
+                    self.listed += self.sources[input].as_ref().map_or(0, |source| source.values(row).len() as u64);
+                }
+            }
         }
-        if self.layout.list.is_some() { first } else { single }
     }
 }
