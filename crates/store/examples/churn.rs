@@ -1,12 +1,14 @@
 //! Measures one node's two stores under the benchmark's edits: a quarter of the terms, and a quarter of the sources.
 //!
-//! `cargo run --release -p epochal-store --example churn -- tools/referee/workloads/peak.toml LISTINGS SECONDS`
+//! `cargo run --release -p epochal-store --example churn -- tools/referee/workloads/peak.toml LISTINGS SECONDS [PINS]`
 //!
-//! The seconds are log time at 60,000 edits each. They pass as fast as the stores allow.
+//! The seconds are log time at 60,000 edits each. They pass as fast as the stores allow. `PINS` is
+//! `EVERY/HELD`, in seconds: `0.1/30` opens a pin every 100 ms and holds each for 30 s.
 
+use anyhow::Context;
 use bytes::Bytes;
 use epochal_model::{ColumnId, Epoch, EpochHead, FieldId, IndexId, LogTime, Seq, Term};
-use epochal_platform::Host;
+use epochal_platform::{Dir, Host};
 use epochal_store::{ChangeWriter, Options, Snapshot, Store};
 use rayon::prelude::*;
 use referee::market::{Listing, Market, Word};
@@ -36,13 +38,35 @@ struct Subject {
     applying: Duration,
     files_seen: HashSet<String>,
     written_bytes: usize,
-    stored_bytes: usize,
+    dir: Dir,
+    /// The directory's size each second, with the segments that are being written.
+    sizes: Vec<u64>,
+}
+
+/// In epochs: from which on a pin is opened how often, and for how long.
+#[derive(Clone, Copy)]
+struct Pins {
+    first: u64,
+    every: u64,
+    held: u64,
+}
+
+impl Pins {
+    fn parse(text: &str, first: u64) -> Option<Pins> {
+        let epochs = |seconds: &str| Some((seconds.parse::<f64>().ok()? * EPOCHS_PER_SECOND as f64) as u64);
+        let (every, held) = text.split_once('/')?;
+        Some(Pins { first, every: epochs(every)?, held: epochs(held)? })
+    }
+
+    fn opens(&self, epoch: u64) -> bool {
+        epoch > self.first && (epoch - self.first).is_multiple_of(self.every)
+    }
 }
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let arguments: Vec<String> = std::env::args().collect();
-    let [_, workload, listings, seconds] = &arguments[..] else { anyhow::bail!("give WORKLOAD LISTINGS SECONDS") };
+    let [_, workload, listings, seconds, pins @ ..] = &arguments[..] else { anyhow::bail!("give WORKLOAD LISTINGS SECONDS") };
     let (listings, seconds): (u64, u64) = (listings.parse()?, seconds.parse()?);
     let market = Market { workload: Workload { listings, ..Workload::read(workload.as_ref())? } };
     let directory = tempfile::tempdir()?;
@@ -53,6 +77,8 @@ async fn main() -> anyhow::Result<()> {
     let mut current: Vec<(u32, Seq)> = Vec::new();
     let (mut seq, mut period) = (0, 0);
     let loading = listings.div_ceil(WRITES_PER_EPOCH * EPOCHS_PER_SECOND);
+    let pins = pins.first().map(|pins| Pins::parse(pins, loading * EPOCHS_PER_SECOND).context("PINS is EVERY/HELD"));
+    let pins = pins.transpose()?;
     for second in 1..=loading + seconds {
         let mut writes = Vec::new();
         for _ in 0..WRITES_PER_EPOCH * EPOCHS_PER_SECOND {
@@ -69,8 +95,8 @@ async fn main() -> anyhow::Result<()> {
         let feeds = |writes: &[Write]| {
             writes.chunks(writes.len() / NODES as usize).map(|it| group_changes(&market, it)).collect()
         };
-        subjects[0].apply(epochs().map(feeds).collect()).await?;
-        subjects[1].apply(epochs().map(|writes| vec![partition_changes(&market, writes)]).collect()).await?;
+        subjects[0].apply(epochs().map(feeds).collect(), pins).await?;
+        subjects[1].apply(epochs().map(|writes| vec![partition_changes(&market, writes)]).collect(), pins).await?;
         period += writes.len();
         if second >= loading && (second - loading) % 100 == 0 {
             println!("after {} s of edits", second - loading);
@@ -87,43 +113,52 @@ impl Subject {
     async fn open(host: &Host, name: &'static str) -> anyhow::Result<Subject> {
         let options = Options {
             counts: name == "group",
-            memtable_bytes: 256 << 20,
+            memtable_bytes: 100_000_000,
             memtable_age: Duration::from_secs(20),
             flush_delay: Duration::ZERO,
         };
-        let store = Store::open(host, host.dir().subdir(name)?, options).await?;
+        let dir = host.dir().subdir(name)?;
+        let store = Store::open(host, dir.clone(), options).await?;
         let maintained = store.clone();
         host.spawn(async move { panic!("{}", maintained.maintain().await) }).detach();
-        let (change_bytes, applying, files_seen, written_bytes, stored_bytes) = Default::default();
-        Ok(Subject { name, store, change_bytes, applying, files_seen, written_bytes, stored_bytes })
+        let (change_bytes, applying, files_seen, written_bytes, sizes) = Default::default();
+        Ok(Subject { name, store, change_bytes, applying, files_seen, written_bytes, dir, sizes })
     }
 
-    async fn apply(&mut self, epochs: Vec<Vec<(IndexId, Bytes)>>) -> anyhow::Result<()> {
+    async fn apply(&mut self, epochs: Vec<Vec<(IndexId, Bytes)>>, pins: Option<Pins>) -> anyhow::Result<()> {
         for changes in epochs {
             self.store.room().await;
             let epoch = self.store.applied().0.next();
             let (time, horizon) = (epoch.0 * 1000 / EPOCHS_PER_SECOND, epoch.0.saturating_sub(7 * EPOCHS_PER_SECOND));
-            let head = EpochHead { epoch, time: LogTime(time), horizon: Epoch(horizon), ..Default::default() };
+            let mut head = EpochHead { epoch, time: LogTime(time), horizon: Epoch(horizon), ..Default::default() };
+            if let Some(pins) = pins {
+                head.pinned = pins.opens(epoch.0);
+                head.unpinned.extend(epoch.0.checked_sub(pins.held).filter(|&opened| pins.opens(opened)).map(Epoch));
+            }
             let start = Instant::now();
             self.store.apply(&head, &changes)?;
             self.applying += start.elapsed();
             self.change_bytes += changes.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
             let export = self.store.export();
-            self.stored_bytes = export.files().iter().map(|(_, bytes)| bytes.len()).sum();
             let new = export.files().iter().filter(|(name, _)| self.files_seen.insert(name.clone()));
             self.written_bytes += new.map(|(_, bytes)| bytes.len()).sum::<usize>();
         }
+        self.sizes.push(self.dir.list()?.iter().filter_map(|name| self.dir.len(name).ok()).sum());
         Ok(())
     }
 
     fn report(&mut self, writes: usize, listings: usize) {
+        let (sizes, listings) = (std::mem::take(&mut self.sizes), listings as u64);
         println!(
-            "  {:9} per write: {} B of changes, {} ns to apply, {} B to disk; {} B a listing in {} parts",
+            "  {:9} per write: {} B of changes, {} ns to apply, {} B to disk; \
+             B a listing: mean {}, most {}, for pins now {}; {} parts",
             self.name,
             std::mem::take(&mut self.change_bytes) / writes,
             std::mem::take(&mut self.applying).as_nanos() / writes as u128,
             std::mem::take(&mut self.written_bytes) / writes,
-            self.stored_bytes / listings,
+            sizes.iter().sum::<u64>() / sizes.len() as u64 / listings,
+            sizes.iter().max().unwrap_or(&0) / listings,
+            self.store.export().space().pinned_bytes / listings,
             self.snapshot().parts().len(),
         );
     }
