@@ -50,15 +50,13 @@ pub struct Column {
 }
 
 impl Column {
-    /// The column with this key, which is added if it is new.
-    #[inline]
-    pub fn entry(columns: &mut Vec<Column>, key: ColumnKey) -> &mut Column {
-        let place = columns.iter().position(|column| column.key == key).unwrap_or_else(|| {
+    /// The place of the column with this key, which is added if it is new.
+    pub fn place(columns: &mut Vec<Column>, key: ColumnKey) -> usize {
+        columns.iter().position(|column| column.key == key).unwrap_or_else(|| {
             let (keywords, values, starts) = (Interner::default(), Vec::with_capacity(256), Vec::new());
             columns.push(Column { key, keywords, values, starts, bounds: Bounds::EMPTY, rows_with_values: 0 });
             columns.len() - 1
-        });
-        &mut columns[place]
+        })
     }
 
     /// Adds a value to the last row that has any, or to a later one.
@@ -76,6 +74,17 @@ impl Column {
         }
         self.values.push(value);
         self.bounds.include(value);
+    }
+
+    /// Adds one value to each row from `first` on, none of which has any yet.
+    pub fn extend(&mut self, first: RowId, values: impl Iterator<Item = i64>) {
+        if !self.starts.is_empty() || first as usize != self.values.len() {
+            return values.zip(first..).for_each(|(value, row)| self.push(row, value));
+        }
+        let mut bounds = self.bounds;
+        self.values.extend(values);
+        self.values[first as usize..].iter().for_each(|&value| bounds.include(value));
+        (self.bounds, self.rows_with_values) = (bounds, self.values.len() as u32);
     }
 
     #[inline]

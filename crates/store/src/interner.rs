@@ -111,7 +111,9 @@ impl<T: Default> Interner<T> {
     /// Starts the first of a lookup's two cache misses.
     #[inline]
     pub fn prefetch_slot(&self, hash: u64) {
+        // The likeliest slots are three, which often lie across two cache lines.
         prefetch(&self.slots, self.home(hash));
+        prefetch(&self.slots, self.home(hash) + 2);
     }
 
     /// Starts the second. It looks only at the likeliest slots, because then it needs no branch.

@@ -68,8 +68,7 @@ impl Mentions {
     }
 
     pub fn put(mut self, out: &mut Vec<u8>) {
-        let mut order = std::mem::take(&mut self.order);
-        order.sort_unstable();
+        let mut order = by_head(&std::mem::take(&mut self.order));
         let count_at = out.len();
         out.extend_from_slice(&[0; 4]);
         let (mut count, mut previous, mut previous_long) = (0_u32, Head::default(), &[][..]);
@@ -131,6 +130,23 @@ impl Mentions {
             last = row;
         }
     }
+}
+
+/// Puts numbered heads in the order of the heads. Integers half as wide sort twice as fast, and the first six bytes or
+/// so leave few ties.
+fn by_head(numbered: &[u128]) -> Vec<u128> {
+    let places = numbered.len().next_power_of_two() as u64 - 1;
+    let mut keys: Vec<u64> = numbered.iter().zip(0..).map(|(&it, place)| (it >> 64) as u64 & !places | place).collect();
+    keys.sort_unstable();
+    let mut order: Vec<u128> = keys.iter().map(|key| numbered[(key & places) as usize]).collect();
+    let mut next = 1;
+    while let Some(early) = (next..order.len()).find(|&at| order[at] >> 32 < order[at - 1] >> 32) {
+        let ties = |key: &&u64| (*key ^ keys[early]) & !places == 0;
+        let first = early - keys[..early].iter().rev().take_while(ties).count();
+        next = early + keys[early..].iter().take_while(ties).count();
+        order[first..next].sort_unstable();
+    }
+    order
 }
 
 /// As [`put_term`], for a term that is whole in its head.

@@ -41,6 +41,8 @@ pub struct ChangeWriter {
     kills: Vec<Seq>,
     terms: Mentions,
     columns: Vec<Column>,
+    /// The place after that of the column used last. Rows mostly use them in the same order.
+    next_column: usize,
     blob_lengths: Vec<usize>,
     blobs: Vec<u8>,
 }
@@ -50,6 +52,7 @@ impl ChangeWriter {
     pub fn row(&mut self, seq: Seq) {
         assert!(self.seqs.last().is_none_or(|&last| last < seq), "seqs ascend");
         self.seqs.push(seq);
+        self.next_column = 0;
     }
 
     /// Gives the row a term that it does not have yet, at least once, and adds 1 to the term's count.
@@ -68,13 +71,13 @@ impl ChangeWriter {
     #[inline]
     pub fn number(&mut self, column: ColumnId, value: i64) {
         let row = self.current();
-        Column::entry(&mut self.columns, ColumnKey::Numbers(column)).push(row, value);
+        self.column(ColumnKey::Numbers(column)).push(row, value);
     }
 
     /// Gives the row a keyword. Several in one column ascend.
     pub fn keyword(&mut self, column: ColumnId, value: &[u8]) {
         let row = self.current();
-        let column = Column::entry(&mut self.columns, ColumnKey::Keywords(column));
+        let column = self.column(ColumnKey::Keywords(column));
         let ordinal = column.keywords.intern(Key::new(value));
         column.push(row, ordinal.into());
     }
@@ -93,7 +96,7 @@ impl ChangeWriter {
     /// Allows the row to be dropped once a checkpoint's time is past this. Readers check expiry for themselves.
     pub fn expires(&mut self, at: LogTime) {
         let row = self.current();
-        Column::entry(&mut self.columns, ColumnKey::Expiry).push(row, at.0.try_into().unwrap_or(i64::MAX));
+        self.column(ColumnKey::Expiry).push(row, at.0.try_into().unwrap_or(i64::MAX));
     }
 
     /// Kills a row of this epoch or an earlier one, if there is such a row. No count changes.
@@ -132,6 +135,14 @@ impl ChangeWriter {
         self.blob_lengths.iter().for_each(|&length| put_varint(&mut out, length as u64));
         out.extend_from_slice(&self.blobs);
         out.into()
+    }
+
+    #[inline]
+    fn column(&mut self, key: ColumnKey) -> &mut Column {
+        let guess = Some(self.next_column).filter(|&next| self.columns.get(next).is_some_and(|it| it.key == key));
+        let place = guess.unwrap_or_else(|| Column::place(&mut self.columns, key));
+        self.next_column = place + 1;
+        &mut self.columns[place]
     }
 
     #[inline]
@@ -206,7 +217,9 @@ pub struct TermChange {
 pub struct ColumnChange<'a> {
     pub key: ColumnKey,
     pub keywords: Vec<&'a [u8]>,
-    pub cells: Vec<(RowId, i64)>,
+    pub values: Vec<i64>,
+    /// The row of each value, unless each row has just one.
+    pub rows: Option<Vec<RowId>>,
 }
 
 impl<'a> Changes<'a> {
@@ -338,19 +351,20 @@ fn read_column<'a>(reader: &mut Reader<'a>, rows: u32) -> Option<ColumnChange<'a
         let length = reader.count()?;
         keywords.push(reader.bytes(length)?);
     }
-    let mut cells = Vec::with_capacity(rows as usize);
-    if header & ONE_FOR_EACH_ROW != 0 {
-        cells.extend((0..rows).map(|row| (row, 0)));
-    } else {
+    let mut owners = None;
+    if header & ONE_FOR_EACH_ROW == 0 {
+        let owners = owners.insert(Vec::new());
         for row in 0..rows {
-            let total = cells.len() + reader.count()?;
-            (total <= reader.0.len()).then(|| cells.resize(total, (row, 0)))?;
+            let total = owners.len() + reader.count()?;
+            (total <= reader.0.len()).then(|| owners.resize(total, row))?;
         }
     }
-    let min = reader.signed()?;
-    for (_, value) in &mut cells {
-        *value = min.checked_add_unsigned(if header & CONSTANT != 0 { 0 } else { reader.varint()? })?;
-        (!has_keywords || (0..keywords.len() as i64).contains(value)).then_some(())?;
+    let mut values = vec![reader.signed()?; owners.as_ref().map_or(rows as usize, Vec::len)];
+    if header & CONSTANT == 0 {
+        for value in &mut values {
+            *value = value.checked_add_unsigned(reader.varint()?)?;
+        }
     }
-    Some(ColumnChange { key, keywords, cells })
+    let is_sound = !has_keywords || values.iter().all(|value| (0..keywords.len() as i64).contains(value));
+    is_sound.then_some(ColumnChange { key, keywords, values, rows: owners })
 }

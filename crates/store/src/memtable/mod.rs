@@ -42,6 +42,8 @@ pub struct Contents {
     /// Slices of the changes, by row. Those past the end are empty.
     blobs: Vec<Bytes>,
     blob_bytes: usize,
+    /// How many rows the memtable before had.
+    usual_rows: usize,
     /// The extent after each epoch that changed it.
     extents: Vec<(Epoch, Extent)>,
 }
@@ -57,11 +59,11 @@ pub struct Extent {
 impl Memtable {
     /// The one before it, if any, tells how large it is likely to grow.
     pub fn new(base: Seq, previous: Option<&Memtable>) -> Memtable {
-        let terms = previous.map(|previous| previous.read().terms.successor()).unwrap_or_default();
+        let contents = previous.map(|previous| previous.read().successor()).unwrap_or_default();
         Memtable {
             base,
             inline: InlineCache::new(INLINE_ROWS),
-            contents: RwLock::new(Contents { terms, ..Contents::default() }),
+            contents: RwLock::new(contents),
         }
     }
 
@@ -104,6 +106,12 @@ impl Memtable {
 }
 
 impl Contents {
+    /// Empty, with room for as much as these. Growing would copy them while readers wait.
+    fn successor(&self) -> Contents {
+        let (terms, blobs) = (self.terms.successor(), Vec::with_capacity(self.blobs.len() * 5 / 4));
+        Contents { terms, blobs, usual_rows: self.ranks.rows as usize, ..Contents::default() }
+    }
+
     pub fn extent(&self, epoch: Epoch) -> Extent {
         let later = self.extents.partition_point(|(after, _)| *after <= epoch);
         self.extents[..later].last().map(|(_, extent)| *extent).unwrap_or_default()
@@ -136,12 +144,21 @@ impl Contents {
         }
         self.deaths.grow(self.ranks.rows);
         for change in &changes.columns {
-            let column = Column::entry(&mut self.columns, change.key);
+            let place = Column::place(&mut self.columns, change.key);
+            let column = &mut self.columns[place];
+            if column.values.is_empty() && change.rows.is_none() {
+                column.values.reserve(self.usual_rows * 5 / 4);
+            }
             let ordinals: Vec<u32> =
                 change.keywords.iter().map(|text| column.keywords.intern(Key::new(text))).collect();
-            for &(row, value) in change.cells.iter().filter(|(row, _)| rows.contains(row)) {
-                let value = if ordinals.is_empty() { value } else { ordinals[value as usize].into() };
-                column.push(first + row - rows.start, value);
+            let own = |&value: &i64| if ordinals.is_empty() { value } else { ordinals[value as usize].into() };
+            match &change.rows {
+                None => column.extend(first, change.values[rows.start as usize..rows.end as usize].iter().map(own)),
+                Some(owners) => {
+                    for (row, value) in owners.iter().zip(&change.values).filter(|(row, _)| rows.contains(row)) {
+                        column.push(first + row - rows.start, own(value));
+                    }
+                }
             }
         }
     }

@@ -256,34 +256,28 @@ pub struct ListWriter<'a> {
     columns: Vec<(Cells<'a>, Vec<u8>)>,
     /// Postings that were offered, and may be of rows that the segment left out.
     offered: Vec<(Seq, u32)>,
-    // The block that is being filled.
-    offsets: Vec<u32>,
-    frequencies: Vec<u32>,
-    block_rows: Vec<RowId>,
-    // The blocks before it.
+    admitted: Admitted,
+    // The blocks that are finished.
     lasts: Vec<u32>,
     starts: Vec<u32>,
     highest_frequencies: Vec<u8>,
     blocks: Vec<u8>,
 }
 
+/// The postings that are in no block yet. One more block's worth can be added before any is made.
+struct Admitted {
+    offsets: [u32; 2 * BLOCK],
+    frequencies: [u32; 2 * BLOCK],
+    rows: [RowId; 2 * BLOCK],
+    len: usize,
+}
+
 impl<'a> ListWriter<'a> {
     pub fn new(rows: &'a Rows) -> ListWriter<'a> {
         let columns = rows.bounded_columns().map(|cells| (cells, Vec::new())).collect();
-        let (offered, offsets, frequencies, block_rows, lasts, starts, highest_frequencies, blocks) =
-            Default::default();
-        ListWriter {
-            rows,
-            columns,
-            offered,
-            offsets,
-            frequencies,
-            block_rows,
-            lasts,
-            starts,
-            highest_frequencies,
-            blocks,
-        }
+        let admitted = Admitted { offsets: [0; _], frequencies: [0; _], rows: [0; _], len: 0 };
+        let (offered, lasts, starts, highest_frequencies, blocks) = Default::default();
+        ListWriter { rows, columns, offered, admitted, lasts, starts, highest_frequencies, blocks }
     }
 
     /// Adds a posting to the list, if its row is in the segment. Seqs ascend.
@@ -301,62 +295,60 @@ impl<'a> ListWriter<'a> {
     /// Appends the list to `out`, unless its shape says it all, and starts the next.
     pub fn finish(&mut self, net: i64, out: &mut Vec<u8>) -> Shape {
         self.admit();
-        let len = self.lasts.len() * BLOCK + self.offsets.len();
-        let first = self.offsets.first().copied().zip(self.frequencies.first().copied());
-        let shape = Shape::new(len as u32, first.unwrap_or_default(), net);
+        let Admitted { offsets, frequencies, len: left, .. } = &self.admitted;
+        let len = self.lasts.len() * BLOCK + left;
+        let shape = Shape::new(len as u32, (offsets[0], frequencies[0]), net);
         if len > BLOCK {
             self.end_block();
             self.put_long(len, out);
         } else if let Shape::List { len: 1.., .. } = shape {
-            block::put(out, None, &self.offsets, &self.frequencies);
+            block::put(out, None, &offsets[..len], &frequencies[..len]);
         }
-        self.clear_block();
+        self.admitted.len = 0;
         shape
     }
 
+    /// Which rows were left out cannot be predicted, so each posting is written, and kept only if its row was.
     fn admit(&mut self) {
-        let (seqs, is_gapless) = (self.rows.seqs(), self.rows.is_gapless());
-        let base = seqs.start;
-        for place in 0..self.offered.len() {
-            let (seq, frequency) = self.offered[place];
-            let row = if is_gapless { seqs.contains(&seq).then(|| (seq - base) as RowId) } else { self.rows.find(seq) };
-            let Some(row) = row else { continue };
-            if self.offsets.len() == BLOCK {
-                self.end_block();
-            }
-            self.offsets.push(if self.rows.is_vast() { row } else { (seq - base) as u32 });
-            self.frequencies.push(frequency);
-            self.block_rows.push(row);
-        }
+        let (base, is_vast, admitted) = (self.rows.seqs().start, self.rows.is_vast(), &mut self.admitted);
+        let mut len = admitted.len;
+        self.rows.rank_each(&self.offered, |seq, frequency, row, is_present| {
+            admitted.offsets[len] = if is_vast { row } else { seq.wrapping_sub(base) as u32 };
+            (admitted.frequencies[len], admitted.rows[len]) = (frequency, row);
+            len += usize::from(is_present);
+        });
+        admitted.len = len;
         self.offered.clear();
+        if len > BLOCK {
+            self.end_block();
+        }
     }
 
     fn end_block(&mut self) {
+        let len = self.admitted.len.min(BLOCK);
+        let Admitted { offsets, frequencies, rows, .. } = &self.admitted;
+        let (offsets, frequencies, rows) = (&offsets[..len], &frequencies[..len], &rows[..len]);
         if let Some(((first, _), (last, _))) = self.columns.first().zip(self.columns.last()) {
-            self.block_rows.iter().for_each(|&row| first.prefetch_through(last, row));
+            rows.iter().for_each(|&row| first.prefetch_through(last, row));
         }
         self.starts.push(self.blocks.len() as u32);
-        block::put(&mut self.blocks, self.lasts.last().copied(), &self.offsets, &self.frequencies);
-        self.lasts.extend(self.offsets.last());
-        self.highest_frequencies.push(self.frequencies.iter().copied().fold(1, u32::max).try_into().unwrap_or(u8::MAX));
+        block::put(&mut self.blocks, self.lasts.last().copied(), offsets, frequencies);
+        self.lasts.extend(offsets.last());
+        self.highest_frequencies.push(frequencies.iter().copied().fold(1, u32::max).try_into().unwrap_or(u8::MAX));
         for (cells, out) in &mut self.columns {
             let column = cells.layout.bounds;
             // A block with no values keeps these, which are the wrong way round.
             let mut bounds = Bounds { min: column.max, max: column.min, missing: false };
-            cells.each(&self.block_rows, |_, value| bounds.include(value));
-            bounds.missing = column.missing && self.block_rows.iter().any(|&row| cells.values(row).len() == 0);
+            cells.each(rows, |_, value| bounds.include(value));
+            bounds.missing = column.missing && rows.iter().any(|&row| cells.values(row).len() == 0);
             for value in [bounds.min, bounds.max] {
                 put_fixed(out, value.abs_diff(column.min), cells.layout.value_width());
             }
             out.extend(column.missing.then_some(u8::from(bounds.missing)));
         }
-        self.clear_block();
-    }
-
-    fn clear_block(&mut self) {
-        self.offsets.clear();
-        self.frequencies.clear();
-        self.block_rows.clear();
+        let Admitted { offsets, frequencies, rows, len: left } = &mut self.admitted;
+        [offsets, frequencies, rows].into_iter().for_each(|items| items.copy_within(len..*left, 0));
+        *left -= len;
     }
 
     fn put_long(&mut self, len: usize, out: &mut Vec<u8>) {

@@ -18,6 +18,7 @@ use super::{SPAN, SourceColumn, ranks::Ranks};
 use crate::RowId;
 use crate::codec::{bisect, fixed_at, prefetch, u64_at, width_of};
 use crate::column::{Bounds, ColumnKey};
+use crate::rank::{self, WORD_SPAN};
 use bytes::Bytes;
 use epochal_model::Seq;
 use epochal_platform::Dir;
@@ -127,6 +128,25 @@ impl Rows {
     #[inline]
     pub fn is_gapless(&self) -> bool {
         self.footer.seqs.end - self.footer.seqs.start == self.footer.rows.into()
+    }
+
+    /// Tells `each` of every item's row, and whether it has one at all. If not, the row means nothing.
+    #[inline(always)]
+    pub fn rank_each<T: Copy>(&self, items: &[(Seq, T)], mut each: impl FnMut(Seq, T, RowId, bool)) {
+        let (base, span) = (self.footer.seqs.start, self.footer.seqs.end - self.footer.seqs.start);
+        let items = items.iter().map(|&(seq, item)| (seq, item, seq.wrapping_sub(base)));
+        match &self.footer.ranks {
+            _ if self.is_gapless() => items.for_each(|(seq, item, at)| each(seq, item, at as RowId, at < span)),
+            Ranks::Dense(words) => items.filter(|&(.., at)| at < span).for_each(|(seq, item, at)| {
+                let (place, bit) = (at as usize / WORD_SPAN as usize, at as u32 % WORD_SPAN);
+                let word = u64_at(&self.file, words.start + 8 * place);
+                each(seq, item, rank::rows_before(word, bit), word >> bit & 1 == 1);
+            }),
+            Ranks::Sparse { .. } => items.for_each(|(seq, item, _)| {
+                let row = self.find(seq);
+                each(seq, item, row.unwrap_or(0), row.is_some());
+            }),
+        }
     }
 
     /// Appends the row of each seq.
