@@ -66,7 +66,9 @@ impl Pins {
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let arguments: Vec<String> = std::env::args().collect();
-    let [_, workload, listings, seconds, pins @ ..] = &arguments[..] else { anyhow::bail!("give WORKLOAD LISTINGS SECONDS") };
+    let [_, workload, listings, seconds, pins @ ..] = &arguments[..] else {
+        anyhow::bail!("give WORKLOAD LISTINGS SECONDS")
+    };
     let (listings, seconds): (u64, u64) = (listings.parse()?, seconds.parse()?);
     let market = Market { workload: Workload { listings, ..Workload::read(workload.as_ref())? } };
     let directory = tempfile::tempdir()?;

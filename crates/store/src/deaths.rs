@@ -136,9 +136,10 @@ impl<'a> Handover<'a> {
         Handover { dropped, first_row, carried: Vec::new() }
     }
 
-    /// Carries over the settled deaths.
-    pub fn settled(&self, from: &RowSet, to: &mut RowSet) {
+    /// Carries over the settled deaths, whose epochs then need not be.
+    pub fn settled(&mut self, from: &RowSet, to: &mut RowSet) {
         self.renumber(from.words.iter().copied(), |_, row| to.insert(row));
+        self.carried.clone_from(&from.words);
     }
 
     /// Carries over the deaths since the last call. One call does the bulk while kills go on; a second, with the
@@ -148,7 +149,7 @@ impl<'a> Handover<'a> {
         self.carried.resize(killed.len(), 0);
         let new = killed.iter().zip(&self.carried).map(|(killed, carried)| killed & !carried);
         self.renumber(new, |old, row| to.inherit_death(row, Epoch(from.epochs[old as usize].load(Relaxed).into())));
-        self.carried = killed;
+        self.carried.iter_mut().zip(killed).for_each(|(carried, killed)| *carried |= killed);
     }
 
     /// Gives the old and the new number of each row in a bitmap, unless it was dropped.

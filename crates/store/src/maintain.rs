@@ -19,7 +19,9 @@ use epochal_model::{Epoch, IndexId, LogTime};
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::{convert::Infallible, io, sync::Arc};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
+
+const LONGEST_USUAL_READ: Duration = Duration::from_millis(200);
 
 /// A job carries its lane's guard, so a lane is free only when nothing of it runs, even if its task was dropped.
 type Lane = Arc<tokio::sync::Mutex<()>>;
@@ -244,7 +246,7 @@ impl Shared {
         };
         let (mut handovers, mut dead, mut first_row) = (Vec::new(), RowSet::default(), 0);
         for (source, now) in claim.sources.iter().zip(&table[start..]) {
-            let handover = Handover::new(&source.dead, first_row);
+            let mut handover = Handover::new(&source.dead, first_row);
             handover.settled(&now.dead, &mut dead);
             handovers.push(handover);
             first_row += source.segment.rows.len() - source.dead.len();
@@ -293,7 +295,7 @@ impl Shared {
         let writer = self.writer.lock();
         hand_over_deaths();
         let mut state = self.state.write();
-        let _generation = flushed.and_then(|_| state.frozen.pop_front());
+        let generation = flushed.and_then(|_| state.frozen.pop_front());
         let old_tables = std::mem::take(&mut state.tables);
         for (index, old) in &old_tables {
             let gone = flushed.and_then(|generation| generation.memtables.get(index)).map_or(0, Vec::len);
@@ -302,12 +304,24 @@ impl Shared {
                 state.tables.insert(*index, Table::new(segments, old.memtables[gone..].to_vec()));
             }
         }
-        // Freeing the old parts can take a while, so it happens after the locks are released.
-        let _old_checkpoint = std::mem::replace(&mut state.checkpoint, checkpoint);
-        let _old_pasts = std::mem::replace(&mut state.pasts, pasts);
+        let old_checkpoint = std::mem::replace(&mut state.checkpoint, checkpoint);
+        let old_pasts = std::mem::replace(&mut state.pasts, pasts);
         state.export = export.clone();
         drop((state, writer));
-        before.retire(&self.dir, &export)
+        before.retire(&self.dir, &export)?;
+        self.free_later((generation, old_tables, old_checkpoint, old_pasts, before));
+        Ok(())
+    }
+
+    /// Whoever lets go of a part last has to free and unmap it, which takes tens of milliseconds. That should not be
+    /// a search that happened to be under way.
+    fn free_later(&self, parts: impl Send + 'static) {
+        let host = self.host.clone();
+        let free = async move {
+            tokio::time::sleep(LONGEST_USUAL_READ).await;
+            host.background(move || drop(parts)).await;
+        };
+        self.host.spawn(free).detach();
     }
 }
 

@@ -14,7 +14,12 @@ const MOST_SOURCES: usize = 16;
 /// Rows are numbered with 32 bits.
 const MOST_ROWS: u64 = 1 << 31;
 /// The share of a table's bytes that may be of dead rows.
-const MOST_DEAD: f64 = 0.35;
+const MOST_DEAD: f64 = 0.27;
+/// The share of a table's living bytes that one merge may join. Its sources stay on the disk until it ends, and
+/// searches find what it wrote cold, so a table is renewed a piece at a time.
+const MOST_JOINED: f64 = 0.5;
+/// The share that a merge may write beside another, which is enough to keep new segments from piling up.
+const MOST_BESIDE: f64 = 0.15;
 /// The share that may be debts. As much again is the counts that they cancel.
 const MOST_DEBT: f64 = 0.2;
 
@@ -60,14 +65,18 @@ pub fn choose(table: &[Candidate]) -> Option<Range<usize>> {
     if !crowded && !littered {
         return None;
     }
+    let most_written = sum(table, Candidate::live_bytes) * if busy { MOST_BESIDE } else { MOST_JOINED };
     best(table, |sources| {
         let written = sum(sources, Candidate::live_bytes);
+        if written > most_written && (busy || sources.len() > 1) {
+            return None;
+        }
         let freed = sum(sources, Candidate::dead_bytes) / written;
         // How many times the average byte's segment doubles. It is greatest for many sources of one size.
         let doublings = sum(sources, |source| source.live_bytes() / written * (written / source.live_bytes()).log2());
         if crowded {
             // A small merge removes a segment as surely as a large one.
-            (sources.len() > 1).then(|| (doublings + freed) / written.powf(0.4))
+            (sources.len() > 1).then(|| (doublings + 3.0 * freed) / written.powf(0.4))
         } else {
             (freed > MOST_DEAD / (1.0 - MOST_DEAD)).then_some(freed + 0.1 * doublings)
         }

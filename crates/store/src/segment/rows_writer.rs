@@ -62,7 +62,8 @@ pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symb
 
     let records_start = out.position();
     let mut blob_starts = [0].into_iter().chain(blob_ends);
-    let runs = kept.iter().enumerate().flat_map(|(input, it)| it.rows.chunks(RECORDS_AT_ONCE).map(move |it| (input, it)));
+    let runs =
+        kept.iter().enumerate().flat_map(|(input, it)| it.rows.chunks(RECORDS_AT_ONCE).map(move |it| (input, it)));
     for run in runs.map(Some).chain([None]) {
         let len = run.map_or(1, |(_, rows)| rows.len());
         let mut records = Records::append(&mut out.buffer, len, record_bytes);
@@ -244,7 +245,9 @@ impl<'a, C: SourceColumn<'a>> ColumnWriter<C> {
         match (&self.sources[input], self.ordinals.get(input)) {
             (None, _) => {}
             (Some(source), None) => source.each(rows, each),
-            (Some(source), Some(ordinals)) => source.each(rows, |place, old| each(place, ordinals[old as usize].into())),
+            (Some(source), Some(ordinals)) => {
+                source.each(rows, |place, old| each(place, ordinals[old as usize].into()))
+            }
         }
     }
 
