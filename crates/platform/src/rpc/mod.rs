@@ -67,7 +67,7 @@ struct Shared {
     host: Host,
     address: Address,
     cluster: RwLock<Option<u64>>,
-    handlers: RwLock<BTreeMap<u16, Handler>>,
+    handlers: RwLock<BTreeMap<u16, (&'static str, Handler)>>,
     aliases: RwLock<BTreeMap<Address, Address>>,
     links: Links,
     bulk_links: Links,
@@ -115,14 +115,19 @@ impl Rpc {
         self.0.aliases.read().get(peer).unwrap_or(peer).clone()
     }
 
-    /// Answers requests of one type from now on, in place of any earlier handler.
+    /// Answers requests of one type from now on, in place of any earlier handler. Panics if another type has its
+    /// number.
     ///
     /// Until it first waits, a handler holds up the requests behind it on its connection.
     pub fn serve<R: Request, F: Future<Output = R::Reply> + Send + 'static>(
         &self,
         handler: impl Fn(R) -> F + Send + Sync + 'static,
     ) {
-        let _earlier = self.0.handlers.write().insert(R::METHOD, server::erase(handler));
+        let name = std::any::type_name::<R>();
+        let earlier = self.0.handlers.write().insert(R::METHOD, (name, server::erase(handler)));
+        if let Some((earlier, _)) = earlier {
+            assert_eq!(earlier, name, "two types of request have the number {}", R::METHOD);
+        }
     }
 
     /// Like [`Rpc::serve`], for a handler that is a method of `server`.

@@ -170,6 +170,6 @@ fn handler(rpc: &Rpc, header: Header) -> Result<Handler, String> {
     {
         return Err(format!("it belongs to cluster {ours:016x}, and the caller to cluster {theirs:016x}"));
     }
-    let handler = rpc.0.handlers.read().get(&header.method).cloned();
+    let handler = rpc.0.handlers.read().get(&header.method).map(|(_, handler)| handler.clone());
     handler.ok_or_else(|| format!("it does not serve method {}", header.method))
 }
