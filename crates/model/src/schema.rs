@@ -160,6 +160,8 @@ pub struct Field {
     pub ignore_above: Option<u32>,
     /// Whether `stored_fields` gives its values. They come from the source, so this costs no space.
     pub stored: bool,
+    /// Whether it is a `flat_object`: a keyword whose values are all those inside an object, each after its key.
+    pub flat: bool,
     /// The name of a text's analyzer, if it is not the index's default.
     pub analyzer: Option<String>,
     /// The name of the analyzer for searches of a text, if that is another.
@@ -177,6 +179,7 @@ impl Field {
             doc_values: kind != FieldKind::Text,
             ignore_above: None,
             stored: false,
+            flat: false,
             analyzer: None,
             search_analyzer: None,
         }

@@ -8,6 +8,9 @@ use epochal_model::{Error, ErrorKind, Extent, Field, FieldId, FieldKind, Schema,
 use serde_json::Value as Json;
 use std::ops::Range;
 
+/// Each value inside a `flat_object` repeats its key, so a long one would multiply the size of a document.
+const MAX_FLAT_KEY_BYTES: usize = 255;
+
 /// The buffers of a walk, kept for the next.
 #[derive(Default)]
 pub struct Buffers {
@@ -57,12 +60,18 @@ pub fn walk(
 
 /// Visits the values that a stored source, or a part of one, has for a field.
 pub fn texts(schema: &Schema, source: &[u8], field: FieldId, mut each: impl FnMut(&str)) -> Result<(), Error> {
-    walk(schema, Some(schema.extent()), source, Known::default(), &mut Buffers::default(), |id, _, text| {
-        if id == field {
+    walk(schema, Some(schema.extent()), source, Known::default(), &mut Buffers::default(), |id, mapped, text| {
+        if id == field && !mapped.flat {
             each(text);
         }
         Ok(())
     })
+}
+
+/// The keyword for a value inside a `flat_object`. The key is each part of its path after a dot. Every value is also
+/// indexed under the empty key.
+pub fn flat_term(key: &str, value: &str) -> String {
+    [key, "\0", value].concat()
 }
 
 /// The values of those of these fields that are `stored` and that a valid source has, as OpenSearch shows them.
@@ -127,6 +136,9 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
             }
             // A dotted path can be spelled in several ways, so other members may have values for the same field.
             let is_only = !path.contains('.');
+            if first.1.flat {
+                return self.flat(cursor, first, "");
+            }
             self.values(cursor, first)?;
             if is_only {
                 self.buffers.spans[usize::from(place)] = cursor.closed_span(&start);
@@ -148,15 +160,27 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
             Shape::Array => return cursor.array(|cursor| self.values(cursor, (id, field))),
             Shape::Object if self.unknown_fields.is_none() => return cursor.check(),
             Shape::Object => return Err(unfit(field, "its value is an object")),
-            Shape::Scalar => match cursor.scalar()? {
-                Scalar::Null => return Ok(()),
-                Scalar::Boolean(true) => "true",
-                Scalar::Boolean(false) => "false",
-                Scalar::Number(digits) => digits,
-                Scalar::String(quoted) => quoted.decode_in(&mut self.buffers.unescaped),
-            },
+            Shape::Scalar => as_text(cursor.scalar()?, &mut self.buffers.unescaped),
         };
-        (self.visit)(id, field, text).map_err(|error| unfit(field, &error.reason))
+        text.map_or(Ok(()), |text| (self.visit)(id, field, text)).map_err(|error| unfit(field, &error.reason))
+    }
+
+    fn flat(&mut self, cursor: &mut Cursor, (id, field): (FieldId, &Field), key: &str) -> Result<(), Error> {
+        match cursor.shape() {
+            Shape::Array => cursor.array(|cursor| self.flat(cursor, (id, field), key)),
+            Shape::Object => cursor.unchecked_object(|cursor, part| {
+                match key.len() + part.len() < MAX_FLAT_KEY_BYTES && !part.contains('\0') {
+                    true => self.flat(cursor, (id, field), &format!("{key}.{part}")),
+                    false if self.unknown_fields.is_none() => cursor.check(),
+                    false => Err(unfit(field, &format!("a key has a null character, or {MAX_FLAT_KEY_BYTES} bytes"))),
+                }
+            }),
+            Shape::Scalar => match as_text(cursor.scalar()?, &mut self.buffers.unescaped) {
+                Some(_) if key.is_empty() && self.unknown_fields.is_some() => Err(unfit(field, "it is not an object")),
+                Some(text) => [key, ""].into_iter().try_for_each(|key| (self.visit)(id, field, &flat_term(key, text))),
+                None => Ok(()),
+            },
+        }
     }
 
     fn objects(&mut self, cursor: &mut Cursor) -> Result<(), Error> {
@@ -171,6 +195,17 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
                 }
             },
         }
+    }
+}
+
+#[inline(always)]
+fn as_text<'a>(scalar: Scalar<'a>, scratch: &'a mut String) -> Option<&'a str> {
+    match scalar {
+        Scalar::Null => None,
+        Scalar::Boolean(true) => Some("true"),
+        Scalar::Boolean(false) => Some("false"),
+        Scalar::Number(digits) => Some(digits),
+        Scalar::String(quoted) => Some(quoted.decode_in(scratch)),
     }
 }
 
@@ -205,7 +240,7 @@ fn check_unknown(unknown_fields: UnknownFields, path: &str) -> Result<(), Error>
 }
 
 fn unfit(field: &Field, problem: &str) -> Error {
-    bad(format!("failed to parse field [{}] of type [{}]: {problem}", field.name, type_name(field.kind)))
+    bad(format!("failed to parse field [{}] of type [{}]: {problem}", field.name, type_name(field)))
 }
 
 #[cold]

@@ -21,6 +21,8 @@ const KINDS: [(&str, FieldKind); 8] = [
     ("boolean", FieldKind::Boolean),
 ];
 
+const FLAT: &str = "flat_object";
+
 const DYNAMIC: [(&str, UnknownFields); 5] = [
     ("true", UnknownFields::Add),
     ("false", UnknownFields::Ignore),
@@ -94,8 +96,11 @@ pub(crate) fn is_metadata(name: &str) -> bool {
 }
 
 /// The name of a type in a mapping.
-pub(crate) fn type_name(kind: FieldKind) -> &'static str {
-    KINDS.iter().find(|(_, other)| *other == kind).map_or("", |(name, _)| name)
+pub(crate) fn type_name(field: &Field) -> &'static str {
+    if field.flat {
+        return FLAT;
+    }
+    KINDS.iter().find(|(_, other)| *other == field.kind).map_or("", |(name, _)| name)
 }
 
 /// The value of `dynamic` in a mapping.
@@ -120,6 +125,7 @@ pub(crate) fn add_properties(schema: &mut Schema, prefix: &str, properties: &Jso
         }
         let definition = as_object(definition, &name)?;
         match definition.get("type") {
+            Some(kind) if kind == FLAT => add_flat_object(schema, &name, definition)?,
             Some(kind) if kind != "object" => add_field(schema, &name, &name, definition)?,
             None if !definition.contains_key("properties") && !definition.contains_key("dynamic") => {
                 return Err(invalid(format!("no type specified for field [{name}]")));
@@ -164,6 +170,15 @@ fn add_object(schema: &mut Schema, name: &str) -> Result<(), Error> {
         schema.check_room(name)?;
         schema.objects.push(name.to_owned());
     }
+    Ok(())
+}
+
+fn add_flat_object(schema: &mut Schema, name: &str, definition: &Object) -> Result<(), Error> {
+    if let Some(parameter) = definition.keys().find(|parameter| *parameter != "type") {
+        return Err(unsupported(parameter, name, FLAT));
+    }
+    schema.check_room(name)?;
+    schema.fields.push(Field { flat: true, doc_values: false, ..Field::new(name, FieldKind::Keyword) });
     Ok(())
 }
 
@@ -228,11 +243,11 @@ fn render_properties(schema: &Schema, prefix: &str) -> Option<Json> {
 }
 
 fn render_field(schema: &Schema, field: &Field) -> Json {
-    let mut definition = json!({"type": type_name(field.kind)});
+    let mut definition = json!({"type": type_name(field)});
     if !field.indexed {
         definition["index"] = false.into();
     }
-    if !field.doc_values && field.kind != FieldKind::Text {
+    if !field.doc_values && field.kind != FieldKind::Text && !field.flat {
         definition["doc_values"] = false.into();
     }
     if field.stored {

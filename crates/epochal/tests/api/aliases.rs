@@ -82,3 +82,21 @@ fn an_alias_can_take_the_place_of_an_index() {
     assert_eq!(client.get("/shop-1/_source/1").ok(), json!({"price": 2}));
     assert_eq!(client.send("HEAD", "/_alias/shop", "").status, 404);
 }
+
+#[test]
+fn a_search_of_several_indexes_merges_their_hits_by_score() {
+    let (_server, client) = two_shops();
+    client.put("/shop-2/_alias/shop", json!({})).ok();
+    client.put("/shop-1/_doc/3", json!({"price": 3})).ok();
+    let by_price = (1..=3).map(|price| json!({"term": {"price": {"value": price, "boost": price}}}));
+    let search = json!({"query": {"bool": {"should": Value::from_iter(by_price)}}, "from": 1});
+    for indexes in ["/shop", "/shop-*", "/shop-2,shop", ""] {
+        let answer = client.post(&format!("{indexes}/_search?rest_total_hits_as_int"), search.clone()).ok();
+        let found = Value::from_iter(hits(&answer).iter().map(|hit| json!([hit["_index"], hit["_source"]["price"]])));
+        assert_eq!(found, json!([["shop-2", 2], ["shop-1", 1]]));
+        assert_eq!((&answer["hits"]["total"], &answer["hits"]["max_score"]), (&json!(3), &json!(3.0)));
+    }
+    assert_eq!(client.get("/nothing-*/_count").ok()["count"], 0);
+    refused(client.get("/shop,nothing/_count"), 404, "index_not_found_exception", "nothing");
+    refused(client.get("/shop/_search?sort=price"), 400, "illegal_argument_exception", "several indexes");
+}

@@ -8,8 +8,8 @@ fn what_is_not_supported_is_refused_by_name() {
     for (method, path, body, cause) in [
         ("GET", "/_cat/plugins", "", "/_cat/plugins"),
         ("PUT", "/shop/_mapping", r#"{"_meta":{}}"#, "[_meta]"),
-        ("GET", "/shop,other/_search", "", "several indexes"),
-        ("GET", "/_search", "", "several indexes"),
+        ("GET", "/shop,other/_doc/1", "", "several indexes"),
+        ("GET", "/shop*,-other/_search", "", "excludes none"),
         ("DELETE", "/*", "", "several indexes"),
         ("GET", "/shop/_search?q=oak", "", "[q]"),
         ("GET", "/shop/_search?scroll=1m", "", "[scroll]"),

@@ -132,3 +132,31 @@ fn templates_choose_the_types_of_new_fields() {
     assert_eq!(mapped["details"]["properties"], json!({"legs": {"type": "long"}, "wood": {"type": "keyword"}}));
     assert_eq!(mapped["note"]["type"], "text");
 }
+
+#[test]
+fn a_flat_object_is_searched_by_key_or_whole_and_adds_no_fields() {
+    let (_server, client) = shop();
+    client.put("/shop/_mapping", json!({"properties": {"details": {"type": "flat_object"}}})).ok();
+    client.put("/shop/_doc/1", json!({"details": {"wood": "pine"}})).ok();
+    client.put("/shop/_doc/1", json!({"details": {"wood": "oak", "size": [{"cm": 90}]}})).ok();
+    client.put("/shop/_doc/2", json!({"details": {"wood": "teak", "woods": "oak", "size": null}})).ok();
+    refused(client.put("/shop/_doc/3", json!({"details": "oak"})), 400, "mapper_parsing_exception", "[details]");
+    for (query, expected) in [
+        (json!({"term": {"details.wood": "oak"}}), &["1"][..]),
+        (json!({"match": {"details": "oak"}}), &["1", "2"]),
+        (json!({"terms": {"details.size.cm": [90, 120]}}), &["1"]),
+        (json!({"prefix": {"details.wood": "t"}}), &["2"]),
+        (json!({"range": {"details.wood": {"gt": "oak"}}}), &["2"]),
+        (json!({"range": {"details.woods": {"lt": "oak"}}}), &[]),
+        (json!({"exists": {"field": "details.size"}}), &["1"]),
+        (json!({"term": {"details": "pine"}}), &[]),
+    ] {
+        let answer = search(&client, query.clone());
+        let mut found = ids(&answer);
+        found.sort();
+        assert_eq!(found, expected, "{query}");
+    }
+    let woods = json!({"aggs": {"woods": {"terms": {"field": "details.wood"}}}});
+    refused(client.post("/shop/_search", woods), 400, "illegal_argument_exception", "[details.wood]");
+    assert_eq!(properties(&client, "shop")["details"], json!({"type": "flat_object"}));
+}

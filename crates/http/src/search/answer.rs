@@ -13,7 +13,9 @@ use std::sync::Arc;
 const ENVELOPE_BYTES: usize = 1024;
 
 pub struct Answer {
-    pub index: Arc<Index>,
+    pub indexes: Vec<Arc<Index>>,
+    /// For each hit, the place of its index. Empty if there is only one index.
+    pub origins: Vec<usize>,
     pub order: Order,
     pub aggregations: Vec<Aggregation>,
     pub found: Found,
@@ -34,17 +36,23 @@ impl Answer {
         emit!(out, r#""took":"#, took_ms, r#","timed_out":false"#);
         self.write_shards(out);
         emit!(out, r#","hits":{"#);
-        if body.count_up_to.is_some() {
+        if body.total_as_number {
+            emit!(out, r#""total":"#, Quoted(body.count_up_to.map_or(-1, |_| self.total().0 as i64)), ",");
+        } else if body.count_up_to.is_some() {
             let (value, relation) = self.total();
             emit!(out, r#""total":{"value":"#, value, r#","relation":""#, relation, r#""},"#);
         }
         emit!(out, r#""max_score":"#, Quoted(self.found.max_score), r#","hits":["#);
-        let mut opening = Vec::new();
-        emit!(&mut opening, r#"{"_index":"#, Quoted(&self.index.name), r#","_id":"#);
+        let opening = |index: &Arc<Index>| {
+            let mut opening = Vec::new();
+            emit!(&mut opening, r#"{"_index":"#, Quoted(&index.name), r#","_id":"#);
+            opening
+        };
+        let (openings, mut origins) = (Vec::from_iter(self.indexes.iter().map(opening)), self.origins.iter());
         in_proportion_to(bytes, || {
             let mut highlights = self.highlights.iter();
             separated(out, self.found.hits.iter().zip(&self.documents), |out, (hit, document)| {
-                emit!(out, &opening[..], Quoted(&document.id));
+                emit!(out, &openings[*origins.next().unwrap_or(&0)][..], Quoted(&document.id));
                 self.write_hit(out, body, hit, document);
                 if let Some(highlights) = highlights.next().filter(|fields| !fields.is_empty()) {
                     emit!(out, r#","highlight":"#, Quoted(highlights));
@@ -72,7 +80,7 @@ impl Answer {
     }
 
     fn write_shards(&self, out: &mut Vec<u8>) {
-        let shards = self.index.shards;
+        let shards: u32 = self.indexes.iter().map(|index| index.shards).sum();
         emit!(out, r#","_shards":{"total":"#, shards, r#","successful":"#, shards, r#","skipped":0,"failed":0}"#);
     }
 

@@ -18,12 +18,17 @@ const DEFAULT_COUNT_UP_TO: u64 = 10_000;
 const COUNT_ALL: u64 = i64::MAX as u64;
 
 /// A search whose field names have not been looked up yet.
+#[derive(Clone)]
 pub struct SearchBody {
     pub target: Target,
     pub timeout: Option<Duration>,
     pub source: SourceFilter,
     /// `None` leaves the total out.
     pub count_up_to: Option<u64>,
+    /// Whether the total is a bare number, as it was before Elasticsearch 7.
+    pub total_as_number: bool,
+    /// Whether `track_total_hits` was given as a number.
+    has_count_limit: bool,
     pub track_scores: bool,
     pub show_version: bool,
     pub show_seq_no: bool,
@@ -77,7 +82,7 @@ impl SearchBody {
             (Some(index), None) => Target::Index(index.to_owned()),
             (None, Some(pit)) => Target::Pit(pins::parse_use(pit)?),
             (Some(_), Some(_)) => return Err(Failure::invalid("[indices] cannot be used with point in time")),
-            (None, None) => return Err(Failure::illegal("searching several indexes is not supported; name one")),
+            (None, None) => Target::Index("*".into()),
         };
         let from = body.read("from", json::count)?.unwrap_or(0);
         let size = body.read("size", json::count)?.unwrap_or(DEFAULT_SIZE);
@@ -89,11 +94,14 @@ impl SearchBody {
             );
             return Err(Failure::illegal(reason).in_search_phase());
         }
+        let given_limit = body.read("track_total_hits", count_up_to)?;
         let search = SearchBody {
             target,
+            total_as_number: false,
+            has_count_limit: given_limit.flatten().is_some_and(|limit| limit != COUNT_ALL),
             timeout: body.read("timeout", |name, time| parse_duration(name, &json::string(name, time)?))?,
             source: body.read("_source", source_filter::from_json)?.unwrap_or_default(),
-            count_up_to: body.read("track_total_hits", count_up_to)?.unwrap_or(Some(DEFAULT_COUNT_UP_TO)),
+            count_up_to: given_limit.unwrap_or(Some(DEFAULT_COUNT_UP_TO)),
             track_scores: body.read("track_scores", json::flag)?.unwrap_or(false),
             show_version: body.read("version", json::flag)?.unwrap_or(false),
             show_seq_no: body.read("seq_no_primary_term", json::flag)?.unwrap_or(false),
@@ -112,6 +120,27 @@ impl SearchBody {
         }
         body.allow("explain", false)?;
         body.finish().map(|()| search)
+    }
+
+    /// A bare number cannot say "at least", so it must be exact.
+    pub fn show_total_as_number(&mut self) -> Result<()> {
+        if let Some(limit) = self.count_up_to.filter(|_| self.has_count_limit) {
+            return Err(Failure::illegal(format!(
+                "[rest_total_hits_as_int] cannot be used if the tracking of total hits is not accurate, got {limit}"
+            )));
+        }
+        (self.total_as_number, self.count_up_to) = (true, self.count_up_to.and(Some(COUNT_ALL)));
+        Ok(())
+    }
+
+    /// `from`, and what to ask of each of several indexes: all hits up to the end of the page.
+    pub fn for_each_index(&self) -> Result<(usize, SearchBody)> {
+        if !self.sort.is_empty() || self.search_after.is_some() || self.aggregations.is_some() || self.profile {
+            return Err(Failure::illegal(
+                "[sort], [search_after], [aggs] and [profile] need one index, not several indexes",
+            ));
+        }
+        Ok((self.from, SearchBody { from: 0, size: self.from + self.size, ..self.clone() }))
     }
 
     pub fn pit(&self) -> Option<PinUse> {

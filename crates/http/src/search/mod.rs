@@ -12,6 +12,7 @@ mod highlight;
 mod minimum_should_match;
 mod profile;
 mod query;
+mod several;
 mod sort;
 
 use crate::failure::{Failure, Result, own_fault};
@@ -34,8 +35,8 @@ const MAX_SEARCHES: usize = 1024;
 const CONCURRENT_SEARCHES: usize = 8;
 
 pub async fn search(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
-    let body = SearchBody::parse(request.object("search")?, index, &mut request.params)?;
-    let typed_keys = take_common_params(&mut request)?;
+    let mut body = SearchBody::parse(request.object("search")?, index, &mut request.params)?;
+    let typed_keys = take_common_params(&mut request, std::slice::from_mut(&mut body))?;
     Ok(Reply::of_read(read_one(&mut request, &body).await?, |answer, snapshot| {
         let mut out = vec![b'{'];
         answer.write_members(&mut out, &body, request.deadline.took_ms(), typed_keys);
@@ -71,8 +72,9 @@ async fn read_one(request: &mut Request<'_>, body: &SearchBody) -> Result<Read<R
 
 pub async fn multi_search(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
     json::check_size(&request.body)?;
-    let bodies = &in_proportion_to(request.body.len() * 10, || parse_searches(&request.body, index))?;
-    let typed_keys = take_common_params(&mut request)?;
+    let mut bodies = in_proportion_to(request.body.len() * 10, || parse_searches(&request.body, index))?;
+    let typed_keys = take_common_params(&mut request, &mut bodies)?;
+    let bodies = &bodies;
     request.params.ignore(&["max_concurrent_searches"]);
     if let Some(timeout) = bodies.iter().filter_map(|body| body.timeout).min() {
         request.deadline.set(timeout);
@@ -113,9 +115,11 @@ const HARMLESS_OPTIONS: &[&str] = &[
 ];
 
 /// Returns `typed_keys`.
-fn take_common_params(request: &mut Request<'_>) -> Result<bool> {
+fn take_common_params(request: &mut Request<'_>, bodies: &mut [SearchBody]) -> Result<bool> {
     request.params.ignore(HARMLESS_OPTIONS);
-    request.params.allow("rest_total_hits_as_int", &["false"])?;
+    if request.params.flag("rest_total_hits_as_int")? == Some(true) {
+        bodies.iter_mut().try_for_each(SearchBody::show_total_as_number)?;
+    }
     Ok(request.params.flag("typed_keys")?.unwrap_or(false))
 }
 
@@ -140,7 +144,7 @@ fn parse_searches(text: &[u8], default_index: Option<&str>) -> Result<Vec<Search
         let index = header.read("index", json::strings)?.map(|names| names.join(",")).filter(|name| !name.is_empty());
         header.ignore(HARMLESS_OPTIONS);
         header.finish()?;
-        let index = index.as_deref().map(indexes::single).transpose()?.or(default_index);
+        let index = index.as_deref().or(default_index);
         bodies.push(SearchBody::parse_without_url(object("search", line)?, index)?);
     }
     let pin = |body: &SearchBody| body.pit().map(|pit| pit.pin);
@@ -154,24 +158,34 @@ fn parse_searches(text: &[u8], default_index: Option<&str>) -> Result<Vec<Search
 }
 
 /// What a search looks in.
+#[derive(Clone)]
 enum Target {
     Index(String),
     Pit(PinUse),
 }
 
 impl Target {
-    fn resolve(&self, reader: &Reader) -> Result<Arc<Index>> {
+    fn resolve(&self, reader: &Reader) -> Result<Vec<Arc<Index>>> {
         match self {
-            Target::Index(name) => indexes::find(reader, name),
-            Target::Pit(_) => {
-                Ok(reader.pinned_index().ok_or_else(|| ErrorKind::PinMissing.because("the point in time has ended"))?)
+            Target::Index(name) => {
+                reader.index(name).map(|index| vec![index]).or_else(|_| indexes::select(reader, name, false))
             }
+            Target::Pit(_) => Ok(vec![
+                reader.pinned_index().ok_or_else(|| ErrorKind::PinMissing.because("the point in time has ended"))?,
+            ]),
         }
     }
 }
 
 async fn run(reader: &Reader, body: &SearchBody) -> Result<Answer> {
-    let index = body.target.resolve(reader)?;
+    match <[_; 1]>::try_from(body.target.resolve(reader)?) {
+        Ok([index]) => run_on(reader, body, index).await,
+        // Boxed, lest every search's future be twice as large.
+        Err(indexes) => Box::pin(several::run(reader, body, indexes)).await,
+    }
+}
+
+async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result<Answer> {
     let Plan { search, post_filter, order, mut aggregations } = body.plan(&index.schema)?;
     let highlighter = body.highlight.clone().map(|options| Highlighter::parse(&index.schema, &search.query, options));
     let highlighter = highlighter.transpose()?;
@@ -201,7 +215,7 @@ async fn run(reader: &Reader, body: &SearchBody) -> Result<Answer> {
         Some(highlighter) => highlight(&highlighter, &fetch(&searcher, &found, &highlighter.source()).await?)?,
     };
     let profile = searcher.into_profile();
-    Ok(Answer { index, order, aggregations, found, documents, highlights, profile })
+    Ok(Answer { indexes: vec![index], origins: Vec::new(), order, aggregations, found, documents, highlights, profile })
 }
 
 async fn fetch(searcher: &Searcher<'_>, found: &Found, filter: &SourceFilter) -> Result<Vec<Document>> {
@@ -239,12 +253,9 @@ mod tests {
 
     #[test]
     fn a_bad_msearch_names_its_fault() {
-        for (text, fault) in [
-            ("", "no requests"),
-            ("{}\n", "no search after it"),
-            ("{\"routing\":\"r\"}\n{}\n", "[routing]"),
-            ("{\"index\":[\"a\",\"b\"]}\n{}\n", "several indexes"),
-        ] {
+        for (text, fault) in
+            [("", "no requests"), ("{}\n", "no search after it"), ("{\"routing\":\"r\"}\n{}\n", "[routing]")]
+        {
             assert!(indexes(text).unwrap_err().reason.contains(fault), "{text}");
         }
     }

@@ -147,6 +147,9 @@ impl Level {
                 missing_first = options.choice("missing", &[("_last", false), ("_first", true)])?.unwrap_or(false);
                 let mode = options.choice("mode", &[("min", SortMode::Min), ("max", SortMode::Max)])?;
                 let mode = mode.unwrap_or(if descending { SortMode::Max } else { SortMode::Min });
+                if super::query::flat::owner(schema, name).is_some() {
+                    return Err(Failure::illegal(format!("sorting on [{name}], of a flat_object, is not supported")));
+                }
                 match (schema.find(name), options.choice("unmapped_type", KINDS)?) {
                     (Some((id, field)), _) => (Some(SortBy::Field(id, mode)), kind_with_doc_values(field)?),
                     (None, Some(kind)) => (None, kind),

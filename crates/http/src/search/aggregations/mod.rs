@@ -63,7 +63,7 @@ fn parse_one(schema: &Schema, name: String, definition: Json) -> Result<Aggregat
 }
 
 fn look_up<'a>(schema: &'a Schema, field: &str) -> Result<Option<(FieldId, &'a Field)>> {
-    if ["_id", "_index", "_seq_no"].contains(&field) {
+    if ["_id", "_index", "_seq_no"].contains(&field) || super::query::flat::owner(schema, field).is_some() {
         return Err(Failure::illegal(format!("aggregating on [{field}] is not supported")));
     }
     Ok(schema.find(field))

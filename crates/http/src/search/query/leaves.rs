@@ -1,6 +1,6 @@
 //! The queries that look at a field. One that is not mapped matches nothing.
 
-use super::Compiler;
+use super::{Compiler, flat};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use epochal_model::{Bool, Error, Field, FieldId, FieldKind, Query};
@@ -14,12 +14,13 @@ const METADATA_FIELDS: &[&str] = &["_field_names", "_ignored", "_index", "_routi
 
 /// What a field's name turns out to mean.
 #[derive(Clone, Copy)]
-pub enum Searched {
+pub enum Searched<'a> {
     Unmapped,
     Id,
     Text(FieldId),
     Keyword(FieldId),
     Number(FieldId, FieldKind),
+    Flat(flat::Key<'a>),
 }
 
 impl Compiler<'_> {
@@ -39,6 +40,7 @@ impl Compiler<'_> {
             _ if values.is_empty() => Query::None,
             Searched::Unmapped => Query::None,
             Searched::Id => Query::Ids(strings),
+            Searched::Flat(key) => Query::Terms(key.field(), strings.iter().map(|value| key.term(value)).collect()),
             Searched::Text(field) | Searched::Keyword(field) => Query::Terms(field, strings),
             Searched::Number(field, kind) => {
                 let ranges = values.iter().filter_map(|value| parse_term(kind, value).transpose());
@@ -60,20 +62,19 @@ impl Compiler<'_> {
     pub(super) fn range(&mut self, name: &str, options: &mut Object) -> Result<Query> {
         let lower = bound(options, ["gte", "gt", "from", "include_lower"])?;
         let upper = bound(options, ["lte", "lt", "to", "include_upper"])?;
+        let as_text = |bound: &Bound<Json>| match bound {
+            Bound::Included(value) => text(name, value).map(Bound::Included),
+            Bound::Excluded(value) => text(name, value).map(Bound::Excluded),
+            Bound::Unbounded => Ok(Bound::Unbounded),
+        };
         Ok(match self.look_up(name)? {
             Searched::Unmapped => Query::None,
             Searched::Id => return Err(Failure::against_mapping("[range] is not supported on [_id]")),
-            Searched::Text(field) | Searched::Keyword(field) => {
-                let as_text = |bound: &Bound<Json>| match bound {
-                    Bound::Included(value) => text(name, value).map(Bound::Included),
-                    Bound::Excluded(value) => text(name, value).map(Bound::Excluded),
-                    Bound::Unbounded => Ok(Bound::Unbounded),
-                };
-                match (as_text(&lower)?, as_text(&upper)?) {
-                    (Bound::Unbounded, Bound::Unbounded) => Query::Exists(field),
-                    (lower, upper) => Query::TermRange(field, lower, upper),
-                }
-            }
+            Searched::Flat(key) => key.range(as_text(&lower)?, as_text(&upper)?),
+            Searched::Text(field) | Searched::Keyword(field) => match (as_text(&lower)?, as_text(&upper)?) {
+                (Bound::Unbounded, Bound::Unbounded) => Query::Exists(field),
+                (lower, upper) => Query::TermRange(field, lower, upper),
+            },
             Searched::Number(field, kind) => {
                 let range = parse_range(kind, lower.as_ref(), upper.as_ref()).map_err(unfit(name))?;
                 range.map_or(Query::None, |range| match kind {
@@ -93,6 +94,9 @@ impl Compiler<'_> {
         if name.contains('*') || METADATA_FIELDS.contains(&name.as_str()) {
             return Err(Failure::against_mapping(format!("[exists] is not supported on [{name}]; name one field")));
         }
+        if let Some(key) = flat::Key::find(self.schema, &name) {
+            return self.any_of(key.exists());
+        }
         let is_meant = |field: &Field| match self.schema.find(&name) {
             Some(_) => field.name == name,
             None => field.name.strip_prefix(&name).is_some_and(|rest| rest.starts_with('.')),
@@ -106,6 +110,7 @@ impl Compiler<'_> {
         Ok(match searched {
             Searched::Unmapped => Query::None,
             Searched::Id => Query::Ids(vec![text]),
+            Searched::Flat(key) => self.constant(Query::Term(key.field(), key.term(&text))),
             Searched::Text(field) => Query::Term(field, text),
             // OpenSearch 3.9 gives every match of a keyword the same score.
             Searched::Keyword(field) => self.constant(Query::Term(field, text)),
@@ -138,12 +143,12 @@ impl Compiler<'_> {
         })
     }
 
-    pub(super) fn look_up(&self, name: &str) -> Result<Searched> {
+    pub(super) fn look_up<'n>(&self, name: &'n str) -> Result<Searched<'n>> {
         let refuse = |why| Err(Failure::against_mapping(format!("Cannot search on field [{name}] since {why}")));
-        match self.schema.find(name) {
+        match self.schema.find(name).filter(|(_, field)| !field.flat) {
             None if name == "_id" => Ok(Searched::Id),
             None if METADATA_FIELDS.contains(&name) => refuse("of the metadata fields only [_id] is supported"),
-            None => Ok(Searched::Unmapped),
+            None => Ok(flat::Key::find(self.schema, name).map_or(Searched::Unmapped, Searched::Flat)),
             Some((_, field)) if !is_searchable(field) => refuse("it is not indexed, and has no doc_values"),
             Some((id, field)) => Ok(match field.kind {
                 FieldKind::Text => Searched::Text(id),

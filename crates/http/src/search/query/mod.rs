@@ -1,5 +1,6 @@
 //! The query DSL. Every default of OpenSearch's is spelled out here, as the engine's [`Query`] has none.
 
+pub mod flat;
 mod leaves;
 mod scoring;
 #[cfg(test)]

@@ -81,6 +81,9 @@ impl Compiler<'_> {
     pub(super) fn prefix(&mut self, name: &str, options: &mut Object) -> Result<Query> {
         options.allow("case_insensitive", false)?;
         let value = text(name, &options.require("value")?)?;
+        if let Searched::Flat(key) = self.look_up(name)? {
+            return Ok(beginning_with(key.field(), key.term(&value)));
+        }
         Ok(self.words_of("prefix", name)?.map_or(Query::None, |field| beginning_with(field, value)))
     }
 
@@ -109,6 +112,9 @@ impl Compiler<'_> {
             }
             (Searched::Keyword(field), _) if wanted.manner == Manner::AsTyped => {
                 return Ok(beginning_with(field, text));
+            }
+            (Searched::Flat(key), _) if wanted.manner == Manner::AsTyped => {
+                return Ok(beginning_with(key.field(), key.term(&text)));
             }
             (other, None) => return self.equal_to(name, other, &wanted.value),
             (_, Some(fuzziness)) => {

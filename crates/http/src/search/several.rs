@@ -1,0 +1,40 @@
+//! A search of several indexes. Each is searched alone, at the same epoch, and their best hits are merged by score.
+
+use super::answer::Answer;
+use super::body::SearchBody;
+use super::run_on;
+use crate::failure::{Failure, Result};
+use epochal_gateway::Reader;
+use epochal_model::{Found, Index, Schema, Total};
+use std::sync::Arc;
+
+/// Any index may have the whole page, so each gives that many documents.
+const MAX_HITS: usize = 50_000;
+
+pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -> Result<Answer> {
+    let (from, of_each) = body.for_each_index()?;
+    let plan = of_each.plan(&Schema::default())?;
+    if plan.search.size * indexes.len() > MAX_HITS {
+        return Err(Failure::illegal(format!(
+            "[from] + [size], times the number of indexes, is limited to {MAX_HITS}"
+        )));
+    }
+    let (mut count, mut is_more, mut rows) = (0, false, Vec::new());
+    for (origin, index) in indexes.iter().enumerate() {
+        let Answer { found, documents, highlights, .. } = run_on(reader, &of_each, index.clone()).await?;
+        let (Total::Exactly(part) | Total::MoreThan(part)) = found.total;
+        (count, is_more) = (count + part, is_more || found.total == Total::MoreThan(part));
+        let highlights = highlights.into_iter().chain(std::iter::repeat_with(Default::default));
+        rows.extend(found.hits.into_iter().zip(documents).zip(highlights).map(|((a, b), c)| (a, b, c, origin)));
+    }
+
+    let (order, limit) = (plan.order, plan.search.count_up_to);
+    let score = |hit| order.score(hit).unwrap_or_default();
+    let mut ranked = Vec::from_iter(rows.iter().map(|(hit, ..)| score(hit)).zip(0..));
+    ranked.sort_by(|a, b| b.0.total_cmp(&a.0));
+    let page = ranked.iter().take(plan.search.size).skip(from).map(|&(_, place): &(f32, usize)| rows[place].clone());
+    let (hits, documents, highlights, origins) = page.collect();
+    let total = if is_more || count > limit { Total::MoreThan(limit) } else { Total::Exactly(count) };
+    let found = Found { total, hits, max_score: ranked.first().map(|&(best, _)| best), aggregations: Vec::new() };
+    Ok(Answer { indexes, origins, order, aggregations: Vec::new(), found, documents, highlights, profile: None })
+}
