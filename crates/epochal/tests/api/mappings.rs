@@ -18,6 +18,7 @@ fn a_write_creates_its_index_and_its_fields() {
     let client = server.client();
     refused(client.delete("/shop/_doc/1"), 404, "index_not_found_exception", "shop");
     refused(client.put("/Shop/_doc/1", json!({})), 400, "invalid_index_name_exception", "lowercase");
+    refused(client.put("/shop/_doc/1", json!({"a".repeat(256): 1})), 400, "illegal_argument_exception", "[255]");
     let listing = json!({
         "title": "Oak table", "price": [null, 120], "weight": 7.5, "used": true, "listed": "2024-03-05T10:00:00Z",
         "year": "1965", "seller": [{"rating": 4}], "size.cm": 90, "notes": null, "tags": [], "extra": {},
