@@ -4,6 +4,7 @@ use crate::Simulation;
 use crate::client::everything;
 use crate::history::{Answer, Lookup, Question};
 use crate::listing::MAIN_INDEX;
+use crate::migration;
 use crate::operator::await_settled;
 use epochal_gateway::Pin;
 use epochal_model::{Document, ErrorKind};
@@ -66,6 +67,7 @@ async fn await_collection(simulation: &Simulation) {
     for info in open {
         client.ask(gateway, Question::ClosePin(info.pin)).await.expect("a healed cluster closes pins");
     }
+    migration::delete_abandoned(simulation, gateway).await;
 
     let (before, deadline) = (directories(simulation), Instant::now() + COLLECTION);
     loop {

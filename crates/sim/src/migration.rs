@@ -3,11 +3,11 @@
 //! Nobody else knows these names, so it can tell what each step must bring, and checks that as it goes. Each step
 //! goes to any gateway, straight after the last, so that the gateway's catalog is often out of date.
 
-use crate::client::everything;
+use crate::client::{DEFAULT_TIMEOUT, everything};
 use crate::history::{Answer, Lookup, Question, Seen};
 use crate::workload::Workload;
 use crate::{Client, Simulation};
-use epochal_gateway::Pin;
+use epochal_gateway::{Gateway, Pin, ReadOptions};
 use epochal_model::{
     Action, Alias, AliasChange, Error, Expect, FieldId, MappingChange, Query, Search, Total, UnknownFields, Write,
 };
@@ -23,6 +23,18 @@ pub(crate) async fn keep_migrating(simulation: &Simulation, workload: &Workload<
         }
         // After a failure, a step may yet take effect, so nothing more can be said about these names.
         let _ = Migration { client: simulation.client(), workload, alias: format!("shop-{round}") }.run().await;
+    }
+}
+
+/// Deletes the indexes of the migrations that faults cut short, so that their files too must be collected.
+pub(crate) async fn delete_abandoned(simulation: &Simulation, node: usize) {
+    let options = ReadOptions { min_epoch: None, pin: None, timeout: DEFAULT_TIMEOUT };
+    let list = |gateway: Gateway| async move { gateway.read(options, async |reader| Ok(reader.indexes())).await };
+    let indexes = simulation.cluster.run_on(node, list).expect("it serves").await.expect("it lives");
+    for index in indexes.expect("it lists indexes").value.iter().filter(|index| index.name.starts_with("shop-")) {
+        let deleted = simulation.client().ask(node, Question::DeleteIndex(index.name.clone())).await;
+        deleted.expect("a healed cluster deletes indexes");
+        tracing::debug!("deleted an abandoned index");
     }
 }
 
