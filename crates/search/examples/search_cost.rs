@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p epochal-search --example search_cost -- <directory> <listings> <groups> <searches> [whole]`
 //!
-//! Hot terms are split as a cluster would split them, unless they are to stay `whole`.
+//! `WORKLOAD` may name another of the referee's. Hot terms are split as a cluster would split them, unless they are to stay `whole`.
 //! A directory that was loaded by an earlier run is used as it is.
 
 use anyhow::{Context, Result};
@@ -23,7 +23,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/referee/workloads/peak.toml");
+const WORKLOADS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/referee/workloads");
 /// So many other searches come before each one that is measured.
 const WARM_UP: u64 = 2;
 
@@ -33,8 +33,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[tokio::main]
 async fn main() -> Result<()> {
     let argument = |place| std::env::args().nth(place).context("expected <directory> <listings> <groups> <searches>");
+    let workload = format!("{WORKLOADS}/{}.toml", std::env::var("WORKLOAD").unwrap_or("peak".into()));
     let market =
-        Market { workload: Workload { listings: argument(2)?.parse()?, ..Workload::read(WORKLOAD.as_ref())? } };
+        Market { workload: Workload { listings: argument(2)?.parse()?, ..Workload::read(workload.as_ref())? } };
     let schema = parse_mapping(&serde_json::from_str(wire::MAPPINGS)?)?;
     let mut index = Index {
         id: IndexId(0),
