@@ -1,13 +1,14 @@
 //! Just enough of an HTTP client to talk to gateways. Every request of the command line goes through [`Client::call`].
 
 use crate::cluster::Cluster;
+use crate::security::Credentials;
 use anyhow::{Context, Result, anyhow};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use std::fmt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
-use ureq::http::Request;
+use ureq::http::{Request, header::AUTHORIZATION};
 
 /// Longer than a gateway's own default, so that its explanation arrives.
 const TIMEOUT: Duration = Duration::from_secs(6);
@@ -69,7 +70,11 @@ pub struct Refused {
 
 impl Client {
     pub fn new(url: &str) -> Client {
-        let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+        let mut config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).max_redirects(0);
+        // If they are missing, the first call says so.
+        if let Ok(Some(credentials)) = credentials_for(url) {
+            config = config.tls_config(credentials.tls.clone());
+        }
         Client { agent: config.max_idle_connections_per_host(16).build().into(), url: url.trim_end_matches('/').into() }
     }
 
@@ -83,6 +88,9 @@ impl Client {
         let url = format!("{}{path}", self.url);
         let exchange = || {
             let mut request = Request::builder().method(method).uri(&url).header("Content-Type", "application/json");
+            if let Some(credentials) = credentials_for(&url)? {
+                request = request.header(AUTHORIZATION, &credentials.authorization);
+            }
             if let Some(key) = key {
                 request = request.header("Idempotency-Key", key);
             }
@@ -96,6 +104,17 @@ impl Client {
         };
         exchange().with_context(|| format!("{method} {url}"))
     }
+}
+
+fn credentials_for(url: &str) -> Result<Option<&'static Credentials>> {
+    url.starts_with("https://").then(Credentials::get).transpose()
+}
+
+/// Whether a gateway refused our key, or we its certificate. Waiting will not change that.
+pub fn is_distrust(error: &anyhow::Error) -> bool {
+    let is_tls = |error: &std::io::Error| error.get_ref().is_some_and(|cause| cause.is::<rustls::Error>());
+    matches!(error.downcast_ref(), Some(Refused { status: 401 | 403, .. }))
+        || matches!(error.downcast_ref(), Some(ureq::Error::Io(error)) if is_tls(error))
 }
 
 /// All of a cluster's gateways, for long jobs. It keeps to one until that fails.

@@ -12,6 +12,7 @@ mod import;
 mod memory;
 mod node;
 mod nodes;
+mod security;
 mod settings;
 mod status;
 
@@ -46,6 +47,8 @@ enum Command {
     /// Remove nodes from a running cluster, or watch it take new ones in
     #[command(subcommand)]
     Nodes(nodes::Command),
+    /// Make the certificates and API keys that a cluster needs beyond loopback
+    Secrets(security::issue::Options),
     /// Show the watermark, the leader and every node's state
     Status(client::Target),
     /// Load a file with one JSON document on each line
@@ -87,6 +90,7 @@ fn run(command: Command) -> Result<()> {
         Command::Node(options) => node::run(options.settle()?),
         Command::Cluster(command) => cluster::run(command),
         Command::Nodes(command) => nodes::run(command),
+        Command::Secrets(options) => security::issue::run(&options),
         Command::Status(target) => status::run(&target),
         Command::Import(options) => import::run(&options),
         Command::Backup(options) => backup::run(&options),

@@ -7,7 +7,7 @@ use crate::memory::Memory;
 use crate::settings::{LogFormat, Settled};
 use anyhow::{Context, Result};
 use epochal_node::Node;
-use epochal_platform::Host;
+use epochal_platform::{Host, tls::Tls};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
@@ -43,8 +43,12 @@ pub fn run(settled: Settled) -> Result<()> {
     std::process::exit(0)
 }
 
-async fn start(Settled { config, dir, http, memory, .. }: Settled) -> Result<Arc<Node>> {
-    let host = take_over(&dir).await?.with_memory(memory.map_or(Host::USUAL_MEMORY, Memory::bytes));
+async fn start(Settled { config, dir, http, memory, security, .. }: Settled) -> Result<Arc<Node>> {
+    let protection = security.protect(&config.listen, http.as_deref(), &config.member.address)?;
+    if security.insecure || security.insecure_http {
+        warn!("running insecurely, as told: whoever reaches this node can read, change and delete everything");
+    }
+    let host = take_over(&dir, protection.nodes).await?.with_memory(memory.map_or(Host::USUAL_MEMORY, Memory::bytes));
     let listener = match &http {
         Some(address) => Some(listen(address).await.with_context(|| format!("listening for clients on {address}"))?),
         None => None,
@@ -53,17 +57,17 @@ async fn start(Settled { config, dir, http, memory, .. }: Settled) -> Result<Arc
     let node = Node::start(&host, config).await.with_context(|| format!("starting {}", member.name))?;
     info!(member.name, member.zone, member.address, dir = %dir.display(), "started");
     if let Some((listener, gateway)) = listener.zip(node.gateway()) {
-        info!("listening on http://{}", listener.local_addr()?);
-        tokio::spawn(epochal_http::serve(listener, gateway, member.name));
+        info!("listening on {}", security.url(&listener.local_addr()?.to_string()));
+        tokio::spawn(epochal_http::serve(listener, gateway, member.name, protection.clients));
     }
     Ok(node)
 }
 
 /// A predecessor that was killed a moment ago may still hold the directory's lock.
-async fn take_over(dir: &Path) -> io::Result<Host> {
+async fn take_over(dir: &Path, tls: Option<Tls>) -> io::Result<Host> {
     let deadline = Instant::now() + TAKE_OVER_TIMEOUT;
     loop {
-        match Host::real(dir) {
+        match Host::real_with(dir, tls.clone()) {
             Err(error) if error.kind() == io::ErrorKind::ResourceBusy && Instant::now() < deadline => {
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }

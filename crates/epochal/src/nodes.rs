@@ -2,7 +2,7 @@
 //!
 //! The cluster does the work, so stopping a command stops nothing but the showing.
 
-use crate::client::{Client, Target};
+use crate::client::{Client, Target, is_distrust};
 use crate::status::Status;
 use anyhow::{Result, anyhow};
 use serde::de::IgnoredAny;
@@ -95,7 +95,7 @@ fn show_progress(urls: &[String], awaited: impl Fn(&Status) -> Result<Vec<String
         std::thread::sleep(POLL);
         let status = match Status::from_any(urls) {
             Ok(status) => status,
-            Err(error) if answered.elapsed() > PATIENCE => return Err(error),
+            Err(error) if answered.elapsed() > PATIENCE || is_distrust(&error) => return Err(error),
             Err(_) => continue,
         };
         answered = Instant::now();

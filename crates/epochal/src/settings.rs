@@ -1,6 +1,7 @@
 //! What a node is told when it starts: by flags, by a TOML file with the same names, or by both.
 
 use crate::memory::Memory;
+use crate::security::Security;
 use anyhow::{Context, Result, ensure};
 use epochal_model::{Member, Roles, Size};
 use serde::{Deserialize, Serialize};
@@ -17,12 +18,13 @@ pub struct Settled {
     pub threads: Option<NonZeroUsize>,
     pub memory: Option<Memory>,
     pub log_format: LogFormat,
+    pub security: Security,
 }
 
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Options {
-    /// A TOML file with any of the settings below down to --threads. Flags override it
+    /// A TOML file with any of the settings below down to --insecure-http, the last three under [security]. Flags override it
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     #[command(flatten)]
@@ -98,6 +100,8 @@ pub struct Settings {
     /// How to write the log, which goes to standard error [default: text]
     #[arg(long)]
     pub log_format: Option<LogFormat>,
+    #[command(flatten)]
+    pub security: Security,
 }
 
 #[derive(Clone, Copy, Debug, Default, clap::ValueEnum, Serialize, Deserialize)]
@@ -146,11 +150,13 @@ impl Settings {
             threads: self.threads.or(other.threads),
             memory: self.memory.or(other.memory),
             log_format: self.log_format.or(other.log_format),
+            security: self.security.or(other.security),
         }
     }
 
     fn settle(self, found: Option<Size>) -> Result<Settled> {
-        let Settings { name, zone, roles, listen, advertise, seeds, http, dir, threads, memory, log_format } = self;
+        let Settings { name, zone, roles, listen, advertise, seeds, http, dir, threads, memory, log_format, security } =
+            self;
         let missing = |key| format!("give --{key}, or `{key}` in the file of --config");
         let name = name.with_context(|| missing("name"))?;
         let zone = zone.with_context(|| missing("zone"))?;
@@ -177,7 +183,7 @@ impl Settings {
 
         let member = Member { name, zone, roles, address };
         let config = epochal_node::Config { member, listen, seeds, found, without: None };
-        Ok(Settled { config, dir, http, threads, memory, log_format: log_format.unwrap_or_default() })
+        Ok(Settled { config, dir, http, threads, memory, log_format: log_format.unwrap_or_default(), security })
     }
 }
 
@@ -196,6 +202,8 @@ pub struct Standalone {
     /// The memory to keep to, besides the page cache, such as 512M or 8G [default: 4G]
     #[arg(long, value_name = "SIZE")]
     memory: Option<Memory>,
+    #[command(flatten)]
+    security: Security,
 }
 
 impl Standalone {
@@ -212,7 +220,15 @@ impl Standalone {
             without: None,
         };
         let http = Some(SocketAddr::new(self.host, self.port).to_string());
-        Settled { config, dir: self.dir, http, threads: None, memory: self.memory, log_format: LogFormat::Text }
+        Settled {
+            config,
+            dir: self.dir,
+            http,
+            threads: None,
+            memory: self.memory,
+            log_format: LogFormat::Text,
+            security: self.security,
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! `epochal status`: a gateway's `/_epochal/status`, as a table.
 
-use crate::client::{Client, Target};
+use crate::client::{Client, Target, is_distrust};
 use anyhow::{Result, anyhow};
 use serde::Deserialize;
 use std::collections::BTreeMap;
@@ -101,6 +101,8 @@ impl Status {
         for url in urls {
             match Client::new(url).send("GET", "/_epochal/status", "") {
                 Ok(status) => return Ok(status),
+                // A refusal says more than another gateway's being down.
+                Err(_) if is_distrust(&failure) => {}
                 Err(error) => failure = error,
             }
         }

@@ -82,6 +82,10 @@ impl Upload {
         Upload { rest: Some(body).filter(|body| !body.is_end_stream()), under_way: !headers.contains_key(EXPECT) }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.rest.is_none()
+    }
+
     /// The whole body, decompressed.
     pub async fn receive<'a>(
         mut self,

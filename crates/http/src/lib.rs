@@ -6,6 +6,7 @@
 //! Nothing that a client sends is silently dropped. URL parameters and JSON objects are both read by *taking* the
 //! entries that are understood, and whatever is left over is refused by name before any work starts.
 
+mod access;
 mod aliases;
 mod backup;
 mod body;
@@ -27,7 +28,8 @@ mod server;
 mod source_filter;
 mod write;
 
-pub use server::serve;
+pub use access::{Keys, Right};
+pub use server::{Guard, serve};
 
 /// Shards have no primaries here, so the primary term that OpenSearch's clients expect never changes.
 const PRIMARY_TERM: u64 = 1;

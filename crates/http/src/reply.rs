@@ -8,7 +8,9 @@ use epochal_gateway::Read;
 use epochal_model::Epoch;
 use flate2::{Compression, write::GzEncoder};
 use http_body_util::Full;
-use hyper::header::{ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER};
+use hyper::header::{
+    ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE,
+};
 use hyper::{HeaderMap, Response, StatusCode};
 use serde::Serialize;
 use serde_json::Value as Json;
@@ -87,6 +89,10 @@ impl Reply {
         }
         if let Some(epoch) = self.epoch {
             headers.insert(const { HeaderName::from_static("epochal-epoch") }, epoch.0.into());
+        }
+        if self.status == StatusCode::UNAUTHORIZED {
+            // This makes a browser ask for the key, and Java's client send it.
+            headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static(r#"Basic realm="Epochal""#));
         }
         if self.status == StatusCode::TOO_MANY_REQUESTS {
             headers.insert(RETRY_AFTER, HeaderValue::from_static("1"));

@@ -1,4 +1,4 @@
-//! Which endpoint a method and a path lead to.
+//! Which endpoint a method and a path lead to. A new one is for admins alone, until [`crate::access`] says otherwise.
 
 use crate::failure::{Failure, Result};
 use crate::indexes::{self, Part};
@@ -27,11 +27,7 @@ pub async fn route(
         ("GET", ["metrics", "gateway"]) => return metrics::scrape(request, traffic, Scope::Gateway).await,
         _ => {}
     }
-    // An index's name never starts with an underscore, and an endpoint's always does.
-    let (index, rest) = match segments.split_first() {
-        Some((&first, rest)) if !first.starts_with('_') || first == "_all" => (Some(first), rest),
-        _ => (None, &segments[..]),
-    };
+    let (index, rest) = split_index(&segments);
     // hyper leaves out the body of a reply to HEAD.
     match (method.as_str(), index, rest) {
         ("GET" | "POST", _, ["_search"]) => search::search(request, index).await,
@@ -106,8 +102,16 @@ pub fn work(method: &Method, path: &str) -> Option<Work> {
     }
 }
 
+/// An index's name never starts with an underscore, and an endpoint's always does.
+pub fn split_index<'a>(segments: &'a [&'a str]) -> (Option<&'a str>, &'a [&'a str]) {
+    match segments.split_first() {
+        Some((&first, rest)) if !first.starts_with('_') || first == "_all" => (Some(first), rest),
+        _ => (None, segments),
+    }
+}
+
 /// Splits before it decodes, so that an id can hold a slash.
-fn segments(path: &str) -> Result<Vec<Cow<'_, str>>> {
+pub fn segments(path: &str) -> Result<Vec<Cow<'_, str>>> {
     let decode = |segment| match percent_decode_str(segment).decode_utf8() {
         Ok(segment) if !segment.is_empty() => Ok(segment),
         _ => Err(Failure::illegal(format!("the path [{path}] has a part that is empty or not UTF-8"))),

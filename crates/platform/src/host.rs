@@ -12,6 +12,7 @@ use tokio::task::AbortHandle;
 use crate::Dir;
 use crate::real::{RealDisk, RealProcess};
 use crate::system::{Priority, Process};
+use crate::tls::Tls;
 
 /// One process's tasks, clock, randomness and data directory. Use it inside a tokio runtime.
 #[derive(Clone)]
@@ -27,9 +28,14 @@ impl Host {
 
     /// The real world. Creates `data_dir`, and locks it for as long as the host or any [`Dir`] from it lives.
     pub fn real(data_dir: &Path) -> io::Result<Host> {
+        Host::real_with(data_dir, None)
+    }
+
+    /// Like [`Host::real`]. With `tls`, it calls and answers only the nodes of the same authority.
+    pub fn real_with(data_dir: &Path, tls: Option<Tls>) -> io::Result<Host> {
         let disk = RealDisk::lock(data_dir)
             .map_err(|error| io::Error::new(error.kind(), format!("data directory {}: {error}", data_dir.display())))?;
-        let (process, dir) = (Arc::new(RealProcess::new()), Dir::new(Arc::new(disk), data_dir));
+        let (process, dir) = (Arc::new(RealProcess::new(tls)), Dir::new(Arc::new(disk), data_dir));
         Ok(Host { process, dir, memory: Host::USUAL_MEMORY })
     }
 

@@ -16,6 +16,7 @@ pub mod rpc;
 #[cfg(feature = "sim")]
 pub mod sim;
 mod system;
+pub mod tls;
 
 pub use dir::{Dir, FileWriter, is_damage};
 pub use host::{Host, Task};

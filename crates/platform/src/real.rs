@@ -19,6 +19,7 @@ use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
 use crate::system::{Disk, File, Listener, Priority, Process, Stream};
+use crate::tls::Tls;
 
 #[cfg(target_os = "linux")]
 const CLOCK: ClockId = ClockId::Boottime;
@@ -39,11 +40,12 @@ pub(crate) struct RealProcess {
     /// Random numbers are a counter, hashed with a key from the operating system.
     key: RandomState,
     draws: AtomicU64,
+    tls: Option<Tls>,
 }
 
 impl RealProcess {
-    pub fn new() -> RealProcess {
-        RealProcess { runtime: OnceLock::new(), key: RandomState::new(), draws: AtomicU64::new(0) }
+    pub fn new(tls: Option<Tls>) -> RealProcess {
+        RealProcess { runtime: OnceLock::new(), key: RandomState::new(), draws: AtomicU64::new(0), tls }
     }
 
     fn runtime(&self) -> &Handle {
@@ -94,12 +96,21 @@ impl Process for RealProcess {
         Box::pin(async move {
             let listener = TcpListener::bind(address).await?;
             SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
-            Ok(Box::new(listener) as _)
+            Ok(match &self.tls {
+                Some(tls) => tls.guard(listener),
+                None => Box::new(listener),
+            })
         })
     }
 
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>> {
-        Box::pin(async move { tune(TcpStream::connect(address).await?) })
+        Box::pin(async move {
+            let stream = tune(TcpStream::connect(address).await?)?;
+            match &self.tls {
+                Some(tls) => tls.connect(address, stream).await,
+                None => Ok(Box::new(stream) as _),
+            }
+        })
     }
 }
 
@@ -113,10 +124,10 @@ fn lower_thread_priority() {
     }
 }
 
-fn tune(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
+pub(crate) fn tune(stream: TcpStream) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
-    Ok(Box::new(stream))
+    Ok(stream)
 }
 
 impl Listener for TcpListener {
@@ -127,7 +138,7 @@ impl Listener for TcpListener {
     fn accept(&mut self) -> BoxFuture<'_, io::Result<(Box<dyn Stream>, String)>> {
         Box::pin(async move {
             let (stream, peer) = TcpListener::accept(self).await?;
-            Ok((tune(stream)?, peer.to_string()))
+            Ok((Box::new(tune(stream)?) as _, peer.to_string()))
         })
     }
 }

@@ -13,6 +13,7 @@
 
 use super::plan::Plan;
 use super::process::Process;
+use crate::security::Security;
 use crate::settings::{Role, Sets, Settings};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -72,7 +73,7 @@ impl Directory {
     }
 
     /// Writes the files of a new cluster.
-    pub fn lay_out(&self, plan: &Plan, sets: Sets, lock: &Lock) -> Result<()> {
+    pub fn lay_out(&self, plan: &Plan, sets: Sets, security: &Security, lock: &Lock) -> Result<()> {
         ensure!(!self.0.join("data").exists(), "{} has data but no {MANIFEST}; use a new directory", self.0.display());
         for folder in ["config", "logs", "run"] {
             fs::create_dir_all(self.0.join(folder))?;
@@ -83,7 +84,7 @@ impl Directory {
         for node in &plan.nodes {
             let (name, zone, roles) = (node.name.clone(), node.zone.to_string(), node.roles.clone());
             let (http, dir) = (node.http.clone(), self.data(&name));
-            let url = http.as_ref().map(|address| format!("http://{address}"));
+            let url = http.as_ref().map(|address| security.url(address));
             if !node.here {
                 elsewhere.push(Remote { name, url });
                 continue;
@@ -100,6 +101,7 @@ impl Directory {
                 threads: Some(node.threads),
                 memory: plan.memory,
                 log_format: None,
+                security: security.clone(),
             };
             entries.push(self.enter(&settings, lock)?);
         }
@@ -113,10 +115,10 @@ impl Directory {
 
     /// Writes a new node's settings, and gives its entry for the manifest.
     pub fn enter(&self, settings: &Settings, _: &Lock) -> Result<Entry> {
-        let Settings { name, zone, roles, http, .. } = settings.clone();
+        let Settings { name, zone, roles, http, security, .. } = settings.clone();
         let (name, zone) = name.zip(zone).context("a node needs a name and a zone")?;
         write_synced(&self.config(&name), &toml::to_string(settings)?)?;
-        let (url, dir) = (http.map(|address| format!("http://{address}")), self.data(&name));
+        let (url, dir) = (http.map(|address| security.url(&address)), self.data(&name));
         Ok(Entry { name, zone, roles, pid: None, url, dir })
     }
 

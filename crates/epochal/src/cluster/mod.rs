@@ -7,6 +7,8 @@ mod directory;
 mod plan;
 mod process;
 
+use crate::client::is_distrust;
+use crate::security::{Credentials, Security};
 use crate::settings::{Role, Sets, Settings};
 use crate::status::Status;
 use anyhow::{Context, Result, bail, ensure};
@@ -125,23 +127,30 @@ impl Cluster {
     pub fn open_or_create(path: &Path, shape: &Shape) -> Result<Cluster> {
         let dir = Directory::new(path)?;
         let lock = dir.lock()?;
+        let security = shape.security.absolute()?;
         if !dir.holds_cluster() {
             let cores = std::thread::available_parallelism()?.get();
             let plan = Plan::new(shape, cores)?;
             for node in plan.nodes.iter().filter(|node| node.here) {
+                security.protect(&node.listen, node.http.as_deref(), &node.listen)?;
                 node.http
                     .iter()
                     .chain([&node.listen])
                     .try_for_each(|address| ensure_free(address))
                     .context("choose another --port")?;
             }
-            dir.lay_out(&plan, shape.sets, &lock)?;
+            dir.lay_out(&plan, shape.sets, &security, &lock)?;
         } else {
             let is_fine = shape.sets == Sets::default() || dir.sets_to_found().is_ok_and(|sets| sets == shape.sets);
             ensure!(is_fine, "a cluster keeps its partitions and groups; leave out --partitions and --groups");
             ensure!(shape.memory.is_none(), "to change a cluster's --memory, set `memory` in its config/*.toml");
         }
         let cluster = Cluster::open(path)?;
+        ensure!(
+            security == Security::default() || security == cluster.security()?,
+            "this cluster was made with other flags for security; it is now set by the files in {}",
+            path.join("config").display()
+        );
         let (count, first) = (cluster.names().count(), cluster.urls().into_iter().next().unwrap_or_default());
         let Shape { nodes, port, .. } = *shape;
         ensure!(
@@ -150,6 +159,11 @@ impl Cluster {
             path.display()
         );
         Ok(cluster)
+    }
+
+    fn security(&self) -> Result<Security> {
+        let node = self.nodes.first().context("this machine has no node")?;
+        Ok(Settings::read(&self.dir.config(&node.name))?.security)
     }
 
     /// The gateways of all machines, in the order of their ports.
@@ -171,6 +185,9 @@ impl Cluster {
 
     /// Starts the nodes that are stopped, and waits until all serve or `keep_waiting` fails.
     pub fn up(&self, keep_waiting: impl Fn() -> Result<()>) -> Result<()> {
+        if self.urls().iter().any(|url| url.starts_with("https://")) {
+            Credentials::get()?;
+        }
         match self.start_until_serving(keep_waiting) {
             Ok(()) => self.dir.end_founding(&self.dir.lock()?),
             // Half of a cluster that has never served is of no use to anybody.
@@ -198,6 +215,9 @@ impl Cluster {
             let Err(obstacle) = Status::from_any(&urls).and_then(|status| self.ensure_serving(&status)) else {
                 return Ok(());
             };
+            if is_distrust(&obstacle) {
+                return Err(obstacle);
+            }
             keep_waiting()?;
             ensure!(began.elapsed() < SERVE_TIMEOUT, "gave up after {SERVE_TIMEOUT:?}: {obstacle:#}");
             if began.elapsed() > next_report {

@@ -3,6 +3,7 @@
 //! Every machine of a cluster works the same plan out from the same flags, and starts its own share.
 
 use crate::memory::Memory;
+use crate::security::Security;
 use crate::settings::Role::{self, Coordinator, Documents, Gateway, Terms};
 use crate::settings::Sets;
 use anyhow::{Context, Result, ensure};
@@ -39,6 +40,8 @@ pub struct Shape {
     pub machine: Option<String>,
     #[command(flatten)]
     pub sets: Sets,
+    #[command(flatten)]
+    pub security: Security,
 }
 
 pub struct Plan {

@@ -4,13 +4,14 @@ mod catalogue;
 
 use crate::client::Client;
 use crate::cluster::{Cluster, Shape};
+use crate::security::Security;
 use crate::settings::Sets;
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::io::{Write, stdout};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -25,6 +26,9 @@ pub struct Options {
     /// The first of six ports: three for clients, then three for the nodes themselves
     #[arg(long, default_value_t = crate::DEFAULT_PORT)]
     port: u16,
+    /// A host's folder from `epochal secrets`, to try it with TLS and keys
+    #[arg(long, value_name = "DIR")]
+    secrets: Option<PathBuf>,
 }
 
 pub fn run(options: &Options) -> Result<()> {
@@ -33,7 +37,8 @@ pub fn run(options: &Options) -> Result<()> {
         signal_hook::flag::register(signal, interrupted.clone())?;
     }
     let dir = tempfile::Builder::new().prefix("epochal-demo-").tempdir()?;
-    let shape = Shape { port: Some(options.port), sets: Sets::ONE, ..Shape::default() };
+    let security = Security { secrets: options.secrets.clone(), ..Security::default() };
+    let shape = Shape { port: Some(options.port), sets: Sets::ONE, security, ..Shape::default() };
     let demo = Demo { cluster: Cluster::open_or_create(dir.path(), &shape)?, interrupted };
     let shown = demo.show(dir.path());
     demo.cluster.down()?;
@@ -109,11 +114,13 @@ fn bulk(gateway: &Client, action: &str, writes: impl Iterator<Item = (u64, Value
 
 fn invitation(urls: &[String], dir: &Path) -> Result<String> {
     let (url, dir, epochal) = (&urls[0], dir.display(), std::env::current_exe()?);
+    // Given only a user, curl asks for the password, which keeps the key out of its arguments.
+    let access = if url.starts_with("https://") { r#" --cacert "$EPOCHAL_CA" --user epochal"# } else { "" };
     Ok(format!(
         r#"
 Loaded {LISTINGS} listings, and their sellers keep editing them. In another terminal, find the cheapest oak tables:
 
-  curl '{url}/listings/_search?pretty' -H 'Content-Type: application/json' -d '
+  curl{access} '{url}/listings/_search?pretty' -H 'Content-Type: application/json' -d '
     {{"query": {{"match": {{"title": {{"query": "oak table", "operator": "and"}}}}}}, "sort": ["price"], "size": 3}}'
 
 The answer's "epoch" names the one snapshot that it was read from. Every node answers:

@@ -1,8 +1,10 @@
 //! A JSON client for one gateway.
 
 use serde_json::Value;
+use std::path::Path;
 use std::time::Duration;
 use ureq::http::{HeaderMap, Request};
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
 /// A failure to get any answer panics, except in [`Client::try_send`]. Any status is an answer.
 #[derive(Clone)]
@@ -23,7 +25,19 @@ pub struct Reply {
 
 impl Client {
     pub fn new(url: &str) -> Client {
-        let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
+        Client::with_tls(url, TlsConfig::builder().build())
+    }
+
+    /// A client for HTTPS, with this authority's certificate.
+    pub fn trusting(url: &str, authority: &Path) -> Client {
+        let root = Certificate::from_pem(&std::fs::read(authority).unwrap()).unwrap();
+        let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+        let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(provider).root_certs(RootCerts::from([root]));
+        Client::with_tls(url, tls.build())
+    }
+
+    fn with_tls(url: &str, tls: TlsConfig) -> Client {
+        let config = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).tls_config(tls);
         let agent = config.timeout_global(Some(Duration::from_secs(30))).build().into();
         Client { url: url.into(), agent, headers: Vec::new() }
     }

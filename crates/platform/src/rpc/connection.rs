@@ -151,6 +151,9 @@ impl Connection {
                 let mut queue = outbox.0.lock();
                 if queue.frames.is_empty() {
                     queue.task = Some(cx.waker().clone());
+                    drop(queue);
+                    // TLS accepts bytes that the socket has no room for, and passes them on only when it is asked to.
+                    let _ = Pin::new(&mut self.stream).poll_flush(cx)?;
                     return Ok(());
                 }
                 std::mem::swap(&mut self.sending, &mut queue.frames);

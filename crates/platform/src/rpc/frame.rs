@@ -29,6 +29,7 @@ pub const KEPT_BUFFER_BYTES: usize = 64 << 10;
 /// Exchanges hellos, which shows that the peer speaks our protocol and that its process, not only its kernel, is awake.
 pub async fn greet(stream: &mut dyn Stream) -> io::Result<()> {
     stream.write_all(&[&MAGIC[..], &VERSION.to_le_bytes()].concat()).await?;
+    stream.flush().await?;
     let mut hello = [0; 12];
     stream.read_exact(&mut hello).await?;
     let mut version = hello.strip_prefix(&MAGIC).ok_or_else(|| damage("the peer does not speak Epochal's protocol"))?;

@@ -1,0 +1,134 @@
+//! `epochal secrets`: makes a cluster's authority, its hosts' certificates and its clients' keys.
+//!
+//! ```text
+//! authority.key                    signs certificates; no node needs it
+//! ca.pem                           what clients trust
+//! keys/{read,write,admin}.key      and any further RIGHT-NAME.key
+//! hosts/HOST/                      all that the nodes of one host need
+//! ```
+//!
+//! Run again, it keeps the authority and the keys that are there, and renews the folders of the hosts that are named.
+
+use super::{API_KEYS, AUTHORITY, CERTIFICATE, PRIVATE_KEY};
+use anyhow::{Context, Result, ensure};
+use epochal_http::{Keys, Right};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
+};
+use std::fs::{self, DirBuilder};
+use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+const AUTHORITY_KEY: &str = "authority.key";
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+/// Nothing renews a certificate by itself, and one that runs out stops the cluster.
+const VALID_DAYS: u32 = 3650;
+const KEY_PREFIX: &str = "epochal_";
+/// A fast digest protects only a key that is too long to guess.
+const LEAST_KEY_BYTES: usize = 32;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// Where to keep them. An earlier authority and earlier keys there stay
+    #[arg(long, default_value = "secrets")]
+    dir: PathBuf,
+    /// The names or addresses by which the nodes know each other, separated by commas
+    #[arg(long, value_delimiter = ',', default_value = "localhost")]
+    hosts: Vec<String>,
+    /// Further names by which clients reach these hosts, such as a load balancer's
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    also: Vec<String>,
+}
+
+pub fn run(Options { dir, hosts, also }: &Options) -> Result<()> {
+    for name in hosts.iter().chain(also) {
+        ensure!(rustls::pki_types::ServerName::try_from(&**name).is_ok(), "{name} is not a host's name or address");
+    }
+    let (issuer, api_keys) = (authority(dir)?, api_keys(&dir.join("keys"))?);
+    let authority = read(&dir.join(AUTHORITY))?;
+    for host in hosts {
+        let names = [host.as_str(), "localhost", "127.0.0.1"].into_iter().chain(also.iter().map(String::as_str));
+        let mut params = params(host, names.map(String::from).collect())?;
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        params.use_authority_key_identifier_extension = true;
+        let (key, folder) = (KeyPair::generate()?, dir.join("hosts").join(host));
+        write(&folder, CERTIFICATE, &params.signed_by(&key, &issuer)?.pem())?;
+        write(&folder, PRIVATE_KEY, &key.serialize_pem())?;
+        write(&folder, AUTHORITY, &authority)?;
+        write(&folder, API_KEYS, &api_keys)?;
+    }
+    let dir = std::path::absolute(dir)?;
+    let dir = dir.display();
+    println!("Copy each folder of {dir}/hosts to its host, and name it there with --secrets.");
+    println!("Keep {dir}/{AUTHORITY_KEY} off those hosts. For the other commands:\n");
+    println!("  export EPOCHAL_CA={dir}/{AUTHORITY} EPOCHAL_KEY_FILE={dir}/keys/admin.key");
+    Ok(())
+}
+
+fn authority(dir: &Path) -> Result<Issuer<'static, KeyPair>> {
+    let mut params = params("Epochal cluster authority", Vec::new())?;
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    // The certificate is written last. If it is there without its key, a new authority would split the cluster.
+    if !dir.join(AUTHORITY).exists() {
+        ensure!(!dir.join("hosts").exists(), "{} has hosts but no {AUTHORITY}; copy one of theirs", dir.display());
+        let key = KeyPair::generate()?;
+        write(dir, AUTHORITY_KEY, &key.serialize_pem())?;
+        write(dir, AUTHORITY, &params.self_signed(&key)?.pem())?;
+    }
+    let key = KeyPair::from_pem(&read(&dir.join(AUTHORITY_KEY))?).ok();
+    Ok(Issuer::new(params, key.with_context(|| format!("{AUTHORITY_KEY} is not a key in PEM"))?))
+}
+
+fn params(subject: &str, names: Vec<String>) -> Result<CertificateParams> {
+    let now = rcgen::date_time_ymd(1970, 1, 1) + SystemTime::UNIX_EPOCH.elapsed()?;
+    let mut params = CertificateParams::new(names)?;
+    params.distinguished_name.push(DnType::CommonName, subject);
+    // Another machine's clock may be behind.
+    (params.not_before, params.not_after) = (now - DAY, now + VALID_DAYS * DAY);
+    Ok(params)
+}
+
+/// Makes each right's key if it is missing, and lists all that are there.
+fn api_keys(dir: &Path) -> Result<String> {
+    for name in Right::ALL.map(|right| format!("{}.key", right.name())) {
+        if !dir.join(&name).exists() {
+            let mut random = [0; 32];
+            getrandom::fill(&mut random)?;
+            write(dir, &name, &format!("{KEY_PREFIX}{}\n", hex::encode(random)))?;
+        }
+    }
+    let mut lines = Vec::new();
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path();
+        let Some(name) = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".key")) else { continue };
+        let right = Right::ALL.into_iter().find(|right| name.split('-').next() == Some(right.name()));
+        let right = right.with_context(|| format!("{} is not named for read, write or admin", path.display()))?;
+        let key = read(&path)?;
+        ensure!(key.trim().len() >= LEAST_KEY_BYTES, "{} has under {LEAST_KEY_BYTES} characters", path.display());
+        lines.push(Keys::line(right, key.trim()));
+    }
+    lines.sort();
+    Ok(lines.concat())
+}
+
+fn read(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("reading {}", path.display()))
+}
+
+/// Whole or not at all, and for its owner's eyes only.
+fn write(dir: &Path, name: &str, text: &str) -> Result<()> {
+    let write = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+        let mut draft = tempfile::NamedTempFile::new_in(dir)?;
+        draft.write_all(text.as_bytes())?;
+        draft.as_file().sync_all()?;
+        draft.persist(dir.join(name))?;
+        fs::File::open(dir)?.sync_all()
+    };
+    write().with_context(|| format!("writing {}", dir.join(name).display()))
+}

@@ -1,0 +1,107 @@
+//! Closed by default: a node listens beyond loopback only with its secrets, or if it is told to go without.
+//!
+//! A host's folder of secrets, which [`issue`] makes, holds these files:
+//!
+//! ```text
+//! ca.pem      the certificate of the cluster's authority
+//! node.pem    the host's certificate
+//! node.key    its private key
+//! api-keys    the digests of the clients' keys, with their rights
+//! ```
+
+mod credentials;
+pub mod issue;
+
+pub use credentials::Credentials;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use epochal_http::{Guard, Keys};
+use epochal_platform::tls::Tls;
+use serde::{Deserialize, Serialize};
+use std::fs;
+use std::net::ToSocketAddrs;
+use std::ops::Not;
+use std::path::PathBuf;
+
+const AUTHORITY: &str = "ca.pem";
+const CERTIFICATE: &str = "node.pem";
+const PRIVATE_KEY: &str = "node.key";
+const API_KEYS: &str = "api-keys";
+
+#[derive(Clone, Debug, Default, PartialEq, clap::Args, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Security {
+    /// This host's folder from `epochal secrets`. Nodes then use mutual TLS, and clients HTTPS and API keys
+    #[arg(long, value_name = "DIR")]
+    pub secrets: Option<PathBuf>,
+    /// Listen beyond loopback without --secrets. Whoever reaches a port can read, change and delete everything
+    #[arg(long, conflicts_with = "secrets")]
+    #[serde(skip_serializing_if = "Not::not")]
+    pub insecure: bool,
+    /// Keep TLS between nodes, but serve clients plain HTTP without keys, as behind a proxy that sees to both
+    #[arg(long, requires = "secrets")]
+    #[serde(skip_serializing_if = "Not::not")]
+    pub insecure_http: bool,
+}
+
+/// What a node's ports are protected with.
+#[derive(Default)]
+pub struct Protection {
+    pub nodes: Option<Tls>,
+    pub clients: Option<Guard>,
+}
+
+impl Security {
+    /// These go together, so any flag replaces all that the file says.
+    pub fn or(self, other: Security) -> Security {
+        if self == Security::default() { other } else { self }
+    }
+
+    /// The same, for a process in any working directory.
+    pub fn absolute(&self) -> Result<Security> {
+        Ok(Security { secrets: self.secrets.as_ref().map(std::path::absolute).transpose()?, ..self.clone() })
+    }
+
+    pub fn guards_clients(&self) -> bool {
+        self.secrets.is_some() && !self.insecure_http
+    }
+
+    /// Of a gateway that listens on this address.
+    pub fn url(&self, address: &str) -> String {
+        format!("{}://{address}", if self.guards_clients() { "https" } else { "http" })
+    }
+
+    /// For a node that listens on these addresses, and that other nodes know as `advertised`.
+    pub fn protect(&self, listen: &str, http: Option<&str>, advertised: &str) -> Result<Protection> {
+        let Some(dir) = &self.secrets else {
+            ensure!(!self.insecure_http, "`insecure_http` goes with `secrets`");
+            if !self.insecure {
+                http.into_iter().chain([listen]).try_for_each(ensure_loopback)?;
+            }
+            return Ok(Protection::default());
+        };
+        ensure!(!self.insecure, "`secrets` and `insecure` contradict each other");
+        let read = |name| fs::read_to_string(dir.join(name)).with_context(|| format!("reading {name}"));
+        let load = || {
+            let (authority, certificate, key) = (read(AUTHORITY)?, read(CERTIFICATE)?, read(PRIVATE_KEY)?);
+            let tls = Tls::new(authority.as_bytes(), certificate.as_bytes(), key.as_bytes(), advertised)?;
+            let guard = || {
+                let keys = Keys::parse(&read(API_KEYS)?).map_err(|complaint| anyhow!("{API_KEYS}: {complaint}"))?;
+                anyhow::Ok(Guard { tls: tls.clone(), keys })
+            };
+            let clients = (http.is_some() && self.guards_clients()).then(guard).transpose()?;
+            anyhow::Ok(Protection { nodes: Some(tls), clients })
+        };
+        load().with_context(|| format!("the host's secrets in {}", dir.display()))
+    }
+}
+
+fn ensure_loopback(address: &str) -> Result<()> {
+    let mut resolved = address.to_socket_addrs().with_context(|| format!("resolving {address}"))?;
+    ensure!(
+        resolved.all(|address| address.ip().is_loopback()),
+        "{address} can be reached from other machines. Give --secrets with this host's folder from `epochal secrets`, \
+         or --insecure to go without keys and TLS (in a file of settings: `insecure = true` under `[security]`)"
+    );
+    Ok(())
+}

@@ -1,0 +1,310 @@
+//! Closed by default: real processes, and those who try to get in without the right key or certificate.
+
+mod harness;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use harness::{Client, Cluster, Ports, epochal, stdout, wait_until};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use serde_json::json;
+use std::fs::{self, File};
+use std::io::{ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Output};
+use std::sync::Arc;
+use std::time::Duration;
+use tempfile::TempDir;
+
+const HOSTS: [&str; 3] = ["127.0.0.1", "127.0.0.2", "127.0.0.3"];
+const HELLO: &[u8; 12] = b"EPOCHRPC\x01\0\0\0";
+
+/// What `epochal secrets` makes.
+struct Secrets(TempDir);
+
+impl Secrets {
+    fn new() -> Secrets {
+        let secrets = Secrets(TempDir::new().unwrap());
+        secrets.issue(&HOSTS.join(","));
+        secrets
+    }
+
+    fn issue(&self, hosts: &str) -> String {
+        stdout(epochal().args(["secrets", "--hosts", hosts, "--dir"]).arg(self.0.path()).output().unwrap())
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn host(&self, host: &str) -> String {
+        self.path("hosts").join(host).display().to_string()
+    }
+
+    fn key(&self, right: &str) -> String {
+        fs::read_to_string(self.path(&format!("keys/{right}.key"))).unwrap().trim().into()
+    }
+
+    /// The binary, with the key for one right. Its nodes log all that they can.
+    fn epochal(&self, right: &str) -> Command {
+        let mut command = epochal();
+        command.env("EPOCHAL_CA", self.path("ca.pem")).env("EPOCHAL_KEY_FILE", self.path(&format!("keys/{right}.key")));
+        command.env("RUST_LOG", "trace,raft=info,epochal_consensus=info");
+        command
+    }
+
+    fn run(&self, right: &str, cluster: &Cluster, arguments: &[&str]) -> Output {
+        self.epochal(right).args(arguments).arg("--dir").arg(cluster.dir.path()).output().unwrap()
+    }
+
+    fn cluster(&self) -> Cluster {
+        let cluster = Cluster::unstarted();
+        let (port, secrets) = (cluster.ports.first.to_string(), self.host(HOSTS[0]));
+        stdout(self.run("admin", &cluster, &["cluster", "up", "--port", &port, "--secrets", &secrets]));
+        cluster
+    }
+
+    /// A client that trusts the cluster, and has no key.
+    fn stranger(&self, cluster: &Cluster) -> Client {
+        Client::trusting(cluster.nodes()[0].url.as_ref().unwrap(), &self.path("ca.pem"))
+    }
+
+    fn client(&self, cluster: &Cluster, right: &str) -> Client {
+        with_password(&self.stranger(cluster), &self.key(right))
+    }
+}
+
+fn with_password(client: &Client, key: &str) -> Client {
+    client.with_header("Authorization", &format!("Basic {}", BASE64_STANDARD.encode(format!("anyone:{key}"))))
+}
+
+#[track_caller]
+fn complaint(output: Output) -> String {
+    assert!(!output.status.success());
+    String::from_utf8(output.stderr).unwrap()
+}
+
+/// A process that ends with the test.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+#[test]
+fn beyond_loopback_it_takes_secrets_or_the_flag() {
+    let (ports, dir) = (Ports::claim(), TempDir::new().unwrap());
+    let run = |line: &str| {
+        let mut command = epochal();
+        command.args(line.replace("PORT", &ports.first.to_string()).split(' ')).arg("--dir").arg(dir.path());
+        command
+    };
+    for line in [
+        "serve --host 0.0.0.0 --port PORT",
+        "node --name a --zone a --roles terms --seeds one:1 --listen 0.0.0.0:PORT --advertise 127.0.0.1:PORT",
+        "node --name a --zone a --roles gateway --seeds one:1 --listen 127.0.0.1:PORT --http [::]:PORT",
+        "cluster up --port PORT --machines 0.0.0.0,b,c --machine 0.0.0.0",
+    ] {
+        let complaint = complaint(run(line).output().unwrap());
+        assert!(complaint.contains("--secrets") && complaint.contains("--insecure"), "{line}: {complaint}");
+    }
+    let _server = Running(run("serve --host 0.0.0.0 --port PORT --insecure").spawn().unwrap());
+    let client = Client::new(&format!("http://127.0.0.2:{}", ports.first));
+    wait_until("it answers", || client.try_send("GET", "/", "").is_ok_and(|reply| reply.status == 200));
+}
+
+#[test]
+fn a_request_needs_a_key_with_its_right_and_no_key_is_ever_written_down() {
+    let secrets = Secrets::new();
+    let cluster = secrets.cluster();
+    let [reader, writer, admin] = ["read", "write", "admin"].map(|right| secrets.client(&cluster, right));
+    let stranger = secrets.stranger(&cluster);
+    let foreign_key = Secrets::new().key("admin");
+    admin.put("/shop", json!({})).ok();
+    writer.put("/shop/_doc/1", json!({"title": "oak"})).ok();
+
+    for client in [stranger.clone(), with_password(&stranger, &foreign_key), with_password(&stranger, "")] {
+        for (method, path) in [("GET", "/"), ("GET", "/shop/_doc/1"), ("GET", "/metrics"), ("GET", "/_none")] {
+            let reply = client.send(method, path, "");
+            assert_eq!(reply.header("WWW-Authenticate"), Some(r#"Basic realm="Epochal""#));
+            assert_eq!(reply.expect(401)["error"]["type"], "security_exception");
+        }
+        client.put("/shop/_doc/1", json!({"title": "pine"})).expect(401);
+        client.delete("/shop").expect(401);
+    }
+    stranger.get("/_epochal/ready").ok();
+    stranger.send("GET", "/_epochal/ready", "a body").expect(401);
+    reader.put("/shop/_doc/1", json!({"title": "pine"})).expect(403);
+    reader.post_lines("/shop/_bulk", [json!({"delete": {"_id": "1"}})]).expect(403);
+    writer.delete("/shop").expect(403);
+    writer.delete("/_epochal/nodes/a1").expect(403);
+    admin.with_header("Sec-Fetch-Site", "cross-site").post("/shop/_doc/1", json!({"title": "pine"})).expect(403);
+    let plain = with_password(&Client::new(&stranger.url.replace("https", "http")), &secrets.key("admin"));
+    assert!(plain.try_send("DELETE", "/shop", "").is_err());
+
+    let bearer = stranger.with_header("Authorization", &format!("Bearer {}", secrets.key("read")));
+    assert_eq!(bearer.get("/shop/_doc/1").ok()["_source"], json!({"title": "oak"}));
+
+    let mut written = vec![secrets.issue("another").into_bytes(), admin.get("/metrics").text.into_bytes()];
+    for pid in cluster.nodes().iter().flat_map(|node| node.pid) {
+        written.extend(["cmdline", "environ"].map(|part| fs::read(format!("/proc/{pid}/{part}")).unwrap()));
+    }
+    stdout(cluster.run(&["cluster", "down"]));
+    let files = [files_under(cluster.dir.path()), files_under(&secrets.path("hosts"))].concat();
+    written.extend(files.iter().map(|file| fs::read(file).unwrap()));
+    for key in ["read", "write", "admin"].map(|right| secrets.key(right)).into_iter().chain([foreign_key]) {
+        for form in [BASE64_STANDARD.encode(format!("anyone:{key}")), key] {
+            assert!(written.iter().all(|bytes| memchr::memmem::find(bytes, form.as_bytes()).is_none()));
+        }
+    }
+    assert!(files_under(secrets.0.path()).iter().all(|file| file.metadata().unwrap().permissions().mode() & 0o77 == 0));
+}
+
+fn files_under(path: &Path) -> Vec<PathBuf> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| files_under(&entry.unwrap().path())).collect(),
+        Err(_) => vec![path.into()],
+    }
+}
+
+#[test]
+fn only_a_node_with_the_clusters_certificate_gets_in() {
+    let (secrets, foreign) = (Secrets::new(), Secrets::new());
+    let cluster = secrets.cluster();
+    let seeds: Vec<String> = (3..6).map(|place| format!("127.0.0.1:{}", cluster.ports.first + place)).collect();
+
+    // These callers trust the cluster, so the refusal is the node's and not their own.
+    assert!(is_greeted(&seeds[0], &secrets, Some(&secrets)));
+    assert!(!is_greeted(&seeds[0], &secrets, Some(&foreign)));
+    assert!(!is_greeted(&seeds[0], &secrets, None));
+    assert!(!answers_hello(connect(&seeds[0])));
+
+    // So does this one's node, which accepts both authorities.
+    let both = [&foreign, &secrets].map(|secrets| fs::read(secrets.path("ca.pem")).unwrap()).concat();
+    fs::write(Path::new(&foreign.host(HOSTS[1])).join("ca.pem"), both).unwrap();
+    let dir = TempDir::new().unwrap();
+    let join = |name: &str, place: u16, secrets: &str| {
+        let mut command = epochal();
+        command.args(["node", "--zone", "a", "--roles", "terms", "--threads", "1", "--name", name]);
+        command.args(["--seeds", &seeds.join(","), "--secrets", secrets, "--dir"]).arg(dir.path().join(name));
+        command.arg(format!("--listen={}:{}", HOSTS[1], cluster.ports.first + place));
+        command
+    };
+    let log = dir.path().join("log");
+    let _intruder =
+        Running(join("intruder", 10, &foreign.host(HOSTS[1])).stderr(File::create(&log).unwrap()).spawn().unwrap());
+    wait_until("the intruder is refused", || fs::read_to_string(&log).unwrap().contains("received fatal alert"));
+    assert!(complaint(join("misnamed", 11, &secrets.host(HOSTS[2])).output().unwrap()).contains("would refuse this"));
+
+    // A certificate that is issued later is as good as the first ones.
+    secrets.issue(HOSTS[1]);
+    let _friend = Running(join("friend", 12, &secrets.host(HOSTS[1])).spawn().unwrap());
+    let reader = secrets.client(&cluster, "read");
+    wait_until("the friend has joined", || reader.get("/_epochal/status").text.contains("friend"));
+    assert!(!reader.get("/_epochal/status").text.contains("intruder"));
+}
+
+fn connect(address: &str) -> TcpStream {
+    let stream = TcpStream::connect(address).unwrap();
+    stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    stream
+}
+
+fn is_greeted(address: &str, trusted: &Secrets, shown: Option<&Secrets>) -> bool {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(trusted.path("ca.pem")).unwrap()).unwrap();
+    let config = rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    let config = match shown.map(|secrets| PathBuf::from(secrets.host(HOSTS[0]))) {
+        None => config.with_no_client_auth(),
+        Some(dir) => {
+            let certificate = CertificateDer::from_pem_file(dir.join("node.pem")).unwrap();
+            let key = PrivateKeyDer::from_pem_file(dir.join("node.key")).unwrap();
+            config.with_client_auth_cert(vec![certificate], key).unwrap()
+        }
+    };
+    let session = rustls::ClientConnection::new(Arc::new(config), HOSTS[0].try_into().unwrap()).unwrap();
+    answers_hello(rustls::StreamOwned::new(session, connect(address)))
+}
+
+fn answers_hello(mut stream: impl Read + Write) -> bool {
+    let mut answer = [0; 8];
+    stream.write_all(HELLO).and_then(|()| stream.read_exact(&mut answer)).is_ok() && HELLO.starts_with(&answer)
+}
+
+#[test]
+fn floods_garbage_and_slow_handshakes_keep_nobody_out() {
+    const FLOOD: usize = 1500;
+    let maximum = rustix::process::getrlimit(rustix::process::Resource::Nofile).maximum;
+    let limit = rustix::process::Rlimit { current: maximum, maximum };
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
+    let secrets = Secrets::new();
+    let cluster = secrets.cluster();
+    let (pid, admin) = (cluster.nodes()[0].pid.unwrap(), secrets.client(&cluster, "admin"));
+    admin.put("/shop", json!({})).ok();
+
+    let ports = [0, 3].map(|place| format!("127.0.0.1:{}", cluster.ports.first + place));
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut strangers = Vec::new();
+    for address in &ports {
+        for _ in 0..200 {
+            let mut garbage = vec![0x16, 3, 3, 0, 200];
+            garbage.extend((0..200).map(|_| random.u8(..)));
+            let _ = connect(address).write_all(&garbage[random.usize(..2)..]);
+        }
+        // Each begins a handshake, and never finishes its first record.
+        for mut stream in (0..FLOOD).map(|_| connect(address)) {
+            let _ = stream.write_all(&[0x16, 3, 3, 0x3f, 0, 1]);
+            strangers.push(stream);
+        }
+    }
+    assert!(is_greeted(&ports[1], &secrets, Some(&secrets)));
+    secrets.client(&cluster, "write").put("/shop/_doc/1", json!({"title": "oak"})).ok();
+    assert!(fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count() < 2 * 1024 + 300);
+
+    for mut stranger in strangers {
+        let ended = stranger.read_to_end(&mut Vec::new());
+        assert!(ended.is_ok() || ended.is_err_and(|error| error.kind() == ErrorKind::ConnectionReset));
+    }
+    assert_eq!(admin.get("/shop/_count").ok()["count"], 1);
+    let log = fs::read_to_string(cluster.dir.path().join("logs/a1.log")).unwrap();
+    assert!((1..20).contains(&log.matches("refused a caller").count()));
+}
+
+#[test]
+fn the_commands_work_on_a_closed_cluster_over_several_machines() {
+    let (secrets, foreign, files) = (Secrets::new(), Secrets::new(), TempDir::new().unwrap());
+    let machines = HOSTS.map(|_| Cluster::unstarted());
+    let (port, all) = (machines[0].ports.first.to_string(), HOSTS.join(","));
+    std::thread::scope(|scope| {
+        for (machine, host) in machines.iter().zip(HOSTS) {
+            let (secrets, port, all) = (&secrets, &port, &all);
+            scope.spawn(move || {
+                let folder = secrets.host(host);
+                let up = ["cluster", "up", "--port", port, "--machines", all, "--machine", host, "--secrets", &folder];
+                assert!(stdout(secrets.run("admin", machine, &up)).starts_with("https://"));
+            });
+        }
+    });
+    let (cluster, admin) = (&machines[0], secrets.client(&machines[0], "admin"));
+    let [lines, backup] = ["lines", "backup"].map(|name| files.path().join(name).display().to_string());
+    // Far more than a socket holds, so that TLS is left with bytes to flush.
+    let line = json!({"title": "oak", "picture": "x".repeat(200_000)}).to_string() + "\n";
+    fs::write(&lines, line.repeat(100)).unwrap();
+    admin.put("/shop", json!({"mappings": {"dynamic": false}})).ok();
+
+    assert!(stdout(secrets.run("read", cluster, &["status"])).contains("c1"));
+    assert!(complaint(cluster.run(&["status"])).contains("EPOCHAL_CA"));
+    assert!(complaint(foreign.run("admin", cluster, &["cluster", "up"])).contains("certificate"));
+    assert!(complaint(secrets.run("read", cluster, &["import", "shop", &lines])).contains("403"));
+    stdout(secrets.run("write", cluster, &["import", "shop", &lines]));
+    stdout(secrets.run("admin", cluster, &["backup", &backup]));
+    admin.delete("/shop").ok();
+    stdout(secrets.run("admin", cluster, &["restore", &backup]));
+    stdout(secrets.run("admin", cluster, &["cluster", "add"]));
+    stdout(secrets.run("admin", cluster, &["cluster", "remove", "a2"]));
+    assert_eq!(admin.get("/shop/_count").ok()["count"], 100);
+}
