@@ -2,7 +2,7 @@
 
 use crate::failure::{Failure, Result};
 use crate::indexes::{self, Part};
-use crate::observe::{self, Traffic, cat, metrics, metrics::Scope};
+use crate::observe::{self, Traffic, cat, console, metrics, metrics::Scope};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::write::{self, Verb};
@@ -71,6 +71,8 @@ pub async fn route(
         ("PUT", None, ["_epochal", "policy"]) => change::set_policy(request).await,
         ("GET" | "HEAD", None, ["_epochal", "live"]) => observe::live(request),
         ("GET" | "HEAD", None, ["_epochal", "ready"]) => observe::ready(request),
+        ("GET", None, ["_epochal", "console"]) => console::file(request, None),
+        ("GET", None, ["_epochal", "console", name]) => console::file(request, Some(name)),
         ("GET", None, ["_cat", "nodes"]) => cat::nodes(request).await,
         ("GET", None, ["_cat", "indices", index @ ..]) if index.len() < 2 => {
             cat::indices(request, index.first().copied()).await

@@ -11,15 +11,18 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::io::{Write, stdout};
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+/// Hot terms are split only if there are several groups to share them.
+const SETS: Sets = Sets { partitions: NonZeroU16::new(1), groups: NonZeroU16::new(3) };
 const LISTINGS: u64 = 5000;
 const LISTINGS_PER_REQUEST: u64 = 100;
 const EDITS_PER_REQUEST: u64 = 10;
-const EDIT_PAUSE: Duration = Duration::from_millis(100);
+const EDIT_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -38,7 +41,7 @@ pub fn run(options: &Options) -> Result<()> {
     }
     let dir = tempfile::Builder::new().prefix("epochal-demo-").tempdir()?;
     let security = Security { secrets: options.secrets.clone(), ..Security::default() };
-    let shape = Shape { port: Some(options.port), sets: Sets::ONE, security, ..Shape::default() };
+    let shape = Shape { port: Some(options.port), sets: SETS, security, ..Shape::default() };
     let demo = Demo { cluster: Cluster::open_or_create(dir.path(), &shape)?, interrupted };
     let shown = demo.show(dir.path());
     demo.cluster.down()?;
@@ -86,21 +89,24 @@ impl Demo {
 
     fn keep_editing(&self, gateways: &[Client]) -> Result<()> {
         let progress = ProgressBar::no_length().with_style(ProgressStyle::with_template("{human_pos} edits{msg}")?);
+        // Visitors are invited to kill and freeze nodes, so each gateway has a seller who waits for no other.
+        std::thread::scope(|scope| gateways.iter().for_each(|it| drop(scope.spawn(|| self.edit_through(it, &progress)))));
+        self.carry_on()
+    }
+
+    fn edit_through(&self, gateway: &Client, progress: &ProgressBar) {
         let mut random = fastrand::Rng::new();
-        for gateway in gateways.iter().cycle() {
-            self.carry_on()?;
+        while self.carry_on().is_ok() {
             let edits = (0..EDITS_PER_REQUEST).map(|_| {
                 let id = random.u64(..LISTINGS);
                 (id, json!({"doc": catalogue::edit(id, &mut random)}))
             });
-            // Visitors are invited to kill nodes, so a failure is no reason to stop: the next gateway gets its turn.
             if let Ok(epoch) = bulk(gateway, "update", edits) {
                 progress.inc(EDITS_PER_REQUEST);
                 progress.set_message(format!(", the last of them in epoch {epoch}"));
             }
-            std::thread::sleep(EDIT_PAUSE);
+            std::thread::sleep(EDIT_PAUSE.mul_f64(0.5 + random.f64()));
         }
-        Ok(())
     }
 }
 
@@ -118,7 +124,11 @@ fn invitation(urls: &[String], dir: &Path) -> Result<String> {
     let access = if url.starts_with("https://") { r#" --cacert "$EPOCHAL_CA" --user epochal"# } else { "" };
     Ok(format!(
         r#"
-Loaded {LISTINGS} listings, and their sellers keep editing them. In another terminal, find the cheapest oak tables:
+Loaded {LISTINGS} listings, and their sellers keep editing them. Search them, and watch the cluster at work:
+
+  {url}/_epochal/console
+
+Or, in another terminal, find the cheapest oak tables:
 
   curl{access} '{url}/listings/_search?pretty' -H 'Content-Type: application/json' -d '
     {{"query": {{"match": {{"title": {{"query": "oak table", "operator": "and"}}}}}}, "sort": ["price"], "size": 3}}'

@@ -87,8 +87,9 @@ fn a_backup_taken_under_load_and_restored_equals_the_collection_at_its_epoch() {
     client.put("/shop", json!({"settings": {"number_of_shards": 24}, "mappings": mappings})).ok();
     client.put("/shop/_alias/live", json!({"is_write_index": true})).ok();
     client.put("/empty", json!({})).ok();
-    let mappings = json!({"dynamic": false, "properties": {"name": {"type": "text"}}});
-    client.put("/m%C3%B6bel", json!({"mappings": mappings})).ok();
+    let analysis = json!({"analyzer": {"folded": {"tokenizer": "standard", "filter": ["lowercase", "asciifolding"]}}});
+    let mappings = json!({"dynamic": false, "properties": {"name": {"type": "text", "analyzer": "folded"}}});
+    client.put("/m%C3%B6bel", json!({"settings": {"analysis": analysis}, "mappings": mappings})).ok();
     let source = "{\r\n\"name\": \"Café\", \"price\": 1.10\n}";
     client.send("PUT", "/m%C3%B6bel/_doc/1?routing=r&version=41&version_type=external", source).ok();
     client.put("/m%C3%B6bel/_mapping", json!({"dynamic": "strict"})).ok();
@@ -144,7 +145,7 @@ fn a_backup_taken_under_load_and_restored_equals_the_collection_at_its_epoch() {
         assert!(find(client, json!({"match": {"title": "oak"}})).iter().eq(oak));
         assert_eq!(paths.map(|path| definition(client, path)), definitions);
         assert_eq!(client.get("/m%C3%B6bel/_source/1?routing=r").text, source.replace(['\r', '\n'], " "));
-        let found = client.post("/m%C3%B6bel/_search?version", json!({"query": {"match": {"name": "café"}}})).ok();
+        let found = client.post("/m%C3%B6bel/_search?version", json!({"query": {"match": {"name": "cafe"}}})).ok();
         assert_eq!(found["hits"]["hits"][0]["_version"], 41);
         assert_eq!(client.get("/live/_count").ok()["count"], expected.len());
         client.get("/later").expect(404);

@@ -4,6 +4,7 @@
 //! node needs no HTTP port to be seen, and one that is frozen is reported by the others.
 
 pub mod cat;
+pub mod console;
 pub mod metrics;
 mod traffic;
 

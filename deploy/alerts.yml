@@ -1,0 +1,46 @@
+# Prometheus rules. docs/operations.md says what to do about each.
+# Every gateway reports on the whole cluster, so those series are taken together across instances.
+
+groups:
+  - name: epochal
+    rules:
+      - alert: EpochalWatermarkStalled
+        expr: min(epochal_watermark_age_seconds) > 5
+        labels: {severity: page}
+        annotations:
+          summary: No write is being acknowledged. epochal_watermark_held_by names the replica sets at fault.
+
+      - alert: EpochalUnavailable
+        expr: max(epochal_available) == 0 or absent(epochal_available)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: The coordinator or a replica set has no majority serving, or no gateway answers.
+
+      - alert: EpochalNodeNotServing
+        expr: max by (node, zone) (epochal_node_state{state="serving"}) == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} is not serving. One more fault outside zone {{ $labels.zone }} may stop writes."
+
+      - alert: EpochalGatewayCutOff
+        expr: epochal_gateway_ready == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no majority of the coordinator."
+
+      - alert: EpochalOverloaded
+        expr: sum(rate(epochal_request_failures_total{status="429"}[5m])) > 0.01 * sum(rate(epochal_request_duration_seconds_count[5m]))
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: More than one request in a hundred is refused.
+
+      - alert: EpochalPinsPressOnSpace
+        expr: max by (node, set) (epochal_store_pinned_bytes > 256 * 2^20 and epochal_store_pinned_bytes > 1.5 * epochal_store_segment_bytes)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Old pins fill {{ $labels.set }} on {{ $labels.node }}, and new ones will soon be refused."
