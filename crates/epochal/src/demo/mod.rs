@@ -90,7 +90,9 @@ impl Demo {
     fn keep_editing(&self, gateways: &[Client]) -> Result<()> {
         let progress = ProgressBar::no_length().with_style(ProgressStyle::with_template("{human_pos} edits{msg}")?);
         // Visitors are invited to kill and freeze nodes, so each gateway has a seller who waits for no other.
-        std::thread::scope(|scope| gateways.iter().for_each(|it| drop(scope.spawn(|| self.edit_through(it, &progress)))));
+        std::thread::scope(|scope| {
+            gateways.iter().for_each(|it| drop(scope.spawn(|| self.edit_through(it, &progress))))
+        });
         self.carry_on()
     }
 
