@@ -1,0 +1,50 @@
+# Backups and imports
+
+**The problem.** A backup must be one epoch of a cluster that goes on writing, fit a cluster of another size, and be quick
+enough for tens of millions of documents.
+
+## What to copy
+
+- **Checkpoints,** as a replica copies from its peer. Restoring would be no more than reading files. But they are cut by
+  partition and group, so they fit only the same layout and the same data format, and they carry postings and garbage. Not built.
+- **Page through a point in time** with `search_after`, as tools for OpenSearch do. It needs no new code in the server. But a
+  point in time covers one index and dies with it, and each page is a search of the groups and then a fetch.
+- **Scan the partitions under a pin of everything** (chosen). Rows are in the order of their `Seq`s on every replica, so the
+  cursor is one number, nodes keep no state, and any gateway or replica can give the next page. That is all the fault
+  tolerance there is to it.
+
+For a million listings (265 MB of JSON) on three nodes, paging by `_shard_doc` in tens of thousands took 6.3 s of the nodes'
+CPU, and scanning 1.9 s. The scan walks each part's rank words, not its range of `Seq`s: after a month of edits that
+range is thousands of times the number of rows.
+
+| A million listings, release build without LTO | Wall | CPU of the command |
+| --- | --- | --- |
+| `epochal import`, 3 nodes | 25.8 s | 2.5 s |
+| `epochal backup`, 118 MB | 3.8 s | 3.0 s |
+| `epochal restore --check` | 0.2 s | 0.1 s |
+| `epochal restore`, 6 nodes | 26.5 s | 4.1 s |
+
+The machine's load average was over 400, so the wall times are upper bounds. A second backup, of the restored cluster, had
+the same lines as the first. Nothing larger has been run. A restore is bound by indexing; a backup by gzip, in one thread for
+each partition, up to eight.
+
+## What could make it wrong
+
+- **A short scan.** The groups count each index at the same epoch, and the backup is not finished unless the two agree.
+- **A torn or damaged directory.** `SHA256SUMS` is written last. A restore checks everything before it touches the cluster,
+  and each file again as it loads it.
+- **A mapping that has changed.** A document written while unknown fields were ignored would be refused by a mapping that is
+  strict by now, or would add fields to a dynamic one. So a restore loads with `dynamic: false`, and sets the real value last.
+- **Versions.** The first draft started them again from 1. A client that numbers its own versions could then have overwritten a
+  document with an older one, so they are restored as external versions.
+
+The test holds a backup up after its first pages. Meanwhile it keeps writing, deletes an index and an alias, kills a node, and
+waits for the checkpoint to pass the pin; it also drops every fourth page. The restored clusters, of three nodes and of one, must equal
+what the writers' own acknowledgements say the collection was at that epoch.
+
+## Importing each line once
+
+Batches go in eight lanes, chosen by a hash of the id, and a lane has one batch in flight. Dealing batches to whichever
+thread is free would let an earlier line overwrite a later one. Keys are random, and not derived from the batch: two batches
+of lines without ids may be alike and both be meant. Retries end after four minutes, well inside a key's ten, and the clock is
+read just before each, in case the command was suspended.
