@@ -1,5 +1,12 @@
 # Bugs found, and what found them
 
+## By fuzzing
+
+**A segment's footer was followed before the manifest had vouched for the file** (after 6,338 inputs). A file with a bad
+footer and a checksum to match made opening the store panic, where it should report damage and be copied from a peer.
+Chance damage cannot do that; a faulty writer or a forger could. Now the manifest's checksums are compared first. Test:
+`a_file_that_matches_only_its_own_checksum_is_never_believed`.
+
 ## By the simulation
 
 The first four were in its first 1,000 seeds. A seed names a run of one commit only, so few are given here.

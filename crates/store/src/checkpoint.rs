@@ -245,12 +245,14 @@ struct Opener<'a> {
 
 impl Opener<'_> {
     fn segment(&mut self, SegmentName { id, checksums }: SegmentName) -> io::Result<Arc<Segment>> {
-        let segment = match self.opened.entry(id) {
+        // First, because a file's footer is believed, and opening the segment already follows it.
+        if !Segment::is_saved_with(self.dir, id, checksums)? {
+            return Err(damaged(format!("segment {id} is not the one that was saved")));
+        }
+        Ok(match self.opened.entry(id) {
             Entry::Occupied(entry) => entry.get().clone(),
             Entry::Vacant(entry) => entry.insert(Arc::new(Segment::open(self.dir, id)?)).clone(),
-        };
-        let is_right = segment.checksums() == checksums;
-        is_right.then_some(segment).ok_or_else(|| damaged(format!("segment {id} is not the one that was saved")))
+        })
     }
 
     fn checkpoint(&mut self, Record { epoch, time, tables }: Record) -> io::Result<Arc<Checkpoint>> {

@@ -67,6 +67,12 @@ impl Segment {
         Ok(Segment::new(id, Rows::open(dir, &rows)?, Dictionary::open(dir, &terms)?))
     }
 
+    /// Whether a segment's files end with these [`Segment::checksums`].
+    pub fn is_saved_with(dir: &Dir, id: u64, checksums: [u64; 2]) -> io::Result<bool> {
+        let [rows, terms] = file_names(id).map(|name| dir.map(&name));
+        Ok([rows?, terms?].iter().zip(checksums).all(|(bytes, checksum)| bytes.ends_with(&checksum.to_le_bytes())))
+    }
+
     fn new(id: u64, rows: Rows, dictionary: Dictionary) -> Segment {
         let mut deaths = Deaths::default();
         deaths.grow(rows.len());

@@ -106,6 +106,29 @@ fn a_file_of_another_segment_is_reported_as_damage() {
 }
 
 #[test]
+fn a_file_that_matches_only_its_own_checksum_is_never_believed() {
+    World::run(1, |world| async move {
+        let (machine, history) = (world.machine("a"), short_history());
+        let host = machine.boot();
+        let store = Store::open(&host, host.dir(), EAGER).await.unwrap();
+        let _maintenance = maintain(&host, &store);
+        replay(&store, &history);
+        until(|| store.checkpoint() == history.last().horizon).await;
+        let host = machine.boot();
+        let export = open(&host).await.export();
+        let (name, intact) = export.files().iter().find(|(name, _)| name.ends_with(".rows")).unwrap();
+        for at in 8..intact.len() - 8 {
+            let mut bytes = intact[..intact.len() - 8].to_vec();
+            bytes[at] ^= 0x70;
+            bytes.extend(xxhash_rust::xxh3::xxh3_64(&bytes).to_le_bytes());
+            let mut file = host.dir().create(name).unwrap();
+            file.write_all(&bytes).and_then(|()| file.sync()).unwrap();
+            assert!(Store::open(&host, host.dir(), OPTIONS).await.is_err_and(|error| is_damage(&error)));
+        }
+    });
+}
+
+#[test]
 fn a_failing_disk_ends_maintenance_and_leaves_the_store_readable() {
     for full in [true, false] {
         World::run(1, |world| async move {
