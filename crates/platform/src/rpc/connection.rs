@@ -166,3 +166,13 @@ impl Connection {
         }
     }
 }
+
+#[tokio::test]
+async fn a_stream_that_buffers_is_left_holding_nothing() {
+    use futures::FutureExt;
+    let (near, mut far) = tokio::io::duplex(64);
+    let (mut connection, outbox) = (Connection::new(Box::new(tokio::io::BufWriter::new(near))), Outbox::default());
+    outbox.push(b"frame");
+    connection.flush(&mut Context::from_waker(Waker::noop()), &outbox).unwrap();
+    assert_eq!(far.read(&mut [0; 64]).now_or_never().map(Result::unwrap), Some(5));
+}
