@@ -41,6 +41,12 @@ office. Found by the availability check. Now a follower that passes a proposal o
 *some* two members were out of its reach. When cuts take turns, the gateway hears from one member and later from
 another, which is a majority, and its fresh answer was right. The check was [changed](#checks-that-were-changed).
 
+## By reading the store
+
+**A pin that was renewed for months would have lost rows.** A death keeps the low 32 bits of its epoch, and a pin shares
+its segments with the present, so after 2^31 epochs a new death would have looked older than the pin. It was never seen.
+A pin now ends after 2^30 epochs. Test: `a_slow_read_gets_its_pin_however_many_clients_hold`.
+
 ## By the models
 
 **A partition could stall for good.** A replica that had been left behind closed its store in order to copy a peer, and

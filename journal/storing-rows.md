@@ -9,6 +9,8 @@ quarter of the terms and sources each, 10 million of the benchmark's listings, a
 work was loading the machine, so the times are rough. The byte counts do not depend on that, except through when
 merges finish.
 
+[Version pileup](version-pileup.md) has since changed pins and the merge policy.
+
 ## Choices
 
 - **Epochs only in memory.** A generation is flushed once the horizon has passed it, so a segment has no epochs, and a

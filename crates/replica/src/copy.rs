@@ -1,4 +1,4 @@
-//! Rebuilding a replica from a peer's checkpoint, pinned checkpoints included.
+//! Rebuilding a replica from a peer's checkpoint, pins included.
 
 use crate::context::Context;
 use crate::messages::{BeginCopy, CopyOffer, ReadCopy};

@@ -26,7 +26,7 @@ enum Safeguard {
     HorizonBelowWatermark,
     /// A store's checkpoint does not pass the horizon.
     CheckpointBelowHorizon,
-    /// `Store::export` includes the pinned checkpoints.
+    /// `Store::export` includes what pins keep.
     CopyPins,
     /// A store lets go of a dropped index with the checkpoint that covers the drop, and not as it applies it.
     DropAtCheckpoint,
