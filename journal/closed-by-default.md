@@ -61,7 +61,8 @@ the referee's connections at once, but that was not established.
 
 ## Fuzzing
 
-`fuzz/run`, with overflow checks and debug assertions and without a sanitizer. Each ran for 10 minutes on one core.
+`fuzz/run`, with overflow checks and debug assertions and without a sanitizer. Each ran for 10 minutes on one core. These
+runs predate phrases, fuzziness, highlighting, the newer aggregations and the operators' routes.
 
 | Target | What it feeds | Inputs | Findings |
 | --- | --- | --: | --- |
