@@ -87,7 +87,7 @@ fn order(urls: &[String], method: &str, path: &str) -> Result<String> {
     Err(failures.into_iter().next().unwrap_or_else(|| anyhow!("there is no gateway to ask")))
 }
 
-/// Prints the moves and whatever else is `awaited`, until there is nothing to print.
+/// Prints the news of the moves and of whatever else is `awaited`, until nothing is left.
 fn show_progress(urls: &[String], awaited: impl Fn(&Status) -> Result<Vec<String>>) -> Result<()> {
     let began = Instant::now();
     let (mut answered, mut shown, mut shown_at) = (began, Vec::new(), began);
@@ -107,7 +107,9 @@ fn show_progress(urls: &[String], awaited: impl Fn(&Status) -> Result<Vec<String
             return Ok(());
         }
         if open != shown && (shown.is_empty() || shown_at.elapsed() >= SHOW_EVERY) {
-            eprintln!("{:4}s  {}", began.elapsed().as_secs(), open.join("\n       "));
+            for line in open.iter().filter(|line| !shown.contains(*line)) {
+                eprintln!("{:4}s  {line}", began.elapsed().as_secs());
+            }
             (shown, shown_at) = (open, Instant::now());
         }
     }

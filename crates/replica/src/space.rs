@@ -16,6 +16,8 @@ const TRIM_EVERY: Duration = Duration::from_secs(1);
 const LOG_KEPT: Duration = Duration::from_secs(20);
 /// Not even a borrower makes it reach further than this.
 const LOG_KEPT_AT_MOST: Duration = Duration::from_secs(600);
+/// Unless a replica is being moved. That copy is throttled, and would start again for ever if it outlasted the log.
+const LOG_KEPT_FOR_A_MOVE: Duration = Duration::from_secs(3600);
 
 /// Pins may keep so many times the bytes of the checkpoint. One pin, however old, keeps about as many.
 const MOST_PINNED: u64 = 2;
@@ -33,8 +35,9 @@ impl Keeper<'_> {
             }
             let logged = if checkpoints.is_empty() { None } else { self.logged_by_peers().await };
             let borrowed = loans.oldest_epoch(now);
+            let longest = if self.is_moving() { LOG_KEPT_FOR_A_MOVE } else { LOG_KEPT_AT_MOST };
             let needless = |&(taken, checkpoint): &(Duration, Epoch)| match borrowed {
-                Some(borrowed) if checkpoint >= borrowed => now >= taken + LOG_KEPT_AT_MOST,
+                Some(borrowed) if checkpoint >= borrowed => now >= taken + longest,
                 _ => logged >= Some(checkpoint) || now >= taken + LOG_KEPT,
             };
             let count = checkpoints.iter().take_while(|sample| needless(sample)).count();
@@ -46,9 +49,13 @@ impl Keeper<'_> {
         }
     }
 
+    fn is_moving(&self) -> bool {
+        self.context.coordinator.roster().moves_of(self.set).next().is_some()
+    }
+
     /// The epoch through which no peer needs anybody's log, if they all say, and none is about to be added.
     async fn logged_by_peers(&self) -> Option<Epoch> {
-        if self.context.coordinator.roster().moves_of(self.set).next().is_some() {
+        if self.is_moving() {
             return None;
         }
         let ask = |peer| timeout(TRIM_EVERY, self.context.rpc.call(&peer, &ReadLogged(self.set)));
