@@ -60,6 +60,16 @@ fn every_promise_holds_while_faults_interrupt_moves() {
 }
 
 #[test]
+fn every_promise_holds_while_relays_and_their_groups_move() {
+    std::thread::scope(|scope| {
+        for zone in ["gcd t t +t", "gc d +d t t t +t"] {
+            let run = move |seed| Simulation::run(seed, Shape::new([zone; 3]), Simulation::random_script);
+            scope.spawn(move || (0..6).map(run).for_each(drop));
+        }
+    });
+}
+
+#[test]
 fn trap_3_a_batch_that_was_staged_on_a_node_that_has_left_is_staged_again() {
     play(async |simulation @ Simulation { cluster, .. }, client| {
         let [old, _, other, third] = DOCUMENTS;
