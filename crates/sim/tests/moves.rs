@@ -89,6 +89,23 @@ fn trap_3_a_batch_that_was_staged_on_a_node_that_has_left_is_staged_again() {
 }
 
 #[test]
+fn trap_6_the_old_node_keeps_its_files_until_two_others_have_gone_further() {
+    play(async |Simulation { cluster, .. }, client| {
+        let [old, new, _, third] = TERMS;
+        let keeps_files = || cluster.disk(old).names().keys().any(|dir| dir.ends_with("group-0/store"));
+        let _down = cluster.impose(&[third], &[Down]);
+        client.write(GATEWAYS[0]).await.unwrap();
+        cluster.remove(GATEWAYS[0], old).await.unwrap().unwrap();
+        cluster.await_status(GATEWAYS[0], is_handed_over).await;
+        cluster.hold(&[new], &[Down], 60 * SECOND).await;
+        assert!(keeps_files());
+        cluster.await_status(GATEWAYS[0], is_still).await;
+        sleep(5 * SECOND).await;
+        assert!(!keeps_files());
+    });
+}
+
+#[test]
 fn trap_7_a_member_that_missed_a_hand_over_does_not_go_on_counting_the_old_node() {
     play(async |Simulation { cluster, .. }, client| {
         let [old, new, _, third] = TERMS;
