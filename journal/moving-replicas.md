@@ -26,9 +26,9 @@ last three from the code as well:
 | Without | What happens | Caught in the simulator by |
 | --- | --- | --- |
 | One node for each zone | Old and new pass for a majority. | (model only) |
-| The roster's version in a batch | A slice is sealed on the word of a node that then deletes it. | Its story. Not by the random runs of the test suite. |
-| The bound on a member's tally | A member that is behind with the log counts the old node for ever. | Its story. Not by the random runs of the test suite. |
-| The old node's lingering | It leaves with one of only two copies. | One of the 12 random runs with relays. |
+| The roster's version in a batch | A slice is sealed on the word of a node that then deletes it. | Its story. |
+| The bound on a member's tally | A member that is behind with the log counts the old node for ever. | Its story. |
+| The old node's lingering | It leaves with one of only two copies. | Its story. |
 
 The third was the surprise. Restarts never needed it, because an old life is dead before the new one registers, whereas an
 old owner lives on. Members work the watermark out without the log on purpose. Three cures were weighed:
@@ -56,4 +56,15 @@ cut off could still give a watermark to a gateway that is as far behind, hence t
 
 ## Results
 
-RESULTS
+`NODES=6 tools/bench/run up`, `SEED=7 tools/bench/run load 1000000`, `tools/bench/run resize --rate 1000`: 1,000 searches
+and 2,400 edits a second for two minutes, with a point in time held throughout, on 24 cores shared with other work.
+
+| Load average | 6 to 12 nodes | 12 to 6 | Failed | Wrong, of those compared | Search p99 before, and at worst while changing |
+| --- | --- | --- | --- | --- | --- |
+| 120 to 160 | 13 s | 18 s | 0 | 0 of 2,160, 160 of them pinned | 84 ms, 92 ms |
+
+**The limit of 50 ms was missed in every span, with or without moves**, so this shows nothing about the limits. Nor was the
+capacity measured, of which the rate is meant to be half. With `--copy-rate 5`, a partition of 78 MB took 16 s.
+
+`epochal-sim --seeds 1000000000..1000001000` passed, with 8,622 replicas deleted after a move, 475 nodes lost, and 6,473
+batches staged again.
