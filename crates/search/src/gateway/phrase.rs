@@ -71,7 +71,8 @@ pub async fn find(
     Ok(Query::Bool(Bool { must: vec![Query::Versions(scores)], filter: vec![has_words], ..Bool::default() }))
 }
 
-/// The positions at which a text has a phrase: for each start, the shortest. A gap in the phrase stands for any word.
+/// Where a text has a phrase. A gap in the phrase stands for any word. As in Lucene, each reading of the first stretch
+/// makes an occurrence of its own, which ends as soon as it can.
 pub fn occurrences<'a>(
     stretches: &'a [Stretch],
     text: &'a [Option<String>],
@@ -79,17 +80,20 @@ pub fn occurrences<'a>(
     let fits = |reading: &Reading, at: usize| {
         (at..).zip(reading).all(|(at, word)| word.is_none() || text.get(at) == Some(word))
     };
-    let first_fits =
-        move |&start: &usize| stretches.first().is_some_and(|stretch| stretch.iter().any(|it| fits(it, start)));
-    (0..text.len()).filter(first_fits).filter_map(move |start| {
-        let mut ends = vec![start];
-        for stretch in stretches {
-            let further = |&at: &usize| stretch.iter().filter(move |it| fits(it, at)).map(move |it| at + it.len());
-            ends = ends.iter().flat_map(further).collect();
+    let ends_from = move |stretch: &'a Stretch, at: usize| {
+        stretch.iter().filter(move |reading| fits(reading, at)).map(move |reading| at + reading.len())
+    };
+    let beginnings = (0..text.len()).flat_map(move |start| {
+        stretches.iter().take(1).flat_map(move |first| ends_from(first, start)).map(move |end| start..end)
+    });
+    beginnings.filter_map(move |beginning| {
+        let mut ends = vec![beginning.end];
+        for stretch in &stretches[1..] {
+            ends = ends.iter().flat_map(|&at| ends_from(stretch, at)).collect();
             ends.sort_unstable();
             ends.dedup();
         }
-        Some(start..*ends.first()?)
+        Some(beginning.start..*ends.first()?)
     })
 }
 

@@ -2,8 +2,8 @@
 
 use epochal_model::{
     Aggregated, Aggregation, Arithmetic, Bucket, BucketOrder, Effect, Factor, FieldId, FieldKind, Found, Fuzzy, Hit,
-    Modifier, Query, Schema, Search, Seq, Slot, SortBy, SortMode, Stats, Stretch, TermsAggregation, TermsResult, Total,
-    Value, length, number,
+    Modifier, Query, Reading, Schema, Search, Seq, Slot, SortBy, SortMode, Stats, Stretch, TermsAggregation,
+    TermsResult, Total, Value, length, number,
 };
 use std::cell::RefCell;
 use std::cmp::{Ordering, Reverse};
@@ -183,7 +183,11 @@ impl<'a> Naive<'a> {
             }
             Query::Phrase(field, stretches) => {
                 let text: Vec<&String> = words(field).collect();
-                let frequency = (0..text.len()).filter(|&start| begins_with(&text[start..], stretches)).count();
+                let times = |first: &Reading| {
+                    let phrase = [&[vec![first.clone()]], &stretches[1..]].concat();
+                    (0..text.len()).filter(|&start| begins_with(&text[start..], &phrase)).count()
+                };
+                let frequency = stretches[0].iter().map(times).sum();
                 let mut words: Vec<&String> = stretches.iter().flatten().flatten().flatten().collect();
                 if stretches.iter().any(|stretch| stretch.len() > 1 && stretch.iter().any(|reading| reading.len() > 1))
                 {
