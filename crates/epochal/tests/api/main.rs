@@ -6,6 +6,7 @@ mod epochs;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod indexes;
+mod listings;
 mod mappings;
 mod overload;
 mod searches;

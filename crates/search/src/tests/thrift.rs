@@ -151,3 +151,13 @@ fn scores_follow_the_textbook_formula() {
         assert!((number::to_f64(score) / expected - 1.0).abs() < 1e-6);
     });
 }
+
+#[test]
+fn a_phrase_reads_only_documents_that_have_its_words_and_pass_the_clauses_around_it() {
+    with_cluster(async |cluster| {
+        let phrase = Query::Phrase(TEXT, ["in2", "in3"].map(|word| vec![vec![Some(word.into())]]).into());
+        let read = async |query| cluster.check(PACE, cluster.latest(), &page(query, SortBy::Score)).await.1.read;
+        assert_eq!(read(phrase.clone()).await, DOCUMENTS.div_ceil(6));
+        assert_eq!(read(all([phrase, every(1000)])).await, DOCUMENTS.div_ceil(3000));
+    });
+}

@@ -23,6 +23,7 @@ pub fn evaluate(query: &Value, docs: &[Live]) -> Scores {
         "constant_score" => evaluate(&body["filter"], docs).iter().map(|s| s.and(body["boost"].as_f64())).collect(),
         _ => match (kind, only_entry(body)) {
             ("match", (field, options)) => text_match(field, options, docs),
+            ("term", (field, Value::Bool(wanted))) => boolean_match(field, *wanted, docs),
             // Even on a keyword, OpenSearch 3 scores this 1 unless the mapping has `use_similarity`.
             ("term", (field, term)) => any_value(field, &|value| value == term),
             ("terms", (field, terms)) => any_value(field, &|value| elements(terms).contains(value)),
@@ -90,6 +91,13 @@ fn text_match(field: &str, options: &Value, docs: &[Live]) -> Scores {
     let terms: Vec<_> = words(&options["query"]).iter().map(|term| bm25(term, &fields)).collect();
     let needed = if options["operator"] == "and" { terms.len() } else { 1 };
     (0..docs.len()).map(|doc| (matching(&terms, doc).count() >= needed).then(|| matching(&terms, doc).sum())).collect()
+}
+
+/// A boolean scores as a text of one word does.
+fn boolean_match(field: &str, wanted: bool, docs: &[Live]) -> Scores {
+    let word = |value: bool| if value { "true" } else { "false" };
+    let fields: Vec<_> = docs.iter().map(|doc| Vec::from_iter(doc.source[field].as_bool().map(word))).collect();
+    bm25(word(wanted), &fields)
 }
 
 fn bm25(term: &str, fields: &[Vec<&str>]) -> Scores {

@@ -32,6 +32,7 @@ impl<'a> Highlighter<'a> {
         }
         let (usual, mut leaves, mut fields) = (Style::default().with(options)?, Vec::new(), BTreeMap::new());
         find_leaves(query, &mut leaves);
+        leaves.retain(|&(field, _)| schema.field(field).kind != FieldKind::Boolean);
         for (pattern, options) in patterns {
             let style = usual.clone().with(Object::new("highlight", options)?)?;
             let is_meant = |field: &Field| match pattern.split_once('*') {

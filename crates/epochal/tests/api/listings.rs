@@ -1,0 +1,122 @@
+//! What the search page of a shop asks for. `tools/differential` compares the details with OpenSearch.
+
+use crate::*;
+
+fn furniture() -> (Server, Client) {
+    let server = Server::start();
+    let client = server.client();
+    let analysis = json!({
+        "filter": {"same": {"type": "synonym_graph", "synonyms": ["sofa, couch", "daybed, chaise longue"]}},
+        "analyzer": {
+            "kept": {"tokenizer": "standard", "filter": ["lowercase", "asciifolding"]},
+            "asked": {"tokenizer": "standard", "filter": ["lowercase", "asciifolding", "same"]},
+        },
+    });
+    let properties = json!({
+        "title": {"type": "text", "analyzer": "kept", "search_analyzer": "asked"},
+        "about": {"type": "text", "analyzer": "english"},
+        "price": {"type": "integer"},
+        "new": {"type": "boolean"},
+    });
+    client.put("/shop", json!({"settings": {"analysis": analysis}, "mappings": {"properties": properties}})).ok();
+    assert_eq!(client.get("/shop/_settings").ok()["shop"]["settings"]["index"]["analysis"], analysis);
+    for (id, (title, about, price)) in (1..).zip([
+        ("Oak café table", "Seats four. The joiner's finest work.", 120),
+        ("Table of oak", "For seating a sofa's worth of guests", 80),
+        ("Velvet couch", "Goes with tables", 400),
+        ("Chaise longue", "Longue chaise", 250),
+    ]) {
+        let listing = json!({"title": title, "about": about, "price": price, "new": id == 1});
+        client.put(&format!("/shop/_doc/{id}"), listing).ok();
+    }
+    (server, client)
+}
+
+fn search(client: &Client, body: Value) -> Value {
+    client.post("/shop/_search", body).ok()
+}
+
+#[test]
+fn words_are_found_however_they_are_inflected_accented_spelled_or_cut_short() {
+    let (_server, client) = furniture();
+    let by_price = json!({"query": {"match": {"title": "oak couch"}}, "field_value_factor": {"field": "price"}});
+    for (query, expected) in [
+        (json!({"match": {"about": "joiners"}}), "1"),
+        (json!({"match": {"title": "CAFE"}}), "1"),
+        (json!({"match": {"title": "sofa"}}), "3"),
+        (json!({"match": {"title": "daybed"}}), "4"),
+        (json!({"match": {"title": {"query": "velevt", "fuzziness": "AUTO"}}}), "3"),
+        (json!({"match_phrase": {"title": "of oak"}}), "2"),
+        (json!({"match_phrase": {"title": "oak of"}}), ""),
+        (json!({"match_phrase": {"about": "worth a guest"}}), "2"),
+        (json!({"prefix": {"title": "vel"}}), "3"),
+        (json!({"match_bool_prefix": {"title": {"query": "oak ca", "operator": "and"}}}), "1"),
+        (json!({"multi_match": {"query": "sofa", "fields": ["title^9", "about"]}}), "3 2"),
+        (json!({"multi_match": {"query": "sofa", "fields": ["title", "about^9"]}}), "2 3"),
+        (json!({"function_score": by_price}), "3 1 2"),
+    ] {
+        assert_eq!(ids(&search(&client, json!({"query": query}))).join(" "), expected, "{query}");
+    }
+}
+
+#[test]
+fn a_boolean_scores_by_its_rarity() {
+    let (_server, client) = furniture();
+    let score = search(&client, json!({"query": {"term": {"new": true}}}))["hits"]["max_score"].as_f64().unwrap();
+    assert!((score - (1.0f64 + 3.5 / 1.5).ln() / 2.2).abs() < 1e-6, "{score}");
+}
+
+#[test]
+fn a_post_filter_narrows_the_hits_and_not_the_aggregations() {
+    let (_server, client) = furniture();
+    let aggs = json!({
+        "bands": {"range": {"field": "price", "ranges": [{"to": 120}, {"from": 120}]}},
+        "steps": {"histogram": {"field": "price", "interval": 130}},
+        "all": {"stats": {"field": "price"}},
+        "dearest": {"max": {"field": "price"}},
+    });
+    let answer = search(&client, json!({"post_filter": {"range": {"price": {"lt": 100}}}, "aggs": aggs}));
+    assert_eq!((ids(&answer), &answer["hits"]["total"]["value"]), (vec!["2"], &json!(1)));
+    let steps =
+        [(0.0, 2), (130.0, 1), (260.0, 0), (390.0, 1)].map(|(key, count)| json!({"key": key, "doc_count": count}));
+    let expected = json!({
+        "bands": {"buckets": [
+            {"key": "*-120.0", "to": 120.0, "doc_count": 1}, {"key": "120.0-*", "from": 120.0, "doc_count": 3}]},
+        "steps": {"buckets": steps},
+        "all": {"count": 4, "min": 80.0, "max": 400.0, "avg": 212.5, "sum": 850.0},
+        "dearest": {"value": 400.0},
+    });
+    assert_eq!(answer["aggregations"], expected);
+}
+
+#[test]
+fn a_highlight_marks_what_matched_even_without_the_source() {
+    let (_server, client) = furniture();
+    let query = json!({"bool": {"must": [{"match": {"about": "joiners"}}, {"match_phrase": {"title": "cafe table"}}]}});
+    let highlight = json!({"fields": {"title": {}, "about": {"fragment_size": 30}}});
+    let answer = search(&client, json!({"query": query, "highlight": highlight, "_source": false}));
+    let expected =
+        json!({"title": ["Oak <em>café</em> <em>table</em>"], "about": ["The <em>joiner's</em> finest work."]});
+    assert_eq!(hits(&answer)[0]["highlight"], expected);
+}
+
+#[test]
+fn a_phrase_under_a_point_in_time_is_checked_against_the_documents_of_then() {
+    let (_server, client) = furniture();
+    let pit = client.post("/shop/_search/point_in_time?keep_alive=1m", json!({})).ok()["pit_id"].take();
+    client.post("/shop/_update/2", json!({"doc": {"title": "Oak of table"}})).ok();
+    let query = json!({"match_phrase": {"title": "table of oak"}});
+    assert_eq!(ids(&client.post("/_search", json!({"query": query, "pit": {"id": pit}})).ok()), ["2"]);
+    assert!(ids(&search(&client, json!({"query": query}))).is_empty());
+}
+
+#[test]
+fn a_profile_shows_the_shards_of_the_words_and_what_was_read() {
+    let (_server, client) = furniture();
+    let profile = |query| search(&client, json!({"query": query, "profile": true}))["profile"].take();
+    let word = profile(json!({"match": {"title": "oak"}}));
+    assert_eq!((&word["shards_touched"], &word["steps"], &word["postings_moved"]), (&json!(1), &json!(1), &json!(0)));
+    let phrase = profile(json!({"match_phrase": {"title": "oak table"}}));
+    assert_eq!((phrase["shards"].as_array().unwrap().len(), &phrase["documents_checked"]), (2, &json!(2)));
+    assert_eq!(profile(json!({"match_all": {}}))["shards_touched"], 240);
+}
