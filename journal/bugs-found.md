@@ -109,9 +109,20 @@ compared with the contract by a reviewer who had not written the change.
 | Change | Was the old one wrong? | Is the new one as strict as the contract? |
 | --- | --- | --- |
 | Simulation: which gateways are on the minority side (`acadf07`) | Yes. A gateway that reaches one member now and another later does exchange messages with a majority. | **Not quite, so it was tightened.** It excused a link cut first outwards and then inwards, which lets no exchange through. Now a member is in reach only if a request could pass, and its reply afterwards. |
-| Witness: `term` on a keyword scores 1 | Yes. OpenSearch 3.9's recorded answers score 1, times the boost. | Yes, for keywords: scores are still compared. **But it also expects 1 on a `boolean`**, as Epochal gives, where OpenSearch gives BM25. That difference remains, and docs/api.md lists it. |
+| Witness: `term` on a keyword scores 1 | Yes. OpenSearch 3.9's recorded answers score 1, times the boost. | Yes, for keywords: scores are still compared. **But it also expects 1 on a `boolean`**, as Epochal gives, where OpenSearch gives BM25. Epochal has since been corrected, and the witness now expects BM25 there. |
 | Witness: a pinned search on the minority side may get a 400 as well as a 503 | Yes. With too high a `min_epoch`, the contract promises both. | Yes. *pin below min_epoch is a 400* rejects a 400 without that cause, and a 200 or a 404 still fails. |
 | Witness: a fourth writer at each gateway (`4643790`) | Yes, too weak. All writers could end up waiting for a frozen gateway, so that nothing was written during the fault. | Yes. The three roaming writers remain, and no check or limit changed. A seed now draws other requests. |
+
+Three later changes to the witness follow the contract as it grew, and **still await such a review**. It expects BM25
+of a `term` on a boolean. It sends `wildcard` as its unsupported query, now that `fuzzy` is supported. And its mapping
+says `"dynamic": "strict"`, which was the default when it first required an unmapped field to be refused. The last two
+were made after a run that failed, and whose first violations were those two requests.
+
+**Unexplained:** in the one `--short` run since, on a machine with a load of about 250, the leader that was killed
+reached no member for the 85 s that remained. Every node logged connections that the witness's proxy had opened, and on
+which nothing came for 10 s. So the proxy, which reads `/proc/net/tcp` for each connection, is the suspect; that is not
+proven. A retry through that node was never decided, and many checks of exactness failed. The one that was traced had
+seen a write whose outcome the witness never learned.
 
 The other commits to the simulation, the witness and the fault table up to `c9d0316` loosen nothing: they add faults,
 seeds, or tests, or draw one timeout of 20 s from 5 to 60 s instead. The referee has the checks, limits and workloads that it came

@@ -33,8 +33,8 @@ refuses them, as OpenSearch does.
 
 The API tests replay about a hundred searches against answers recorded from OpenSearch 3.9. Asking corrected three guesses:
 
-- We expected BM25 for `term` on a keyword. Every match scores 1. A `boolean` field does get BM25, which we do not
-  follow, as numbers have no postings here.
+- We expected BM25 for `term` on a keyword. Every match scores 1. A `boolean` field does get BM25, which at first we did not
+  follow, as it had no postings. [Now it has](listings-search.md).
 - We expected `minimum_should_match` to be capped at the number of clauses. It is not, and nothing matches.
 - We counted the buckets below `min_doc_count` in `sum_other_doc_count`. OpenSearch does not. This was the one answer
   that differed on the first replay.

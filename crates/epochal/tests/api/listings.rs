@@ -103,7 +103,7 @@ fn a_highlight_marks_what_matched_even_without_the_source() {
 #[test]
 fn a_phrase_under_a_point_in_time_is_checked_against_the_documents_of_then() {
     let (_server, client) = furniture();
-    let pit = client.post("/shop/_search/point_in_time?keep_alive=1m", json!({})).ok()["pit_id"].take();
+    let pit = client.send("POST", "/shop/_search/point_in_time?keep_alive=1m", "").ok()["pit_id"].take();
     client.post("/shop/_update/2", json!({"doc": {"title": "Oak of table"}})).ok();
     let query = json!({"match_phrase": {"title": "table of oak"}});
     assert_eq!(ids(&client.post("/_search", json!({"query": query, "pit": {"id": pit}})).ok()), ["2"]);

@@ -12,7 +12,7 @@ const WORDS: [&str; 16] = [
 ];
 
 pub fn mappings() -> Value {
-    json!({"mappings": {"properties": {
+    json!({"mappings": {"dynamic": "strict", "properties": {
         "title": {"type": "text"}, "tags": {"type": "keyword"}, "category": {"type": "keyword"},
         "price": {"type": "integer"}, "weight": {"type": "double"}, "listed_at": {"type": "date"},
         "sold": {"type": "boolean"}, "rev": {"type": "long"}}}})
