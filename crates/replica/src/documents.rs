@@ -30,6 +30,8 @@ const WRITTEN_SEQ: ColumnId = ColumnId(5);
 /// The ten minutes promised, and some slack.
 const TOMBSTONE_LIFE: Duration = Duration::from_secs(11 * 60);
 const MOST_SOURCE_BYTES: usize = 16 << 20;
+/// In one epoch. A gateway cannot tell how large a reissue is, so none of its limits on writes apply.
+const MOST_REISSUED_BYTES: usize = 1 << 20;
 
 /// How many documents are looked up together, so that their cache misses overlap.
 const LOOKUPS: usize = 64;
@@ -60,6 +62,7 @@ struct Edit<'a> {
     head: &'a EpochHead,
     written: HashMap<&'a str, Version<'a>>,
     next_seq: Seq,
+    reissued_bytes: usize,
     documents: ChangeWriter,
     postings: Indexer,
 }
@@ -99,7 +102,8 @@ impl Editor {
         items: &[&ItemRef],
     ) -> Edited {
         let (written, documents) = (HashMap::with_capacity(items.len()), ChangeWriter::default());
-        let mut edit = Edit { index, head, written, next_seq, documents, postings: Indexer::new(index) };
+        let mut edit =
+            Edit { index, head, written, next_seq, reissued_bytes: 0, documents, postings: Indexer::new(index) };
         let mut outcomes = Vec::with_capacity(items.len());
         for items in items.chunks(LOOKUPS) {
             let rows = before.find_all(items.iter().map(|item| item.id.as_bytes()));
@@ -119,6 +123,9 @@ impl<'a> Edit<'a> {
         row: Option<Row>,
         buffers: &mut Editor,
     ) -> Result<(Written, Option<Bytes>), Error> {
+        if item.action == Action::Reissue && self.reissued_bytes >= MOST_REISSUED_BYTES {
+            return Err(ErrorKind::Overloaded.because("this epoch has reissued enough"));
+        }
         let (id, schema) = (item.id, &self.index.schema);
         let old = match self.written.get(id) {
             Some(old) => Some(Version {
@@ -145,6 +152,9 @@ impl<'a> Edit<'a> {
         let (stamp, routing) = match (live.filter(|_| item.action == Action::Reissue), &source) {
             (Some((old, source)), _) => {
                 buffers.new.read_again(schema, extent(old), source, None)?;
+                self.reissued_bytes += source.len();
+                // No client is told of this, so the simulator learns of it here.
+                tracing::trace!(index = self.index.name, epoch = self.head.epoch.0, seq, id, "reissued a document");
                 (old.stamp, old.routing.as_deref().map(|routing| routing.to_vec().into()))
             }
             (None, source) => {

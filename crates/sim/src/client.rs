@@ -13,8 +13,8 @@ use std::{sync::Arc, time::Duration};
 
 pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 const CONTESTED_DOCUMENTS: usize = 6;
-const WORDS: [&str; 7] = ["oak", "pine", "table", "chair", "lamp", "old", "red"];
-const CATEGORIES: [&str; 3] = ["garden", "kitchen", "office"];
+pub(crate) const WORDS: [&str; 7] = ["oak", "pine", "table", "chair", "lamp", "old", "red"];
+pub(crate) const CATEGORIES: [&str; 3] = ["garden", "kitchen", "office"];
 
 /// One client. A call gives [`ErrorKind::OutcomeUnknown`] if its gateway dies or stays silent.
 pub struct Client<'a> {

@@ -1,5 +1,6 @@
 //! Counts the rare things that a run comes across, since a check proves nothing about paths that were never taken.
 
+use crate::splits::{Reissue, Reissues};
 use epochal_platform::sim::World;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -50,6 +51,12 @@ landmarks! {
     MinorityCall => "checked a call on the minority side",
     ServedDespiteFault => "checked a call that had to succeed despite a fault",
     LeftoversCollected => "checked that leftovers are collected",
+    TermPlaced => "placed a term",
+    Reissued => "reissued a document",
+    TermSettled => "settled the placement of",
+    SplitRead => "checked a search among split terms",
+    PinnedSplitRead => "checked a pinned search among unsettled terms",
+    TermsSettled => "checked that every placement settles",
     TakenOver => "asks to take over",
     MovedAway => "no longer needed here",
     StagerMoved => "a partition has moved",
@@ -88,7 +95,10 @@ impl Coverage {
 
 /// Reads the log of one thread.
 #[derive(Clone, Default)]
-pub(crate) struct Lookout(Arc<Mutex<Coverage>>);
+pub(crate) struct Lookout {
+    coverage: Arc<Mutex<Coverage>>,
+    pub reissues: Arc<Mutex<Reissues>>,
+}
 
 impl Lookout {
     /// Reads for as long as the guard is held, and if `print` passes the log on to standard output.
@@ -100,7 +110,7 @@ impl Lookout {
     }
 
     pub fn coverage(&self) -> Coverage {
-        self.0.lock().clone()
+        self.coverage.lock().clone()
     }
 }
 
@@ -109,7 +119,10 @@ impl<S: Subscriber> Layer<S> for Lookout {
         event.record(&mut |field: &Field, value: &dyn Debug| {
             let message = if field.name() == "message" { format!("{value:?}") } else { return };
             if let Some(&(landmark, _)) = LANDMARKS.iter().find(|(_, words)| message.contains(words)) {
-                *self.0.lock().0.entry(landmark).or_default() += 1;
+                *self.coverage.lock().0.entry(landmark).or_default() += 1;
+                if landmark == Landmark::Reissued {
+                    self.reissues.lock().extend(Reissue::of_main_index(event));
+                }
             }
         });
     }

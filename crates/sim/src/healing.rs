@@ -28,6 +28,8 @@ pub(crate) async fn recover(simulation: &Simulation) -> Vec<Document> {
         await_settled(simulation).await;
     }
 
+    client.await_settled_terms(cluster.shape.gateways()[0]).await;
+
     // A gateway prefers its own zone's replicas, so together they read every copy.
     let gateways = cluster.shape.gateways();
     let pins = pins(simulation);

@@ -3,7 +3,8 @@
 use crate::listing::{Request, schema};
 use epochal_gateway::{Gateway, Pin, PinUse, Read, ReadOptions, Reader, Work};
 use epochal_model::{
-    AliasChange, Document, Epoch, Error, Found, Index, MappingChange, Search, SourceFilter, Write, WriteOutcome,
+    AliasChange, Document, Epoch, Error, Found, Index, IndexId, MappingChange, Search, SourceFilter, Term, Write,
+    WriteOutcome,
 };
 use std::{sync::Arc, time::Duration};
 
@@ -45,6 +46,7 @@ pub(crate) enum Question {
     DeleteIndex(String),
     Remap(String, MappingChange),
     ChangeAliases(Vec<AliasChange>),
+    PlaceTerm(IndexId, Term, Vec<u32>),
     /// Writes to other indexes than the main one, which their client checks by itself.
     WriteAside(Vec<Write>),
 }
@@ -147,6 +149,9 @@ impl Question {
             }
             Question::ChangeAliases(changes) => {
                 gateway.change_aliases(changes, timeout).await.map(|()| Answer::Done)?
+            }
+            Question::PlaceTerm(index, term, pieces) => {
+                gateway.place_term(index, term, pieces).await.map(|()| Answer::Done)?
             }
             Question::WriteAside(writes) => Answer::Written(gateway.write(writes, None, timeout).await?),
             Question::DeleteIndex(name) => gateway.delete_index(&name, timeout).await.map(|()| Answer::Done)?,

@@ -4,7 +4,7 @@
 //!
 //! 1. A cluster of some [`Shape`] is founded.
 //! 2. A script plays: the random one of [`run_seed`], or a test's own through [`Simulation::run`]. [`Client`]s write
-//!    the same few documents and read them, while [`Condition`]s and crashes befall the nodes.
+//!    the same few documents and read them, while terms are split and [`Condition`]s and crashes befall the nodes.
 //! 3. All faults end, and the cluster must recover by itself.
 //! 4. The true history is rebuilt, and everything that any client was told is held against it.
 //!
@@ -28,6 +28,7 @@ mod migration;
 mod operator;
 mod reference;
 mod shape;
+mod splits;
 mod sweep;
 mod timeline;
 mod workload;

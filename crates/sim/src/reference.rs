@@ -13,6 +13,8 @@ const SCORE_TOLERANCE: f64 = 1e-4;
 #[derive(Default)]
 pub(crate) struct Reference {
     versions: BTreeMap<String, Version>,
+    /// The seq that searches know each document by: that of its last write, or of a later reissue.
+    issues: BTreeMap<String, Seq>,
     /// What the next version will be called.
     pub next_seq: Seq,
 }
@@ -56,7 +58,16 @@ impl Reference {
         let (number, seq) = (old.map_or(1, |old| old.number + 1), self.next_seq);
         self.next_seq += 1;
         self.versions.insert(id.into(), Version { number, seq, epoch, listing });
+        self.issues.insert(id.into(), seq);
         Ok(Written { change, version: number, seq })
+    }
+
+    /// Changes a document's place among ties, and nothing else.
+    pub fn reissue(&mut self, id: &str, seq: Seq) {
+        assert!(self.versions.get(id).is_some_and(|it| it.listing.is_some()), "{id} was reissued, but is not there");
+        assert!(seq >= self.next_seq, "{id} was reissued under seq {seq}, which is not new");
+        self.next_seq = seq + 1;
+        self.issues.insert(id.into(), seq);
     }
 
     /// Says how an answer differs from the right one.
@@ -93,7 +104,7 @@ impl Reference {
         same("the number of hits", found.hits.len(), matches.len().min(search.size))?;
         for (place, (hit, document)) in found.hits.iter().zip(documents).enumerate() {
             self.compare_document(&document.id, Some(document))?;
-            same("the version fetched", document.seq, hit.seq)?;
+            same("the version fetched", self.issues[&document.id], hit.seq)?;
             same("the first place of a hit", found.hits.iter().position(|other| other.seq == hit.seq), Some(place))?;
             let (right_value, right_seq, _) = matches[place];
             if !by_score {
@@ -116,7 +127,7 @@ impl Reference {
     }
 
     fn live(&self) -> impl Iterator<Item = (Seq, &Listing)> {
-        self.versions.values().filter_map(|version| Some((version.seq, version.listing.as_ref()?)))
+        self.versions.iter().filter_map(|(id, version)| Some((self.issues[id], version.listing.as_ref()?)))
     }
 
     fn scorer<'a>(&self, query: &'a Query) -> Scorer<'a> {

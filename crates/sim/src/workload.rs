@@ -7,10 +7,11 @@ use crate::client::{DEFAULT_TIMEOUT, key};
 use crate::history::{Answer, Lookup, Question};
 use crate::listing::{Edit, Item, Listing};
 use crate::migration::keep_migrating;
+use crate::splits::keep_placing;
 use crate::{Client, Simulation};
 use epochal_gateway::Pin;
 use epochal_model::{Error, ErrorKind};
-use futures::future::{join, join_all};
+use futures::future::{join_all, join4};
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 use tokio::sync::Notify;
@@ -48,9 +49,11 @@ impl<'a> Workload<'a> {
         let dice = &self.simulation.dice;
         // Those who only read are not held up behind a write that cannot be made.
         let roles = [vec![true; dice.within(3..6)], vec![false; 3]].concat();
-        join(
+        join4(
             join_all(roles.into_iter().map(|writes| self.keep_busy(writes))),
-            join(self.cycle_side_index(), keep_migrating(self.simulation, self)),
+            self.cycle_side_index(),
+            keep_migrating(self.simulation, self),
+            keep_placing(self.simulation, self),
         )
         .await;
     }

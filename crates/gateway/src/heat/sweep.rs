@@ -59,7 +59,7 @@ async fn sweep(gateway: &Gateway, index: &Index, term: &Term, below: Seq) -> Res
                 gateway.write(ids.into_iter().map(reissue).collect(), None, TIMEOUT).await?;
                 unswept = oldest;
             }
-            // Only a look at all of them at one epoch is proof.
+            // Only a look at all of them at one epoch is proof. Partitions put off some reissues of large documents.
             None if unswept < below => unswept = below,
             None => {
                 gateway.0.decide(Intent::SettleTerm(index.id, term.clone(), below), deadline(TIMEOUT)).await?;

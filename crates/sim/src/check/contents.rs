@@ -3,10 +3,11 @@
 //! The witnesses are the cluster's own account, but it cannot cheat with them: they must agree with what each writer
 //! was told, and with what every read along the way saw.
 
-use crate::history::{Answer, Call, History, Question};
+use crate::history::{Answer, Call, History, Question, Seen};
 use crate::listing::{Listing, MAIN_INDEX, Request};
 use crate::reference::Reference;
-use epochal_model::{Document, Epoch, ErrorKind, Written};
+use crate::splits::{Reissue, Reissues};
+use epochal_model::{Document, Epoch, ErrorKind, Split, Written};
 use std::collections::BTreeMap;
 
 /// By request and part.
@@ -14,7 +15,7 @@ type Witnesses<'a> = BTreeMap<(usize, usize), &'a Document>;
 /// By request and part: each item's id and result.
 type Results = BTreeMap<(usize, usize), Vec<(String, Result<Written, ErrorKind>)>>;
 
-pub(super) fn check(history: &History, documents: &[Document]) {
+pub(super) fn check(history: &History, documents: &[Document], reissues: &Reissues) {
     let mut witnesses = Witnesses::new();
     for document in documents {
         if let Some(part) = Listing::parse(&document.source).witnesses {
@@ -30,7 +31,7 @@ pub(super) fn check(history: &History, documents: &[Document]) {
     }
     let requests = || history.requests.iter().zip(&attempts);
     requests().for_each(|(request, attempts)| check_fate(request, attempts, &witnesses));
-    let results = replay(history, &witnesses);
+    let results = replay(history, &witnesses, reissues);
     requests().for_each(|(request, attempts)| check_results(request, attempts, &results));
 }
 
@@ -61,12 +62,13 @@ fn check_fate(request: &Request, attempts: &[(usize, &Call)], witnesses: &Witnes
     }
 }
 
-/// Applies the parts in their true order, and checks each read as its epoch goes by.
-fn replay(history: &History, witnesses: &Witnesses) -> Results {
+/// Applies the parts and the reissues in their true order, and checks each read as its epoch goes by.
+fn replay(history: &History, witnesses: &Witnesses, reissues: &Reissues) -> Results {
     let mut parts = Vec::from_iter(witnesses);
     parts.sort_by_key(|(_, witness)| (witness.epoch, witness.seq));
     let reads = history.calls.iter().enumerate().filter_map(|(number, call)| match (&call.question, call.answer()?) {
-        (Question::Read { lookup, .. }, Answer::Read(read)) if lookup.index == MAIN_INDEX => {
+        (Question::Read { lookup, pin, .. }, Answer::Read(read)) if lookup.index == MAIN_INDEX => {
+            note_splits(&read.value, pin.is_some());
             Some((number, lookup, read))
         }
         _ => None,
@@ -83,8 +85,16 @@ fn replay(history: &History, witnesses: &Witnesses) -> Results {
     };
 
     let (mut reference, mut results) = (Reference::default(), Results::new());
+    let mut reissues = reissues.iter().peekable();
+    let mut advance_to = |(epoch, seq), reference: &mut Reference| {
+        while let Some(Reissue { epoch, seq, id }) = reissues.next_if(|it| (it.epoch, it.seq) < (epoch, seq)) {
+            check_reads_before(*epoch, reference);
+            reference.reissue(id, *seq);
+        }
+        check_reads_before(epoch, reference);
+    };
     for (&(request, part), witness) in parts {
-        check_reads_before(witness.epoch, &reference);
+        advance_to((witness.epoch, witness.seq), &mut reference);
         assert!(witness.seq >= reference.next_seq, "seqs do not ascend with the order of the writes: {witness:?}");
         // A partition numbers the versions that one request makes consecutively.
         reference.next_seq = witness.seq;
@@ -94,8 +104,20 @@ fn replay(history: &History, witnesses: &Witnesses) -> Results {
         };
         results.insert((request, part), history.requests[request].parts[part].iter().map(apply).collect());
     }
-    check_reads_before(Epoch(u64::MAX), &reference);
+    advance_to((Epoch(u64::MAX), 0), &mut reference);
     results
+}
+
+fn note_splits(Seen { index, found, .. }: &Seen, is_pinned: bool) {
+    let spans_groups = |split: &Split| {
+        split.shards().any(|shard| index.group_of_shard(shard) != index.group_of_shard(split.newest().pieces[0]))
+    };
+    for split in index.splits.iter().filter(|split| found.is_some() && spans_groups(split)).take(1) {
+        tracing::debug!("checked a search among split terms");
+        if is_pinned && split.unsettled() > 0 {
+            tracing::debug!("checked a pinned search among unsettled terms");
+        }
+    }
 }
 
 fn check_results(request: &Request, attempts: &[(usize, &Call)], results: &Results) {

@@ -68,6 +68,8 @@ fn is_expected(call: &Call, error: &Error) -> bool {
         (Question::Read { pin: Some(_), .. }, ErrorKind::PinMissing) => true,
         (Question::Read { lookup, .. }, ErrorKind::IndexNotFound) => lookup.index != MAIN_INDEX,
         (Question::Write(request), ErrorKind::KeyReused) => request.misuses_key,
+        // The term has too many placements that are yet to be emptied.
+        (Question::PlaceTerm(..), ErrorKind::IllegalArgument) => true,
         _ => false,
     }
 }

@@ -1,0 +1,69 @@
+//! Terms that are split and moved while they are read. Every call is checked as in a random run.
+
+use epochal_sim::Condition::{Down, Frozen};
+use epochal_sim::Landmark::{PinnedSplitRead, Reissued, TermSettled};
+use epochal_sim::{Shape, Simulation};
+use std::time::Duration;
+use tokio::time::sleep;
+
+const GATEWAYS: [usize; 3] = [0, 3, 6];
+const HOUR: Duration = Duration::from_secs(3600);
+/// Enough for each word to be searched.
+const READS: usize = 20;
+
+#[test]
+fn trap_7_a_move_never_answers_short_though_one_gateway_sleeps_through_it_and_the_sweeper_dies() {
+    let mut pinned_reads = 0;
+    for seed in 0..4 {
+        let shape = Shape::new(["g c dt"; 3]).with_sets(3);
+        let report = Simulation::run(seed, shape, async |simulation @ Simulation { cluster, .. }| {
+            let mut client = simulation.client();
+            // The first in the roster is in charge.
+            let nodes = cluster.status(GATEWAYS[0]).await.expect("it serves").nodes;
+            let place = |name| ["a0", "b0", "c0"].iter().position(|it| *it == name);
+            let sweeper = GATEWAYS[nodes.iter().find_map(|node| place(&node.member.name)).expect("there is a gateway")];
+            let [other, sleeper] = Vec::from_iter(GATEWAYS.into_iter().filter(|&it| it != sweeper))[..] else {
+                panic!()
+            };
+            for _ in 0..30 {
+                client.write(other).await.unwrap();
+            }
+            let shards = client.main_index(sleeper).await.unwrap().shards;
+            let before = client.open_pin(other, HOUR).await.unwrap();
+
+            let asleep = cluster.impose(&[sleeper], &[Frozen]);
+            client.place_words(other, |home| vec![(home + 1) % shards, (home + 2) % shards]).await.unwrap();
+            while simulation.coverage().of(Reissued) == 0 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            let dead = cluster.impose(&[sweeper], &[Down]);
+            assert_eq!(simulation.coverage().of(TermSettled), 0, "the sweep was to be cut short");
+            let amid = client.open_pin(other, HOUR).await.unwrap();
+            for _ in 0..READS {
+                client.write(other).await.unwrap();
+                client.read(other).await.unwrap();
+            }
+            assert_eq!(client.await_settled_terms(other).await.splits.len(), 7);
+
+            // Its catalog still has every word at home, where no live posting is left.
+            cluster.lift(asleep);
+            for _ in 0..READS {
+                client.read_in_session(sleeper).await.unwrap();
+            }
+
+            client.place_words(sleeper, |home| vec![home]).await.unwrap();
+            assert_eq!(client.await_settled_terms(other).await.splits, []);
+            // By now only the pins keep the placements of their epochs, and a new gateway must be told of them.
+            sleep(Duration::from_secs(30)).await;
+            cluster.lift(dead);
+            cluster.await_serving().await;
+            for _ in 0..READS {
+                client.read_pinned(sweeper, before).await.unwrap();
+                client.read_pinned(sweeper, amid).await.unwrap();
+                client.read(sweeper).await.unwrap();
+            }
+        });
+        pinned_reads += report.coverage.of(PinnedSplitRead);
+    }
+    assert!(pinned_reads > 0);
+}
