@@ -40,7 +40,8 @@ each partition, up to eight.
 
 The test holds a backup up after its first pages. Meanwhile it keeps writing, deletes an index and an alias, kills a node, and
 waits for the checkpoint to pass the pin; it also drops every fourth page. The restored clusters, of three nodes and of one, must equal
-what the writers' own acknowledgements say the collection was at that epoch.
+what the writers' own acknowledgements say the collection was at that epoch. With a planted bug, a scan of the newest epoch
+instead of the pinned one, the backup refused to finish: it had read 14,708 documents of 10,537.
 
 ## Importing each line once
 
@@ -48,3 +49,6 @@ Batches go in eight lanes, chosen by a hash of the id, and a lane has one batch 
 thread is free would let an earlier line overwrite a later one. Keys are random, and not derived from the batch: two batches
 of lines without ids may be alike and both be meant. Retries end after four minutes, well inside a key's ten, and the clock is
 read just before each, in case the command was suspended.
+
+Once, by hand, 200,000 lines without ids were imported over HTTPS while three nodes were restarted in turn, the last on an
+empty disk. The count was 200,000.

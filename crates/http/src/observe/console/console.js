@@ -277,10 +277,11 @@ function showAnswer({ hits: { total, hits }, took, epoch, stale }, words, fields
   versionsShown = new Map(hits.map((hit) => [hit._id, hit._version]));
 }
 
-/** Its shortest text makes the heading, the others a line below, and all else a line below that. */
+/** Its title, name or shortest text is the heading, other texts a line below, and all else a line below that. */
 function drawHit({ _id, _source }, words, fields, hasChanged) {
   const isText = ([name, value]) => fields.includes(name) && typeof value === "string";
-  const texts = Object.entries(_source).filter(isText).map(([, text]) => text).sort((a, b) => a.length - b.length);
+  const rank = ([name, text]) => (["title", "name"].includes(name) ? 0 : text.length);
+  const texts = Object.entries(_source).filter(isText).sort((a, b) => rank(a) - rank(b)).map(([, text]) => text);
   const plain = (value) => [value].flat().map((it) => (typeof it === "object" ? JSON.stringify(it) : it)).join(", ");
   const facts = Object.entries(_source).filter((entry) => !isText(entry) && plain(entry[1]) !== "");
   const marked = (text) =>
