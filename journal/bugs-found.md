@@ -101,6 +101,11 @@ None gave a wrong answer in any run.
 - **A gateway held up for seconds could pair an old epoch with a catalog that had forgotten it**, and so miss an index that
   had been deleted since. Found by reading. A catalog now says from which epoch it is complete.
 
+## Found while overload was being measured
+
+**One search could stop the cluster.** A `terms` of 20,000 tags ran on the connections' own tasks, and other searches and
+writes got 503s until it ended. Such steps now [run aside](overload.md).
+
 ## Checks that were changed
 
 A test that is wrong may be replaced only by one as strict. Each of these was changed after a failing run, and then

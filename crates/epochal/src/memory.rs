@@ -1,12 +1,13 @@
-//! A memory budget, as an operator writes it.
+//! A memory budget: how an operator writes it, and how the allocator is kept to it.
 
 use serde::{Deserialize, Serialize};
-use std::str::FromStr;
+use std::{str::FromStr, time::Duration};
 
 /// Below this, what every node needs leaves no room for the shares.
-const LEAST_MEBIBYTES: usize = 256;
+const LEAST_MEBIBYTES: usize = 768;
+const CHECK_EVERY: Duration = Duration::from_millis(100);
 
-/// A whole number of mebibytes, written like `512M` or `8G`.
+/// A whole number of mebibytes, written like `768M` or `8G`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct Memory(usize);
@@ -25,7 +26,7 @@ impl FromStr for Memory {
         match number('M').or(number('G').map(|gibibytes| gibibytes << 10)) {
             Some(mebibytes) if mebibytes >= LEAST_MEBIBYTES => Ok(Memory(mebibytes)),
             Some(_) => Err(format!("a node needs at least {LEAST_MEBIBYTES}M")),
-            None => Err(format!("`{text}` is not a size such as 512M or 8G")),
+            None => Err(format!("`{text}` is not a size such as 768M or 8G")),
         }
     }
 }
@@ -44,9 +45,31 @@ impl From<Memory> for String {
     }
 }
 
+/// The allocator keeps freed pages for half a minute, since it will soon need as many again. Whenever the process has
+/// more than half of its budget, this has them given back.
+pub fn give_back_freed_pages(budget: usize) -> ! {
+    loop {
+        std::thread::sleep(CHECK_EVERY);
+        if anonymous_bytes().is_some_and(|bytes| bytes > budget / 2) {
+            #[allow(unsafe_code)]
+            // SAFETY: any thread may call this at any time.
+            unsafe {
+                libmimalloc_sys::mi_collect(true)
+            };
+        }
+    }
+}
+
+/// What is resident, other than files. Only Linux says.
+fn anonymous_bytes() -> Option<usize> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let kibibytes = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?.trim().strip_suffix(" kB")?;
+    Some(kibibytes.parse::<usize>().ok()? << 10)
+}
+
 #[test]
 fn a_size_needs_a_unit_and_must_be_enough() {
     assert_eq!("2g".parse::<Memory>().map(Memory::bytes), Ok(2 << 30));
-    assert_eq!("512M".parse::<Memory>().map(String::from), Ok("512M".into()));
+    assert_eq!("768M".parse::<Memory>().map(String::from), Ok("768M".into()));
     assert!(["512", "100M", "1.5G", "G"].iter().all(|text| text.parse::<Memory>().is_err()));
 }

@@ -3,7 +3,7 @@
 //! There is no orderly shutdown. Whatever a node has promised is synced, so stopping is the same as crashing, and
 //! every restart exercises the one path that recovery has.
 
-use crate::memory::Memory;
+use crate::memory::{Memory, give_back_freed_pages};
 use crate::settings::{LogFormat, Settled};
 use anyhow::{Context, Result};
 use epochal_node::Node;
@@ -36,19 +36,21 @@ pub fn run(settled: Settled) -> Result<()> {
         runtime.worker_threads(threads.get());
     }
     let runtime = runtime.enable_all().thread_name("worker").build()?;
-    let _node = runtime.block_on(start(settled))?;
+    let budget = settled.memory.map_or(Host::USUAL_MEMORY, Memory::bytes);
+    std::thread::Builder::new().name("memory".into()).spawn(move || give_back_freed_pages(budget))?;
+    let _node = runtime.block_on(start(settled, budget))?;
 
     signals.forever().find(|&signal| signal != SIGXFSZ);
     info!("stopping");
     std::process::exit(0)
 }
 
-async fn start(Settled { config, dir, http, memory, security, .. }: Settled) -> Result<Arc<Node>> {
+async fn start(Settled { config, dir, http, security, .. }: Settled, budget: usize) -> Result<Arc<Node>> {
     let protection = security.protect(&config.listen, http.as_deref(), &config.member.address)?;
     if security.insecure || security.insecure_http {
         warn!("running insecurely, as told: whoever reaches this node can read, change and delete everything");
     }
-    let host = take_over(&dir, protection.nodes).await?.with_memory(memory.map_or(Host::USUAL_MEMORY, Memory::bytes));
+    let host = take_over(&dir, protection.nodes).await?.with_memory(budget);
     let listener = match &http {
         Some(address) => Some(listen(address).await.with_context(|| format!("listening for clients on {address}"))?),
         None => None,

@@ -94,7 +94,7 @@ pub struct Settings {
     /// Worker threads [default: one for each core]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
-    /// The memory to keep to, besides the page cache, such as 512M or 8G [default: 4G]
+    /// The memory to keep to, besides the page cache, such as 768M or 8G [default: 8G]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<Memory>,
     /// How to write the log, which goes to standard error [default: text]
@@ -199,7 +199,7 @@ pub struct Standalone {
     /// The port for clients. The next one is taken too, on loopback
     #[arg(long, default_value_t = crate::DEFAULT_PORT, value_parser = clap::value_parser!(u16).range(1..65535))]
     port: u16,
-    /// The memory to keep to, besides the page cache, such as 512M or 8G [default: 4G]
+    /// The memory to keep to, besides the page cache, such as 768M or 8G [default: 8G]
     #[arg(long, value_name = "SIZE")]
     memory: Option<Memory>,
     #[command(flatten)]

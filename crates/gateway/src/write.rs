@@ -15,9 +15,6 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_128;
 
-/// How much in large requests may wait for a majority of the replicas. Every write waits for all that was sealed before
-/// it, so the rest is kept back here, where small requests can pass it. A larger request than this goes alone.
-const WINDOW_BYTES: usize = 16 << 20;
 /// A batch this large gains nothing by growing, and small requests should not wait behind it.
 const FULL_BATCH_BYTES: usize = 512 << 10;
 /// While this many smaller batches are on their way to being sealed, the next one grows.
@@ -30,6 +27,9 @@ pub(crate) struct Queue {
     unanswered_bytes: Arc<AtomicUsize>,
     /// Beyond this, more are refused. One request of any size is let in if it is alone.
     most_bytes: usize,
+    /// How much in large requests may wait for a majority of the replicas. Every write waits for all that was sealed
+    /// before it, so the rest is kept back here, where small requests can pass it. A larger request goes alone.
+    window_bytes: usize,
     window: Arc<Semaphore>,
 }
 
@@ -115,12 +115,14 @@ impl Gateway {
 impl Queue {
     pub fn new(memory: usize) -> Queue {
         let ((requests, arrived, unanswered_bytes), most_bytes) = (Default::default(), Quota::Bodies.of(memory));
-        Queue { requests, arrived, unanswered_bytes, most_bytes, window: Arc::new(Semaphore::new(WINDOW_BYTES)) }
+        let window_bytes = Quota::Window.of(memory);
+        let window = Arc::new(Semaphore::new(window_bytes));
+        Queue { requests, arrived, unanswered_bytes, most_bytes, window_bytes, window }
     }
 
     /// Waits for at most half of the request's time, so that it is refused rather than left with an unknown outcome.
     async fn enter_window(&self, bytes: usize, time: Duration) -> Result<OwnedSemaphorePermit, Error> {
-        let room = self.window.clone().acquire_many_owned(bytes.min(WINDOW_BYTES) as u32);
+        let room = self.window.clone().acquire_many_owned(bytes.min(self.window_bytes) as u32);
         let room = timeout_at(deadline(time / 2), room).await.ok().and_then(Result::ok);
         room.ok_or_else(|| ErrorKind::Overloaded.because("the replicas are still busy with earlier large writes"))
     }

@@ -28,7 +28,7 @@ const IDLE_LIMIT: Duration = Duration::from_secs(30 * 60);
 const BRIEF_IDLE_LIMIT: Duration = Duration::from_secs(5);
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 /// About what an open connection holds.
-const CONNECTION_BYTES: usize = 32 << 10;
+const CONNECTION_BYTES: usize = 64 << 10;
 /// Connections that have shown no key yet. They also get no more than a quarter of all.
 const MOST_STRANGERS: usize = 1024;
 /// With a [`Guard`], the longest head of a request, since a stranger can make us hold one.

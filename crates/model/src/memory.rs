@@ -1,12 +1,18 @@
 //! How a node's memory budget is shared out. `docs/overload.md` adds the shares up.
 
+/// What a node takes beside its shares: threads, buffers, and the allocator's part-filled pages.
+const FIXED_BYTES: usize = 512 << 20;
+
 /// Something that would grow with the load, if it were not held to a share of the budget.
 #[derive(Clone, Copy, Debug)]
 pub enum Quota {
-    /// One memtable, at which it is frozen. A replica has several while they wait for the horizon and for flushing.
+    /// The active memtables of a node's partitions, and as much for its groups. Frozen ones take several times that.
     Memtable,
-    /// A partition's slices above the horizon. This limits the rate of writes, and so all that is made from them.
-    Staging,
+    /// The partitions' slices above the horizon, and the rows and feeds made from them. In the memtables of partitions
+    /// and groups, and with the allocator's slack, they take about five times this.
+    Recent,
+    /// Large write requests that a gateway has sent on, and that a majority of the replicas has yet to apply.
+    Window,
     /// Clients' connections.
     Connections,
     /// Small reads that wait at a gateway, and as many writes.
@@ -20,11 +26,14 @@ pub enum Quota {
 }
 
 impl Quota {
-    /// Its bytes, out of a budget of so many.
+    /// Its bytes, out of a budget of so many, which is at least 768 MiB.
     pub fn of(self, budget: usize) -> usize {
+        let budget = budget - FIXED_BYTES;
         match self {
-            Quota::Memtable => (budget / 40).min(100_000_000),
-            Quota::Staging | Quota::Connections => budget / 8,
+            Quota::Memtable => (budget / 64).min(100_000_000),
+            Quota::Recent => budget / 12,
+            Quota::Window => (budget / 512).min(16 << 20),
+            Quota::Connections => budget / 8,
             Quota::Requests | Quota::Bodies => budget / 16,
             Quota::Body => (budget / 32).min(100 << 20),
             Quota::Answers => budget / 32,

@@ -24,7 +24,7 @@ pub struct Host {
 
 impl Host {
     /// The memory budget of a process that has not been given another.
-    pub const USUAL_MEMORY: usize = 4 << 30;
+    pub const USUAL_MEMORY: usize = 8 << 30;
 
     /// The real world. Creates `data_dir`, and locks it for as long as the host or any [`Dir`] from it lives.
     pub fn real(data_dir: &Path) -> io::Result<Host> {

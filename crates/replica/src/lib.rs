@@ -24,6 +24,7 @@ mod jobs;
 mod keeper;
 mod life;
 pub mod messages;
+mod pace;
 mod partition;
 mod relay;
 mod replica;

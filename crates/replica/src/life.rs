@@ -13,7 +13,7 @@ use epochal_model::{NodeState, Quota, ReplicaSet};
 use epochal_platform::is_damage;
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
-use std::{fmt::Display, io, sync::Arc, time::Duration};
+use std::{fmt::Display, io, mem::discriminant, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::timeout};
 
 const COPY_RETRY: Duration = Duration::from_millis(500);
@@ -110,6 +110,13 @@ impl Life {
         }
     }
 
+    /// A quota of the node, divided among its replicas of this one's kind.
+    fn share_of(&self, quota: Quota) -> usize {
+        let sets = self.context.coordinator.roster().sets_of(self.joined.incarnation.node);
+        let alike = sets.iter().filter(|&set| discriminant(set) == discriminant(&self.set)).count();
+        quota.of(self.context.host.memory()) / alike.max(1)
+    }
+
     fn fail(&self, error: io::Error) {
         self.ending.end(Stopped::Disk(format!("{}: {error}", self.set)));
     }
@@ -120,7 +127,7 @@ impl Life {
         if let ReplicaSet::Group(_) = set {
             return self.keep_repaired(&home).await;
         }
-        let (dir, most_bytes) = (home.staging.clone(), Quota::Staging.of(self.context.host.memory()));
+        let (dir, most_bytes) = (home.staging.clone(), self.share_of(Quota::Recent));
         let (staging, staging_log) = jobs.run(move || Staging::open(&dir, most_bytes)).await?;
         let staging = Arc::new(staging);
         *self.staging.write() = Some(staging.clone());
@@ -139,7 +146,10 @@ impl Life {
     async fn keep_repaired(&self, home: &Home) -> io::Result<()> {
         let set = self.set;
         loop {
-            match Replica::open(&self.context.host, home, set, self.joined.sealed).await.map(Arc::new) {
+            match Replica::open(&self.context.host, home, set, self.joined.sealed, self.share_of(Quota::Memtable))
+                .await
+                .map(Arc::new)
+            {
                 Ok(replica) => {
                     let halt = tokio::select! {
                         biased;

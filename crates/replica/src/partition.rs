@@ -122,7 +122,12 @@ impl Partition {
         }
         self.replica.store.apply(head, &changes)?;
         let postings = feeds.iter().flat_map(|(_, by_group)| by_group);
-        self.replica.digests.record(head.epoch, changes.iter().map(|(_, documents)| documents).chain(postings));
+        let made = changes.iter().map(|(_, documents)| documents).chain(postings);
+        // What is replayed at a start is soon passed by the horizon, and must not keep new slices waiting.
+        if self.replica.durable().is_some() {
+            self.staging.pace.charge(made.clone().map(Bytes::len).sum());
+        }
+        self.replica.digests.record(head.epoch, made);
 
         let mut recent = self.recent.lock();
         let passed = recent.iter().take_while(|old| old.head.epoch <= head.horizon).count();

@@ -5,7 +5,7 @@ use crate::digests::Digests;
 use crate::jobs::Jobs;
 use crate::messages::{BeginCopy, CopyOffer, ReadCopy, ReadLog, Refusal};
 use bytes::Bytes;
-use epochal_model::{Epoch, IndexId, Quota, ReplicaSet};
+use epochal_model::{Epoch, IndexId, ReplicaSet};
 use epochal_platform::{Dir, Host, Log};
 use epochal_store::{Options, Snapshot, Store, Unreadable};
 use std::{io, sync::Arc, time::Duration};
@@ -58,7 +58,13 @@ impl Home {
 
 impl Replica {
     /// Opens the last checkpoint. The log's records after it are still to be applied.
-    pub async fn open(host: &Host, home: &Home, set: ReplicaSet, joined_at: Epoch) -> io::Result<Replica> {
+    pub async fn open(
+        host: &Host,
+        home: &Home,
+        set: ReplicaSet,
+        joined_at: Epoch,
+        memtable_bytes: usize,
+    ) -> io::Result<Replica> {
         let counts = matches!(set, ReplicaSet::Group(_));
         // Replicas get the same writes at the same time. Flushing in step, they would leave a search no replica to turn
         // to, and no free core where they share a machine.
@@ -66,7 +72,7 @@ impl Replica {
         let scale = 0.7 + 0.6 * share();
         let options = Options {
             counts,
-            memtable_bytes: host.limit((Quota::Memtable.of(host.memory()) as f64 * scale) as usize),
+            memtable_bytes: host.limit((memtable_bytes as f64 * scale) as usize),
             memtable_age: MEMTABLE_AGE.mul_f64(scale),
             flush_delay: LONGEST_FLUSH_DELAY.mul_f64(share()),
         };

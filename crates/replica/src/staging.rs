@@ -2,6 +2,7 @@
 
 use crate::jobs::Jobs;
 use crate::messages::Stage;
+use crate::pace::Pace;
 use crate::{decode, encode};
 use bytes::Bytes;
 use epochal_coordinator::ProposalId;
@@ -11,23 +12,19 @@ use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
 use std::{io, time::Duration};
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::timeout;
 
 const LOG_FILE_BYTES: u64 = 16 << 20;
 const MOST_UNSYNCED: usize = 1024;
 /// How often the log is trimmed while no slices come.
 const IDLE_TRIM: Duration = Duration::from_secs(2);
-/// A little more than the time for which a slice is held: from its arrival until the horizon passes it.
-const HELD_FOR: Duration = Duration::from_secs(7);
-/// Smaller slices are never paced.
-const LARGE_SLICE_BYTES: usize = 64 << 10;
-/// Gateways ask again, so this bounds the slices that wait.
-const LONGEST_PACING: Duration = Duration::from_secs(1);
 
 pub(crate) struct Staging {
     held: Mutex<Held>,
     to_sync: mpsc::Sender<Unsynced>,
     pub arrived: Notify,
+    pub pace: Pace,
+    /// Slices that nobody seals must not fill the memory while they wait for their deadline.
     most_bytes: usize,
 }
 
@@ -38,8 +35,6 @@ struct Held {
     /// The time of some epoch that the watermark covers. A slice with an earlier deadline will never be sealed, or
     /// else is in the epoch logs of a majority.
     settled: LogTime,
-    /// When the next large slice may come in, while they are being paced.
-    next_turn: Option<Instant>,
 }
 
 type Unsynced = (Stage, oneshot::Sender<()>);
@@ -76,13 +71,19 @@ impl Staging {
             }
         }
         let (to_sync, unsynced) = mpsc::channel(MOST_UNSYNCED);
-        let staging = Staging { held: Mutex::new(held), to_sync, arrived: Notify::new(), most_bytes };
+        let staging = Staging {
+            held: Mutex::new(held),
+            to_sync,
+            arrived: Notify::new(),
+            pace: Pace::new(most_bytes),
+            most_bytes,
+        };
         Ok((staging, StagingLog { log, unsynced, records }))
     }
 
     /// Tells whether the slice is now on disk.
     pub async fn stage(&self, stage: Stage) -> bool {
-        if stage.slice.len() >= LARGE_SLICE_BYTES && !self.pace(stage.slice.len()).await {
+        if !self.pace.admit(stage.slice.len()).await {
             return false;
         }
         let Ok(place) = self.to_sync.try_reserve() else { return false };
@@ -97,26 +98,6 @@ impl Staging {
         let (synced, when_synced) = oneshot::channel();
         place.send((stage, synced));
         when_synced.await.is_ok()
-    }
-
-    /// Once half of the room is taken, lets large slices in only as fast as that half is freed. A bulk load then
-    /// slows down evenly, and leaves the other half to small writes. False if the wait would be too long.
-    async fn pace(&self, bytes: usize) -> bool {
-        let (half, now) = (self.most_bytes / 2, Instant::now());
-        let turn = {
-            let mut held = self.held.lock();
-            if held.bytes <= half {
-                return true;
-            }
-            let turn = held.next_turn.map_or(now, |turn| turn.max(now));
-            if turn > now + LONGEST_PACING {
-                return false;
-            }
-            held.next_turn = Some(turn + HELD_FOR.mul_f64((bytes as f64 / half as f64).min(1.0)));
-            turn
-        };
-        sleep_until(turn).await;
-        true
     }
 
     pub fn slice(&self, batch: ProposalId) -> Option<Bytes> {

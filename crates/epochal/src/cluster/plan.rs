@@ -29,7 +29,7 @@ pub struct Shape {
     /// A new cluster's first port. It takes up to 2N from there on, the gateways' first [default: 9200]
     #[arg(long)]
     pub port: Option<u16>,
-    /// The memory that each node of a new cluster keeps to, besides the page cache [default: 4G]
+    /// The memory that each node of a new cluster keeps to, besides the page cache [default: 8G]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<Memory>,
     /// Spread a new cluster over these hosts, which go to zones a, b, c, a, ... Give each of them the same list

@@ -13,7 +13,7 @@ const OVERLOADED: &str = "rejected_execution_exception";
 /// Three nodes with the least memory that is allowed. A body or an answer may then have 8 MB.
 fn cramped_shop() -> (Cluster, Client) {
     let cluster = Cluster::unstarted();
-    stdout(cluster.run(&["cluster", "up", "--memory", "256M", "--port", &cluster.ports.first.to_string()]));
+    stdout(cluster.run(&["cluster", "up", "--memory", "768M", "--port", &cluster.ports.first.to_string()]));
     let client = cluster.client(0);
     create_shop(&client);
     (cluster, client)
@@ -87,7 +87,7 @@ fn in_a_flood_some_of_each_kind_are_refused_some_are_done_and_no_refused_write_a
 fn a_search_whose_client_has_gone_is_dropped() {
     let (_cluster, client) = cramped_shop();
     // More than the node has connections for, and each would wait for an hour.
-    for _ in 0..1100 {
+    for _ in 0..600 {
         let mut stream = TcpStream::connect(client.url.trim_start_matches("http://")).unwrap();
         stream.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
         stream.write_all(b"GET /shop/_search?min_epoch=999999999&timeout=1h HTTP/1.1\r\n\r\n").unwrap();
@@ -101,7 +101,7 @@ fn a_search_whose_client_has_gone_is_dropped() {
 fn idle_connections_shut_nobody_out() {
     let (_cluster, client) = cramped_shop();
     let connect = |_| TcpStream::connect(client.url.trim_start_matches("http://")).unwrap();
-    let _idle: Vec<_> = (0..600).map(connect).collect();
+    let _idle: Vec<_> = (0..300).map(connect).collect();
     let reply = Client::new(&client.url).get("/shop/_count");
     assert_eq!((reply.status, reply.header("Connection")), (200, Some("close")));
 }
