@@ -28,6 +28,8 @@ pub struct Health {
     pub state: NodeState,
     /// The epoch through which all of its replicas are synced, if it has any.
     pub durable: Option<Epoch>,
+    /// The calls that it has taken since it started.
+    pub calls_served: u64,
     /// The bytes that have arrived of a replica that is being moved to it, and those in all.
     pub copied: Option<(u64, u64)>,
 }
@@ -60,7 +62,8 @@ impl Gateway {
             };
             let holds = holdings.remove(&node).unwrap_or_default();
             let (leaving, lost) = (roster.is_leaving(node), roster.is_lost(node));
-            NodeStatus { member: member.clone(), state, durable_epoch, holds, leaving, lost }
+            let calls_served = healths.get(&node).map(|health| health.calls_served);
+            NodeStatus { member: member.clone(), state, durable_epoch, calls_served, holds, leaving, lost }
         });
         let moves = roster.moves.iter().map(|it| {
             let handed_over = it.handed_over.is_some();

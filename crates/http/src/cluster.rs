@@ -71,7 +71,7 @@ fn describe_move(MoveStatus { set, from, to, handed_over, copied }: &MoveStatus)
     })
 }
 
-fn describe_node(NodeStatus { member, state, durable_epoch, holds, leaving, lost }: &NodeStatus) -> Json {
+fn describe_node(NodeStatus { member, state, durable_epoch, holds, leaving, lost, .. }: &NodeStatus) -> Json {
     let mut node = json!({
         "name": member.name,
         "zone": member.zone,

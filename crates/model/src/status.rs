@@ -100,6 +100,8 @@ pub struct NodeStatus {
     pub state: NodeState,
     /// The epoch through which all of its replicas are synced. For a node without any, the watermark.
     pub durable_epoch: Epoch,
+    /// The calls that it has taken since it started, if it answers.
+    pub calls_served: Option<u64>,
     /// The sets in whose majorities it counts.
     pub holds: Vec<ReplicaSet>,
     /// Whether it is to be removed once it holds nothing.

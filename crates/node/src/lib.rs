@@ -113,6 +113,7 @@ impl Node {
         Health {
             state: [coordinator, gateway, failure].into_iter().flatten().fold(replicas, Ord::max),
             durable,
+            calls_served: self.rpc.calls_served(),
             copied: self.replicas.copied(),
         }
     }

@@ -57,7 +57,10 @@ impl Gauges {
         let help = "1 for the state that a node is in, as this gateway finds it.";
         let state = self.family("node_state", help, ["node", "zone", "roles", "state"]);
         let leader = self.family("node_is_leader", "1 for the member that leads the coordinator.", ["node"]);
-        for NodeStatus { member, state: its_state, .. } in &status.nodes {
+        let calls =
+            self.family("node_calls_served", "Calls between nodes that it has taken since it started.", ["node"]);
+        for NodeStatus { member, state: its_state, calls_served, .. } in &status.nodes {
+            calls_served.inspect(|&served| calls([&member.name], served as f64));
             let roles = role_names(member.roles).join(",");
             for name in states.iter().map(state_name) {
                 state([&member.name, &member.zone, &roles, name], (name == state_name(its_state)).into());

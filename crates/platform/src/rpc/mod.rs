@@ -13,6 +13,7 @@ mod server;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use foldhash::HashMap;
 use parking_lot::RwLock;
@@ -68,6 +69,7 @@ struct Shared {
     address: Address,
     cluster: RwLock<Option<u64>>,
     handlers: RwLock<BTreeMap<u16, (&'static str, Handler)>>,
+    calls_served: AtomicU64,
     aliases: RwLock<BTreeMap<Address, Address>>,
     links: Links,
     bulk_links: Links,
@@ -85,8 +87,17 @@ impl Rpc {
             Some(name) => format!("{name}:{}", listener.port()?).into(),
             None => advertised.into(),
         };
-        let (cluster, handlers, aliases, links, bulk_links) = Default::default();
-        let rpc = Rpc(Arc::new(Shared { host: host.clone(), address, cluster, handlers, aliases, links, bulk_links }));
+        let (cluster, handlers, calls_served, aliases, links, bulk_links) = Default::default();
+        let rpc = Rpc(Arc::new(Shared {
+            host: host.clone(),
+            address,
+            cluster,
+            handlers,
+            calls_served,
+            aliases,
+            links,
+            bulk_links,
+        }));
         host.spawn(server::accept(rpc.clone(), listener)).detach();
         Ok(rpc)
     }
@@ -167,6 +178,11 @@ impl Rpc {
         let cluster = *self.0.cluster.read();
         let call = self.link(links, to).call(cluster, request);
         async move { call?.reply::<R>().await }
+    }
+
+    /// How many requests have come in, from this process too.
+    pub fn calls_served(&self) -> u64 {
+        self.0.calls_served.load(Relaxed)
     }
 
     /// Reports a peer as slow. It is pinged, and is not responsive until it answers something.

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -141,6 +141,7 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
 /// Runs a request's handler until it first waits. Most never do, and so never cost a task.
 fn dispatch(rpc: &Rpc, peer: &str, header: Header, body: &[u8], outbox: &Arc<Outbox>) {
     let host = &rpc.0.host;
+    rpc.0.calls_served.fetch_add(1, Relaxed);
     let caller = Caller { outbox: outbox.clone(), call: header.call };
     let started = catch_unwind(AssertUnwindSafe(|| {
         let mut work = handler(rpc, header)?(body, caller.clone())
