@@ -15,6 +15,9 @@ use tokio::time::{sleep, timeout};
 
 /// How far sealing may run ahead of the watermark. Beyond this, proposals wait and epochs grow.
 const MOST_EPOCHS_AHEAD: u64 = 6;
+/// Where hundreds of replicas share a few disks, each epoch under way only lengthens the queue for all syncs.
+const MOST_EPOCHS_AHEAD_IF_LARGE: u64 = 2;
+const LARGE_CLUSTER: u32 = 250;
 const MOST_SEALS_UNCOMMITTED: usize = 2;
 /// An epoch costs a sync and some messages on every replica, however little it holds. So the
 /// pause after one grows from the first of these to the second with the number of requests that could share the next.
@@ -77,8 +80,10 @@ impl Sealer {
                 let _ = timeout(POLL, self.arrived.notified()).await;
                 continue;
             }
+            let nodes = ledger.state.lock().lives.len() as u32;
+            let ahead = if nodes < LARGE_CLUSTER { MOST_EPOCHS_AHEAD } else { MOST_EPOCHS_AHEAD_IF_LARGE };
             let room = async {
-                let _ = progress.wait_for(|at| at.sealed.0 < at.watermark.0 + MOST_EPOCHS_AHEAD).await;
+                let _ = progress.wait_for(|at| at.sealed.0 < at.watermark.0 + ahead).await;
                 uncommitted.clone().acquire_owned().await
             };
             let Ok(Ok(permit)) = timeout(POLL, room).await else { continue };
@@ -96,7 +101,6 @@ impl Sealer {
                 drop(permit);
             };
             self.host.spawn(tell).detach();
-            let nodes = ledger.state.lock().lives.len() as u32;
             sleep(load.pause().max(LONGEST_PAUSE.min(PAUSE_FOR_EACH_NODE * nodes))).await;
         }
     }
