@@ -100,6 +100,9 @@ None gave a wrong answer in any run.
   the first guess at the failure above, and the wrong one; the fault table had shown 872 ms. It now takes one lease.
 - **A gateway held up for seconds could pair an old epoch with a catalog that had forgotten it**, and so miss an index that
   had been deleted since. Found by reading. A catalog now says from which epoch it is complete.
+- **Reissues escaped every limit on bytes.** A gateway counted each as 128 bytes, so a sweep over large documents could put
+  250 of 16 MB each into one epoch. Found by reading. A partition now stops reissuing for the epoch once it has passed 1 MB
+  in an index, and the sweep comes back for the rest. Test: `an_epoch_reissues_only_so_many_bytes_and_still_takes_its_writes`.
 
 ## Found while overload was being measured
 

@@ -54,6 +54,26 @@ flicker while members restart, disks wiped in turn under a gateway that is held 
 the coordinator remembers epochs before their power is cut. The last is needed because a replica that loses recent
 epochs simply derives them again. The stories for traps 2, 3, 4, 6 and 9 in `tests/traps.rs` each fail with their bug.
 
+## Splitting terms
+
+A run writes too little for any term to be found hot, so a client proposes placements and the production sweeper does the
+rest. A reissue changes the order of ties, and no client is told of it. The reference could have accepted any order among
+ties, but that would have weakened the check of every sorted page. Instead it reads each reissue from the partitions'
+log, and holds it to this: the document is live, the seq is new, and nothing else changes. Seeds 0 to 399 passed at the
+first try; the first hundred made 2,362 placements and 2,272 settlements.
+
+These bugs were switched on one at a time in one build, and the first three are kept as patches:
+
+| Bug | Seeds | How it showed |
+| --- | --- | --- |
+| A placement is settled before its last documents are reissued | 2 | Later sweeps never end |
+| A pinned epoch's splits are forgotten | 2 | A total that is short |
+| A placement misses the earlier batches of its epoch | 11 | A wrong score |
+| A sweep starts before its placement is visible | **Not in 300** | |
+
+The last needs a term that no visible document has, so it has a story of its own, which fails with it:
+`a_placement_is_not_settled_while_writes_that_came_before_it_are_yet_to_be_visible`.
+
 ## What it does not check
 
 - **Latency**, beyond the timeout. In 400 seeds with one node or zone at fault, one unpinned read took over 200 ms (330

@@ -37,6 +37,19 @@ impl Bench {
         counter.finish()
     }
 
+    /// An even background of any weight, and some terms of any heat.
+    fn any_sample(&mut self, events: u64, hot: u64) -> Sample {
+        let background = events * (self.random() % 12) / u64::from(self.index.shards);
+        let mut sample = Sample { events, by_home: vec![background; self.index.shards as usize], ..Sample::default() };
+        let most = 1 + self.random() % 100;
+        for term in (0..hot).map(|number| term(&format!("hot{number}"))) {
+            let postings = events * (self.random() % most).pow(2) / most / 100;
+            sample.by_home[self.index.shard_of(term.as_bytes()) as usize] += postings;
+            sample.terms.insert(term, postings);
+        }
+        sample
+    }
+
     /// Gives the number of changes.
     fn follow_advice(&mut self) -> usize {
         let advice = self.heat.advise(&self.index);
@@ -114,5 +127,21 @@ fn a_term_that_no_split_could_even_out_is_not_moved_for_ever() {
         counter.add(&bench.index, term("active").as_bytes(), 2000);
         bench.heat.add_writes(counter.finish());
         assert_eq!(bench.follow_advice(), usize::from(round == 0));
+    }
+}
+
+/// Samples do not fade while nothing is written, so advice that went in a circle would reissue documents all night.
+#[test]
+fn advice_comes_to_rest_whatever_the_traffic() {
+    for seed in 0..3000 {
+        let mut bench = Bench { state: seed, ..Bench::new() };
+        bench.index.shards = [2, 4, 8, 16, 64, 240][seed as usize % 6];
+        bench.index.groups = [2, 4, 32][bench.random() as usize % 3];
+        let hot = 1 + bench.random() % 30;
+        for _ in 0..3 {
+            let searches = bench.random() % 2 * 400_000;
+            bench.heat = Heat { writes: bench.any_sample(16_000, hot), searches: bench.any_sample(searches, hot) };
+            assert!((0..20).any(|_| bench.follow_advice() == 0), "seed {seed}");
+        }
     }
 }

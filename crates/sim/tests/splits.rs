@@ -67,3 +67,34 @@ fn trap_7_a_move_never_answers_short_though_one_gateway_sleeps_through_it_and_th
     }
     assert!(pinned_reads > 0);
 }
+
+#[test]
+fn a_placement_is_not_settled_while_writes_that_came_before_it_are_yet_to_be_visible() {
+    for seed in 0..8 {
+        Simulation::run(
+            seed,
+            Shape::new(["gcd t"; 3]).with_sets(2),
+            async |simulation @ Simulation { cluster, .. }| {
+                let (mut writer, mut client) = (simulation.client(), simulation.client());
+                let shards = client.main_index(0).await.unwrap().shards;
+
+                // Epochs are still sealed, but the watermark stays where the index is empty.
+                let stalled = cluster.impose(&[3, 5], &[Frozen]);
+                writer.timeout = Duration::from_millis(50);
+                for _ in 0..2 {
+                    writer.write(0).await.unwrap_err();
+                }
+                client.place_words(0, |home| vec![(home + 1) % shards]).await.unwrap_err();
+                assert_eq!(simulation.coverage().of(TermSettled), 0);
+                cluster.lift(stalled);
+
+                cluster.await_serving().await;
+                client.await_settled_terms(0).await;
+                assert_eq!(simulation.coverage().of(TermSettled), u64::from(shards > 1));
+                for _ in 0..READS {
+                    client.read(0).await.unwrap();
+                }
+            },
+        );
+    }
+}
