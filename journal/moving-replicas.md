@@ -62,9 +62,14 @@ and 2,400 edits a second for two minutes, with a point in time held throughout, 
 | Load average | 6 to 12 nodes | 12 to 6 | Failed | Wrong, of those compared | Search p99 before, and at worst while changing |
 | --- | --- | --- | --- | --- | --- |
 | 120 to 160 | 13 s | 18 s | 0 | 0 of 2,160, 160 of them pinned | 84 ms, 92 ms |
+| 60 to 75 | 13 s | 15 s | 0 | likewise | 43 ms, 76 ms |
 
-**The limit of 50 ms was missed in every span, with or without moves**, so this shows nothing about the limits. Nor was the
-capacity measured, of which the rate is meant to be half. With `--copy-rate 5`, a partition of 78 MB took 16 s.
+**The limit of 50 ms was missed** in all twelve spans of the first run, and in three of the second, two of them without moves.
+The worst span of each was the one in which the cluster grew, so growing probably does cost latency; how much takes a quiet
+machine. Nor was the capacity measured, of which the rate is meant to be half. With `--copy-rate 5`, a partition of 78 MB took 16 s.
 
 `epochal-sim --seeds 1000000000..1000001000` passed, with 8,622 replicas deleted after a move, 475 nodes lost, and 6,473
-batches staged again.
+batches staged again. So did the next thousand.
+
+Random runs reach these races far less often than was hoped: the 112 of the test suite broke no promise with any one of the
+three safeguards gone. A first trial seemed to say otherwise, but those runs had failed for an unrelated reason.
