@@ -26,7 +26,7 @@ const BUSY_EPOCH: Duration = Duration::from_millis(25);
 /// The requests a second at which the pause is longest.
 const BUSY_RATE: f64 = 3000.0;
 /// In a large cluster even a small epoch is much work, so the pause is at least this for each node.
-const PAUSE_FOR_EACH_NODE: Duration = Duration::from_micros(50);
+const PAUSE_FOR_EACH_NODE: Duration = Duration::from_micros(250);
 /// But no more than this on that account, as an edit waits for up to two epochs to be sealed.
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
 /// Empty epochs keep log time moving, so that pins expire and old versions are collected.

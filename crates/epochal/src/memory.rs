@@ -49,14 +49,16 @@ impl From<Memory> for String {
 /// more than half of its budget, this has them given back.
 pub fn give_back_freed_pages(budget: usize) -> ! {
     loop {
-        std::thread::sleep(CHECK_EVERY);
-        if anonymous_bytes().is_some_and(|bytes| bytes > budget / 2) {
+        let bytes = anonymous_bytes().unwrap_or(0);
+        if bytes > budget / 2 {
             #[allow(unsafe_code)]
             // SAFETY: any thread may call this at any time.
             unsafe {
                 libmimalloc_sys::mi_collect(true)
             };
         }
+        // For a node that holds next to nothing, looking this often would be a third of all that it does.
+        std::thread::sleep(if bytes < budget / 64 { 10 * CHECK_EVERY } else { CHECK_EVERY });
     }
 }
 
