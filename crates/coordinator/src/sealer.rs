@@ -22,7 +22,7 @@ const MOST_SEALS_UNCOMMITTED: usize = 2;
 /// An epoch costs a sync and some messages on every replica, however little it holds. So the
 /// pause after one grows from the first of these to the second with the number of requests that could share the next.
 const SHORTEST_EPOCH: Duration = Duration::from_millis(3);
-const BUSY_EPOCH: Duration = Duration::from_millis(25);
+const BUSY_EPOCH: Duration = Duration::from_millis(40);
 /// The requests a second at which the pause is longest.
 const BUSY_RATE: f64 = 3000.0;
 /// In a large cluster even a small epoch is much work, so the pause is at least this for each node.
@@ -140,7 +140,7 @@ impl Load {
     }
 
     fn pause(&self) -> Duration {
-        BUSY_EPOCH.mul_f64((self.0 / BUSY_RATE).min(1.0)).max(SHORTEST_EPOCH)
+        BUSY_EPOCH.mul_f64((self.0 / BUSY_RATE).min(1.0).powi(2)).max(SHORTEST_EPOCH)
     }
 }
 

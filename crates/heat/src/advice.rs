@@ -12,6 +12,8 @@ const FILLED: f64 = 1.18;
 const PIECE: RangeInclusive<f64> = 0.15..=0.6;
 /// A term with less load is not worth moving, and one with half of that goes home.
 const LEAST_MOVED: f64 = 0.08;
+/// The most of a mean group's writes that one term should bring to it.
+const SHARE_OF_A_GROUP: f64 = 0.03;
 const MOST_PIECES: usize = 32;
 /// Smaller samples count for nothing.
 const FEWEST_WRITES: u64 = 1000;
@@ -145,11 +147,16 @@ impl<'a> Draft<'a> {
         };
         let mut pieces: Vec<u32> = (0..self.index.shards).collect();
         pieces.sort_by(|&a, &b| with_piece(a).total_cmp(&with_piece(b)));
-        if load[1] > load[0] {
-            // Searches are relieved only by pieces on other machines.
-            let mut used = BTreeSet::new();
-            pieces.sort_by_cached_key(|&shard| !used.insert(self.index.group_of_shard(shard)));
-        }
+        // Each group costs a search a step, so a term goes to no more of them than it needs. Searches are relieved only
+        // by other machines, and so need as many as there are pieces.
+        let mean_group = f64::from(self.index.shards) / f64::from(self.index.groups);
+        let needed =
+            if load[1] > load[0] { count } else { (load[0] / (SHARE_OF_A_GROUP * mean_group)).ceil() as usize };
+        let mut groups = BTreeSet::new();
+        pieces.sort_by_cached_key(|&shard| {
+            let group = self.index.group_of_shard(shard);
+            (!(groups.len() < needed.max(2) && groups.insert(group)), !groups.contains(&group))
+        });
         pieces.truncate(count);
         pieces.sort_unstable();
         self.put(term, pieces.clone());

@@ -92,8 +92,7 @@ impl Batch {
 
     /// Joins batches that have no candidate in common, and have been through the same lists.
     pub fn gather(batches: impl IntoIterator<Item = Batch>) -> Batch {
-        let mut all = Batch::default();
-        batches.into_iter().filter(|batch| !batch.is_empty()).for_each(|batch| all.append(batch));
+        let all = Batch::concat(batches.into_iter().filter(|batch| !batch.is_empty()).collect());
         let mut places: Vec<usize> = (0..all.len()).collect();
         // The stable sort merges runs that are in order already.
         places.sort_by_key(|&place| all.seqs[place]);
@@ -126,20 +125,30 @@ impl Batch {
         Batch { seqs: merged([&self.seqs, &other.seqs], [&self.seqs, &other.seqs]), evidence, rows: None, notes }
     }
 
-    /// Adds newer candidates, which have been through the same lists.
-    pub fn append(&mut self, newer: Batch) {
-        if self.is_empty() {
-            *self = Batch { seqs: newer.seqs, evidence: newer.evidence, ..Batch::default() };
-            return;
+    /// Puts batches that have been through the same lists one after another.
+    pub fn concat(mut batches: Vec<Batch>) -> Batch {
+        if batches.len() <= 1 {
+            return batches
+                .pop()
+                .map(|Batch { seqs, evidence, .. }| Batch { seqs, evidence, ..Batch::default() })
+                .unwrap_or_default();
         }
-        for ((_, ours), (_, theirs)) in self.evidence.iter_mut().zip(newer.evidence) {
-            if matches!(ours, Values::Each(_)) || *ours != theirs {
-                let mut each = std::mem::replace(ours, Values::Same(0)).into_vec(self.seqs.len());
-                each.extend(theirs.into_vec(newer.seqs.len()));
-                *ours = Values::Each(each);
+        let mut seqs = Vec::with_capacity(batches.iter().map(Batch::len).sum());
+        batches.iter().for_each(|batch| seqs.extend_from_slice(&batch.seqs));
+        let evidence = batches[0].evidence.iter().enumerate().map(|(place, (list, first))| {
+            if matches!(first, Values::Same(_)) && batches.iter().all(|batch| batch.evidence[place].1 == *first) {
+                return (*list, first.clone());
             }
-        }
-        self.seqs.extend(newer.seqs);
+            let mut each = Vec::with_capacity(seqs.len());
+            for batch in &batches {
+                match &batch.evidence[place].1 {
+                    Values::Same(frequency) => each.resize(each.len() + batch.len(), *frequency),
+                    Values::Each(frequencies) => each.extend_from_slice(frequencies),
+                }
+            }
+            (*list, Values::Each(each))
+        });
+        Batch { evidence: evidence.collect(), seqs, ..Batch::default() }
     }
 
     fn evidence_by(&self, choose: impl Fn(&Vec<u32>) -> Vec<u32>) -> Vec<(ListId, Values<u32>)> {

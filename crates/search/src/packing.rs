@@ -47,7 +47,10 @@ impl PackedSeqs {
                 (*low, *high) = (gap as u32, (gap >> 32) as u32);
             }
             pack(&low, &mut bytes);
-            pack(&high, &mut bytes);
+            match seqs[seqs.len().min(start + BLOCK) - 1] - seqs[start - 1] <= u32::MAX.into() {
+                true => bytes.push(0),
+                false => pack(&high, &mut bytes),
+            }
         }
         PackedSeqs { len: seqs.len(), first, gaps: bytes.into() }
     }
@@ -55,16 +58,31 @@ impl PackedSeqs {
     pub fn unpack(&self) -> Result<Vec<Seq>, Error> {
         let Some(gaps) = self.len.checked_sub(1) else { return Ok(Vec::new()) };
         let mut bytes = &self.gaps[..];
-        let (mut seqs, mut seq) = (room(self.len, bytes)?, u128::from(self.first));
-        seqs.push(self.first);
+        let (mut seqs, mut seq) = (room(self.len, bytes)?, self.first);
+        let (mut low, mut high) = ([0; BLOCK], [0; BLOCK]);
+        seqs.push(seq);
         for start in (0..gaps).step_by(BLOCK) {
-            let (low, high) = (unpack(&mut bytes)?, unpack(&mut bytes)?);
-            seqs.extend(low.iter().zip(&high).take(gaps - start).map(|(&low, &high)| {
-                seq += u128::from(u64::from(high) << 32 | u64::from(low)) + 1;
-                seq as Seq
+            unpack(&mut bytes, &mut low)?;
+            let (len, mut wraps) = (BLOCK.min(gaps - start), false);
+            if bytes.first() == Some(&0) && seq < Seq::MAX / 2 {
+                bytes = &bytes[1..];
+                seqs.extend(low[..len].iter().map(|&low| {
+                    seq += Seq::from(low) + 1;
+                    seq
+                }));
+                continue;
+            }
+            unpack(&mut bytes, &mut high)?;
+            seqs.extend(low[..len].iter().zip(&high).map(|(&low, &high)| {
+                let next = seq.checked_add(Seq::from(high) << 32 | Seq::from(low)).and_then(|next| next.checked_add(1));
+                (seq, wraps) = (next.unwrap_or(0), wraps || next.is_none());
+                seq
             }));
+            if wraps {
+                return Err(damaged());
+            }
         }
-        if seq > u128::from(Seq::MAX) { Err(damaged()) } else { Ok(seqs) }
+        Ok(seqs)
     }
 }
 
@@ -84,8 +102,10 @@ impl PackedBatch {
             PackedFrequencies::Same(frequency) => Ok((*list, Values::Same(*frequency))),
             PackedFrequencies::Each(bytes) => {
                 let (mut each, mut bytes) = (room(seqs.len(), bytes)?, &bytes[..]);
+                let mut block = [0; BLOCK];
                 while each.len() < seqs.len() {
-                    each.extend_from_slice(&unpack(&mut bytes)?[..BLOCK.min(seqs.len() - each.len())]);
+                    unpack(&mut bytes, &mut block)?;
+                    each.extend_from_slice(&block[..BLOCK.min(seqs.len() - each.len())]);
                 }
                 Ok((*list, Values::Each(each)))
             }
@@ -120,12 +140,11 @@ fn pack(block: &[u32; BLOCK], out: &mut Vec<u8>) {
     packer.compress(block, &mut out[start..], width);
 }
 
-fn unpack(bytes: &mut &[u8]) -> Result<[u32; BLOCK], Error> {
+fn unpack(bytes: &mut &[u8], block: &mut [u32; BLOCK]) -> Result<(), Error> {
     let &width = bytes.split_off_first().filter(|&&width| width <= 32).ok_or_else(damaged)?;
     let packed = bytes.split_off(..BitPacker4x::compressed_block_size(width)).ok_or_else(damaged)?;
-    let mut block = [0; BLOCK];
-    BitPacker4x::new().decompress(packed, &mut block, width);
-    Ok(block)
+    BitPacker4x::new().decompress(packed, block, width);
+    Ok(())
 }
 
 /// Room for `len` numbers. That comes from a peer, so it is believed only if the bytes could hold as many.

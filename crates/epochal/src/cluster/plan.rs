@@ -123,15 +123,15 @@ fn roles(place: usize, size: usize, machines: usize) -> Vec<Role> {
     }]
 }
 
-/// Half as many again as a fair share of a machine's cores, since load is uneven and a node should be able to use idle
-/// ones. Document nodes are few, and so need more than their share.
+/// A fair share of a machine's cores, rounded up. More threads would only take turns, and wake each other to do so.
+/// Document nodes are few, and so need more than their share.
 fn threads(roles: &[Role], neighbours: usize, cores: usize) -> NonZeroUsize {
     let least = match roles {
         [Documents] => 3,
         [Terms] | [Gateway] if neighbours > 2 * cores => 1,
         _ => 2,
     };
-    NonZeroUsize::new((3 * cores / (2 * neighbours)).min(cores).max(least)).unwrap_or(NonZeroUsize::MIN)
+    NonZeroUsize::new(cores.div_ceil(neighbours).max(least)).unwrap_or(NonZeroUsize::MIN)
 }
 
 #[cfg(test)]
@@ -157,7 +157,7 @@ mod tests {
     #[test]
     fn small_clusters_mix_roles_and_large_ones_part_them() {
         let (small, large) = (local(12, 9200, 32).unwrap(), local(1000, 9200, 32).unwrap());
-        assert_eq!((census(&small, |node| node.zone == "c"), small.nodes[11].threads.get()), ([4, 1, 4, 4], 4));
+        assert_eq!((census(&small, |node| node.zone == "c"), small.nodes[11].threads.get()), ([4, 1, 4, 4], 3));
         assert_eq!((census(&large, |node| node.zone == "c"), large.nodes[99].threads.get()), ([84, 1, 8, 240], 1));
     }
 

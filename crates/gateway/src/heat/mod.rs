@@ -51,7 +51,7 @@ impl Gateway {
 }
 
 impl Shared {
-    /// Whether none of the gateways before this one in the roster is serving.
+    /// Whether none of the gateways before this one in the roster is running. One that is catching up can do the job.
     async fn is_in_charge(&self) -> bool {
         let roster = self.coordinator.roster();
         for (node, _) in roster.members().filter(|(_, member)| member.roles.gateway) {
@@ -59,7 +59,7 @@ impl Shared {
                 return true;
             }
             let health = timeout(PATIENCE, self.rpc.call(roster.address(node), &ReadHealth)).await;
-            if matches!(health, Ok(Ok(health)) if health.state == NodeState::Serving) {
+            if matches!(health, Ok(Ok(health)) if !matches!(health.state, NodeState::Failed(_))) {
                 return false;
             }
         }

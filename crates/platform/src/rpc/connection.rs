@@ -46,6 +46,10 @@ impl Outbox {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().frames.is_empty()
+    }
+
     /// Whether a frame of `len` bytes fits. Any frame fits if none is waiting.
     pub fn has_room(&self, len: usize) -> bool {
         let queue = self.0.lock();

@@ -162,6 +162,7 @@ impl Link {
 
     async fn exchange(&self, mut connection: Connection) -> io::Result<Infallible> {
         let mut watchdog = Watchdog { timer: pin!(sleep(TICK)), armed: true, heard: false, silent_ticks: 0 };
+        let mut is_yielding = false;
         poll_fn(|cx| {
             self.outbox.mark_awake();
             while connection.poll_receive(cx)?.is_ready() {
@@ -169,6 +170,12 @@ impl Link {
                 while let Some((header, body)) = connection.next_frame()? {
                     self.deliver(header, body)?;
                 }
+            }
+            // The tasks that are ready to run go first, once, so that their calls share the write.
+            is_yielding = !is_yielding && !self.outbox.is_empty();
+            if is_yielding {
+                cx.waker().wake_by_ref();
+                return Poll::Pending;
             }
             connection.flush(cx, &self.outbox)?;
             // After the flush, since from there on any new call wakes this task.

@@ -107,8 +107,7 @@ impl Stop<'_, '_> {
                 scan.abandon();
             }
         }
-        let mut batch = Batch::default();
-        onward.into_iter().rev().for_each(|run| batch.append(run));
+        let batch = Batch::concat(onward.into_iter().rev().collect());
         let rest = scan.rest();
         (self.outcome(&batch), rest)
     }
