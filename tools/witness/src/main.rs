@@ -105,6 +105,8 @@ fn break_own_cluster(options: &Options, recorder: &Recorder) -> Result<()> {
     let recovered = workload.run(options.seed, || faults::inject(&mut cluster, recorder, kinds, options.seed))?;
     if recovered {
         workload.read_back(options.seed);
+    } else {
+        workload.read_receipts(options.seed);
     }
     Ok(())
 }

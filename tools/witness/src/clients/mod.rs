@@ -84,12 +84,13 @@ impl<'a> Workload<'a> {
 
     /// Reads every document that was ever sent through every gateway, and tries old keys and pins again.
     pub fn read_back(&self, seed: u64) {
-        let (mut receipts, mut keyed, mut pins) = (Vec::new(), Vec::new(), Vec::new());
+        let (receipts, mut keyed, mut pins) = (self.receipts(), Vec::new(), Vec::new());
         for (_, call) in self.recorder.history.lock().calls() {
             match &call.op {
-                Op::Write(write) if write.key.is_none() => receipts.extend(write.receipt().and_then(|r| r.id.clone())),
                 // A key is promised for 10 minutes; half of that leaves room for retries.
-                Op::Write(_) if call.decided() && call.sent + 300 * SECOND > self.recorder.now() => {
+                Op::Write(write)
+                    if write.key.is_some() && call.decided() && call.sent + 300 * SECOND > self.recorder.now() =>
+                {
                     keyed.push(call.op.clone());
                 }
                 Op::OpenPin { .. } => pins.extend(call.json()["pit_id"].as_str().map(String::from)),
@@ -115,6 +116,27 @@ impl<'a> Workload<'a> {
                 client.search_pin(pin, None);
             }
         }
+    }
+
+    /// Learns the fate of the unanswered writes from any gateway that is left. Without that, the checks would take
+    /// each of them for a write from nowhere, and bury the true failure under thousands of false ones.
+    pub fn read_receipts(&self, seed: u64) {
+        let mut client = Client::new(self, 0, Rng::with_seed(seed));
+        for ids in self.receipts().chunks(2000) {
+            client.insist(&Op::Read {
+                index: self.ledger.clone(),
+                read: Read::MultiGet(ids.to_vec()),
+                min_epoch: None,
+            });
+        }
+    }
+
+    fn receipts(&self) -> Vec<String> {
+        let receipt = |(_, call): (usize, &Call)| match &call.op {
+            Op::Write(write) if write.key.is_none() => write.receipt()?.id.clone(),
+            _ => None,
+        };
+        self.recorder.history.lock().calls().filter_map(receipt).collect()
     }
 
     /// On a busy machine a late answer may be the witness's own lateness, which must not count against the server.

@@ -2,7 +2,6 @@
 //!
 //! Held bytes arrive when the link heals, as TCP's retransmissions would. That is harder on a protocol than losing them.
 
-use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
@@ -37,8 +36,9 @@ impl Links {
 
     fn join(&self, incoming: &TcpStream, callee: usize, address: SocketAddr) -> Option<()> {
         let outgoing = TcpStream::connect(address).ok()?;
-        // The kernel's table can skip a row when it changes while being read.
-        let caller = (0..5).find_map(|_| self.caller(incoming))?;
+        // All nodes call from the same address, so the caller is whichever holds the other end of the socket.
+        let pids = *self.pids.lock();
+        let caller = super::sockets::caller(incoming, &pids)?;
         incoming.set_nodelay(true).and(outgoing.set_nodelay(true)).ok()?;
         thread::scope(|scope| {
             scope.spawn(|| self.pump(incoming, &outgoing, (caller, callee)));
@@ -58,19 +58,5 @@ impl Links {
                 return;
             }
         }
-    }
-
-    /// All nodes call from the same address, so the caller is whichever holds the other end of the socket.
-    fn caller(&self, incoming: &TcpStream) -> Option<usize> {
-        let (theirs, ours) = (incoming.peer_addr().ok()?.port(), incoming.local_addr().ok()?.port());
-        let ends = format!(":{theirs:04X} 0100007F:{ours:04X} 01 ");
-        let table = fs::read_to_string("/proc/net/tcp").ok()?;
-        let inode = table.lines().find(|row| row.contains(&ends))?.split_whitespace().nth(9)?;
-        let socket = format!("socket:[{inode}]");
-        let pids = *self.pids.lock();
-        pids.iter().position(|pid| {
-            let mut files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-            files.any(|file| fs::read_link(file.path()).is_ok_and(|target| target.as_os_str() == socket.as_str()))
-        })
     }
 }

@@ -5,6 +5,7 @@
 mod disk;
 pub mod faults;
 mod links;
+mod sockets;
 
 use std::fs::{self, File};
 use std::net::{SocketAddr, TcpListener};
