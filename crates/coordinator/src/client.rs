@@ -238,7 +238,8 @@ impl Client {
     pub async fn follow(&self, first: Epoch) -> Option<Vec<Arc<Sealed>>> {
         let ask = |member| async move {
             loop {
-                match self.rpc.call(member, &Follow(first)).await {
+                let most = self.sealed.borrow().0.saturating_sub(first.0) + 2;
+                match self.rpc.call(member, &Follow { first, most }).await {
                     Ok(Followed::Epochs(epochs)) if epochs.is_empty() => {}
                     Ok(Followed::Epochs(epochs)) => return Some(epochs),
                     Ok(Followed::BelowHorizon) => return None,

@@ -56,9 +56,14 @@ pub(crate) enum Answer {
     Unknown,
 }
 
-/// Asks for the sealed epochs from this one on, and waits a while for the first.
+/// Asks for the sealed epochs from `first` on, and waits a while for that one.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Follow(pub Epoch);
+pub(crate) struct Follow {
+    pub first: Epoch,
+    /// Hardly more than the caller knows of. A member that was behind gets to thousands of requests that others have
+    /// long answered, and must not answer each with all that has been sealed since.
+    pub most: u64,
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Followed {

@@ -22,7 +22,7 @@ use tokio::{sync::watch, time::timeout};
 
 /// How long a request may wait here for something to happen, before it is told to ask again.
 const LONGEST_WAIT: Duration = Duration::from_millis(1500);
-const MOST_EPOCHS_IN_A_REPLY: usize = 64;
+const MOST_EPOCHS_IN_A_REPLY: u64 = 64;
 
 /// One member of the coordinator. It runs for as long as its process does.
 pub struct Coordinator {
@@ -224,10 +224,10 @@ impl Coordinator {
         }
     }
 
-    async fn follow(self: Arc<Self>, Follow(first): Follow) -> Followed {
+    async fn follow(self: Arc<Self>, Follow { first, most }: Follow) -> Followed {
         self.ledger.wait_until(|progress| progress.sealed >= first).await;
         match self.ledger.state.lock().history(first) {
-            Some(epochs) => Followed::Epochs(epochs.take(MOST_EPOCHS_IN_A_REPLY).cloned().collect()),
+            Some(epochs) => Followed::Epochs(epochs.take(most.min(MOST_EPOCHS_IN_A_REPLY) as usize).cloned().collect()),
             None => Followed::BelowHorizon,
         }
     }

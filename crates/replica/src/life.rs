@@ -237,7 +237,8 @@ impl Life {
                 *self.slot.write() = Slot::Partition(partition.clone());
                 let owned = partition.clone();
                 let apply = Arc::new(move |record: &[u8]| owned.apply(record));
-                Keeper { context, incarnation, set, replica, apply }.run(SealedEpochs { context, partition }).await
+                let epochs = SealedEpochs { context, partition, in_hand: Vec::new() };
+                Keeper { context, incarnation, set, replica, apply }.run(epochs).await
             }
         }
     }

@@ -233,13 +233,20 @@ impl KeptResults {
 pub(crate) struct SealedEpochs<'a> {
     pub context: &'a Context,
     pub partition: &'a Partition,
+    /// What the coordinator sent last. A replica that lacks the slices gets through one epoch in a fetch, and asking
+    /// anew each time would have every member send each epoch dozens of times.
+    pub in_hand: Vec<Arc<Sealed>>,
 }
 
 impl Upstream for SealedEpochs<'_> {
     async fn fetch(&mut self, first: Epoch) -> Option<Vec<Bytes>> {
+        self.in_hand.retain(|sealed| sealed.head.epoch >= first);
+        if self.in_hand.first().is_none_or(|sealed| sealed.head.epoch > first) {
+            self.in_hand = self.context.coordinator.follow(first).await?;
+        }
         let mut records = Vec::new();
-        for sealed in self.context.coordinator.follow(first).await? {
-            let batches = || self.partition.batches(&sealed);
+        for sealed in &self.in_hand {
+            let batches = || self.partition.batches(sealed);
             let staged: Option<Vec<Bytes>> = batches().map(|batch| self.partition.staging.slice(batch.id)).collect();
             let slices = match staged {
                 Some(slices) => slices,
@@ -249,7 +256,7 @@ impl Upstream for SealedEpochs<'_> {
                 }
                 None => break,
             };
-            records.push(encode(&Record { sealed: Sealed::clone(&sealed), slices }));
+            records.push(encode(&Record { sealed: Sealed::clone(sealed), slices }));
         }
         Some(records)
     }

@@ -79,6 +79,8 @@ struct State {
     forgetful: BTreeSet<usize>,
     /// Nodes that are not part of the cluster: spares, and those that have been removed.
     off: BTreeSet<usize>,
+    /// Nodes that the operator has at some time asked to have removed. No other may leave.
+    dismissed: BTreeSet<usize>,
 }
 
 #[derive(Clone)]
@@ -155,6 +157,11 @@ impl Cluster {
         }
     }
 
+    /// All that some nodes have ever sent to others.
+    pub fn bytes_sent(&self, nodes: &[usize]) -> usize {
+        nodes.iter().map(|&node| self.machines[node].bytes_sent()).sum()
+    }
+
     /// Whether a node is a spare, or has been removed.
     pub fn is_off(&self, node: usize) -> bool {
         self.state.lock().off.contains(&node)
@@ -168,11 +175,16 @@ impl Cluster {
         self.enforce();
     }
 
+    pub(crate) fn dismiss(&self, node: usize) {
+        self.state.lock().dismissed.insert(node);
+    }
+
     fn has_left(&self, node: usize) -> bool {
         matches!(self.state_of(node), NodeState::Failed(reason) if reason.contains("has been removed"))
     }
 
     fn switch_off(&self, node: usize) {
+        assert!(self.state.lock().dismissed.contains(&node), "node {node} was removed, though nobody asked for that");
         tracing::info!("node {node} has left, and is switched off");
         self.state.lock().off.insert(node);
         self.machines[node].wipe();

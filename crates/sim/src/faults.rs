@@ -73,7 +73,9 @@ struct Nemesis<'a> {
 pub(crate) async fn disturb_founding(Simulation { cluster, dice, .. }: &Simulation) {
     for _ in 0..*dice.pick(&[0, 0, 0, 1, 5]) {
         dice.pause(0..400).await;
-        cluster.strike(dice.within(cluster.shape.nodes())).power_cut();
+        let node = dice.within(cluster.shape.nodes());
+        tracing::info!("node {node} loses power during the founding");
+        cluster.strike(node).power_cut();
     }
 }
 

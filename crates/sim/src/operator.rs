@@ -18,6 +18,7 @@ impl Cluster {
 
     /// Has a node drained. It is switched off once it has been removed. `None` if the gateway does not answer.
     pub async fn remove(&self, gateway: usize, node: usize) -> Option<Result<(), Error>> {
+        self.dismiss(node);
         self.order(gateway, Order::Remove(vec![self.shape.members[node].name.clone()])).await
     }
 

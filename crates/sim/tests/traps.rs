@@ -115,6 +115,39 @@ fn trap_6_a_short_absence_costs_no_copy() {
     });
 }
 
+#[test]
+fn a_replica_that_missed_its_slices_is_not_sent_the_same_epochs_again_and_again() {
+    play(async |Simulation { cluster, .. }, client| {
+        let away = cluster.impose(&[REPLICAS[0]], &Condition::apart_from(&cluster.shape.except(&[REPLICAS[0]])));
+        let (start, end) = (cluster.bytes_sent(&MEMBERS), Instant::now() + 5 * SECOND);
+        while Instant::now() < end {
+            client.write(GATEWAYS[1]).await.unwrap();
+        }
+        let healed = cluster.bytes_sent(&MEMBERS);
+        cluster.lift(away);
+        sleep(5 * SECOND).await;
+        let (writing, catching_up) = (healed - start, cluster.bytes_sent(&MEMBERS) - healed);
+        assert!(catching_up < writing, "the epochs took {writing} bytes to make, and {catching_up} to catch up with");
+    });
+}
+
+#[test]
+fn a_member_that_was_behind_does_not_answer_each_old_request_with_all_that_it_missed() {
+    play(async |simulation @ Simulation { cluster, .. }, client| {
+        let [leader, laggard, _] = members(simulation).await;
+        let behind = cluster.impose(&[laggard], &[Deaf(vec![leader])]);
+        let (start, end) = (cluster.bytes_sent(&MEMBERS), Instant::now() + 2 * SECOND);
+        while Instant::now() < end {
+            client.write(GATEWAYS[1]).await.unwrap();
+        }
+        let healed = cluster.bytes_sent(&MEMBERS);
+        cluster.lift(behind);
+        sleep(2 * SECOND).await;
+        let (writing, catching_up) = (healed - start, cluster.bytes_sent(&MEMBERS) - healed);
+        assert!(catching_up < writing, "the epochs took {writing} bytes to make, and {catching_up} to catch up with");
+    });
+}
+
 /// The files in the logs of all replicas but the first.
 fn peers_logs(Simulation { cluster, .. }: &Simulation) -> BTreeSet<(usize, PathBuf)> {
     let dirs =
@@ -132,7 +165,8 @@ fn trap_6_a_copy_brings_the_pinned_versions_along() {
         let pin = client.open_pin(GATEWAYS[1], 600 * SECOND).await.unwrap();
         keep_writing(client, 60 * SECOND).await;
         // While the peers' logs reach back that far, there is nothing to copy. When they are trimmed is random.
-        let deadline = Instant::now() + 120 * SECOND;
+        // With the 60 s above, this is the 130 s that logs get to go at the end of every run.
+        let deadline = Instant::now() + 70 * SECOND;
         while !peers_logs(simulation).is_disjoint(&missed) {
             assert!(Instant::now() < deadline, "the peers' logs are never trimmed");
             keep_writing(client, SECOND).await;

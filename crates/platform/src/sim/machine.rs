@@ -163,4 +163,9 @@ impl Machine {
     pub fn set_network_delay(&self, delay: Duration) {
         self.hardware.network.set_delay(self.id(), delay);
     }
+
+    /// All that it has ever sent to other machines.
+    pub fn bytes_sent(&self) -> usize {
+        self.hardware.network.bytes_sent(self.id())
+    }
 }

@@ -42,6 +42,7 @@ struct Interface {
     name: String,
     delay: Duration,
     powered: bool,
+    bytes_sent: usize,
 }
 
 /// One end of a connection, with what is on its way there.
@@ -122,7 +123,7 @@ impl Network {
 
     pub fn add_machine(&self, name: &str) -> MachineId {
         let machines = &mut self.state.lock().machines;
-        machines.push(Interface { name: name.into(), delay: Duration::ZERO, powered: true });
+        machines.push(Interface { name: name.into(), delay: Duration::ZERO, powered: true, bytes_sent: 0 });
         machines.len() - 1
     }
 
@@ -136,6 +137,10 @@ impl Network {
 
     pub fn set_delay(&self, machine: MachineId, delay: Duration) {
         self.state.lock().machines[machine].delay = delay;
+    }
+
+    pub fn bytes_sent(&self, machine: MachineId) -> usize {
+        self.state.lock().machines[machine].bytes_sent
     }
 
     pub fn cut(&self, from: MachineId, to: MachineId) {
@@ -255,7 +260,7 @@ impl Network {
     pub fn write(&self, id: EndId, cx: &Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let state = &mut *self.state.lock();
         let end = state.ends.get(&id).ok_or(io::ErrorKind::NotConnected)?;
-        let latency = state.latency(&self.fate, end.machine, end.peer);
+        let (machine, latency) = (end.machine, state.latency(&self.fate, end.machine, end.peer));
         // A writer does not know that its peer is gone until it reads the news.
         let Some(peer) = state.ends.get_mut(&(id ^ 1)).filter(|_| !bytes.is_empty()) else {
             return Poll::Ready(Ok(bytes.len()));
@@ -273,6 +278,7 @@ impl Network {
             self.fate.flip(&mut data);
         }
         self.fate.trace(id, &data);
+        state.machines[machine].bytes_sent += len;
         peer.inbound_bytes += len;
         peer.send(latency, Packet::Data(data.into()));
         Poll::Ready(Ok(len))

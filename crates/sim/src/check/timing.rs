@@ -5,11 +5,13 @@ use crate::client::DEFAULT_TIMEOUT;
 use crate::history::{Answer, Call, History, Question};
 use crate::listing::MAIN_INDEX;
 use crate::timeline::Plight;
-use epochal_model::{Error, ErrorKind};
+use epochal_model::{Error, ErrorKind, Term};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 const MOST_STALE: Duration = Duration::from_secs(5);
+/// A term is not placed again while so many of its placements are yet to be emptied.
+const MOST_UNSETTLED: usize = 4;
 
 pub(super) fn check(history: &History, cluster: &Cluster) {
     let timeline = cluster.timeline();
@@ -46,8 +48,10 @@ pub(super) fn check(history: &History, cluster: &Cluster) {
 
         match result {
             Ok(answer) => check_epoch(history, number, call, answer, *finished),
-            Err(error) if history.is_overload && error.kind == ErrorKind::Overloaded => {}
-            Err(error) => promise!(failed || is_expected(call, error), number, call, "an error makes no sense"),
+            Err(error) if history.is_overload && error.kind == ErrorKind::Overloaded && may_be_shed(call) => {}
+            Err(error) => {
+                promise!(failed || is_expected(history, call, error), number, call, "an error makes no sense")
+            }
         }
     }
 }
@@ -62,14 +66,30 @@ fn is_failure(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)
 }
 
+/// Pins and changes to indexes are never refused for overload.
+fn may_be_shed(call: &Call) -> bool {
+    matches!(call.question, Question::Read { .. } | Question::Write(_))
+}
+
+/// How many earlier placements of a term may have taken effect.
+fn placements_before(history: &History, call: &Call, term: &Term) -> usize {
+    let may_count = |other: &&Call| match &other.reply {
+        Some((_, Err(error))) => error.kind == ErrorKind::OutcomeUnknown,
+        _ => true,
+    };
+    let places_it = |other: &&Call| matches!(&other.question, Question::PlaceTerm(_, placed, _) if placed == term);
+    history.calls.iter().filter(|other| other.sent < call.sent).filter(places_it).filter(may_count).count()
+}
+
 /// Whether these errors were right is checked along with the pins, the keys and the side index.
-fn is_expected(call: &Call, error: &Error) -> bool {
+fn is_expected(history: &History, call: &Call, error: &Error) -> bool {
     match (&call.question, error.kind) {
         (Question::Read { pin: Some(_), .. }, ErrorKind::PinMissing) => true,
         (Question::Read { lookup, .. }, ErrorKind::IndexNotFound) => lookup.index != MAIN_INDEX,
         (Question::Write(request), ErrorKind::KeyReused) => request.misuses_key,
-        // The term has too many placements that are yet to be emptied.
-        (Question::PlaceTerm(..), ErrorKind::IllegalArgument) => true,
+        (Question::PlaceTerm(_, term, _), ErrorKind::IllegalArgument) => {
+            placements_before(history, call, term) >= MOST_UNSETTLED
+        }
         _ => false,
     }
 }
