@@ -67,6 +67,41 @@ a read with a short timeout fall back on a stale view in time", it waits for hal
 made. The simulation had found the same, but its fix looked only at a read's own error, and the HTTP layer turns this
 one into an answer first. Now a stale reader refuses at the lookup.
 
+**A member that came back from a cut answered up to 0.9 s past the timeout.** Found by *answers within its timeout*, in
+every run with a cut, about a second after the healing. Partitions ask all three members for each epoch and take the
+first answer, so a member that is behind collects thousands of requests that nobody waits for. On catching up it answered
+each with 64 epochs, and each epoch carries its indexes, which split terms have made large. A profile had 92% of the
+node's time in encoding those replies, on the two threads that also run its gateway. Now a request asks for hardly more
+epochs than its sender knows of. Test: `a_member_that_was_behind_does_not_answer_each_old_request_with_all_that_it_missed`.
+
+**A partition that lacked its slices fetched each epoch dozens of times.** This was the first guess at the above, and
+mending it did not help. It was real all the same: the replica asked for 64 epochs, used one, and asked again. In
+simulation, catching up on 5 s took 8.8 MB from the members; it takes 0.3 MB now that the rest are kept. Test:
+`a_replica_that_missed_its_slices_is_not_sent_the_same_epochs_again_and_again`.
+
+### A run that the witness itself broke
+
+On a machine with a load of about 250, a killed leader reached no member for 85 s, and 3,824 checks of exactness failed.
+
+**The connections died in the witness's proxy.** A node sends its hello at once, and hangs up after 3 s without one. Yet
+both ends logged that no hello came, and the called end waited its full 10 s, so it was not even passed the hanging up.
+Between connecting and passing bytes, the proxy did one thing: read `/proc/net/tcp`, every socket of the machine, to
+learn who called. Once that takes 3 s the caller is gone, the proxy reads it four more times, and the node's next attempts
+add readers. That is reasoned from the logs; the load was not made again. The proxy now asks the kernel for the one socket.
+The relay of `tools/faults` still reads the table.
+
+**No answer was wrong.** After a failed recovery the witness skipped its read-back, so it never learned the fate of 52
+unanswered bulks, and took those that had been applied for writes from nowhere. Reads in the same history show 49 of
+them, 39 with their epoch. Given those, and an epoch fitted for each of the other ten, one violation of exactness is left: a
+gap of one version, in the document of the one delete that was never decided. The witness now reads its receipts even
+then. That run's 19 late answers remain: at least the first came just after a cut, like those above.
+
+**Simulated connections that stay silent for 3 s between healthy nodes are no bug.** After a power cut, the simulated
+network lets a peer write into its old connection for up to 10 s, where a machine that has restarted would reset it at once.
+The 3 s watchdog ends that, and a snapshot that was on it is sent again. Of 484 such silences in seeds 0 to 19, 462 fell
+into a fault of one end, and the other 22 came within 10 s of the peer's going down. Power cuts during the founding were
+not logged, which made theirs look causeless. They are now.
+
 ## By the fault table
 
 **A point in time slowed all searches seven seconds later.** On `cee0492`, `freeze` had a search p99 of 74 ms and
@@ -121,20 +156,33 @@ compared with the contract by a reviewer who had not written the change.
 | Witness: a pinned search on the minority side may get a 400 as well as a 503 | Yes. With too high a `min_epoch`, the contract promises both. | Yes. *pin below min_epoch is a 400* rejects a 400 without that cause, and a 200 or a 404 still fails. |
 | Witness: a fourth writer at each gateway (`4643790`) | Yes, too weak. All writers could end up waiting for a frozen gateway, so that nothing was written during the fault. | Yes. The three roaming writers remain, and no check or limit changed. A seed now draws other requests. |
 
-Three later changes to the witness follow the contract as it grew, and **still await such a review**. It expects BM25
-of a `term` on a boolean. It sends `wildcard` as its unsupported query, now that `fuzzy` is supported. And its mapping
-says `"dynamic": "strict"`, which was the default when it first required an unmapped field to be refused. The last two
-were made after a run that failed, and whose first violations were those two requests.
-
-**Unexplained:** in the one `--short` run since, on a machine with a load of about 250, the leader that was killed
-reached no member for the 85 s that remained. Every node logged connections that the witness's proxy had opened, and on
-which nothing came for 10 s. So the proxy, which reads `/proc/net/tcp` for each connection, is the suspect; that is not
-proven. A retry through that node was never decided, and many checks of exactness failed. The one that was traced had
-seen a write whose outcome the witness never learned.
-
 The other commits to the simulation, the witness and the fault table up to `c9d0316` loosen nothing: they add faults,
 seeds, or tests, or draw one timeout of 20 s from 5 to 60 s instead. The referee has the checks, limits and workloads that it came
 with; it gained a record of requests, and a way for a script to end the traffic.
 
 The tightening (`07a1d31`) was in turn read by another reviewer, who found it right and at least as strict as before. One
 leniency remains: a cut that begins at the very instant a call is sent is ignored, even for the reply.
+
+### Since `7d5c581`
+
+Every change to a fault test or a checker was read by a reviewer who had written none of them.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| Simulation: trap 6 waits for the peers' logs to be trimmed (`c92acd7`) | Yes. It took 60 s to be enough, where an idle store may keep a log for 107 s. One seed of four needs 79 s. | **Tightened.** It still demands a copied pin and exact answers, but allowed 180 s. It now has the 130 s of the check for leftovers. |
+| Simulation: healing deletes the indexes of abandoned migrations (`a677ed1`) | Yes. The bound on files is for three indexes, and the new workload left up to 35. | Yes: the same bound on the same indexes. It is only a bound, so a few files of a deleted index would pass. |
+| Simulation: `expect_overload` permits 429s in one story (`1a8b06b`) | The story is new. Every other run still fails on a 429. | **Tightened.** It excused a 429 to anything, and now only to a read or a write. Refused writes must still never appear. |
+| Simulation: a node that says it was removed is switched off, and counts as well (`65340ca`) | No, but it knew of no removals. | **No, so it was tightened.** A node that was turned away wrongly would have been excused, in any run. Now the operator must have asked for it. |
+| Simulation: no disk is lost on a machine that is switched off (`65340ca`) | No. | Yes. Such a disk is empty, and wiped again before use. Runs without spares have no such machine. |
+| Simulation: the usual seeds need not see the landmarks of moves (`65340ca`) | No. | Yes. Those six are new, and `every_promise_holds_while_faults_interrupt_moves` demands them. |
+| Simulation: the reference learns of reissues from the partitions' logs (`a2a9ea5`) | Yes, once a reissue changes the order of ties. | Yes. It trusts them for that order alone, and still compares `_seq_no`, version, epoch and source. |
+| Simulation: placing a term may be refused (`a2a9ea5`) | The call is new. | **Tightened.** Any refusal passed. Now four earlier placements of that term must stand behind it. |
+| Simulation: migrations and placements join the random workload | No. | Yes, but a seed now draws other faults, so the seeds named on this page replay only at their commits. |
+| Witness: BM25 for a `term` on a boolean (`d2847ae`) | Yes, by the review above. | Yes: every score is compared, to 1e-4. No recorded answer of OpenSearch's scores a boolean, though. |
+| Witness: `wildcard` for `fuzzy`, and `"dynamic": "strict"` (`891dc87`) | Yes. Both requests have become valid. | Yes. The same seven kinds of bad input must get a 400. |
+| Witness: the proxy's way to find a caller, and receipts after a failed recovery | Yes, [as above](#a-run-that-the-witness-itself-broke). | No check, limit, fault or workload changed. This one is the reviewer's own, and **awaits another's reading**. |
+| Fault table: its judge became a library (`771351a`) | No. | Yes. Only paths and visibility changed. |
+| Referee: sales, surges, an allocator, and fields made only when sent | No. | Yes. Its checker was not touched, and is still given whole listings. The default workload draws the same numbers. |
+| `tests/cluster.rs`: the ledger moved to the harness; two comments in the models | No. | Yes. The tests of consensus did not change. |
+
+The tightenings only add conditions. They too await a second reader.
