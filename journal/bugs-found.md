@@ -176,7 +176,7 @@ Every change to a fault test or a checker was read by a reviewer who had written
 | Simulation: no disk is lost on a machine that is switched off (`65340ca`) | No. | Yes. Such a disk is empty, and wiped again before use. Runs without spares have no such machine. |
 | Simulation: the usual seeds need not see the landmarks of moves (`65340ca`) | No. | Yes. Those six are new, and `every_promise_holds_while_faults_interrupt_moves` demands them. |
 | Simulation: the reference learns of reissues from the partitions' logs (`a2a9ea5`) | Yes, once a reissue changes the order of ties. | Yes. It trusts them for that order alone, and still compares `_seq_no`, version, epoch and source. |
-| Simulation: placing a term may be refused (`a2a9ea5`) | The call is new. | **Tightened.** Any refusal passed. Now four earlier placements of that term must stand behind it. |
+| Simulation: placing a term may be refused (`a2a9ea5`) | The call is new. | **Tightened.** Any refusal passed. Now four placements of that term must have been sent before the refusal. A first draft counted those before the *request*, and failed seed 360, where a gateway sat on one for 38 s. |
 | Simulation: migrations and placements join the random workload | No. | Yes, but a seed now draws other faults, so the seeds named on this page replay only at their commits. |
 | Witness: BM25 for a `term` on a boolean (`d2847ae`) | Yes, by the review above. | Yes: every score is compared, to 1e-4. No recorded answer of OpenSearch's scores a boolean, though. |
 | Witness: `wildcard` for `fuzzy`, and `"dynamic": "strict"` (`891dc87`) | Yes. Both requests have become valid. | Yes. The same seven kinds of bad input must get a 400. |

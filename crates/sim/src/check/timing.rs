@@ -71,14 +71,15 @@ fn may_be_shed(call: &Call) -> bool {
     matches!(call.question, Question::Read { .. } | Question::Write(_))
 }
 
-/// How many earlier placements of a term may have taken effect.
+/// How many placements of a term may have taken effect before a call was answered.
 fn placements_before(history: &History, call: &Call, term: &Term) -> usize {
     let may_count = |other: &&Call| match &other.reply {
         Some((_, Err(error))) => error.kind == ErrorKind::OutcomeUnknown,
         _ => true,
     };
     let places_it = |other: &&Call| matches!(&other.question, Question::PlaceTerm(_, placed, _) if placed == term);
-    history.calls.iter().filter(|other| other.sent < call.sent).filter(places_it).filter(may_count).count()
+    let is_earlier = |other: &&Call| call.reply.as_ref().is_some_and(|(answered, _)| other.sent < *answered);
+    history.calls.iter().filter(is_earlier).filter(places_it).filter(may_count).count()
 }
 
 /// Whether these errors were right is checked along with the pins, the keys and the side index.
