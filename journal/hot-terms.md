@@ -44,7 +44,8 @@ that its searches do not take. Samples fade by volume and not by time, so a quie
 
 **On twelve nodes this is a pure loss**, since 60 shards share a store and the four groups were even already. Keeping a
 term's pieces in its own group would have met the ratio at no cost, but only by relabelling: nothing would have moved.
-Pieces go to the idlest shards wherever they are, which is what a cluster with a node for each shard needs.
+Pieces therefore go to at least two groups, and to as many more as keep the term under 3% of a group's writes. With a node
+for each shard, every piece has its own. The table is from before that limit, when pieces went to the idlest shards anywhere.
 [The benchmarks](../docs/benchmarks.md) have the ratios.
 
 ## Wrong guesses
@@ -55,6 +56,8 @@ Pieces go to the idlest shards wherever they are, which is what a cluster with a
   mean *group's*. With one shard to a group that is the same rule. With 60, the main job's searches split nothing.
 - **That a piece could have a fixed size.** In a test with very even background load, each piece overloaded whichever shard
   took it, and was moved again and again. Pieces are now cut to the room that idle shards have.
+- **That the first gateway to be *serving* should be in charge.** While a cluster started, two were, and each undid the
+  other's placements. Nothing was wrong but the waste. Now it is the first that answers.
 - **That pieces should be long stripes of seqs**, to keep blocks dense. A hash of each seq costs a bit or two for the
   twentieth of postings that are split, and balances every single epoch. (Reasoned, not run.)
 
