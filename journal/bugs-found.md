@@ -124,6 +124,9 @@ nodes in reach what they hold. Test: `a_zone_that_was_behind_when_it_was_cut_off
 form: a follower that had missed the last commit gave no watermark until there was a new leader. That build predates the
 fix, and the five later cuts of the leader's zone did not show it.
 
+**Two requests had one number, so no hot term was split.** No answer was wrong. Found because a cluster of 1,000 nodes
+placed no term while it loaded 40 million listings. Serving two types under one number now panics, in every test.
+
 ## Found while hot terms were being built
 
 None gave a wrong answer in any run.

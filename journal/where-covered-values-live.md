@@ -48,8 +48,18 @@ does nothing for the median. It costs up to 205 MB a node at 10M listings, or 82
 what its memtables keep. A new segment starts cold, and even after the warm-up a search still copied 1,411 values.
 Columns with several values in a row, and candidates that come from another group, still use rows.
 
-At 240 nodes a zone (reasoned, not run) a group is one shard, and a row serves hardly more than one posting. Rows are
-then inline values in all but their order, and much denser, so the cache should matter less. Its bound scales with them.
+At 240 nodes a zone a group is one shard, and a row serves hardly more than one posting, so the cache matters less.
+With `search_cost DIR 3000000 240 8000`, twice each by turns, on a quiet machine (10 million did not fit its 32 GiB):
+
+| 240 groups, 3M listings | Rows | Inline |
+| --- | --- | --- |
+| Mean, µs | 198, 193 | **180, 186** |
+| Median | **84, 81** | 94, 95 |
+| p99 | 1,999, 1,954 | **1,567, 1,503** |
+| Bytes sent | 14,044 | **11,129** |
+
+It gains 6% in the mean where it gained 29%, and costs the median 15%. It stays, for the tail and the bytes, which are what
+limit a large cluster.
 
 ## What else was changed
 
