@@ -183,9 +183,19 @@ Every change to a fault test or a checker was read by a reviewer who had written
 | Simulation: migrations and placements join the random workload | No. | Yes, but a seed now draws other faults, so the seeds named on this page replay only at their commits. |
 | Witness: BM25 for a `term` on a boolean (`d2847ae`) | Yes, by the review above. | Yes: every score is compared, to 1e-4. No recorded answer of OpenSearch's scores a boolean, though. |
 | Witness: `wildcard` for `fuzzy`, and `"dynamic": "strict"` (`891dc87`) | Yes. Both requests have become valid. | Yes. The same seven kinds of bad input must get a 400. |
-| Witness: the proxy's way to find a caller, and receipts after a failed recovery | Yes, [as above](#a-run-that-the-witness-itself-broke). | No check, limit, fault or workload changed. This one is the reviewer's own, and **awaits another's reading**. |
+| Witness: the proxy's way to find a caller, and receipts after a failed recovery | Yes, [as above](#a-run-that-the-witness-itself-broke). | No check, limit, fault or workload changed. This one is the reviewer's own, and was read by another: see below. |
 | Fault table: its judge became a library (`771351a`) | No. | Yes. Only paths and visibility changed. |
 | Referee: sales, surges, an allocator, and fields made only when sent | No. | Yes. Its checker was not touched, and is still given whole listings. The default workload draws the same numbers. |
 | `tests/cluster.rs`: the ledger moved to the harness; two comments in the models | No. | Yes. The tests of consensus did not change. |
 
-The tightenings only add conditions. They too await a second reader.
+A second reader, who had written none of them, then read the four tightenings and the change to the witness. **All are
+sound, and at least as strict as what they replace.**
+
+| Change | What the second reader found |
+| --- | --- |
+| Witness: the proxy | The request and the inode's offset match the kernel's structures. A connection whose caller is unknown is still dropped, so no byte can bypass a cut. |
+| Witness: receipts | After a recovery the same receipts and keys are read as before. The new read happens only in a run that *recovers by itself* has already failed. |
+| Trap 6 | Only the deadline changed, from 180 s to 130. |
+| 429s | The excuse covers fewer calls, and no new one. |
+| Removals | It only adds an assertion. One leniency remains: a removal that was asked for and refused still excuses that node's leaving. |
+| Placements | Counting up to the refusal is looser than the first draft, and right: the coordinator decides at any time until then. One leniency remains: placements that have settled count too, so a wrong refusal passes once a term has been placed four times. |
