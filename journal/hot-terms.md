@@ -18,10 +18,11 @@ and `_epoch`, so pins, replication and collection need to know nothing of it. Th
 forgetting an old placement, and it rests on a fact that cannot become false: a fresh search found no version below that
 seq with the term.
 
-The price is that moving one posting rewrites all of its listing's, at up to 5,000 listings a second. So it pays to
+The price is that moving one posting rewrites all of its listing's, at up to 5,000 listings a second, and
+fewer the longer a write takes. So it pays to
 decide early: a new index is sampled every 100 ms, and in a load of a million listings most splits came in the first
-second. Splitting a term that is already on 3 million listings evens out additions at once, and takes ten minutes to
-finish. Ties between hits may also change their order when a document is reissued, as they do when it is edited.
+second. Splitting a term that is already on 3 million listings evens out additions at once, and takes ten minutes or
+more to finish. Ties between hits may also change their order when a document is reissued, as they do when it is edited.
 
 ## How heat is found
 

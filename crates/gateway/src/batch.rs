@@ -48,9 +48,7 @@ impl Batch {
     pub async fn run(gateway: Arc<Shared>, requests: Vec<Request>, turn: Option<OwnedSemaphorePermit>) {
         let deadline = requests.iter().map(|request| request.deadline).max().unwrap_or_else(Instant::now);
         let mut batch = Batch { gateway, requests, deadline, withdrawn: None };
-        let sealed = batch.seal().await;
-        drop(turn);
-        match sealed {
+        match batch.seal(turn).await {
             Ok((sliced, decision)) => {
                 // Dropping a request unanswered tells its client that the outcome is unknown.
                 let _ = timeout_at(deadline, batch.answer(sliced, decision)).await;
@@ -59,13 +57,15 @@ impl Batch {
         }
     }
 
-    async fn seal(&mut self) -> Result<(Sliced, Decision), Error> {
+    async fn seal(&mut self, mut turn: Option<OwnedSemaphorePermit>) -> Result<(Sliced, Decision), Error> {
         let mut sliced = self.slice().await?;
         loop {
             let (roster, stagers) = timeout_at(self.deadline, self.stage(&sliced)).await.map_err(|_| not_sealed())?;
             let proposal = self.proposal(&sliced, roster, stagers);
             match self.gateway.coordinator.propose(proposal, self.deadline).await {
                 Ok(Verdict::Decided(Decision { outcome: Ok(Outcome::Outdated), .. }) | Verdict::Expired) => {
+                    // This may take several more proposals, which other clients' writes must not wait for.
+                    drop(turn.take());
                     self.aim_again().await?;
                     sliced = self.slice().await?;
                 }

@@ -44,7 +44,7 @@ pub(super) async fn run(gateway: &Gateway) {
 async fn sweep(gateway: &Gateway, index: &Index, term: &Term, below: Seq) -> Result<(), Error> {
     let mut unswept = below;
     for _ in 0..BATCHES_A_TURN {
-        let next_batch = Instant::now() + BETWEEN_BATCHES;
+        let began = Instant::now();
         let options = ReadOptions { min_epoch: None, pin: None, timeout: TIMEOUT };
         match gateway.read(options, |reader| holders(reader, index, term, unswept)).await?.value {
             Some((ids, oldest)) => {
@@ -67,7 +67,8 @@ async fn sweep(gateway: &Gateway, index: &Index, term: &Term, below: Seq) -> Res
                 break;
             }
         }
-        sleep_until(next_batch).await;
+        // A busy cluster takes longer over a batch, and so gets fewer.
+        sleep_until(began + BETWEEN_BATCHES.max(3 * began.elapsed())).await;
     }
     Ok(())
 }
