@@ -101,7 +101,14 @@ fn a_search_whose_client_has_gone_is_dropped() {
 fn idle_connections_shut_nobody_out() {
     let (_cluster, client) = cramped_shop();
     let connect = |_| TcpStream::connect(client.url.trim_start_matches("http://")).unwrap();
-    let _idle: Vec<_> = (0..300).map(connect).collect();
+    // Each is answered once, since the node may otherwise get to the last connection before the first.
+    let greet = |mut stream: TcpStream| {
+        stream.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
+        stream.read_exact(&mut [0]).unwrap();
+        stream
+    };
+    let _lasting: Vec<_> = (0..300).map(connect).map(greet).collect();
+    let _idle: Vec<_> = (0..100).map(connect).collect();
     let reply = Client::new(&client.url).get("/shop/_count");
     assert_eq!((reply.status, reply.header("Connection")), (200, Some("close")));
 }
