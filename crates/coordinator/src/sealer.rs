@@ -140,7 +140,7 @@ impl Load {
     }
 
     fn pause(&self) -> Duration {
-        BUSY_EPOCH.mul_f64((self.0 / BUSY_RATE).min(1.0).powi(2)).max(SHORTEST_EPOCH)
+        BUSY_EPOCH.mul_f64((self.0 / BUSY_RATE).min(1.0)).max(SHORTEST_EPOCH)
     }
 }
 

@@ -33,7 +33,6 @@ mod routes;
 mod sampling;
 mod space;
 mod staging;
-mod stragglers;
 mod tenancy;
 
 pub use documents::{Edited, Editor};
