@@ -37,6 +37,10 @@ replicas, so its own watermark stood still, and it sealed no more than six epoch
 office. Found by the availability check. Now a follower that passes a proposal on adds its watermark. Test:
 `trap_8_a_leader_that_hears_only_its_followers_goes_on_sealing`.
 
+**A batch that had to be aimed again held up its gateway's other writes** (seeds 5626 and 5955 of 10,000, at `d55756e`).
+It kept the one turn for small batches through several proposals. Behind a leader with a slow network that took so long
+that an unrelated write timed out. Found by the availability check. Since `1980a67` it gives the turn up first. No test aims at it.
+
 **A mistake in the checker** (2 in 1,000). It counted a gateway as on the minority side if at every moment of a call
 *some* two members were out of its reach. When cuts take turns, the gateway hears from one member and later from
 another, which is a majority, and its fresh answer was right. The check was [changed](#checks-that-were-changed).
@@ -109,6 +113,11 @@ not logged, which made theirs look causeless. They are now.
 7 s, whatever its fault. That is when the horizon passes the referee's pin, which had frozen every replica's memtable in
 the same epoch, so all twelve flushed at once on 8 cores. It had gone unnoticed until batch scheduling stopped requests
 from preempting flushes. Now each replica puts its flushes off by its own delay, of up to 4 s.
+
+**A node that catches up slows the searches on its machine. This is eased, but not fixed.** On `d55756e`,
+`older-disk-leader` had a search p99 of 67 ms, against a limit of 50. The restarted node took two to three of the 8 cores, of
+which three quarters were busy already. Since `1980a67` its replicas catch up one at a time. That lowered the p99 in 14 of 16
+pairs of runs, but not to the limit, and catching up takes up to about twice as long. [The figures](../docs/fault-results.md#failures).
 
 ## On separate machines
 
