@@ -2,6 +2,7 @@
 
 use crate::messages::Refusal;
 use crate::routes::Routes;
+use crate::stragglers::Stragglers;
 use epochal_coordinator::Client;
 use epochal_model::{Epoch, NodeId, ReplicaSet};
 use epochal_platform::Host;
@@ -19,6 +20,7 @@ pub(crate) struct Context {
     pub rpc: Rpc,
     pub coordinator: Arc<Client>,
     pub routes: Arc<Routes>,
+    pub stragglers: Stragglers,
 }
 
 impl Context {

@@ -138,6 +138,10 @@ impl Keeper<'_> {
     async fn apply_all(&self, records: Vec<Bytes>) -> io::Result<()> {
         for record in records {
             self.replica.store.room().await;
+            // Until much has been sealed in this life, the cluster may be waiting for just this replica.
+            let (needed, sealed) =
+                (self.next_epoch().max(self.replica.joined_at), *self.context.coordinator.sealed().borrow());
+            let _turn = self.context.stragglers.turn(needed, sealed, self.context.host.now()).await;
             if record.len() <= self.context.host.limit(INLINE_BYTES) {
                 (self.apply)(&record)?;
             } else {

@@ -33,6 +33,7 @@ mod routes;
 mod sampling;
 mod space;
 mod staging;
+mod stragglers;
 mod tenancy;
 
 pub use documents::{Edited, Editor};

@@ -31,7 +31,7 @@ pub(crate) struct Replica {
     pub digests: Digests,
     pub steps_aside: Arc<Semaphore>,
     /// The last epoch sealed before this life of the node began.
-    joined_at: Epoch,
+    pub joined_at: Epoch,
 }
 
 #[derive(Clone, Copy)]

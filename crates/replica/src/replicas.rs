@@ -28,8 +28,13 @@ pub struct Replicas {
 impl Replicas {
     /// Starts answering requests, with refusals until [`Replicas::live`] has opened the replicas.
     pub fn new(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>, routes: &Arc<Routes>) -> Arc<Replicas> {
-        let context =
-            Context { host: host.clone(), rpc: rpc.clone(), coordinator: coordinator.clone(), routes: routes.clone() };
+        let context = Context {
+            host: host.clone(),
+            rpc: rpc.clone(),
+            coordinator: coordinator.clone(),
+            routes: routes.clone(),
+            stragglers: Default::default(),
+        };
         let this = Arc::new(Replicas { context: Arc::new(context), lives: RwLock::default() });
         rpc.serve_with(&this, |this, r: Stage| async move { this.partition(r.partition)?.stage(r).await });
         rpc.serve_with(&this, |this, r: ReadFeed| async move { this.partition(r.partition)?.read_feed(r).await });
