@@ -117,7 +117,8 @@ from preempting flushes. Now each replica puts its flushes off by its own delay,
 **A node that catches up slows the searches on its machine. This is eased, but not fixed.** On `d55756e`,
 `older-disk-leader` had a search p99 of 67 ms, against a limit of 50. The restarted node took two to three of the 8 cores, of
 which three quarters were busy already. Since `1980a67` its replicas catch up one at a time. That lowered the p99 in 14 of 16
-pairs of runs, but not to the limit, and catching up takes up to about twice as long. [The figures](../docs/fault-results.md#failures).
+pairs of runs, but not to the limit, and catching up takes up to about twice as long. It was taken out in `115f92d`, on the strength of the first
+few pairs, and put back in `9b2eaa2`. [The figures](../docs/fault-results.md#failures).
 
 ## On separate machines
 
