@@ -11,7 +11,8 @@ it can grow, and the sweep of the load's hot terms is still running when the fir
 | A node's replicas take turns while far behind, for up to 15 s (`replica/stragglers.rs`), and the sweep slows when writes do | A lower p99 in 14 of 16 pairs of runs: for that row 57, 69, 77 and 110 ms before, and 55, 51, 91 and 53 after. Recovery takes about twice as long. **Kept.** |
 | Fewer epochs at a moderate load: 6.4 ms apart there, not 3 | Not compared in pairs. Without the turns, the row had 105 ms. Kept, for the syncs that it saves. |
 
-**None of this met the limit in those runs.** [The results](../docs/fault-results.md) have every build. The next things to try are a
+**None of this met the limit in those runs,** and with both changes six rows missed it, which is the most of any build. Those six
+pass on 32 idle threads. [The results](../docs/fault-results.md) have every build. The next things to try are a
 pace that follows the machine's idle time, and one sync for all the replicas of a node.
 
 **A wrong turn.** The turns were removed in `115f92d`, on the strength of the first two pairs, and restored in `9b2eaa2`
