@@ -35,6 +35,12 @@ each partition, up to eight.
   and each file again as it loads it.
 - **A mapping that has changed.** A document written while unknown fields were ignored would be refused by a mapping that is
   strict by now, or would add fields to a dynamic one. So a restore loads with `dynamic: false`, and sets the real value last.
+- **A field that was mapped after a document was written.** At first all documents were loaded under the last mapping. One
+  with `"size": "large"` from before `size` became an integer then stopped the restore, and one with `"size": 3` came back
+  searchable, though it had not been. Now a page names the mapping of such a document's own epoch, and a restore takes the index
+  through those mappings in order, with a pass over its files for each. Naming every old document's mapping would be simpler,
+  but a dynamic index has up to 1,000, so only documents that the last one would read differently do. Ignoring unfit values
+  would have cured the failure and not the difference.
 - **Versions.** The first draft started them again from 1. A client that numbers its own versions could then have overwritten a
   document with an older one, so they are restored as external versions.
 

@@ -7,6 +7,13 @@ footer and a checksum to match made opening the store panic, where it should rep
 Chance damage cannot do that; a faulty writer or a forger could. Now the manifest's checksums are compared first. Test:
 `a_file_that_matches_only_its_own_checksum_is_never_believed`.
 
+## By reading the backup
+
+**A backup could not be restored** if a document held a field that had been ignored and was later mapped with a type that its
+value did not suit. If it did suit, searches of the restored index found documents that the original's did not.
+[Now](backups.md) each is loaded under the mapping of its time. Test:
+`a_field_that_was_ignored_when_a_document_was_written_is_ignored_in_the_restored_one`.
+
 ## By the simulation
 
 The first four were in its first 1,000 seeds. A seed names a run of one commit only, so few are given here.

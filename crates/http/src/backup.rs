@@ -6,9 +6,9 @@ use crate::reply::{Quoted, Reply, emit};
 use crate::request::Request;
 use crate::{in_proportion_to, pins, search};
 use epochal_gateway::{PinUse, Reader};
-use epochal_model::{Document, Error, PartitionId};
-use serde_json::{Map, json};
-use std::time::Duration;
+use epochal_model::{Document, Error, PartitionId, Schema, UnknownFields};
+use serde_json::{Map, Value as Json, json};
+use std::{collections::BTreeMap, time::Duration};
 
 /// Each page renews the pin. This outlasts a client's retries, and frees the space soon after a client has died.
 const KEEP_ALIVE: Duration = Duration::from_secs(5 * 60);
@@ -43,7 +43,7 @@ pub async fn describe(mut request: Request<'_>, id: &str) -> Result<Reply> {
     Ok(Reply::of_read(read, |body, _| Reply::ok(&body)))
 }
 
-/// A line for each document, and a last one that says where to go on from.
+/// A line for each document, and a last one that says where to go on from, and has the earlier mappings that they name.
 pub async fn page(mut request: Request<'_>, id: &str, index: &str, partition: &str) -> Result<Reply> {
     let from = request.params.number("from")?.unwrap_or(0);
     let options = request.read_options(Some(PinUse { pin: pins::decode(id)?, keep_alive: None }))?;
@@ -53,21 +53,57 @@ pub async fn page(mut request: Request<'_>, id: &str, index: &str, partition: &s
         let Some(number) = partition.parse().ok().filter(|&number| usize::from(number) < partitions) else {
             return Ok(Err(Failure::illegal(format!("there is no partition [{partition}], of {partitions}"))));
         };
-        Ok::<_, Error>(Ok(reader.scan(&*reader.index(index)?, PartitionId(number), from).await?))
+        let index = reader.index(index)?;
+        Ok::<_, Error>(Ok((reader.scan(&index, PartitionId(number), from).await?, index)))
     };
-    Ok(Reply::of_read(request.gateway.read(options, scan).await?, |page, _| {
+    Ok(Reply::of_read(request.gateway.read(options, scan).await?, |(page, index), _| {
         let bytes = page.documents.iter().flat_map(|document| &document.source).map(|source| source.len() + 64).sum();
         let mut out = Vec::with_capacity(bytes);
-        in_proportion_to(bytes, || page.documents.iter().for_each(|document| write_line(&mut out, document)));
-        emit!(&mut out, r#"{"next":"#, Quoted(page.next), "}\n");
+        let mut earlier = EarlierMappings::new(&index.schema);
+        in_proportion_to(bytes, || {
+            page.documents.iter().for_each(|document| write_line(&mut out, document, earlier.needed_by(document)));
+        });
+        emit!(&mut out, r#"{"next":"#, Quoted(page.next), r#","mappings":"#, Quoted(earlier.needed), "}\n");
         Reply::typed("application/x-ndjson", out)
     }))
 }
 
-fn write_line(out: &mut Vec<u8>, Document { id, version, routing, source, .. }: &Document) {
+/// A field that was ignored when a document was written is not searchable in it, and may not even suit the type that
+/// it was given since. So such a document has to be restored under the mapping of its own time.
+struct EarlierMappings {
+    schema: Schema,
+    /// By their places in the schema's growth.
+    needed: BTreeMap<usize, Json>,
+}
+
+impl EarlierMappings {
+    fn new(schema: &Schema) -> EarlierMappings {
+        let schema = Schema { unknown_fields: UnknownFields::Ignore, ..schema.clone() };
+        EarlierMappings { schema, needed: BTreeMap::new() }
+    }
+
+    fn needed_by(&mut self, document: &Document) -> Option<usize> {
+        let place = self.schema.growth.partition_point(|&(grown, _)| grown <= document.epoch);
+        let &(_, extent) = self.schema.growth.get(place)?;
+        if epochal_source::lies_within(&self.schema, extent, document.source.as_deref()?) {
+            return None;
+        }
+        self.needed.entry(place).or_insert_with(|| {
+            let mut schema = self.schema.clone();
+            schema.truncate(extent);
+            epochal_source::render_mapping(&schema)
+        });
+        Some(place)
+    }
+}
+
+fn write_line(out: &mut Vec<u8>, Document { id, version, routing, source, .. }: &Document, mapping: Option<usize>) {
     emit!(out, r#"{"_id":"#, Quoted(id), r#","_version":"#, *version);
     if let Some(routing) = routing {
         emit!(out, r#","_routing":"#, Quoted(routing));
+    }
+    if let Some(mapping) = mapping {
+        emit!(out, r#","_mapping":"#, Quoted(mapping));
     }
     emit!(out, r#","_source":"#);
     let start = out.len();

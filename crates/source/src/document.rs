@@ -68,6 +68,16 @@ pub fn texts(schema: &Schema, source: &[u8], field: FieldId, mut each: impl FnMu
     })
 }
 
+/// Whether the whole schema would accept a source, and find nothing in it that a part of the schema does not.
+pub fn lies_within(schema: &Schema, extent: Extent, source: &[u8]) -> bool {
+    let mut is_within = true;
+    let walked = walk(schema, None, source, Known::default(), &mut Buffers::default(), |FieldId(place), _, _| {
+        is_within &= usize::from(place) < extent.fields;
+        Ok(())
+    });
+    walked.is_ok() && is_within
+}
+
 /// The keyword for a value inside a `flat_object`. The key is each part of its path after a dot. Every value is also
 /// indexed under the empty key.
 pub fn flat_term(key: &str, value: &str) -> String {

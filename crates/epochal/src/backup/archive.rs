@@ -2,7 +2,7 @@
 //!
 //! | File | Contents |
 //! | --- | --- |
-//! | `N-P.ndjson.gz` | the documents of the Nth index in partition P, a line each: `_id`, `_version`, `_routing`, `_source` |
+//! | `N-P.ndjson.gz` | the documents of the Nth index in partition P, a line each: `_id`, `_version`, `_routing`, `_mapping`, `_source` |
 //! | `manifest.json` | a [`Manifest`] |
 //! | `SHA256SUMS` | a checksum of each of those, as `sha256sum` writes them |
 //!
@@ -35,7 +35,13 @@ pub struct SavedIndex {
     pub documents: u64,
     #[serde(default)]
     pub files: Vec<String>,
+    /// Those that documents name as their `_mapping`, because they hold fields that were mapped only later.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub earlier_mappings: Mappings,
 }
+
+/// By numbers that grow with time.
+pub type Mappings = BTreeMap<u64, Value>;
 
 impl Manifest {
     pub fn files(&self) -> impl Iterator<Item = &String> {

@@ -8,7 +8,7 @@ pub mod restore;
 
 use crate::client::{Gateways, Target, segment};
 use anyhow::{Context, Result, ensure};
-use archive::{Archive, FORMAT, Manifest, SavedIndex};
+use archive::{Archive, FORMAT, Manifest, Mappings, SavedIndex};
 use flate2::{Compression, write::GzEncoder};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::{Deserialize, de::IgnoredAny};
@@ -45,6 +45,9 @@ struct Contents {
 #[serde(deny_unknown_fields)]
 struct PageEnd {
     next: Option<u64>,
+    /// A cluster of an older version names none.
+    #[serde(default)]
+    mappings: Mappings,
 }
 
 /// One index's documents in one partition.
@@ -81,15 +84,15 @@ fn save(gateways: &mut Gateways, pin: &str, epoch: u64, archive: &Archive) -> Re
     let style = ProgressStyle::with_template("Backing up {wide_bar} {human_pos}/{human_len} documents, {eta} left")?;
     let progress = ProgressBar::new(indexes.values().map(|index| index.documents).sum()).with_style(style);
     let saved = in_parallel(gateways, shares, |gateways, share| {
-        let mut documents = 0;
-        let sum =
-            archive.write(&share.file, |file| copy(gateways, &share, file, &progress).map(|it| documents = it))?;
-        Ok((share, documents, sum))
+        let mut copied = Default::default();
+        let sum = archive.write(&share.file, |file| copy(gateways, &share, file, &progress).map(|it| copied = it))?;
+        Ok((share, copied, sum))
     })?;
     progress.finish_and_clear();
 
     let (mut sums, mut counts) = (BTreeMap::new(), BTreeMap::<String, u64>::new());
-    for (Share { index, file, .. }, documents, sum) in saved {
+    for (Share { index, file, .. }, (documents, mappings), sum) in saved {
+        indexes.entry(index.clone()).and_modify(|index| index.earlier_mappings.extend(mappings));
         *counts.entry(index).or_default() += documents;
         sums.insert(file, sum);
     }
@@ -102,21 +105,29 @@ fn save(gateways: &mut Gateways, pin: &str, epoch: u64, archive: &Archive) -> Re
     Ok(manifest)
 }
 
-/// Returns the number of documents.
-fn copy(gateways: &mut Gateways, share: &Share, file: &mut dyn Write, progress: &ProgressBar) -> Result<u64> {
+/// Returns the number of documents, and the earlier mappings that they name.
+fn copy(
+    gateways: &mut Gateways,
+    share: &Share,
+    file: &mut dyn Write,
+    progress: &ProgressBar,
+) -> Result<(u64, Mappings)> {
+    let mut mappings = Mappings::new();
     let (mut file, mut documents, mut next) = (GzEncoder::new(file, Compression::fast()), 0, Some(0));
     while let Some(from) = next {
         let page = gateways.insist("GET", &format!("{}?from={from}", share.path), None, &[])?;
         let last_line = memchr::memrchr(b'\n', page.trim_ascii_end()).map_or(0, |at| at + 1);
         let (lines, end) = page.split_at(last_line);
-        next = serde_json::from_slice::<PageEnd>(end).context("a page is cut short")?.next;
+        let end: PageEnd = serde_json::from_slice(end).context("a page is cut short")?;
+        next = end.next;
+        mappings.extend(end.mappings);
         file.write_all(lines)?;
         let count = memchr::memchr_iter(b'\n', lines).count() as u64;
         documents += count;
         progress.inc(count);
     }
     file.finish()?;
-    Ok(documents)
+    Ok((documents, mappings))
 }
 
 /// After a failure, no more shares are begun.

@@ -61,17 +61,20 @@ fn restore(gateways: &mut Gateways, archive: &Archive, manifest: &Manifest, prog
     for (name, index) in &manifest.indexes {
         create(gateways, name, index)?;
     }
-    for (name, SavedIndex { definition, documents, files }) in &manifest.indexes {
-        let loader = Loader::new(gateways, name, Reading::Restore, progress);
-        for file in files {
-            archive.read(file, |file| loader.load(lines_of(progress.wrap_read(file))?))?;
+    for (name, index @ SavedIndex { definition, documents, files, .. }) in &manifest.indexes {
+        let path = format!("/{}/_mapping", segment(name));
+        for (number, mapping) in mappings(index) {
+            if number.is_some() {
+                progress.inc_length(files.iter().map(|file| archive.len(file)).sum::<Result<u64>>()?);
+            }
+            gateways.ask::<Value>("PUT", &path, &mapping.to_string())?;
+            let loader = Loader::new(gateways, name, Reading::Restore(number), progress);
+            for file in files {
+                archive.read(file, |file| loader.load(lines_of(progress.wrap_read(file))?))?;
+            }
         }
         let dynamic = definition["mappings"].get("dynamic").unwrap_or(&Value::Bool(true));
-        gateways.ask::<Value>(
-            "PUT",
-            &format!("/{}/_mapping", segment(name)),
-            &json!({"dynamic": dynamic}).to_string(),
-        )?;
+        gateways.ask::<Value>("PUT", &path, &json!({"dynamic": dynamic}).to_string())?;
         let count = &gateways.ask::<Value>("GET", &format!("/{}/_count", segment(name)), "")?["count"];
         ensure!(count == documents, "{name} has {count} documents, where the backup has {documents}");
     }
@@ -90,19 +93,28 @@ fn restore(gateways: &mut Gateways, archive: &Archive, manifest: &Manifest, prog
     Ok(())
 }
 
-fn create(gateways: &mut Gateways, name: &str, SavedIndex { definition, .. }: &SavedIndex) -> Result<()> {
-    let mut settings = definition["settings"]["index"].as_object().cloned().unwrap_or_default();
+fn create(gateways: &mut Gateways, name: &str, index: &SavedIndex) -> Result<()> {
+    let mut settings = index.definition["settings"]["index"].as_object().cloned().unwrap_or_default();
     settings.retain(|setting, _| !SETTINGS_LEFT_BEHIND.contains(&setting.as_str()));
-    let mut body = json!({"settings": settings, "mappings": definition["mappings"]});
-    // Until the documents are in. Some may have fields from a time when unknown ones were ignored, and those must
-    // neither be refused now nor change the mapping.
-    body["mappings"]["dynamic"] = false.into();
+    let body = json!({"settings": settings});
     // The name was free a moment ago, so this is an earlier attempt whose answer was lost.
     let exists = |refused: &Refused| refused.kind == "resource_already_exists_exception";
     match gateways.ask::<Value>("PUT", &format!("/{}", segment(name)), &body.to_string()) {
         Err(error) if !error.downcast_ref().is_some_and(exists) => Err(error),
         _ => Ok(()),
     }
+}
+
+/// The mappings that an index goes through while it is loaded, each with the number by which its documents name it.
+fn mappings(index: &SavedIndex) -> impl Iterator<Item = (Option<u64>, Value)> {
+    let earlier = index.earlier_mappings.iter().map(|(&number, mapping)| (Some(number), mapping));
+    earlier.chain([(None, &index.definition["mappings"])]).map(|(number, mapping)| {
+        // Documents may have fields from a time when unknown ones were ignored, and those must neither be refused now
+        // nor change the mapping.
+        let mut mapping = mapping.clone();
+        mapping["dynamic"] = false.into();
+        (number, mapping)
+    })
 }
 
 fn aliases(index: &SavedIndex) -> impl Iterator<Item = (&String, &Value)> {

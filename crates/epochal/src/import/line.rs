@@ -14,7 +14,8 @@ pub enum Reading<'a> {
     /// Each is a new write. The id is in this field of the document, if one is named.
     Import(Option<&'a str>),
     /// They are from a backup, and keep their `_version`. Clients that number versions themselves rely on it.
-    Restore,
+    /// Only those with this `_mapping` are taken.
+    Restore(Option<u64>),
 }
 
 /// What the action line of a `_bulk` says of a document.
@@ -38,6 +39,8 @@ pub enum Line<'a> {
     },
     /// The file is the body of a `_bulk`, and its actions would pass for documents.
     BulkAction,
+    /// It is restored under another mapping.
+    Skipped,
 }
 
 /// The error says what is wrong with the line.
@@ -49,13 +52,18 @@ pub fn parse<'a>(line: &'a [u8], reading: Reading<'_>) -> Result<Line<'a>, Strin
     // No document has a field of this name.
     let wrapped = outer.get("_source").map(|source| source.get().as_bytes());
     let beside = |name| wrapped.and(outer.get(name).copied());
+    if let Reading::Restore(mapping) = reading
+        && mapping != beside("_mapping").and_then(|number| number.get().parse().ok())
+    {
+        return Ok(Line::Skipped);
+    }
     let field = |members: &Members<'a>, name| members.get(name).copied().ok_or(format!("it has no field [{name}]"));
     let id = match (reading, wrapped) {
         (Reading::Import(Some(name)), Some(source)) => Some(field(&members(source)?, name)?),
         (Reading::Import(Some(name)), None) => Some(field(&outer, name)?),
         _ => beside("_id"),
     };
-    let version = beside("_version").filter(|_| matches!(reading, Reading::Restore));
+    let version = beside("_version").filter(|_| matches!(reading, Reading::Restore(_)));
     let action = Action {
         id: id.map(read_id).transpose()?,
         routing: beside("_routing").map(|routing| read_text("routing", routing)).transpose()?,

@@ -108,6 +108,7 @@ impl<'a> Loader<'a> {
                     }
                 }
                 Ok(Line::BulkAction) => bail!("line {number} is an action of `_bulk`; post such a file to /_bulk"),
+                Ok(Line::Skipped) => {}
                 Err(fault) => self.refuse(number, &fault),
             }
         }

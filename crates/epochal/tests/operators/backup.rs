@@ -190,3 +190,38 @@ fn a_damaged_backup_is_refused_before_anything_is_restored() {
     assert!(stdout(epochal().args(["restore", "--check"]).arg(dir).output().unwrap()).contains("is whole"));
     stdout(run("restore", dir, &client.url));
 }
+
+#[test]
+fn a_field_that_was_ignored_when_a_document_was_written_is_ignored_in_the_restored_one() {
+    let (server, dir) = (Server::start(), tempfile::tempdir().unwrap());
+    let client = server.client();
+    let map = |properties: Value| client.put("/shop/_mapping", json!({"properties": properties})).ok();
+    let write = |id: &str, source: Value| client.put(&format!("/shop/_doc/{id}"), source).ok();
+    client.put("/shop", json!({"mappings": {"dynamic": false, "properties": {"title": {"type": "text"}}}})).ok();
+    write("unfit", json!({"size": "large"}));
+    write("fit", json!({"size": 3}));
+    write("no-object", json!({"maker": "Ann"}));
+    write("too-deep", json!({"size.wide": null}));
+    write("bare", json!({"other": 1}));
+    map(json!({"size": {"type": "integer"}}));
+    write("sized", json!({"title": "Oak", "size": 3}));
+    map(json!({"maker": {"type": "object"}}));
+    map(json!({"title": {"type": "text", "fields": {"raw": {"type": "keyword"}}}}));
+    write("last", json!({"title": "Oak", "size": 3}));
+
+    let answers = || {
+        let queries = [json!({"match_all": {}}), json!({"term": {"size": 3}}), json!({"term": {"title.raw": "Oak"}})];
+        let found = queries.map(|query| {
+            let answer = client.post("/shop/_search", json!({"query": query})).ok();
+            let hits = answer["hits"]["hits"].as_array().unwrap().iter();
+            BTreeMap::from_iter(hits.map(|hit| (hit["_id"].to_string(), hit["_source"].clone())))
+        });
+        (found, definition(&client, "/shop"))
+    };
+    let before = answers();
+    assert_eq!(before.0.each_ref().map(BTreeMap::len), [7, 2, 1]);
+    stdout(run("backup", dir.path(), &client.url));
+    client.delete("/shop").ok();
+    stdout(run("restore", dir.path(), &client.url));
+    assert_eq!(answers(), before);
+}
