@@ -3,7 +3,7 @@
 use crate::{Pin, Roster, Target};
 use epochal_model::{
     Alias, AliasChange, Epoch, EpochHead, Error, IdempotencyKey, Index, IndexId, LogTime, MappingChange, Member,
-    NodeId, PartitionId, ReplicaSet, Schema, Seq, Size, Term,
+    NodeId, PartitionId, ReplicaSet, Schema, Seq, Sharding, Size, Term,
 };
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -39,8 +39,8 @@ pub struct Proposal {
 pub enum Intent {
     /// Apply staged writes.
     Write(Batch),
-    /// Make an index, given its name, number of shards, mapping and aliases.
-    CreateIndex(String, u32, Schema, Vec<Alias>),
+    /// Make an index, given its name, sharding, mapping and aliases.
+    CreateIndex(String, Sharding, Schema, Vec<Alias>),
     /// Delete an index, and close its pins.
     DeleteIndex(String),
     /// Add to a mapping.

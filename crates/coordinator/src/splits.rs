@@ -4,10 +4,6 @@ use crate::catalog::{Catalog, Entry};
 use epochal_model::{Epoch, Error, ErrorKind, Index, IndexId, Placement, Seq, Split, Term};
 use std::{collections::BTreeSet, sync::Arc};
 
-/// For each index. They travel with every epoch that writes to it.
-const MOST_SPLITS: usize = 256;
-const MOST_UNSETTLED: usize = 4;
-
 /// An index's splits as they were before a settlement, with the epoch of that.
 ///
 /// A new placement needs no such record. It speaks only of later versions, so it is as true of earlier epochs.
@@ -22,9 +18,8 @@ impl Catalog {
 
     pub(crate) fn place_term(&mut self, id: IndexId, term: &Term, placement: Placement) -> Result<Arc<Index>, Error> {
         let Entry { index, .. } = self.current_entry(id)?;
-        let has_room = index.split(term).map_or(index.splits.len() < MOST_SPLITS, |it| it.unsettled() < MOST_UNSETTLED);
         let pieces = &placement.pieces;
-        if !has_room || pieces.is_empty() || pieces.iter().any(|&shard| shard >= index.shards) {
+        if !index.can_place(term, 0) || pieces.is_empty() || pieces.iter().any(|&shard| shard >= index.shards) {
             return Err(ErrorKind::IllegalArgument.because(format!("{term:?} cannot be placed on {pieces:?} now")));
         }
         Arc::make_mut(index).edit_split(term, |split| split.place(placement));

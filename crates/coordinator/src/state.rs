@@ -6,7 +6,7 @@ use crate::proposal::*;
 use crate::roster::{Change, Roster};
 use epochal_model::{
     Alias, AliasChange, Epoch, EpochHead, Error, ErrorKind, IdempotencyKey, Index, IndexId, LogTime, MappingChange,
-    Placement, ReplicaSet, Schema, Seq, Term,
+    Placement, ReplicaSet, Schema, Seq, Sharding, Term,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -181,7 +181,7 @@ impl State {
                 Ok(outcome) => Ok(outcome),
                 Err(verdict) => return verdict,
             },
-            Intent::CreateIndex(name, shards, schema, aliases) => self.create_index(name, shards, schema, aliases),
+            Intent::CreateIndex(name, sharding, schema, aliases) => self.create_index(name, sharding, schema, aliases),
             Intent::DeleteIndex(name) => self.change_aliases(vec![AliasChange::DeleteIndex(name)]),
             Intent::Remap(target, change) => self.remap(&target, change, draft),
             Intent::ChangeAliases(changes) => self.change_aliases(changes),
@@ -263,7 +263,7 @@ impl State {
     fn create_index(
         &mut self,
         name: String,
-        shards: u32,
+        Sharding { shards, splits_hot_terms }: Sharding,
         schema: Schema,
         aliases: Vec<Alias>,
     ) -> Result<Outcome, Error> {
@@ -280,8 +280,15 @@ impl State {
         }
         let groups = self.roster.layout.as_ref().map_or(1, |layout| layout.groups.len() as u16);
         let aliases = aliases.into_iter().map(|alias| AliasChange::Add(name.clone(), alias)).collect();
-        let index =
-            Arc::new(Index { id: IndexId(self.last_index + 1), name, shards, groups, schema, splits: Vec::new() });
+        let index = Arc::new(Index {
+            id: IndexId(self.last_index + 1),
+            name,
+            shards,
+            groups,
+            schema,
+            splits: Vec::new(),
+            splits_hot_terms,
+        });
         let mut catalog = Catalog::clone(&self.catalog);
         catalog.entries.push(Entry { index, created: self.sealed, deleted: None, rules: 0, former_splits: Vec::new() });
         catalog.change_aliases(aliases, self.sealed)?;

@@ -82,6 +82,26 @@ fn a_hot_tag_is_split_outlives_its_sweeper_and_goes_home_with_every_answer_right
     client.put(&guarded, source(EDITED, None)).expect(409);
 }
 
+#[test]
+fn an_index_can_keep_its_hot_terms_whole() {
+    let cluster = Cluster::start(6);
+    let client = &cluster.client(0);
+    for (index, splits) in [("/whole", false), ("/shop", true)] {
+        client.put(index, json!({"settings": {"number_of_shards": 16, "index.split_hot_terms": splits}})).ok();
+    }
+    assert_eq!(client.get("/whole/_settings").ok()["whole"]["settings"]["index"]["split_hot_terms"], "false");
+    // The one that is to stay whole is hot first, and is looked at first.
+    let mut split_terms = Value::Null;
+    wait_until("the tag is split", || {
+        for path in ["/whole/_bulk", "/shop/_bulk"] {
+            client.post_lines(path, (0..3000).flat_map(|_| [json!({"index": {}}), json!({"tag": "sale"})])).ok();
+        }
+        split_terms = client.get("/_epochal/status").ok()["split_terms"].take();
+        split_terms.as_array().unwrap().iter().any(|split| split["index"] == "shop")
+    });
+    assert!(split_terms.as_array().unwrap().iter().all(|split| split["index"] == "shop"), "{split_terms}");
+}
+
 fn split_of_sale(client: &Client) -> Option<Value> {
     let mut splits = Vec::new();
     wait_until("the status is complete", || {

@@ -2,26 +2,26 @@
 
 use crate::{Gateway, Pin, PinInfo, Shared, deadline, no_majority, proposal_deadline};
 use epochal_coordinator::{Intent, Outcome, Proposal, Unanswered, Verdict};
-use epochal_model::{Alias, AliasChange, Error, ErrorKind, MappingChange, Order, Schema};
+use epochal_model::{Alias, AliasChange, Error, ErrorKind, MappingChange, Order, Schema, Sharding};
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
 impl Gateway {
     /// Makes an index.
     pub async fn create_index(&self, name: &str, shards: u32, schema: Schema, timeout: Duration) -> Result<(), Error> {
-        self.create_aliased_index(name, shards, schema, Vec::new(), timeout).await
+        self.create_aliased_index(name, Sharding { shards, ..Sharding::default() }, schema, Vec::new(), timeout).await
     }
 
     /// Makes an index and its aliases, in one epoch.
     pub async fn create_aliased_index(
         &self,
         name: &str,
-        shards: u32,
+        sharding: Sharding,
         schema: Schema,
         aliases: Vec<Alias>,
         timeout: Duration,
     ) -> Result<(), Error> {
-        self.0.decide(Intent::CreateIndex(name.into(), shards, schema, aliases), deadline(timeout)).await.map(drop)
+        self.0.decide(Intent::CreateIndex(name.into(), sharding, schema, aliases), deadline(timeout)).await.map(drop)
     }
 
     /// Adds to the mapping of the index that takes the writes to a name. `change` is given the present mapping.

@@ -6,7 +6,7 @@
 
 use crate::{Shared, no_majority};
 use epochal_coordinator::{Catalog, Intent, Target};
-use epochal_model::{Action, Error, ErrorKind, Expect, Index, Schema, Write, check_index_name};
+use epochal_model::{Action, Error, ErrorKind, Expect, Index, Schema, Sharding, Write, check_index_name};
 use epochal_source::Discovery;
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
@@ -83,7 +83,7 @@ async fn survey(catalog: &Catalog, writes: &[Write]) -> (Targets, Vec<Intent>) {
         refusals.extend(outcome.err().map(|error| (position, error)));
     }
 
-    let create = |name: &str| Intent::CreateIndex(name.into(), Index::USUAL_SHARDS, Schema::default(), Vec::new());
+    let create = |name: &str| Intent::CreateIndex(name.into(), Sharding::default(), Schema::default(), Vec::new());
     let mut needs = Vec::from_iter(missing.into_iter().map(create));
     let mut by_name = BTreeMap::new();
     for (target, index, discovery) in found.into_values().flatten() {

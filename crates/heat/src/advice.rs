@@ -16,8 +16,8 @@ const LEAST_MOVED: f64 = 0.08;
 const SHARE_OF_A_GROUP: f64 = 0.03;
 const MOST_PIECES: usize = 32;
 /// Smaller samples count for nothing.
-const FEWEST_WRITES: u64 = 1000;
-const FEWEST_SEARCHES: u64 = 20_000;
+pub(crate) const FEWEST_WRITES: u64 = 1000;
+pub(crate) const FEWEST_SEARCHES: u64 = 20_000;
 
 /// New pieces for some terms. A term that is to go home has just its home shard.
 pub type Advice = BTreeMap<Term, Vec<u32>>;
@@ -47,7 +47,7 @@ impl Heat {
             (searches, weight(searches, FEWEST_SEARCHES, search_weight(index))),
         ];
         let mut draft = Draft::new(index, samples);
-        if self.is_sure() {
+        if self.is_sure() || self.is_unwritten {
             draft.shrink();
         }
         // A shard must be over the limit by more than chance would put one of some hundreds.
@@ -90,7 +90,8 @@ impl<'a> Draft<'a> {
 
     /// Sends cold terms home, and gives fewer pieces to those that have far too many.
     fn shrink(&mut self) {
-        for split in &self.index.splits {
+        let index = self.index;
+        for split in index.splits.iter().filter(|split| index.can_place(&split.term, 0)) {
             let (term, home) = (&split.term, vec![self.index.shard_of(split.term.as_bytes())]);
             let (load, pieces) = &self.terms[term];
             if peak(*load) < LEAST_MOVED / 2.0 && *pieces != home {
@@ -112,10 +113,9 @@ impl<'a> Draft<'a> {
             let overloaded = cells.filter(|cell| excess(cell) > 0.0 && !hopeless.contains(cell));
             let Some((shard, kind)) = overloaded.max_by(|a, b| excess(a).total_cmp(&excess(b))) else { return };
 
-            let here = self
-                .terms
-                .iter()
-                .filter(|(term, (_, pieces))| pieces.contains(&shard) && !self.advice.contains_key(**term));
+            let newcomers = self.advice.keys().filter(|term| self.index.split(term).is_none()).count();
+            let may_move = |term: &Term| !self.advice.contains_key(term) && self.index.can_place(term, newcomers);
+            let here = self.terms.iter().filter(|(term, (_, pieces))| pieces.contains(&shard) && may_move(term));
             let sizes = here.map(|(&term, (load, pieces))| (term, load[kind] / pieces.len() as f64));
             let idlest = self.shards.iter().map(|load| load[kind]).fold(f64::INFINITY, f64::min);
             let helps = |&(term, size): &(&Term, f64)| {

@@ -14,14 +14,32 @@ mod tests;
 pub use advice::Advice;
 pub use sample::{Counter, Sample};
 
+use advice::{FEWEST_SEARCHES, FEWEST_WRITES};
+use std::time::Duration;
+
 /// What is known of the traffic of one index.
 ///
-/// Samples fade as new ones come, and not with time. So a quiet night undoes no split that the morning would want back.
+/// Samples fade as new ones come, so a lull undoes no split that would soon be wanted back. Time counts only when
+/// next to none have come for a whole period.
 #[derive(Default)]
 pub struct Heat {
     writes: Sample,
     searches: Sample,
+    period: Period,
+    /// Whether there are no writes to speak of, rather than none known yet.
+    is_unwritten: bool,
 }
+
+/// The events that have been sampled since some age.
+#[derive(Default)]
+struct Period {
+    began: Duration,
+    writes: u64,
+    searches: u64,
+}
+
+/// About as long as it takes to reissue ten million documents, which is what sending terms home can cost.
+const PERIOD: Duration = Duration::from_secs(30 * 60);
 
 /// Versions. Half as many tell a shard's load to within 3%.
 const FULL_WRITES: u64 = 16_000;
@@ -31,6 +49,8 @@ const FULL_SEARCHES: u64 = 400_000;
 impl Heat {
     /// Takes in the terms of some versions that were written lately.
     pub fn add_writes(&mut self, sample: Sample) {
+        self.period.writes += sample.events;
+        self.is_unwritten &= self.period.writes < FEWEST_WRITES;
         // After a sudden change, what came before would only make the first split too small.
         if sample.has_newcomer_to(&self.writes) {
             self.writes = Sample::default();
@@ -40,7 +60,22 @@ impl Heat {
 
     /// Takes in the work of some searches.
     pub fn add_searches(&mut self, sample: Sample) {
+        self.period.searches += sample.events;
         self.searches.absorb(sample, FULL_SEARCHES);
+    }
+
+    /// Tells for how long samples have been taken. Traffic that has ceased is forgotten.
+    pub fn reach_age(&mut self, age: Duration) {
+        if age < self.period.began + PERIOD {
+            return;
+        }
+        let ended = std::mem::replace(&mut self.period, Period { began: age, ..Period::default() });
+        if ended.writes < FEWEST_WRITES {
+            (self.writes, self.is_unwritten) = (Sample::default(), true);
+        }
+        if ended.searches < FEWEST_SEARCHES {
+            self.searches = Sample::default();
+        }
     }
 
     /// Whether more writes would no longer make the advice more precise.

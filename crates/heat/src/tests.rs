@@ -1,5 +1,6 @@
 use crate::{Counter, Heat, Sample};
 use epochal_model::{FieldId, Index, IndexId, Placement, Schema, Term};
+use std::time::Duration;
 
 const SHARDS: u32 = 64;
 
@@ -16,7 +17,15 @@ fn term(name: &str) -> Term {
 impl Bench {
     fn new() -> Bench {
         let (schema, splits) = (Schema::default(), Vec::new());
-        let index = Index { id: IndexId(1), name: String::new(), shards: SHARDS, groups: 32, schema, splits };
+        let index = Index {
+            id: IndexId(1),
+            name: String::new(),
+            shards: SHARDS,
+            groups: 32,
+            schema,
+            splits,
+            splits_hot_terms: true,
+        };
         Bench { index, heat: Heat::default(), state: 1 }
     }
 
@@ -130,7 +139,42 @@ fn a_term_that_no_split_could_even_out_is_not_moved_for_ever() {
     }
 }
 
-/// Samples do not fade while nothing is written, so advice that went in a circle would reissue documents all night.
+#[test]
+fn terms_go_home_some_time_after_their_writes_or_searches_have_ceased() {
+    let mut bench = Bench::new();
+    bench.write(10, &[("sale", 30)]);
+    let searches = bench.sample(30_000, &[("oak", 80)]);
+    let mut splits_after = |minutes: u64, is_searched| {
+        let trickle = bench.sample(10, &[("sale", 30)]);
+        bench.heat.add_writes(trickle);
+        if is_searched {
+            bench.heat.add_searches(searches.clone());
+        }
+        bench.heat.reach_age(Duration::from_secs(60 * minutes));
+        bench.follow_advice();
+        ["sale", "oak"].map(|name| bench.pieces(name).is_some())
+    };
+    assert_eq!(splits_after(30, true), [true, true]);
+    assert_eq!(splits_after(59, true), [true, true]);
+    assert_eq!(splits_after(60, true), [false, true]);
+    assert_eq!(splits_after(90, false), [false, false]);
+    bench.write(10, &[("sale", 30)]);
+    assert!(bench.pieces("sale") > Some(1));
+}
+
+#[test]
+fn nothing_is_advised_that_the_coordinator_would_refuse() {
+    let (mut bench, hot) = (Bench::new(), [("new", 60), ("sale", 30)]);
+    // They are cold, but have been placed so often that they cannot go home before they have been swept.
+    for term in (1..Index::MOST_SPLITS).map(|number| term(&format!("cold{number}"))) {
+        let placements = (1..5).map(|from| Placement { from, pieces: vec![0, from as u32] });
+        bench.index.edit_split(&term, |split| placements.for_each(|placement| split.place(placement)));
+    }
+    assert_eq!(bench.write(10, &hot), 1);
+    assert_eq!(bench.index.splits.len(), Index::MOST_SPLITS);
+}
+
+/// Samples hardly fade while little is written, so advice that went in a circle would reissue documents all night.
 #[test]
 fn advice_comes_to_rest_whatever_the_traffic() {
     for seed in 0..3000 {
@@ -140,7 +184,11 @@ fn advice_comes_to_rest_whatever_the_traffic() {
         let hot = 1 + bench.random() % 30;
         for _ in 0..3 {
             let searches = bench.random() % 2 * 400_000;
-            bench.heat = Heat { writes: bench.any_sample(16_000, hot), searches: bench.any_sample(searches, hot) };
+            bench.heat = Heat {
+                writes: bench.any_sample(16_000, hot),
+                searches: bench.any_sample(searches, hot),
+                ..Heat::default()
+            };
             assert!((0..20).any(|_| bench.follow_advice() == 0), "seed {seed}");
         }
     }

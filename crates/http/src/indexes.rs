@@ -6,7 +6,7 @@ use crate::json::{self, Object};
 use crate::reply::Reply;
 use crate::request::Request;
 use epochal_gateway::{Read, Reader};
-use epochal_model::{Alias, ErrorKind, Index, Schema, check_index_name, fits};
+use epochal_model::{Alias, ErrorKind, Index, Schema, Sharding, check_index_name, fits};
 use serde_json::{Map, Value as Json, json};
 use std::sync::Arc;
 
@@ -70,10 +70,10 @@ pub fn select(reader: &Reader, expression: &str, may_be_missing: bool) -> Result
 
 pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
     check_index_name(name)?;
-    let (shards, schema, aliases) = parse_definition(request.object("create index")?, request.gateway.copies())?;
+    let (sharding, schema, aliases) = parse_definition(request.object("create index")?, request.gateway.copies())?;
     request.params.ignore(&["wait_for_active_shards", "cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
-    let created = request.gateway.create_aliased_index(name, shards, schema, aliases, request.deadline.left()).await;
+    let created = request.gateway.create_aliased_index(name, sharding, schema, aliases, request.deadline.left()).await;
     created.map_err(|error| Failure::from(error).about(name))?;
     Ok(Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true, "index": name})))
 }
@@ -145,6 +145,9 @@ pub fn description(reader: &Reader, index: &Index, copies: usize, part: Part) ->
         "provided_name": index.name,
         "uuid": index.id.0.to_string(),
     }});
+    if !index.splits_hot_terms {
+        settings["index"]["split_hot_terms"] = "false".into();
+    }
     if let Ok(analysis) = serde_json::from_str(&index.schema.analyzers.definition) {
         settings["index"]["analysis"] = analysis;
     }
@@ -157,21 +160,21 @@ pub fn description(reader: &Reader, index: &Index, copies: usize, part: Part) ->
     }
 }
 
-/// The number of shards, the mapping and the aliases.
-fn parse_definition(mut body: Object, copies: usize) -> Result<(u32, Schema, Vec<Alias>)> {
+fn parse_definition(mut body: Object, copies: usize) -> Result<(Sharding, Schema, Vec<Alias>)> {
     let mut settings = Vec::new();
     flatten("", body.read("settings", json::members)?.unwrap_or_default(), &mut settings);
     let mappings = body.take("mappings").unwrap_or_else(|| json!({}));
     let aliases = body.read("aliases", aliases::parse_all)?.unwrap_or_default();
     body.finish()?;
 
-    let (mut shards, mut analysis) = (Index::USUAL_SHARDS, Json::Null);
+    let (mut sharding, mut analysis) = (Sharding::default(), Json::Null);
     for (name, value) in settings {
         match name.strip_prefix("index.").unwrap_or(&name) {
             "number_of_shards" => match json::count(&name, value)? {
-                count @ 1..=MAX_SHARDS => shards = count as u32,
+                count @ 1..=MAX_SHARDS => sharding.shards = count as u32,
                 count => return Err(Failure::illegal(format!("[{name}] must be 1 to {MAX_SHARDS}, not [{count}]"))),
             },
+            "split_hot_terms" => sharding.splits_hot_terms = json::flag(&name, value)?,
             "number_of_replicas" => {
                 // A development server takes any number, so that it can be given the definitions meant for a cluster.
                 let (asked, kept) = (json::count(&name, value)?, copies as u64 - 1);
@@ -187,7 +190,7 @@ fn parse_definition(mut body: Object, copies: usize) -> Result<(u32, Schema, Vec
     }
     let analyzers = analysis.get("analysis").map(epochal_source::parse_analyzers).transpose()?.unwrap_or_default();
     let schema = epochal_source::parse_mapping_with(analyzers, &mappings);
-    Ok((shards, schema.map_err(|error| Failure::bad_request("mapper_parsing_exception", error.reason))?, aliases))
+    Ok((sharding, schema.map_err(|error| Failure::bad_request("mapper_parsing_exception", error.reason))?, aliases))
 }
 
 /// Settings may be nested, dotted, or some of each.
@@ -219,7 +222,7 @@ mod tests {
     use super::*;
 
     fn shards(settings: Json, copies: usize) -> Result<u32> {
-        parse_definition(Object::new("create index", json!({"settings": settings}))?, copies).map(|(shards, ..)| shards)
+        parse_definition(Object::new("create index", json!({"settings": settings}))?, copies).map(|(it, ..)| it.shards)
     }
 
     #[test]

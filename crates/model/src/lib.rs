@@ -35,7 +35,7 @@ pub use query::{
     Bool, Bucket, BucketOrder, Effect, Factor, Found, Fuzzy, Hit, Modifier, Query, Search, SortBy, SortKey, SortMode,
     SourceFilter, TermsAggregation, TermsResult, Total, Value, Weight,
 };
-pub use schema::{ColumnId, Field, FieldId, FieldKind, Index, IndexId, Schema, UnknownFields, number};
+pub use schema::{ColumnId, Field, FieldId, FieldKind, Index, IndexId, Schema, Sharding, UnknownFields, number};
 pub use split::{Placement, Split};
 pub use status::{
     MoveStatus, NodeState, NodeStatus, Progress, SetProgress, ShardStatus, SplitStatus, Status, TableUsage, Usage,

@@ -24,11 +24,30 @@ pub struct Index {
     pub schema: Schema,
     /// Its hot terms, in order.
     pub splits: Vec<Arc<Split>>,
+    /// Whether the cluster looks for hot terms to split.
+    pub splits_hot_terms: bool,
+}
+
+/// How a new [`Index`] is to spread its terms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sharding {
+    /// See [`Index::shards`].
+    pub shards: u32,
+    /// See [`Index::splits_hot_terms`].
+    pub splits_hot_terms: bool,
+}
+
+impl Default for Sharding {
+    fn default() -> Sharding {
+        Sharding { shards: 240, splits_hot_terms: true }
+    }
 }
 
 impl Index {
-    /// How many shards an index has unless it is told.
-    pub const USUAL_SHARDS: u32 = 240;
+    /// They travel with every epoch that writes to it.
+    pub const MOST_SPLITS: usize = 256;
+    /// The superseded placements of one term.
+    const MOST_UNSETTLED: usize = 4;
 
     /// The home shard of a term, given as [`Term::as_bytes`]. Its postings are there unless it is split.
     #[inline]
@@ -45,6 +64,14 @@ impl Index {
     /// Where a term's postings are, unless all are on its home shard.
     pub fn split(&self, term: &Term) -> Option<&Arc<Split>> {
         self.splits.binary_search_by(|split| split.term.cmp(term)).ok().map(|place| &self.splits[place])
+    }
+
+    /// Whether a term can be given another placement now, if so many others are about to be split.
+    pub fn can_place(&self, term: &Term, other_newcomers: usize) -> bool {
+        match self.split(term) {
+            Some(split) => split.unsettled() < Index::MOST_UNSETTLED,
+            None => self.splits.len() + other_newcomers < Index::MOST_SPLITS,
+        }
     }
 
     /// Changes where a term's postings are.

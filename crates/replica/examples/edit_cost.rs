@@ -95,6 +95,7 @@ impl Zone {
             groups: NODES as u16,
             schema,
             splits: Vec::new(),
+            splits_hot_terms: true,
         };
         Ok(Zone { index, head: EpochHead::default(), next_seq: 0, partitions, groups })
     }

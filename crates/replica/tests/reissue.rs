@@ -19,7 +19,8 @@ async fn an_epoch_reissues_only_so_many_bytes_and_still_takes_its_writes() -> an
     };
     let store = Store::open(&host, host.dir().subdir("store")?, options).await?;
     let (schema, splits) = (Schema::default(), Vec::new());
-    let index = Index { id: IndexId(1), name: "photos".into(), shards: 1, groups: 1, schema, splits };
+    let index =
+        Index { id: IndexId(1), name: "photos".into(), shards: 1, groups: 1, schema, splits, splits_hot_terms: true };
     let mut head = EpochHead::default();
     let mut apply = |writes: &[(&str, &Action)]| {
         let item = |&(id, action): &(&str, &Action)| -> Item {

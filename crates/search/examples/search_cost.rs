@@ -44,6 +44,7 @@ async fn main() -> Result<()> {
         groups: argument(3)?.parse()?,
         schema,
         splits: Vec::new(),
+        splits_hot_terms: true,
     };
 
     if argument(5).is_err() {

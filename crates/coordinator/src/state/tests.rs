@@ -16,7 +16,16 @@ fn registration(node: u16, replaces: u64) -> Registration {
 fn cluster() -> State {
     let mut state = State::default();
     (0..3).for_each(|node| drop(state.register(registration(node, 0))));
-    decide(&mut state, 0, Intent::CreateIndex("things".into(), 4, Schema::default(), Vec::new()));
+    decide(
+        &mut state,
+        0,
+        Intent::CreateIndex(
+            "things".into(),
+            Sharding { shards: 4, ..Sharding::default() },
+            Schema::default(),
+            Vec::new(),
+        ),
+    );
     state
 }
 
@@ -157,7 +166,16 @@ fn point(state: &mut State, number: u64, index: &str) {
 #[test]
 fn a_batch_that_was_aimed_through_an_old_alias_is_never_sealed_even_if_the_alias_returns() {
     let mut state = cluster();
-    decide(&mut state, 1, Intent::CreateIndex("others".into(), 4, Schema::default(), Vec::new()));
+    decide(
+        &mut state,
+        1,
+        Intent::CreateIndex(
+            "others".into(),
+            Sharding { shards: 4, ..Sharding::default() },
+            Schema::default(),
+            Vec::new(),
+        ),
+    );
     point(&mut state, 2, "things");
     let write = Intent::Write(Batch { targets: vec![state.catalog.target("live").unwrap().0], ..batch() });
     for (number, index) in [(4, "others"), (5, "things")] {
@@ -170,7 +188,16 @@ fn a_batch_that_was_aimed_through_an_old_alias_is_never_sealed_even_if_the_alias
 #[test]
 fn an_old_alias_is_kept_for_as_long_as_its_epochs_can_be_read() {
     let mut state = cluster();
-    decide(&mut state, 1, Intent::CreateIndex("others".into(), 4, Schema::default(), Vec::new()));
+    decide(
+        &mut state,
+        1,
+        Intent::CreateIndex(
+            "others".into(),
+            Sharding { shards: 4, ..Sharding::default() },
+            Schema::default(),
+            Vec::new(),
+        ),
+    );
     point(&mut state, 2, "things");
     let pinned = decide(&mut state, 3, Intent::OpenPin(None, Duration::from_secs(60))).epoch;
     point(&mut state, 4, "others");

@@ -32,8 +32,7 @@ pub(super) async fn run(gateway: &Gateway) {
     loop {
         sleep(EAGER).await;
         let Ok(view) = gateway.0.watermarks.good_enough().await else { continue };
-        // Within one group there is nothing to even out.
-        let indexes: Vec<_> = view.catalog.current().filter(|index| index.groups > 1 && index.shards > 1).collect();
+        let indexes: Vec<_> = view.catalog.current().filter(|index| is_watched(index)).collect();
         watched.retain(|id, _| indexes.iter().any(|index| index.id == *id));
         let now = Instant::now();
         if now >= searches_due && !indexes.is_empty() {
@@ -50,9 +49,15 @@ pub(super) async fn run(gateway: &Gateway) {
     }
 }
 
+/// Within one group there is nothing to even out.
+fn is_watched(index: &Index) -> bool {
+    index.splits_hot_terms && index.groups > 1 && index.shards > 1
+}
+
 impl Watched {
     async fn look(&mut self, gateway: &Gateway, index: &Arc<Index>) {
         let versions = self.sample_writes(&gateway.0, index).await.unwrap_or(0);
+        self.heat.reach_age(self.since.elapsed());
         let is_eager = !self.heat.is_sure() && (versions > 0 || self.since.elapsed() < NEW_FOR);
         self.due = Instant::now() + if is_eager { Duration::ZERO } else { CALM };
 

@@ -59,7 +59,15 @@ impl Cluster {
             };
             replicas.push([open(1).await, open(memtable_bytes).await]);
         }
-        let index = Index { id: IndexId(3), name: "things".into(), shards, groups, schema, splits: Vec::new() };
+        let index = Index {
+            id: IndexId(3),
+            name: "things".into(),
+            shards,
+            groups,
+            schema,
+            splits: Vec::new(),
+            splits_hot_terms: true,
+        };
         Cluster {
             world: world.clone(),
             indexes: vec![index.clone()],
