@@ -36,7 +36,7 @@ pub use query::{
     SourceFilter, TermsAggregation, TermsResult, Total, Value, Weight,
 };
 pub use schema::{ColumnId, Field, FieldId, FieldKind, Index, IndexId, Schema, Sharding, UnknownFields, number};
-pub use split::{Placement, Split};
+pub use split::{Mark, Placement, Split};
 pub use status::{
     MoveStatus, NodeState, NodeStatus, Progress, SetProgress, ShardStatus, SplitStatus, Status, TableUsage, Usage,
 };

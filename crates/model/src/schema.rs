@@ -1,6 +1,6 @@
 //! Indexes and their mappings.
 
-use crate::{Analyzers, Epoch, Extent, GroupId, Split, Term};
+use crate::{Analyzers, Epoch, Extent, GroupId, Mark, Split, Term};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
@@ -76,11 +76,14 @@ impl Index {
 
     /// Changes where a term's postings are.
     pub fn edit_split(&mut self, term: &Term, edit: impl FnOnce(&mut Split)) {
-        let whole = Split::whole(term.clone(), self.shard_of(term.as_bytes()));
-        let mut split = self.split(term).map_or(&whole, Arc::as_ref).clone();
+        let mut split = self.split(term).map(|split| Split::clone(split)).unwrap_or_else(|| {
+            let mut split = Split::whole(term.clone(), self.shard_of(term.as_bytes()));
+            split.mark = Mark::all().find(|&mark| self.splits.iter().all(|other| other.mark != Some(mark)));
+            split
+        });
         edit(&mut split);
         self.splits.retain(|other| other.term != *term);
-        if split != whole {
+        if !split.is_whole() {
             self.splits.insert(self.splits.partition_point(|other| other.term < *term), Arc::new(split));
         }
     }
@@ -102,6 +105,8 @@ pub struct ColumnId(pub u16);
 impl ColumnId {
     /// In a group, the document's [`Slot`](crate::Slot).
     pub const SLOT: ColumnId = ColumnId(0);
+    /// In a group, the [`Mark`]s of the version's split terms.
+    pub const MARKS: ColumnId = ColumnId(u16::MAX);
 }
 
 impl FieldId {

@@ -9,6 +9,9 @@
 //! A version's posting goes where the placement in force for its [`Seq`] says, and never moves. So a new placement
 //! changes nothing that has been written, and is right from the epoch that makes it. To be rid of an old placement,
 //! its documents are given new versions ([`Action::Reissue`](crate::Action::Reissue)), and then it is forgotten.
+//!
+//! A version whose posting is placed away from home also carries the term's [`Mark`], in every group. So once the home
+//! placement is forgotten, any group can tell who has the term, and a filter on it takes no step.
 
 use crate::{Seq, Term};
 use serde::{Deserialize, Serialize};
@@ -20,6 +23,28 @@ pub struct Split {
     pub term: Term,
     /// Oldest first. There is at least one, and the first is from seq 0.
     placements: Vec<Placement>,
+    home: u32,
+    /// Unless all were taken when the term was split.
+    pub(crate) mark: Option<Mark>,
+}
+
+/// A bit of the number in [`ColumnId::MARKS`](crate::ColumnId::MARKS).
+///
+/// A split ends only when every live version with its term is placed at home, and so is not marked. Its mark is then
+/// free for another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark(u8);
+
+impl Mark {
+    /// So few that any set of them is exact beside the postings.
+    pub(crate) fn all() -> impl Iterator<Item = Mark> {
+        (0..30).map(Mark)
+    }
+
+    /// The number that has just this bit.
+    pub fn bit(self) -> i64 {
+        1i64.unbounded_shl(self.0.into())
+    }
 }
 
 /// The shards among which a term's postings are shared, from one version on.
@@ -34,15 +59,31 @@ pub struct Placement {
 impl Split {
     /// A term that is still whole on its home shard.
     pub fn whole(term: Term, home: u32) -> Split {
-        Split { term, placements: vec![Placement { from: 0, pieces: vec![home] }] }
+        Split { term, placements: vec![Placement { from: 0, pieces: vec![home] }], home, mark: None }
     }
 
     /// The shard that has a version's posting, if the version has the term.
     #[inline]
     pub fn shard_at(&self, seq: Seq) -> u32 {
-        let pieces = &self.placements.iter().rfind(|placement| placement.from <= seq).expect("one is from 0").pieces;
+        let pieces = self.pieces_at(seq);
         // A hash, since a client's writes may well repeat a pattern.
         pieces[(((seq.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * pieces.len() as u64) >> 32) as usize]
+    }
+
+    /// The mark that a version carries, if the version has the term.
+    #[inline]
+    pub fn mark_at(&self, seq: Seq) -> Option<Mark> {
+        self.mark.filter(|_| self.pieces_at(seq) != [self.home])
+    }
+
+    /// The mark, if the live versions that carry it are just those that have the term.
+    pub fn mark(&self) -> Option<Mark> {
+        self.mark.filter(|_| self.placements.iter().all(|placement| placement.pieces != [self.home]))
+    }
+
+    /// Whether every posting is on the home shard.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.unsettled() == 0 && self.newest().pieces == [self.home]
     }
 
     /// Every shard that may have a posting. Some may come twice.
@@ -73,6 +114,11 @@ impl Split {
         let begun = self.placements.partition_point(|placement| placement.from <= below);
         self.placements.drain(..begun - 1);
         self.placements[0].from = 0;
+    }
+
+    #[inline]
+    fn pieces_at(&self, seq: Seq) -> &[u32] {
+        &self.placements.iter().rfind(|placement| placement.from <= seq).expect("one is from 0").pieces
     }
 }
 

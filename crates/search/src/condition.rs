@@ -1,7 +1,7 @@
 //! Which documents match: a formula over lists and columns, kept in its simplest form.
 
 use crate::step::nested;
-use epochal_model::{ColumnId, Seq};
+use epochal_model::{ColumnId, Mark, Seq};
 use serde::{Deserialize, Serialize};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -40,6 +40,7 @@ pub enum Predicate {
     /// One of these, which ascend.
     Keywords(Vec<String>),
     KeywordRange(Bound<String>, Bound<String>),
+    Marked(Mark),
 }
 
 impl Condition {
@@ -48,6 +49,10 @@ impl Condition {
 
     pub fn column(column: ColumnId, predicate: Predicate, twins: Vec<ListId>) -> Condition {
         Condition::Column { column, predicate: Arc::new(predicate), twins }
+    }
+
+    pub fn marked(mark: Mark, twins: Vec<ListId>) -> Condition {
+        Condition::column(ColumnId::MARKS, Predicate::Marked(mark), twins)
     }
 
     pub fn among(seqs: Arc<[Seq]>) -> Condition {

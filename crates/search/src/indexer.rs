@@ -1,7 +1,7 @@
 //! Cuts versions of documents into each group's rows and postings.
 
 use bytes::Bytes;
-use epochal_model::{ColumnId, FieldId, GroupId, Index, Schema, Seq, Slot, Split, Term};
+use epochal_model::{ColumnId, FieldId, GroupId, Index, Mark, Schema, Seq, Slot, Split, Term};
 use epochal_source::{Analysis, Covered};
 use epochal_store::ChangeWriter;
 use std::sync::Arc;
@@ -16,6 +16,8 @@ pub struct Indexer {
     /// By home shard, which spares most terms any search among them.
     splits: Vec<Vec<Arc<Split>>>,
     groups: Vec<GroupChanges>,
+    /// The groups in which the version that is being added has a row.
+    holders: Vec<usize>,
     /// Numbers the calls of `add`, `remove` and `replace`.
     call: u64,
     /// By [`FieldId`].
@@ -50,6 +52,7 @@ impl Indexer {
             placement: Index { name: String::new(), schema: Schema::default(), splits: Vec::new(), ..*index },
             splits,
             groups: (0..index.groups).map(|_| GroupChanges::default()).collect(),
+            holders: Vec::new(),
             call: 0,
             totals: vec![FieldTotals::default(); index.schema.fields.len()],
             postings_written: vec![0; index.shards as usize],
@@ -97,12 +100,11 @@ impl Indexer {
         (self.placement.shard_of(id.as_bytes()), id)
     }
 
-    /// The shards of a word's or keyword's postings for some versions.
+    /// The home shard of a word or keyword, and its split if it has one.
     #[inline(always)]
-    fn shards<const N: usize>(&self, term: &[u8], seqs: [Seq; N]) -> [u32; N] {
+    fn place(&self, term: &[u8]) -> (u32, Option<&Arc<Split>>) {
         let home = self.placement.shard_of(term);
-        let split = self.splits.get(home as usize).and_then(|at| at.iter().find(|split| split.term.as_bytes() == term));
-        split.map_or([home; N], |split| seqs.map(|seq| split.shard_at(seq)))
+        (home, self.splits.get(home as usize).and_then(|at| at.iter().find(|split| split.term.as_bytes() == term)))
     }
 
     fn add_row(&mut self, seq: Seq, id: &str, analysis: &Analysis, old: Option<(Seq, &Analysis)>) {
@@ -112,14 +114,22 @@ impl Indexer {
             self.post(row, home, term.as_bytes(), 1, old.map(|(seq, _)| seq));
         }
         let kept = |field| old.filter(|(_, old)| old.kept(field)).map(|(seq, _)| seq);
+        let mut marks = 0;
         for (field, term, frequency) in analysis.fields_terms() {
             let mut inherited_from = kept(field);
-            let [shard, old_shard] = self.shards(term, [seq, inherited_from.unwrap_or(seq)]);
+            let [shard, old_shard] = match self.place(term) {
+                (home, None) => [home; 2],
+                (_, Some(split)) => {
+                    marks |= split.mark_at(seq).map_or(0, Mark::bit);
+                    [seq, inherited_from.unwrap_or(seq)].map(|seq| split.shard_at(seq))
+                }
+            };
             if let Some(old) = inherited_from.take_if(|_| old_shard != shard) {
                 self.remove_posting(old, term, frequency);
             }
             self.post(row, shard, term, frequency, inherited_from);
         }
+        self.holders.drain(..).for_each(|group| self.groups[group].writer.number(ColumnId::MARKS, marks));
         self.adjust_totals(analysis.lengths().filter(|&(field, _)| kept(field).is_none()), 1);
     }
 
@@ -133,8 +143,10 @@ impl Indexer {
         frequency: u32,
         inherited_from: Option<Seq>,
     ) {
-        let group = &mut self.groups[usize::from(self.placement.group_of_shard(shard).0)];
+        let number = usize::from(self.placement.group_of_shard(shard).0);
+        let group = &mut self.groups[number];
         if std::mem::replace(&mut group.last_row, self.call) != self.call {
+            self.holders.push(number);
             start_row(&mut group.writer, seq, slot, analysis);
         }
         group.post(term, frequency, inherited_from, self.call);
@@ -151,7 +163,8 @@ impl Indexer {
 
     #[inline(always)]
     fn remove_posting(&mut self, seq: Seq, term: &[u8], frequency: u32) {
-        let writer = self.remove_term(seq, self.shards(term, [seq])[0], term);
+        let (home, split) = self.place(term);
+        let writer = self.remove_term(seq, split.map_or(home, |split| split.shard_at(seq)), term);
         if frequency > 1 {
             writer.count(Term::repeated(term).as_bytes(), -1);
         }

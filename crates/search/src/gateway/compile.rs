@@ -6,7 +6,9 @@ use super::{Estimates, Pace};
 use crate::condition::{Condition, ListId, Predicate};
 use crate::score::{Bm25, Score};
 use crate::step::Terms;
-use epochal_model::{Bool, Effect, Error, ErrorKind, Field, FieldId, FieldKind, GroupId, Index, Query, Term, Weight};
+use epochal_model::{
+    Bool, Effect, Error, ErrorKind, Field, FieldId, FieldKind, GroupId, Index, Mark, Query, Term, Weight,
+};
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
@@ -24,6 +26,8 @@ pub struct PlannedList {
     pub piece_of: Option<ListId>,
     /// Set if these keywords in this field's column tell just who is in the list.
     pub keywords: Option<(FieldId, Vec<String>)>,
+    /// Set if it is of one split term, and this tells just who is in it.
+    pub mark: Option<Mark>,
     /// Its live postings, once it has been measured.
     pub length: Option<u64>,
     /// About how many postings it had when other searches measured its terms.
@@ -213,7 +217,11 @@ impl<'a> Compiler<'a> {
         let terms = values.iter().filter(|_| field.indexed).map(|value| Term::new(id, value.as_bytes()));
         let lists = self.lists_of(terms.map(|term| (Place::of(index, &term), term)));
         if !field.doc_values || field.kind == FieldKind::Boolean {
-            return Ok(Condition::in_any(lists));
+            let option = |list: ListId| match self.lists[list.0 as usize].mark {
+                Some(mark) => Condition::marked(mark, vec![list]),
+                None => Condition::In(list),
+            };
+            return Ok(Condition::at_least(1, lists.into_iter().map(option)));
         }
         let prefix = Term::new(id, b"").as_bytes().len();
         for list in &lists {
@@ -263,6 +271,11 @@ impl<'a> Compiler<'a> {
                 scored: false,
                 piece_of: None,
                 keywords: None,
+                mark: if let [(_, _, term, _)] = together {
+                    self.index.split(term).and_then(|it| it.mark())
+                } else {
+                    None
+                },
                 length: None,
                 estimate: together.iter().map(|&(.., estimate)| estimate).sum(),
                 measured: BTreeMap::new(),

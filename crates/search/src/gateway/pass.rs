@@ -181,7 +181,9 @@ fn in_any(plan: &Plan, lists: impl Iterator<Item = ListId>) -> Condition {
     for list in lists {
         match &plan.list(list).keywords {
             Some((field, keywords)) => by_field.entry(*field).or_default().extend_from_slice(keywords),
-            None => options.push(Condition::In(list)),
+            None => {
+                options.push(plan.list(list).mark.map_or(Condition::In(list), |it| Condition::marked(it, Vec::new())))
+            }
         }
     }
     for (field, mut keywords) in by_field {

@@ -42,6 +42,11 @@ impl Route {
         // Short required lists remove the most candidates, so they go first.
         probed.sort_by_cached_key(|&list| (!required.contains(&list), plan.length(list), list));
         probed.dedup();
+        // A split word that is scored must be visited for its frequencies, but only by those who have it.
+        let distant = probed.iter().filter(|list| required.contains(list)).map(|&list| plan.list(list));
+        let marks = distant.filter(|list| list.place.whole().is_none()).filter_map(|list| list.mark);
+        let condition =
+            Condition::all([condition].into_iter().chain(marks.map(|it| Condition::marked(it, Vec::new()))));
 
         let terms: usize = probed.iter().map(|&list| plan.list(list).terms.len()).sum();
         let effort = terms.max(condition.size()).div_ceil(USUAL_TESTS).clamp(1, 32) as u32;

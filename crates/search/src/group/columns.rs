@@ -18,6 +18,7 @@ pub fn test(part: Part, column: ColumnId, predicate: &Predicate, rows: &[RowId])
         (&Predicate::NumberRange(low, high), Some(numbers), _) => {
             any_number(numbers, rows, |number| (low <= number) & (number <= high))
         }
+        (Predicate::Marked(mark), Some(numbers), _) => any_number(numbers, rows, |marks| marks & mark.bit() != 0),
         // Look up the wanted keywords or the rows' own, whichever are fewer.
         (Predicate::Keywords(wanted), _, Some(keywords)) if wanted.len() <= rows.len() => {
             let ordinals = wanted.iter().filter_map(|keyword| keywords.ordinal(keyword.as_bytes()));

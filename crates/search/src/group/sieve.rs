@@ -9,7 +9,7 @@ use crate::condition::{Condition, Predicate};
 use crate::order::{self, Bar, Merit};
 use crate::score::Bm25;
 use crate::step::List;
-use epochal_model::{ColumnId, Seq, SortBy};
+use epochal_model::{ColumnId, Mark, Seq, SortBy};
 use epochal_store::{BLOCK, Inline, Mask, Part, Postings};
 use std::ops::{Range, RangeInclusive};
 
@@ -49,11 +49,17 @@ pub struct Sieve<'a> {
     longest: Vec<((Merit, u32), i64)>,
 }
 
-/// A clause of the condition that asks for a value in a range.
+/// A clause of the condition that the values beside the postings can decide.
 struct Filter<'a> {
     clause: usize,
     values: Inline<'a>,
-    range: RangeInclusive<i64>,
+    test: Test,
+}
+
+enum Test {
+    Within(RangeInclusive<i64>),
+    /// Whether the mark must be there or must not.
+    Marked(Mark, bool),
 }
 
 impl<'a> Sieve<'a> {
@@ -61,18 +67,24 @@ impl<'a> Sieve<'a> {
         let numbers = |column| part.inline(postings, part.numbers(column)?);
         let ordinals = |column| part.inline(postings, part.keywords(column)?.ordinals());
         let filter = |(clause, condition): (usize, &Condition)| {
+            let (condition, holds) =
+                if let Condition::Not(inner) = condition { (&**inner, false) } else { (condition, true) };
             let Condition::Column { column, predicate, .. } = condition else { return None };
-            let (values, range) = match &**predicate {
-                &Predicate::NumberRange(low, high) => (numbers(*column)?, low..=high),
-                Predicate::Numbers(wanted) if wanted.len() == 1 => (numbers(*column)?, wanted[0]..=wanted[0]),
+            let (values, test) = match &**predicate {
+                &Predicate::Marked(mark) => (numbers(*column)?, Test::Marked(mark, holds)),
+                _ if !holds => return None,
+                &Predicate::NumberRange(low, high) => (numbers(*column)?, Test::Within(low..=high)),
+                Predicate::Numbers(wanted) if wanted.len() == 1 => {
+                    (numbers(*column)?, Test::Within(wanted[0]..=wanted[0]))
+                }
                 Predicate::Keywords(wanted) if wanted.len() == 1 => {
                     let values = ordinals(*column)?;
                     let ordinal = part.keywords(*column)?.ordinal(wanted[0].as_bytes()).map_or(-1, i64::from);
-                    (values, ordinal..=ordinal)
+                    (values, Test::Within(ordinal..=ordinal))
                 }
                 _ => return None,
             };
-            Some(Filter { clause, values, range })
+            Some(Filter { clause, values, test })
         };
         let mut lead = None;
         match judge.key.by {
@@ -124,9 +136,15 @@ impl<'a> Sieve<'a> {
             }
             let all = Mask::MAX >> (BLOCK - self.postings.places(block).len());
             let mut wanted = if aim.is_counting { all } else { self.hopeful(block, newest, aim, all) };
-            for Filter { clause, values, range } in &mut self.filters {
+            for Filter { clause, values, test } in &mut self.filters {
                 if wanted != 0 {
-                    let (passing, is_exact) = values.within(block, range, false);
+                    let (passing, is_exact) = match test {
+                        Test::Within(range) => values.within(block, range, false),
+                        Test::Marked(mark, holds) => match values.having(block, mark.bit()) {
+                            Some(marked) => (if *holds { marked } else { !marked }, true),
+                            None => (Mask::MAX, false),
+                        },
+                    };
                     wanted &= passing;
                     notes.passed.retain(|passed| is_exact || passed != clause);
                 }

@@ -139,6 +139,15 @@ impl Inline<'_> {
         ((valued | missing) & all, values.shift == 0)
     }
 
+    /// The postings of a block whose values have any of these bits, unless the values are too large to tell.
+    pub fn having(&mut self, block: usize, bits: i64) -> Option<Mask> {
+        let all = Mask::MAX >> (BLOCK - self.postings.places(block).len());
+        let values = self.block(block);
+        let (min, _) = (u32::try_from(values.min).ok()?, i32::try_from(values.max).ok()?);
+        let has_bits = |code: u32| (code != 0) & (code.wrapping_add(min).wrapping_sub(1) & bits as u32 != 0);
+        Some(passing(&values.codes(), has_bits) & all)
+    }
+
     /// For a column of keywords, one more than each posting's ordinal, or 0 if it has none.
     pub fn ordinals(&mut self, block: usize) -> [u32; BLOCK] {
         let values = self.block(block);
@@ -213,9 +222,14 @@ fn fetch(part: Part<'_>, postings: &Postings<'_>, numbers: &Numbers<'_>, number:
     chunk
 }
 
-/// The codes from `low` to `high`. It is written so that the compiler uses SIMD.
 fn between(codes: &[u32; BLOCK], low: u32, high: u32) -> Mask {
-    let flags: [u8; BLOCK] = std::array::from_fn(|place| u8::from(codes[place].wrapping_sub(low) <= high - low));
+    passing(codes, |code| code.wrapping_sub(low) <= high - low)
+}
+
+/// It is written so that the compiler uses SIMD.
+#[inline]
+fn passing(codes: &[u32; BLOCK], passes: impl Fn(u32) -> bool) -> Mask {
+    let flags: [u8; BLOCK] = std::array::from_fn(|place| u8::from(passes(codes[place])));
     // The product gathers the lowest bits of eight bytes in its top byte.
     let byte = |eight: [u8; 8]| (u64::from_le_bytes(eight).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
     Mask::from_le_bytes(std::array::from_fn(|place| byte(flags.as_chunks().0[place])))

@@ -55,7 +55,8 @@ pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symb
         }
     }
     let worth_bounding = |Layout { key, bounds, .. }: &Layout| {
-        matches!(key, ColumnKey::Numbers(id) if *id != ColumnId::SLOT) && bounds.min < bounds.max
+        matches!(key, ColumnKey::Numbers(id) if ![ColumnId::SLOT, ColumnId::MARKS].contains(id))
+            && bounds.min < bounds.max
     };
     let bounded = columns.iter_mut().filter(|column| worth_bounding(&column.layout));
     bounded.take(MOST_BOUNDED_COLUMNS).for_each(|column| column.layout.bounded = true);

@@ -273,6 +273,9 @@ fn check_inline(part: Part<'_>, postings: Postings<'_>, table: &Table) {
             postings.decode(block, &mut seqs);
             let values: Vec<_> = seqs.iter().map(|seq| table.rows[seq].numbers[usize::from(column)].first()).collect();
             let some = values[values.len() / 2].copied().unwrap_or(-100);
+            let odd =
+                values.iter().rev().fold(0, |mask, value| mask << 1 | value.map_or(0, |value| *value as u128 & 1));
+            assert!(inline.having(block, 1).map_or(column > 0, |found| found == odd), "column {column}");
             for (range, or_missing) in [(some..=some, false), (i64::MIN..=some, true), (some..=i64::MAX, false)] {
                 let passes = |value: &Option<&i64>| value.map_or(or_missing, |value| range.contains(value));
                 let expected = values.iter().rev().fold(0, |mask, value| mask << 1 | u128::from(passes(value)));
