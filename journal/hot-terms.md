@@ -24,6 +24,12 @@ decide early: a new index is sampled every 100 ms, and in a load of a million li
 second. Splitting a term that is already on 3 million listings evens out additions at once, and takes ten minutes or
 more to finish. Ties between hits may also change their order when a document is reissued, as they do when it is edited.
 
+A reissue shows in one more place: `_doc` and `_shard_doc` are the seq, so paging by them across epochs can repeat or miss a
+document. Sorting by the seq that the client's write gave would hide that, but groups would have to keep it in a column. A
+segment's records are all of one size, so one reissued row would add three or four bytes to each of them, and to what every search
+reads. (Reasoned, not run.) Refusing only the pages that a reissue spoils needs the epoch of the page before, which `search_after` does not
+carry. So paging by `_shard_doc` demands a point in time, as in OpenSearch, and what `_doc` does without one is a known limit.
+
 ## How heat is found
 
 Counting terms while an epoch is applied would tax every edit on every replica. Instead one gateway asks one partition,

@@ -88,15 +88,18 @@ fn paging_with_search_after_visits_every_hit_once() {
     let client = server.client();
     load_furniture(&client, 240);
     let query = json!({"bool": {"must": {"match_all": {}}, "should": {"match": {"title": "oak table"}}}});
+    let unpinned = client.post("/furniture/_search", json!({"sort": ["price", "_shard_doc"], "search_after": [1, 1]}));
+    refused(unpinned, 400, "action_request_validation_exception", "point in time");
+    let pit = json!({"id": client.send("POST", "/furniture/_search/point_in_time?keep_alive=5m", "").ok()["pit_id"]});
     for field in ["_score", "tags", "price", "sold", "weight", "rating", "listed", "used"] {
         for order in ["asc", "desc"] {
             let sort = json!([{field: order}, "_shard_doc"]);
-            let mut search = json!({"query": query, "sort": sort, "size": 50, "track_scores": order == "asc"});
-            let whole = client.post("/furniture/_search", search.clone()).ok();
+            let mut search = json!({"query": query, "sort": sort, "size": 50, "track_scores": order == "asc", "pit": pit});
+            let whole = client.post("/_search", search.clone()).ok();
             search["size"] = json!(3);
             let mut paged = Vec::new();
             while paged.len() <= hits(&whole).len() {
-                let page = client.post("/furniture/_search", search.clone()).ok();
+                let page = client.post("/_search", search.clone()).ok();
                 let Some(last) = hits(&page).last() else { break };
                 search["search_after"] = last["sort"].clone();
                 paged.extend_from_slice(hits(&page));

@@ -154,6 +154,9 @@ impl SearchBody {
     pub fn plan(&self, schema: &Schema) -> Result<Plan> {
         let query = self.query.clone().map_or(Ok(Query::All), |query| query::compile(schema, query))?;
         let order = Order::parse(schema, self.sort.clone(), self.track_scores)?;
+        if self.search_after.is_some() && self.pit().is_none() && order.needs_pit_to_page() {
+            return Err(Failure::invalid("paging by [_shard_doc] needs a point in time, as it changes between epochs"));
+        }
         let after = self.search_after.as_deref().map(|values| order.after(values)).transpose()?;
         let aggregations = self.aggregations.clone().map_or(Ok(Vec::new()), |all| aggregations::parse(schema, all))?;
         let search = Search {

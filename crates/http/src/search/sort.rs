@@ -36,6 +36,7 @@ struct Level {
     kind: FieldKind,
     /// Whether a missing value sorts as if it were above all others.
     missing_is_high: bool,
+    is_shard_doc: bool,
 }
 
 impl Order {
@@ -75,6 +76,12 @@ impl Order {
         self.levels.iter().flat_map(|level| &level.key).chain(&self.hidden)
     }
 
+    /// `_shard_doc` is asked for in order to visit each hit once, and a reissue between two pages would change it.
+    /// `_doc` is the same number, but OpenSearch allows that anywhere, and promises nothing of it.
+    pub fn needs_pit_to_page(&self) -> bool {
+        self.levels.iter().any(|level| level.is_shard_doc)
+    }
+
     fn place_of_score(&self) -> Option<usize> {
         self.each_key().position(|key| key.by == SortBy::Score)
     }
@@ -83,7 +90,7 @@ impl Order {
     pub fn after(&self, values: &[Json]) -> Result<Vec<Option<Value>>> {
         let refuse = |reason| Err(Failure::illegal(reason).in_search_phase());
         if self.levels.is_empty() {
-            return refuse("[search_after] needs a [sort] with more than the score, such as [_shard_doc]".into());
+            return refuse("[search_after] needs a [sort] with more than the score, such as [_doc]".into());
         }
         if values.len() != self.levels.len() {
             return refuse(format!(
@@ -140,7 +147,7 @@ impl Level {
             "_doc" | "_shard_doc" => (Some(SortBy::Seq), FieldKind::Long),
             "_id" | "_index" | "_seq_no" | "_script" | "_geo_distance" => {
                 return Err(Failure::illegal(format!(
-                    "sorting on [{name}] is not supported; [_shard_doc] breaks ties"
+                    "sorting on [{name}] is not supported; under a [pit], [_shard_doc] breaks ties"
                 )));
             }
             _ => {
@@ -163,7 +170,7 @@ impl Level {
         };
         options.finish()?;
         let key = by.map(|by| SortKey { by, descending, missing_first });
-        Ok(Level { key, kind, missing_is_high: descending == missing_first })
+        Ok(Level { key, kind, missing_is_high: descending == missing_first, is_shard_doc: name == "_shard_doc" })
     }
 
     /// The number that OpenSearch shows for a missing value: the end of the type's range. A missing keyword is null.
