@@ -45,21 +45,69 @@ impl From<Memory> for String {
     }
 }
 
-/// The allocator keeps freed pages for half a minute, since it will soon need as many again. Whenever the process has
-/// more than half of its budget, this has them given back.
+/// Looks after the allocator for ever.
 pub fn give_back_freed_pages(budget: usize) -> ! {
+    let thrift = Thrift::new(budget);
     loop {
         let bytes = anonymous_bytes().unwrap_or(0);
-        if bytes > budget / 2 {
+        thrift.meet(bytes);
+        // For a node that holds next to nothing, looking this often would be a third of all that it does.
+        std::thread::sleep(if bytes < budget / 64 { 10 * CHECK_EVERY } else { CHECK_EVERY });
+    }
+}
+
+/// The allocator spends memory on speed in two ways, and both end while the process has more than half of its budget.
+///
+/// It keeps freed pages for half a minute, since it will soon need as many again. And it asks for huge pages, so that
+/// touching one byte makes 2 MiB resident, and the kernel fills the holes in again where parts of one were given back.
+struct Thrift {
+    budget: usize,
+    /// Somebody has turned them off for good.
+    never_huge: bool,
+}
+
+impl Thrift {
+    fn new(budget: usize) -> Thrift {
+        Thrift { budget, never_huge: !huge_pages::are_allowed() }
+    }
+
+    fn meet(&self, bytes: usize) {
+        if bytes > self.budget / 2 {
+            huge_pages::allow(false);
             #[allow(unsafe_code)]
             // SAFETY: any thread may call this at any time.
             unsafe {
                 libmimalloc_sys::mi_collect(true)
             };
+        } else if bytes < self.budget / 3 && !self.never_huge {
+            huge_pages::allow(true);
         }
-        // For a node that holds next to nothing, looking this often would be a third of all that it does.
-        std::thread::sleep(if bytes < budget / 64 { 10 * CHECK_EVERY } else { CHECK_EVERY });
     }
+}
+
+#[cfg(target_os = "linux")]
+mod huge_pages {
+    use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
+
+    pub fn are_allowed() -> bool {
+        transparent_huge_pages_are_disabled() == Ok(false)
+    }
+
+    /// For the whole process. Those that it has stay.
+    pub fn allow(allowed: bool) {
+        if let Err(error) = disable_transparent_huge_pages(!allowed) {
+            tracing::debug!(%error, "could not turn huge pages on or off");
+        }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod huge_pages {
+    pub fn are_allowed() -> bool {
+        false
+    }
+
+    pub fn allow(_: bool) {}
 }
 
 /// What is resident, other than files. Only Linux says.
@@ -74,4 +122,14 @@ fn a_size_needs_a_unit_and_must_be_enough() {
     assert_eq!("2g".parse::<Memory>().map(Memory::bytes), Ok(2 << 30));
     assert_eq!("768M".parse::<Memory>().map(String::from), Ok("768M".into()));
     assert!(["512", "100M", "1.5G", "G"].iter().all(|text| text.parse::<Memory>().is_err()));
+}
+
+#[test]
+fn a_node_that_is_short_of_memory_does_without_huge_pages_until_it_has_plenty() {
+    let (were_allowed, thrift) = (huge_pages::are_allowed(), Thrift::new(600));
+    let allowed = [250, 350, 250, 150].map(|bytes| {
+        thrift.meet(bytes);
+        huge_pages::are_allowed()
+    });
+    assert_eq!(allowed, [were_allowed, false, false, were_allowed]);
 }
