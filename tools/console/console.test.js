@@ -1,40 +1,28 @@
 // What a visitor to `epochal demo` sees in the console. The tests share one page, and run in order.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
-import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
-import { chromium } from "playwright-core";
+import { launchBrowser, startDemo } from "./demo.js";
 
-const { CHROMIUM, EPOCHAL, PORT = "23900", SCREENSHOT } = process.env;
+const { SCREENSHOT } = process.env;
 const [requests, faults] = [[], []];
 let demo, browser, page, origin, pids;
 
 before(async () => {
-  demo = spawn(EPOCHAL, ["demo", "--port", PORT], { stdio: ["ignore", "pipe", "inherit"] });
-  const invitation = await new Promise((resolve, reject) => {
-    let text = "";
-    demo.stdout.on("data", (more) => (text += more).includes("Ctrl-C") && resolve(text));
-    demo.on("exit", () => reject(new Error(`the demo ended: ${text}`)));
-  });
-  const { nodes } = JSON.parse(readFileSync(invitation.match(/\S+cluster\.json$/m)[0]));
-  pids = Object.fromEntries(nodes.map(({ name, pid }) => [name, pid]));
-  const [url] = invitation.match(/http:\S+\/_epochal\/console/);
-  origin = new URL(url).origin;
-
-  browser = await chromium.launch({ executablePath: CHROMIUM });
+  demo = await startDemo();
+  ({ origin, pids } = demo);
+  browser = await launchBrowser();
   page = await browser.newPage({ viewport: { width: 1360, height: 860 }, deviceScaleFactor: 1.5, colorScheme: "dark" });
   page.setDefaultTimeout(30_000);
   page.on("request", (request) => requests.push(request.url()));
   page.on("pageerror", (error) => faults.push(error.message));
   page.on("console", (message) => message.text().includes("Content Security Policy") && faults.push(message.text()));
-  await page.goto(url);
+  await page.goto(demo.url);
 });
 
 after(async () => {
   await browser?.close();
-  if (demo.kill()) await once(demo, "exit");
+  await demo?.stop();
 });
 
 const shows = (selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
