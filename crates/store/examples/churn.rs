@@ -61,6 +61,15 @@ impl Pins {
     fn opens(&self, epoch: u64) -> bool {
         epoch > self.first && (epoch - self.first).is_multiple_of(self.every)
     }
+
+    /// How many of some replaced versions are seen by a pin that is open after so many writes.
+    fn count_seen(&self, replaced: &[(Seq, Seq)], writes: Seq) -> usize {
+        let epoch_of = |seq: Seq| seq / WRITES_PER_EPOCH + 1;
+        let now = epoch_of(writes - 1);
+        let open = Vec::from_iter((1..=now).filter(|&epoch| self.opens(epoch) && epoch + self.held > now));
+        let pins_before = |seq| open.partition_point(|&pin| pin < epoch_of(seq));
+        replaced.iter().filter(|&&(old, new)| pins_before(old) < pins_before(new)).count()
+    }
 }
 
 #[tokio::main]
@@ -77,7 +86,7 @@ async fn main() -> anyhow::Result<()> {
 
     // Each listing's revision and seq.
     let mut current: Vec<(u32, Seq)> = Vec::new();
-    let (mut seq, mut period) = (0, 0);
+    let (mut seq, mut period, mut replaced) = (0, 0, Vec::new());
     let loading = listings.div_ceil(WRITES_PER_EPOCH * EPOCHS_PER_SECOND);
     let pins = pins.first().map(|pins| Pins::parse(pins, loading * EPOCHS_PER_SECOND).context("PINS is EVERY/HELD"));
     let pins = pins.transpose()?;
@@ -90,6 +99,7 @@ async fn main() -> anyhow::Result<()> {
             current.resize(current.len().max(id as usize + 1), (0, 0));
             current[id as usize] = (rev, seq);
             writes.push(Write { id, rev, seq, old });
+            replaced.extend(old.filter(|_| pins.is_some()).map(|old| (old, seq)));
             seq += 1;
         }
         let epochs = || writes.par_chunks(WRITES_PER_EPOCH as usize);
@@ -101,7 +111,8 @@ async fn main() -> anyhow::Result<()> {
         subjects[1].apply(epochs().map(|writes| vec![partition_changes(&market, writes)]).collect(), pins).await?;
         period += writes.len();
         if second >= loading && (second - loading) % 100 == 0 {
-            println!("after {} s of edits", second - loading);
+            let seen = pins.map_or(0, |pins| pins.count_seen(&replaced, seq)) as f64 / current.len() as f64;
+            println!("after {} s of edits; only pins see {seen:.2} versions a listing", second - loading);
             subjects.iter_mut().for_each(|subject| subject.report(period, current.len()));
             period = 0;
         }
@@ -151,15 +162,17 @@ impl Subject {
 
     fn report(&mut self, writes: usize, listings: usize) {
         let (sizes, listings) = (std::mem::take(&mut self.sizes), listings as u64);
+        let living: u64 = self.store.usage().tables.iter().map(|table| table.bytes - table.garbage_bytes).sum();
         println!(
             "  {:9} per write: {} B of changes, {} ns to apply, {} B to disk; \
-             B a listing: mean {}, most {}, for pins now {}; {} parts",
+             B a listing: mean {}, most {}, living now {}, for pins now {}; {} parts",
             self.name,
             std::mem::take(&mut self.change_bytes) / writes,
             std::mem::take(&mut self.applying).as_nanos() / writes as u128,
             std::mem::take(&mut self.written_bytes) / writes,
             sizes.iter().sum::<u64>() / sizes.len() as u64 / listings,
             sizes.iter().max().unwrap_or(&0) / listings,
+            living / listings,
             self.store.export().space().pinned_bytes / listings,
             self.snapshot().parts().len(),
         );

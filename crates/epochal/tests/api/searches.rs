@@ -94,7 +94,8 @@ fn paging_with_search_after_visits_every_hit_once() {
     for field in ["_score", "tags", "price", "sold", "weight", "rating", "listed", "used"] {
         for order in ["asc", "desc"] {
             let sort = json!([{field: order}, "_shard_doc"]);
-            let mut search = json!({"query": query, "sort": sort, "size": 50, "track_scores": order == "asc", "pit": pit});
+            let mut search =
+                json!({"query": query, "sort": sort, "size": 50, "track_scores": order == "asc", "pit": pit});
             let whole = client.post("/_search", search.clone()).ok();
             search["size"] = json!(3);
             let mut paged = Vec::new();
