@@ -6,8 +6,10 @@ const FIXED_BYTES: usize = 512 << 20;
 /// Something that would grow with the load, if it were not held to a share of the budget.
 #[derive(Clone, Copy, Debug)]
 pub enum Quota {
-    /// The active memtables of a node's partitions, and as much for its groups. Frozen ones take several times that.
-    Memtable,
+    /// The active memtables of a node's partitions. Frozen ones take several times that.
+    Documents,
+    /// Likewise of its groups. The more seldom they are flushed, the fewer parts a search meets, and the less is merged.
+    Postings,
     /// The partitions' slices above the horizon, and the rows and feeds made from them. In the memtables of partitions
     /// and groups, and with the allocator's slack, they take about five times this.
     Recent,
@@ -30,7 +32,8 @@ impl Quota {
     pub fn of(self, budget: usize) -> usize {
         let budget = budget - FIXED_BYTES;
         match self {
-            Quota::Memtable => (budget / 64).min(100_000_000),
+            Quota::Documents => (budget / 64).min(120_000_000),
+            Quota::Postings => (budget / 32).min(250_000_000),
             Quota::Recent => budget / 12,
             Quota::Window => (budget / 512).min(16 << 20),
             Quota::Connections => budget / 8,

@@ -65,6 +65,11 @@ impl Host {
         self.run(Priority::Low, job).await
     }
 
+    /// Holds up a job of [`Host::background`], from inside it.
+    pub fn rest(&self, time: Duration) {
+        self.process.rest(time);
+    }
+
     async fn run<T: Send + 'static>(&self, priority: Priority, job: impl FnOnce() -> T + Send + 'static) -> T {
         let (done, outcome) = oneshot::channel();
         let process = self.process.clone();

@@ -18,6 +18,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
+use crate::reaper::{self, Use};
 use crate::system::{Disk, File, Listener, Priority, Process, Stream};
 use crate::tls::Tls;
 
@@ -77,6 +78,10 @@ impl Process for RealProcess {
                 }
             }
         }
+    }
+
+    fn rest(&self, time: Duration) {
+        thread::sleep(time);
     }
 
     fn caught_panic(&self, _: Box<dyn Any + Send>) {
@@ -192,14 +197,18 @@ impl Disk for RealDisk {
 
     fn create(&self, path: &Path) -> io::Result<Box<dyn File>> {
         // Truncating in place would take the pages from under anyone who has the old file mapped.
-        match fs::remove_file(path) {
+        match reaper::remove(path) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => Ok(Box::new(fs::File::create_new(path)?)),
+            _ => {
+                let file = fs::File::create_new(path)?;
+                Ok(Box::new(RealFile { in_use: Use::of(&file)?, file }))
+            }
         }
     }
 
     fn open(&self, path: &Path) -> io::Result<Box<dyn File>> {
-        Ok(Box::new(fs::File::options().read(true).write(true).open(path)?))
+        let (file, in_use) = reaper::open(path)?;
+        Ok(Box::new(RealFile { file, in_use }))
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -207,7 +216,7 @@ impl Disk for RealDisk {
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        fs::remove_file(path)
+        reaper::remove(path)
     }
 
     fn free_bytes(&self, path: &Path) -> io::Result<u64> {
@@ -216,37 +225,55 @@ impl Disk for RealDisk {
     }
 }
 
-impl File for fs::File {
+struct RealFile {
+    file: fs::File,
+    in_use: Arc<Use>,
+}
+
+struct Map {
+    map: memmap2::Mmap,
+    /// Dropped after the map.
+    _in_use: Arc<Use>,
+}
+
+impl AsRef<[u8]> for Map {
+    fn as_ref(&self) -> &[u8] {
+        &self.map
+    }
+}
+
+impl File for RealFile {
     fn len(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; len];
-        self.read_exact_at(&mut bytes, offset)?;
+        self.file.read_exact_at(&mut bytes, offset)?;
         Ok(bytes)
     }
 
     #[allow(unsafe_code)]
     fn map(&self) -> io::Result<Bytes> {
         // SAFETY: the mapped bytes never change. Only finished files are mapped, `create` makes a new file rather than
-        // reuse one, and the directory's lock keeps other nodes out.
-        let map = unsafe { memmap2::Mmap::map(self) }?;
+        // reuse one, a removed file is cut only when no `Use` of it is left, and the directory's lock keeps other nodes out.
+        let map = unsafe { memmap2::Mmap::map(&self.file) }?;
         // Only a hint, so that what is read back from the disk is cached in huge pages too.
         #[cfg(target_os = "linux")]
         let _ = map.advise(memmap2::Advice::HugePage);
-        Ok(Bytes::from_owner(map))
+        Ok(Bytes::from_owner(Map { map, _in_use: self.in_use.clone() }))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        reaper::count_written(bytes.len());
+        self.file.write_all_at(bytes, offset)
     }
 
     fn truncate(&self, len: u64) -> io::Result<()> {
-        self.set_len(len)
+        self.file.set_len(len)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.file.sync_data()
     }
 }

@@ -15,6 +15,8 @@ pub(crate) trait Process: Send + Sync {
     fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle;
     /// Starts a job that may block. It runs to its end whether or not anyone waits for it.
     fn start_job(&self, priority: Priority, job: Box<dyn FnOnce() + Send>);
+    /// Holds up the job that calls it.
+    fn rest(&self, time: Duration);
     /// Hears of a panic that was caught so that the process could carry on.
     fn caught_panic(&self, panic: Box<dyn Any + Send>);
     fn now(&self) -> Duration;

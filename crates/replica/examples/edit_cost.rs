@@ -6,7 +6,7 @@
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use epochal_model::{Action, Epoch, EpochHead, Index, IndexId, LogTime, Seq, Slot, Update};
+use epochal_model::{Action, Epoch, EpochHead, Index, IndexId, LogTime, Quota, Seq, Slot, Update};
 use epochal_platform::Host;
 use epochal_replica::{
     Editor,
@@ -70,12 +70,11 @@ struct Zone {
 
 impl Zone {
     async fn open(host: &Host) -> Result<Zone> {
-        let open = async |name: String, counts| {
+        let open = async |name: String, searched| {
             let options = Options {
-                counts,
-                memtable_bytes: 96 << 20,
+                searched,
+                memtable_bytes: if searched { Quota::Postings } else { Quota::Documents }.of(Host::USUAL_MEMORY),
                 memtable_age: Duration::from_secs(20),
-                flush_delay: Duration::ZERO,
             };
             let store = Store::open(host, host.dir().subdir(&name)?, options).await?;
             let maintained = store.clone();

@@ -145,8 +145,9 @@ impl Life {
 
     async fn keep_repaired(&self, home: &Home) -> io::Result<()> {
         let set = self.set;
+        let memtables = if matches!(set, ReplicaSet::Group(_)) { Quota::Postings } else { Quota::Documents };
         loop {
-            match Replica::open(&self.context.host, home, set, self.joined.sealed, self.share_of(Quota::Memtable))
+            match Replica::open(&self.context.host, home, set, self.joined.sealed, self.share_of(memtables))
                 .await
                 .map(Arc::new)
             {

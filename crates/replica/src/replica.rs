@@ -13,7 +13,6 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
 const MEMTABLE_AGE: Duration = Duration::from_secs(20);
-const LONGEST_FLUSH_DELAY: Duration = Duration::from_secs(4);
 const LOG_FILE_BYTES: u64 = 16 << 20;
 const LOG_READ_BYTES: usize = 4 << 20;
 /// The watermark moves when two replicas of three hold an epoch, so the third is often asked a moment too early.
@@ -65,16 +64,14 @@ impl Replica {
         joined_at: Epoch,
         memtable_bytes: usize,
     ) -> io::Result<Replica> {
-        let counts = matches!(set, ReplicaSet::Group(_));
+        let searched = matches!(set, ReplicaSet::Group(_));
         // Replicas get the same writes at the same time. Flushing in step, they would leave a search no replica to turn
         // to, and no free core where they share a machine.
-        let share = || host.random() as f64 / u64::MAX as f64;
-        let scale = 0.7 + 0.6 * share();
+        let scale = 0.7 + 0.6 * (host.random() as f64 / u64::MAX as f64);
         let options = Options {
-            counts,
+            searched,
             memtable_bytes: host.limit((memtable_bytes as f64 * scale) as usize),
             memtable_age: MEMTABLE_AGE.mul_f64(scale),
-            flush_delay: LONGEST_FLUSH_DELAY.mul_f64(share()),
         };
         let store = Store::open(host, home.store.clone(), options).await?;
         let (checkpoint, dir) = (store.checkpoint(), home.log.clone());

@@ -11,12 +11,7 @@ use std::time::Duration;
 async fn an_epoch_reissues_only_so_many_bytes_and_still_takes_its_writes() -> anyhow::Result<()> {
     let directory = tempfile::tempdir()?;
     let host = Host::real(directory.path())?;
-    let options = Options {
-        counts: false,
-        memtable_bytes: 64 << 20,
-        memtable_age: Duration::from_secs(3600),
-        flush_delay: Duration::ZERO,
-    };
+    let options = Options { searched: false, memtable_bytes: 64 << 20, memtable_age: Duration::from_secs(3600) };
     let store = Store::open(&host, host.dir().subdir("store")?, options).await?;
     let (schema, splits) = (Schema::default(), Vec::new());
     let index =

@@ -54,12 +54,7 @@ async fn main() -> Result<()> {
     let host = Host::real(Path::new(&argument(1)?))?;
     let mut stores = Vec::new();
     for group in 0..index.groups {
-        let options = Options {
-            counts: true,
-            memtable_bytes: 128 << 20,
-            memtable_age: Duration::from_secs(3600),
-            flush_delay: Duration::ZERO,
-        };
+        let options = Options { searched: true, memtable_bytes: 128 << 20, memtable_age: Duration::from_secs(3600) };
         stores.push(Store::open(&host, host.dir().subdir(&group.to_string())?, options).await?);
     }
     if stores[0].applied().0 == Epoch(0) {

@@ -124,12 +124,8 @@ async fn main() -> anyhow::Result<()> {
 
 impl Subject {
     async fn open(host: &Host, name: &'static str) -> anyhow::Result<Subject> {
-        let options = Options {
-            counts: name == "group",
-            memtable_bytes: 100_000_000,
-            memtable_age: Duration::from_secs(20),
-            flush_delay: Duration::ZERO,
-        };
+        let options =
+            Options { searched: name == "group", memtable_bytes: 100_000_000, memtable_age: Duration::from_secs(20) };
         let dir = host.dir().subdir(name)?;
         let store = Store::open(host, dir.clone(), options).await?;
         let maintained = store.clone();

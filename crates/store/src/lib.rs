@@ -10,7 +10,7 @@
 //! # use epochal_store::{ChangeWriter, Options, Store};
 //! # epochal_platform::sim::World::run(1, |world| async move {
 //! # let host = world.machine("a").boot();
-//! # let options = Options { counts: true, memtable_bytes: 1 << 20, memtable_age: std::time::Duration::from_secs(9), flush_delay: std::time::Duration::ZERO };
+//! # let options = Options { searched: true, memtable_bytes: 1 << 20, memtable_age: std::time::Duration::from_secs(9) };
 //! let store = Store::open(&host, host.dir(), options).await?;
 //! let (index, mut first, mut second) = (IndexId(0), ChangeWriter::default(), ChangeWriter::default());
 //! first.row(7);
@@ -45,6 +45,7 @@
 //! The store has no log: its owner replays what came after the checkpoint. It knows nothing of schemas, queries or
 //! scores. The byte layouts are described in the modules `changes`, `segment` and `checkpoint`.
 
+mod breaks;
 mod changes;
 mod checkpoint;
 mod codec;

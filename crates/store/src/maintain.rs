@@ -7,12 +7,13 @@
 //! Jobs run in three lanes. One only flushes, so that no flush waits for a merge. Two merge, so that small segments
 //! do not pile up behind a large merge.
 
+use crate::breaks::{Breaks, check_open};
 use crate::checkpoint::{self, Checkpoint, Settled};
 use crate::column::ColumnKey;
 use crate::deaths::{Handover, RowSet};
 use crate::memtable::Memtable;
 use crate::past::{Past, Young};
-use crate::policy::{self, Candidate};
+use crate::policy::Candidate;
 use crate::segment::{self, Input, Segment, Source, SourceColumn};
 use crate::store::{Generation, Shared, Store, Table};
 use epochal_model::{Epoch, IndexId, LogTime};
@@ -71,10 +72,6 @@ impl Store {
                 let generation = state.flushable().next().cloned();
                 (generation.is_some() || state.has_idle_past()).then_some(generation)
             };
-            if next().is_none() {
-                self.0.until(next).await;
-                self.0.put_off_flush().await;
-            }
             let write =
                 |store: &Shared, generation: Option<Generation>| generation.map(|it| store.flush(it)).transpose();
             self.run(lane, next, write, |store, flushed| match flushed {
@@ -101,7 +98,7 @@ impl Store {
     ) -> io::Result<()> {
         let guard = lane.clone().lock_owned().await;
         let job = self.0.until(next).await;
-        segment::check_open(&self.0.maintenance.closed)?;
+        check_open(&self.0.maintenance.closed)?;
         let store = self.0.clone();
         let (written, store, guard) = self.0.host.background(move || (write(&store, job), store, guard)).await;
         let written = written?;
@@ -140,7 +137,8 @@ impl Claim {
                 dead_share: f64::from(dead.len()) / f64::from(segment.rows.len().max(1)),
                 claimed: claimed.contains(&segment.id),
             };
-            let sources = segments[policy::choose(&segments.iter().map(candidate).collect::<Vec<_>>())?].to_vec();
+            let sources =
+                segments[store.policy().choose(&segments.iter().map(candidate).collect::<Vec<_>>())?].to_vec();
             claimed.extend(sources.iter().map(|source| source.segment.id));
             Some(Claim { store: store.clone(), index, sources })
         })
@@ -155,12 +153,19 @@ impl Drop for Claim {
 }
 
 impl Shared {
-    fn build<S: Source>(&self, inputs: &[Input<'_, S>], relative: Option<&Segment>) -> io::Result<Arc<Segment>> {
+    fn build<S: Source>(
+        &self,
+        inputs: &[Input<'_, S>],
+        relative: Option<&Segment>,
+        breaks: &Breaks,
+    ) -> io::Result<Arc<Segment>> {
         let id = self.maintenance.next_segment.fetch_add(1, Relaxed);
-        segment::build(&self.dir, id, inputs, relative, &self.maintenance.closed).map(Arc::new)
+        segment::build(&self.dir, id, inputs, relative, breaks).map(Arc::new)
     }
 
     fn flush(&self, generation: Generation) -> io::Result<Flushed> {
+        let leisure = || if self.state.read().flushable().count() > 1 { 0 } else { self.policy().leisure };
+        let breaks = Breaks::new(&self.host, &self.maintenance.closed, &leisure);
         let (mut segments, mut young) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         let (checkpoint, pins) = {
             let state = self.state.read();
@@ -175,9 +180,10 @@ impl Shared {
                 let (source, rows) = (&*contents, contents.ranks.rows);
                 let mut dropped = contents.unseen(generation.epoch, &pins);
                 expire(source, rows, generation.time, &mut dropped);
-                let segment = self.build(&[Input { source, base: memtable.base, rows, dropped: &dropped }], newest)?;
+                let segment =
+                    self.build(&[Input { source, base: memtable.base, rows, dropped: &dropped }], newest, &breaks)?;
                 if !pins.is_empty() {
-                    let rewinds = contents.rewinds(&self.dir, segment.id, &pins, &self.maintenance.closed)?;
+                    let rewinds = contents.rewinds(&self.dir, segment.id, &pins, &breaks)?;
                     let (segment, born) = (segment.clone(), contents.born(&pins, &dropped));
                     young.entry(index).or_default().push(Arc::new(Young { segment, born, rewinds }));
                 }
@@ -222,8 +228,11 @@ impl Shared {
     }
 
     fn merge(&self, claim: Claim) -> io::Result<(Claim, Arc<Segment>)> {
+        let segments = || self.state.read().checkpoint.tables.get(&claim.index).map_or(0, Vec::len);
+        let leisure = || self.policy().leisure_with(segments());
+        let breaks = Breaks::new(&self.host, &self.maintenance.closed, &leisure);
         // Otherwise damage that came after opening would be copied, under a fresh checksum.
-        claim.sources.iter().try_for_each(|source| source.segment.verify())?;
+        claim.sources.iter().try_for_each(|source| source.segment.verify().and_then(|()| breaks.take()))?;
         let inputs = claim.sources.iter().map(|Settled { segment, dead }| Input {
             source: &**segment,
             base: segment.rows.seqs().start,
@@ -231,7 +240,7 @@ impl Shared {
             dropped: dead,
         });
         let largest = claim.sources.iter().map(|source| &*source.segment).max_by_key(|segment| segment.bytes());
-        let merged = self.build(&inputs.collect::<Vec<_>>(), largest)?;
+        let merged = self.build(&inputs.collect::<Vec<_>>(), largest, &breaks)?;
         tracing::debug!(sources = claim.sources.len(), bytes = merged.bytes(), "merged segments");
         Ok((claim, merged))
     }
@@ -286,7 +295,7 @@ impl Shared {
         pasts.extend(past.flatten().map(|past| (past.epoch, Arc::new(past))));
         // After a failed sync, a later one proves nothing, so no other lane may commit.
         let closed = &self.maintenance.closed;
-        segment::check_open(closed)?;
+        check_open(closed)?;
         let export = checkpoint::save(&self.dir, &checkpoint, (pins, &pasts), &before)
             .inspect_err(|_| closed.store(true, Relaxed))?;
         tracing::debug!(epoch = checkpoint.epoch.0, pasts = pasts.len(), "saved a checkpoint");

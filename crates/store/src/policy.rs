@@ -8,8 +8,6 @@
 
 use std::ops::Range;
 
-/// Every step of a search pays a few cache misses for each segment.
-const MOST_SEGMENTS: usize = 5;
 const MOST_SOURCES: usize = 16;
 /// Rows are numbered with 32 bits.
 const MOST_ROWS: u64 = 1 << 31;
@@ -22,6 +20,20 @@ const MOST_JOINED: f64 = 0.5;
 const MOST_BESIDE: f64 = 0.15;
 /// The share that may be debts. As much again is the counts that they cancel.
 const MOST_DEBT: f64 = 0.2;
+
+/// A small table costs little to merge, and each segment is two files. So whatever the policy, it may have more than a
+/// few segments only if they average so many bytes.
+const FEW_SEGMENTS: usize = 5;
+const LEAST_AVERAGE_BYTES: f64 = 8e6;
+/// Merges rest less for each segment beyond so many more than are wanted.
+const SPARE_SEGMENTS: usize = 2;
+
+/// How eagerly a store merges.
+pub struct Policy {
+    most_segments: usize,
+    /// How many times as long as they work its jobs rest, while they keep up.
+    pub leisure: u32,
+}
 
 /// What the policy knows of a segment.
 #[derive(Clone)]
@@ -46,41 +58,55 @@ impl Candidate {
     }
 }
 
-/// The neighbours to merge next, if any. Each merge leaves fewer segments or fewer dead rows, so they come to an end.
-pub fn choose(table: &[Candidate]) -> Option<Range<usize>> {
-    let free = || table.iter().filter(|segment| !segment.claimed);
-    let busy = free().count() < table.len();
-    let bytes = sum(table, |segment| segment.bytes);
-    // The oldest segment's debts have nothing left to cancel.
-    let debts = |sources: &[Candidate]| sum(&sources[1..], |source| source.debt_bytes);
+impl Policy {
+    /// Every step of a search pays a few cache misses for each segment, and for each memtable that is yet to be flushed.
+    pub const SEARCHED: Policy = Policy { most_segments: FEW_SEGMENTS, leisure: 1 };
+    /// A seq leads straight to its segment, and a term that is absent costs one cache miss, which overlaps with others.
+    pub const LOOKED_UP: Policy = Policy { most_segments: 16, leisure: 3 };
 
-    if !busy && table.len() > 1 && debts(table) > MOST_DEBT * bytes {
-        let paying = best(table, |sources| (sources.len() > 1).then(|| debts(sources) + sources.len() as f64));
-        if paying.is_some() {
-            return paying;
+    /// The leisure of a merge in a table of so many segments.
+    pub fn leisure_with(&self, segments: usize) -> u32 {
+        self.leisure.saturating_sub(segments.saturating_sub(self.most_segments + SPARE_SEGMENTS) as u32)
+    }
+
+    /// The neighbours to merge next, if any. Each merge leaves fewer segments or fewer dead rows, so they come to an end.
+    pub fn choose(&self, table: &[Candidate]) -> Option<Range<usize>> {
+        let free = || table.iter().filter(|segment| !segment.claimed);
+        let busy = free().count() < table.len();
+        let bytes = sum(table, |segment| segment.bytes);
+        // The oldest segment's debts have nothing left to cancel.
+        let debts = |sources: &[Candidate]| sum(&sources[1..], |source| source.debt_bytes);
+
+        if !busy && table.len() > 1 && debts(table) > MOST_DEBT * bytes {
+            let paying = best(table, |sources| (sources.len() > 1).then(|| debts(sources) + sources.len() as f64));
+            if paying.is_some() {
+                return paying;
+            }
         }
-    }
-    let crowded = free().count() + usize::from(busy) > MOST_SEGMENTS;
-    let littered = free().map(Candidate::dead_bytes).sum::<f64>() > MOST_DEAD * bytes;
-    if !crowded && !littered {
-        return None;
-    }
-    let most_written = sum(table, Candidate::live_bytes) * if busy { MOST_BESIDE } else { MOST_JOINED };
-    best(table, |sources| {
-        let written = sum(sources, Candidate::live_bytes);
-        if written > most_written && (busy || sources.len() > 1) {
+        let most_segments = ((bytes / LEAST_AVERAGE_BYTES) as usize).clamp(FEW_SEGMENTS, self.most_segments);
+        let crowded = free().count() + usize::from(busy) > most_segments;
+        let littered = free().map(Candidate::dead_bytes).sum::<f64>() > MOST_DEAD * bytes;
+        if !crowded && !littered {
             return None;
         }
-        let freed = sum(sources, Candidate::dead_bytes) / written;
-        // How many times the average byte's segment doubles. It is greatest for many sources of one size.
-        let doublings = sum(sources, |source| source.live_bytes() / written * (written / source.live_bytes()).log2());
-        if crowded {
-            // A small merge removes a segment as surely as a large one.
-            (sources.len() > 1).then(|| (doublings + 3.0 * freed) / written.powf(0.4))
-        } else {
-            (freed > MOST_DEAD / (1.0 - MOST_DEAD)).then_some(freed + 0.1 * doublings)
-        }
-    })
+        let most_written = sum(table, Candidate::live_bytes) * if busy { MOST_BESIDE } else { MOST_JOINED };
+        best(table, |sources| {
+            let written = sum(sources, Candidate::live_bytes);
+            if written > most_written && (busy || sources.len() > 1) {
+                return None;
+            }
+            let freed = sum(sources, Candidate::dead_bytes) / written;
+            // How many times the average byte's segment doubles. It is greatest for many sources of one size.
+            let doublings =
+                sum(sources, |source| source.live_bytes() / written * (written / source.live_bytes()).log2());
+            if crowded {
+                // A small merge removes a segment as surely as a large one.
+                (sources.len() > 1).then(|| (doublings + 3.0 * freed) / written.powf(0.4))
+            } else {
+                (freed > MOST_DEAD / (1.0 - MOST_DEAD)).then_some(freed + 0.1 * doublings)
+            }
+        })
+    }
 }
 
 /// Of the runs of segments that could be merged, the one that is worth most.

@@ -6,6 +6,7 @@ use crate::codec::damaged;
 use crate::maintain::Maintenance;
 use crate::memtable::{self, Memtable};
 use crate::past::Rewind;
+use crate::policy::Policy;
 use crate::read::{Glossary, Snapshot};
 use bytes::Bytes;
 use epochal_model::{Epoch, EpochHead, IndexId, LogTime, Seq};
@@ -21,14 +22,12 @@ const IDLE_AGES: u32 = 4;
 /// How a [`Store`] behaves.
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
-    /// Whether to keep terms' counts. Otherwise all are zero.
-    pub counts: bool,
+    /// Whether its lists are searched. If rows are only looked up, it keeps no counts, and merges less.
+    pub searched: bool,
     /// The active memtables are frozen once they take this much memory together.
     pub memtable_bytes: usize,
     /// They are also frozen at this age, in log time.
     pub memtable_age: Duration,
-    /// How long flushing waits before it resumes, unless two memtables' worth are ready for it.
-    pub flush_delay: Duration,
 }
 
 /// Why an epoch cannot be read.
@@ -214,7 +213,7 @@ impl Store {
     }
 
     fn insert(&self, writer: &mut Writer, index: IndexId, changes: &Changes<'_>, epoch: Epoch) {
-        let mut counts = self.0.options.counts && !changes.terms.is_empty();
+        let mut counts = self.0.options.searched && !changes.terms.is_empty();
         let mut done = 0;
         // One round is enough, unless the seqs run past the span of the memtable.
         while counts || done < changes.seqs.len() {
@@ -290,13 +289,8 @@ impl Shared {
         }
     }
 
-    /// Waits out [`Options::flush_delay`].
-    pub async fn put_off_flush(&self) {
-        let pressing = || {
-            let bytes: usize = self.state.read().flushable().map(|generation| generation.bytes).sum();
-            (bytes > 2 * self.options.memtable_bytes).then_some(())
-        };
-        let _ = tokio::time::timeout(self.options.flush_delay, self.until(pressing)).await;
+    pub fn policy(&self) -> &'static Policy {
+        if self.options.searched { &Policy::SEARCHED } else { &Policy::LOOKED_UP }
     }
 }
 

@@ -162,6 +162,9 @@ impl Process for SimProcess {
         }));
     }
 
+    /// A job runs all at once, after a delay that stands for all the time that it takes.
+    fn rest(&self, _: Duration) {}
+
     fn caught_panic(&self, panic: Box<dyn Any + Send>) {
         self.hardware.fate.fail(panic);
     }

@@ -46,12 +46,7 @@ impl Cluster {
         for group in 0..groups {
             let mut open = async |memtable_bytes: usize| {
                 let dir = host.dir().subdir(&format!("{group}-{memtable_bytes}")).unwrap();
-                let options = Options {
-                    counts: true,
-                    memtable_bytes,
-                    memtable_age: Duration::from_secs(3600),
-                    flush_delay: Duration::ZERO,
-                };
+                let options = Options { searched: true, memtable_bytes, memtable_age: Duration::from_secs(3600) };
                 let store = Store::open(&host, dir, options).await.unwrap();
                 let maintained = store.clone();
                 maintenance.push(host.spawn(async move { panic!("{}", maintained.maintain().await) }));

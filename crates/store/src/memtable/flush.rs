@@ -4,10 +4,10 @@ use super::{Contents, offset, terms::Terms};
 use crate::column::{Column, ColumnKey};
 use crate::deaths::RowSet;
 use crate::segment::{Rewinds, Source, SourceColumn, SourceTerms};
-use crate::{RowId, rank};
+use crate::{RowId, breaks::Breaks, rank};
 use epochal_model::Epoch;
 use epochal_platform::Dir;
-use std::{io, sync::atomic::AtomicBool};
+use std::io;
 
 impl Contents {
     /// The rows that were dead at an epoch, and that none of some earlier pins can see.
@@ -35,11 +35,11 @@ impl Contents {
     }
 
     /// Writes what takes the counts of this memtable's segment back to each pin. There is at least one.
-    pub fn rewinds(&self, dir: &Dir, segment: u64, pins: &[Epoch], closed: &AtomicBool) -> io::Result<Rewinds> {
+    pub fn rewinds(&self, dir: &Dir, segment: u64, pins: &[Epoch], breaks: &Breaks) -> io::Result<Rewinds> {
         let (terms, undos) = (&self.terms, pins.iter().map(|&pin| self.extent(pin).undos).collect::<Vec<_>>());
         let changed = terms.dictionary.sorted(|id| terms.has_changed(id, undos[0]));
         let changed = changed.into_iter().map(|id| (terms.dictionary.text(id), id));
-        Rewinds::write(dir, segment, changed, |id, steps| terms.rewind(id, &undos, steps), closed)
+        Rewinds::write(dir, segment, changed, |id, steps| terms.rewind(id, &undos, steps), breaks)
     }
 }
 

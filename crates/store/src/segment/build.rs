@@ -5,10 +5,10 @@
 
 use super::dictionary::{Dictionary, DictionaryWriter};
 use super::{Segment, file::Output, file_names, list::ListWriter, rows::Rows, rows_writer};
-use crate::{RowId, column::ColumnKey, deaths::RowSet};
+use crate::{RowId, breaks::Breaks, column::ColumnKey, deaths::RowSet};
 use epochal_model::Seq;
 use epochal_platform::Dir;
-use std::{io, sync::atomic::AtomicBool};
+use std::io;
 
 /// A part that no longer grows.
 pub trait Source {
@@ -65,16 +65,16 @@ pub fn build<S: Source>(
     id: u64,
     inputs: &[Input<'_, S>],
     relative: Option<&Segment>,
-    closed: &AtomicBool,
+    breaks: &Breaks,
 ) -> io::Result<Segment> {
     let [rows_name, terms_name] = file_names(id);
     rows_writer::write(
-        Output::create(dir, &rows_name, closed)?,
+        Output::create(dir, &rows_name, breaks)?,
         inputs,
         relative.map_or(&[], |it| it.rows.blob_symbols()),
     )?;
     let rows = Rows::open(dir, &rows_name)?;
-    write_terms(DictionaryWriter::new(Output::create(dir, &terms_name, closed)?), inputs, &rows)?;
+    write_terms(DictionaryWriter::new(Output::create(dir, &terms_name, breaks)?), inputs, &rows)?;
     Ok(Segment::new(id, rows, Dictionary::open(dir, &terms_name)?))
 }
 

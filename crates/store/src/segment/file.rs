@@ -7,12 +7,12 @@
 //! The footer is a structure in `postcard`'s encoding, which says where things are in the body. The checksum is the
 //! XXH3 of all that precedes it.
 
+use crate::breaks::Breaks;
 use crate::codec::{damaged, fixed_at, put_fixed, u64_at, width_of};
 use bytes::Bytes;
 use epochal_platform::{Dir, FileWriter};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io::{self, Write};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 const MAGIC: &[u8; 4] = b"EPSG";
@@ -49,11 +49,6 @@ pub fn checksum(bytes: &[u8]) -> u64 {
     u64_at(bytes, bytes.len() - 8)
 }
 
-/// Fails if the store may no longer write.
-pub fn check_open(closed: &AtomicBool) -> io::Result<()> {
-    if closed.load(Relaxed) { Err(io::Error::other("the store is closed")) } else { Ok(()) }
-}
-
 /// Unsigned numbers of one width, somewhere in a file.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Array {
@@ -76,14 +71,13 @@ pub struct Output<'a> {
     file: FileWriter,
     drained: usize,
     hasher: Xxh3Default,
-    closed: &'a AtomicBool,
+    breaks: &'a Breaks<'a>,
 }
 
 impl<'a> Output<'a> {
-    /// Writing fails soon after `closed` is set.
-    pub fn create(dir: &Dir, name: &str, closed: &'a AtomicBool) -> io::Result<Output<'a>> {
+    pub fn create(dir: &Dir, name: &str, breaks: &'a Breaks<'a>) -> io::Result<Output<'a>> {
         let buffer = [*MAGIC, VERSION.to_le_bytes()].concat();
-        Ok(Output { buffer, file: dir.create(name)?, drained: 0, hasher: Xxh3Default::new(), closed })
+        Ok(Output { buffer, file: dir.create(name)?, drained: 0, hasher: Xxh3Default::new(), breaks })
     }
 
     pub fn position(&self) -> usize {
@@ -118,7 +112,7 @@ impl<'a> Output<'a> {
     }
 
     fn write_buffer(&mut self) -> io::Result<()> {
-        check_open(self.closed)?;
+        self.breaks.take()?;
         self.hasher.update(&self.buffer);
         self.file.write_all(&self.buffer)?;
         self.drained += self.buffer.len();

@@ -20,7 +20,6 @@ mod rows_writer;
 
 pub use block::Decoded;
 pub use build::{Input, Source, SourceColumn, SourceTerms, build};
-pub use file::check_open;
 pub use list::{List, ListBounds};
 pub use rewinds::Rewinds;
 pub use rows::Cells;

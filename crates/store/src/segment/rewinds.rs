@@ -10,10 +10,11 @@
 use super::dictionary::{Dictionary, DictionaryWriter};
 use super::file::{self, Output};
 use crate::Key;
+use crate::breaks::Breaks;
 use crate::codec::{Reader, Shape, put_signed, put_varint};
 use bytes::Bytes;
 use epochal_platform::Dir;
-use std::{io, sync::atomic::AtomicBool};
+use std::io;
 
 pub struct Rewinds(Dictionary);
 
@@ -32,9 +33,9 @@ impl Rewinds {
         segment: u64,
         terms: impl Iterator<Item = (&'t [u8], T)>,
         steps: impl Fn(T, &mut Vec<(usize, i64)>),
-        closed: &AtomicBool,
+        breaks: &Breaks,
     ) -> io::Result<Rewinds> {
-        let mut out = DictionaryWriter::new(Output::create(dir, &Rewinds::file_name(segment), closed)?);
+        let mut out = DictionaryWriter::new(Output::create(dir, &Rewinds::file_name(segment), breaks)?);
         let mut found = Vec::new();
         for (text, term) in terms {
             steps(term, &mut found);

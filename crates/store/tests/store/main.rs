@@ -11,12 +11,7 @@ use epochal_store::{Export, Options, Store};
 use model::History;
 use std::{io::Write, time::Duration};
 
-const OPTIONS: Options = Options {
-    counts: true,
-    memtable_bytes: 16 << 10,
-    memtable_age: Duration::from_millis(100),
-    flush_delay: Duration::ZERO,
-};
+const OPTIONS: Options = Options { searched: true, memtable_bytes: 16 << 10, memtable_age: Duration::from_millis(100) };
 
 async fn open(host: &Host) -> Store {
     Store::open(host, host.dir(), OPTIONS).await.unwrap()

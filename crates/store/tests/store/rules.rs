@@ -238,7 +238,7 @@ fn huge_terms_and_blobs_survive_a_flush() {
 fn a_store_without_counts_keeps_none() {
     World::run(1, |world| async move {
         let host = world.machine("a").boot();
-        let store = Store::open(&host, host.dir(), Options { counts: false, ..OPTIONS }).await.unwrap();
+        let store = Store::open(&host, host.dir(), Options { searched: false, ..OPTIONS }).await.unwrap();
         store.apply(&next(&store), &[(INDEX, rows(0..5).finish())]).unwrap();
         let snapshot = store.snapshot(INDEX, Epoch(1)).unwrap();
         assert_eq!((snapshot.count(b"all"), snapshot.find(b"all").unwrap().seq()), (0, 4));

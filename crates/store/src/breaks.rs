@@ -1,0 +1,43 @@
+//! Spreads a flush or a merge out over time.
+//!
+//! At full speed a job takes a whole core for seconds, and whenever a few of them coincide on a machine, searches queue.
+//! So a job rests between its buffers, in proportion to the time that it has worked, unless it is falling behind.
+
+use epochal_platform::Host;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{cell::Cell, io, time::Duration};
+
+/// Shorter rests would cost more in waking than they are worth.
+const SHORTEST_WORK: Duration = Duration::from_millis(1);
+/// A job that was held up, by the disk or by other threads, has had its rest.
+const LONGEST_REST: Duration = Duration::from_millis(20);
+
+/// Where a job rests, and learns that it must stop.
+pub struct Breaks<'a> {
+    host: &'a Host,
+    closed: &'a AtomicBool,
+    /// How many times as long as it has worked the job can afford to rest just now.
+    leisure: &'a dyn Fn() -> u32,
+    resumed: Cell<Duration>,
+}
+
+impl<'a> Breaks<'a> {
+    pub fn new(host: &'a Host, closed: &'a AtomicBool, leisure: &'a dyn Fn() -> u32) -> Breaks<'a> {
+        Breaks { host, closed, leisure, resumed: Cell::new(host.now()) }
+    }
+
+    /// Fails if the store may no longer write.
+    pub fn take(&self) -> io::Result<()> {
+        let worked = self.host.now().saturating_sub(self.resumed.get());
+        if worked >= SHORTEST_WORK {
+            self.host.rest((worked * (self.leisure)()).min(LONGEST_REST));
+            self.resumed.set(self.host.now());
+        }
+        check_open(self.closed)
+    }
+}
+
+/// Fails if the store may no longer write.
+pub fn check_open(closed: &AtomicBool) -> io::Result<()> {
+    if closed.load(Relaxed) { Err(io::Error::other("the store is closed")) } else { Ok(()) }
+}
