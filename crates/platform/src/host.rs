@@ -59,6 +59,12 @@ impl Host {
         self.run(Priority::Normal, job).await
     }
 
+    /// Like [`Host::blocking`], for some milliseconds of computing that a write waits for. Where cores are short it gives
+    /// way to reads, which have a fifth of the time that writes have.
+    pub async fn behind_reads<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run(Priority::Reduced, job).await
+    }
+
     /// Like [`Host::blocking`], for long work that should give way to requests. Each job takes a thread of its own, so
     /// the caller bounds how many there are.
     pub async fn background<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {

@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 use std::{fs, io, thread};
 
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
+use tokio::runtime::{self, Handle, Runtime};
 use tokio::task::AbortHandle;
 
 use crate::reaper::{self, Use};
@@ -34,6 +34,17 @@ const KEEPALIVE: TcpKeepalive =
 
 /// Room for a whole cluster to connect at once.
 const LISTEN_BACKLOG: i32 = 4096;
+
+/// These leave a thread a sixth and a fifteenth of a normal one's share of a busy core: it gives way, but is never starved.
+const REDUCED_NICENESS: i32 = 8;
+const LOW_NICENESS: i32 = 12;
+
+/// Only its pool of blocking threads is used. A thread cannot take back a priority that it gave up, so they are apart.
+static REDUCED: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut pool = runtime::Builder::new_current_thread();
+    pool.thread_name("reduced").on_thread_start(|| lower_thread_priority(REDUCED_NICENESS));
+    pool.build().expect("a runtime without drivers needs nothing from the system")
+});
 
 pub(crate) struct RealProcess {
     /// Remembered so that threads outside the runtime can spawn tasks too.
@@ -63,13 +74,13 @@ impl Process for RealProcess {
         let runtime = self.runtime();
         match priority {
             Priority::Normal => drop(runtime.spawn_blocking(job)),
-            // A thread cannot take back a priority that it gave up, so these are not pooled.
+            Priority::Reduced => drop(REDUCED.spawn_blocking(job)),
             Priority::Low => {
                 let slot = Arc::new(Mutex::new(Some(job)));
                 let run = move || slot.lock().take().map_or((), |job| job());
                 let fallback = run.clone();
                 let started = thread::Builder::new().name("background".into()).spawn(move || {
-                    lower_thread_priority();
+                    lower_thread_priority(LOW_NICENESS);
                     run();
                 });
                 if let Err(error) = started {
@@ -119,11 +130,10 @@ impl Process for RealProcess {
     }
 }
 
-/// Leaves the thread a third of a normal one's share of a busy core: it gives way, but is never starved.
-fn lower_thread_priority() {
+fn lower_thread_priority(niceness: i32) {
     // Elsewhere this would apply to the whole process.
     if cfg!(target_os = "linux")
-        && let Err(error) = rustix::process::nice(5)
+        && let Err(error) = rustix::process::nice(niceness)
     {
         tracing::debug!(%error, "could not lower a thread's priority");
     }

@@ -28,6 +28,7 @@ pub(crate) trait Process: Send + Sync {
 #[derive(Clone, Copy)]
 pub(crate) enum Priority {
     Normal,
+    Reduced,
     Low,
 }
 

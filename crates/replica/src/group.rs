@@ -20,6 +20,7 @@ pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
 }
 
 pub(crate) async fn run_step(replica: &Replica, request: RunStep) -> Result<Result<Answer, Error>, Refusal> {
+    replica.pause.wait_out().await;
     let snapshot = replica.snapshot(request.index, request.epoch).await?;
     let (aside, answer) = (request.aside, move || epochal_search::answer(&snapshot, &request.step));
     if !aside {

@@ -18,6 +18,8 @@ use tokio::time::{sleep, timeout};
 const UNLOGGED_FETCHES: usize = 16;
 /// Larger records are applied on a thread of their own, so that searches need not wait.
 const INLINE_BYTES: usize = 24 << 10;
+/// But a group takes no steps while it applies up to this much, which is about ten milliseconds' work.
+const PAUSING_BYTES: usize = 512 << 10;
 /// How long an epoch that is known to exist may fail to come from upstream, before the peers' logs are tried.
 const UPSTREAM_PATIENCE: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(5);
@@ -142,16 +144,23 @@ impl Keeper<'_> {
             let (needed, sealed) =
                 (self.next_epoch().max(self.replica.joined_at), *self.context.coordinator.sealed().borrow());
             let _turn = self.context.stragglers.turn(needed, sealed, self.context.host.now()).await;
-            if record.len() <= self.context.host.limit(INLINE_BYTES) {
-                (self.apply)(&record)?;
-            } else {
-                let apply = self.apply.clone();
-                self.replica.jobs.run(move || apply(&record)).await?;
-            }
+            self.apply_one(record).await?;
             self.replica.progress.send_modify(|progress| progress.applied = progress.applied.next());
             tokio::task::yield_now().await;
         }
         Ok(())
+    }
+
+    async fn apply_one(&self, record: Bytes) -> io::Result<()> {
+        let fits = |bytes| record.len() <= self.context.host.limit(bytes);
+        let apply = self.apply.clone();
+        match self.set {
+            ReplicaSet::Group(_) if fits(PAUSING_BYTES) => self.replica.pause.during(|| apply(&record)),
+            // This holds the memtable's lock most of the time, so to give way to searches would only hold them up.
+            ReplicaSet::Group(_) => self.replica.jobs.run(move || apply(&record)).await,
+            ReplicaSet::Partition(_) if fits(INLINE_BYTES) => apply(&record),
+            ReplicaSet::Partition(_) => self.replica.jobs.run_behind_reads(move || apply(&record)).await,
+        }
     }
 
     /// Whatever has gathered during one sync shares the next.

@@ -26,6 +26,7 @@ mod life;
 pub mod messages;
 mod pace;
 mod partition;
+mod pause;
 mod relay;
 mod replica;
 mod replicas;

@@ -4,6 +4,7 @@ use crate::copy::Loans;
 use crate::digests::Digests;
 use crate::jobs::Jobs;
 use crate::messages::{BeginCopy, CopyOffer, ReadCopy, ReadLog, Refusal};
+use crate::pause::Pause;
 use bytes::Bytes;
 use epochal_model::{Epoch, IndexId, ReplicaSet};
 use epochal_platform::{Dir, Host, Log};
@@ -27,6 +28,7 @@ pub(crate) struct Replica {
     pub progress: watch::Sender<Progress>,
     pub loans: Loans,
     pub jobs: Jobs,
+    pub pause: Pause,
     pub digests: Digests,
     pub steps_aside: Arc<Semaphore>,
     /// The last epoch sealed before this life of the node began.
@@ -86,6 +88,7 @@ impl Replica {
             loans: Loans::default(),
             joined_at,
             jobs: Jobs::new(host),
+            pause: Pause::default(),
             digests: Digests::default(),
             steps_aside: Arc::new(Semaphore::new(MOST_STEPS_ASIDE)),
         })

@@ -6,7 +6,7 @@
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -16,16 +16,14 @@ pub struct Process {
 }
 
 impl Process {
-    /// Starts `command` in a session of its own, with both of its outputs going to `log`. It must not be running.
+    /// Starts `command` in a process group of its own, with both of its outputs going to `log`. It must not be running.
     pub fn spawn(&self, mut command: Command, log: File) -> Result<()> {
         let mut pid_file = File::create(&self.pid_file).with_context(|| self.pid_file.display().to_string())?;
         pid_file.lock()?;
         command.stdin(pid_file.try_clone()?).stdout(log.try_clone()?).stderr(log);
-        #[allow(unsafe_code)]
-        // SAFETY: between fork and exec the closure makes one system call, and neither allocates nor locks.
-        unsafe {
-            command.pre_exec(|| rustix::process::setsid().map(drop).map_err(io::Error::from));
-        }
+        // Not a session of its own: Linux would schedule each apart, and one node's merge would not give way to
+        // another's searches.
+        command.process_group(0);
         let mut child = command.spawn()?;
         // A process that cannot be found again must not be left running.
         Ok(pid_file.write_all(child.id().to_string().as_bytes()).inspect_err(|_| drop(child.kill()))?)

@@ -152,7 +152,7 @@ impl Process for SimProcess {
         let fate = &self.hardware.fate;
         let slowness = self.hardware.drive.lock().delay / 2;
         let work = match priority {
-            Priority::Normal => fate.latency(),
+            Priority::Normal | Priority::Reduced => fate.latency(),
             Priority::Low => fate.millis(50),
         };
         let delay = work + slowness + fate.millis(slowness.as_millis() as usize);
