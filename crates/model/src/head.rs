@@ -28,6 +28,20 @@ impl Head {
         Head(bytes | (string.len().min(Head::BYTES + 1) as u128) << 32)
     }
 
+    /// The head of a string of so many bytes, which lead this integer, and are followed by zeros. It must be whole.
+    #[inline]
+    pub fn of_leading(bytes: u128, len: usize) -> Head {
+        debug_assert!(len <= Head::BYTES && bytes << (8 * len) == 0);
+        Head(bytes | (len as u128) << 32)
+    }
+
+    /// The head of a byte and then this string, if that is whole.
+    #[inline]
+    pub fn after(self, byte: u8) -> Option<Head> {
+        let bytes = u128::from(byte) << 120 | self.0 >> 48 << 40;
+        (self.len() < Head::BYTES).then(|| Head::of_leading(bytes, self.len() + 1))
+    }
+
     /// The string's length, or one more than [`Head::BYTES`] if it is longer.
     #[inline]
     #[allow(clippy::len_without_is_empty, reason = "nobody asks")]
@@ -67,6 +81,7 @@ fn heads_sort_as_their_strings_do() {
     for (a, b) in strings().flat_map(|a| strings().map(move |b| (a, b))) {
         let (head, other) = (Head::of(a), Head::of(b));
         assert!(head.cmp(&other) == a.cmp(b) || (head == other && !head.is_whole()));
+        assert_eq!(head.after(7), Some(Head::of(&[&[7], a].concat())).filter(|longer| longer.is_whole()));
         assert!(!head.is_whole() || head.to_bytes()[..head.len()] == *a);
     }
 }

@@ -47,7 +47,9 @@ use serde::{Deserialize, Serialize};
 use std::io;
 
 fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("records are plain data").into()
+    // A record is mostly a few long runs of bytes, so measuring it costs less than growing its buffer.
+    let sized = postcard::experimental::serialized_size(value).map(Vec::with_capacity);
+    sized.and_then(|buffer| postcard::to_extend(value, buffer)).expect("records are plain data").into()
 }
 
 fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> io::Result<T> {

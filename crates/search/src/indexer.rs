@@ -22,8 +22,13 @@ pub struct Indexer {
     call: u64,
     /// By [`FieldId`].
     totals: Vec<FieldTotals>,
-    /// By shard.
-    postings_written: Vec<i64>,
+    shards: Vec<Shard>,
+}
+
+struct Shard {
+    /// Working it out takes a division, which would be a tenth of what a posting costs.
+    group: GroupId,
+    postings_written: i64,
 }
 
 #[derive(Default)]
@@ -55,7 +60,9 @@ impl Indexer {
             holders: Vec::new(),
             call: 0,
             totals: vec![FieldTotals::default(); index.schema.fields.len()],
-            postings_written: vec![0; index.shards as usize],
+            shards: (0..index.shards)
+                .map(|shard| Shard { group: index.group_of_shard(shard), postings_written: 0 })
+                .collect(),
         }
     }
 
@@ -81,9 +88,9 @@ impl Indexer {
 
     /// The changes by [`GroupId`]. They are empty for a group that has none.
     pub fn finish(mut self) -> Vec<Bytes> {
-        for (shard, &written) in (0..).zip(&self.postings_written).filter(|&(_, &written)| written > 0) {
-            let GroupId(group) = self.placement.group_of_shard(shard);
-            self.groups[usize::from(group)].writer.count(Term::postings_written(shard).as_bytes(), written);
+        for (number, shard) in (0..).zip(&self.shards).filter(|(_, shard)| shard.postings_written > 0) {
+            let writer = &mut self.groups[usize::from(shard.group.0)].writer;
+            writer.count(Term::postings_written(number).as_bytes(), shard.postings_written);
         }
         for (field, totals) in (0..).map(FieldId).zip(&self.totals) {
             let deltas = [(Term::field_documents(field), totals.documents), (Term::field_length(field), totals.length)];
@@ -143,7 +150,9 @@ impl Indexer {
         frequency: u32,
         inherited_from: Option<Seq>,
     ) {
-        let number = usize::from(self.placement.group_of_shard(shard).0);
+        let shard = &mut self.shards[shard as usize];
+        shard.postings_written += 1 + i64::from(inherited_from.is_some());
+        let number = usize::from(shard.group.0);
         let group = &mut self.groups[number];
         if std::mem::replace(&mut group.last_row, self.call) != self.call {
             self.holders.push(number);
@@ -153,7 +162,6 @@ impl Indexer {
         if frequency > 1 {
             group.post(Term::repeated(term).as_bytes(), frequency, inherited_from, self.call);
         }
-        self.postings_written[shard as usize] += 1 + i64::from(inherited_from.is_some());
     }
 
     fn remove_fields(&mut self, seq: Seq, analysis: &Analysis) {
@@ -172,8 +180,9 @@ impl Indexer {
 
     #[inline(always)]
     fn remove_term(&mut self, seq: Seq, shard: u32, term: &[u8]) -> &mut ChangeWriter {
-        self.postings_written[shard as usize] += 1;
-        let writer = self.groups[usize::from(self.placement.group_of_shard(shard).0)].kill(seq, self.call);
+        let shard = &mut self.shards[shard as usize];
+        shard.postings_written += 1;
+        let writer = self.groups[usize::from(shard.group.0)].kill(seq, self.call);
         writer.count(term, -1);
         writer
     }

@@ -121,7 +121,8 @@ struct Walk<'a, V> {
 impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
     fn members(&mut self, cursor: &mut Cursor) -> Result<(), Error> {
         let parent = self.buffers.path.len();
-        cursor.unchecked_object(|cursor, key| {
+        let is_checked = self.unknown_fields.is_none();
+        let mut member = |cursor: &mut Cursor, key: &str| {
             if parent > 0 {
                 self.buffers.path.push('.');
             }
@@ -129,12 +130,19 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
             self.member(cursor)?;
             self.buffers.path.truncate(parent);
             Ok(())
-        })
+        };
+        if is_checked {
+            cursor.object(|cursor, key| member(cursor, &key.decode()))
+        } else {
+            cursor.unchecked_object(member)
+        }
     }
 
     fn member(&mut self, cursor: &mut Cursor) -> Result<(), Error> {
         let path = &self.buffers.path;
-        let mut fields = (0..).map(FieldId).zip(self.fields).filter(|(_, field)| field.path == *path);
+        // The last byte rules out most paths of the same length without a call.
+        let is_here = |field: &Field| field.path.as_bytes().last() == path.as_bytes().last() && field.path == *path;
+        let mut fields = (0..).map(FieldId).zip(self.fields).filter(|(_, field)| is_here(field));
         if let Some(first) = fields.next() {
             // A multi-field reads the same value again. Few fields have any, so they are looked for just once.
             let others: smallvec::SmallVec<[_; 4]> = fields.collect();
@@ -166,12 +174,20 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
     }
 
     fn values(&mut self, cursor: &mut Cursor, (id, field): (FieldId, &Field)) -> Result<(), Error> {
-        let text = match cursor.shape() {
-            Shape::Array => return cursor.array(|cursor| self.values(cursor, (id, field))),
-            Shape::Object if self.unknown_fields.is_none() => return cursor.check(),
-            Shape::Object => return Err(unfit(field, "its value is an object")),
-            Shape::Scalar => as_text(cursor.scalar()?, &mut self.buffers.unescaped),
-        };
+        match cursor.shape() {
+            Shape::Array => cursor.array(|cursor| match cursor.shape() {
+                Shape::Scalar => self.value(cursor, (id, field)),
+                _ => self.values(cursor, (id, field)),
+            }),
+            Shape::Object if self.unknown_fields.is_none() => cursor.check(),
+            Shape::Object => Err(unfit(field, "its value is an object")),
+            Shape::Scalar => self.value(cursor, (id, field)),
+        }
+    }
+
+    #[inline(always)]
+    fn value(&mut self, cursor: &mut Cursor, (id, field): (FieldId, &Field)) -> Result<(), Error> {
+        let text = as_text(cursor.scalar()?, &mut self.buffers.unescaped);
         text.map_or(Ok(()), |text| (self.visit)(id, field, text)).map_err(|error| unfit(field, &error.reason))
     }
 

@@ -10,15 +10,38 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub struct Key<'a> {
     pub(crate) bytes: &'a [u8],
     pub(crate) hash: u64,
+    text: Text,
 }
 
 impl<'a> Key<'a> {
     /// Hashes a term.
     #[inline]
     pub fn new(term: &'a [u8]) -> Key<'a> {
-        // Terms are placed by their unseeded hash, so those of one store have some of its bits in common.
-        Key { bytes: term, hash: xxh3_64_with_seed(term, 0x0073_746f_7265) }
+        Key::with_head(term, Head::of(term))
     }
+
+    #[inline(always)]
+    pub(crate) fn with_head(term: &'a [u8], head: Head) -> Key<'a> {
+        // Terms are placed by their unseeded XXH3, so those of one store have some of its bits in common.
+        let hash = if head.is_whole() { hash_of(head) } else { xxh3_64_with_seed(term, 0x0073_746f_7265) };
+        Key { bytes: term, hash, text: text_of(head) }
+    }
+}
+
+/// Unlike XXH3, it does not branch on the length. No factor can be zero: text has no byte 0xff, and a head ends in zeros.
+#[inline]
+fn hash_of(head: Head) -> u64 {
+    let fold = |a: u64, b: u64| {
+        let product = u128::from(a) * u128::from(b);
+        product as u64 ^ (product >> 64) as u64
+    };
+    let (high, low) = ((head.numbered(0) >> 64) as u64, head.numbered(0) as u64);
+    fold(fold(high ^ 0xa4ff_3822_299f_31d0, low ^ 0x082e_fa98_ec4e_6c89), 0x9e37_79b9_7f4a_7c15)
+}
+
+#[inline]
+fn is_whole(text: &Text) -> bool {
+    usize::from(text[Head::BYTES]) <= Head::BYTES
 }
 
 /// Gives each distinct string the next id, and a value.
@@ -95,9 +118,8 @@ impl<T: Default> Interner<T> {
             self.grow();
         }
         self.search(key.hash, |id| self.is(id, key)).unwrap_or_else(|free| {
-            let (id, head) = (self.entries.len() as u32, Head::of(key.bytes));
-            let mut text = text_of(head);
-            if !head.is_whole() {
+            let (id, mut text) = (self.entries.len() as u32, key.text);
+            if !is_whole(&text) {
                 let place = (self.overflow.len() as u64) << 32 | key.bytes.len() as u64;
                 text[..8].copy_from_slice(&place.to_le_bytes());
                 self.overflow.extend_from_slice(key.bytes);
@@ -142,8 +164,7 @@ impl<T: Default> Interner<T> {
 
     #[inline(always)]
     fn is(&self, id: u32, key: Key<'_>) -> bool {
-        let head = Head::of(key.bytes);
-        if head.is_whole() { self.entries[id as usize].text == text_of(head) } else { self.text(id) == key.bytes }
+        if is_whole(&key.text) { self.entries[id as usize].text == key.text } else { self.text(id) == key.bytes }
     }
 
     #[inline]

@@ -213,7 +213,7 @@ impl Store {
     }
 
     fn insert(&self, writer: &mut Writer, index: IndexId, changes: &Changes<'_>, epoch: Epoch) {
-        let mut counts = self.0.options.searched && !changes.terms.is_empty();
+        let mut counts = self.0.options.searched && changes.terms.len() > 0;
         let mut done = 0;
         // One round is enough, unless the seqs run past the span of the memtable.
         while counts || done < changes.seqs.len() {

@@ -1,13 +1,11 @@
 //! One index's changes in one epoch, as they are sent and logged.
 //!
-//! Terms are most of the bytes, so each is written once, in order, with the net change to its count. An edit that
-//! keeps a term pays for it once, and a memtable looks it up once. Numbers are varints unless noted.
+//! Terms are most of the bytes, so they are in order and front-coded, and a memtable looks each up once. Numbers are
+//! varints unless noted.
 //!
 //! ```text
-//! changes  = version:u8 seqs(rows) seqs(kills) count:u32 term* count column* blobs  or nothing at all
+//! changes  = version:u8 seqs(rows) seqs(kills) count mention* count column* blobs   or nothing at all; see `mentions`
 //! seqs     = count (distance from the previous)*
-//! term     = front-coded-bytes shape posting*                  see `codec`; a posting names a row by its place
-//! posting  = (distance from the previous << 1 | has frequency) frequency?
 //! column   = (id << 4 | constant << 3 | one for each row << 2 | kind)
 //!            (count (length bytes)*)?                          the keywords, if it is of that kind
 //!            (how many values the row has)*?                   unless it has one for each row
@@ -17,20 +15,20 @@
 
 mod mentions;
 
+pub use mentions::{Posting, TermChanges};
+
 use crate::RowId;
-use crate::codec::{Reader, Shape, damaged, put_signed, put_varint};
+use crate::codec::{Reader, damaged, put_signed, put_varint};
 use crate::column::{Column, ColumnKey};
 use crate::interner::Key;
 use bytes::Bytes;
 use epochal_model::{ColumnId, LogTime, Seq};
 use mentions::{Mention, Mentions};
-use std::{io, ops::Range};
+use std::io;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const ONE_FOR_EACH_ROW: u64 = 1 << 2;
 const CONSTANT: u64 = 1 << 3;
-/// Copying so many bytes of a short term, whatever its length, is quicker than copying just those that it has.
-const OVERSHOOT: usize = 16;
 /// Room that is never used costs nothing, and growing in small steps would copy cold memory.
 const FIRST_BLOB_BYTES: usize = 96 << 10;
 
@@ -191,27 +189,10 @@ fn put_column(out: &mut Vec<u8>, column: &Column, rows: u32) {
 pub struct Changes<'a> {
     pub seqs: Vec<Seq>,
     pub kills: Vec<Seq>,
-    pub terms: Vec<TermChange>,
+    pub terms: TermChanges,
     pub columns: Vec<ColumnChange<'a>>,
     /// By row. Those past the end are empty.
     pub blobs: Vec<Bytes>,
-    text: Vec<u8>,
-    /// In the order of their terms.
-    postings: Vec<Posting>,
-}
-
-#[derive(Clone, Copy)]
-pub struct Posting {
-    /// Its place in [`Changes::terms`].
-    pub term: u32,
-    pub row: RowId,
-    pub frequency: u32,
-}
-
-pub struct TermChange {
-    pub hash: u64,
-    pub net: i64,
-    text: Range<u32>,
 }
 
 pub struct ColumnChange<'a> {
@@ -239,22 +220,11 @@ impl<'a> Changes<'a> {
         }
     }
 
-    #[inline]
-    pub fn key(&self, term: &TermChange) -> Key<'_> {
-        Key { bytes: &self.text[widen(&term.text)], hash: term.hash }
-    }
-
-    /// The postings of a run of terms.
-    pub fn postings(&self, terms: Range<usize>) -> &[Posting] {
-        let start = |term| self.postings.partition_point(|posting| (posting.term as usize) < term);
-        &self.postings[start(terms.start)..start(terms.end)]
-    }
-
     fn read(&mut self, reader: &mut Reader<'a>, whole: &Bytes) -> Option<()> {
         self.seqs = read_seqs(reader).filter(|seqs| seqs.is_sorted_by(|a, b| a < b) && !seqs.contains(&Seq::MAX))?;
         self.kills = read_seqs(reader)?;
         let rows = u32::try_from(self.seqs.len()).ok()?;
-        self.read_terms(reader, rows)?;
+        self.terms = TermChanges::read(reader, rows)?;
         for _ in 0..reader.count()? {
             let column = read_column(reader, rows)?;
             self.columns.iter().all(|other| other.key != column.key).then(|| self.columns.push(column))?;
@@ -265,70 +235,6 @@ impl<'a> Changes<'a> {
         }
         Some(())
     }
-
-    fn read_terms(&mut self, reader: &mut Reader<'a>, rows: u32) -> Option<()> {
-        let count = u32::from_le_bytes(reader.bytes(4)?.try_into().ok()?) as usize;
-        (count <= reader.0.len()).then_some(())?;
-        self.terms.reserve(count);
-        self.postings.reserve(2 * count);
-        let mut previous = 0..0;
-        for term in 0..count as u32 {
-            let whole = reader.0;
-            let (shared, rest) = reader.term()?;
-            let ascends = rest.first() > self.text[previous.clone()].get(shared..)?.first();
-            (ascends || term == 0).then_some(())?;
-            let text = previous.end..previous.end + shared + rest.len();
-            if self.text.len() < text.end + OVERSHOOT {
-                self.text.resize(text.end + OVERSHOOT + 8 * (count - term as usize), 0);
-            }
-            // A short term's lengths take one byte.
-            match whole[1..].first_chunk::<OVERSHOOT>().filter(|_| text.len() < OVERSHOOT - 1) {
-                Some(from_rest) => {
-                    self.text.copy_within(previous.start..previous.start + OVERSHOOT, text.start);
-                    self.text[text.start + shared..][..OVERSHOOT].copy_from_slice(from_rest);
-                }
-                None => {
-                    self.text.copy_within(previous.start..previous.start + shared, text.start);
-                    self.text[text.start + shared..text.end].copy_from_slice(rest);
-                }
-            }
-
-            let shape = reader.shape()?;
-            match shape {
-                Shape::One { posting: row, .. } => {
-                    (row < rows).then(|| self.postings.push(Posting { term, row, frequency: 1 }))?
-                }
-                Shape::List { len, .. } => self.read_postings(reader, term, len, rows)?,
-            }
-            self.terms.push(TermChange {
-                hash: 0,
-                net: shape.net(),
-                text: text.start as u32..text.end.try_into().ok()?,
-            });
-            previous = text;
-        }
-        // Hashing each term as soon as it is put together would have to wait for those writes.
-        self.terms.iter_mut().for_each(|term| term.hash = Key::new(&self.text[widen(&term.text)]).hash);
-        Some(())
-    }
-
-    #[inline]
-    fn read_postings(&mut self, reader: &mut Reader<'a>, term: u32, len: u32, rows: u32) -> Option<()> {
-        let mut row: RowId = 0;
-        for place in 0..len {
-            let tagged = reader.varint()?;
-            let distance = u32::try_from(tagged >> 1).ok().filter(|&distance| distance > 0 || place == 0)?;
-            row = row.checked_add(distance).filter(|&row| row < rows)?;
-            let frequency = if tagged & 1 == 1 { u32::try_from(reader.varint()?).ok()?.max(1) } else { 1 };
-            self.postings.push(Posting { term, row, frequency });
-        }
-        Some(())
-    }
-}
-
-#[inline]
-fn widen(range: &Range<u32>) -> Range<usize> {
-    range.start as usize..range.end as usize
 }
 
 fn read_seqs(reader: &mut Reader<'_>) -> Option<Vec<Seq>> {

@@ -3,9 +3,9 @@
 use super::{Contents, offset, terms::Terms};
 use crate::column::{Column, ColumnKey};
 use crate::deaths::RowSet;
-use crate::segment::{Rewinds, Source, SourceColumn, SourceTerms};
-use crate::{RowId, breaks::Breaks, rank};
-use epochal_model::Epoch;
+use crate::segment::{ListWriter, Rewinds, Source, SourceColumn, SourceTerms};
+use crate::{BLOCK, RowId, breaks::Breaks, rank};
+use epochal_model::{Epoch, Seq};
 use epochal_platform::Dir;
 use std::io;
 
@@ -116,9 +116,8 @@ impl SourceTerms for SortedTerms<'_> {
         self.terms.dictionary.value(self.id).net
     }
 
-    fn postings(&self, mut each: impl FnMut(u64, u32)) {
-        for &posting in self.terms.list(self.id) {
-            each(offset(posting).into(), self.terms.frequency(self.id, posting));
-        }
+    fn offer(&mut self, base: Seq, list: &mut ListWriter<'_>) {
+        let decode = |&posting: &u32| (base + Seq::from(offset(posting)), self.terms.frequency(self.id, posting));
+        self.terms.list(self.id).chunks(BLOCK).for_each(|postings| list.offer(postings.iter().map(decode)));
     }
 }

@@ -17,7 +17,7 @@ use crate::rank::RankWords;
 use crate::read::InlineCache;
 use bytes::Bytes;
 use epochal_model::{Epoch, Seq};
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::ops::Range;
 use terms::{FREQUENCY_BITS, Selection, TERMS_PER_LOCK, Terms};
 
@@ -64,13 +64,19 @@ impl Memtable {
     }
 
     pub fn read(&self) -> RwLockReadGuard<'_, Contents> {
-        self.contents.read()
+        self.contents
+            .try_read()
+            .unwrap_or_else(|| spin(|| self.contents.try_read()).unwrap_or_else(|| self.contents.read()))
+    }
+
+    fn write(&self) -> RwLockWriteGuard<'_, Contents> {
+        spin(|| self.contents.try_write()).unwrap_or_else(|| self.contents.write())
     }
 
     /// Adds some of the rows of some changes, which must be within the span, and the counts if asked to. Returns the
     /// memory that this took.
     pub fn insert(&self, epoch: Epoch, changes: &Changes<'_>, rows: Range<u32>, counts: bool) -> usize {
-        let mut contents = self.contents.write();
+        let mut contents = self.write();
         let bytes_before = contents.bytes();
         let earlier_undos = contents.extent(Epoch(epoch.0 - 1)).undos;
         let span = match rows.clone().next_back() {
@@ -82,10 +88,12 @@ impl Memtable {
 
         let selection = Selection { changes, rows, base: self.base, counts, earlier_undos };
         for first in (0..changes.terms.len()).step_by(TERMS_PER_LOCK) {
-            self.contents.write().terms.insert(first..changes.terms.len().min(first + TERMS_PER_LOCK), &selection);
+            let run = first..changes.terms.len().min(first + TERMS_PER_LOCK);
+            let ids = self.read().terms.prepare(run.clone(), &selection);
+            self.write().terms.insert(run, ids, &selection);
         }
 
-        let mut contents = self.contents.write();
+        let mut contents = self.write();
         let extent = Extent { span, undos: contents.terms.undos() };
         contents.extents.pop_if(|(last, _)| *last == epoch);
         contents.extents.push((epoch, extent));
@@ -99,6 +107,17 @@ impl Memtable {
             contents.deaths.kill(row, epoch);
         }
     }
+}
+
+/// Tries a lock for some tens of microseconds, which is as a rule enough. On a busy machine a thread that sleeps takes far
+/// longer to get its core back, and a writer that sleeps keeps all new readers out meanwhile.
+fn spin<Guard>(try_lock: impl Fn() -> Option<Guard>) -> Option<Guard> {
+    (0..256).find_map(|_| {
+        try_lock().or_else(|| {
+            (0..4).for_each(|_| std::hint::spin_loop());
+            None
+        })
+    })
 }
 
 impl Contents {
@@ -122,8 +141,9 @@ impl Contents {
         self.blobs.get(row as usize).cloned().unwrap_or_default()
     }
 
-    /// Starts loading the front of a row's blob.
-    pub fn prefetch_blob(&self, row: RowId) {
+    /// Starts loading a row's columns, and the front of its blob.
+    pub fn prefetch_row(&self, row: RowId) {
+        self.columns.iter().for_each(|column| crate::codec::prefetch(&column.values, row as usize));
         let blob = self.blobs.get(row as usize).map_or(&[][..], |blob| blob);
         (0..blob.len()).step_by(64).take(8).for_each(|line| crate::codec::prefetch(blob, line));
     }

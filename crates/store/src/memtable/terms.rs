@@ -3,6 +3,7 @@
 use crate::changes::{Changes, Posting};
 use crate::codec::prefetch;
 use crate::interner::Interner;
+use crate::rank::ones;
 use std::{collections::BTreeMap, hint::select_unpredictable, ops::Range};
 
 /// The low bits of a posting are its frequency, and the others its offset.
@@ -15,8 +16,10 @@ const WIDE: i32 = i32::MIN;
 
 /// How many terms ahead a cache miss is started.
 const LEAD: usize = 12;
-/// The most terms to insert at once: few enough that a reader who meets the writer waits some tens of microseconds.
-pub const TERMS_PER_LOCK: usize = 512;
+/// The most terms to insert at once: few enough that a reader who meets the writer waits some microseconds.
+pub const TERMS_PER_LOCK: usize = 256;
+/// In place of the id of a term that is not in the dictionary yet.
+const NEW: u32 = u32::MAX;
 /// The room for a list when its second posting comes.
 const FIRST_ROOM: usize = 4;
 
@@ -81,29 +84,46 @@ impl Terms {
         Terms { dictionary: self.dictionary.successor(), arena, undos, ..Terms::default() }
     }
 
-    /// Inserts a run of the terms. Each loop does one thing for all of them, since a loop that did everything for one
-    /// term would be mostly wrongly guessed branches.
-    pub fn insert(&mut self, run: Range<usize>, from: &Selection<'_>) {
-        let (terms, mut ids) = (&from.changes.terms[run.clone()], [0; TERMS_PER_LOCK]);
-        terms.iter().take(2 * LEAD).for_each(|term| self.dictionary.prefetch_slot(term.hash));
-        terms.iter().take(LEAD).for_each(|term| self.dictionary.prefetch_likely_entry(term.hash));
-        for (place, change) in terms.iter().enumerate() {
-            terms.get(place + 2 * LEAD).inspect(|far| self.dictionary.prefetch_slot(far.hash));
-            terms.get(place + LEAD).inspect(|near| self.dictionary.prefetch_likely_entry(near.hash));
-            ids[place] = self.dictionary.intern(from.changes.key(change));
-        }
-
-        let (postings, id) = (from.changes.postings(run.clone()), |term: u32| ids[term as usize - run.start]);
-        postings.iter().take(2 * LEAD).for_each(|posting| self.prefetch_end(id(posting.term)));
-        for (place, &Posting { term, row, frequency }) in postings.iter().enumerate() {
-            postings.get(place + 2 * LEAD).inspect(|ahead| self.prefetch_end(id(ahead.term)));
-            if from.rows.contains(&row) {
-                self.push(id(term), (from.changes.seqs[row as usize] - from.base) as u32, frequency);
+    /// Finds a run of the terms, and brings what inserting them will touch into the cache. That is most of the time
+    /// that they take, and readers need not wait for it.
+    pub fn prepare(&self, run: Range<usize>, from: &Selection<'_>) -> [u32; TERMS_PER_LOCK] {
+        let (terms, mut hashes, mut ids) = (&from.changes.terms, [0; TERMS_PER_LOCK], [NEW; TERMS_PER_LOCK]);
+        // Each round starts one of a term's three cache misses for each of three terms, so they overlap with the work.
+        for round in 0..run.len() + 2 * LEAD {
+            let place = |lag: usize| round.checked_sub(lag).filter(|&place| place < run.len());
+            if let Some(place) = place(0) {
+                hashes[place] = terms.key(run.start + place).hash;
+                self.dictionary.prefetch_slot(hashes[place]);
+            }
+            if let Some(place) = place(LEAD) {
+                self.dictionary.prefetch_likely_entry(hashes[place]);
+            }
+            if let Some(place) = place(2 * LEAD)
+                && let Some(id) = self.dictionary.find(terms.key(run.start + place))
+            {
+                ids[place] = id;
+                // A term whose count falls has seldom got a posting.
+                self.prefetch_end(id, terms.nets[run.start + place] >= 0);
             }
         }
+        ids
+    }
 
+    /// Inserts the run that was prepared. Each loop does one thing for all of its terms, since a loop that did
+    /// everything for one term would be mostly wrongly guessed branches.
+    pub fn insert(&mut self, run: Range<usize>, mut ids: [u32; TERMS_PER_LOCK], from: &Selection<'_>) {
+        let Changes { terms, seqs, .. } = from.changes;
+        for (ids, first) in ids[..run.len()].chunks_mut(64).zip(run.clone().step_by(64)) {
+            let new = ids.iter().rev().fold(0, |new, &id| new << 1 | u64::from(id == NEW));
+            ones(new).for_each(|place| ids[place as usize] = self.dictionary.intern(terms.key(first + place as usize)));
+        }
+        for &Posting { term, row, frequency } in terms.postings(run.clone()) {
+            if from.rows.contains(&row) {
+                self.push(ids[term as usize - run.start], (seqs[row as usize] - from.base) as u32, frequency);
+            }
+        }
         if from.counts {
-            ids.iter().zip(terms).for_each(|(&id, change)| self.count(id, change.net, from.earlier_undos));
+            ids.iter().zip(&terms.nets[run]).for_each(|(&id, &net)| self.count(id, net, from.earlier_undos));
         }
     }
 
@@ -178,9 +198,9 @@ impl Terms {
     }
 
     #[inline]
-    fn prefetch_end(&self, id: u32) {
+    fn prefetch_end(&self, id: u32, is_wanted: bool) {
         let term = self.dictionary.value(id);
-        prefetch(&self.arena, select_unpredictable(term.len() > 1, term.list as usize + term.len(), 0));
+        prefetch(&self.arena, select_unpredictable(is_wanted & (term.len() > 1), term.list as usize + term.len(), 0));
     }
 
     #[inline]

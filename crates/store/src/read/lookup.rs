@@ -28,7 +28,7 @@ impl Snapshot {
         for &Row { part, row, .. } in rows.iter().flatten() {
             match part.kind {
                 Kind::Segment(segment, _) => _ = segment.rows.stored_blob(row),
-                Kind::Memtable(memtable, _) => memtable.read().prefetch_blob(row),
+                Kind::Memtable(memtable, _) => memtable.read().prefetch_row(row),
             }
         }
         rows

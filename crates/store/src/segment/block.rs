@@ -23,7 +23,11 @@ pub fn put(out: &mut Vec<u8>, previous: Option<u32>, offsets: &[u32], frequencie
         offsets.iter().map(move |&offset| offset.wrapping_sub(std::mem::replace(&mut last, offset)).wrapping_sub(1))
     };
     let repeats = || frequencies.iter().map(|frequency| frequency - 1);
-    let (gap_bits, frequency_bits) = (bits_for(gaps()), bits_for(repeats()));
+    let gap_bits = match offsets.len() {
+        BLOCK => BitPacker4x::new().num_bits_strictly_sorted(previous, offsets),
+        _ => bits_for(gaps()),
+    };
+    let frequency_bits = bits_for(repeats());
     match frequency_bits {
         0 => out.push(gap_bits),
         _ => out.extend([HAS_FREQUENCIES | gap_bits, frequency_bits]),

@@ -6,7 +6,7 @@
 use super::dictionary::{Dictionary, DictionaryWriter};
 use super::{Segment, file::Output, file_names, list::ListWriter, rows::Rows, rows_writer};
 use crate::{RowId, breaks::Breaks, column::ColumnKey, deaths::RowSet};
-use epochal_model::Seq;
+use epochal_model::{Head, Seq};
 use epochal_platform::Dir;
 use std::io;
 
@@ -40,8 +40,8 @@ pub trait SourceTerms {
     fn advance(&mut self) -> bool;
     fn term(&self) -> &[u8];
     fn net(&self) -> i64;
-    /// Visits each offset with its frequency.
-    fn postings(&self, each: impl FnMut(u64, u32));
+    /// Offers its postings to a list.
+    fn offer(&mut self, base: Seq, list: &mut ListWriter<'_>);
 }
 
 /// A source, and what to take from it.
@@ -79,22 +79,34 @@ pub fn build<S: Source>(
 }
 
 fn write_terms<S: Source>(mut out: DictionaryWriter<'_>, inputs: &[Input<'_, S>], rows: &Rows) -> io::Result<()> {
-    let mut cursors: Vec<_> = inputs.iter().map(|input| (input.base, input.source.source_terms())).collect();
-    cursors.retain_mut(|(_, terms)| terms.advance());
-    let (mut list, mut term) = (ListWriter::new(rows), Vec::new());
+    fn next_head(terms: &mut impl SourceTerms) -> Option<Head> {
+        terms.advance().then(|| Head::of(terms.term()))
+    }
+
+    let cursors = inputs.iter().map(|input| (input.base, input.source.source_terms()));
+    let mut cursors: Vec<_> =
+        cursors.filter_map(|(base, mut terms)| Some((next_head(&mut terms)?, base, terms))).collect();
+    let (mut list, mut long) = (ListWriter::new(rows), Vec::new());
     // There are too few inputs for a heap to pay.
-    while let Some(lowest) = cursors.iter().map(|(_, terms)| terms.term()).min() {
-        lowest.clone_into(&mut term);
+    while let Some(lowest) = cursors.iter().map(|&(head, ..)| head).min() {
+        let short = lowest.to_bytes();
+        let term = if lowest.is_whole() {
+            &short[..lowest.len()]
+        } else {
+            let alike = cursors.iter().filter(|&&(head, ..)| head == lowest);
+            alike.map(|(.., terms)| terms.term()).min().expect("one has that head").clone_into(&mut long);
+            &long
+        };
         let mut net: i64 = 0;
-        cursors.retain_mut(|(base, terms)| {
-            if terms.term() != term {
+        cursors.retain_mut(|(head, base, terms)| {
+            if *head != lowest || !lowest.is_whole() && terms.term() != term {
                 return true;
             }
             net = net.wrapping_add(terms.net());
-            terms.postings(|offset, frequency| list.offer(*base + offset, frequency));
-            terms.advance()
+            terms.offer(*base, &mut list);
+            next_head(terms).map(|next| *head = next).is_some()
         });
-        out.add(&term, |bytes| list.finish(net, bytes))?;
+        out.add(term, |bytes| list.finish(net, bytes))?;
     }
     out.finish()
 }

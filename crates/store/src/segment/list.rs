@@ -96,18 +96,6 @@ impl<'a> List<'a> {
         }
     }
 
-    /// Visits each offset with its frequency.
-    pub fn each(&self, mut each: impl FnMut(u32, u32)) {
-        if let Some(offset) = self.inline {
-            return each(offset, 1);
-        }
-        let mut decoded = [0; BLOCK];
-        for block in 0..self.blocks() {
-            let packed = self.block(block);
-            self.decode(block, &mut decoded).iter().zip(0..).for_each(|(&at, place)| each(at, packed.frequency(place)));
-        }
-    }
-
     /// The bounds of each block in a column, if they are stored.
     pub fn bounds(&self, key: ColumnKey) -> Option<ListBounds<'a>> {
         let mut before = SKIP_BYTES;
@@ -280,15 +268,16 @@ impl<'a> ListWriter<'a> {
         ListWriter { rows, columns, offered, admitted, lasts, starts, highest_frequencies, blocks }
     }
 
-    /// Adds a posting to the list, if its row is in the segment. Seqs ascend.
+    /// Adds at most a block of postings to the list, if their rows are in the segment. Seqs ascend.
     #[inline]
-    pub fn offer(&mut self, seq: Seq, frequency: u32) {
-        if !self.rows.is_gapless() {
-            self.rows.prefetch_rank(seq);
-        }
-        self.offered.push((seq, frequency));
-        if self.offered.len() == BLOCK {
+    pub fn offer(&mut self, postings: impl ExactSizeIterator<Item = (Seq, u32)>) {
+        if self.offered.len() + postings.len() > BLOCK {
             self.admit();
+        }
+        let start = self.offered.len();
+        self.offered.extend(postings);
+        if !self.rows.is_gapless() {
+            self.rows.prefetch_ranks(self.offered[start..].iter().map(|&(seq, _)| seq));
         }
     }
 

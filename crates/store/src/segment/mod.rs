@@ -20,7 +20,7 @@ mod rows_writer;
 
 pub use block::Decoded;
 pub use build::{Input, Source, SourceColumn, SourceTerms, build};
-pub use list::{List, ListBounds};
+pub use list::{List, ListBounds, ListWriter};
 pub use rewinds::Rewinds;
 pub use rows::Cells;
 
@@ -194,13 +194,21 @@ impl Source for Segment {
     }
 
     fn source_terms(&self) -> impl SourceTerms {
-        SegmentTerms { rows: &self.rows, cursor: self.dictionary.cursor_near(&[]) }
+        SegmentTerms {
+            rows: &self.rows,
+            cursor: self.dictionary.cursor_near(&[]),
+            decoded: [0; _],
+            frequencies: Vec::new(),
+        }
     }
 }
 
 struct SegmentTerms<'a> {
     rows: &'a Rows,
     cursor: Cursor<'a>,
+    // The block that is being offered.
+    decoded: Decoded,
+    frequencies: Vec<u32>,
 }
 
 impl SourceTerms for SegmentTerms<'_> {
@@ -216,9 +224,17 @@ impl SourceTerms for SegmentTerms<'_> {
         self.cursor.entry.shape.net()
     }
 
-    fn postings(&self, mut each: impl FnMut(u64, u32)) {
-        if let Some(list) = List::new(self.rows, self.cursor.entry) {
-            list.each(|posting, frequency| each(self.rows.seq_of_posting(posting) - self.rows.seqs().start, frequency));
+    fn offer(&mut self, base: Seq, out: &mut ListWriter<'_>) {
+        let Some(list) = List::new(self.rows, self.cursor.entry) else { return };
+        for block in 0..list.blocks() {
+            self.frequencies.clear();
+            list.append_frequencies(block, &mut self.frequencies);
+            let postings = list.decode(block, &mut self.decoded).iter().zip(&self.frequencies);
+            if self.rows.is_vast() {
+                out.offer(postings.map(|(&row, &frequency)| (self.rows.seq(row), frequency)));
+            } else {
+                out.offer(postings.map(|(&offset, &frequency)| (base + Seq::from(offset), frequency)));
+            }
         }
     }
 }

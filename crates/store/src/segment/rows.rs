@@ -164,6 +164,15 @@ impl Rows {
         }
     }
 
+    /// Likewise for seqs that are mostly in the segment, if its ranks are dense.
+    #[inline]
+    pub fn prefetch_ranks(&self, seqs: impl Iterator<Item = Seq>) {
+        if let Ranks::Dense(words) = &self.footer.ranks {
+            let (words, base) = (&self.file[words.start..], self.footer.seqs.start);
+            seqs.for_each(|seq| prefetch(words, 8 * (seq.wrapping_sub(base) / u64::from(WORD_SPAN)) as usize));
+        }
+    }
+
     pub fn columns(&self) -> impl Iterator<Item = Cells<'_>> {
         self.footer.columns.iter().map(|layout| self.cells(layout))
     }
