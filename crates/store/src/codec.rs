@@ -135,7 +135,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Undoes [`put_term`]: the length of the shared prefix, and the rest.
-    #[inline]
+    #[inline(always)]
     pub fn term(&mut self) -> Option<(usize, &'a [u8])> {
         let lengths = self.byte()?;
         let mut length = |half: u8| if half < 15 { Some(half.into()) } else { usize::try_from(self.varint()?).ok() };
@@ -143,7 +143,7 @@ impl<'a> Reader<'a> {
         Some((shared, self.bytes(rest)?))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn shape(&mut self) -> Option<Shape> {
         let tagged = self.varint()?;
         let value = u32::try_from(tagged >> 2).ok()?;

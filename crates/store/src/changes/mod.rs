@@ -1,11 +1,13 @@
 //! One index's changes in one epoch, as they are sent and logged.
 //!
-//! Terms are most of the bytes, so they are in order and front-coded, and a memtable looks each up once. Numbers are
-//! varints unless noted.
+//! Terms are most of the bytes, so each is written once, in order, with the net change to its count. An edit that
+//! keeps a term pays for it once, and a memtable looks it up once. Numbers are varints unless noted.
 //!
 //! ```text
-//! changes  = version:u8 seqs(rows) seqs(kills) count mention* count column* blobs   or nothing at all; see `mentions`
+//! changes  = version:u8 seqs(rows) seqs(kills) count:u32 term* count column* blobs  or nothing at all
 //! seqs     = count (distance from the previous)*
+//! term     = front-coded-bytes shape posting*                  see `codec`; a posting names a row by its place
+//! posting  = (distance from the previous << 1 | has frequency) frequency?
 //! column   = (id << 4 | constant << 3 | one for each row << 2 | kind)
 //!            (count (length bytes)*)?                          the keywords, if it is of that kind
 //!            (how many values the row has)*?                   unless it has one for each row
@@ -14,8 +16,9 @@
 //! ```
 
 mod mentions;
+mod terms;
 
-pub use mentions::{Posting, TermChanges};
+pub use terms::{Posting, TermChanges};
 
 use crate::RowId;
 use crate::codec::{Reader, damaged, put_signed, put_varint};
@@ -26,7 +29,7 @@ use epochal_model::{ColumnId, LogTime, Seq};
 use mentions::{Mention, Mentions};
 use std::io;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 2;
 const ONE_FOR_EACH_ROW: u64 = 1 << 2;
 const CONSTANT: u64 = 1 << 3;
 /// Room that is never used costs nothing, and growing in small steps would copy cold memory.

@@ -1,0 +1,180 @@
+//! The terms of some changes, once they have been read.
+
+use crate::RowId;
+use crate::codec::{Reader, Shape};
+use crate::interner::Key;
+use epochal_model::Head;
+use std::ops::Range;
+
+/// They have been checked, and ascend.
+#[derive(Default)]
+pub struct TermChanges {
+    /// [`Head::to_bytes`] of each term. The last four bytes of a long one's are its place in `long`.
+    heads: Vec<[u8; 16]>,
+    long: Vec<Range<usize>>,
+    long_bytes: Vec<u8>,
+    /// The change to each term's count.
+    pub nets: Vec<i64>,
+    /// In the order of their terms.
+    postings: Vec<Posting>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Posting {
+    /// Its term's place.
+    pub term: u32,
+    pub row: RowId,
+    pub frequency: u32,
+}
+
+impl TermChanges {
+    pub fn read(reader: &mut Reader<'_>, rows: u32) -> Option<TermChanges> {
+        let count = u32::from_le_bytes(reader.bytes(4)?.try_into().ok()?);
+        let room = Some(count as usize).filter(|&count| count <= reader.0.len())?;
+        let (mut heads, mut nets, mut postings) =
+            (Vec::with_capacity(room), Vec::with_capacity(room), Vec::with_capacity(2 * room));
+        let (mut long, mut long_bytes, mut previous) = (Vec::new(), Vec::new(), 0);
+        // A copy of its own can stay in registers.
+        let mut rest = *reader;
+        for term in 0..count {
+            let head = match read_short_term(&mut rest, previous) {
+                Some(head) => head,
+                None => {
+                    let (shared, own) = rest.term()?;
+                    join_term(previous, shared, own, &mut long, &mut long_bytes)?
+                }
+            };
+            (head > std::mem::replace(&mut previous, head) || term == 0).then_some(())?;
+            let shape = rest.shape()?;
+            match shape {
+                Shape::One { posting: row, .. } => {
+                    (row < rows).then(|| postings.push(Posting { term, row, frequency: 1 }))?
+                }
+                Shape::List { len, .. } => read_postings(&mut rest, term, len, rows, &mut postings)?,
+            }
+            heads.push(head.to_be_bytes());
+            nets.push(shape.net());
+        }
+        *reader = rest;
+        Some(TermChanges { heads, long, long_bytes, nets, postings })
+    }
+
+    pub fn len(&self) -> usize {
+        self.heads.len()
+    }
+
+    #[inline(always)]
+    pub fn key(&self, term: usize) -> Key<'_> {
+        let bytes = &self.heads[term];
+        match Head::split(u128::from_be_bytes(*bytes)) {
+            (head, _) if head.is_whole() => Key::with_head(&bytes[..head.len()], head),
+            (head, place) => Key::with_head(&self.long_bytes[self.long[place as usize].clone()], head),
+        }
+    }
+
+    /// The postings of a run of terms.
+    pub fn postings(&self, terms: Range<usize>) -> &[Posting] {
+        let start = |term| self.postings.partition_point(|posting| (posting.term as usize) < term);
+        &self.postings[start(terms.start)..start(terms.end)]
+    }
+}
+
+/// By a number of bytes, the bits that they take in a head.
+static LEADING: [u128; 16] = {
+    let (mut masks, mut bytes) = ([0; 16], 0);
+    while bytes < 16 {
+        masks[bytes] = !(u128::MAX >> (8 * bytes));
+        bytes += 1;
+    }
+    masks
+};
+
+/// Reads a term as a numbered head, if it is whole in that, follows from the previous, and is not near the end.
+#[inline(always)]
+fn read_short_term(reader: &mut Reader<'_>, previous: u128) -> Option<u128> {
+    let (&lengths, bytes) = reader.0.split_first()?;
+    let (shared, rest) = (usize::from(lengths >> 4), usize::from(lengths & 15));
+    let word =
+        bytes.first_chunk().filter(|_| shared + rest <= Head::BYTES && shared <= Head::split(previous).0.len())?;
+    reader.0 = &bytes[rest..];
+    let text = previous & LEADING[shared] | (u128::from_be_bytes(*word) & LEADING[rest]) >> (8 * shared);
+    Some(Head::of_leading(text, shared + rest).numbered(0))
+}
+
+/// Makes any term from some bytes of the previous and its own. A long one is numbered with its place in `long`, so that
+/// numbered heads ascend as terms do.
+fn join_term(
+    previous: u128,
+    shared: usize,
+    own: &[u8],
+    long: &mut Vec<Range<usize>>,
+    bytes: &mut Vec<u8>,
+) -> Option<u128> {
+    let ((head, place), start) = (Head::split(previous), bytes.len());
+    if head.is_whole() {
+        bytes.extend_from_slice(head.to_bytes()[..head.len()].get(..shared)?);
+    } else {
+        let before = long[place as usize].clone();
+        (own.first() > bytes[before.clone()].get(shared..)?.first()).then_some(())?;
+        bytes.extend_from_within(before.start..before.start + shared);
+    }
+    bytes.extend_from_slice(own);
+    let head = Head::of(&bytes[start..]);
+    if head.is_whole() {
+        bytes.truncate(start);
+        return Some(head.numbered(0));
+    }
+    long.push(start..bytes.len());
+    Some(head.numbered(long.len() as u32 - 1))
+}
+
+#[inline(always)]
+fn read_postings(reader: &mut Reader<'_>, term: u32, len: u32, rows: u32, out: &mut Vec<Posting>) -> Option<()> {
+    let mut row: RowId = 0;
+    for place in 0..len {
+        let tagged = reader.varint()?;
+        let distance = u32::try_from(tagged >> 1).ok().filter(|&distance| distance > 0 || place == 0)?;
+        row = row.checked_add(distance).filter(|&row| row < rows)?;
+        let frequency = if tagged & 1 == 1 { u32::try_from(reader.varint()?).ok()?.max(1) } else { 1 };
+        out.push(Posting { term, row, frequency });
+    }
+    Some(())
+}
+
+#[test]
+fn mentions_come_back_by_term_and_garbage_is_refused_or_in_order() {
+    use super::mentions::{Mention, Mentions};
+    use std::collections::BTreeMap;
+    type ByTerm = BTreeMap<Vec<u8>, (i64, Vec<(RowId, u32)>)>;
+    let read = |bytes: &[u8], rows| {
+        let changes = TermChanges::read(&mut Reader(bytes), rows)?;
+        let of_term = |term| {
+            let postings = Vec::from_iter(changes.postings(term..term + 1).iter().map(|it| (it.row, it.frequency)));
+            assert!(postings.is_sorted_by(|a, b| a.0 < b.0) && postings.iter().all(|it| it.0 < rows));
+            (changes.key(term).bytes.to_vec(), (changes.nets[term], postings))
+        };
+        let terms = Vec::from_iter((0..changes.len()).map(of_term));
+        assert!(terms.is_sorted_by(|a, b| a.0 < b.0));
+        Some(ByTerm::from_iter(terms))
+    };
+    let mut rng = fastrand::Rng::with_seed(1);
+    for _ in 0..2000 {
+        let (mut mentions, mut expected, mut row) = (Mentions::default(), ByTerm::new(), 0);
+        for _ in 0..rng.usize(..60) {
+            let mut term = vec![0; rng.choice([0, 5, 9, 10, 20]).unwrap()];
+            term.extend((0..rng.usize(..4)).map(|_| rng.choice([0, 1, 255]).unwrap()));
+            row += 1 + (rng.u32(..1 << 13) >> rng.u8(..14));
+            let (frequency, delta) = (rng.choice([0, 1, 1, 300]).unwrap(), rng.choice([-1, 0, 1, 1 << 40]).unwrap());
+            mentions.push(&term, Mention { row: row * frequency.min(1), frequency, delta });
+            let (net, postings) = expected.entry(term).or_default();
+            *net += delta;
+            postings.extend((frequency > 0).then_some((row, frequency)));
+        }
+        let mut bytes = Vec::new();
+        mentions.put(&mut bytes);
+        assert_eq!(read(&bytes, row + 1), Some(expected));
+        let place = rng.usize(..bytes.len());
+        bytes[place] ^= 1 << rng.u8(..8);
+        read(&bytes, row + 1);
+    }
+}
