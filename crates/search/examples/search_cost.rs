@@ -2,7 +2,8 @@
 //!
 //! `cargo run --release -p epochal-search --example search_cost -- <directory> <listings> <groups> <searches> [whole]`
 //!
-//! `WORKLOAD` may name another of the referee's. Hot terms are split as a cluster would split them, unless they are to stay `whole`.
+//! `WORKLOAD` may name others of the referee's, with commas between them; the first gives the listings. Hot terms are split
+//! as a cluster would split them, unless they are to stay `whole`. *Rounds* are the steps that come one after another.
 //! A directory that was loaded by an earlier run is used as it is.
 
 use anyhow::{Context, Result};
@@ -21,6 +22,7 @@ use referee::{wire, workload::Workload};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
 use std::time::Duration;
 
 const WORKLOADS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/referee/workloads");
@@ -33,9 +35,14 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[tokio::main]
 async fn main() -> Result<()> {
     let argument = |place| std::env::args().nth(place).context("expected <directory> <listings> <groups> <searches>");
-    let workload = format!("{WORKLOADS}/{}.toml", std::env::var("WORKLOAD").unwrap_or("peak".into()));
-    let market =
-        Market { workload: Workload { listings: argument(2)?.parse()?, ..Workload::read(workload.as_ref())? } };
+    let listings = argument(2)?.parse()?;
+    let read = |name| {
+        let workload = Workload::read(format!("{WORKLOADS}/{name}.toml").as_ref())?;
+        anyhow::Ok((name, Market { workload: Workload { listings, ..workload } }))
+    };
+    let names = std::env::var("WORKLOAD").unwrap_or("peak".into());
+    let markets = names.split(',').map(read).collect::<Result<Vec<_>>>()?;
+    let market = &markets[0].1;
     let schema = parse_mapping(&serde_json::from_str(wire::MAPPINGS)?)?;
     let mut index = Index {
         id: IndexId(0),
@@ -48,7 +55,7 @@ async fn main() -> Result<()> {
     };
 
     if argument(5).is_err() {
-        split_hot_terms(&market, &mut index)?;
+        split_hot_terms(market, &mut index)?;
     }
 
     let host = Host::real(Path::new(&argument(1)?))?;
@@ -58,41 +65,46 @@ async fn main() -> Result<()> {
         stores.push(Store::open(&host, host.dir().subdir(&group.to_string())?, options).await?);
     }
     if stores[0].applied().0 == Epoch(0) {
-        load(&host, &market, &index, &stores).await?;
+        load(&host, market, &index, &stores).await?;
     }
     // At the peak, about one posting in ten is in a memtable, and searches read a little behind the last epoch.
-    let listings = market.workload.listings;
     let edits = (1..listings).step_by(10).map(|id| (id, 1)).zip(listings + listings.div_ceil(5)..);
-    write(&market, &index, &stores, edits.collect(), false).await?;
+    write(market, &index, &stores, edits.collect(), false).await?;
     let epoch = Epoch(stores[0].applied().0.0.saturating_sub(4));
     let snapshots = stores.iter().map(|store| store.snapshot(index.id, epoch).ok()).collect::<Option<_>>();
-    let groups = Meter { snapshots: snapshots.context("the load was cut short")?, steps: 0.into(), bytes: 0.into() };
+    let groups = Meter { snapshots: snapshots.context("the load was cut short")?, ..Meter::default() };
+    for (name, market) in &markets {
+        println!("{name:<24} searches  steps rounds    bytes  mean us  median    p99  top 1%");
+        measure(&groups, market, &index, argument(4)?.parse()?).await?;
+    }
+    Ok(())
+}
 
+async fn measure(groups: &Meter, market: &Market, index: &Index, searches: u64) -> Result<()> {
     let estimates = Estimates::default();
-    let mut costs: BTreeMap<&str, Vec<[usize; 3]>> = BTreeMap::new();
-    let searches: u64 = argument(4)?.parse()?;
+    let mut costs: BTreeMap<&str, Vec<[usize; 4]>> = BTreeMap::new();
     for number in (0..(1 + WARM_UP) * searches).rev() {
         if number + 1 == searches {
             costs.clear();
         }
         let wanted = market.search(number);
-        let (request, began) = (translate(&market, &index, &wanted), cpu_time());
-        search(&groups, &estimates, &index, &request).await?;
-        let cost =
-            [(cpu_time() - began).as_micros() as usize, groups.steps.swap(0, Relaxed), groups.bytes.swap(0, Relaxed)];
+        let (request, began) = (translate(market, index, &wanted), cpu_time());
+        search(groups, &estimates, index, &request).await?;
+        let time = (cpu_time() - began).as_micros() as usize;
+        let [steps, rounds, bytes] = [&groups.steps, &groups.rounds, &groups.bytes].map(|it| it.swap(0, Relaxed));
         for kind in ["all", kind(&wanted)] {
-            costs.entry(kind).or_default().push(cost);
+            costs.entry(kind).or_default().push([time, steps, rounds, bytes]);
         }
     }
-    println!("{:<28} searches  steps    bytes  mean us  median   p99  top 1%", "");
     for (kind, mut costs) in costs {
         costs.sort_unstable();
-        let [time, steps, bytes] =
-            [0, 1, 2].map(|n| costs.iter().map(|cost| cost[n] as f64).sum::<f64>() / costs.len() as f64);
+        let [time, steps, rounds, bytes] =
+            [0, 1, 2, 3].map(|n| costs.iter().map(|cost| cost[n] as f64).sum::<f64>() / costs.len() as f64);
         let (count, [median, p99]) = (costs.len(), [50, 99].map(|percent| costs[costs.len() * percent / 100][0]));
         let top = &costs[count * 99 / 100..];
         let top = top.iter().map(|cost| cost[0]).sum::<usize>() / top.len();
-        println!("{kind:<28} {count:>8} {steps:>6.1} {bytes:>8.0} {time:>8.0} {median:>7} {p99:>5} {top:>7}");
+        print!("{kind:<24} {count:>8} {steps:>6.1} {rounds:>6.1} {bytes:>8.0} ");
+        println!("{time:>8.0} {median:>7} {p99:>6} {top:>7}");
     }
     Ok(())
 }
@@ -229,9 +241,11 @@ fn translate(market: &Market, index: &Index, search: &market::Search) -> Search 
 }
 
 /// Answers steps on the spot, but encodes and decodes them as a network would.
+#[derive(Default)]
 struct Meter {
     snapshots: Vec<Snapshot>,
     steps: AtomicUsize,
+    rounds: AtomicUsize,
     bytes: AtomicUsize,
 }
 
@@ -246,6 +260,17 @@ impl Meter {
 impl Groups for Meter {
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
         self.steps.fetch_add(1, Relaxed);
+        // Waiting once lets the other steps that could be under way begin in the same round.
+        let (round, mut has_waited) = (self.rounds.load(Relaxed) + 1, false);
+        std::future::poll_fn(|context| {
+            if std::mem::replace(&mut has_waited, true) {
+                return Poll::Ready(());
+            }
+            context.waker().wake_by_ref();
+            Poll::Pending
+        })
+        .await;
+        self.rounds.fetch_max(round, Relaxed);
         Ok(self.send(&answer(&self.snapshots[usize::from(group.0)], &self.send(&step))?))
     }
 
