@@ -199,6 +199,16 @@ impl Score {
         }
     }
 
+    /// Whether it is never more than its constants and the shares of its terms come to.
+    pub fn is_bounded_by_sum(&self) -> bool {
+        match self {
+            Score::Constant(_) | Score::Term(_) | Score::Pooled(_) | Score::Listed(..) => true,
+            Score::Sum(parts) | Score::Best(parts, _) => parts.iter().all(Score::is_bounded_by_sum),
+            Score::When(_, inner) => inner.is_bounded_by_sum(),
+            Score::Scaled(..) => false,
+        }
+    }
+
     /// Whether part of the score depends on more than its terms.
     pub fn is_conditional(&self) -> bool {
         match self {

@@ -21,16 +21,12 @@ impl Step {
     /// A rough guess at how many ordinary steps this one is worth. Its budget of postings does not cover the work for
     /// each term and each hit, and the guess grows faster than they do, so as to tell an expensive search early.
     pub fn effort(&self) -> u32 {
-        let mut scored = 0;
-        let (lists, depth) = match &self.0 {
-            Request::Measure { lists, .. } => (lists, 0),
-            Request::Visit(visit) => {
-                visit.task.score.for_each_term(&mut |_| scored += 1);
-                (&visit.lists, visit.task.depth)
-            }
-            _ => return 1,
-        };
-        let terms: usize = lists.iter().map(|list| list.terms.len()).sum();
+        let (mut scored, mut depth) = (0, 0);
+        if let Request::Visit(visit) = &self.0 {
+            visit.task.score.for_each_term(&mut |_| scored += 1);
+            depth = visit.task.depth;
+        }
+        let terms: usize = self.0.lists().iter().map(|list| list.terms.len()).sum();
         1 + [terms / 16, scored / 8, depth / 128].iter().map(|&size| size.min(1000).pow(2) as u32).sum::<u32>()
     }
 }
@@ -58,6 +54,44 @@ pub enum Request {
         budget: u32,
     },
     Visit(Visit),
+    /// The same as `Measure`, and the postings of short lists too.
+    Collect {
+        lists: Vec<List>,
+        fields: Vec<FieldId>,
+        allowance: Allowance,
+    },
+    /// The postings that each of these lists has among some seqs.
+    Probe {
+        lists: Vec<List>,
+        seqs: PackedSeqs,
+    },
+}
+
+impl Request {
+    pub fn lists(&self) -> &[List] {
+        match self {
+            Request::Measure { lists, .. } | Request::Collect { lists, .. } | Request::Probe { lists, .. } => lists,
+            Request::Visit(visit) => &visit.lists,
+            Request::Expand { .. } => &[],
+        }
+    }
+}
+
+/// Which postings a group is to hand over. Dead ones count too.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Allowance {
+    pub wanted: Vec<ListId>,
+    /// The most for one list, and for all.
+    pub longest: u32,
+    pub budget: u32,
+}
+
+/// All of a list's postings in one group, or all those of the documents that repeat its word.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Handed {
+    pub list: ListId,
+    pub repeaters: bool,
+    pub postings: PackedBatch,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,6 +111,20 @@ pub enum Reply {
     },
     /// The driver is longer than [`Drive::longest`], so nothing was done.
     Declined(Statistics),
+    Collected(Statistics, Vec<Handed>),
+    Probed(Vec<PackedBatch>),
+}
+
+impl Reply {
+    /// How many postings leave the group with it.
+    pub fn postings_moved(&self) -> usize {
+        match self {
+            Reply::Visited { outcome: Outcome::Onward(batch), .. } => batch.len(),
+            Reply::Collected(_, handed) => handed.iter().map(|handed| handed.postings.len()).sum(),
+            Reply::Probed(found) => found.iter().map(PackedBatch::len).sum(),
+            _ => 0,
+        }
+    }
 }
 
 /// What a group says of the lists that it was asked to measure. It is exact at the search's epoch.

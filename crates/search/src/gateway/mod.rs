@@ -3,6 +3,7 @@
 mod compile;
 mod dictionary;
 mod estimates;
+mod gather;
 mod pass;
 mod phrase;
 mod place;
@@ -11,13 +12,15 @@ mod profile;
 mod rewrite;
 mod route;
 mod run;
+mod sums;
 mod tally;
 mod trip;
 
 use crate::step::{Answer, Reply, Request, Step};
 use bytes::Bytes;
-use epochal_model::{Error, ErrorKind, Found, GroupId, Hit, Index, Query, Search, Seq, SortBy, SortKey, Term};
+use epochal_model::{Error, ErrorKind, Found, GroupId, Hit, Index, Query, Search, Seq, SortBy, SortKey, Term, Total};
 pub use estimates::Estimates;
+use gather::Gathered;
 pub use phrase::occurrences;
 use plan::Plan;
 pub use profile::{Profile, Watched};
@@ -92,16 +95,32 @@ async fn search_plainly(
     search: &Search,
 ) -> Result<Found, Error> {
     let plan = Plan::compile(pace, groups, estimates, index, search).await?;
-    if !plan.is_cheaper_in_two() {
+    let gathers = plan.is_worth_gathering();
+    if !gathers && !plan.is_cheaper_in_two() {
         return execute(groups, plan, Tally::new(search)).await;
     }
-    let page = Search { count_up_to: 0, aggregations: Vec::new(), ..search.clone() };
+    // The limit is kept only so that the statistics which come with gathering can end the counting.
+    let count_up_to = if gathers { search.count_up_to } else { 0 };
+    let page = Search { count_up_to, aggregations: Vec::new(), ..search.clone() };
     let counts = Search { size: 0, ..search.clone() };
-    let run = async |search, tally| {
-        execute(groups, Plan::compile(pace, groups, estimates, index, search).await?, tally).await
+    let mut plan: Plan = plan;
+    plan.search = &page;
+    let gathered = if gathers { Some(Gathered::collect(groups, &mut plan).await?) } else { None };
+    let is_counted = search.aggregations.is_empty() && plan.fewest_matches > search.count_up_to;
+    let find_page = async {
+        let mut tally = Tally::of_page(&page);
+        if let Some(gathered) = gathered {
+            gathered.settle(groups, &plan, &mut tally).await?;
+        }
+        execute(groups, plan, tally).await
     };
-    let (page, counts) =
-        futures::future::try_join(run(&page, Tally::of_page(&page)), run(&counts, Tally::new(&counts))).await?;
+    if is_counted {
+        return Ok(Found { total: Total::MoreThan(search.count_up_to), ..find_page.await? });
+    }
+    let count = async {
+        execute(groups, Plan::compile(pace, groups, estimates, index, &counts).await?, Tally::new(&counts)).await
+    };
+    let (page, counts) = futures::future::try_join(find_page, count).await?;
     Ok(Found { hits: page.hits, max_score: page.max_score, ..counts })
 }
 

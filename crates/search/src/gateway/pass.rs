@@ -48,11 +48,18 @@ impl Passes {
         let drivers = plan.drivers(tally.is_counting());
         let lists: Vec<ListId> = drivers.iter().map(|driver| driver.list).collect();
         let are_disjoint = plan.are_disjoint(&lists) && !drivers.iter().any(|driver| driver.repeaters);
-        Passes { drivers, are_disjoint, begun: Vec::new(), remembered: Vec::new(), latest: None }
+        Passes { drivers, are_disjoint, begun: vec![false; plan.gathered.len()], remembered: Vec::new(), latest: None }
     }
 
     pub fn driver(&self, pass: usize) -> Driver {
         self.drivers[pass]
+    }
+
+    /// Lets the only pass go on with the list that its group chose, now that the rivals have been measured.
+    pub fn follow_choice(&mut self, plan: &Plan) {
+        if let [Driver { list, repeaters: false }] = &mut self.drivers[..] {
+            *list = plan.shortest_rival(*list);
+        }
     }
 
     /// Begins the next pass, if it should begin now. `idle` says that all earlier ones have ended.

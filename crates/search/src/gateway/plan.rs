@@ -18,8 +18,11 @@ const HIGH_LIMIT: u64 = 16 << 10;
 /// A guess at how many times as many documents have a word as repeat it.
 const HOLDERS_TO_A_REPEATER: u64 = 32;
 
+/// Two words take fewer steps as passes.
+const FEWEST_GATHERED: usize = 3;
+
 /// Where a pass takes its candidates from.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Driver {
     pub list: ListId,
     /// Only the documents that have the list's word more than once.
@@ -36,6 +39,8 @@ pub struct Plan<'a> {
     pub seqs: Range<Seq>,
     /// The statistics show that there are at least so many matches.
     pub fewest_matches: u64,
+    /// The drivers whose postings the gateway has [gathered](super::gather), so that they need no pass.
+    pub gathered: Vec<Driver>,
     lists: Vec<PlannedList>,
     estimates: &'a Estimates,
 }
@@ -60,8 +65,19 @@ impl<'a> Plan<'a> {
             compiler = Compiler::new(pace, estimates, index, expansions);
             (condition, score) = compiler.compile(&search.query, scored)?;
         }
-        let lists = compiler.lists;
-        Ok(Plan { pace, search, condition, score, seqs: 0..Seq::MAX, fewest_matches: 0, lists, index, estimates })
+        let (lists, gathered) = (compiler.lists, Vec::new());
+        Ok(Plan {
+            pace,
+            search,
+            condition,
+            score,
+            seqs: 0..Seq::MAX,
+            fewest_matches: 0,
+            gathered,
+            lists,
+            index,
+            estimates,
+        })
     }
 
     pub fn list(&self, id: ListId) -> &PlannedList {
@@ -94,18 +110,24 @@ impl<'a> Plan<'a> {
     /// optional list, and counting it takes none. Apart, the count moves fewer postings and the page can skip most.
     /// Nor can a search count while it clips, since the passes then overlap.
     pub fn is_cheaper_in_two(&self) -> bool {
-        let has_optional_scores = || {
-            let mut lists = Vec::new();
-            self.score.probed_lists(&mut lists);
-            lists.iter().any(|&list| !self.condition.clauses().contains(&Condition::In(list)))
-        };
         let is_large = || match &self.cover()[..] {
             &[driver] => self.length(driver) > 2 * u64::from(self.pace.full_batch),
             cover => {
                 cover.iter().any(|&list| self.is_unknown(list) || self.length(list) > self.pace.first_batch.into())
             }
         };
-        self.is_worth_clipping() || self.counts_without_limit() && has_optional_scores() && is_large()
+        self.is_worth_clipping() || self.counts_without_limit() && !self.optional_scores().is_empty() && is_large()
+    }
+
+    /// Whether the page is better found by [gathering](super::gather) the short lists.
+    pub fn is_worth_gathering(&self) -> bool {
+        if self.search.size == 0 || !order::is_led_by_score(&self.search.sort) || !self.score.is_bounded_by_sum() {
+            return false;
+        }
+        let (cover, mut scored) = (self.cover(), Vec::new());
+        self.score.for_each_term(&mut |term| scored.push(term.list));
+        scored.sort_unstable();
+        cover.len() >= FEWEST_GATHERED && cover.iter().all(|list| scored.binary_search(list).is_ok())
     }
 
     /// Whether the page is better found by first going through the few documents that repeat a word. That
@@ -147,15 +169,8 @@ impl<'a> Plan<'a> {
 
     /// Takes one step to each of the lists' groups.
     async fn measure_lists(&mut self, groups: &impl Groups, mut lists: Vec<ListId>) -> Result<(), Error> {
-        lists.sort_unstable();
-        lists.dedup();
-        let mut by_group = BTreeMap::<GroupId, Vec<List>>::new();
-        for list in lists.into_iter().filter(|&list| self.list(list).length.is_none()) {
-            for group in self.list(list).place.groups(self.index) {
-                by_group.entry(group).or_default().push(self.list_to_send(list));
-            }
-        }
-        let steps = by_group.into_iter().map(|(group, lists)| {
+        lists.retain(|&list| self.list(list).length.is_none());
+        let steps = self.by_group(lists).into_iter().map(|(group, lists)| {
             let request = Request::Measure { fields: self.score.fields_to_measure(&lists), lists };
             async move { Ok::<_, Error>((group, ask(groups, group, request).await?)) }
         });
@@ -164,6 +179,19 @@ impl<'a> Plan<'a> {
             self.learn(group, statistics)?;
         }
         Ok(())
+    }
+
+    /// Each of these lists once, for each group that has some of its postings.
+    pub fn by_group(&self, mut lists: Vec<ListId>) -> BTreeMap<GroupId, Vec<List>> {
+        lists.sort_unstable();
+        lists.dedup();
+        let mut by_group = BTreeMap::<GroupId, Vec<List>>::new();
+        for list in lists {
+            for group in self.list(list).place.groups(self.index) {
+                by_group.entry(group).or_default().push(self.list_to_send(list));
+            }
+        }
+        by_group
     }
 
     /// Takes in a group's statistics, and keeps them as estimates for later searches.
@@ -217,7 +245,7 @@ impl<'a> Plan<'a> {
         lists.into_iter().try_fold(0, |total: u64, list| Some(total.saturating_add(self.list(list).length?)))
     }
 
-    /// The drivers, in the order of their passes.
+    /// The drivers, in the order of their passes. Those that were gathered come first.
     pub fn drivers(&self, is_counting: bool) -> Vec<Driver> {
         let cover = self.ordered_cover();
         let mut drivers: Vec<Driver> = cover.iter().map(|&list| Driver { list, repeaters: false }).collect();
@@ -230,6 +258,9 @@ impl<'a> Plan<'a> {
             });
             drivers.sort_by_key(|&driver| self.postings(driver));
         }
+        let is_gathered = |driver| self.gathered.contains(&driver);
+        drivers.retain(|&driver| !is_gathered(driver) && !is_gathered(Driver { repeaters: false, ..driver }));
+        drivers.splice(..0, self.gathered.iter().copied());
         drivers
     }
 
@@ -269,17 +300,36 @@ impl<'a> Plan<'a> {
         (rivals, longest.filter(|&longest| longest < u64::MAX))
     }
 
+    /// The shortest of the required lists that are whole in the driver's group, if the driver is one of them.
+    pub fn shortest_rival(&self, driver: ListId) -> ListId {
+        let is_rival = |&list: &ListId| {
+            let list = self.list(list);
+            list.length.is_some() && list.place.whole().is_some() && list.place == self.list(driver).place
+        };
+        let rivals = || self.condition.clauses().iter().filter_map(Condition::as_list).filter(is_rival);
+        let shortest = rivals().min_by_key(|&list| self.length(list));
+        shortest.filter(|_| rivals().any(|list| list == driver)).unwrap_or(driver)
+    }
+
     /// Whether no document is in two of these lists.
     pub fn are_disjoint(&self, lists: &[ListId]) -> bool {
         let set = |list: ListId| self.list(list).piece_of.unwrap_or(list);
         lists.windows(2).all(|pair| set(pair[0]) == set(pair[1]))
     }
 
+    /// The lists that add to the score, and that a match need not be in.
+    fn optional_scores(&self) -> Vec<ListId> {
+        let mut lists = Vec::new();
+        self.score.probed_lists(&mut lists);
+        lists.retain(|&list| !self.condition.clauses().contains(&Condition::In(list)));
+        lists
+    }
+
     fn is_unknown(&self, id: ListId) -> bool {
         self.list(id).length.or(self.list(id).estimate).is_none()
     }
 
-    fn cover(&self) -> Vec<ListId> {
+    pub fn cover(&self) -> Vec<ListId> {
         self.condition.cover(&self.cost_of_driving()).map(|(_, lists)| lists).unwrap_or_default()
     }
 
@@ -288,14 +338,20 @@ impl<'a> Plan<'a> {
         let mut probed = Vec::new();
         self.condition.probed_lists(&mut probed);
         self.score.probed_lists(&mut probed);
+        let mut optional = if order::is_led_by_score(&self.search.sort) { self.optional_scores() } else { Vec::new() };
+        optional.sort_unstable();
         move |id| {
+            // Any other driver's candidates would be looked for in all of these, whereas they skip most of a long list.
+            if optional.binary_search(&id).is_ok() {
+                return self.length(id).min(2 * u64::from(self.pace.full_batch)) / optional.len() as u64;
+            }
             let list = self.list(id);
             let is_detour = list.keywords.is_some() && probed.iter().all(|&other| self.list(other).place != list.place);
             self.length(id).saturating_add(if is_detour { u64::from(self.pace.first_batch) / 2 } else { 0 })
         }
     }
 
-    fn driving_lists(&self) -> Vec<ListId> {
+    pub fn driving_lists(&self) -> Vec<ListId> {
         let mut lists = Vec::new();
         self.condition.driving_lists(&mut lists);
         lists

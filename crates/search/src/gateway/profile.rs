@@ -1,7 +1,7 @@
 //! What a search cost, seen from the steps that it sends. A search that is not watched pays nothing for this.
 
 use super::Groups;
-use crate::step::{Answer, Outcome, Reply, Request, Step, Visit};
+use crate::step::{Answer, Request, Step};
 use bytes::Bytes;
 use epochal_model::{Error, GroupId, Hit, Index, Term};
 use parking_lot::Mutex;
@@ -34,9 +34,8 @@ impl<G> Watched<'_, G> {
     fn shards(&self, group: GroupId, Step(request): &Step) -> BTreeSet<u32> {
         let index = self.index;
         let all = || (0..index.shards).filter(|&shard| index.group_of_shard(shard) == group).collect();
-        let (Request::Measure { lists, .. } | Request::Visit(Visit { lists, .. })) = request else { return all() };
-        let terms = || lists.iter().flat_map(|list| &list.terms);
-        if terms().any(|term| *term == Term::every_document()) {
+        let terms = || request.lists().iter().flat_map(|list| &list.terms);
+        if matches!(request, Request::Expand { .. }) || terms().any(|term| *term == Term::every_document()) {
             return all();
         }
         let shards_of = |term: &Term| match index.split(term) {
@@ -54,9 +53,7 @@ impl<G: Groups> Groups for Watched<'_, G> {
         let mut profile = self.profile.lock();
         profile.steps += 1;
         shards.into_iter().for_each(|shard| *profile.shards.entry(shard).or_default() += 1);
-        if let Reply::Visited { outcome: Outcome::Onward(batch), .. } = &answer.0 {
-            profile.postings_moved += batch.len() as u64;
-        }
+        profile.postings_moved += answer.0.postings_moved() as u64;
         Ok(answer)
     }
 

@@ -50,21 +50,15 @@ impl Route {
 
         let terms: usize = probed.iter().map(|&list| plan.list(list).terms.len()).sum();
         let effort = terms.max(condition.size()).div_ceil(USUAL_TESTS).clamp(1, 32) as u32;
-        let search = plan.search;
-        let task = Task {
-            condition,
-            score,
-            sort: search.sort.clone(),
-            after: search.after.clone(),
-            depth: Tally::depth(search),
-            aggregations: search
-                .aggregations
-                .iter()
-                .map(|aggregation| Counted::new(&plan.index.schema, aggregation))
-                .collect(),
-        };
-        Route { task, stops: stops(plan, home, rivals, &probed, &required), effort }
+        Route { task: task(plan, condition, score), stops: stops(plan, home, rivals, &probed, &required), effort }
     }
+}
+
+pub fn task(plan: &Plan, condition: Condition, score: Score) -> Task {
+    let search = plan.search;
+    let counted = |aggregation| Counted::new(&plan.index.schema, aggregation);
+    let (depth, aggregations) = (Tally::depth(search), search.aggregations.iter().map(counted).collect());
+    Task { condition, score, sort: search.sort.clone(), after: search.after.clone(), depth, aggregations }
 }
 
 pub fn lists_to_probe(condition: &Condition, score: &Score) -> Vec<ListId> {

@@ -76,6 +76,7 @@ pub async fn run(groups: &impl Groups, plan: &mut Plan<'_>, tally: &mut Tally<'_
         }
         legs.extend(followers);
         if let Some(range) = rest {
+            passes.follow_choice(plan);
             let mut leg = Leg { range, trips: leg.trips + 1, ..leg };
             if leg.trips >= TRIPS_BEFORE_SPLITTING && under_way.len() + legs.len() + 2 <= plan.pace.trips {
                 legs.push(leg.split_off_older(leg.range.start.midpoint(leg.range.end)));

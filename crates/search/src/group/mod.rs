@@ -3,6 +3,7 @@
 mod aggregate;
 mod columns;
 mod contest;
+mod gather;
 mod harvest;
 mod judge;
 mod list;
@@ -27,6 +28,10 @@ pub fn answer(snapshot: &Snapshot, step: &Step) -> Result<Answer, Error> {
     Ok(Answer(match &step.0 {
         Request::Measure { lists, fields } => Reply::Measured(measure(snapshot, lists, fields)),
         Request::Expand { from, to, near, budget } => expand(snapshot, from, to, near.as_ref(), *budget as usize),
+        Request::Collect { lists, fields, allowance } => {
+            Reply::Collected(measure(snapshot, lists, fields), gather::short_lists(snapshot, lists, allowance))
+        }
+        Request::Probe { lists, seqs } => Reply::Probed(gather::among(snapshot, lists, &seqs.unpack()?)),
         Request::Visit(request) => visit::visit(snapshot, request)?,
     }))
 }

@@ -2,7 +2,6 @@
 
 use super::naive::{self, Collection, Fields};
 use crate::gateway::{Pace, search_at};
-use crate::step::{Outcome, Reply};
 use crate::{Answer, Estimates, Groups, Indexer, Step, answer, holders};
 use bytes::Bytes;
 use epochal_model::{
@@ -209,9 +208,7 @@ impl Groups for Wire<'_> {
         let answer = sent(&answer(&self.cluster.snapshot(group, self.epoch), &sent(&step))?);
         let mut traffic = self.traffic.lock();
         traffic.steps.push((group, step));
-        if let Reply::Visited { outcome: Outcome::Onward(batch), .. } = &answer.0 {
-            traffic.moved += batch.len();
-        }
+        traffic.moved += answer.0.postings_moved();
         Ok(answer)
     }
 

@@ -3,7 +3,7 @@
 
 use super::cluster::{Cluster, Traffic};
 use super::random::Random;
-use crate::step::{Request, Step, Visit};
+use crate::step::Step;
 use epochal_model::{GroupId, Search, Term};
 use epochal_platform::sim::World;
 use proptest::prelude::*;
@@ -25,11 +25,7 @@ pub async fn edit(cluster: &mut Cluster, random: &mut Random, most: usize) {
 /// The terms that a search named, each with a group that it asked about it.
 fn terms(traffic: &Traffic) -> impl Iterator<Item = (GroupId, &Term)> {
     traffic.steps.iter().flat_map(|(group, Step(request))| {
-        let lists = match request {
-            Request::Measure { lists, .. } | Request::Visit(Visit { lists, .. }) => &lists[..],
-            _ => &[],
-        };
-        lists.iter().flat_map(|list| &list.terms).map(|term| (*group, term))
+        request.lists().iter().flat_map(|list| &list.terms).map(|term| (*group, term))
     })
 }
 
@@ -61,7 +57,8 @@ fn check_history(seed: u64, ids: usize, epochs: usize, searches_an_epoch: usize)
             shuffle_terms(&mut cluster, &mut random, &named).await;
             edit(&mut cluster, &mut random, ids / 2).await;
             for _ in 0..searches_an_epoch {
-                let (epoch, search) = (random.pick(&cluster.readable_epochs()), random.search());
+                let epoch = random.pick(&cluster.readable_epochs());
+                let search = if random.rng.usize(..4) == 0 { random.search_for_any_word() } else { random.search() };
                 let (found, traffic) = cluster.check(random.pace(), epoch, &search).await;
                 named.extend(terms(&traffic).map(|(_, term)| term.clone()).filter(|it| it.field_and_value().is_some()));
                 if random.rng.bool() {

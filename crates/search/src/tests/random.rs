@@ -78,6 +78,25 @@ impl Random {
         }
     }
 
+    /// What a shopper would send: any of some words, by score, perhaps with a filter or a part that is scored otherwise.
+    pub fn search_for_any_word(&mut self) -> Search {
+        let mut should: Vec<Query> = (0..self.rng.usize(2..10)).map(|_| Query::Term(FieldId(0), self.word())).collect();
+        should.extend(self.queries(&[0, 0, 0, 1], 1));
+        let (filter, must_not) = (self.queries(&[0, 0, 1], 0), self.queries(&[0, 0, 0, 1], 0));
+        let query = Query::Bool(Bool {
+            should,
+            minimum_should_match: self.pick(&[1, 1, 1, 2]),
+            filter,
+            must_not,
+            must: Vec::new(),
+        });
+        let mut search = Search { query, ..self.search() };
+        if self.rng.usize(..4) > 0 {
+            search.sort[0] = SortKey { by: SortBy::Score, descending: true, missing_first: false };
+        }
+        search
+    }
+
     fn query(&mut self, depth: usize) -> Query {
         let words = self.field(|field| field.kind != FieldKind::Long);
         let numbers = self.field(|field| field.kind == FieldKind::Long);

@@ -120,6 +120,15 @@ fn when_any_word_will_do_the_longest_list_stays_where_it_is() {
 }
 
 #[test]
+fn rare_words_are_gathered_in_a_step_or_two_for_each_group() {
+    with_cluster(async |cluster| {
+        let words = (0..40).map(|n| Query::Term(TEXT, format!("only{}", 100 * n))).chain([every(2), every(700)]);
+        let (steps, moved) = cost(cluster, page(any(Vec::from_iter(words)), SortBy::Score)).await;
+        assert!(steps <= 2 * usize::from(GROUPS) && moved < 500, "{steps} steps moved {moved} postings");
+    });
+}
+
+#[test]
 fn common_words_that_nobody_repeats_are_not_scored_in_full() {
     with_cluster(async |cluster| {
         let search = || page(all([every(1), every(2)]), SortBy::Score);

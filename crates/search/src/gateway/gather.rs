@@ -1,0 +1,277 @@
+//! The short lists of a scored search for any of several words, all in one go.
+//!
+//! As passes they would each visit the group of every longer list, one group after another, and a bar would spare them
+//! little: a rare word nearly always has hope. So the gateway *gathers* them, in three rounds however many they are.
+//!
+//! 1. Every group measures its lists, and hands over the short ones, and the repeaters of the others.
+//! 2. The candidates that may reach a guess at the bar are looked for in the lists that stayed, at all groups at once.
+//! 3. That tells each candidate's frequencies, and so nearly its score. The most promising are harvested, each by the
+//!    group that it came from, until the others cannot clear the bar.
+//!
+//! The long lists then have their passes, as if those of the short ones were over. Few of them have any hope left.
+
+use super::place::{self, Place};
+use super::plan::{Driver, Plan};
+use super::route::{lists_to_probe, task};
+use super::sums::{Sums, each_in_both};
+use super::tally::Tally;
+use super::{Groups, ask, unexpected};
+use crate::batch::{Batch, Values};
+use crate::condition::{Condition, ListId};
+use crate::order::Bar;
+use crate::packing::{PackedBatch, PackedSeqs};
+use crate::score::Bm25;
+use crate::step::{Allowance, Handed, Harvest, List, Outcome, Progress, Reply, Request, Source, Task, Visit};
+use epochal_model::{Error, GroupId, Seq, number};
+use futures::future::try_join_all;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Covers the rounding of a bound whose shares are added up in another order than the score's.
+const SLACK: f32 = 1.001;
+/// The bar is guessed from the sums of two pages of candidates. Some are dead, and most are longer than sums suppose.
+const CAUTION: f32 = 0.9;
+/// The first harvest takes so many candidates for each hit that is wanted, and each further one so many times more.
+const HARVEST_GROWTH: usize = 16;
+
+/// Some postings of a list, from one group.
+struct Piece {
+    group: GroupId,
+    list: ListId,
+    /// If so, they only name candidates, and the list is still to be probed.
+    repeaters: bool,
+    seqs: Vec<Seq>,
+    frequencies: Values<u32>,
+}
+
+pub struct Gathered {
+    pieces: Vec<Piece>,
+}
+
+impl Gathered {
+    /// The first round, after which the plan knows all statistics, and which drivers need no pass.
+    pub async fn collect(groups: &impl Groups, plan: &mut Plan<'_>) -> Result<Gathered, Error> {
+        let cover = plan.cover();
+        let lists = lists_to_probe(&plan.condition, &plan.score).into_iter().chain(plan.driving_lists());
+        let steps = plan.by_group(lists.collect()).into_iter().map(|(group, lists)| {
+            let wanted: Vec<ListId> = lists.iter().map(|list| list.id).filter(|list| cover.contains(list)).collect();
+            let budget = (plan.pace.remembered * wanted.len() / cover.len()) as u32;
+            let allowance = Allowance { wanted, longest: plan.pace.full_batch / 2, budget };
+            let request = Request::Collect { fields: plan.score.fields_to_measure(&lists), lists, allowance };
+            async move { Ok::<_, Error>((group, ask(groups, group, request).await?)) }
+        });
+        let mut handed = BTreeMap::<(ListId, bool), Vec<(GroupId, PackedBatch)>>::new();
+        for (group, reply) in try_join_all(steps.collect::<Vec<_>>()).await? {
+            let Reply::Collected(statistics, lists) = reply else { return Err(unexpected(group)) };
+            plan.learn(group, statistics)?;
+            for Handed { list, repeaters, postings } in lists {
+                handed.entry((list, repeaters)).or_default().push((group, postings));
+            }
+        }
+
+        // The statistics may have shown a better cover, and only some groups of a split list may have found it short.
+        let (cover, mut pieces) = (plan.cover(), Vec::new());
+        for ((list, repeaters), handed) in handed {
+            if cover.contains(&list) && handed.len() == plan.list(list).place.groups(plan.index).len() {
+                plan.gathered.push(Driver { list, repeaters });
+                for (group, postings) in handed {
+                    groups.count_work(group, &plan.list(list).terms[0], postings.len() as u64);
+                    pieces.push(Piece { repeaters, ..Piece::new(group, list, &postings)? });
+                }
+            }
+        }
+        Ok(Gathered { pieces })
+    }
+
+    /// The other rounds. Afterwards the tally, which must not be counting, has all hits that are in a gathered list.
+    pub async fn settle(mut self, groups: &impl Groups, plan: &Plan<'_>, tally: &mut Tally<'_>) -> Result<(), Error> {
+        let mut lists = lists_to_probe(&plan.condition, &plan.score);
+        lists.sort_unstable();
+        lists.dedup();
+        let task = Arc::new(task(plan, plan.condition.clone(), plan.score.clone()));
+        let worth = Worth::new(plan);
+        let sums = |piece: &Piece| Sums { seqs: piece.seqs.clone(), sums: worth.shares(piece) };
+        let mut unprobed = Sums::of(self.pieces.iter().map(sums).collect());
+
+        // A guess at the bar that proves too high costs two more rounds, for the candidates that it held back.
+        let mut floor = unprobed.nth_highest(task.depth.saturating_mul(2)) * CAUTION;
+        while !unprobed.seqs.is_empty() {
+            let mut probed = unprobed.take_from(floor - worth.of_stayed);
+            let known = self.pieces.len();
+            self.probe(groups, plan, &lists, &probed.seqs).await?;
+            for piece in &self.pieces[known..] {
+                let shares = worth.shares(piece);
+                each_in_both(&piece.seqs, &probed.seqs, |posting, place| probed.sums[place] += shares[posting]);
+            }
+            self.keep_those_in_required_lists(plan, &mut probed);
+
+            let mut size = task.depth;
+            while !probed.seqs.is_empty() {
+                size = size.saturating_mul(HARVEST_GROWTH).min(plan.pace.full_batch as usize);
+                let best = self.send_home(&lists, probed.take_best(size));
+                let steps =
+                    best.into_iter().map(|(group, batch)| harvest(groups, group, &task, tally.progress(0), batch));
+                try_join_all(steps.collect::<Vec<_>>()).await?.into_iter().for_each(|harvest| tally.add(harvest));
+                probed = probed.take_from(worth.needed(plan, tally));
+            }
+            floor = f32::NEG_INFINITY;
+            unprobed = unprobed.take_from(worth.needed(plan, tally) - worth.of_stayed);
+        }
+        Ok(())
+    }
+
+    /// Adds the candidates' postings in those of the lists that were not handed over.
+    async fn probe(
+        &mut self,
+        groups: &impl Groups,
+        plan: &Plan<'_>,
+        lists: &[ListId],
+        seqs: &[Seq],
+    ) -> Result<(), Error> {
+        let stayed = |&list: &ListId| !plan.gathered.contains(&Driver { list, repeaters: false });
+        let by_group = plan.by_group(lists.iter().copied().filter(stayed).collect());
+        let mut hands = BTreeMap::new();
+        let mut steps = Vec::new();
+        for (&group, lists) in &by_group {
+            // A group that is asked only for its part of a split list needs only its part of the candidates.
+            let seqs = match (&lists[..], &plan.list(lists[0].id).place) {
+                ([list], Place::Split(split)) => {
+                    let all = || Batch { seqs: seqs.to_vec(), ..Batch::default() };
+                    let hands = hands.entry(list.id).or_insert_with(|| place::deal(&all(), plan.index, split));
+                    hands.iter().find(|(to, _)| *to == group).map_or(&[][..], |(_, hand)| &hand.seqs)
+                }
+                _ => seqs,
+            };
+            let terms: usize = lists.iter().map(|list| list.terms.len()).sum();
+            let size = (2 * plan.pace.full_batch as usize / terms).max(plan.pace.first_batch as usize / 4 + 1);
+            steps.extend(seqs.chunks(size).map(|seqs| probe(groups, group, lists, PackedSeqs::new(seqs), seqs.len())));
+        }
+        let mut replies = stream::iter(steps).buffer_unordered(by_group.len().max(plan.pace.trips));
+        while let Some(pieces) = replies.try_next().await? {
+            self.pieces.extend(pieces);
+        }
+        Ok(())
+    }
+
+    /// A harvest takes these clauses for granted.
+    fn keep_those_in_required_lists(&self, plan: &Plan, candidates: &mut Sums) {
+        for clause in plan.condition.clauses() {
+            let Condition::In(list) = *clause else { continue };
+            let mut keep = vec![false; candidates.seqs.len()];
+            for piece in self.pieces.iter().filter(|piece| piece.list == list) {
+                each_in_both(&piece.seqs, &candidates.seqs, |_, place| keep[place] = true);
+            }
+            candidates.retain(&keep);
+        }
+    }
+
+    /// Gives some candidates their frequencies, and deals them out to as few groups as are sure to have their rows.
+    fn send_home(&self, lists: &[ListId], seqs: Vec<Seq>) -> Vec<(GroupId, Batch)> {
+        let mut evidence: BTreeMap<ListId, Vec<u32>> = lists.iter().map(|&list| (list, vec![0; seqs.len()])).collect();
+        let mut held = BTreeMap::<GroupId, Vec<usize>>::new();
+        for piece in &self.pieces {
+            let mut frequencies = evidence.get_mut(&piece.list).filter(|_| !piece.repeaters);
+            let held = held.entry(piece.group).or_default();
+            each_in_both(&seqs, &piece.seqs, |place, posting| {
+                held.push(place);
+                frequencies.iter_mut().for_each(|each| each[place] = piece.frequencies.get(posting));
+            });
+        }
+        let mut held: Vec<_> = held.into_iter().collect();
+        held.sort_by_key(|(_, places)| Reverse(places.len()));
+        let mut is_dealt = vec![false; seqs.len()];
+        let evidence = evidence.into_iter().map(|(list, each)| (list, Values::Each(each))).collect();
+        let all = Batch { seqs, evidence, ..Batch::default() };
+        let hand = |(group, mut places): (GroupId, Vec<usize>)| {
+            places.retain(|&place| !std::mem::replace(&mut is_dealt[place], true));
+            places.sort();
+            (!places.is_empty()).then(|| (group, all.pick(&places)))
+        };
+        held.into_iter().filter_map(hand).collect()
+    }
+}
+
+impl Piece {
+    fn new(group: GroupId, list: ListId, postings: &PackedBatch) -> Result<Piece, Error> {
+        let Batch { seqs, mut evidence, .. } = postings.unpack()?;
+        let (_, frequencies) = evidence.pop().filter(|(id, _)| *id == list).ok_or_else(|| unexpected(group))?;
+        Ok(Piece { group, list, repeaters: false, seqs, frequencies })
+    }
+}
+
+/// What postings can add to a score.
+struct Worth<'a> {
+    /// With each, whether its repeaters were gathered.
+    terms: BTreeMap<ListId, (&'a Bm25, bool)>,
+    /// The most that the lists which stayed can add.
+    of_stayed: f32,
+    /// The most that a score can be without any term.
+    constants: f32,
+}
+
+impl<'a> Worth<'a> {
+    fn new(plan: &'a Plan) -> Worth<'a> {
+        let (mut terms, mut of_stayed) = (BTreeMap::new(), 0.0);
+        plan.score.for_each_term(&mut |term| {
+            let [whole, is_clipped] =
+                [false, true].map(|repeaters| plan.gathered.contains(&Driver { list: term.list, repeaters }));
+            terms.insert(term.list, (term, is_clipped));
+            of_stayed += if whole { 0.0 } else { Bm25 { is_clipped, ..term.clone() }.best_share() };
+        });
+        Worth { terms, of_stayed: of_stayed * SLACK, constants: plan.score.bound(&|_| 0.0) as f32 }
+    }
+
+    /// The most for each posting. A repeater brings what its word is worth beyond one occurrence, and a probe the rest.
+    fn shares(&self, piece: &Piece) -> Vec<f32> {
+        let Some(&(term, is_clipped)) = self.terms.get(&piece.list) else { return vec![0.0; piece.seqs.len()] };
+        let density = term.density(term.shortest.into());
+        let once = term.share(1, density);
+        let shares = match (piece.repeaters, is_clipped) {
+            (true, _) => piece.frequencies.map(|frequency| term.share(frequency, density) - once),
+            (false, true) => Values::Same(once),
+            (false, false) => piece.frequencies.map(|frequency| term.share(frequency, density)),
+        };
+        shares.into_vec(piece.seqs.len())
+    }
+
+    /// No lower sum of shares clears the bar.
+    fn needed(&self, plan: &Plan, tally: &Tally) -> f32 {
+        let score = |hit| number::to_f64(Bar::of(&plan.search.sort, hit).merit as i64) as f32;
+        tally.bar().map_or(f32::NEG_INFINITY, |hit| score(hit) / SLACK - self.constants)
+    }
+}
+
+async fn harvest(
+    groups: &impl Groups,
+    group: GroupId,
+    task: &Arc<Task>,
+    progress: Progress,
+    batch: Batch,
+) -> Result<Harvest, Error> {
+    let source = Source::Carried(PackedBatch::new(&batch));
+    let visit = Visit { task: task.clone(), progress, source, lists: Vec::new(), last: true };
+    match ask(groups, group, Request::Visit(visit)).await? {
+        Reply::Visited { outcome: Outcome::Harvest(harvest), .. } => Ok(harvest),
+        _ => Err(unexpected(group)),
+    }
+}
+
+async fn probe(
+    groups: &impl Groups,
+    group: GroupId,
+    lists: &[List],
+    seqs: PackedSeqs,
+    len: usize,
+) -> Result<Vec<Piece>, Error> {
+    for List { terms, .. } in lists {
+        terms.iter().for_each(|term| groups.count_work(group, term, (len / terms.len()) as u64));
+    }
+    match ask(groups, group, Request::Probe { lists: lists.to_vec(), seqs }).await? {
+        Reply::Probed(found) if found.len() == lists.len() => {
+            lists.iter().zip(&found).map(|(list, postings)| Piece::new(group, list.id, postings)).collect()
+        }
+        _ => Err(unexpected(group)),
+    }
+}
