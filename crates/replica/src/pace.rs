@@ -14,29 +14,40 @@ const HELD_FOR: Duration = Duration::from_secs(7);
 const LEAD_OF_LARGE: Duration = Duration::from_millis(500);
 const LEAD_OF_SMALL: Duration = Duration::from_secs(3);
 const LARGE_BYTES: usize = 64 << 10;
+/// The most that a large slice, or the epoch that applies it, counts against small ones. The rest of a huge bulk is for
+/// large slices to wait out, so no second one comes in meanwhile.
+const MOST_AGAINST_SMALL: Duration = Duration::from_secs(1);
 /// Gateways ask again, so this bounds the slices that wait.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Pace {
     /// What may be held at once.
     most_bytes: usize,
-    /// When all that has been charged would have come in, at the rate.
-    paid_until: Mutex<Instant>,
+    paid_until: Mutex<PaidUntil>,
+}
+
+/// When all that counts against each kind of slice would have come in, at the rate.
+#[derive(Clone, Copy)]
+struct PaidUntil {
+    large: Instant,
+    small: Instant,
 }
 
 impl Pace {
     pub fn new(most_bytes: usize) -> Pace {
-        Pace { most_bytes, paid_until: Mutex::new(Instant::now()) }
+        let now = Instant::now();
+        Pace { most_bytes, paid_until: Mutex::new(PaidUntil { large: now, small: now }) }
     }
 
     /// Waits until a slice may come in, and charges for it. False if that is too long from now.
     pub async fn admit(&self, bytes: usize) -> bool {
-        let (lead, now) = (if bytes < LARGE_BYTES { LEAD_OF_SMALL } else { LEAD_OF_LARGE }, Instant::now());
-        let wait = self.paid_until.lock().saturating_duration_since(now + lead);
+        let (PaidUntil { large, small }, now) = (*self.paid_until.lock(), Instant::now());
+        let (paid_until, lead) = if bytes < LARGE_BYTES { (small, LEAD_OF_SMALL) } else { (large, LEAD_OF_LARGE) };
+        let wait = paid_until.saturating_duration_since(now + lead);
         if wait > LONGEST_WAIT {
             return false;
         }
-        self.charge(bytes);
+        self.charge(bytes, bytes);
         if !wait.is_zero() {
             sleep_until(now + wait).await;
         }
@@ -44,10 +55,14 @@ impl Pace {
     }
 
     /// Counts bytes that will be held. A small patch can make many, so those of applying count as well.
-    pub fn charge(&self, bytes: usize) {
+    /// `slice_bytes` is the size of the largest slice that they come from.
+    pub fn charge(&self, bytes: usize, slice_bytes: usize) {
         let (mut paid_until, now) = (self.paid_until.lock(), Instant::now());
         let time = HELD_FOR.mul_f64(bytes as f64 / self.most_bytes as f64);
-        *paid_until = (paid_until.max(now) + time).min(now + HELD_FOR);
+        let after = |paid_until: Instant, time| (paid_until.max(now) + time).min(now + HELD_FOR);
+        paid_until.large = after(paid_until.large, time);
+        paid_until.small =
+            after(paid_until.small, if slice_bytes < LARGE_BYTES { time } else { time.min(MOST_AGAINST_SMALL) });
     }
 }
 
@@ -57,12 +72,23 @@ fn a_bulk_load_gets_its_rate_and_small_writes_do_not_wait() {
         let (pace, began, mut slices) = (Pace::new(70 << 20), Instant::now(), 0);
         while began.elapsed() < 10 * HELD_FOR {
             slices += u32::from(pace.admit(1 << 20).await);
-            pace.charge(4 << 20);
+            pace.charge(4 << 20, 1 << 20);
             let asked = Instant::now();
             assert!(pace.admit(100).await && asked.elapsed().is_zero());
         }
         assert!((138..=145).contains(&slices), "{slices}");
-        pace.charge(100 << 20);
+        pace.charge(100 << 20, 100);
         assert!(!pace.admit(100).await);
+    });
+}
+
+#[test]
+fn a_huge_bulk_is_paid_off_by_large_slices_alone() {
+    epochal_platform::sim::World::run(0, |_| async {
+        let (pace, began) = (Pace::new(70 << 20), Instant::now());
+        assert!(pace.admit(25 << 20).await);
+        pace.charge(100 << 20, 25 << 20);
+        assert!(pace.admit(100).await && began.elapsed().is_zero());
+        assert!(!pace.admit(1 << 20).await);
     });
 }

@@ -70,7 +70,7 @@ impl Partition {
 
     pub fn apply(&self, record: &[u8]) -> io::Result<()> {
         let Record { sealed, slices } = decode::<Record<&[u8]>>(record)?;
-        let head = &sealed.head;
+        let (head, largest_slice) = (&sealed.head, slices.iter().map(|slice| slice.len()).max().unwrap_or(0));
         let first_seq = |index| {
             let allotment = sealed.allotments.iter().find(|at| (at.index, at.partition) == (index, self.id));
             allotment.map(|allotment| allotment.first)
@@ -125,7 +125,7 @@ impl Partition {
         let made = changes.iter().map(|(_, documents)| documents).chain(postings);
         // What is replayed at a start is soon passed by the horizon, and must not keep new slices waiting.
         if self.replica.durable().is_some() {
-            self.staging.pace.charge(made.clone().map(Bytes::len).sum());
+            self.staging.pace.charge(made.clone().map(Bytes::len).sum(), largest_slice);
         }
         self.replica.digests.record(head.epoch, made);
 
