@@ -8,6 +8,7 @@
 
 use mimalloc::MiMalloc;
 use std::alloc::{GlobalAlloc, Layout};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{cell::Cell, ptr};
 
 /// Every block that can be kept has this alignment, and room for a link.
@@ -28,8 +29,33 @@ struct Stack {
     blocks: Cell<usize>,
 }
 
+/// How often [`ask_threads_to_tidy`] has been called.
+static TIDYINGS: AtomicUsize = AtomicUsize::new(0);
+
 thread_local! {
+    static TIDIED: Cell<usize> = const { Cell::new(0) };
     static STACKS: Stacks = const { Stacks([const { Stack { top: Cell::new(ptr::null_mut()), blocks: Cell::new(0) } }; CLASSES]) };
+}
+
+/// Has each thread give back what it keeps for itself, when it next needs a new block. No other thread can: not its
+/// stacks, nor the pages of its own that others have emptied.
+pub fn ask_threads_to_tidy() {
+    TIDYINGS.fetch_add(1, Relaxed);
+}
+
+#[inline]
+fn tidy_if_asked() {
+    #[cold]
+    fn tidy(asked: usize) {
+        TIDIED.set(asked);
+        let _ = STACKS.try_with(Stacks::empty);
+        // SAFETY: any thread may call this at any time.
+        unsafe { libmimalloc_sys::mi_collect(true) };
+    }
+    let asked = TIDYINGS.load(Relaxed);
+    if TIDIED.get() != asked {
+        tidy(asked);
+    }
 }
 
 /// A size's class, and the size of that class's blocks. There are two classes to each doubling.
@@ -79,6 +105,12 @@ impl Stack {
 
 impl Drop for Stacks {
     fn drop(&mut self) {
+        self.empty();
+    }
+}
+
+impl Stacks {
+    fn empty(&self) {
         for block in self.0.iter().flat_map(|stack| std::iter::from_fn(|| stack.pop())) {
             // SAFETY: every block came from mimalloc, which needs no size to free it.
             unsafe { libmimalloc_sys::mi_free(block.cast()) };
@@ -93,7 +125,10 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let (class, layout) = classify(layout);
         let kept = class.and_then(|class| STACKS.try_with(|stacks| stacks.0[class].pop()).ok()?);
-        kept.unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
+        kept.unwrap_or_else(|| {
+            tidy_if_asked();
+            unsafe { MiMalloc.alloc(layout) }
+        })
     }
 
     #[inline]
@@ -133,4 +168,15 @@ fn each_class_has_one_size_that_is_large_enough() {
         assert!(size >= wanted && size % GRAIN == 0 && [0, size].contains(&sizes[class]), "{wanted}");
         sizes[class] = size;
     }
+}
+
+#[test]
+fn a_thread_that_is_asked_to_tidy_keeps_no_blocks() {
+    let allocate = |bytes| drop(std::hint::black_box(Vec::<u8>::with_capacity(bytes)));
+    let kept = || STACKS.with(|stacks| stacks.0[CLASSES - 1].blocks.get());
+    allocate(LARGEST);
+    assert_eq!(kept(), 1);
+    ask_threads_to_tidy();
+    allocate(LARGEST + 1);
+    assert_eq!(kept(), 0);
 }

@@ -72,6 +72,10 @@ impl Thrift {
     }
 
     fn meet(&self, bytes: usize) {
+        // This slows down the threads that do the work, so it comes last.
+        if bytes > self.budget / 3 * 2 {
+            crate::allocator::ask_threads_to_tidy();
+        }
         if bytes > self.budget / 2 {
             huge_pages::allow(false);
             #[allow(unsafe_code)]
