@@ -25,6 +25,7 @@ const SHORTEST_EPOCH: Duration = Duration::from_millis(3);
 const BUSY_EPOCH: Duration = Duration::from_millis(40);
 /// The requests a second at which the pause is longest.
 const BUSY_RATE: f64 = 3000.0;
+const BUSY_RATE_IF_CROWDED: f64 = 500.0;
 /// In a large cluster even a small epoch is much work, so the pause is at least this for each node.
 const PAUSE_FOR_EACH_NODE: Duration = Duration::from_micros(250);
 /// But no more than this on that account, as an edit waits for up to two epochs to be sealed.
@@ -41,6 +42,8 @@ pub(crate) struct Sealer {
     host: Host,
     queue: Mutex<VecDeque<Waiting>>,
     arrived: Notify,
+    /// How long the last few epochs took from their sealing to the watermark.
+    transit: Mutex<Duration>,
 }
 
 struct Waiting {
@@ -51,7 +54,8 @@ struct Waiting {
 
 impl Sealer {
     pub fn start(host: &Host, consensus: &Consensus<Ledger>, ledger: &Arc<Ledger>) -> Arc<Sealer> {
-        let sealer = Arc::new(Sealer { host: host.clone(), queue: Mutex::default(), arrived: Notify::new() });
+        let (queue, arrived, transit) = Default::default();
+        let sealer = Arc::new(Sealer { host: host.clone(), queue, arrived, transit });
         host.spawn(sealer.clone().run(consensus.clone(), ledger.clone())).detach();
         sealer
     }
@@ -96,12 +100,18 @@ impl Sealer {
             let (proposals, answers): (Vec<_>, Vec<_>) = waiting.into_iter().map(|w| (w.proposal, w.answer)).unzip();
             load.observe(elapsed, &proposals);
             let committed = consensus.propose(Command::Seal(Seal { elapsed, horizon: horizon.epoch, proposals }));
+            let (sealer, mut progress) = (self.clone(), progress.clone());
             let tell = async move {
                 tell(answers, committed.await);
                 drop(permit);
+                let sealed = progress.borrow().sealed;
+                let _ = timeout(BUSY_EPOCH, progress.wait_for(|at| at.watermark >= sealed)).await;
+                let mut transit = sealer.transit.lock();
+                *transit = (7 * *transit + BUSY_EPOCH.min(sealer.host.now() - now)) / 8;
             };
             self.host.spawn(tell).detach();
-            sleep(load.pause().max(LONGEST_PAUSE.min(PAUSE_FOR_EACH_NODE * nodes))).await;
+            let pause = load.pause(*self.transit.lock());
+            sleep(pause.max(LONGEST_PAUSE.min(PAUSE_FOR_EACH_NODE * nodes))).await;
         }
     }
 
@@ -139,8 +149,10 @@ impl Load {
         self.0 = self.0 / (1.0 + elapsed.as_secs_f64()) + requests.sum::<f64>();
     }
 
-    fn pause(&self) -> Duration {
-        BUSY_EPOCH.mul_f64((self.0 / BUSY_RATE).min(1.0)).max(SHORTEST_EPOCH)
+    /// Epochs that are slow to reach the watermark show that cores or disks are short, and then fewer are better.
+    fn pause(&self, transit: Duration) -> Duration {
+        let longest_at = |rate: f64| BUSY_EPOCH.mul_f64((self.0 / rate).min(1.0));
+        (2 * transit).clamp(longest_at(BUSY_RATE), longest_at(BUSY_RATE_IF_CROWDED)).max(SHORTEST_EPOCH)
     }
 }
 
@@ -161,4 +173,11 @@ impl Horizon {
             self.samples.pop_front();
         }
     }
+}
+
+#[test]
+fn slow_epochs_are_spaced_out_only_if_many_requests_share_them() {
+    let pause = |rate, transit| Load(rate).pause(Duration::from_millis(transit)).as_millis();
+    assert_eq!([pause(750.0, 2), pause(750.0, 12), pause(750.0, 40)], [10, 24, 40]);
+    assert_eq!([pause(20.0, 40), pause(3000.0, 2)], [3, 40]);
 }
