@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::task::AbortHandle;
 
 use crate::Dir;
@@ -20,6 +20,8 @@ pub struct Host {
     pub(crate) process: Arc<dyn Process>,
     pub(crate) dir: Dir,
     pub(crate) memory: usize,
+    /// Each job of [`Host::background`] holds a receiver.
+    pub(crate) in_background: watch::Sender<()>,
 }
 
 impl Host {
@@ -36,7 +38,7 @@ impl Host {
         let disk = RealDisk::lock(data_dir)
             .map_err(|error| io::Error::new(error.kind(), format!("data directory {}: {error}", data_dir.display())))?;
         let (process, dir) = (Arc::new(RealProcess::new(tls)), Dir::new(Arc::new(disk), data_dir));
-        Ok(Host { process, dir, memory: Host::USUAL_MEMORY })
+        Ok(Host { process, dir, memory: Host::USUAL_MEMORY, in_background: Default::default() })
     }
 
     /// The same host, with a memory budget of so many bytes.
@@ -68,12 +70,24 @@ impl Host {
     /// Like [`Host::blocking`], for long work that should give way to requests. Each job takes a thread of its own, so
     /// the caller bounds how many there are.
     pub async fn background<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        self.run(Priority::Low, job).await
+        let running = self.in_background.subscribe();
+        self.run(Priority::Low, move || (job(), running).0).await
+    }
+
+    /// How many jobs of [`Host::background`] are under way.
+    pub fn background_jobs(&self) -> u32 {
+        self.in_background.receiver_count() as u32
     }
 
     /// Holds up a job of [`Host::background`], from inside it.
     pub fn rest(&self, time: Duration) {
         self.process.rest(time);
+    }
+
+    /// Like [`Host::blocking`], on a core that nothing else wants. On a full machine the job gets only a few
+    /// milliseconds a second, so it must be that short, and hold no lock that a request waits for.
+    pub async fn when_idle<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run(Priority::Idle, job).await
     }
 
     async fn run<T: Send + 'static>(&self, priority: Priority, job: impl FnOnce() -> T + Send + 'static) -> T {

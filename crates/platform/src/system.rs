@@ -30,6 +30,7 @@ pub(crate) enum Priority {
     Normal,
     Reduced,
     Low,
+    Idle,
 }
 
 pub(crate) trait Listener: Send {

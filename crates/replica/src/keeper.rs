@@ -20,6 +20,8 @@ const UNLOGGED_FETCHES: usize = 16;
 const INLINE_BYTES: usize = 24 << 10;
 /// But a group takes no steps while it applies up to this much, which is about ten milliseconds' work.
 const PAUSING_BYTES: usize = 512 << 10;
+/// A straggler applies about this much in one job: a few milliseconds' work.
+const PIECE_BYTES: usize = 64 << 10;
 /// How long an epoch that is known to exist may fail to come from upstream, before the peers' logs are tried.
 const UPSTREAM_PATIENCE: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(5);
@@ -138,17 +140,35 @@ impl Keeper<'_> {
     }
 
     async fn apply_all(&self, records: Vec<Bytes>) -> io::Result<()> {
-        for record in records {
+        let mut rest = &records[..];
+        while let [record, ..] = rest {
             self.replica.store.room().await;
-            // Until much has been sealed in this life, the cluster may be waiting for just this replica.
-            let (needed, sealed) =
-                (self.next_epoch().max(self.replica.joined_at), *self.context.coordinator.sealed().borrow());
-            let _turn = self.context.stragglers.turn(needed, sealed, self.context.host.now()).await;
-            self.apply_one(record).await?;
-            self.replica.progress.send_modify(|progress| progress.applied = progress.applied.next());
+            let sealed = *self.context.coordinator.sealed().borrow();
+            let count = if self.replica.is_far_behind(sealed)
+                && let Some(_turn) = self.context.stragglers.turn(sealed, self.context.host.now()).await
+            {
+                self.apply_when_idle(rest).await?
+            } else {
+                self.apply_one(record.clone()).await.map(|()| 1)?
+            };
+            rest = &rest[count..];
+            self.replica.progress.send_modify(|progress| progress.applied.0 += count as u64);
             tokio::task::yield_now().await;
         }
         Ok(())
+    }
+
+    /// Applies the first few, and says how many.
+    async fn apply_when_idle(&self, records: &[Bytes]) -> io::Result<usize> {
+        let (apply, mut bytes) = (self.apply.clone(), 0);
+        let piece = records.iter().take_while(|record| {
+            bytes += record.len();
+            bytes - record.len() < PIECE_BYTES
+        });
+        let piece: Vec<Bytes> = piece.cloned().collect();
+        let count = piece.len();
+        self.replica.jobs.run_when_idle(move || piece.iter().try_for_each(|record| apply(record))).await?;
+        Ok(count)
     }
 
     async fn apply_one(&self, record: Bytes) -> io::Result<()> {

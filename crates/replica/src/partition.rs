@@ -19,7 +19,7 @@ use std::{io, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 const FEED_WAIT: Duration = Duration::from_secs(2);
-const FEED_BYTES: usize = 4 << 20;
+const FEED_BYTES: usize = 1 << 20;
 const PAGE_BYTES: usize = 1 << 20;
 const RESULTS_WAIT: Duration = Duration::from_millis(500);
 /// The third replica's slice is often still on its way when the epoch arrives.

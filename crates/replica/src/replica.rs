@@ -5,6 +5,7 @@ use crate::digests::Digests;
 use crate::jobs::Jobs;
 use crate::messages::{BeginCopy, CopyOffer, ReadCopy, ReadLog, Refusal};
 use crate::pause::Pause;
+use crate::stragglers::FAR;
 use bytes::Bytes;
 use epochal_model::{Epoch, IndexId, ReplicaSet};
 use epochal_platform::{Dir, Host, Log};
@@ -15,7 +16,8 @@ use tokio::time::timeout;
 
 const MEMTABLE_AGE: Duration = Duration::from_secs(20);
 const LOG_FILE_BYTES: u64 = 16 << 20;
-const LOG_READ_BYTES: usize = 4 << 20;
+/// A reply is put together between searches, so it must not take long.
+const LOG_READ_BYTES: usize = 1 << 20;
 /// The watermark moves when two replicas of three hold an epoch, so the third is often asked a moment too early.
 const BRIEF_WAIT: Duration = Duration::from_millis(12);
 /// How many threads may run steps of expensive searches.
@@ -77,7 +79,7 @@ impl Replica {
         };
         let store = Store::open(host, home.store.clone(), options).await?;
         let (checkpoint, dir) = (store.checkpoint(), home.log.clone());
-        let log = host.blocking(move || open_log(dir, checkpoint)).await?;
+        let log = host.background(move || open_log(dir, checkpoint)).await?;
         let logged = log.range().next_back().map_or(checkpoint, Epoch);
         let progress = watch::Sender::new(Progress { applied: checkpoint, logged });
         Ok(Replica {
@@ -106,11 +108,18 @@ impl Replica {
         Some(applied.min(logged)).filter(|&durable| durable >= self.joined_at)
     }
 
+    pub fn is_far_behind(&self, epoch: Epoch) -> bool {
+        self.progress.borrow().applied.0 + FAR < epoch.0
+    }
+
     /// Waits, for no longer than `patience`, until the replica is caught up and has applied an epoch.
     pub async fn reach(&self, epoch: Epoch, patience: Duration) -> Result<(), Refusal> {
         self.durable().ok_or(Refusal::Behind)?;
         if self.progress.borrow().applied >= epoch {
             return Ok(());
+        }
+        if self.is_far_behind(epoch) {
+            return Err(Refusal::Behind);
         }
         let mut progress = self.progress.subscribe();
         timeout(patience, progress.wait_for(|at| at.applied >= epoch)).await.map(drop).map_err(|_| Refusal::Behind)

@@ -1,47 +1,71 @@
-//! Has a node's replicas catch up one at a time, so that the searches on its machine keep their cores.
+//! Has replicas that are catching up make do with idle time, so that the searches on their machine keep their cores.
 
 use epochal_model::Epoch;
 use parking_lot::Mutex;
 use std::time::Duration;
-use tokio::sync::{Mutex as Turn, MutexGuard};
+use tokio::sync::{Mutex as Turns, MutexGuard};
 
 /// The watermark is never this far behind the sealed epochs, so a replica that is holds nobody up.
-const FAR: u64 = 16;
-/// One core may be too little to gain on heavy writes. After this long, all go at once.
-const LONGEST: Duration = Duration::from_secs(15);
+pub(crate) const FAR: u64 = 16;
+/// Even an idle core shares its caches with the others. For this long, a node's stragglers take only one.
+const ONE_AT_A_TIME: Duration = Duration::from_secs(15);
+/// Idle time may be too little to gain on heavy writes. After this long, catching up competes with requests.
+const LONGEST: Duration = Duration::from_secs(30);
+/// If nothing is heard to be sealed for this long, writes may be waiting for one of these replicas.
+const STALL: Duration = Duration::from_millis(1200);
 /// After so long without a straggler, the next begins a new spell.
-const SPELL_ENDS: Duration = Duration::from_secs(2);
+const SPELL_ENDS: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Stragglers {
-    turn: Turn<()>,
-    /// When the present spell of catching up began, and when it was last seen to go on.
-    spell: Mutex<Option<(Duration, Duration)>>,
+    turns: Turns<()>,
+    spell: Mutex<Option<Spell>>,
+}
+
+/// A time of catching up on one node.
+struct Spell {
+    began: Duration,
+    last_seen: Duration,
+    sealed: Epoch,
+    sealed_since: Duration,
+}
+
+/// To be held while one piece of catching up is done in idle time.
+pub(crate) struct Turn<'a> {
+    _alone: Option<MutexGuard<'a, ()>>,
 }
 
 impl Stragglers {
-    /// Waits for a turn to apply an epoch, if the cluster has gone far beyond `needed` without this replica.
-    pub async fn turn(&self, needed: Epoch, sealed: Epoch, now: Duration) -> Option<MutexGuard<'_, ()>> {
-        if sealed.0 < needed.0 + FAR {
+    /// Waits for a turn, unless the piece cannot wait for an idle core.
+    pub async fn turn(&self, sealed: Epoch, now: Duration) -> Option<Turn<'_>> {
+        let (lasted, stalled) = {
+            let mut spell = self.spell.lock();
+            spell.take_if(|spell| now >= spell.last_seen + SPELL_ENDS);
+            let spell = spell.get_or_insert(Spell { began: now, last_seen: now, sealed, sealed_since: now });
+            spell.last_seen = now;
+            if sealed > spell.sealed {
+                (spell.sealed, spell.sealed_since) = (sealed, now);
+            }
+            (now.saturating_sub(spell.began), now >= spell.sealed_since + STALL)
+        };
+        if stalled || lasted >= LONGEST {
             return None;
         }
-        let began = {
-            let mut spell = self.spell.lock();
-            let began = spell.filter(|&(_, seen)| now < seen + SPELL_ENDS).map_or(now, |(began, _)| began);
-            *spell = Some((began, now));
-            began
-        };
-        if now < began + LONGEST { Some(self.turn.lock().await) } else { None }
+        Some(Turn { _alone: if lasted < ONE_AT_A_TIME { Some(self.turns.lock().await) } else { None } })
     }
 }
 
 #[tokio::test]
-async fn only_those_far_behind_take_turns_and_not_for_ever() {
-    let (stragglers, second) = (Stragglers::default(), Duration::from_secs);
-    let takes_turns = async |needed, at| stragglers.turn(Epoch(needed), Epoch(100), second(at)).await.is_some();
-    assert!(!takes_turns(95, 0).await);
-    for at in 0..20 {
-        assert_eq!(takes_turns(10, at).await, at < 15);
+async fn catching_up_gives_way_only_while_the_cluster_goes_on_and_not_for_ever() {
+    let stragglers = Stragglers::default();
+    let is_alone = async |sealed, second| {
+        stragglers.turn(Epoch(sealed), Duration::from_secs(second)).await.map(|turn| turn._alone.is_some())
+    };
+    for second in 0..4 {
+        assert_eq!(is_alone(1, second).await, (second < 2).then_some(true));
     }
-    assert!(takes_turns(10, 30).await);
+    for second in 4..35 {
+        assert_eq!(is_alone(second, second).await, (second < 30).then_some(second < 15));
+    }
+    assert_eq!(is_alone(40, 40).await, Some(true));
 }
