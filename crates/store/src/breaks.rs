@@ -30,7 +30,12 @@ impl<'a> Breaks<'a> {
     pub fn take(&self) -> io::Result<()> {
         let worked = self.host.now().saturating_sub(self.resumed.get());
         if worked >= SHORTEST_WORK {
-            self.host.rest((worked * (self.leisure)()).min(LONGEST_REST));
+            let rest = (worked * (self.leisure)()).min(LONGEST_REST);
+            if !rest.is_zero() {
+                // Together, a node's jobs then take about as much of a core as one of them would.
+                let others = self.host.background_jobs().saturating_sub(1);
+                self.host.rest(rest + others * (rest + worked.min(LONGEST_REST)));
+            }
             self.resumed.set(self.host.now());
         }
         check_open(self.closed)

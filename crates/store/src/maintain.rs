@@ -164,7 +164,7 @@ impl Shared {
     }
 
     fn flush(&self, generation: Generation) -> io::Result<Flushed> {
-        let leisure = || if self.state.read().flushable().count() > 1 { 0 } else { self.policy().leisure };
+        let leisure = || if self.is_pressed(&self.state.read()) { 0 } else { self.policy().leisure };
         let breaks = Breaks::new(&self.host, &self.maintenance.closed, &leisure);
         let (mut segments, mut young) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         let (checkpoint, pins) = {

@@ -81,6 +81,8 @@ pub(crate) struct State {
     pub tables: BTreeMap<IndexId, Arc<Table>>,
     /// Oldest first.
     pub frozen: VecDeque<Generation>,
+    /// The bytes applied since more than one generation began to wait for its flush.
+    applied_over_backlog: usize,
     /// The epochs that are pinned.
     pub pins: BTreeSet<Epoch>,
     /// For the pins that the checkpoint has reached. One whose pins have all ended goes with the next commit.
@@ -111,7 +113,7 @@ impl Store {
     /// Opens the store in a directory at its last checkpoint, or at epoch 0 if it has none. Every file is checked, and
     /// those that no checkpoint names are removed.
     pub async fn open(host: &Host, dir: Dir, options: Options) -> io::Result<Store> {
-        let loaded = host.blocking({
+        let loaded = host.background({
             let dir = dir.clone();
             move || checkpoint::load(&dir)
         });
@@ -122,7 +124,17 @@ impl Store {
             tables.insert(index, Table::new(segments.clone(), Vec::new()));
         }
         let (applied, horizon) = ((checkpoint.epoch, checkpoint.time), checkpoint.epoch);
-        let state = State { applied, horizon, checkpoint, tables, frozen: VecDeque::new(), pins, pasts, export };
+        let state = State {
+            applied,
+            horizon,
+            checkpoint,
+            tables,
+            frozen: VecDeque::new(),
+            applied_over_backlog: 0,
+            pins,
+            pasts,
+            export,
+        };
         Ok(Store(Arc::new(Shared {
             host: host.clone(),
             dir,
@@ -151,6 +163,7 @@ impl Store {
         let decoded = decoded.collect::<io::Result<Vec<_>>>()?;
         let mut writer = self.0.writer.lock();
         self.check(&writer, head, &decoded)?;
+        let bytes_before = writer.active.bytes;
         for (index, changes) in &decoded {
             self.insert(&mut writer, *index, changes, head.epoch);
         }
@@ -158,7 +171,8 @@ impl Store {
             writer.active.bytes += size_of_val(&changes.kills[..]);
             self.kill(*index, &changes.kills, head.epoch);
         }
-        self.publish(&mut writer, head);
+        let added = writer.active.bytes - bytes_before;
+        self.publish(&mut writer, head, added);
         Ok(())
     }
 
@@ -167,7 +181,7 @@ impl Store {
         let crowded = || {
             let state = self.0.state.read();
             let bytes: usize = state.flushable().map(|generation| generation.bytes).sum();
-            state.flushable().count() > 2 && bytes > 2 * self.0.options.memtable_bytes
+            state.flushable().count() > 2 && bytes > 2 * self.0.options.memtable_bytes && self.0.is_pressed(&state)
         };
         if crowded() {
             self.0.until(|| (!crowded()).then_some(())).await;
@@ -250,7 +264,7 @@ impl Store {
     }
 
     /// Makes an epoch readable, and freezes the active generation if its time has come.
-    fn publish(&self, writer: &mut Writer, head: &EpochHead) {
+    fn publish(&self, writer: &mut Writer, head: &EpochHead, added_bytes: usize) {
         let Options { memtable_bytes, memtable_age, .. } = self.0.options;
         let active = &mut writer.active;
         active.dropped.extend(&head.dropped);
@@ -260,6 +274,7 @@ impl Store {
 
         let mut state = self.0.state.write();
         let flushable = state.flushable().count();
+        state.applied_over_backlog = if flushable > 1 { state.applied_over_backlog + added_bytes } else { 0 };
         state.applied = (head.epoch, head.time);
         state.horizon = state.horizon.max(head.horizon);
         if freeze {
@@ -278,6 +293,12 @@ impl Store {
 }
 
 impl Shared {
+    /// Whether flushing is behind, and writes go on piling up. A backlog alone is no reason to hurry: every store has
+    /// one at the same moment when the horizon jumps, or a load has just ended.
+    pub fn is_pressed(&self, state: &State) -> bool {
+        state.flushable().count() > 1 && state.applied_over_backlog > self.options.memtable_bytes / 4
+    }
+
     /// Waits until `ready` gives something, asking again after each change.
     pub async fn until<T>(&self, mut ready: impl FnMut() -> Option<T>) -> T {
         let mut changes = self.changed.subscribe();

@@ -182,6 +182,9 @@ fn room_waits_for_flushes_but_not_for_the_horizon() {
             store.room().await;
         }
         store.apply(&next(&store), &[]).unwrap();
+        // A backlog holds nothing up until writes add to it.
+        store.room().await;
+        store.apply(&next(&store), &[(INDEX, rows(10_000..11_000).finish())]).unwrap();
         assert!(tokio::time::timeout(OPTIONS.memtable_age, store.room()).await.is_err());
         let _maintenance = maintain(&host, &store);
         store.room().await;
