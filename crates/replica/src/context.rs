@@ -26,7 +26,9 @@ pub(crate) struct Context {
 impl Context {
     /// The other replicas of a set that count, most promising first.
     pub fn peers(&self, set: ReplicaSet, me: NodeId) -> Vec<Address> {
-        self.routes.best_first(set).into_iter().filter(|(node, _)| *node != me).map(|(_, address)| address).collect()
+        let roster = self.coordinator.roster();
+        let peers = self.routes.best_first(&roster, set).into_iter().filter(|&node| node != me);
+        peers.map(|node| roster.address(node).clone()).collect()
     }
 
     /// Waits until an epoch is known to exist.

@@ -331,9 +331,12 @@ pub(crate) fn written_source<'a>(row: &Row, blob: &'a mut Vec<u8>) -> Option<&'a
 /// Each document, if it exists in the snapshot. Stops short once it has [`FULL_FETCH_BYTES`].
 pub(crate) fn fetch(snapshot: &Snapshot, wanted: &[Wanted], filter: &SourceFilter) -> Vec<Option<Document>> {
     let mut read = reader(filter);
-    let find = |wanted: &Wanted| match wanted {
-        Wanted::Id(id) => snapshot.find(id.as_bytes()),
-        Wanted::Seq(seq) => snapshot.row(*seq),
+    let ids = wanted.iter().filter_map(|it| if let Wanted::Id(id) = it { Some(id.as_bytes()) } else { None });
+    let seqs = wanted.iter().filter_map(|it| if let Wanted::Seq(seq) = it { Some(*seq) } else { None });
+    let (mut by_id, mut by_seq) = (snapshot.find_all(ids).into_iter(), snapshot.rows(seqs).into_iter());
+    let mut find = |wanted: &Wanted| match wanted {
+        Wanted::Id(_) => by_id.next()?,
+        Wanted::Seq(_) => by_seq.next()?,
     };
     let mut bytes = 0;
     let has_room = |document: &Option<Document>| {

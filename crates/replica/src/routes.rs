@@ -1,14 +1,16 @@
 //! Gets an answer from a replica set, whichever of its replicas is dead, frozen or behind.
 
 use crate::messages::Refusal;
-use epochal_coordinator::Client;
+use epochal_coordinator::{Client, Roster};
 use epochal_model::{NodeId, ReplicaSet};
 use epochal_platform::Host;
-use epochal_platform::rpc::{Address, Request, Rpc};
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use epochal_platform::rpc::{self, Call, Request, Rpc};
+use futures::FutureExt;
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::task::{Context, Poll};
+use std::{collections::BTreeMap, future::poll_fn, sync::Arc, time::Duration};
 
 /// How long a replica that was slow or behind is asked last.
 const SHUN: Duration = Duration::from_millis(300);
@@ -19,6 +21,8 @@ const RETRY: Duration = Duration::from_millis(15);
 const HEDGE_COST: u32 = 20;
 /// Enough for all the requests that are under way to a node when it freezes.
 const MOST_CREDITS: u32 = 1000 * HEDGE_COST;
+
+type Replicas = SmallVec<[NodeId; 4]>;
 
 /// Sends requests to replica sets: first to the replica in this node's zone, then to the others as need be.
 pub struct Routes {
@@ -82,47 +86,45 @@ impl Routes {
         // There are only so many of the others for each epoch or gateway, whatever the load.
         let is_rationed = matches!(hedge, Hedge::Soon);
         self.earn(is_rationed.into());
-        let (mut version, mut idle) = (self.coordinator.roster().version, self.best_first(set));
+        let mut roster = self.coordinator.roster();
+        let mut idle = self.best_first(&roster, set);
         let mut untried = idle.len();
-        let mut waiting: Vec<(NodeId, Address)> = Vec::new();
-        let mut calls = FuturesUnordered::new();
+        // Nearly always one replica is asked and answers, and that takes no allocation.
+        let (mut waiting, mut calls) = (Replicas::new(), SmallVec::<[Call<R>; 2]>::new());
         loop {
             if !idle.is_empty() {
-                let (node, address) = idle.remove(0);
-                let call = match hedge {
-                    Hedge::Soon | Hedge::IfSilent => self.rpc.call(&address, request).left_future(),
-                    Hedge::Late => self.rpc.call_bulk(&address, request).right_future(),
-                };
-                calls.push(call.map(move |reply| (node, reply)));
-                waiting.push((node, address));
+                let node = idle.remove(0);
+                calls.push(match hedge {
+                    Hedge::Soon | Hedge::IfSilent => self.rpc.call(roster.address(node), request),
+                    Hedge::Late => self.rpc.call_bulk(roster.address(node), request),
+                });
+                waiting.push(node);
                 untried = untried.saturating_sub(1);
             }
             let overdue = async {
                 due().await;
-                self.lose_patience(&waiting, patience, rounds_for_the_busy).await;
+                self.lose_patience(&roster, &waiting, patience, rounds_for_the_busy).await;
                 if is_rationed && !idle.is_empty() && !self.pay_for_hedge() {
-                    self.lose_patience(&waiting, SHUN, rounds_for_the_busy).await;
+                    self.lose_patience(&roster, &waiting, SHUN, rounds_for_the_busy).await;
                 }
             };
             tokio::select! {
                 biased;
-                Some((node, reply)) = calls.next() => {
-                    let place = waiting.iter().position(|(asked, _)| *asked == node).expect("it was asked");
+                (place, reply) = first_reply(&mut calls) => {
+                    let node = waiting.remove(place);
                     match reply {
                         Ok(Ok(answer)) => {
-                            waiting[..place].iter().for_each(|(outrun, _)| self.shun(set, *outrun));
+                            waiting[..place].iter().for_each(|&outrun| self.shun(set, outrun));
                             self.earn(if is_rationed { place as u32 * HEDGE_COST } else { 0 });
                             return Some(answer);
                         }
                         Ok(Err(Refusal::Collected)) => return None,
                         Ok(Err(Refusal::Behind)) | Err(_) => self.shun(set, node),
                     }
-                    waiting.remove(place);
-                    let roster = self.coordinator.roster();
-                    idle.push((node, roster.address(node).clone()));
-                    if std::mem::replace(&mut version, roster.version) != roster.version {
-                        idle = self.best_first(set);
-                        idle.retain(|(node, _)| waiting.iter().all(|(asked, _)| asked != node));
+                    idle.push(node);
+                    if std::mem::replace(&mut roster, self.coordinator.roster()).version != roster.version {
+                        idle = self.best_first(&roster, set);
+                        idle.retain(|node| !waiting.contains(node));
                     }
                     if untried == 0 {
                         tokio::time::sleep(RETRY).await;
@@ -148,28 +150,26 @@ impl Routes {
 
     /// Waits for one round of `patience` if the replicas that were asked fall silent, and for `rounds` if they are
     /// only busy. When all are busy, a second copy of each slow request would make them busier still.
-    async fn lose_patience(&self, waiting: &[(NodeId, Address)], patience: Duration, rounds: u32) {
+    async fn lose_patience(&self, roster: &Roster, waiting: &[NodeId], patience: Duration, rounds: u32) {
         for _ in 0..rounds {
             tokio::time::sleep(patience / 2).await;
-            waiting.iter().for_each(|(_, address)| self.rpc.suspect(address));
+            waiting.iter().for_each(|&node| self.rpc.suspect(roster.address(node)));
             tokio::time::sleep(patience / 2).await;
-            if !waiting.iter().any(|(_, address)| self.rpc.is_responsive(address)) {
+            if !waiting.iter().any(|&node| self.rpc.is_responsive(roster.address(node))) {
                 return;
             }
         }
     }
 
     /// The set's replicas, most promising first.
-    pub(crate) fn best_first(&self, set: ReplicaSet) -> Vec<(NodeId, Address)> {
-        let (roster, now) = (self.coordinator.roster(), self.host.now());
-        let mut replicas: Vec<_> =
-            roster.replicas(set).iter().map(|&node| (node, roster.address(node).clone())).collect();
+    pub(crate) fn best_first(&self, roster: &Roster, set: ReplicaSet) -> Replicas {
+        let mut replicas = Replicas::from_slice(roster.replicas(set));
         // Each zone falls back on the next, so that their hedges do not all land on one.
-        let own = replicas.iter().position(|(node, _)| roster.member(*node).zone == self.zone);
+        let own = replicas.iter().position(|&node| roster.member(node).zone == self.zone);
         replicas.rotate_left(own.unwrap_or(0));
-        let doubt = |(node, address): &(NodeId, Address)| {
-            let shunned = self.shunned_until.lock().get(&(set, *node)).is_some_and(|&until| now < until);
-            (!self.rpc.is_responsive(address), shunned)
+        let doubt = |&node: &NodeId| {
+            let shunned = self.shunned_until.lock().get(&(set, node)).is_some_and(|&until| self.host.now() < until);
+            (!self.rpc.is_responsive(roster.address(node)), shunned)
         };
         if replicas.first().is_some_and(|first| doubt(first) != (false, false)) {
             replicas.sort_by_cached_key(doubt);
@@ -180,4 +180,16 @@ impl Routes {
     fn shun(&self, set: ReplicaSet, node: NodeId) {
         self.shunned_until.lock().insert((set, node), self.host.now() + SHUN);
     }
+}
+
+/// Takes out the first call that ends, and gives its place too. With no calls, it never returns.
+async fn first_reply<R: Request>(calls: &mut SmallVec<[Call<R>; 2]>) -> (usize, Result<R::Reply, rpc::Error>) {
+    let poll = |cx: &mut Context| {
+        let mut replies = calls.iter_mut().map(|call| call.poll_unpin(cx)).enumerate();
+        let ended = replies.find(|(_, reply)| reply.is_ready());
+        ended.map_or(Poll::Pending, |(place, reply)| reply.map(|reply| (place, reply)))
+    };
+    let (place, reply) = poll_fn(poll).await;
+    drop(calls.remove(place));
+    (place, reply)
 }

@@ -83,14 +83,18 @@ impl Deaths {
             && (epoch.0 as u32).wrapping_sub(self.epochs[row as usize].load(Relaxed)) as i32 >= 0
     }
 
+    /// Starts loading what tells whether a row is dead.
+    #[inline]
+    pub fn prefetch(&self, settled: &RowSet, row: RowId) {
+        prefetch(&settled.words, row as usize / 64);
+        prefetch(&self.killed, row as usize / 64);
+    }
+
     /// Clears the rows that were dead at an epoch. Which those are cannot be predicted, so there are no branches on it:
     /// each wrong guess would throw away the cache misses in flight.
     pub fn sift(&self, settled: &RowSet, epoch: Epoch, rows: &mut [Option<RowId>]) {
         for rows in rows.chunks_mut(64) {
-            for &row in rows.iter().flatten() {
-                prefetch(&settled.words, row as usize / 64);
-                prefetch(&self.killed, row as usize / 64);
-            }
+            rows.iter().flatten().for_each(|&row| self.prefetch(settled, row));
             let mut unsettled = 0;
             for (place, slot) in rows.iter_mut().enumerate() {
                 let Some(row) = *slot else { continue };

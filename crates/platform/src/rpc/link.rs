@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
+use std::marker::PhantomData;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -58,9 +59,10 @@ impl Link {
         Link { peer, outbox, calls, next_call, responsive: AtomicBool::new(true) }
     }
 
-    pub fn call<R: Request>(self: Arc<Link>, cluster: Option<u64>, request: &R) -> Result<Call, Error> {
+    pub fn call<R: Request>(self: Arc<Link>, cluster: Option<u64>, request: &R) -> Call<R> {
         let id = self.next_call.fetch_add(1, Relaxed);
         let (sender, answer) = oneshot::channel();
+        let mut sender = Some(sender);
         let header = Header { kind: Kind::Request, call: id, method: R::METHOD, cluster };
         let queued = frame::encode(header, request, |frame| {
             // Held over the push, so that a request is never sent after its call has been failed.
@@ -71,13 +73,15 @@ impl Link {
             if !self.outbox.has_room(frame.len()) {
                 return Err(self.blame("its send queue is full"));
             }
-            calls.waiting.insert(id, sender);
+            calls.waiting.extend(sender.take().map(|sender| (id, sender)));
             calls.owed += 1;
             self.outbox.push(frame);
             Ok(())
         });
-        queued.unwrap_or_else(|cause| Err(self.blame(cause))).map_err(Error::NotSent)?;
-        Ok(Call { link: self, id, answer, answered: false })
+        if let (Err(cause), Some(sender)) = (queued.unwrap_or_else(|cause| Err(self.blame(cause))), sender) {
+            let _ = sender.send(Err(Error::NotSent(cause)));
+        }
+        Call { link: self, id, answer, answered: false, request: PhantomData }
     }
 
     pub fn is_responsive(&self) -> bool {
@@ -250,27 +254,30 @@ impl Watchdog<'_> {
     }
 }
 
-/// A queued request.
-pub struct Call {
+/// A queued request, and the future of its reply.
+pub struct Call<R> {
     link: Arc<Link>,
     id: u64,
     answer: oneshot::Receiver<Answer>,
     answered: bool,
+    request: PhantomData<fn(R)>,
 }
 
-impl Call {
-    pub async fn reply<R: Request>(mut self) -> Result<R::Reply, Error> {
-        let answer = (&mut self.answer).await;
+impl<R: Request> Future for Call<R> {
+    type Output = Result<R::Reply, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Self::Output> {
+        let answer = ready!(Pin::new(&mut self.answer).poll(cx));
         self.answered = true;
         let body = answer.expect("a waiting call is answered or failed")?;
-        body::decode(&body).map_err(|cause| {
+        Poll::Ready(body::decode(&body).map_err(|cause| {
             tracing::warn!(peer = %self.link.peer, cause, "a reply is unreadable");
             Error::Lost(self.link.blame(cause))
-        })
+        }))
     }
 }
 
-impl Drop for Call {
+impl<R> Drop for Call<R> {
     fn drop(&mut self) {
         if !self.answered {
             self.link.calls.lock().waiting.remove(&self.id);

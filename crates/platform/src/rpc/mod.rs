@@ -20,6 +20,7 @@ use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::link::Call;
 use self::link::Link;
 use self::server::Handler;
 use crate::Host;
@@ -152,32 +153,18 @@ impl Rpc {
     }
 
     /// Queues a request at once. It goes out even if the future is dropped, so this is also a one-way send.
-    pub fn call<R: Request>(
-        &self,
-        to: &Address,
-        request: &R,
-    ) -> impl Future<Output = Result<R::Reply, Error>> + Send + 'static + use<R> {
+    pub fn call<R: Request>(&self, to: &Address, request: &R) -> Call<R> {
         self.call_on(&self.0.links, to, request)
     }
 
     /// Like [`Rpc::call`], on a second connection, so that a large transfer does not delay small calls.
-    pub fn call_bulk<R: Request>(
-        &self,
-        to: &Address,
-        request: &R,
-    ) -> impl Future<Output = Result<R::Reply, Error>> + Send + 'static + use<R> {
+    pub fn call_bulk<R: Request>(&self, to: &Address, request: &R) -> Call<R> {
         self.call_on(&self.0.bulk_links, to, request)
     }
 
-    fn call_on<R: Request>(
-        &self,
-        links: &Links,
-        to: &Address,
-        request: &R,
-    ) -> impl Future<Output = Result<R::Reply, Error>> + Send + 'static + use<R> {
+    fn call_on<R: Request>(&self, links: &Links, to: &Address, request: &R) -> Call<R> {
         let cluster = *self.0.cluster.read();
-        let call = self.link(links, to).call(cluster, request);
-        async move { call?.reply::<R>().await }
+        self.link(links, to).call(cluster, request)
     }
 
     /// How many requests have come in, from this process too.

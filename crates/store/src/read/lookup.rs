@@ -2,6 +2,8 @@
 
 use super::{Row, Snapshot, part::Kind};
 use crate::Key;
+use epochal_model::Seq;
+use smallvec::SmallVec;
 
 impl Snapshot {
     /// As [`find`](Self::find) for each of a few dozen terms, when the rows' blobs are wanted too. One lookup is a
@@ -10,6 +12,9 @@ impl Snapshot {
         let mut missing: Vec<(usize, Key)> = terms.map(Key::new).enumerate().collect();
         let (mut rows, mut likely) = (vec![None; missing.len()], Vec::with_capacity(missing.len()));
         for part in self.parts().rev() {
+            if missing.is_empty() {
+                break;
+            }
             likely.clone_from(&missing);
             match part.kind {
                 Kind::Segment(segment, _) => segment.sift(&mut likely),
@@ -25,12 +30,36 @@ impl Snapshot {
             }
             missing.retain(|&(place, _)| rows[place].is_none());
         }
-        for &Row { part, row, .. } in rows.iter().flatten() {
-            match part.kind {
-                Kind::Segment(segment, _) => _ = segment.rows.stored_blob(row),
-                Kind::Memtable(memtable, _) => memtable.read().prefetch_row(row),
-            }
-        }
+        rows.iter().flatten().for_each(Row::prefetch_blob);
         rows
+    }
+
+    /// The same for [`row`](Self::row).
+    pub fn rows(&self, seqs: impl Iterator<Item = Seq>) -> Vec<Option<Row<'_>>> {
+        let home = |seq| (seq, self.parts().find(|part| part.seqs().contains(&seq)));
+        let homes: SmallVec<[_; 16]> = seqs.map(home).collect();
+        let in_segments = || {
+            homes.iter().filter_map(|&(seq, part)| match part?.kind {
+                Kind::Segment(segment, dead) => Some((seq, segment, dead)),
+                Kind::Memtable(..) => None,
+            })
+        };
+        in_segments().for_each(|(seq, segment, _)| segment.rows.prefetch_rank(seq));
+        for (row, segment, dead) in in_segments().filter_map(|(seq, it, dead)| Some((it.rows.find(seq)?, it, dead))) {
+            segment.rows.prefetch_record(row);
+            segment.deaths.prefetch(dead, row);
+        }
+        let rows: Vec<_> = homes.iter().map(|&(seq, part)| Row::find(part?, seq)).collect();
+        rows.iter().flatten().for_each(Row::prefetch_blob);
+        rows
+    }
+}
+
+impl Row<'_> {
+    fn prefetch_blob(&self) {
+        match self.part.kind {
+            Kind::Segment(segment, _) => _ = segment.rows.stored_blob(self.row),
+            Kind::Memtable(memtable, _) => memtable.read().prefetch_row(self.row),
+        }
     }
 }

@@ -173,6 +173,13 @@ impl Rows {
         }
     }
 
+    /// Starts loading a row's record, and the front of the next, which tells where its blob ends.
+    pub fn prefetch_record(&self, row: RowId) {
+        let Footer { records_start, record_bytes, .. } = self.footer;
+        prefetch(&self.file, records_start + row as usize * record_bytes);
+        prefetch(&self.file, records_start + (row as usize + 2) * record_bytes);
+    }
+
     pub fn columns(&self) -> impl Iterator<Item = Cells<'_>> {
         self.footer.columns.iter().map(|layout| self.cells(layout))
     }
