@@ -7,7 +7,7 @@
 
 use anyhow::Context;
 use bytes::Bytes;
-use epochal_model::{ColumnId, Epoch, EpochHead, FieldId, IndexId, LogTime, Seq, Term};
+use epochal_model::{ColumnId, Epoch, EpochHead, FieldId, IndexId, LogTime, Quota, Seq, Term};
 use epochal_platform::{Dir, Host};
 use epochal_store::{ChangeWriter, Options, Snapshot, Store};
 use rayon::prelude::*;
@@ -124,8 +124,11 @@ async fn main() -> anyhow::Result<()> {
 
 impl Subject {
     async fn open(host: &Host, name: &'static str) -> anyhow::Result<Subject> {
-        let options =
-            Options { searched: name == "group", memtable_bytes: 100_000_000, memtable_age: Duration::from_secs(20) };
+        let options = Options {
+            searched: name == "group",
+            memtable_bytes: if name == "group" { Quota::Postings } else { Quota::Documents }.of(Host::USUAL_MEMORY),
+            memtable_age: Duration::from_secs(20),
+        };
         let dir = host.dir().subdir(name)?;
         let store = Store::open(host, dir.clone(), options).await?;
         let maintained = store.clone();

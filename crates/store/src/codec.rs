@@ -195,6 +195,15 @@ pub fn bisect(mut from: usize, to: usize, before: impl Fn(usize) -> bool) -> usi
     from + usize::from(len == 1 && before(from))
 }
 
+/// A copy with room for so many more items and as many again as there are, unless there is room for those already.
+pub fn enlarged<T: Clone>(items: &Vec<T>, more: usize) -> Option<Vec<T>> {
+    (items.len() + more > items.capacity()).then(|| {
+        let mut copy = Vec::with_capacity(2 * items.len() + more);
+        copy.extend_from_slice(items);
+        copy
+    })
+}
+
 /// Starts loading an item into the cache, so that several misses can overlap.
 #[inline]
 pub fn prefetch<T>(items: &[T], index: usize) {

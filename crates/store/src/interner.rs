@@ -57,6 +57,7 @@ pub struct Interner<T> {
 const LEAST_SLOTS: usize = 256;
 
 /// With the value of a memtable's term, it is half a cache line.
+#[derive(Clone)]
 #[repr(align(32))]
 struct Entry<T> {
     text: Text,
@@ -72,11 +73,21 @@ fn text_of(head: Head) -> Text {
     *head.to_bytes().first_chunk().expect("a head has more bytes")
 }
 
-impl<T: Default> Interner<T> {
+impl<T: Clone + Default> Interner<T> {
     /// One that can hold as much as this, and a little more, before it has to grow.
     pub fn successor(&self) -> Interner<T> {
-        let (slots, entries) = (vec![0; slots_for(self.len())], Vec::with_capacity(self.len() * 5 / 4));
+        let (slots, entries) = (vec![0; slots_for(self.len() * 9 / 8)], Vec::with_capacity(self.len() * 5 / 4));
         Interner { slots, entries, overflow: Vec::new() }
+    }
+
+    /// A copy that can take so many more strings without growing, unless this can.
+    pub fn enlarged(&self, more: usize) -> Option<Interner<T>> {
+        let len = self.len() + more;
+        (len > self.entries.capacity() || slots_for(len) > self.slots.len()).then(|| {
+            let mut entries = Vec::with_capacity(len + self.len());
+            entries.extend_from_slice(&self.entries);
+            Interner { slots: self.rehashed(len), entries, overflow: self.overflow.clone() }
+        })
     }
 
     pub fn len(&self) -> usize {
@@ -185,16 +196,22 @@ impl<T: Default> Interner<T> {
         Err(at)
     }
 
-    /// Slots are in the order of their hashes, so this reads and writes memory in sequence.
     #[cold]
     fn grow(&mut self) {
         self.entries.reserve(LEAST_SLOTS / 2);
-        let larger = vec![0; slots_for(self.len() + 1)];
-        for slot in std::mem::replace(&mut self.slots, larger).into_iter().filter(|&slot| slot != 0) {
-            if let Err(free) = self.search(slot, |_| false) {
-                self.slots[free] = slot;
+        self.slots = self.rehashed(self.len() + 1);
+    }
+
+    /// The slots, spread out for so many entries. They are in the order of their hashes, so this reads and writes memory
+    /// in sequence.
+    fn rehashed(&self, entries: usize) -> Vec<u64> {
+        let mut larger = Interner::<T> { slots: vec![0; slots_for(entries)], ..Interner::default() };
+        for &slot in self.slots.iter().filter(|&&slot| slot != 0) {
+            if let Err(free) = larger.search(slot, |_| false) {
+                larger.slots[free] = slot;
             }
         }
+        larger.slots
     }
 }
 

@@ -10,6 +10,7 @@ pub use terms::offset;
 
 use crate::RowId;
 use crate::changes::Changes;
+use crate::codec::enlarged;
 use crate::column::{Column, ColumnKey};
 use crate::deaths::Deaths;
 use crate::interner::Key;
@@ -76,6 +77,7 @@ impl Memtable {
     /// Adds some of the rows of some changes, which must be within the span, and the counts if asked to. Returns the
     /// memory that this took.
     pub fn insert(&self, epoch: Epoch, changes: &Changes<'_>, rows: Range<u32>, counts: bool) -> usize {
+        self.make_room(changes);
         let mut contents = self.write();
         let bytes_before = contents.bytes();
         let earlier_undos = contents.extent(Epoch(epoch.0 - 1)).undos;
@@ -98,6 +100,25 @@ impl Memtable {
         contents.extents.pop_if(|(last, _)| *last == epoch);
         contents.extents.push((epoch, extent));
         contents.bytes() - bytes_before
+    }
+
+    /// Enlarges what these changes would be likely to outgrow. Growing in place would keep readers waiting for the copy.
+    fn make_room(&self, changes: &Changes<'_>) {
+        let (rows, terms) = (changes.seqs.len(), changes.terms.len());
+        self.renew(|it| it.terms.dictionary.enlarged(terms), |it| &mut it.terms.dictionary);
+        self.renew(|it| enlarged(&it.terms.undos, terms + 1), |it| &mut it.terms.undos);
+        // One long list that moves takes much of the arena at once.
+        self.renew(|it| enlarged(&it.terms.arena, it.terms.arena.len() / 16), |it| &mut it.terms.arena);
+        let columns = self.read().columns.len();
+        for place in 0..columns {
+            self.renew(|it| enlarged(&it.columns[place].values, rows), |it| &mut it.columns[place].values);
+        }
+    }
+
+    /// Replaces a piece of the contents with a copy, if one is made. Only the writer changes them, so it stays true.
+    fn renew<T>(&self, copy: impl Fn(&Contents) -> Option<T>, piece: impl Fn(&mut Contents) -> &mut T) {
+        let Some(new) = copy(&self.read()) else { return };
+        let _freed_after_unlocking = std::mem::replace(piece(&mut self.write()), new);
     }
 
     /// Kills those of these rows that are here. None of the seqs is below the base.

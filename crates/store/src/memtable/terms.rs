@@ -27,13 +27,13 @@ const FIRST_ROOM: usize = 4;
 pub struct Terms {
     pub dictionary: Interner<Term>,
     /// Each list is contiguous, so that readers can gallop through it. It moves when it outgrows a power of two.
-    arena: Vec<u32>,
+    pub(super) arena: Vec<u32>,
     /// The places that lists have moved out of, by the logarithm of their size.
     vacant: [Vec<u32>; 32],
     /// The frequencies that are saturated, by term and offset.
     high_frequencies: BTreeMap<(u32, u32), u32>,
     /// Oldest first, and at most one for a term in an epoch.
-    undos: Vec<Undo>,
+    pub(super) undos: Vec<Undo>,
     /// The nets that are too wide for their undos, by the number of those.
     wide_nets: BTreeMap<u32, i64>,
 }
@@ -60,7 +60,7 @@ impl Term {
 
 /// A term's net before an epoch changed it.
 #[derive(Clone, Copy)]
-struct Undo {
+pub(super) struct Undo {
     /// Or [`WIDE`].
     net: i32,
     older: u32,
