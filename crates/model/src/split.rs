@@ -36,14 +36,19 @@ pub struct Split {
 pub struct Mark(u8);
 
 impl Mark {
-    /// So few that any set of them is exact beside the postings.
+    /// Each row has room for all that are in use, so there are few.
     pub(crate) fn all() -> impl Iterator<Item = Mark> {
-        (0..30).map(Mark)
+        (0..32).map(Mark)
     }
 
     /// The number that has just this bit.
     pub fn bit(self) -> i64 {
         1i64.unbounded_shl(self.0.into())
+    }
+
+    /// Which byte of that number has the bit, and that byte.
+    pub fn byte(self) -> (u8, u8) {
+        (self.0 / 8, 1 << (self.0 % 8))
     }
 }
 

@@ -58,19 +58,21 @@ impl Batch {
 
     /// Drops the candidates that are not marked.
     pub fn retain(&mut self, keep: &[bool]) {
-        if keep.iter().fold(true, |all, &keep| all & keep) {
+        let kept = keep.iter().map(|&keep| u32::from(keep)).sum::<u32>() as usize;
+        if kept == keep.len() {
             return;
         }
-        compact(&mut self.seqs, keep);
+        // If few are kept, it pays to find them once and to visit no others.
+        let places = (2 * kept < keep.len()).then(|| marked(keep, kept));
+        let keep = places.as_deref().map_or(Keep::Flags(keep), Keep::Places);
+        keep.apply(&mut self.seqs);
         for (_, frequencies) in &mut self.evidence {
             if let Values::Each(frequencies) = frequencies {
-                compact(frequencies, keep);
+                keep.apply(frequencies);
             }
         }
-        if let Some(rows) = &mut self.rows {
-            compact(rows, keep);
-        }
-        self.notes.ordinals.iter_mut().for_each(|(_, ordinals)| compact(ordinals, keep));
+        self.rows.iter_mut().for_each(|rows| keep.apply(rows));
+        self.notes.ordinals.iter_mut().for_each(|(_, ordinals)| keep.apply(ordinals));
     }
 
     /// Those of a few ascending seqs that are candidates.
@@ -170,6 +172,41 @@ fn merged<T: Copy>([a, b]: [&[Seq]; 2], [of_a, of_b]: [&[T]; 2]) -> Vec<T> {
     values.extend_from_slice(&of_a[i..]);
     values.extend_from_slice(&of_b[j..]);
     values
+}
+
+/// Some of a batch's candidates.
+#[derive(Clone, Copy)]
+enum Keep<'a> {
+    Flags(&'a [bool]),
+    Places(&'a [u32]),
+}
+
+impl Keep<'_> {
+    fn apply<T: Copy>(self, values: &mut Vec<T>) {
+        match self {
+            Keep::Flags(flags) => compact(values, flags),
+            Keep::Places(places) => *values = places.iter().map(|&place| values[place as usize]).collect(),
+        }
+    }
+}
+
+/// The places of the flags that are set, of which there are so many.
+fn marked(flags: &[bool], count: usize) -> Vec<u32> {
+    let mut places = Vec::with_capacity(count);
+    for (flags, first) in flags.chunks(64).zip((0..).step_by(64)) {
+        let (eights, rest) = flags.as_chunks::<8>();
+        // The product gathers the lowest bits of eight bytes in its top byte.
+        let byte =
+            |eight: &[bool; 8]| u64::from_le_bytes(eight.map(u8::from)).wrapping_mul(0x0102_0408_1020_4080) >> 56;
+        let word = rest.iter().rfold(0, |word, &flag| word << 1 | u64::from(flag));
+        let mut word = eights.iter().rfold(word, |word, eight| word << 8 | byte(eight));
+        places.extend((0..word.count_ones()).map(|_| {
+            let place = first + word.trailing_zeros();
+            word &= word - 1;
+            place
+        }));
+    }
+    places
 }
 
 /// Like `Vec::retain`, but without a branch, which would be mispredicted half of the time.

@@ -66,7 +66,7 @@ pub use changes::ChangeWriter;
 pub use checkpoint::{Export, Space};
 pub use column::Bounds;
 pub use interner::Key;
-pub use read::{BlockBounds, Inline, Keywords, Numbers, Part, Postings, Row, Snapshot};
+pub use read::{BlockBounds, Detail, Inline, Keywords, Numbers, Part, Postings, Row, Snapshot};
 pub use store::{Options, Store, Unreadable};
 
 /// A row's place in its [`Part`]. It ascends with the row's seq.

@@ -101,6 +101,12 @@ impl<'a> Judge<'a> {
         }
     }
 
+    /// Whether a match can clear the bar only if it has the list's word more than once.
+    pub fn needs_repeats(&self, list: ListId, bar: Bar) -> bool {
+        let share = |term: &Bm25| Bm25 { is_clipped: term.is_clipped || term.list == list, ..*term }.best_share();
+        order::is_led_by_score(&self.task.sort) && !bar.admits(self.score_merit(self.score.bound(&share)), Seq::MAX)
+    }
+
     /// Prepares to judge blocks of the driver's postings by their bounds.
     pub fn block_filter(&'a self, driver: ListId, part: Part, postings: Postings<'a>, bar: Bar) -> BlockFilter<'a> {
         let mut ranges = Vec::new();

@@ -3,7 +3,7 @@
 use crate::batch::{Batch, Values};
 use crate::condition::Condition;
 use crate::step::List;
-use epochal_model::Seq;
+use epochal_model::{Seq, Term};
 use epochal_store::{Part, Postings, Snapshot};
 use smallvec::SmallVec;
 use std::cell::Cell;
@@ -29,6 +29,27 @@ impl<'a> ListReader<'a> {
             _ => (*clause == member).then_some(true),
         });
         let terms = list.narrowed_to.as_ref().map_or(&list.terms[..], std::slice::from_ref);
+        ListReader::of_terms(list, demand, terms, snapshot, parts)
+    }
+
+    /// Whether it is of one word, with every frequency that the word has.
+    pub fn has_repeaters(&self) -> bool {
+        self.list.scored && self.list.terms.len() == 1 && self.list.narrowed_to.is_none()
+    }
+
+    /// The part of such a list whose documents have its word more than once.
+    pub fn repeaters(&self, snapshot: &'a Snapshot) -> ListReader<'a> {
+        let term = Term::repeated(self.list.terms[0].as_bytes());
+        ListReader::of_terms(self.list, self.demand, &[term], snapshot, self.parts)
+    }
+
+    fn of_terms(
+        list: &'a List,
+        demand: Option<bool>,
+        terms: &[Term],
+        snapshot: &'a Snapshot,
+        parts: &'a [Part<'a>],
+    ) -> ListReader<'a> {
         let mut postings = vec![SmallVec::new(); parts.len()];
         for term in terms {
             let found = snapshot.postings(term.as_bytes()).filter(|(part, _)| !part.seqs().is_empty());

@@ -75,6 +75,13 @@ impl<'a, 'list> Scan<'a, 'list> {
         Some(self.range).filter(|range| !range.is_empty())
     }
 
+    /// The range that has not been read, or not all of it, and the budget that is left for it.
+    pub fn unread(&self) -> (Range<Seq>, usize) {
+        let end = self.backlog.iter().map(|window| window.seqs.end).fold(self.range.end, Seq::max);
+        let taken: usize = self.backlog.iter().flat_map(|window| &window.blocks).map(|block| block.cost).sum();
+        (self.range.start..end, taken.saturating_add_signed(self.budget))
+    }
+
     /// Gives up the rest of the list.
     pub fn abandon(&mut self) {
         self.range.end = 0;

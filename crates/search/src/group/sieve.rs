@@ -9,8 +9,8 @@ use crate::condition::{Condition, Predicate};
 use crate::order::{self, Bar, Merit};
 use crate::score::Bm25;
 use crate::step::List;
-use epochal_model::{ColumnId, Mark, Seq, SortBy};
-use epochal_store::{BLOCK, Inline, Mask, Part, Postings};
+use epochal_model::{ColumnId, Seq, SortBy};
+use epochal_store::{BLOCK, Detail, Inline, Mask, Part, Postings};
 use std::ops::{Range, RangeInclusive};
 
 /// How many blocks ahead a read starts its cache misses.
@@ -58,24 +58,27 @@ struct Filter<'a> {
 
 enum Test {
     Within(RangeInclusive<i64>),
-    /// Whether the mark must be there or must not.
-    Marked(Mark, bool),
+    /// A mark's bit within its byte, and whether it must be there or must not.
+    Marked(u8, bool),
 }
 
 impl<'a> Sieve<'a> {
     pub fn new(judge: &'a Judge<'a>, list: &'a List, part: Part<'a>, postings: Postings<'a>) -> Sieve<'a> {
-        let numbers = |column| part.inline(postings, part.numbers(column)?);
-        let ordinals = |column| part.inline(postings, part.keywords(column)?.ordinals());
+        let numbers = |column, detail| part.inline(postings, part.numbers(column)?, detail);
+        let ordinals = |column| part.inline(postings, part.keywords(column)?.ordinals(), Detail::Full);
         let filter = |(clause, condition): (usize, &Condition)| {
             let (condition, holds) =
                 if let Condition::Not(inner) = condition { (&**inner, false) } else { (condition, true) };
             let Condition::Column { column, predicate, .. } = condition else { return None };
             let (values, test) = match &**predicate {
-                &Predicate::Marked(mark) => (numbers(*column)?, Test::Marked(mark, holds)),
+                &Predicate::Marked(mark) => {
+                    let (byte, bit) = mark.byte();
+                    (numbers(*column, Detail::Byte(byte))?, Test::Marked(bit, holds))
+                }
                 _ if !holds => return None,
-                &Predicate::NumberRange(low, high) => (numbers(*column)?, Test::Within(low..=high)),
+                &Predicate::NumberRange(low, high) => (numbers(*column, Detail::Full)?, Test::Within(low..=high)),
                 Predicate::Numbers(wanted) if wanted.len() == 1 => {
-                    (numbers(*column)?, Test::Within(wanted[0]..=wanted[0]))
+                    (numbers(*column, Detail::Full)?, Test::Within(wanted[0]..=wanted[0]))
                 }
                 Predicate::Keywords(wanted) if wanted.len() == 1 => {
                     let values = ordinals(*column)?;
@@ -88,10 +91,13 @@ impl<'a> Sieve<'a> {
         };
         let mut lead = None;
         match judge.key.by {
-            SortBy::Field(field, _) => lead = numbers(field.column()),
+            // What comes after a given hit may lie anywhere in a block's range.
+            SortBy::Field(field, _) if judge.task.after.is_some() => lead = numbers(field.column(), Detail::Full),
+            SortBy::Field(field, _) if judge.key.descending => lead = numbers(field.column(), Detail::Highest),
+            SortBy::Field(field, _) => lead = numbers(field.column(), Detail::Lowest),
             SortBy::Score if judge.key.descending && list.scored => judge.score.for_each_term(&mut |term| {
                 if term.list == list.id && term.is_text {
-                    lead = numbers(term.field.column());
+                    lead = numbers(term.field.column(), Detail::Full);
                 }
             }),
             _ => {}
@@ -139,11 +145,11 @@ impl<'a> Sieve<'a> {
             for Filter { clause, values, test } in &mut self.filters {
                 if wanted != 0 {
                     let (passing, is_exact) = match test {
+                        // The last stop will test the few candidates that reach it, for less than a copy costs.
+                        _ if !aim.is_last && !values.is_in_demand(block) => (Mask::MAX, false),
                         Test::Within(range) => values.within(block, range, false),
-                        Test::Marked(mark, holds) => match values.having(block, mark.bit()) {
-                            Some(marked) => (if *holds { marked } else { !marked }, true),
-                            None => (Mask::MAX, false),
-                        },
+                        Test::Marked(bit, true) => (values.having(block, *bit), true),
+                        Test::Marked(bit, false) => (!values.having(block, *bit), true),
                     };
                     wanted &= passing;
                     notes.passed.retain(|passed| is_exact || passed != clause);

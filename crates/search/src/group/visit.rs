@@ -14,6 +14,7 @@ use crate::packing::PackedBatch;
 use crate::step::{Drive, List, Outcome, Reply, Source, Statistics, Task, Visit};
 use epochal_model::{Error, ErrorKind, Seq, SortBy};
 use epochal_store::{BLOCK, Part, Snapshot};
+use std::cell::OnceCell;
 use std::ops::Range;
 
 /// How many candidates are harvested before the bar is looked at again.
@@ -33,17 +34,18 @@ pub fn visit(snapshot: &Snapshot, visit: &Visit) -> Result<Reply, Error> {
     }
     let lists: Vec<ListReader> =
         lists.into_iter().map(|list| ListReader::new(list, &visit.task.condition, snapshot, &parts)).collect();
-    // See `Scan::best_run`.
-    let has_repeats = lists.first().is_some_and(|driver| driver.list.terms.len() > 1);
+    // See `Scan::best_run` and `Stop::drive`.
+    let has_repeats = lists.first().is_some_and(|driver| driver.list.terms.len() > 1 || driver.has_repeaters());
     let stop = Stop {
         judge: &judge,
         parts: &parts,
         lists: &lists,
+        repeaters: &OnceCell::new(),
         last: visit.last,
         harvester: Harvester::new(&judge, &visit.progress, has_repeats),
     };
     let (outcome, rest) = match &visit.source {
-        Source::Drive(drive) => stop.drive(drive, &drive.skip.unpack()?),
+        Source::Drive(drive) => stop.drive(snapshot, drive, &drive.skip.unpack()?),
         Source::Carried(batch) => (stop.carry(batch.unpack()?), None),
     };
     let work =
@@ -76,17 +78,30 @@ struct Stop<'a, 'list> {
     parts: &'a [Part<'a>],
     /// The driver, if there is one, comes first.
     lists: &'a [ListReader<'list>],
+    /// Those who repeat the driver's word, once no others can matter.
+    repeaters: &'a OnceCell<ListReader<'list>>,
     last: bool,
     /// Takes nothing unless this is the last stop, but knows the bar.
     harvester: Harvester<'a>,
 }
 
-impl Stop<'_, '_> {
-    fn drive(mut self, drive: &Drive, skip: &[Seq]) -> (Outcome, Option<Range<Seq>>) {
-        let mut scan = Scan::new(&self.lists[0], self.parts, self.judge, drive.range.clone(), drive.budget as usize);
-        self.lists[0].open(drive.range.clone());
+impl<'list> Stop<'_, 'list> {
+    fn drive(mut self, snapshot: &'list Snapshot, drive: &Drive, skip: &[Seq]) -> (Outcome, Option<Range<Seq>>) {
+        let (driver, repeaters) = (&self.lists[0], self.repeaters);
+        let mut scan = Scan::new(driver, self.parts, self.judge, drive.range.clone(), drive.budget as usize);
+        driver.open(drive.range.clone());
         let (mut onward, mut run_sizes) = (Vec::new(), self.run_sizes());
         loop {
+            // Few documents repeat a word, and they are listed apart. Some may then be harvested a second time.
+            if repeaters.get().is_none()
+                && driver.has_repeaters()
+                && self.judge.needs_repeats(driver.list.id, self.harvester.bar_to_matter())
+            {
+                let (repeaters, (range, budget)) =
+                    (repeaters.get_or_init(|| driver.repeaters(snapshot)), scan.unread());
+                repeaters.open(range.clone());
+                scan = Scan::new(repeaters, self.parts, self.judge, range, budget);
+            }
             let run = match self.harvester.aim(self.last) {
                 aim if self.last && aim.bar_to_matter() != Bar::NONE => scan.best_run(aim),
                 aim => scan.newest_run(run_sizes.next().unwrap_or(usize::MAX), aim),
@@ -109,6 +124,7 @@ impl Stop<'_, '_> {
         }
         let batch = Batch::concat(onward.into_iter().rev().collect());
         let rest = scan.rest();
+        driver.work.update(|work| work + repeaters.get().map_or(0, |repeaters| repeaters.work.get()));
         (self.outcome(&batch), rest)
     }
 

@@ -1,6 +1,7 @@
 //! Gathering columns.
 
 use super::part::Kind;
+use crate::codec::prefetch;
 use crate::column::{Bounds, Column, ColumnKey};
 use crate::memtable::Memtable;
 use crate::segment::{Cells, SourceColumn};
@@ -105,7 +106,11 @@ impl<'a> Numbers<'a> {
             }
             Of::Memtable(memtable, column) => {
                 let column = &memtable.read().columns[column];
-                let values = rows.iter().map(|&row| column.of(row));
+                let values = rows.iter().enumerate().map(|(place, &row)| {
+                    prefetch(&column.values, rows[(place + AHEAD).min(rows.len() - 1)] as usize);
+                    column.of(row)
+                });
+                rows.iter().take(AHEAD).for_each(|&row| prefetch(&column.values, row as usize));
                 out.extend(values.map(|values| if last { values.last() } else { values.first() }.copied()));
             }
         }

@@ -4,12 +4,12 @@
 //! every column for every posting would triple the disk. So copies are made in memory, a block at a time, when a search
 //! first wants them, and each part keeps those that are used most. Postings never change, so neither do the copies.
 
+use super::codes::{Codes, Detail};
 use super::part::Kind;
 use super::{Numbers, Part, Postings};
 use crate::codec::prefetch;
-use crate::column::{Bounds, ColumnKey};
+use crate::column::ColumnKey;
 use crate::{BLOCK, Mask};
-use bitpacking::{BitPacker, BitPacker4x};
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync};
@@ -23,26 +23,33 @@ const SHORTEST_KEPT: usize = 16;
 /// What a part may keep: so much for each row, and some more so that a chunk fits however small the part is.
 const BYTES_PER_ROW: u64 = 16;
 const SPARE_BYTES: u64 = 1 << 20;
+/// What the cache and the allocator spend on a chunk, besides its key and its blocks.
+const CHUNK_OVERHEAD: usize = 64;
 
-/// One part's chunks, by list, column and number.
-pub struct InlineCache(Mutex<Chunks>);
+/// One part's chunks. The hash is fixed so that a simulation evicts the same ones each time.
+pub struct InlineCache(Mutex<unsync::Cache<ChunkKey, Chunk, ByBytes, FixedState>>);
 
-/// The hash is fixed so that a simulation evicts the same chunks each time.
-type Chunks = unsync::Cache<(usize, ColumnKey, usize), Chunk, ByBytes, FixedState>;
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct ChunkKey {
+    list: usize,
+    number: u32,
+    column: ColumnKey,
+    detail: Detail,
+}
 
 #[derive(Clone)]
 struct Chunk {
-    blocks: Arc<[OnceLock<Values>]>,
-    /// The most that each can take.
-    block_bytes: usize,
+    blocks: Arc<[OnceLock<Codes>]>,
+    /// What its codes took when it was last weighed. A search for a page fills few of a long list's blocks.
+    bytes: usize,
 }
 
 #[derive(Clone)]
 struct ByBytes;
 
-impl<K> Weighter<K, Chunk> for ByBytes {
-    fn weight(&self, _: &K, chunk: &Chunk) -> u64 {
-        (size_of::<(K, Chunk)>() + chunk.blocks.len() * (size_of::<OnceLock<Values>>() + chunk.block_bytes)) as u64
+impl Weighter<ChunkKey, Chunk> for ByBytes {
+    fn weight(&self, _: &ChunkKey, chunk: &Chunk) -> u64 {
+        (CHUNK_OVERHEAD + size_of::<(ChunkKey, Chunk)>() + size_of_val(&*chunk.blocks) + chunk.bytes) as u64
     }
 }
 
@@ -50,48 +57,8 @@ impl InlineCache {
     pub fn new(rows: u32) -> InlineCache {
         let bytes = SPARE_BYTES + BYTES_PER_ROW * u64::from(rows);
         let chunks = bytes as usize / 1024;
-        InlineCache(Mutex::new(Chunks::with(chunks, bytes, ByBytes, FixedState::default(), Default::default())))
+        InlineCache(Mutex::new(unsync::Cache::with(chunks, bytes, ByBytes, FixedState::default(), Default::default())))
     }
-}
-
-/// A block's values, as a *code* for each posting: 0 if it has none, or else `1 + (value - min >> shift)`.
-#[derive(Clone)]
-struct Values {
-    min: i64,
-    max: i64,
-    missing: bool,
-    /// Zero unless the values are more than 31 bits apart.
-    shift: u8,
-    packed: Box<[u8]>,
-}
-
-impl Values {
-    fn new(values: &[Option<i64>]) -> Values {
-        let present = || values.iter().flatten().copied();
-        let (min, max) = (present().min().unwrap_or(0), present().max().unwrap_or(0));
-        let shift = bits_between(min, max).saturating_sub(31);
-        let block = Values { min, max, missing: values.contains(&None), shift, packed: Box::default() };
-        let (packer, mut codes) = (BitPacker4x::new(), [0; BLOCK]);
-        codes.iter_mut().zip(values).for_each(|(code, value)| *code = value.map_or(0, |value| block.code(value)));
-        let bits = packer.num_bits(&codes);
-        let mut packed = vec![0; BitPacker4x::compressed_block_size(bits)].into_boxed_slice();
-        packer.compress(&codes, &mut packed, bits);
-        Values { packed, ..block }
-    }
-
-    fn code(&self, value: i64) -> u32 {
-        1 + (value.abs_diff(self.min) >> self.shift) as u32
-    }
-
-    fn codes(&self) -> [u32; BLOCK] {
-        let mut codes = [0; BLOCK];
-        BitPacker4x::new().decompress(&self.packed, &mut codes, (self.packed.len() * 8 / BLOCK) as u8);
-        codes
-    }
-}
-
-fn bits_between(min: i64, max: i64) -> u8 {
-    (u64::BITS - max.abs_diff(min).leading_zeros()) as u8
 }
 
 /// One column of one list, read a block at a time. Dead rows have their values too.
@@ -99,68 +66,61 @@ pub struct Inline<'a> {
     part: Part<'a>,
     postings: Postings<'a>,
     numbers: Numbers<'a>,
-    /// The chunk that was read last, with its number.
-    chunk: Option<(usize, Chunk)>,
+    detail: Detail,
+    /// The chunk that was read last.
+    held: Option<Held<'a>>,
     /// The last block, if it is not to be kept.
-    tail: OnceLock<Values>,
+    tail: OnceLock<Codes>,
     gathered: usize,
+}
+
+struct Held<'a> {
+    cache: &'a InlineCache,
+    key: ChunkKey,
+    blocks: Arc<[OnceLock<Codes>]>,
+    was_cached: bool,
+    has_grown: bool,
 }
 
 impl<'a> Part<'a> {
     /// One of this part's columns beside one of its lists, unless a row may have several values.
-    pub fn inline(&self, postings: Postings<'a>, numbers: Numbers<'a>) -> Option<Inline<'a>> {
-        (!numbers.is_multi_valued()).then_some(Inline {
-            part: *self,
-            postings,
-            numbers,
-            chunk: None,
-            tail: OnceLock::new(),
-            gathered: 0,
-        })
+    pub fn inline(&self, postings: Postings<'a>, numbers: Numbers<'a>, detail: Detail) -> Option<Inline<'a>> {
+        let (held, tail, gathered) = Default::default();
+        (!numbers.is_multi_valued()).then_some(Inline { part: *self, postings, numbers, detail, held, tail, gathered })
     }
 }
 
-impl Inline<'_> {
+impl<'a> Inline<'a> {
     /// The postings of a block whose values are in a range, and those without a value if `or_missing`. The flag says
-    /// that there are no others among them, which there may be if values lie very far apart.
+    /// that there are no others among them, which there may be if the values have been rounded.
     pub fn within(&mut self, block: usize, range: &RangeInclusive<i64>, or_missing: bool) -> (Mask, bool) {
-        let all = Mask::MAX >> (BLOCK - self.postings.places(block).len());
-        let values = self.block(block);
-        let (low, high) = (values.min.max(*range.start()), values.max.min(*range.end()));
-        let with_missing = values.missing && or_missing;
-        if (low, high) == (values.min, values.max) && with_missing == values.missing {
-            return (all, true);
-        } else if low > high && !with_missing {
-            return (0, true);
-        }
-        let codes = values.codes();
-        let valued = if low <= high { between(&codes, values.code(low), values.code(high)) } else { 0 };
-        let missing = if with_missing { between(&codes, 0, 0) } else { 0 };
-        ((valued | missing) & all, values.shift == 0)
+        let all = self.all(block);
+        let (within, is_exact) = self.block(block).within(range, or_missing);
+        (within & all, is_exact)
     }
 
-    /// The postings of a block whose values have any of these bits, unless the values are too large to tell.
-    pub fn having(&mut self, block: usize, bits: i64) -> Option<Mask> {
-        let all = Mask::MAX >> (BLOCK - self.postings.places(block).len());
-        let values = self.block(block);
-        let (min, _) = (u32::try_from(values.min).ok()?, i32::try_from(values.max).ok()?);
-        let has_bits = |code: u32| (code != 0) & (code.wrapping_add(min).wrapping_sub(1) & bits as u32 != 0);
-        Some(passing(&values.codes(), has_bits) & all)
+    /// For a [`Detail::Byte`], the postings of a block that have any of these bits.
+    pub fn having(&mut self, block: usize, bits: u8) -> Mask {
+        self.all(block) & self.block(block).having(bits)
     }
 
     /// For a column of keywords, one more than each posting's ordinal, or 0 if it has none.
     pub fn ordinals(&mut self, block: usize) -> [u32; BLOCK] {
-        let values = self.block(block);
-        values.codes().map(|code| if code == 0 { 0 } else { code + values.min as u32 })
+        self.block(block).ordinals()
+    }
+
+    /// Whether an earlier reader wanted this block or one near it. If not, a copy may well never be used again.
+    pub fn is_in_demand(&mut self, block: usize) -> bool {
+        block < self.kept_blocks() && self.hold(block).was_cached
     }
 
     /// Starts loading a block's values, unless they lie in another chunk than the block that is being read.
     pub fn prefetch(&mut self, reading: usize, block: usize) {
         if block / CHUNK_BLOCKS == reading / CHUNK_BLOCKS
             && block < self.kept_blocks()
-            && let Some(Values { packed, .. }) = self.chunk(block / CHUNK_BLOCKS).blocks[block % CHUNK_BLOCKS].get()
+            && let Some(codes) = self.hold(block).blocks[block % CHUNK_BLOCKS].get()
         {
-            (0..packed.len()).step_by(64).for_each(|line| prefetch(packed, line));
+            codes.prefetch();
         }
     }
 
@@ -169,18 +129,23 @@ impl Inline<'_> {
         std::mem::take(&mut self.gathered)
     }
 
-    fn block(&mut self, block: usize) -> &Values {
+    fn all(&self, block: usize) -> Mask {
+        Mask::MAX >> (BLOCK - self.postings.places(block).len())
+    }
+
+    fn block(&mut self, block: usize) -> &Codes {
         let is_kept = block < self.kept_blocks();
         if is_kept {
-            self.chunk(block / CHUNK_BLOCKS);
+            let held = self.hold(block);
+            held.has_grown |= held.blocks[block % CHUNK_BLOCKS].get().is_none();
         }
-        let chunk = self.chunk.as_ref().filter(|_| is_kept);
-        chunk.map_or(&self.tail, |(_, chunk)| &chunk.blocks[block % CHUNK_BLOCKS]).get_or_init(|| {
+        let held = self.held.as_ref().filter(|_| is_kept);
+        held.map_or(&self.tail, |held| &held.blocks[block % CHUNK_BLOCKS]).get_or_init(|| {
             let (mut seqs, mut values) = (Vec::with_capacity(BLOCK), Vec::with_capacity(BLOCK));
             self.postings.decode(block, &mut seqs);
             self.numbers.lowest(&self.part.rows_dead_or_alive(&seqs), &mut values);
             self.gathered += seqs.len();
-            Values::new(&values)
+            Codes::new(&mut values, self.detail)
         })
     }
 
@@ -194,43 +159,40 @@ impl Inline<'_> {
         }
     }
 
-    fn chunk(&mut self, number: usize) -> &Chunk {
-        if self.chunk.as_ref().is_some_and(|(held, _)| *held != number) {
-            self.chunk = None;
+    #[inline]
+    fn hold(&mut self, block: usize) -> &mut Held<'a> {
+        if self.held.as_ref().is_none_or(|held| held.key.number as usize != block / CHUNK_BLOCKS) {
+            self.held = Some(self.fetch(block));
         }
-        let (part, postings, numbers) = (self.part, &self.postings, &self.numbers);
-        &self.chunk.get_or_insert_with(|| (number, fetch(part, postings, numbers, number))).1
+        self.held.as_mut().expect("it was just set")
+    }
+
+    /// Finds a block's chunk, or adds an empty one.
+    fn fetch(&self, block: usize) -> Held<'a> {
+        let Inline { part, postings, numbers, detail, .. } = *self;
+        let (number, stored) = (block / CHUNK_BLOCKS, postings.cut_from().unwrap_or(postings.len()).div_ceil(BLOCK));
+        let (cache, len) = match part.kind {
+            Kind::Segment(segment, _) => (&segment.inline, CHUNK_BLOCKS.min(stored - number * CHUNK_BLOCKS)),
+            Kind::Memtable(memtable, _) => (&memtable.inline, CHUNK_BLOCKS),
+        };
+        let key = ChunkKey { list: postings.id(), number: number as u32, column: numbers.key(), detail };
+        let held = |blocks, was_cached| Held { cache, key, blocks, was_cached, has_grown: false };
+        if let Some(Chunk { blocks, .. }) = cache.0.lock().get(&key) {
+            prefetch(blocks, block % CHUNK_BLOCKS);
+            return held(blocks.clone(), true);
+        }
+        let blocks: Arc<[_]> = (0..len).map(|_| OnceLock::new()).collect();
+        cache.0.lock().insert(key, Chunk { blocks: blocks.clone(), bytes: 0 });
+        held(blocks, false)
     }
 }
 
-/// Finds a chunk, or adds an empty one.
-fn fetch(part: Part<'_>, postings: &Postings<'_>, numbers: &Numbers<'_>, number: usize) -> Chunk {
-    let stored_blocks = postings.cut_from().unwrap_or(postings.len()).div_ceil(BLOCK);
-    let (InlineCache(cache), len) = match part.kind {
-        Kind::Segment(segment, _) => (&segment.inline, CHUNK_BLOCKS.min(stored_blocks - number * CHUNK_BLOCKS)),
-        Kind::Memtable(memtable, _) => (&memtable.inline, CHUNK_BLOCKS),
-    };
-    let key = (postings.id(), numbers.key(), number);
-    if let Some(chunk) = cache.lock().get(&key) {
-        (0..len.min(postings.blocks())).for_each(|block| prefetch(&chunk.blocks, block));
-        return chunk.clone();
+impl Drop for Held<'_> {
+    fn drop(&mut self) {
+        if self.has_grown {
+            let bytes = self.blocks.iter().filter_map(OnceLock::get).map(Codes::bytes).sum();
+            // It fails if the chunk has been evicted meanwhile.
+            let _ = self.cache.0.lock().replace(self.key, Chunk { blocks: self.blocks.clone(), bytes }, true);
+        }
     }
-    let Bounds { min, max, .. } = numbers.bounds();
-    let block_bytes = BitPacker4x::compressed_block_size(32.min(1 + bits_between(min, max)));
-    let chunk = Chunk { blocks: (0..len).map(|_| OnceLock::new()).collect(), block_bytes };
-    cache.lock().insert(key, chunk.clone());
-    chunk
-}
-
-fn between(codes: &[u32; BLOCK], low: u32, high: u32) -> Mask {
-    passing(codes, |code| code.wrapping_sub(low) <= high - low)
-}
-
-/// It is written so that the compiler uses SIMD.
-#[inline]
-fn passing(codes: &[u32; BLOCK], passes: impl Fn(u32) -> bool) -> Mask {
-    let flags: [u8; BLOCK] = std::array::from_fn(|place| u8::from(passes(codes[place])));
-    // The product gathers the lowest bits of eight bytes in its top byte.
-    let byte = |eight: [u8; 8]| (u64::from_le_bytes(eight).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
-    Mask::from_le_bytes(std::array::from_fn(|place| byte(flags.as_chunks().0[place])))
 }

@@ -3,6 +3,7 @@
 //! Calls take batches, so that cache misses overlap and a memtable is locked once for many rows. It stays locked
 //! during a callback, which therefore must not call the store.
 
+mod codes;
 mod columns;
 mod glossary;
 mod inline;
@@ -11,6 +12,7 @@ mod part;
 mod postings;
 mod scan;
 
+pub use codes::Detail;
 pub use columns::{Keywords, Numbers};
 pub use glossary::Glossary;
 pub use inline::{Inline, InlineCache};

@@ -132,6 +132,12 @@ impl<'a> Part<'a> {
 
     /// The rows of some postings.
     pub(super) fn rows_dead_or_alive(&self, seqs: &[Seq]) -> Vec<RowId> {
+        if let Kind::Segment(Segment { census: Some(census), .. }, _) = self.kind {
+            // The census is likelier to be in the processor's cache than the ranks in the file are.
+            let mut rows = Vec::with_capacity(seqs.len());
+            census.look_up(seqs, Epoch(u64::MAX), |_| false, |row, _| row, &mut rows);
+            return rows;
+        }
         let mut rows = Vec::with_capacity(seqs.len());
         match self.kind {
             Kind::Segment(segment, _) => segment.rows.find_all(seqs, &mut rows),

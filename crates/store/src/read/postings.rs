@@ -1,6 +1,6 @@
 //! Reading and probing posting lists.
 
-use crate::codec::{bisect, gallop};
+use crate::codec::{bisect, gallop, prefetch};
 use crate::column::{Bounds, ColumnKey};
 use crate::memtable::{Extent, Memtable, offset};
 use crate::segment::{Decoded, List, ListBounds};
@@ -11,6 +11,8 @@ use std::ops::{Range, RangeInclusive};
 
 /// How many seqs are looked for at once in a memtable.
 const STRIDE: usize = 16;
+/// A stretch of so many postings is loaded whole in less time than bisecting it would wait for a few of its lines.
+const SHORT_STRETCH: usize = 1024;
 
 /// One term's postings in one part, in blocks of [`BLOCK`]. There is at least one.
 #[derive(Clone, Copy)]
@@ -215,11 +217,19 @@ impl<'a> Postings<'a> {
         let terms = &memtable.read().terms;
         let (list, mut start) = (&terms.list(term)[..self.len], 0);
         let wanted = |seqs: &[Seq], place: usize| (seqs[place.min(seqs.len() - 1)] - self.base) as u32;
+        let load = |start: usize, end: usize| {
+            if end - start <= SHORT_STRETCH {
+                (start..end).step_by(16).for_each(|place| prefetch(list, place));
+            }
+        };
         // Finding the last seq of each stride first leaves the others only a short stretch to search.
         for (seqs, first) in seqs.chunks(STRIDE * STRIDE).zip((0..).step_by(STRIDE * STRIDE)) {
             let lasts = std::array::from_fn(|stride| wanted(seqs, (stride + 1) * STRIDE - 1));
             let ends = bisect_all(list, start..=list.len() - 1, &lasts);
-            for ((seqs, first), end) in seqs.chunks(STRIDE).zip((first..).step_by(STRIDE)).zip(ends) {
+            load(start, ends[0]);
+            for (stride, (seqs, first)) in seqs.chunks(STRIDE).zip((first..).step_by(STRIDE)).enumerate() {
+                let end = ends[stride];
+                load(end, ends[(stride + 1).min(STRIDE - 1)]);
                 let wanted = std::array::from_fn(|place| wanted(seqs, place));
                 let places = bisect_all(list, start..=end, &wanted);
                 for (place, (at, wanted)) in (first..first + seqs.len()).zip(places.into_iter().zip(wanted)) {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use epochal_model::{ColumnId, Epoch, EpochHead, IndexId, LogTime, Seq};
-use epochal_store::{BLOCK, Bounds, ChangeWriter, Key, Numbers, Part, Postings, Snapshot};
+use epochal_store::{BLOCK, Bounds, ChangeWriter, Detail, Key, Numbers, Part, Postings, Snapshot};
 use fastrand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -266,21 +266,29 @@ fn covers(bounds: Bounds, values: &[i64]) -> bool {
 /// Compares the values beside a list with those of its rows.
 fn check_inline(part: Part<'_>, postings: Postings<'_>, table: &Table) {
     for column in 0..NUMBER_COLUMNS {
-        let inline = part.numbers(ColumnId(column)).and_then(|numbers| part.inline(postings, numbers));
-        let Some(mut inline) = inline else { continue };
+        let inline = |detail| part.inline(postings, part.numbers(ColumnId(column))?, detail);
+        let details = [Detail::Full, Detail::Lowest, Detail::Highest, Detail::Byte(1)];
+        let [Some(mut full), Some(mut lowest), Some(mut highest), Some(mut byte)] = details.map(inline) else {
+            continue;
+        };
         for block in 0..postings.blocks() {
             let mut seqs = Vec::new();
             postings.decode(block, &mut seqs);
             let values: Vec<_> = seqs.iter().map(|seq| table.rows[seq].numbers[usize::from(column)].first()).collect();
             let some = values[values.len() / 2].copied().unwrap_or(-100);
-            let odd =
-                values.iter().rev().fold(0, |mask, value| mask << 1 | value.map_or(0, |value| *value as u128 & 1));
-            assert!(inline.having(block, 1).map_or(column > 0, |found| found == odd), "column {column}");
+            let has_bit = |value: &Option<&i64>| value.is_some_and(|value| value & 0x200 != 0);
+            assert_eq!(
+                byte.having(block, 2),
+                values.iter().rev().fold(0, |mask, it| mask << 1 | u128::from(has_bit(it)))
+            );
             for (range, or_missing) in [(some..=some, false), (i64::MIN..=some, true), (some..=i64::MAX, false)] {
                 let passes = |value: &Option<&i64>| value.map_or(or_missing, |value| range.contains(value));
                 let expected = values.iter().rev().fold(0, |mask, value| mask << 1 | u128::from(passes(value)));
-                let (found, is_exact) = inline.within(block, &range, or_missing);
-                assert_eq!(if is_exact { found } else { found & expected }, expected, "column {column}, {range:?}");
+                for (found, is_exact) in
+                    [&mut full, &mut lowest, &mut highest].map(|it| it.within(block, &range, or_missing))
+                {
+                    assert_eq!(if is_exact { found } else { found & expected }, expected, "column {column}, {range:?}");
+                }
             }
         }
     }
