@@ -145,8 +145,6 @@ impl<'a> Sieve<'a> {
             for Filter { clause, values, test } in &mut self.filters {
                 if wanted != 0 {
                     let (passing, is_exact) = match test {
-                        // The last stop will test the few candidates that reach it, for less than a copy costs.
-                        _ if !aim.is_last && !values.is_in_demand(block) => (Mask::MAX, false),
                         Test::Within(range) => values.within(block, range, false),
                         Test::Marked(bit, true) => (values.having(block, *bit), true),
                         Test::Marked(bit, false) => (!values.having(block, *bit), true),
