@@ -103,7 +103,11 @@ impl Batch {
 
     /// The places of the candidates within a range.
     pub fn places(&self, range: Range<Seq>) -> Range<usize> {
-        let place = |bound: Seq| self.seqs.partition_point(|&seq| seq < bound);
+        let place = |bound: Seq| match self.seqs[..] {
+            [first, ..] if bound <= first => 0,
+            [.., last] if last < bound => self.len(),
+            _ => self.seqs.partition_point(|&seq| seq < bound),
+        };
         place(range.start)..place(range.end.max(range.start))
     }
 

@@ -3,7 +3,10 @@
 //! A part knows a seq by its *offset* from the part's base. A table lacks some seqs, and loses more to merges, so a
 //! row is the offset's rank among those present.
 
-use crate::{RowId, codec::bisect};
+use crate::{
+    RowId,
+    codec::{bisect, prefetch},
+};
 
 /// The offsets that one word covers.
 pub const WORD_SPAN: u32 = 32;
@@ -23,6 +26,11 @@ impl RankWords {
         self.words.resize(word + 1, u64::from(self.rows) << 32);
         self.words[word] |= 1 << (offset % WORD_SPAN);
         self.rows += 1;
+    }
+
+    #[inline]
+    pub fn prefetch(&self, offset: u32) {
+        prefetch(&self.words, (offset / WORD_SPAN) as usize);
     }
 
     #[inline]

@@ -10,11 +10,13 @@ use crate::order::{self, Bar, Merit};
 use crate::score::Bm25;
 use crate::step::List;
 use epochal_model::{ColumnId, Seq, SortBy};
-use epochal_store::{BLOCK, Detail, Inline, Mask, Part, Postings};
+use epochal_store::{BLOCK, BlockBounds, Bounds, Detail, Inline, Mask, Part, Postings};
 use std::ops::{Range, RangeInclusive};
 
 /// How many blocks ahead a read starts its cache misses.
 const AHEAD: usize = 3;
+/// So few postings of a block have their rows read for less than it takes to find, let alone copy, another column.
+const FEW: u32 = 4;
 const LONGEST_CODE: i64 = u8::MAX as i64;
 
 /// What a run of the driver is read for.
@@ -44,6 +46,7 @@ pub struct Sieve<'a> {
     filters: Vec<Filter<'a>>,
     /// The column on which the merit depends: the sort field, or the lengths of the term's field.
     lead: Option<Inline<'a>>,
+    lead_bounds: Option<BlockBounds<'a>>,
     facets: Vec<(ColumnId, Inline<'a>)>,
     /// What [`Sieve::longest`] has worked out, for the bar's merit and a frequency.
     longest: Vec<((Merit, u32), i64)>,
@@ -92,12 +95,12 @@ impl<'a> Sieve<'a> {
         let mut lead = None;
         match judge.key.by {
             // What comes after a given hit may lie anywhere in a block's range.
-            SortBy::Field(field, _) if judge.task.after.is_some() => lead = numbers(field.column(), Detail::Full),
-            SortBy::Field(field, _) if judge.key.descending => lead = numbers(field.column(), Detail::Highest),
-            SortBy::Field(field, _) => lead = numbers(field.column(), Detail::Lowest),
+            SortBy::Field(field, _) if judge.task.after.is_some() => lead = Some((field, Detail::Full)),
+            SortBy::Field(field, _) if judge.key.descending => lead = Some((field, Detail::Highest)),
+            SortBy::Field(field, _) => lead = Some((field, Detail::Lowest)),
             SortBy::Score if judge.key.descending && list.scored => judge.score.for_each_term(&mut |term| {
                 if term.list == list.id && term.is_text {
-                    lead = numbers(term.field.column(), Detail::Full);
+                    lead = Some((term.field, Detail::Full));
                 }
             }),
             _ => {}
@@ -107,7 +110,8 @@ impl<'a> Sieve<'a> {
             list,
             postings,
             filters: judge.task.condition.clauses().iter().enumerate().filter_map(filter).collect(),
-            lead,
+            lead: lead.and_then(|(field, detail)| numbers(field.column(), detail)),
+            lead_bounds: lead.map(|(field, _)| postings.bounds(field.column())),
             facets: judge.task.aggregations.iter().filter_map(|it| Some((it.column, ordinals(it.column)?))).collect(),
             longest: Vec::new(),
         }
@@ -120,6 +124,7 @@ impl<'a> Sieve<'a> {
         let notes_hopefuls = is_harvest && (!wants_page || (self.lead.is_some() && aim.bar != Bar::NONE));
         // While counting, most blocks are ruled out of the page by their bounds alone.
         let reads_lead = aim.bar != Bar::NONE && !aim.is_counting && self.judge.key.by != SortBy::Score;
+        let is_choosy = !aim.is_counting && aim.bar != Bar::NONE && self.lead.is_some();
         let room = if aim.is_counting { blocks.len() * BLOCK } else { 0 };
         let mut notes = Notes {
             passed: self.filters.iter().map(|filter| filter.clause).collect(),
@@ -131,19 +136,22 @@ impl<'a> Sieve<'a> {
                 .map(|facet| (facet.0, Vec::with_capacity(room)))
                 .collect(),
         };
-        let (mut seqs, mut frequencies, mut hopefuls) = (Vec::with_capacity(room), Vec::new(), Vec::new());
+        let (mut seqs, mut frequencies, mut hopefuls) = (Vec::with_capacity(room.max(BLOCK)), Vec::new(), Vec::new());
+        frequencies.reserve(if self.list.scored { seqs.capacity() } else { 0 });
         for (place, &(block, newest)) in blocks.iter().enumerate() {
             for &(ahead, _) in blocks.iter().take(place + AHEAD + 1).skip(if place == 0 { 0 } else { place + AHEAD }) {
                 self.postings.prefetch_block(ahead);
                 let lead = self.lead.iter_mut().filter(|_| reads_lead);
                 let facets = self.facets.iter_mut().filter(|_| is_harvest).map(|(_, inline)| inline);
-                let filters = self.filters.iter_mut().map(|filter| &mut filter.values);
+                let filters = self.filters.iter_mut().filter(|_| !is_choosy).map(|filter| &mut filter.values);
                 lead.chain(facets).chain(filters).for_each(|inline| inline.prefetch(block, ahead));
             }
             let all = Mask::MAX >> (BLOCK - self.postings.places(block).len());
             let mut wanted = if aim.is_counting { all } else { self.hopeful(block, newest, aim, all) };
             for Filter { clause, values, test } in &mut self.filters {
-                if wanted != 0 {
+                if wanted != 0 && wanted.count_ones() <= FEW && !is_harvest {
+                    notes.passed.retain(|passed| passed != clause);
+                } else if wanted != 0 {
                     let (passing, is_exact) = match test {
                         Test::Within(range) => values.within(block, range, false),
                         Test::Marked(bit, true) => (values.having(block, *bit), true),
@@ -161,7 +169,9 @@ impl<'a> Sieve<'a> {
             self.postings.decode(block, &mut seqs);
             wanted &= places_within(&seqs[start..], &within);
             if notes_hopefuls && wants_page {
-                hopefuls.extend(ones(self.hopeful(block, newest, aim, wanted)).map(|place| seqs[start + place]));
+                let hopeful =
+                    if wanted.count_ones() <= FEW { wanted } else { self.hopeful(block, newest, aim, wanted) };
+                hopefuls.extend(ones(hopeful).map(|place| seqs[start + place]));
             }
             keep(&mut seqs, start, wanted);
             if self.list.scored {
@@ -217,7 +227,10 @@ impl<'a> Sieve<'a> {
     }
 
     fn lead_within(&mut self, block: usize, range: RangeInclusive<i64>, or_missing: bool) -> Mask {
-        self.lead.as_mut().map_or(Mask::MAX, |lead| lead.within(block, &range, or_missing).0)
+        let Some((lead, bounds)) = self.lead.as_mut().zip(self.lead_bounds) else { return Mask::MAX };
+        let Bounds { min, max, missing } = bounds.get(block);
+        let is_possible = min <= *range.end() && *range.start() <= max || missing && or_missing;
+        if is_possible { lead.within(block, &range, or_missing).0 } else { 0 }
     }
 
     /// The highest code of a length at which the term can reach a merit with this frequency, or -1.

@@ -57,7 +57,7 @@ impl<'a> Part<'a> {
             }
             Kind::Memtable(memtable, _) => {
                 let contents = memtable.read();
-                out.extend(seqs.iter().map(|&seq| self.row_in(&contents, seq)));
+                self.rows_in(&contents, seqs, out);
                 contents.deaths.sift(&RowSet::default(), self.epoch, out);
             }
         }
@@ -141,10 +141,7 @@ impl<'a> Part<'a> {
         let mut rows = Vec::with_capacity(seqs.len());
         match self.kind {
             Kind::Segment(segment, _) => segment.rows.find_all(seqs, &mut rows),
-            Kind::Memtable(memtable, _) => {
-                let contents = memtable.read();
-                rows.extend(seqs.iter().map(|&seq| self.row_in(&contents, seq)));
-            }
+            Kind::Memtable(memtable, _) => self.rows_in(&memtable.read(), seqs, &mut rows),
         }
         rows.into_iter().map(|row| row.expect("every posting has a row")).collect()
     }
@@ -152,6 +149,14 @@ impl<'a> Part<'a> {
     fn ask_census<T>(&self, seqs: &[Seq], make: impl Fn(RowId, bool) -> T, out: &mut Vec<T>) -> bool {
         let Kind::Segment(Segment { census: Some(census), deaths, .. }, dead) = self.kind else { return false };
         census.look_up(seqs, self.epoch, |row| dead.contains(row) || deaths.is_dead(row, self.epoch), make, out)
+    }
+
+    fn rows_in(&self, contents: &Contents, seqs: &[Seq], out: &mut Vec<Option<RowId>>) {
+        let base = self.seqs().start;
+        for seqs in seqs.chunks(64) {
+            seqs.iter().for_each(|seq| contents.ranks.prefetch(seq.wrapping_sub(base) as u32));
+            out.extend(seqs.iter().map(|&seq| self.row_in(contents, seq)));
+        }
     }
 
     /// A row of this memtable that the snapshot has seen born.

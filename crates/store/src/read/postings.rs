@@ -11,8 +11,8 @@ use std::ops::{Range, RangeInclusive};
 
 /// How many seqs are looked for at once in a memtable.
 const STRIDE: usize = 16;
-/// A stretch of so many postings is loaded whole in less time than bisecting it would wait for a few of its lines.
-const SHORT_STRETCH: usize = 1024;
+/// With up to so many postings for each seq, loading a stretch whole is quicker than waiting for a few of its lines.
+const WORTH_LOADING: usize = 64;
 
 /// One term's postings in one part, in blocks of [`BLOCK`]. There is at least one.
 #[derive(Clone, Copy)]
@@ -98,16 +98,22 @@ impl<'a> Postings<'a> {
 
     /// Starts loading what is needed to find and judge blocks. For a list of a few blocks, that is all of it.
     pub fn prefetch(&self) {
-        if let Of::Segment(list) = self.of {
-            list.prefetch();
+        match self.of {
+            Of::Segment(list) => list.prefetch(),
+            Of::Memtable { memtable, term, .. } => {
+                let terms = &memtable.read().terms;
+                let list = &terms.list(term)[..self.len];
+                (BLOCK - 1..list.len()).step_by(BLOCK).rev().take(16).for_each(|last| prefetch(list, last));
+            }
         }
     }
 
     /// Starts loading a block.
     #[inline]
     pub fn prefetch_block(&self, block: usize) {
-        if let Of::Segment(list) = self.of {
-            list.prefetch_block(block);
+        match self.of {
+            Of::Segment(list) => list.prefetch_block(block),
+            Of::Memtable { memtable, term, .. } => load(&memtable.read().terms.list(term)[self.places(block)]),
         }
     }
 
@@ -217,19 +223,20 @@ impl<'a> Postings<'a> {
         let terms = &memtable.read().terms;
         let (list, mut start) = (&terms.list(term)[..self.len], 0);
         let wanted = |seqs: &[Seq], place: usize| (seqs[place.min(seqs.len() - 1)] - self.base) as u32;
-        let load = |start: usize, end: usize| {
-            if end - start <= SHORT_STRETCH {
-                (start..end).step_by(16).for_each(|place| prefetch(list, place));
+        let load_if_short = |start: usize, end: usize, seqs: usize| {
+            if end - start <= WORTH_LOADING * seqs {
+                load(&list[start..end]);
             }
         };
         // Finding the last seq of each stride first leaves the others only a short stretch to search.
         for (seqs, first) in seqs.chunks(STRIDE * STRIDE).zip((0..).step_by(STRIDE * STRIDE)) {
             let lasts = std::array::from_fn(|stride| wanted(seqs, (stride + 1) * STRIDE - 1));
+            load_if_short(start, list.len(), seqs.len().min(4 * STRIDE));
             let ends = bisect_all(list, start..=list.len() - 1, &lasts);
-            load(start, ends[0]);
+            load_if_short(start, ends[0], STRIDE);
             for (stride, (seqs, first)) in seqs.chunks(STRIDE).zip((first..).step_by(STRIDE)).enumerate() {
                 let end = ends[stride];
-                load(end, ends[(stride + 1).min(STRIDE - 1)]);
+                load_if_short(end, ends[(stride + 1).min(STRIDE - 1)], STRIDE);
                 let wanted = std::array::from_fn(|place| wanted(seqs, place));
                 let places = bisect_all(list, start..=end, &wanted);
                 for (place, (at, wanted)) in (first..first + seqs.len()).zip(places.into_iter().zip(wanted)) {
@@ -254,6 +261,9 @@ impl<'a> Postings<'a> {
 
     /// The places of the seqs that are within the part.
     fn within(&self, seqs: &[Seq]) -> Range<usize> {
+        if seqs.first() >= Some(&self.base) && seqs.last() < Some(&self.end) {
+            return 0..seqs.len();
+        }
         seqs.partition_point(|&seq| seq < self.base)..seqs.partition_point(|&seq| seq < self.end)
     }
 
@@ -275,6 +285,11 @@ impl<'a> Postings<'a> {
     fn is_vast(&self) -> bool {
         matches!(self.of, Of::Segment(list) if list.rows.is_vast())
     }
+}
+
+#[inline]
+fn load(postings: &[u32]) {
+    (0..postings.len()).step_by(16).for_each(|place| prefetch(postings, place));
 }
 
 /// For each offset, the first place in a stretch of a memtable's list that is not before it, or else the last place.

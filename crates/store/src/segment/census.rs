@@ -27,6 +27,8 @@ pub struct Census {
     gone_by: AtomicU64,
     /// The offsets that recent epochs killed, oldest first.
     recent: Mutex<VecDeque<(Epoch, Vec<u32>)>>,
+    /// The offsets whose deaths were taken over since the last kill. They are treated as that of the next.
+    inherited: Mutex<Vec<u32>>,
 }
 
 #[repr(align(16))]
@@ -41,7 +43,7 @@ impl Census {
     pub fn new(base: Seq, rank_words: impl Iterator<Item = u64>) -> Census {
         // The last word stands for all seqs outside the segment.
         let words = rank_words.chain([0]).map(|ranks| Word { ranks, fates: 0.into() }).collect();
-        Census { base, words, gone_by: 0.into(), recent: Mutex::default() }
+        Census { base, words, gone_by: 0.into(), recent: Mutex::default(), inherited: Mutex::default() }
     }
 
     /// Replaces `out` with `make(row, is_alive)` for each seq, or returns false if the epoch is too old for the census.
@@ -87,7 +89,8 @@ impl Census {
                 offsets.iter().for_each(|&offset| self.mark(offset, WORD_SPAN));
             }
         }
-        let (mut offsets, mut rows) = (Vec::with_capacity(seqs.len()), Vec::with_capacity(seqs.len()));
+        let (mut offsets, mut rows) = (std::mem::take(&mut *self.inherited.lock()), Vec::with_capacity(seqs.len()));
+        offsets.reserve(seqs.len());
         for seqs in seqs.chunks(AHEAD) {
             seqs.iter().for_each(|&seq| prefetch(&self.words, self.place(seq)));
             for &seq in seqs {
@@ -103,9 +106,11 @@ impl Census {
         rows
     }
 
-    /// Makes a row doubtful until a checkpoint settles its death.
+    /// Takes note of a row that died no later than the next kill.
     pub fn doubt(&self, row: RowId) {
-        self.mark(rank::offset_of(self.words.len() - 1, |place| self.words[place].ranks, row), 0);
+        let offset = rank::offset_of(self.words.len() - 1, |place| self.words[place].ranks, row);
+        self.mark(offset, 0);
+        self.inherited.lock().push(offset);
     }
 
     /// Takes note of the rows that were dead at a checkpoint.
@@ -149,4 +154,7 @@ fn a_death_is_doubtful_for_a_while_and_then_only_fresh_snapshots_are_served() {
 
     census.kill(&[], Epoch(10 + DOUBTFUL_EPOCHS));
     assert_eq!((living(9, &[]), living(10, &[])), (None, Some(vec![0, 2])));
+
+    census.kill(&[], Epoch(10 + 2 * DOUBTFUL_EPOCHS));
+    assert_eq!((living(10, &[]), living(10 + DOUBTFUL_EPOCHS, &[])), (None, Some(vec![0])));
 }
