@@ -2,6 +2,7 @@
 
 mod cluster;
 mod exactness;
+mod marks;
 mod naive;
 mod random;
 mod robustness;
