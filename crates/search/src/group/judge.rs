@@ -12,6 +12,7 @@ use crate::score::{Bm25, Scale, Score, blend, times};
 use crate::step::Task;
 use epochal_model::{FieldId, Seq, SortBy, SortKey, SortMode, number};
 use epochal_store::{BlockBounds, Part, Postings};
+use std::ops::RangeInclusive;
 
 /// In this order, so that "and" is the minimum.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,6 +108,18 @@ impl<'a> Judge<'a> {
         order::is_led_by_score(&self.task.sort) && !bar.admits(self.score_merit(self.score.bound(&share)), Seq::MAX)
     }
 
+    /// A range in which every match has a value of the field that leads the order, if the condition names one.
+    pub fn sorted_range(&self) -> Option<RangeInclusive<i64>> {
+        let SortBy::Field(field, _) = self.key.by else { return None };
+        self.task.condition.clauses().iter().find_map(|clause| match clause {
+            Condition::Column { column, predicate, .. } if *column == field.column() => match **predicate {
+                Predicate::NumberRange(low, high) => Some(low..=high),
+                _ => None,
+            },
+            _ => None,
+        })
+    }
+
     /// Prepares to judge blocks of the driver's postings by their bounds.
     pub fn block_filter(&'a self, driver: ListId, part: Part, postings: Postings<'a>, bar: Bar) -> BlockFilter<'a> {
         let mut ranges = Vec::new();
@@ -127,7 +140,12 @@ impl<'a> Judge<'a> {
             _ => {}
         }
         let bounds = bounded.map(|field| postings.bounds(field.column()));
-        BlockFilter { judge: self, driver, postings, ranges, bounds, bar }
+        // Of several values, the one that is sorted by need not be the one in the range.
+        let is_single = |field: FieldId| part.numbers(field.column()).is_some_and(|numbers| !numbers.is_multi_valued());
+        let range = self.sorted_range().filter(|_| bounded.is_some_and(is_single));
+        let best = range.map(|range| if self.key.descending { *range.end() } else { *range.start() });
+        let ceiling = best.map_or(Merit::MAX, |best| order::number_merit(self.key, Some(best)));
+        BlockFilter { judge: self, driver, postings, ranges, bounds, ceiling, bar }
     }
 
     pub fn score_merit(&self, score: f64) -> Merit {
@@ -148,6 +166,8 @@ pub struct BlockFilter<'a> {
     ranges: Vec<(BlockBounds<'a>, i64, i64)>,
     /// Of the column on which the merit depends: the sort field, or the lengths of the driver's field.
     bounds: Option<BlockBounds<'a>>,
+    /// No match has a higher merit.
+    ceiling: Merit,
     bar: Bar,
 }
 
@@ -173,7 +193,7 @@ impl BlockFilter<'_> {
                     term.best_share()
                 }
             })),
-            (_, Some(bounds)) => columns::best_merit(judge.key, bounds),
+            (_, Some(bounds)) => columns::best_merit(judge.key, bounds).min(self.ceiling),
             (SortBy::Seq, None) if !judge.key.descending && block > 0 => judge.seq_merit(self.postings.last(block - 1)),
             (_, None) => judge.best_merit(newest),
         }

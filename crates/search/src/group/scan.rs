@@ -12,7 +12,7 @@ use epochal_model::Seq;
 use epochal_store::{BLOCK, Part};
 use smallvec::SmallVec;
 use std::collections::BinaryHeap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 /// What passing over a block costs, in postings.
 const SKIP_COST: usize = 1;
@@ -22,8 +22,9 @@ const SIEVE_COST: usize = 6;
 const COUNTED_FOR_ONE: usize = 4;
 /// A driver with more terms in a part has short lists, and is cheaper to merge first and to judge by its rows.
 const MOST_SIEVES: usize = 8;
-/// How many of the most promising blocks are read before the bar is looked at again.
-const BEST_BLOCKS: usize = 3;
+/// How many of the most promising blocks are read before the bar is looked at again: the more have been read, the
+/// less it moves.
+const BEST_BLOCKS: RangeInclusive<usize> = 4..=64;
 
 pub struct Scan<'a, 'list> {
     driver: &'a ListReader<'list>,
@@ -37,6 +38,8 @@ pub struct Scan<'a, 'list> {
     sieves: Vec<Vec<Sieve<'a>>>,
     /// What [`Scan::best_run`] has taken and not yet read, with the most promising blocks last.
     backlog: Vec<Window>,
+    /// How many blocks it has read.
+    best_read: usize,
 }
 
 /// Some seqs of one part, and the blocks that hold all the postings among them that may matter.
@@ -67,7 +70,7 @@ impl<'a, 'list> Scan<'a, 'list> {
         let oldest = parts.first().map_or(range.end, |part| part.seqs().start);
         let range = range.start.max(oldest)..range.end;
         let sieves = parts.iter().map(|_| Vec::new()).collect();
-        Scan { driver, parts, judge, range, budget: budget.max(1) as isize, sieves, backlog: Vec::new() }
+        Scan { driver, parts, judge, range, budget: budget.max(1) as isize, sieves, backlog: Vec::new(), best_read: 0 }
     }
 
     /// What is left for a later step.
@@ -109,7 +112,9 @@ impl<'a, 'list> Scan<'a, 'list> {
             }
         }
         let best = self.backlog.iter_mut().max_by(|a, b| a.blocks.last().cmp(&b.blocks.last()))?;
-        let blocks = best.blocks.split_off(best.blocks.len().saturating_sub(BEST_BLOCKS));
+        let size = (self.best_read / 4).clamp(*BEST_BLOCKS.start(), *BEST_BLOCKS.end());
+        let blocks = best.blocks.split_off(best.blocks.len().saturating_sub(size));
+        self.best_read += blocks.len();
         let window = Window { part: best.part, seqs: best.seqs.clone(), blocks };
         Some(self.read(window, aim))
     }

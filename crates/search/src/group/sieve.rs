@@ -47,6 +47,8 @@ pub struct Sieve<'a> {
     /// The column on which the merit depends: the sort field, or the lengths of the term's field.
     lead: Option<Inline<'a>>,
     lead_bounds: Option<BlockBounds<'a>>,
+    /// What the condition demands of the sort field.
+    demanded: RangeInclusive<i64>,
     facets: Vec<(ColumnId, Inline<'a>)>,
     /// What [`Sieve::longest`] has worked out, for the bar's merit and a frequency.
     longest: Vec<((Merit, u32), i64)>,
@@ -92,10 +94,12 @@ impl<'a> Sieve<'a> {
             };
             Some(Filter { clause, values, test })
         };
-        let mut lead = None;
+        let (mut lead, demanded) = (None, judge.sorted_range());
         match judge.key.by {
-            // What comes after a given hit may lie anywhere in a block's range.
-            SortBy::Field(field, _) if judge.task.after.is_some() => lead = Some((field, Detail::Full)),
+            // The hits may then lie anywhere in a block's range.
+            SortBy::Field(field, _) if judge.task.after.is_some() || demanded.is_some() => {
+                lead = Some((field, Detail::Full))
+            }
             SortBy::Field(field, _) if judge.key.descending => lead = Some((field, Detail::Highest)),
             SortBy::Field(field, _) => lead = Some((field, Detail::Lowest)),
             SortBy::Score if judge.key.descending && list.scored => judge.score.for_each_term(&mut |term| {
@@ -113,6 +117,7 @@ impl<'a> Sieve<'a> {
             lead: lead.and_then(|(field, detail)| numbers(field.column(), detail)),
             lead_bounds: lead.map(|(field, _)| postings.bounds(field.column())),
             facets: judge.task.aggregations.iter().filter_map(|it| Some((it.column, ordinals(it.column)?))).collect(),
+            demanded: demanded.unwrap_or(i64::MIN..=i64::MAX),
             longest: Vec::new(),
         }
     }
@@ -149,17 +154,19 @@ impl<'a> Sieve<'a> {
             let all = Mask::MAX >> (BLOCK - self.postings.places(block).len());
             let mut wanted = if aim.is_counting { all } else { self.hopeful(block, newest, aim, all) };
             for Filter { clause, values, test } in &mut self.filters {
-                if wanted != 0 && wanted.count_ones() <= FEW && !is_harvest {
-                    notes.passed.retain(|passed| passed != clause);
-                } else if wanted != 0 {
-                    let (passing, is_exact) = match test {
-                        Test::Within(range) => values.within(block, range, false),
-                        Test::Marked(bit, true) => (values.having(block, *bit), true),
-                        Test::Marked(bit, false) => (!values.having(block, *bit), true),
-                    };
-                    wanted &= passing;
-                    notes.passed.retain(|passed| is_exact || passed != clause);
+                if wanted == 0 {
+                    break;
                 }
+                let (passing, is_exact) = match test {
+                    _ if wanted.count_ones() <= FEW && !is_harvest => (Mask::MAX, false),
+                    // The last stop will test the few candidates that reach it, for less than a copy costs.
+                    _ if !aim.is_last && !values.is_in_demand(block) => (Mask::MAX, false),
+                    Test::Within(range) => values.within(block, range, false),
+                    Test::Marked(bit, true) => (values.having(block, *bit), true),
+                    Test::Marked(bit, false) => (!values.having(block, *bit), true),
+                };
+                wanted &= passing;
+                notes.passed.retain(|passed| is_exact || passed != clause);
             }
             if wanted == 0 {
                 continue;
@@ -206,6 +213,7 @@ impl<'a> Sieve<'a> {
             let most = aim.ceiling.unwrap_or(Merit::MAX);
             let ends = if key.descending { [least, most] } else { [most, least].map(Merit::saturating_neg) };
             let [low, high] = ends.map(|end| end.clamp(i64::MIN.into(), i64::MAX.into()) as i64);
+            let (low, high) = (low.max(*self.demanded.start()), high.min(*self.demanded.end()));
             return wanted & self.lead_within(block, low..=high, order::number_merit(key, None) >= least);
         }
 

@@ -4,7 +4,7 @@
 use super::cluster::{Cluster, Traffic};
 use super::random::Random;
 use crate::step::Step;
-use epochal_model::{GroupId, Search, Term};
+use epochal_model::{Bool, FieldId, GroupId, Query, Search, SortBy, SortKey, Term, Value};
 use epochal_platform::sim::World;
 use proptest::prelude::*;
 
@@ -98,7 +98,7 @@ fn each_shard_counts_the_postings_added_to_it_and_removed_from_it() {
         let mut random = Random::new(1, 1);
         let mut cluster = Cluster::start(&world, random.schema.clone(), 3, 7, 1 << 20).await;
         let mut document = vec![Vec::new(); random.schema.fields.len()];
-        document[0] = ["oak", "oak", "table"].map(|word| epochal_model::Value::Keyword(word.into())).into();
+        document[0] = ["oak", "oak", "table"].map(|word| Value::Keyword(word.into())).into();
         let id = random.id();
         cluster.write([(id.clone(), Some(document)), (id, None)], false).await;
 
@@ -109,4 +109,34 @@ fn each_shard_counts_the_postings_added_to_it_and_removed_from_it() {
         // Two words, the id, and the term that every document has.
         assert_eq!((0..7).map(written).sum::<i64>(), 2 * 4);
     });
+}
+
+/// With all texts of one length, a page is soon out of the reach of those who have a word only once.
+#[test]
+fn pages_that_take_repeated_words_are_exact() {
+    for seed in 0..4 {
+        World::run(seed, async |world| {
+            let mut random = Random::new(seed, 1500);
+            let mut cluster = Cluster::start(&world, random.schema.clone(), 1 + seed as u16, 240, 100_000).await;
+            for _ in 0..5 {
+                let write = |_| {
+                    let words = ["oak", "table"]
+                        .map(|word| vec![word; [0, 1, 1, 2, 3, 9][random.rng.usize(..6).min(random.rng.usize(..6))]]);
+                    let words = words.concat().into_iter().chain(["and"; 18]).take(18);
+                    let mut document = vec![Vec::new(); random.schema.fields.len()];
+                    document[0] = words.map(|word| Value::Keyword(word.into())).collect();
+                    (random.id(), Some(document))
+                };
+                cluster.write(Vec::from_iter((0..500).map(write)), false).await;
+                let words = Vec::from(["oak", "table"].map(|word| Query::Term(FieldId(0), word.into())));
+                for must in [&words[..1], &words, &words] {
+                    let query = Query::Bool(Bool { must: must.to_vec(), ..Bool::default() });
+                    let sort = vec![SortKey { by: SortBy::Score, descending: true, missing_first: false }];
+                    let search =
+                        Search { query, sort, size: 40, count_up_to: 30, aggregations: Vec::new(), ..random.search() };
+                    cluster.check(random.pace(), cluster.latest(), &search).await;
+                }
+            }
+        });
+    }
 }

@@ -78,6 +78,7 @@ struct Held<'a> {
     cache: &'a InlineCache,
     key: ChunkKey,
     blocks: Arc<[OnceLock<Codes>]>,
+    was_cached: bool,
     has_grown: bool,
 }
 
@@ -106,6 +107,11 @@ impl<'a> Inline<'a> {
     /// For a column of keywords, one more than each posting's ordinal, or 0 if it has none.
     pub fn ordinals(&mut self, block: usize) -> [u32; BLOCK] {
         self.block(block).ordinals()
+    }
+
+    /// Whether an earlier reader wanted this block or one near it. If not, a copy may well never be used again.
+    pub fn is_in_demand(&mut self, block: usize) -> bool {
+        block < self.kept_blocks() && self.hold(block).was_cached
     }
 
     /// Starts loading a block's values, unless they lie in another chunk than the block that is being read.
@@ -170,14 +176,14 @@ impl<'a> Inline<'a> {
             Kind::Memtable(memtable, _) => (&memtable.inline, CHUNK_BLOCKS),
         };
         let key = ChunkKey { list: postings.id(), number: number as u32, column: numbers.key(), detail };
-        let held = |blocks| Held { cache, key, blocks, has_grown: false };
+        let held = |blocks, was_cached| Held { cache, key, blocks, was_cached, has_grown: false };
         if let Some(Chunk { blocks, .. }) = cache.0.lock().get(&key) {
             prefetch(blocks, block % CHUNK_BLOCKS);
-            return held(blocks.clone());
+            return held(blocks.clone(), true);
         }
         let blocks: Arc<[_]> = (0..len).map(|_| OnceLock::new()).collect();
         cache.0.lock().insert(key, Chunk { blocks: blocks.clone(), bytes: 0 });
-        held(blocks)
+        held(blocks, false)
     }
 }
 
