@@ -49,8 +49,9 @@ fn tidy_if_asked() {
     fn tidy(asked: usize) {
         TIDIED.set(asked);
         let _ = STACKS.try_with(Stacks::empty);
+        // Not forced, so that the system calls which give the pages back are left to whoever asked.
         // SAFETY: any thread may call this at any time.
-        unsafe { libmimalloc_sys::mi_collect(true) };
+        unsafe { libmimalloc_sys::mi_collect(false) };
     }
     let asked = TIDYINGS.load(Relaxed);
     if TIDIED.get() != asked {
