@@ -63,7 +63,26 @@ are the cheap search's p99.
 A step's budget counts postings and not terms, so one step of that `terms` held a connection and a worker for long.
 Timing reads to find the expensive ones was ruled out: in an overload all are slow. They are told by counting instead.
 
-Nothing helps the writes behind a huge bulk, short of giving its items different epochs, which the API rules out.
+**The writes behind a huge bulk** waited twice. Single writes were sent through two gateways, beside one bulk:
+
+| Cluster | Bulk | While it was applied | Afterwards | Afterwards, now |
+| --- | --- | --- | --- | --- |
+| 12 nodes, 8G | 97 MB | 0.95 s | no wait | not run |
+| 3 nodes, 8G | 97 MB | 0.88 s | no wait | no wait |
+| 3 nodes, 2G | 45 MB | 0.37 s | 1.9 s | no wait |
+
+The second wait was the pace: the bulk's memory was a debt that every slice had to wait out. Now a large slice counts for at
+most a second against small ones, and in full against large ones, so loading keeps its rate. The first draft capped every charge so,
+and an old test objected: small patches to large documents would then have had no bound.
+
+The first wait remains, and none of the ways round it was built:
+
+| Option | Why not |
+| --- | --- |
+| Give its items several epochs | The API promises one. |
+| Acknowledge later writes once they are logged | Their results depend on the bulk's, and fresh searches would wait in their place. |
+| Apply it on several threads | It divides the wait by the idle cores, and a serving cluster has few. |
+| Build its rows and postings before it is sealed, and only attach them in its epoch | The real cure. But seqs and old versions are known only at the seal, and groups would need a staging of their own: a second write path. |
 
 Cancelling took one setting. The server had been told to go on after a client's half-close, and so never noticed a
 full close either.
@@ -82,11 +101,28 @@ room either: the horizon moves only with new epochs. So the budget has to become
 | 256 MB set aside first | 512M; 1G | 519; 797, and 1,408 in a surge from 12,000 clients |
 | 512 MB set aside, a smaller share for writes, 64 KB a connection | 1G | 623 loading, and **1,335 in that surge** |
 
-So a load keeps to the budget, and a long surge on saturated cores exceeds a small one by 30%. What takes the excess
-was not found. A budget of 2G held in one surge, at 1,341 MiB.
+So a load kept to the budget, and a long surge on saturated cores exceeded a small one by 30%. The excess was not data: after
+such a surge a node had 1,015 MiB resident with 50 MB in its memtables. The allocator held it, in two ways that `mi_collect` from
+one thread does not reach. Three nodes with `--memory 1G`, after a load of 300,000, in `surge --capacity 1000 --times 10`:
+
+| | Peak MiB of any node, on 6 cores | On 3 cores |
+| --- | --- | --- |
+| As before | 1,102 | 1,165 |
+| No huge pages at all | 791 | |
+| No huge pages past half of the budget | 879; 818 | 956 |
+| **And each thread tidies past two thirds** | **677; 675** | **676** |
+
+- **Huge pages** make 2 MiB resident for one byte, and the kernel may fill in again what was given back. They are turned off only
+  under pressure, because the switch also stops segments being mapped in them.
+- **Each of 30 to 50 threads** keeps stacks of freed blocks, and pages of its own that other threads have emptied. Only it can give
+  those back, so it is asked to, and looks whether it has been whenever its stack has no block for it.
+
+The pairs in the last two rows ran side by side, and tidying added no CPU time (84 against 86 s a node, then 82 against 87).
+Latency could not be judged. The load average was 200 to 450, and the limits failed to return after all three surges with tidying
+and one of those two without, though in the one that was looked into memory was by then too low for any tidying.
 
 **Wrong guesses.** That freed pages kept by the allocator were the excess: giving them back returned 5 to 50 MB at a
-time. That staged bytes are a fair measure: a patch of 30 bytes makes a whole new row and all its postings.
+time. (They were, but other threads' pages.) That staged bytes are a fair measure: a patch of 30 bytes makes a whole new row and all its postings.
 
 Throttling on the measured resident size was not built. Only half of it was live, and it fell slowly, so it could
 have stopped writes for long with nothing to free. The price is that the shares are calibrated on one workload.

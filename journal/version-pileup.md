@@ -40,6 +40,24 @@ than twice its checkpoint (and 256 MiB), or whose disk has less free than twice 
 refuse clients' new pins for the next ten seconds. A gateway's own pins, for slow searches, are exempt and have their
 own 300 places. A pin ends after 2^30 epochs, which is at least 37 days.
 
+How much more that is than the pins can see, in bytes a listing for one node's two stores, whose living rows take about 100.
+These are from `churn ... LISTINGS SECONDS EVERY/10000`, which refuses no pin. What they see is the versions that nothing else
+does, at the size of a living one.
+
+| Listings | Pins | The oldest is | They see | They keep | Times |
+| --- | --- | --- | --- | --- | --- |
+| 3 million | one | 100 s | 57 | 139 | 2.5 |
+| 3 million | one | 200 s | 70 | 132 | 1.9 |
+| 10 million | one | 40 s | 14 | 39 | 2.9 |
+| 10 million | three, a minute apart | 140 s | 44 | 154 | 3.5 |
+| 3 million | six, 30 s apart | 170 s | 165 | 501 | 3.0 |
+
+So the factor is two to four and does not grow with their number, and one pin keeps at most the checkpoint of its day. With the
+refusal, all pins together come to keep about three checkpoints at most. **The price is that an index which is edited this hard
+takes only a handful of long pins from different times.** Rewriting a past without its dead rows would save a quarter. The rest is
+rows that are still alive, and to share those a past would have to read segments that were merged after it, whose counts
+and settled deaths have no epochs. Neither was built.
+
 ## Rows that are never edited
 
 A segment that spans more than 2^32 seqs is *vast*: its postings hold rows in place of offsets, and a lookup translates.
