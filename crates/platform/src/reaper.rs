@@ -87,6 +87,8 @@ pub fn remove(path: &Path) -> io::Result<()> {
     fs::remove_file(path)?;
     // A file that somebody has given a second name is theirs.
     if let Some((file, in_use)) = large.filter(|(file, _)| file.metadata().is_ok_and(|it| it.nlink() == 0)) {
+        // Otherwise a power cut could bring the name back, with only a part of the file behind it.
+        fs::File::open(path.parent().unwrap_or(path))?.sync_all()?;
         let _ = in_use.removed.set(file);
     }
     Ok(())
