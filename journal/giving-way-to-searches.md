@@ -46,6 +46,15 @@ equally among sessions, whatever their threads' priorities. It now gives each on
 | Time slices of 0.5 or 10 ms, and waking with preemption | Within the noise, or worse. |
 | Watermark rounds 1 ms apart, not 5 | A p50 of 3.1 ms, not 6.3, for 15% more CPU. At 8 ms nothing more was saved. |
 
+## A gain that was left
+
+**Profile-guided optimisation saves a tenth of the CPU.** Two clusters ran side by side at 3,500 searches a second, five
+times, with and without it (thin LTO, trained on another seed of `peak.toml`). With it they took 4.40, 4.53, 4.29, 4.16 and 3.91
+cores, and without it 5.12, 4.69, 4.44, 4.65 and 4.81. A profile cannot be committed, since it names functions by hashes that
+change with the compiler and the crates' features. So it would be a second, three times longer way to build, and the figures
+would not be those of `cargo build --release`. Whoever makes release packages should use it. Stop the nodes with SIGTERM when
+training, or they write no profile.
+
 ## Wrong guesses
 
 - **That handling a request was slow for want of address translations.** Parsing a search takes 11 µs here, and huge pages
