@@ -36,6 +36,9 @@ const RATE_SPAN: Duration = Duration::from_millis(250);
 const HEDGE: Duration = Duration::from_millis(10);
 const HEDGE_WHEN_WAITING: Duration = Duration::from_millis(40);
 const LONGEST_HEDGE: Duration = Duration::from_millis(200);
+/// A member that has just restarted answers pings, but holds its watermark back until that is safe. One that both
+/// others have outrun is asked last for this long.
+const SHUN: Duration = Duration::from_millis(300);
 const CATALOG_RETRY: Duration = Duration::from_millis(5);
 /// A fruitless round is timed by counting ticks, so that a pause of this process does not look like a cut.
 const TICK: Duration = Duration::from_millis(100);
@@ -49,6 +52,8 @@ pub(crate) struct Watermarks {
     coordinator: Arc<Client>,
     zone: String,
     heard: Mutex<Heard>,
+    /// A member, and until when.
+    shunned: Mutex<Option<(usize, Duration)>>,
     rounds_begun: AtomicU64,
     /// Since the last round ended.
     reads: AtomicU32,
@@ -89,7 +94,7 @@ struct Latest {
 
 impl Watermarks {
     pub fn start(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>, zone: &str) -> Arc<Watermarks> {
-        let (heard, rounds_begun, reads, wanted, latest) = Default::default();
+        let (heard, shunned, rounds_begun, reads, wanted, latest) = Default::default();
         let (rpc, coordinator) = (rpc.clone(), coordinator.clone());
         let this = Arc::new(Watermarks {
             host: host.clone(),
@@ -97,6 +102,7 @@ impl Watermarks {
             coordinator,
             zone: zone.into(),
             heard,
+            shunned,
             rounds_begun,
             reads,
             wanted,
@@ -261,7 +267,9 @@ impl Watermarks {
         // Gateways start at different members, to share the work out.
         let first = self.host.random() as usize % members.len();
         let mut silent: Vec<usize> = (0..members.len()).map(|step| (first + step) % members.len()).collect();
-        silent.sort_by_key(|&member| !self.rpc.is_responsive(&members[member]));
+        let shunned = self.shunned.lock().filter(|&(_, until)| self.host.now() < until).map(|(member, _)| member);
+        silent.sort_by_key(|&member| (!self.rpc.is_responsive(&members[member]), shunned == Some(member)));
+        let spare = silent.get(needed).copied();
         let (mut calls, mut lowest) = (FuturesUnordered::new(), Epoch(u64::MAX));
         let mut to_ask = needed;
         loop {
@@ -281,6 +289,9 @@ impl Watermarks {
                 self.hear(watermark);
                 silent.retain(|&other| other != member);
                 if members.len() - silent.len() >= needed {
+                    if let Some(&outrun) = silent.first().filter(|&&member| Some(member) != spare) {
+                        *self.shunned.lock() = Some((outrun, self.host.now() + SHUN));
+                    }
                     return lowest;
                 }
             }
