@@ -19,6 +19,8 @@ const IDENTITY_FILE: &str = "identity";
 /// Raised whenever what the logs and checkpoints hold changes its form or its meaning.
 const DATA_FORMAT: u32 = 3;
 const BETWEEN_LIVES: Duration = Duration::from_secs(1);
+/// Then a life is tried anyway, as it may free some room, or have something to lend.
+const MOST_DISK_PROBES: usize = 10;
 const TRACK_PEERS: Duration = Duration::from_millis(500);
 
 /// How to run a node.
@@ -129,28 +131,39 @@ impl Node {
             if let Some(coordinator) = &self.coordinator {
                 coordinator.rejoined(&joined);
             }
-            let (dir, identity) = (
-                self.host.dir(),
-                Identity { format: DATA_FORMAT, cluster: joined.cluster, name: self.member.name.clone() },
-            );
-            let saved = if has_identity {
-                Ok(())
-            } else {
-                self.host.blocking(move || dir.save(IDENTITY_FILE, &identity)).await
-            };
+            let cluster = joined.cluster;
+            let saved = if has_identity { Ok(()) } else { self.save_identity(cluster).await };
             has_identity = saved.is_ok();
             let stopped = match saved {
                 Ok(()) => self.replicas.live(joined).await,
                 Err(error) => Stopped::Disk(error.to_string()),
             };
             match stopped {
-                Stopped::Disk(reason) => self.fail(reason, self.host.now() + 3 * BETWEEN_LIVES),
+                Stopped::Disk(reason) => self.wait_for_disk(reason, cluster).await,
                 Stopped::Superseded => break format!("another process has registered as {}", self.member.name),
                 Stopped::Removed => break "it has been removed from the cluster, and can be stopped".into(),
             }
-            sleep(BETWEEN_LIVES).await;
         };
         self.fail(reason, Duration::MAX);
+    }
+
+    async fn save_identity(&self, cluster: u64) -> io::Result<()> {
+        let (dir, name) = (self.host.dir(), self.member.name.clone());
+        self.host.blocking(move || dir.save(IDENTITY_FILE, &Identity { format: DATA_FORMAT, cluster, name })).await
+    }
+
+    /// A life begins by checking every file, which is in vain while the disk takes not even a small write.
+    async fn wait_for_disk(&self, reason: String, cluster: u64) {
+        self.fail(reason, Duration::MAX);
+        for _ in 0..MOST_DISK_PROBES {
+            sleep(BETWEEN_LIVES).await;
+            if self.save_identity(cluster).await.is_ok() {
+                break;
+            }
+        }
+        if let Some((_, until)) = &mut *self.failure.lock() {
+            *until = self.host.now() + 2 * BETWEEN_LIVES;
+        }
     }
 
     /// A member that is replaced at another address cannot take part before both of its peers know of that.
