@@ -30,6 +30,8 @@
 //! - The gateway chooses drivers by [`Estimates`] that it has kept from earlier searches. Visits *measure* their lists
 //!   exactly on the way, which gives scores their weights, and a driver that is far longer than thought is *declined*.
 //!
+//! A scored search for any of several words first *gathers* its short lists on the gateway, from all groups at once.
+//!
 //! A query with phrases, fuzzy words or synonyms is first *rewritten* into one without, by searches of its own.
 //!
 //! Steps are stateless and speak only of terms and [`Seq`](epochal_model::Seq)s, which mean the same on every

@@ -1,7 +1,7 @@
 //! What gateways and groups say to each other.
 
 use crate::buckets::Buckets;
-use crate::condition::{Condition, ListId};
+use crate::condition::{Condition, ListId, Predicate};
 use crate::packing::{PackedBatch, PackedSeqs};
 use crate::score::{FieldStatistics, Score};
 use epochal_model::{
@@ -80,13 +80,17 @@ impl Request {
 /// Which postings a group is to hand over. Dead ones count too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Allowance {
-    pub wanted: Vec<ListId>,
-    /// The most for one list, and for all.
+    pub range: Range<Seq>,
+    /// The lists that are wanted, and those whose repeaters are wanted failing that.
+    pub whole: Vec<ListId>,
+    pub repeaters: Vec<ListId>,
+    /// The most for one list, for the repeaters of one, and for all.
     pub longest: u32,
+    pub most_repeaters: u32,
     pub budget: u32,
 }
 
-/// All of a list's postings in one group, or all those of the documents that repeat its word.
+/// All that one group has within the range: of a list's postings, or of those of the documents that repeat its word.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Handed {
     pub list: ListId,
@@ -101,10 +105,9 @@ pub enum Reply {
         terms: Vec<Term>,
         resume_after: Option<Term>,
     },
-    /// `rest` is the part of a drive's range that it did not get to.
     Visited {
         outcome: Outcome,
-        rest: Option<Range<Seq>>,
+        rest: Option<Rest>,
         statistics: Statistics,
         /// For each of the visit's lists, how many postings were read from it or looked for in it.
         work: SmallVec<[u64; 4]>,
@@ -125,6 +128,14 @@ impl Reply {
             _ => 0,
         }
     }
+}
+
+/// The part of a drive's range that it did not get to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rest {
+    pub range: Range<Seq>,
+    /// Ascending seqs that would cut it into about a step's work each.
+    pub cuts: Vec<Seq>,
 }
 
 /// What a group says of the lists that it was asked to measure. It is exact at the search's epoch.
@@ -181,15 +192,25 @@ pub struct Counted {
     pub column: ColumnId,
     /// What to do with its numbers, which are of this kind. Otherwise each value has a bucket.
     pub arithmetic: Option<(FieldKind, Arithmetic)>,
+    /// A keyword that every match has in the column. Where no row has two, that tells the buckets.
+    pub required: Option<String>,
 }
 
 impl Counted {
-    pub fn new(schema: &Schema, aggregation: &Aggregation) -> Counted {
+    pub fn new(schema: &Schema, aggregation: &Aggregation, condition: &Condition) -> Counted {
         let arithmetic = match aggregation {
             Aggregation::Terms(_) => None,
             Aggregation::Numbers(field, arithmetic) => Some((schema.field(*field).kind, arithmetic.clone())),
         };
-        Counted { column: aggregation.field().column(), arithmetic }
+        let column = aggregation.field().column();
+        let required = condition.clauses().iter().find_map(|clause| match clause {
+            Condition::Column { column: tested, predicate, .. } if *tested == column => match &**predicate {
+                Predicate::Keywords(keywords) if keywords.len() == 1 => Some(keywords[0].clone()),
+                _ => None,
+            },
+            _ => None,
+        });
+        Counted { column, arithmetic, required }
     }
 }
 

@@ -8,29 +8,30 @@
 //! 3. That tells each candidate's frequencies, and so nearly its score. The most promising are harvested, each by the
 //!    group that it came from, until the others cannot clear the bar.
 //!
-//! The long lists then have their passes, as if those of the short ones were over. Few of them have any hope left.
+//! Few of the long lists have any hope left then, and those have their passes, as if the short ones' were over. But if
+//! many do, they are gathered likewise, a window of seqs at a time.
 
 use super::place::{self, Place};
 use super::plan::{Driver, Plan};
 use super::route::{lists_to_probe, task};
 use super::sums::{Sums, each_in_both};
 use super::tally::Tally;
+use super::worth::{Worth, long_drivers, what_is_left};
 use super::{Groups, ask, unexpected};
 use crate::batch::{Batch, Values};
 use crate::condition::{Condition, ListId};
-use crate::order::Bar;
 use crate::packing::{PackedBatch, PackedSeqs};
-use crate::score::Bm25;
+use crate::score::Score;
 use crate::step::{Allowance, Handed, Harvest, List, Outcome, Progress, Reply, Request, Source, Task, Visit};
-use epochal_model::{Error, GroupId, Seq, number};
+use epochal_model::{Error, GroupId, Seq};
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-/// Covers the rounding of a bound whose shares are added up in another order than the score's.
-const SLACK: f32 = 1.001;
+/// The gateway holds about so many full batches of postings at a time.
+const WINDOW: u32 = 4;
 /// The bar is guessed from the sums of two pages of candidates. Some are dead, and most are longer than sums suppose.
 const CAUTION: f32 = 0.9;
 /// The first harvest takes so many candidates for each hit that is wanted, and each further one so many times more.
@@ -46,22 +47,82 @@ struct Piece {
     frequencies: Values<u32>,
 }
 
+/// Some lists' postings within a range of seqs.
 pub struct Gathered {
+    /// These two leave out the lists that were gathered before.
+    condition: Condition,
+    score: Score,
+    drivers: Vec<Driver>,
     pieces: Vec<Piece>,
 }
 
 impl Gathered {
-    /// The first round, after which the plan knows all statistics, and which drivers need no pass.
-    pub async fn collect(groups: &impl Groups, plan: &mut Plan<'_>) -> Result<Gathered, Error> {
-        let cover = plan.cover();
+    /// The first round, after which the plan knows all statistics.
+    pub async fn short_lists(groups: &impl Groups, plan: &mut Plan<'_>) -> Result<Gathered, Error> {
+        let (cover, full_batch) = (plan.cover(), plan.pace.full_batch);
         let lists = lists_to_probe(&plan.condition, &plan.score).into_iter().chain(plan.driving_lists());
-        let steps = plan.by_group(lists.collect()).into_iter().map(|(group, lists)| {
-            let wanted: Vec<ListId> = lists.iter().map(|list| list.id).filter(|list| cover.contains(list)).collect();
-            let budget = (plan.pace.remembered * wanted.len() / cover.len()) as u32;
-            let allowance = Allowance { wanted, longest: plan.pace.full_batch / 2, budget };
-            let request = Request::Collect { fields: plan.score.fields_to_measure(&lists), lists, allowance };
-            async move { Ok::<_, Error>((group, ask(groups, group, request).await?)) }
-        });
+        let allowance = |lists: &[List]| {
+            let whole: Vec<ListId> = lists.iter().map(|list| list.id).filter(|list| cover.contains(list)).collect();
+            let budget = (u64::from(WINDOW * full_batch) * whole.len() as u64 / cover.len() as u64) as u32;
+            // A word that very many repeat is too common to matter much.
+            let (longest, most_repeaters) = (full_batch / 2, full_batch / 8);
+            Allowance { range: 0..Seq::MAX, repeaters: whole.clone(), whole, longest, most_repeaters, budget }
+        };
+        Gathered::collect(groups, plan, lists.collect(), allowance).await
+    }
+
+    /// Finds the hits in the short lists, and then in the long ones if that is better done so. The tally must not be
+    /// counting. The plan is told which drivers need no pass.
+    pub async fn finish(self, groups: &impl Groups, plan: &mut Plan<'_>, tally: &mut Tally<'_>) -> Result<(), Error> {
+        // Words are spread over the seqs much alike, so the short lists tell where to cut the long ones.
+        let mut sample: Vec<Seq> = self.pieces.iter().flat_map(|it| it.seqs.iter().step_by(32)).copied().collect();
+        plan.gathered = self.settle(groups, plan, tally).await?;
+        let mut wanted = long_drivers(plan, tally);
+        if wanted.is_empty() || sample.is_empty() {
+            return Ok(());
+        }
+        sample.sort_unstable();
+        let window = WINDOW * plan.pace.full_batch;
+        let windows = wanted.iter().map(|&driver| plan.postings(driver)).sum::<u64>().div_ceil((window / 2).into());
+        let starts = sample.chunks(sample.len().div_ceil(windows.max(1) as usize)).skip(1).map(|seqs| seqs[0]);
+        let mut end = Seq::MAX;
+        for start in starts.rev().chain([0]) {
+            let allowance = |lists: &[List]| {
+                let here = lists.iter().map(|list| list.id);
+                let [whole, repeaters] = [false, true].map(|repeaters| {
+                    here.clone().filter(|&list| wanted.contains(&Driver { list, repeaters })).collect()
+                });
+                Allowance {
+                    range: start..end,
+                    whole,
+                    repeaters,
+                    longest: window,
+                    most_repeaters: window,
+                    budget: window,
+                }
+            };
+            let lists = wanted.iter().map(|driver| driver.list).collect();
+            let gathered = Gathered::collect(groups, plan, lists, allowance).await?;
+            // A list that was too long for one window needs its pass after all.
+            (wanted, end) = (gathered.settle(groups, plan, tally).await?, start);
+        }
+        plan.gathered.extend(wanted);
+        Ok(())
+    }
+
+    async fn collect(
+        groups: &impl Groups,
+        plan: &mut Plan<'_>,
+        lists: Vec<ListId>,
+        allowance: impl Fn(&[List]) -> Allowance,
+    ) -> Result<Gathered, Error> {
+        let steps =
+            plan.by_group(lists).into_iter().map(|(group, lists)| {
+                let (fields, allowance) = (plan.score.fields_to_measure(&lists), allowance(&lists));
+                async move {
+                    Ok::<_, Error>((group, ask(groups, group, Request::Collect { lists, fields, allowance }).await?))
+                }
+            });
         let mut handed = BTreeMap::<(ListId, bool), Vec<(GroupId, PackedBatch)>>::new();
         for (group, reply) in try_join_all(steps.collect::<Vec<_>>()).await? {
             let Reply::Collected(statistics, lists) = reply else { return Err(unexpected(group)) };
@@ -72,40 +133,48 @@ impl Gathered {
         }
 
         // The statistics may have shown a better cover, and only some groups of a split list may have found it short.
-        let (cover, mut pieces) = (plan.cover(), Vec::new());
+        let (cover, mut drivers, mut pieces) = (plan.cover(), Vec::new(), Vec::new());
         for ((list, repeaters), handed) in handed {
             if cover.contains(&list) && handed.len() == plan.list(list).place.groups(plan.index).len() {
-                plan.gathered.push(Driver { list, repeaters });
+                drivers.push(Driver { list, repeaters });
                 for (group, postings) in handed {
                     groups.count_work(group, &plan.list(list).terms[0], postings.len() as u64);
                     pieces.push(Piece { repeaters, ..Piece::new(group, list, &postings)? });
                 }
             }
         }
-        Ok(Gathered { pieces })
+        let (condition, score) = what_is_left(plan);
+        Ok(Gathered { condition, score, drivers, pieces })
     }
 
-    /// The other rounds. Afterwards the tally, which must not be counting, has all hits that are in a gathered list.
-    pub async fn settle(mut self, groups: &impl Groups, plan: &Plan<'_>, tally: &mut Tally<'_>) -> Result<(), Error> {
-        let mut lists = lists_to_probe(&plan.condition, &plan.score);
+    /// The other rounds. Returns the drivers whose hits the tally now has.
+    async fn settle(
+        mut self,
+        groups: &impl Groups,
+        plan: &Plan<'_>,
+        tally: &mut Tally<'_>,
+    ) -> Result<Vec<Driver>, Error> {
+        let mut lists = lists_to_probe(&self.condition, &self.score);
         lists.sort_unstable();
         lists.dedup();
-        let task = Arc::new(task(plan, plan.condition.clone(), plan.score.clone()));
-        let worth = Worth::new(plan);
-        let sums = |piece: &Piece| Sums { seqs: piece.seqs.clone(), sums: worth.shares(piece) };
-        let mut unprobed = Sums::of(self.pieces.iter().map(sums).collect());
+        let task = Arc::new(task(plan, self.condition.clone(), self.score.clone()));
+        let worth = Worth::new(&task.score, &self.drivers);
+        let shares: Vec<Vec<f32>> = self.pieces.iter().map(|piece| piece.shares(&worth)).collect();
+        let mut unprobed = Sums::of(self.pieces.iter().zip(&shares).map(|(it, of)| (&it.seqs[..], &of[..])).collect());
 
         // A guess at the bar that proves too high costs two more rounds, for the candidates that it held back.
-        let mut floor = unprobed.nth_highest(task.depth.saturating_mul(2)) * CAUTION;
+        let guess = || unprobed.nth_highest(task.depth.saturating_mul(2)) * CAUTION;
+        let mut floor = if tally.bar().is_some() { worth.needed(plan, tally) } else { guess() };
         while !unprobed.seqs.is_empty() {
-            let mut probed = unprobed.take_from(floor - worth.of_stayed);
+            let mut probed = unprobed.take_from(floor - worth.of_stayed).sorted();
             let known = self.pieces.len();
             self.probe(groups, plan, &lists, &probed.seqs).await?;
             for piece in &self.pieces[known..] {
-                let shares = worth.shares(piece);
+                let shares = piece.shares(&worth);
                 each_in_both(&piece.seqs, &probed.seqs, |posting, place| probed.sums[place] += shares[posting]);
             }
-            self.keep_those_in_required_lists(plan, &mut probed);
+            self.keep_those_in_required_lists(&mut probed);
+            probed = probed.take_from(worth.needed(plan, tally));
 
             let mut size = task.depth;
             while !probed.seqs.is_empty() {
@@ -119,7 +188,7 @@ impl Gathered {
             floor = f32::NEG_INFINITY;
             unprobed = unprobed.take_from(worth.needed(plan, tally) - worth.of_stayed);
         }
-        Ok(())
+        Ok(self.drivers)
     }
 
     /// Adds the candidates' postings in those of the lists that were not handed over.
@@ -130,7 +199,7 @@ impl Gathered {
         lists: &[ListId],
         seqs: &[Seq],
     ) -> Result<(), Error> {
-        let stayed = |&list: &ListId| !plan.gathered.contains(&Driver { list, repeaters: false });
+        let stayed = |&list: &ListId| !self.drivers.contains(&Driver { list, repeaters: false });
         let by_group = plan.by_group(lists.iter().copied().filter(stayed).collect());
         let mut hands = BTreeMap::new();
         let mut steps = Vec::new();
@@ -156,8 +225,8 @@ impl Gathered {
     }
 
     /// A harvest takes these clauses for granted.
-    fn keep_those_in_required_lists(&self, plan: &Plan, candidates: &mut Sums) {
-        for clause in plan.condition.clauses() {
+    fn keep_those_in_required_lists(&self, candidates: &mut Sums) {
+        for clause in self.condition.clauses() {
             let Condition::In(list) = *clause else { continue };
             let mut keep = vec![false; candidates.seqs.len()];
             for piece in self.pieces.iter().filter(|piece| piece.list == list) {
@@ -199,47 +268,9 @@ impl Piece {
         let (_, frequencies) = evidence.pop().filter(|(id, _)| *id == list).ok_or_else(|| unexpected(group))?;
         Ok(Piece { group, list, repeaters: false, seqs, frequencies })
     }
-}
 
-/// What postings can add to a score.
-struct Worth<'a> {
-    /// With each, whether its repeaters were gathered.
-    terms: BTreeMap<ListId, (&'a Bm25, bool)>,
-    /// The most that the lists which stayed can add.
-    of_stayed: f32,
-    /// The most that a score can be without any term.
-    constants: f32,
-}
-
-impl<'a> Worth<'a> {
-    fn new(plan: &'a Plan) -> Worth<'a> {
-        let (mut terms, mut of_stayed) = (BTreeMap::new(), 0.0);
-        plan.score.for_each_term(&mut |term| {
-            let [whole, is_clipped] =
-                [false, true].map(|repeaters| plan.gathered.contains(&Driver { list: term.list, repeaters }));
-            terms.insert(term.list, (term, is_clipped));
-            of_stayed += if whole { 0.0 } else { Bm25 { is_clipped, ..term.clone() }.best_share() };
-        });
-        Worth { terms, of_stayed: of_stayed * SLACK, constants: plan.score.bound(&|_| 0.0) as f32 }
-    }
-
-    /// The most for each posting. A repeater brings what its word is worth beyond one occurrence, and a probe the rest.
-    fn shares(&self, piece: &Piece) -> Vec<f32> {
-        let Some(&(term, is_clipped)) = self.terms.get(&piece.list) else { return vec![0.0; piece.seqs.len()] };
-        let density = term.density(term.shortest.into());
-        let once = term.share(1, density);
-        let shares = match (piece.repeaters, is_clipped) {
-            (true, _) => piece.frequencies.map(|frequency| term.share(frequency, density) - once),
-            (false, true) => Values::Same(once),
-            (false, false) => piece.frequencies.map(|frequency| term.share(frequency, density)),
-        };
-        shares.into_vec(piece.seqs.len())
-    }
-
-    /// No lower sum of shares clears the bar.
-    fn needed(&self, plan: &Plan, tally: &Tally) -> f32 {
-        let score = |hit| number::to_f64(Bar::of(&plan.search.sort, hit).merit as i64) as f32;
-        tally.bar().map_or(f32::NEG_INFINITY, |hit| score(hit) / SLACK - self.constants)
+    fn shares(&self, worth: &Worth) -> Vec<f32> {
+        worth.shares(Driver { list: self.list, repeaters: self.repeaters }, &self.frequencies).into_vec(self.seqs.len())
     }
 }
 

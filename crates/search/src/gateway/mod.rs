@@ -15,6 +15,7 @@ mod run;
 mod sums;
 mod tally;
 mod trip;
+mod worth;
 
 use crate::step::{Answer, Reply, Request, Step};
 use bytes::Bytes;
@@ -105,12 +106,12 @@ async fn search_plainly(
     let counts = Search { size: 0, ..search.clone() };
     let mut plan: Plan = plan;
     plan.search = &page;
-    let gathered = if gathers { Some(Gathered::collect(groups, &mut plan).await?) } else { None };
+    let gathered = if gathers { Some(Gathered::short_lists(groups, &mut plan).await?) } else { None };
     let is_counted = search.aggregations.is_empty() && plan.fewest_matches > search.count_up_to;
     let find_page = async {
         let mut tally = Tally::of_page(&page);
         if let Some(gathered) = gathered {
-            gathered.settle(groups, &plan, &mut tally).await?;
+            gathered.finish(groups, &mut plan, &mut tally).await?;
         }
         execute(groups, plan, tally).await
     };

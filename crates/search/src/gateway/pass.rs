@@ -155,7 +155,7 @@ impl Passes {
 }
 
 /// Whether a hit that is scored too low can only come later for it, so that the right one displaces it.
-fn forgives_low_scores(search: &Search) -> bool {
+pub fn forgives_low_scores(search: &Search) -> bool {
     search.after.is_none() && search.sort.iter().all(|key| key.by != SortBy::Score || key.descending)
 }
 

@@ -56,7 +56,7 @@ impl Route {
 
 pub fn task(plan: &Plan, condition: Condition, score: Score) -> Task {
     let search = plan.search;
-    let counted = |aggregation| Counted::new(&plan.index.schema, aggregation);
+    let counted = |aggregation| Counted::new(&plan.index.schema, aggregation, &plan.condition);
     let (depth, aggregations) = (Tally::depth(search), search.aggregations.iter().map(counted).collect());
     Task { condition, score, sort: search.sort.clone(), after: search.after.clone(), depth, aggregations }
 }

@@ -7,7 +7,7 @@ use super::route::Route;
 use super::tally::Tally;
 use super::trip::{Report, trip};
 use crate::packing::PackedSeqs;
-use crate::step::Drive;
+use crate::step::{Drive, Rest};
 use epochal_model::{Error, GroupId, Seq};
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -33,6 +33,8 @@ pub async fn run(groups: &impl Groups, plan: &mut Plan<'_>, tally: &mut Tally<'_
     let mut passes = Passes::new(plan, tally);
     let mut under_way = FuturesUnordered::new();
     let mut legs = Vec::new();
+    // Then no trip can spare another much work, so there is little to wait for.
+    let sees_all = !plan.search.aggregations.is_empty();
     loop {
         tally.set_floor(plan.fewest_matches);
         if tally.is_done() {
@@ -46,6 +48,9 @@ pub async fn run(groups: &impl Groups, plan: &mut Plan<'_>, tally: &mut Tally<'_
                 let mut homes = plan.list(passes.driver(pass).list).place.groups(plan.index).into_iter();
                 let first = Leg { pass, group: homes.next()?, range: plan.seqs.clone(), trips: 0 };
                 followers.extend(homes.map(|group| Leg { group, trips: 1, ..first.clone() }));
+                if sees_all {
+                    legs.append(&mut followers);
+                }
                 Some(first)
             }) else {
                 break;
@@ -75,11 +80,17 @@ pub async fn run(groups: &impl Groups, plan: &mut Plan<'_>, tally: &mut Tally<'_
             tally.add(harvest);
         }
         legs.extend(followers);
-        if let Some(range) = rest {
+        if let Some(Rest { range, cuts }) = rest {
             passes.follow_choice(plan);
             let mut leg = Leg { range, trips: leg.trips + 1, ..leg };
-            if leg.trips >= TRIPS_BEFORE_SPLITTING && under_way.len() + legs.len() + 2 <= plan.pace.trips {
-                legs.push(leg.split_off_older(leg.range.start.midpoint(leg.range.end)));
+            if leg.trips >= TRIPS_BEFORE_SPLITTING || sees_all {
+                let room = plan.pace.trips.saturating_sub(under_way.len() + legs.len()).max(1);
+                let stride = (cuts.len() + 1).div_ceil(room);
+                for cut in cuts.into_iter().skip(stride - 1).step_by(stride) {
+                    if leg.range.start < cut && cut < leg.range.end {
+                        legs.push(leg.split_off_older(cut));
+                    }
+                }
             }
             legs.push(leg);
         }

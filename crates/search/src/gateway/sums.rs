@@ -2,25 +2,55 @@
 
 use crate::batch::compact;
 use epochal_model::Seq;
-use std::cmp::Reverse;
+
+/// So many cells stay in the processor's cache.
+const STRETCH: usize = 32 << 10;
 
 #[derive(Default)]
 pub struct Sums {
-    /// Ascending.
     pub seqs: Vec<Seq>,
     pub sums: Vec<f32>,
 }
 
 impl Sums {
-    /// Adds them up. Merging the two shortest each time copies the least.
-    pub fn of(mut parts: Vec<Sums>) -> Sums {
-        parts.sort_by_key(|part| Reverse(part.seqs.len()));
-        loop {
-            let shortest = parts.pop().unwrap_or_default();
-            let Some(next) = parts.pop() else { return shortest };
-            let both = shortest.merge(&next);
-            parts.insert(parts.partition_point(|part| part.seqs.len() > both.seqs.len()), both);
+    /// Adds up the shares that come with some ascending lists of seqs.
+    ///
+    /// It goes a stretch of seqs at a time, with a cell for each, since merging the lists takes longer.
+    pub fn of(mut lists: Vec<(&[Seq], &[f32])>) -> Sums {
+        let most = lists.iter().map(|(seqs, _)| seqs.len()).sum();
+        let (mut seqs, mut sums, mut len) = (vec![0; most], vec![0.0; most], 0);
+        let (mut cells, mut stretches) = (vec![0.0; STRETCH], Vec::new());
+        while let Some(&first) = lists.iter().filter_map(|(seqs, _)| seqs.first()).min() {
+            for (seqs, shares) in &mut lists {
+                let mut within = 0;
+                for (&seq, &share) in seqs.iter().zip(*shares) {
+                    let Some(cell) = usize::try_from(seq - first).ok().and_then(|at| cells.get_mut(at)) else { break };
+                    // A cell that has a candidate is never zero.
+                    *cell += share + f32::MIN_POSITIVE;
+                    within += 1;
+                }
+                stretches.push(&seqs[..within]);
+                (*seqs, *shares) = (&seqs[within..], &shares[within..]);
+            }
+            for stretch in stretches.drain(..) {
+                for &seq in stretch {
+                    let sum = std::mem::take(&mut cells[(seq - first) as usize]);
+                    (seqs[len], sums[len]) = (seq, sum);
+                    len += usize::from(sum != 0.0);
+                }
+            }
         }
+        seqs.truncate(len);
+        sums.truncate(len);
+        Sums { seqs, sums }
+    }
+
+    /// By ascending seq, an order which the other methods keep.
+    pub fn sorted(self) -> Sums {
+        let mut pairs: Vec<(Seq, f32)> = self.seqs.into_iter().zip(self.sums).collect();
+        pairs.sort_unstable_by_key(|&(seq, _)| seq);
+        let (seqs, sums) = pairs.into_iter().unzip();
+        Sums { seqs, sums }
     }
 
     /// The lowest of the `n` highest sums, if there are so many.
@@ -79,27 +109,9 @@ impl Sums {
         self.sums.truncate(kept);
         taken
     }
-
-    /// Which side is next cannot be predicted, so there is no branch on it.
-    fn merge(&self, other: &Sums) -> Sums {
-        let most = self.seqs.len() + other.seqs.len();
-        let (mut seqs, mut sums, mut i, mut j) = (Vec::with_capacity(most), Vec::with_capacity(most), 0, 0);
-        while let (Some(&ours), Some(&theirs)) = (self.seqs.get(i), other.seqs.get(j)) {
-            let (takes_ours, takes_theirs) = (ours <= theirs, theirs <= ours);
-            let share = |takes: bool, share: f32| f32::from_bits(share.to_bits() * u32::from(takes));
-            seqs.push(ours.min(theirs));
-            sums.push(share(takes_ours, self.sums[i]) + share(takes_theirs, other.sums[j]));
-            (i, j) = (i + usize::from(takes_ours), j + usize::from(takes_theirs));
-        }
-        for (rest, from) in [(self, i), (other, j)] {
-            seqs.extend_from_slice(&rest.seqs[from..]);
-            sums.extend_from_slice(&rest.sums[from..]);
-        }
-        Sums { seqs, sums }
-    }
 }
 
-/// Tells the places of each seq that is in both. It is quickest if the first are the fewer.
+/// Tells the places of each seq that is in both of two ascending lists. It is quickest if the first are the fewer.
 pub fn each_in_both(few: &[Seq], many: &[Seq], mut each: impl FnMut(usize, usize)) {
     const STRIDE: usize = 16;
     let mut at = 0;

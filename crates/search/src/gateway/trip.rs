@@ -5,11 +5,10 @@ use super::route::Route;
 use super::{Groups, ask, unexpected};
 use crate::batch::Batch;
 use crate::packing::PackedBatch;
-use crate::step::{Drive, Harvest, List, Outcome, Progress, Reply, Request, Source, Statistics, Visit};
-use epochal_model::{Error, GroupId, Index, Seq};
+use crate::step::{Drive, Harvest, List, Outcome, Progress, Reply, Request, Rest, Source, Statistics, Visit};
+use epochal_model::{Error, GroupId, Index};
 use futures::future::try_join_all;
 use smallvec::{SmallVec, smallvec};
-use std::ops::Range;
 use std::sync::Arc;
 
 /// What a trip brings back.
@@ -18,8 +17,7 @@ pub struct Report {
     pub statistics: Vec<(GroupId, Statistics)>,
     /// One from each group of the last stop. There are none only if the driver was declined.
     pub harvests: SmallVec<[Harvest; 1]>,
-    /// The part of the drive's range that it did not get to.
-    pub rest: Option<Range<Seq>>,
+    pub rest: Option<Rest>,
 }
 
 pub async fn trip(
@@ -41,7 +39,9 @@ pub async fn trip(
                 Reply::Declined(statistics) if may_decline && stop == 0 && !statistics.lists.is_empty() => {
                     return Ok(Report { statistics: vec![(group, statistics)], ..report });
                 }
-                Reply::Visited { outcome, rest, statistics, .. } if rest.as_ref().is_none_or(|rest| rest.end < end) => {
+                Reply::Visited { outcome, rest, statistics, .. }
+                    if rest.as_ref().is_none_or(|rest| rest.range.end < end) =>
+                {
                     (outcome, rest, statistics)
                 }
                 _ => return Err(unexpected(group)),

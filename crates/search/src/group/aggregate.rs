@@ -4,7 +4,7 @@ use crate::arithmetic::Summary;
 use crate::batch::Batch;
 use crate::buckets::Buckets;
 use crate::step::Counted;
-use epochal_model::{Arithmetic, ColumnId, FieldKind, number};
+use epochal_model::{Arithmetic, FieldKind, number};
 use epochal_store::{Keywords, Numbers, Part, RowId};
 
 /// Ordinals are counted in an array once there is a match for so many of its places. Until then they are gathered.
@@ -12,8 +12,9 @@ const PLACES_PER_MATCH: usize = 16;
 
 /// One aggregation's counts in one step.
 pub struct Counter<'a> {
-    column: ColumnId,
-    arithmetic: Option<&'a (FieldKind, Arithmetic)>,
+    counted: &'a Counted,
+    /// The matches that have just the required keyword.
+    with_required: u64,
     /// A bucket's key for each match that is in it.
     numbers: Vec<i64>,
     buckets: Buckets,
@@ -33,20 +34,21 @@ struct Ordinals<'a> {
 
 impl<'a> Counter<'a> {
     pub fn new(counted: &'a Counted) -> Counter<'a> {
-        let (column, arithmetic) = (counted.column, counted.arithmetic.as_ref());
-        Counter { column, arithmetic, numbers: Vec::new(), buckets: Buckets::default(), current: None }
+        Counter { counted, with_required: 0, numbers: Vec::new(), buckets: Buckets::default(), current: None }
     }
 
     /// Whether [`add`](Self::add) can do without the batch's rows.
-    pub fn is_noted(&self, batch: &Batch) -> bool {
-        batch.notes.ordinals(self.column).is_some()
+    pub fn is_noted(&self, part: Part, batch: &Batch) -> bool {
+        is_foregone(self.counted, part) || batch.notes.ordinals(self.counted.column).is_some()
     }
 
     /// Counts matches of one part. A document that has a value twice counts once.
     pub fn add(&mut self, part: Part<'a>, batch: &Batch) {
         let rows = batch.rows.as_deref().unwrap_or_default();
-        if let Some(keywords) = part.keywords(self.column) {
-            let column = self.column;
+        if is_foregone(self.counted, part) {
+            self.with_required += batch.len() as u64;
+        } else if let Some(keywords) = part.keywords(self.counted.column) {
+            let column = self.counted.column;
             let ordinals = self.ordinals(part, keywords);
             match batch.notes.ordinals(column) {
                 Some(codes) => ordinals.add(codes),
@@ -56,8 +58,8 @@ impl<'a> Counter<'a> {
                     ordinals.add(&codes);
                 }
             }
-        } else if let Some(numbers) = part.numbers(self.column) {
-            match self.arithmetic {
+        } else if let Some(numbers) = part.numbers(self.counted.column) {
+            match &self.counted.arithmetic {
                 None => numbers.each_distinct(rows, |number| self.numbers.push(number)),
                 Some((kind, arithmetic)) => self.calculate(*kind, arithmetic, numbers, rows),
             }
@@ -90,6 +92,10 @@ impl<'a> Counter<'a> {
 
     pub fn finish(mut self) -> Buckets {
         self.leave_part();
+        if let Some(keyword) = self.counted.required.as_ref().filter(|_| self.with_required > 0) {
+            let spell = |keyword: &String, key: &mut Vec<u8>| key.extend(keyword.as_bytes());
+            self.buckets.merge(Buckets::of_keywords([(keyword, self.with_required)], spell));
+        }
         if !self.numbers.is_empty() {
             self.buckets.merge(Buckets::of_numbers(tally(&mut self.numbers)));
         }
@@ -109,6 +115,11 @@ impl<'a> Counter<'a> {
         let counts = counts.filter(|&(code, count)| code > 0 && count > 0);
         self.buckets.merge(Buckets::of_keywords(counts, |code, key| keywords.keyword(code - 1, key)));
     }
+}
+
+/// Whether every match in the part has the required keyword and no other.
+pub fn is_foregone(counted: &Counted, part: Part) -> bool {
+    counted.required.is_some() && part.keywords(counted.column).is_some_and(|it| !it.ordinals().is_multi_valued())
 }
 
 /// How often each value occurs, in ascending order.

@@ -6,33 +6,39 @@ use crate::condition::Condition;
 use crate::packing::PackedBatch;
 use crate::step::{Allowance, Handed, List};
 use epochal_model::{Seq, Term};
-use epochal_store::{Part, Postings, Snapshot};
+use epochal_store::{BLOCK, Part, Postings, Snapshot};
+use std::ops::Range;
 
-/// All postings of the wanted lists that are short enough, the shortest first. Of the others, those of their repeaters.
-pub fn short_lists(snapshot: &Snapshot, lists: &[List], allowance: &Allowance) -> Vec<Handed> {
-    let find = |term: &Term, longest: u32| -> Option<(usize, Vec<Postings>)> {
-        let postings: Vec<Postings> = snapshot.postings(term.as_bytes()).filter_map(|(_, found)| found).collect();
-        let len = postings.iter().map(Postings::len).sum();
-        (len <= longest as usize).then_some((len, postings))
-    };
-    let wanted = lists.iter().filter(|list| allowance.wanted.contains(&list.id));
-    let offers = wanted.filter_map(|list| {
+/// The postings that are wanted, as far as the allowance goes. The shortest lists come first.
+pub fn hand_over(snapshot: &Snapshot, lists: &[List], allowance: &Allowance) -> Vec<Handed> {
+    let range = &allowance.range;
+    let offers = lists.iter().filter_map(|list| {
         let [term] = &list.terms[..] else { return None };
-        // A word that so many repeat is too common to matter much.
-        let repeaters = || find(&Term::repeated(term.as_bytes()), allowance.longest / 4).filter(|_| list.scored);
-        find(term, allowance.longest).map(|found| (found, list, false)).or_else(|| Some((repeaters()?, list, true)))
+        let offer = |term: &Term, repeaters, most: u32| {
+            let blocks = blocks_within(snapshot, term, range);
+            let places = |(postings, blocks): &(Postings, Range<usize>)| {
+                postings.places(blocks.end - 1).end - blocks.start * BLOCK
+            };
+            let len: usize = blocks.iter().map(places).sum();
+            (len <= most as usize).then_some((len, list, repeaters, blocks))
+        };
+        let whole = allowance.whole.contains(&list.id).then(|| offer(term, false, allowance.longest));
+        whole.flatten().or_else(|| {
+            let is_wanted = list.scored && allowance.repeaters.contains(&list.id);
+            is_wanted.then(|| offer(&Term::repeated(term.as_bytes()), true, allowance.most_repeaters))?
+        })
     });
     let mut offers: Vec<_> = offers.collect();
-    offers.sort_by_key(|((len, _), ..)| *len);
+    offers.sort_by_key(|&(len, ..)| len);
 
     let (mut handed, mut room) = (Vec::new(), allowance.budget as usize);
-    for ((len, postings), list, repeaters) in offers {
+    for (len, list, repeaters, blocks) in offers {
         let Some(left) = room.checked_sub(len) else { break };
         room = left;
-        postings.iter().for_each(Postings::prefetch);
-        let (mut seqs, mut frequencies) = (Vec::with_capacity(len), Vec::new());
-        for postings in postings {
-            for block in 0..postings.blocks() {
+        blocks.iter().for_each(|(postings, _)| postings.prefetch());
+        let (mut seqs, mut frequencies) = (Vec::with_capacity(len), Vec::with_capacity(len));
+        for (postings, blocks) in blocks {
+            for block in blocks {
                 postings.decode(block, &mut seqs);
                 if list.scored {
                     postings.frequencies(block, &mut frequencies);
@@ -40,10 +46,24 @@ pub fn short_lists(snapshot: &Snapshot, lists: &[List], allowance: &Allowance) -
             }
         }
         let frequencies = if list.scored { Values::Each(frequencies) } else { Values::Same(1) };
-        let batch = Batch { seqs, evidence: vec![(list.id, frequencies)], ..Batch::default() };
+        let mut batch = Batch { seqs, evidence: vec![(list.id, frequencies)], ..Batch::default() };
+        let places = batch.places(range.clone());
+        if places.len() < len {
+            batch = batch.slice(places);
+        }
         handed.push(Handed { list: list.id, repeaters, postings: PackedBatch::new(&batch) });
     }
     handed
+}
+
+/// A term's postings in each part, with the blocks that have all those within a range. There is at least one.
+fn blocks_within<'a>(snapshot: &'a Snapshot, term: &Term, range: &Range<Seq>) -> Vec<(Postings<'a>, Range<usize>)> {
+    let reached = |(part, postings): (Part, Option<Postings<'a>>)| {
+        let postings = postings.filter(|_| part.seqs().start < range.end)?;
+        let blocks = postings.seek(range.start)..postings.blocks().min(postings.seek(range.end) + 1);
+        (!blocks.is_empty()).then_some((postings, blocks))
+    };
+    snapshot.postings(term.as_bytes()).filter_map(reached).collect()
 }
 
 /// Each list's postings among some seqs.

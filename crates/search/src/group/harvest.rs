@@ -55,7 +55,7 @@ impl<'a> Harvester<'a> {
             return;
         }
         let is_noted = (batch.notes.hopefuls.is_some() || self.judge.task.depth == 0)
-            && self.counters.iter().all(|counter| counter.is_noted(&batch));
+            && self.counters.iter().all(|counter| counter.is_noted(part, &batch));
         if is_noted && !self.judge.needs_rows(&batch) {
             let mut alive = Vec::new();
             part.alive(&batch.seqs, &mut alive);

@@ -7,6 +7,7 @@ mod gather;
 mod harvest;
 mod judge;
 mod list;
+mod rest;
 mod scan;
 mod sieve;
 mod visit;
@@ -29,7 +30,7 @@ pub fn answer(snapshot: &Snapshot, step: &Step) -> Result<Answer, Error> {
         Request::Measure { lists, fields } => Reply::Measured(measure(snapshot, lists, fields)),
         Request::Expand { from, to, near, budget } => expand(snapshot, from, to, near.as_ref(), *budget as usize),
         Request::Collect { lists, fields, allowance } => {
-            Reply::Collected(measure(snapshot, lists, fields), gather::short_lists(snapshot, lists, allowance))
+            Reply::Collected(measure(snapshot, lists, fields), gather::hand_over(snapshot, lists, allowance))
         }
         Request::Probe { lists, seqs } => Reply::Probed(gather::among(snapshot, lists, &seqs.unpack()?)),
         Request::Visit(request) => visit::visit(snapshot, request)?,

@@ -3,11 +3,13 @@
 //! A step always takes the newest end off its range, so that one seq says how far it came. Within what it takes, it
 //! is free to read blocks in any order.
 
+use super::aggregate::is_foregone;
 use super::judge::Judge;
 use super::list::ListReader;
 use super::sieve::{Aim, Sieve};
 use crate::batch::{Batch, Values};
 use crate::order::{Bar, Merit};
+use crate::step::Counted;
 use epochal_model::Seq;
 use epochal_store::{BLOCK, Part};
 use smallvec::SmallVec;
@@ -200,8 +202,8 @@ impl<'a, 'list> Scan<'a, 'list> {
         let batch = window.blocks.chunk_by(|a, b| a.term == b.term).map(read).reduce(Batch::union).unwrap_or_default();
 
         let charged: usize = window.blocks.iter().map(|block| block.cost).sum();
-        let is_cheap =
-            batch.notes.hopefuls.is_some() && batch.notes.ordinals.len() == self.judge.task.aggregations.len();
+        let is_noted = |counted: &Counted| is_foregone(counted, part) || batch.notes.ordinals(counted.column).is_some();
+        let is_cheap = batch.notes.hopefuls.is_some() && self.judge.task.aggregations.iter().all(is_noted);
         let candidates = batch.len() / if is_cheap { COUNTED_FOR_ONE } else { 1 };
         let spent = charged.min(SIEVE_COST * window.blocks.len() + candidates)
             + sieves.iter_mut().map(Sieve::take_gathered).sum::<usize>() / 2;

@@ -3,6 +3,7 @@
 //! A posting that fails a filter or cannot clear the bar never becomes a candidate, and one that is only counted never
 //! has its row read. All of this is a short cut: what it leaves undecided, the [`Judge`] decides from the rows.
 
+use super::aggregate::is_foregone;
 use super::judge::Judge;
 use crate::batch::{Batch, Notes, Values};
 use crate::condition::{Condition, Predicate};
@@ -116,7 +117,9 @@ impl<'a> Sieve<'a> {
             filters: judge.task.condition.clauses().iter().enumerate().filter_map(filter).collect(),
             lead: lead.and_then(|(field, detail)| numbers(field.column(), detail)),
             lead_bounds: lead.map(|(field, _)| postings.bounds(field.column())),
-            facets: judge.task.aggregations.iter().filter_map(|it| Some((it.column, ordinals(it.column)?))).collect(),
+            facets: (judge.task.aggregations.iter().filter(|it| !is_foregone(it, part)))
+                .filter_map(|it| Some((it.column, ordinals(it.column)?)))
+                .collect(),
             demanded: demanded.unwrap_or(i64::MIN..=i64::MAX),
             longest: Vec::new(),
         }

@@ -7,6 +7,7 @@ use super::harvest::{Harvester, find_rows};
 use super::judge::Judge;
 use super::list::ListReader;
 use super::measure;
+use super::rest::share_out;
 use super::scan::Scan;
 use crate::batch::Batch;
 use crate::order::Bar;
@@ -47,6 +48,10 @@ pub fn visit(snapshot: &Snapshot, visit: &Visit) -> Result<Reply, Error> {
     let (outcome, rest) = match &visit.source {
         Source::Drive(drive) => stop.drive(snapshot, drive, &drive.skip.unpack()?),
         Source::Carried(batch) => (stop.carry(batch.unpack()?), None),
+    };
+    let rest = match &visit.source {
+        Source::Drive(drive) => rest.map(|range| share_out(&lists[0], &parts, range, drive.range.end)),
+        Source::Carried(_) => None,
     };
     let work =
         |asked: &List| lists.iter().find(|reader| reader.list.id == asked.id).map_or(0, |reader| reader.work.get());

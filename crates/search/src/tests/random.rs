@@ -67,7 +67,7 @@ impl Random {
     pub fn search(&mut self) -> Search {
         let depth = self.rng.usize(..4);
         let aggregations = self.pick(&[0, 0, 0, 0, 1, 2]);
-        Search {
+        let mut search = Search {
             query: self.query(depth),
             sort: (0..self.pick(&[1, 1, 1, 2, 3])).map(|_| self.sort_key()).collect(),
             after: None,
@@ -75,7 +75,16 @@ impl Random {
             size: self.pick(&[0, 1, 3, 10, 10, 200]),
             count_up_to: self.pick(&[0, 0, 5, 30, 300, u64::MAX]),
             aggregations: (0..aggregations).map(|_| self.aggregation()).collect(),
+        };
+        // Shoppers often narrow a search by the very field that they count.
+        if let Some(Aggregation::Terms(facet)) = search.aggregations.first()
+            && self.schema.field(facet.field).kind == FieldKind::Keyword
+            && self.rng.bool()
+        {
+            let filter = vec![Query::Term(facet.field, self.word())];
+            search.query = Query::Bool(Bool { must: vec![search.query], filter, ..Bool::default() });
         }
+        search
     }
 
     /// What a shopper would send: any of some words, by score, perhaps with a filter or a part that is scored otherwise.
