@@ -39,18 +39,17 @@ impl PackedSeqs {
         let [first, ..] = *seqs else { return PackedSeqs::default() };
         let mut bytes = Vec::with_capacity(2 * seqs.len());
         for start in (1..seqs.len()).step_by(BLOCK) {
-            let (mut low, mut high) = ([0; BLOCK], [0; BLOCK]);
-            for ((low, high), (earlier, later)) in
-                low.iter_mut().zip(&mut high).zip(seqs[start - 1..].iter().zip(&seqs[start..]))
-            {
-                let gap = later - earlier - 1;
-                (*low, *high) = (gap as u32, (gap >> 32) as u32);
-            }
-            pack(&low, &mut bytes);
-            match seqs[seqs.len().min(start + BLOCK) - 1] - seqs[start - 1] <= u32::MAX.into() {
-                true => bytes.push(0),
-                false => pack(&high, &mut bytes),
-            }
+            let block = &seqs[start - 1..seqs.len().min(start + BLOCK)];
+            let mut pack_half = |shift: u32| {
+                let (mut halves, pairs) = ([0; BLOCK], block.iter().zip(&block[1..]));
+                halves
+                    .iter_mut()
+                    .zip(pairs)
+                    .for_each(|(half, (earlier, later))| *half = ((later - earlier - 1) >> shift) as u32);
+                pack(&halves, &mut bytes);
+            };
+            pack_half(0);
+            if block[block.len() - 1] - block[0] <= u32::MAX.into() { bytes.push(0) } else { pack_half(32) }
         }
         PackedSeqs { len: seqs.len(), first, gaps: bytes.into() }
     }

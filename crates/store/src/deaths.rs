@@ -76,6 +76,13 @@ impl Deaths {
         }
     }
 
+    /// Like [`prefetch`](Self::prefetch), for a row that is known to have been killed.
+    #[inline]
+    pub fn prefetch_with_epoch(&self, settled: &RowSet, row: RowId) {
+        self.prefetch(settled, row);
+        prefetch(&self.epochs, row as usize);
+    }
+
     /// Whether a row whose death is not settled was dead at an epoch.
     #[inline]
     pub fn is_dead(&self, row: RowId, epoch: Epoch) -> bool {

@@ -185,12 +185,11 @@ impl<'list> Stop<'_, 'list> {
 
 fn drop_skipped(batch: &mut Batch, skip: &[Seq]) {
     let Some(&first) = batch.seqs.first().filter(|_| !skip.is_empty()) else { return };
-    let skip = &skip[skip.partition_point(|&seq| seq < first)..];
-    let (mut keep, mut ours, mut theirs) = (vec![true; batch.len()], 0, 0);
-    // Which of the two comes next cannot be predicted, so there is no branch on it.
-    while let Some((&seq, &skipped)) = batch.seqs.get(ours).zip(skip.get(theirs)) {
-        keep[ours] = seq != skipped;
-        (ours, theirs) = (ours + usize::from(seq <= skipped), theirs + usize::from(skipped <= seq));
-    }
+    let mut skip = skip[skip.partition_point(|&seq| seq < first)..].iter().peekable();
+    let is_new = |&seq: &Seq| {
+        while skip.next_if(|&&skipped| skipped < seq).is_some() {}
+        skip.peek() != Some(&&seq)
+    };
+    let keep: Vec<bool> = batch.seqs.iter().map(is_new).collect();
     batch.retain(&keep);
 }

@@ -135,7 +135,7 @@ impl<'a> Part<'a> {
         if let Kind::Segment(Segment { census: Some(census), .. }, _) = self.kind {
             // The census is likelier to be in the processor's cache than the ranks in the file are.
             let mut rows = Vec::with_capacity(seqs.len());
-            census.look_up(seqs, Epoch(u64::MAX), |_| false, |row, _| row, &mut rows);
+            census.look_up(seqs, Epoch(u64::MAX), |row, _| row, &mut rows);
             return rows;
         }
         let mut rows = Vec::with_capacity(seqs.len());
@@ -148,7 +148,12 @@ impl<'a> Part<'a> {
 
     fn ask_census<T>(&self, seqs: &[Seq], make: impl Fn(RowId, bool) -> T, out: &mut Vec<T>) -> bool {
         let Kind::Segment(Segment { census: Some(census), deaths, .. }, dead) = self.kind else { return false };
-        census.look_up(seqs, self.epoch, |row| dead.contains(row) || deaths.is_dead(row, self.epoch), make, out)
+        let Some(doubtful) = census.look_up(seqs, self.epoch, &make, out) else { return false };
+        doubtful.iter().for_each(|&(_, row)| deaths.prefetch_with_epoch(dead, row));
+        for (place, row) in doubtful {
+            out[place] = make(row, !(dead.contains(row) | deaths.is_dead(row, self.epoch)));
+        }
+        true
     }
 
     fn rows_in(&self, contents: &Contents, seqs: &[Seq], out: &mut Vec<Option<RowId>>) {

@@ -46,36 +46,40 @@ impl Census {
         Census { base, words, gone_by: 0.into(), recent: Mutex::default(), inherited: Mutex::default() }
     }
 
-    /// Replaces `out` with `make(row, is_alive)` for each seq, or returns false if the epoch is too old for the census.
-    /// `is_dead` decides the doubtful.
+    /// Replaces `out` with `make(row, is_alive)` for each seq, taking the doubtful to be alive. Returns the places and rows
+    /// of those, or `None` if the epoch is too old for the census.
     #[inline]
     pub fn look_up<T>(
         &self,
         seqs: &[Seq],
         epoch: Epoch,
-        is_dead: impl Fn(RowId) -> bool,
         make: impl Fn(RowId, bool) -> T,
         out: &mut Vec<T>,
-    ) -> bool {
+    ) -> Option<Vec<(usize, RowId)>> {
         let is_of_use = || self.gone_by.load(Relaxed) <= epoch.0;
         if !is_of_use() {
-            return false;
+            return None;
         }
         out.clear();
-        seqs.iter().take(AHEAD).for_each(|&seq| prefetch(&self.words, self.place(seq)));
+        // With these in registers, the loop need not read them again after each atomic load.
+        let (base, words, mut doubtful) = (self.base, &self.words[..], Vec::new());
+        let place_of = |seq: Seq| place(seq.wrapping_sub(base), words);
+        seqs.iter().take(AHEAD).for_each(|&seq| prefetch(words, place_of(seq)));
         out.extend(seqs.iter().enumerate().map(|(place, &seq)| {
             if let Some(&ahead) = seqs.get(place + AHEAD) {
-                prefetch(&self.words, self.place(ahead));
+                prefetch(words, (ahead.wrapping_sub(base) / u64::from(WORD_SPAN)) as usize);
             }
-            let (word, bit) = (&self.words[self.place(seq)], seq.wrapping_sub(self.base) as u32 % WORD_SPAN);
+            let (word, bit) = (&words[place_of(seq)], seq.wrapping_sub(base) as u32 % WORD_SPAN);
             let fates = word.fates.load(Acquire);
             let standing = word.ranks & !(fates >> WORD_SPAN);
             let row = || rank::rows_before(word.ranks, bit);
             // Deaths cannot be predicted, so the only branch is on the rare doubt.
-            let is_alive = if (standing & fates) >> bit & 1 == 1 { !is_dead(row()) } else { standing >> bit & 1 == 1 };
-            make(row(), is_alive)
+            if (standing & fates) >> bit & 1 == 1 {
+                doubtful.push((place, row()));
+            }
+            make(row(), standing >> bit & 1 == 1)
         }));
-        is_of_use()
+        is_of_use().then_some(doubtful)
     }
 
     /// Takes note of an epoch's kills, and returns their rows.
@@ -132,8 +136,13 @@ impl Census {
 
     #[inline]
     fn place(&self, seq: Seq) -> usize {
-        (seq.wrapping_sub(self.base) / u64::from(WORD_SPAN)).min(self.words.len() as u64 - 1) as usize
+        place(seq.wrapping_sub(self.base), &self.words)
     }
+}
+
+#[inline]
+fn place(offset: u64, words: &[Word]) -> usize {
+    (offset / u64::from(WORD_SPAN)).min(words.len() as u64 - 1) as usize
 }
 
 #[test]
@@ -144,8 +153,9 @@ fn a_death_is_doubtful_for_a_while_and_then_only_fresh_snapshots_are_served() {
     let living = |epoch, exactly_dead: &[RowId]| {
         let (seqs, mut rows) = ([999, 1000, 1001, 1005, 1100, 5000], Vec::new());
         let make = |row, is_alive: bool| is_alive.then_some(row);
-        let served = census.look_up(&seqs, Epoch(epoch), |row| exactly_dead.contains(&row), make, &mut rows);
-        served.then(|| rows.into_iter().flatten().collect::<Vec<_>>())
+        let doubtful = census.look_up(&seqs, Epoch(epoch), make, &mut rows)?;
+        doubtful.iter().filter(|(_, row)| exactly_dead.contains(row)).for_each(|&(place, _)| rows[place] = None);
+        Some(rows.into_iter().flatten().collect::<Vec<_>>())
     };
     assert_eq!(census.kill(&[1001, 1005], Epoch(10)), [1]);
     census.doubt(2);

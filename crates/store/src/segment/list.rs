@@ -24,7 +24,7 @@ use std::hint::select_unpredictable;
 use std::ops::Range;
 
 /// How many blocks a search finds, and starts loading, before it reads any.
-const BLOCKS_AHEAD: usize = 8;
+const BLOCKS_AHEAD: usize = 16;
 /// How much of its start is loaded when a list is opened. A posting takes about two bytes.
 const PREFETCHED_BYTES: usize = 512;
 /// The last offset, the start and the highest frequency.
