@@ -4,7 +4,7 @@
 use super::cluster::{Cluster, Traffic};
 use super::random::Random;
 use crate::step::Step;
-use epochal_model::{Bool, FieldId, GroupId, Query, Search, SortBy, SortKey, Term, Value};
+use epochal_model::{Bool, FieldId, FieldKind, GroupId, Query, Search, SortBy, SortKey, Term, Value};
 use epochal_platform::sim::World;
 use proptest::prelude::*;
 
@@ -64,6 +64,14 @@ fn check_history(seed: u64, ids: usize, epochs: usize, searches_an_epoch: usize)
                 if random.rng.bool() {
                     mislead(&cluster, &mut random, &traffic);
                     cluster.check(random.pace(), epoch, &search).await;
+                }
+                if let SortBy::Field(field, _) = search.sort[0].by
+                    && random.schema.field(field).kind == FieldKind::Long
+                {
+                    // A filter on the sort field bounds the merits, unless a document has several values.
+                    let filter = vec![Query::NumberRange(field, random.rng.i64(-9..9), random.rng.i64(9..25))];
+                    let query = Query::Bool(Bool { must: vec![search.query.clone()], filter, ..Bool::default() });
+                    cluster.check(random.pace(), epoch, &Search { query, ..search.clone() }).await;
                 }
                 if !found.hits.is_empty() && random.rng.bool() {
                     let next = Search { after: Some(random.pick(&found.hits).sort), ..search };
