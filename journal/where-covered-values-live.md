@@ -67,6 +67,8 @@ limit a large cluster.
 - **Dense terms' maps go by seq**, not by row, and hold small frequencies. A probe is one miss, and the disk grew by 2%.
 - **Hits are built only for a step's winners**, and a table remembers where its searched terms are in all its segments.
 
+The cache has since been [made denser](cheaper-steps.md).
+
 ## Wrong guesses, and what is left
 
 - **That a search could be made three times cheaper by this.** Once rows were gone, no part of the profile was above
