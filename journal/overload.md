@@ -126,3 +126,10 @@ time. (They were, but other threads' pages.) That staged bytes are a fair measur
 
 Throttling on the measured resident size was not built. Only half of it was live, and it fell slowly, so it could
 have stopped writes for long with nothing to free. The price is that the shares are calibrated on one workload.
+
+## A surge taught the door that it was usual
+
+Writes are let through at their usual rate even while reads are refused. That rate went on being learned during the second
+that it takes to be sure of an overload, and a second at three times the capacity raises it by a sixth. In a model cluster
+(six nodes on 12 threads, 4 million listings, one run each) edits were completed at 114% of capacity and searches at 76%. It is
+now learned only while no backlog of reads stands, which gave 94% and 73%, at a time when the machine was a quarter slower.

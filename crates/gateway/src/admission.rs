@@ -99,7 +99,7 @@ impl Drop for Ticket {
 struct Door {
     reads: Backlog,
     writes: Backlog,
-    /// Writes a second while reads were not being refused.
+    /// Writes a second while reads were not piling up.
     usual_writes: f64,
     /// How many more writes that rate allows now.
     allowance: f64,
@@ -139,7 +139,7 @@ impl Door {
 
     fn is_usual_write(&mut self, now: Duration) -> bool {
         let gap = now - std::mem::replace(&mut self.last_write, now);
-        if !self.reads.is_shedding(now) {
+        if !self.reads.is_standing() && !self.reads.is_shedding(now) {
             let kept = 1.0 / (1.0 + gap.div_duration_f64(USUAL_MEMORY));
             self.usual_writes = kept * (self.usual_writes + 1.0 / USUAL_MEMORY.as_secs_f64());
             self.allowance = 0.0;

@@ -57,6 +57,11 @@ impl Backlog {
         now < self.shedding_until
     }
 
+    /// Whether the backlog is above its limit. It takes a second or more of that before anything is refused.
+    pub fn is_standing(&self) -> bool {
+        self.standing > 0
+    }
+
     /// Whether a request that arrives now is one too many.
     pub fn refuses(&mut self, now: Duration) -> bool {
         let refuses = self.is_shedding(now) && self.in_hand >= self.limit();
