@@ -110,16 +110,17 @@ one thread does not reach. Three nodes with `--memory 1G`, after a load of 300,0
 | As before | 1,102 | 1,165 |
 | No huge pages at all | 791 | |
 | No huge pages past half of the budget | 879; 818 | 956 |
-| **And each thread tidies past two thirds** | **677; 675** | **676** |
+| And each thread tidies past two thirds | 677; 675 | 676 |
+| **The same, past five sixths** | | **850** |
 
 - **Huge pages** make 2 MiB resident for one byte, and the kernel may fill in again what was given back. They are turned off only
   under pressure, because the switch also stops segments being mapped in them.
 - **Each of 30 to 50 threads** keeps stacks of freed blocks, and pages of its own that other threads have emptied. Only it can give
   those back, so it is asked to, and looks whether it has been whenever its stack has no block for it.
 
-The pairs in the last two rows ran side by side, and tidying added no CPU time (84 against 86 s a node, then 82 against 87).
-Latency could not be judged. The load average was 200 to 450, and the limits failed to return after all three surges with tidying
-and one of those two without, though in the one that was looked into memory was by then too low for any tidying.
+So memory stops where tidying begins. The two pairs of runs were side by side. Tidying added no CPU time, but fewer searches were completed:
+2,032 a second against 2,162, and 1,022 against 1,521. That is why it now begins late. **Its effect on latency is not known.** The
+load average was 70 to 450, and the limits failed to return in time after all four surges with tidying, and after three of seven without.
 
 **Wrong guesses.** That freed pages kept by the allocator were the excess: giving them back returned 5 to 50 MB at a
 time. (They were, but other threads' pages.) That staged bytes are a fair measure: a patch of 30 bytes makes a whole new row and all its postings.

@@ -73,7 +73,7 @@ impl Thrift {
 
     fn meet(&self, bytes: usize) {
         // This slows down the threads that do the work, so it comes last.
-        if bytes > self.budget / 3 * 2 {
+        if bytes > self.budget / 6 * 5 {
             crate::allocator::ask_threads_to_tidy();
         }
         if bytes > self.budget / 2 {
