@@ -114,8 +114,8 @@ document, and leaving those who have a word just twice out of its repeaters.
 
 ## Not done
 
-- Scored any-word searches still take steps in proportion to their words times their groups: 50 words take 332 steps
-  and 250 ms. Driving all of a group's words in one pass was not tried.
+- Scored any-word searches took steps in proportion to their words times their groups: 50 words took 332 steps
+  and 250 ms. They are now [gathered](gathering.md).
 - A facet or an exact count over a disjunction that spans very many groups, with too many matches to remember and no
   column to tell them by, still takes steps in the square of the groups.
 - A step looks up all the terms of its lists, so a list of many thousands of terms overruns the step's time.

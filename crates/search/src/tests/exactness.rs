@@ -2,9 +2,12 @@
 //! That holds whether the estimates are missing, of another epoch or plain wrong, and however terms are split.
 
 use super::cluster::{Cluster, Traffic};
-use super::random::Random;
+use super::random::{Random, field};
+use crate::gateway::Pace;
 use crate::step::Step;
-use epochal_model::{Bool, FieldId, FieldKind, GroupId, Query, Search, SortBy, SortKey, Term, Value};
+use epochal_model::{
+    Bool, Effect, Factor, FieldId, FieldKind, GroupId, Modifier, Query, Schema, Search, SortBy, SortKey, Term, Value,
+};
 use epochal_platform::sim::World;
 use proptest::prelude::*;
 
@@ -98,6 +101,40 @@ proptest! {
     fn searches_of_lists_with_many_blocks_are_exact(seed: u64) {
         check_history(seed, 4000, 9, 15);
     }
+}
+
+/// Random documents seldom make these the best hits.
+#[test]
+fn gathering_finds_those_who_win_by_repeating_a_common_word_or_by_a_factor() {
+    World::run(1, async |world| {
+        let fields = vec![field(0, FieldKind::Text, true, false), field(1, FieldKind::Long, true, true)];
+        let mut cluster = Cluster::start(&world, Schema { fields, ..Schema::default() }, 3, 240, 1 << 20).await;
+        let document = |n: i64| {
+            let words = match (n % 400, n % 40, n % 4) {
+                (0, ..) => ["common"; 4],
+                (_, 1, _) => ["oak", "x", "x", "x"],
+                (_, 3, _) => ["elm", "x", "x", "x"],
+                (.., 0) => ["common", "x", "x", "x"],
+                _ => ["x"; 4],
+            };
+            let words = words.map(|word| Value::Keyword(word.into())).into();
+            (n.to_string(), Some(vec![words, vec![Value::Number(n)]]))
+        };
+        cluster.write((0..2000).map(document), false).await;
+
+        let word = |(word, boost): (&str, f32)| Query::Boost(Query::Term(FieldId(0), word.into()).into(), boost);
+        let should = [("common", 1.0), ("oak", 0.45), ("elm", 0.45)].map(word).into();
+        let words = Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() });
+        let (modifier, effect) = (Modifier::None, Effect::Multiply);
+        let factor =
+            Factor { field: FieldId(1), missing: None, scale: 1.0, modifier, weight: 1.0, most: f32::MAX, effect };
+        for query in [words.clone(), Query::Scaled(words.into(), factor)] {
+            let sort = vec![SortKey { by: SortBy::Score, descending: true, missing_first: false }];
+            let search =
+                Search { query, sort, after: None, from: 0, size: 3, count_up_to: 0, aggregations: Vec::new() };
+            cluster.check(Pace { first_batch: 128, full_batch: 512, ..Pace::NORMAL }, cluster.latest(), &search).await;
+        }
+    });
 }
 
 #[test]
