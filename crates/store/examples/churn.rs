@@ -41,6 +41,8 @@ struct Subject {
     dir: Dir,
     /// The directory's size each second, with the segments that are being written.
     sizes: Vec<u64>,
+    /// The sum of its numbers of parts at those times.
+    parts: usize,
 }
 
 /// In epochs: from which on a pin is opened how often, and for how long.
@@ -134,7 +136,7 @@ impl Subject {
         let maintained = store.clone();
         host.spawn(async move { panic!("{}", maintained.maintain().await) }).detach();
         let (change_bytes, applying, files_seen, written_bytes, sizes) = Default::default();
-        Ok(Subject { name, store, change_bytes, applying, files_seen, written_bytes, dir, sizes })
+        Ok(Subject { name, store, change_bytes, applying, files_seen, written_bytes, dir, sizes, parts: 0 })
     }
 
     async fn apply(&mut self, epochs: Vec<Vec<(IndexId, Bytes)>>, pins: Option<Pins>) -> anyhow::Result<()> {
@@ -155,6 +157,7 @@ impl Subject {
             let new = export.files().iter().filter(|(name, _)| self.files_seen.insert(name.clone()));
             self.written_bytes += new.map(|(_, bytes)| bytes.len()).sum::<usize>();
         }
+        self.parts += self.snapshot().parts().len();
         self.sizes.push(self.dir.list()?.iter().filter_map(|name| self.dir.len(name).ok()).sum());
         Ok(())
     }
@@ -164,7 +167,7 @@ impl Subject {
         let living: u64 = self.store.usage().tables.iter().map(|table| table.bytes - table.garbage_bytes).sum();
         println!(
             "  {:9} per write: {} B of changes, {} ns to apply, {} B to disk; \
-             B a listing: mean {}, most {}, living now {}, for pins now {}; {} parts",
+             B a listing: mean {}, most {}, living now {}, for pins now {}; {:.1} parts",
             self.name,
             std::mem::take(&mut self.change_bytes) / writes,
             std::mem::take(&mut self.applying).as_nanos() / writes as u128,
@@ -173,7 +176,7 @@ impl Subject {
             sizes.iter().max().unwrap_or(&0) / listings,
             living / listings,
             self.store.export().space().pinned_bytes / listings,
-            self.snapshot().parts().len(),
+            std::mem::take(&mut self.parts) as f64 / sizes.len() as f64,
         );
     }
 
