@@ -11,8 +11,6 @@ use std::ops::Range;
 const MOST_SOURCES: usize = 16;
 /// Rows are numbered with 32 bits.
 const MOST_ROWS: u64 = 1 << 31;
-/// The share of a table's bytes that may be of dead rows.
-const MOST_DEAD: f64 = 0.27;
 /// The share of a table's living bytes that one merge may join. Its sources stay on the disk until it ends, and
 /// searches find what it wrote cold, so a table is renewed a piece at a time.
 const MOST_JOINED: f64 = 0.5;
@@ -31,6 +29,8 @@ const SPARE_SEGMENTS: usize = 2;
 /// How eagerly a store merges.
 pub struct Policy {
     most_segments: usize,
+    /// The share of a table's bytes that may be of dead rows. Few segments are merged so often that they stay well below it.
+    most_dead: f64,
     /// How many times as long as they work its jobs rest, while they keep up.
     pub leisure: u32,
 }
@@ -60,9 +60,9 @@ impl Candidate {
 
 impl Policy {
     /// Every step of a search pays a few cache misses for each segment, and for each memtable that is yet to be flushed.
-    pub const SEARCHED: Policy = Policy { most_segments: FEW_SEGMENTS, leisure: 1 };
+    pub const SEARCHED: Policy = Policy { most_segments: FEW_SEGMENTS, most_dead: 0.27, leisure: 1 };
     /// A seq leads straight to its segment, and a term that is absent costs one cache miss, which overlaps with others.
-    pub const LOOKED_UP: Policy = Policy { most_segments: 16, leisure: 3 };
+    pub const LOOKED_UP: Policy = Policy { most_segments: 16, most_dead: 0.24, leisure: 3 };
 
     /// The leisure of a merge in a table of so many segments.
     pub fn leisure_with(&self, segments: usize) -> u32 {
@@ -85,7 +85,7 @@ impl Policy {
         }
         let most_segments = ((bytes / LEAST_AVERAGE_BYTES) as usize).clamp(FEW_SEGMENTS, self.most_segments);
         let crowded = free().count() + usize::from(busy) > most_segments;
-        let littered = free().map(Candidate::dead_bytes).sum::<f64>() > MOST_DEAD * bytes;
+        let littered = free().map(Candidate::dead_bytes).sum::<f64>() > self.most_dead * bytes;
         if !crowded && !littered {
             return None;
         }
@@ -103,7 +103,7 @@ impl Policy {
                 // A small merge removes a segment as surely as a large one.
                 (sources.len() > 1).then(|| (doublings + 3.0 * freed) / written.powf(0.4))
             } else {
-                (freed > MOST_DEAD / (1.0 - MOST_DEAD)).then_some(freed + 0.1 * doublings)
+                (freed > self.most_dead / (1.0 - self.most_dead)).then_some(freed + 0.1 * doublings)
             }
         })
     }
