@@ -50,6 +50,8 @@ still needs a posting for each of its terms.
 
 ## What is left
 
+[Writing less](writing-less.md) goes on from here.
+
 The aim was 20 µs, and the profile is now flat: no function has more than 7%. The largest are the memtable's three
 cache misses for each term, reading JSON, sorting mentions, compressing sources, and decoding changes.
 
