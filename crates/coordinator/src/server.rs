@@ -51,8 +51,10 @@ pub(crate) struct Ledger {
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Progress {
     pub sealed: Epoch,
-    /// It may be ahead of `sealed`, on a member that is behind with the log.
+    /// It may be ahead of `sealed`, on a member that is behind with the log and has been told of it by a gateway.
     pub watermark: Epoch,
+    /// What the replicas' reports add up to.
+    tallied: Epoch,
     /// The last epoch sealed before this process registered.
     rejoined_at: Option<Epoch>,
 }
@@ -71,10 +73,23 @@ impl Progress {
 
 impl Ledger {
     fn advance(&self, sealed: Epoch, watermark: Epoch) {
-        self.progress.send_if_modified(|progress| {
-            let before = *progress;
+        self.change_progress(|progress| {
             progress.sealed = progress.sealed.max(sealed);
             progress.watermark = progress.watermark.max(watermark);
+        });
+    }
+
+    fn raise_tally(&self, tallied: Epoch) {
+        self.change_progress(|progress| progress.tallied = progress.tallied.max(tallied));
+    }
+
+    /// Replicas can have an epoch that only the leader knows to be sealed. If the leader stopped just then, and the
+    /// others gave that epoch out, every read would wait for its catalog. So a tally counts only as far as the log.
+    fn change_progress(&self, change: impl FnOnce(&mut Progress)) {
+        self.progress.send_if_modified(|progress| {
+            let before = *progress;
+            change(progress);
+            progress.watermark = progress.watermark.max(progress.tallied.min(progress.sealed));
             *progress != before
         });
     }
@@ -267,7 +282,7 @@ impl Coordinator {
         let known = self.ledger.progress.borrow().watermark;
         if let Some(watermark) = tally.watermark_above(known, &state.roster, &state.lives) {
             // Further on, a replica may have been handed over without this member's knowing.
-            self.ledger.raise_watermark(watermark.min(Epoch(state.sealed.0 + TALLY_AHEAD)));
+            self.ledger.raise_tally(watermark.min(Epoch(state.sealed.0 + TALLY_AHEAD)));
         }
     }
 
@@ -297,4 +312,16 @@ fn newer_layout(state: &State, than: u64) -> Option<Arc<Roster>> {
 
 fn newer_roster(state: &State, than: u64) -> Option<Arc<Roster>> {
     (state.roster.version > than).then(|| state.roster.clone())
+}
+
+#[test]
+fn a_tally_raises_the_watermark_only_as_far_as_the_log() {
+    let ledger = Ledger::default();
+    ledger.advance(Epoch(4), Epoch(0));
+    ledger.raise_tally(Epoch(5));
+    assert_eq!(ledger.progress.borrow().watermark, Epoch(4));
+    ledger.advance(Epoch(6), Epoch(0));
+    assert_eq!(ledger.progress.borrow().watermark, Epoch(5));
+    ledger.raise_watermark(Epoch(7));
+    assert_eq!(ledger.progress.borrow().watermark, Epoch(7));
 }
