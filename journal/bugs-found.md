@@ -121,11 +121,18 @@ not logged, which made theirs look causeless. They are now.
 the same epoch, so all twelve flushed at once on 8 cores. It had gone unnoticed until batch scheduling stopped requests
 from preempting flushes. Now each replica puts its flushes off by its own delay, of up to 4 s.
 
-**A node that catches up slows the searches on its machine. This is eased, but not fixed.** On `d55756e`,
+**A node that catches up slows the searches on its machine. At first this was only eased.** On `d55756e`,
 `older-disk-leader` had a search p99 of 67 ms, against a limit of 50. The restarted node took two to three of the 8 cores, of
 which three quarters were busy already. Since `1980a67` its replicas catch up one at a time. That lowered the p99 in 14 of 16
 pairs of runs, but not to the limit, and catching up takes up to about twice as long. It was taken out in `115f92d`, on the strength of the first
 few pairs, and put back in `9b2eaa2`. [The figures](../docs/fault-results.md#failures).
+
+It was [fixed later](catching-up-gently.md#the-second-attempt-a-timeline), with three other causes.
+
+**A leader that stopped at the wrong moment stopped all searches.** In `slow-leader`, none was answered for 89 and 98 ms in two
+runs of eight, which is one of its pauses. The leader can tell the replicas of an epoch before its followers learn that it is
+committed. These then add up a watermark beyond their logs, and every read waits for a catalog that only the leader has. Now a
+member's own tally counts only as far as its log. Test: `a_tally_raises_the_watermark_only_as_far_as_the_log`.
 
 ## On separate machines
 

@@ -1,5 +1,7 @@
 # Catching up without slowing searches
 
+## The first attempt
+
 **The problem.** With six nodes on one 8-core machine, the fault table's row `older-disk-leader` had a search p99 of 67 ms,
 where 50 are allowed. A CPU sampler showed the cores 75% busy before the fault, and the returning node taking two or three of
 them to replay its logs. That cluster had passed before. Since then each of its nodes holds four replicas and not two, so that
@@ -17,3 +19,65 @@ pace that follows the machine's idle time, and one sync for all the replicas of 
 
 **A wrong turn.** The turns were removed in `115f92d`, on the strength of the first two pairs, and restored in `9b2eaa2`
 once the rest were in. That first commit's subject is wrong.
+
+## The second attempt: a timeline
+
+Every figure below is from `faults --nodes 6 --rows ROW` on one of six virtual machines with 8 cores, straight after the
+load, which is the hardest time. Builds had thin LTO. A private copy of the tool also wrote out each request's latency, and a
+sampler read each process's CPU four times a second. The machines' speeds drifted, and their hosts withheld from nothing to
+three cores, so variants took turns on each. It showed four causes, and only one was the catching up.
+
+1. **The machine was nearly full before the fault.** Epochs were 6 ms apart, and six nodes made 6,000 syncs and 39,000 sends a
+   second for 2,000 searches. Workers ran for 30% of the time, and waited for a core for 30 to 50%.
+2. **Replay** took 1.3 to 1.8 cores at the priority of requests.
+3. **A storm of flushes,** in `older-disk-leader`, on all nodes, a second *before* the fault. That row first restarts every
+   coordinator. The horizon stands still for six seconds and then jumps, so all 24 stores had a backlog at once, hurried, and
+   held up applying. The searches' median reached 270 ms.
+4. **A restarted member of the coordinator** answers pings, but holds its watermark back. Two rounds in three waited 10 ms for it.
+
+| Option, in `empty-disk` unless it says | The searches' p99, ms, in each run | Kept |
+| --- | --- | --- |
+| Nothing changed | 13, 78, 22, 65, 36, 14, 26, 47, 98, 97, 37 | |
+| Epochs 19 ms apart at this load | 37, 16, 61, 28, 21, 10, 35, 49, 80, 29 | No: an edit's median is 40 ms, not 15, even where there is room |
+| Four workers a node, not two | 56, 52, 50, 27 | No |
+| Waking threads preempt | 32, 36, 80, 35 | No |
+| Flushes and merges only in idle time | 45, 34, 70, 49 | No, and they could starve |
+| Hardly any sweep of hot terms | 34, 40, 50, 95, 93, 24, beside 14, 26, 47, 98, 97, 37 | No |
+| With longer epochs and no sweep, time slices of 0.5 ms | 16, 10, 76, 23, 111, 13, beside 16, 12, 47, 37, 71, 17 | No |
+
+Those were switches in a scratch build, and were not committed. The next three had lazier merges too. Every second figure is of `older-disk-leader`.
+
+| Option | p99, ms | Serving after, s |
+| --- | --- | --- |
+| Replay only on idle cores (`SCHED_IDLE`), all replicas at once | 32, 62, 77, 198, 61, 55 | 5 to 8 |
+| And a pause after each epoch of twice the time that epochs take to reach the watermark | 9, 30, 49, 67, 78, 50 | 5 to 6 |
+| And one replica at a time. **Kept.** | 10, 17, 14, 17, 20, 16 | 10 to 16 |
+
+A longer recovery dilutes its own p99, but the slowest search fell too, in four of those six. Replay stops taking turns after 15 s, and
+competes with requests after 30, or as soon as nothing has been sealed for 1.2 s, since then writes may be waiting for it.
+
+**Also kept,** each reasoned from the timelines and not measured apart:
+
+- A backlog of flushes hurries, and holds up applying, only while writes add to it. A node's jobs share their rests.
+- A member that both others have outrun is asked last for 300 ms. A replica far behind refuses a read at once, not after 12 ms.
+- Stores are checked at a low priority, and logs are lent a megabyte at a time.
+- A node with a full disk tries one small write before each new life. It used to check all its files every second.
+
+**Together,** and with the other savings of that time in the store and the gateway, by turns with `9504961`, twice on each machine:
+
+| | `9504961` | Now |
+| --- | --- | --- |
+| `older-disk-leader`, p99 | 53 to 261 ms; 12 of 12 failed | 9 to 21 ms; none failed |
+| `full-disk`, p99 (without the last of the list above, and the member asked last) | 12 to 77 ms; 3 of 12 failed | 8 to 41 ms; none failed |
+
+**The price.** On such a machine an edit's median is about 35 ms, not 20. Straight after a load, a node serves after 10 to 17 s, not 5 to 12.
+
+**What still fails.** Three runs of an intermediate build, while the host withheld 0.8, 2.1 and 2.9 cores: `clocks` with
+63 ms, `full-disk-leader` with 88 and `empty-disk-leader` with 103. The old p99 of 730 ms in `full-disk` did not come back in 13 runs of the old
+code. Its host withheld much too, and a profiled run of `empty-disk` that lost one core had 482. So that is the likely cause, but not a proven one.
+
+**The tool's own share.** It takes 0.3 cores, or 0.8 with its relays, and up to 3 when a stall wakes its parked clients: it links
+mimalloc, which has a huge page zeroed for each. That deepens any stall. It was left as it is. Reading `/proc/net/tcp` happens only for a new connection.
+
+**Wrong guesses.** That the sweep mattered. That idle cores meant a scheduler which left them unused: the gaps were 83 µs long
+at the median. That a low priority would be enough without turns.
