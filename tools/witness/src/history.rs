@@ -97,8 +97,36 @@ pub struct Cut {
     pub to: Time,
 }
 
+/// What a run adds to the usual clients and faults.
+#[derive(Clone, Copy, Default, Serialize, Deserialize, clap::Args)]
+pub struct Extras {
+    /// Also edit and search an index of this many documents, whose hot tags must split
+    #[arg(long, default_value_t = 0, value_name = "DOCUMENTS")]
+    pub catalogue: usize,
+    /// Add or remove a node just before each fault. With --urls, somebody else must
+    #[arg(long)]
+    pub moves: bool,
+    /// Give the nodes the least memory, and flood them until they refuse
+    #[arg(long)]
+    pub overload: bool,
+    /// Run the cluster with certificates and keys
+    #[arg(long, conflicts_with = "urls")]
+    pub tls: bool,
+}
+
+/// What the cluster's status said of where things are.
+#[derive(Serialize, Deserialize)]
+pub struct Layout {
+    pub at: Time,
+    /// Each with its index first.
+    pub split_tags: Vec<(String, String)>,
+    pub moves: usize,
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Event {
+    Extras(Extras),
+    Layout(Layout),
     Call(Call),
     Fault(Fault),
     /// A span in which the witness itself was not scheduled.
@@ -126,6 +154,16 @@ impl History {
             Event::Fault(fault) => Some(fault),
             _ => None,
         })
+    }
+
+    /// Whether `faults` is all that happened.
+    pub fn faults_known(&self) -> bool {
+        !self.events.iter().any(|event| matches!(event, Event::ForeignFaults))
+    }
+
+    pub fn extras(&self) -> Extras {
+        let extras = |event: &Event| if let Event::Extras(extras) = *event { Some(extras) } else { None };
+        self.events.iter().find_map(extras).unwrap_or_default()
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {

@@ -3,9 +3,15 @@
 use std::fmt::Display;
 use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, ClientConnection, RootCertStore};
+use serde_json::Value;
 
 use crate::history::{Outcome, Reply};
 
@@ -14,11 +20,13 @@ pub struct Request {
     pub target: String,
     pub key: Option<String>,
     pub body: String,
+    /// Whether to show a wrong API key.
+    pub forged: bool,
 }
 
 impl Request {
     pub fn new(method: &'static str, target: impl Display, body: impl Display) -> Self {
-        Self { method, target: target.to_string(), key: None, body: body.to_string() }
+        Self { method, target: target.to_string(), key: None, body: body.to_string(), forged: false }
     }
 
     /// Adds a URL parameter, if it has a value.
@@ -31,29 +39,89 @@ impl Request {
     }
 }
 
+/// What a client needs of a cluster that has certificates and keys.
+pub struct Credentials {
+    tls: Arc<ClientConfig>,
+    api_key: String,
+}
+
+impl Credentials {
+    /// From the directory that `epochal secrets` made.
+    pub fn read(secrets: &Path) -> Result<Self> {
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_file(secrets.join("ca.pem"))?)?;
+        let builder = ClientConfig::builder_with_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
+        let builder = builder.with_safe_default_protocol_versions()?;
+        let tls = Arc::new(builder.with_root_certificates(roots).with_no_client_auth());
+        Ok(Self { tls, api_key: std::fs::read_to_string(secrets.join("keys/admin.key"))?.trim().into() })
+    }
+}
+
+#[derive(Clone)]
+pub struct Gateway {
+    pub address: SocketAddr,
+    pub credentials: Option<Arc<Credentials>>,
+}
+
+impl Gateway {
+    /// The body of the answer, if that is a 200.
+    pub fn ask(&self, request: &Request, patience: Duration) -> Option<Value> {
+        match Connection::to(self.clone()).send(request, patience) {
+            Outcome::Answered(reply) if reply.status == 200 => serde_json::from_str(&reply.body).ok(),
+            _ => None,
+        }
+    }
+
+    pub fn status(&self, patience: Duration) -> Option<Value> {
+        self.ask(&Request::new("GET", "/_epochal/status", ""), patience)
+    }
+}
+
 pub struct Connection {
-    address: SocketAddr,
-    idle: Option<TcpStream>,
+    gateway: Gateway,
+    idle: Option<(TcpStream, Option<ClientConnection>)>,
 }
 
 impl Connection {
-    pub fn to(address: SocketAddr) -> Self {
-        Self { address, idle: None }
+    pub fn to(gateway: Gateway) -> Self {
+        Self { gateway, idle: None }
     }
 
     pub fn send(&mut self, request: &Request, patience: Duration) -> Outcome {
-        let reused = self.idle.take().filter(is_open);
-        let Some(stream) = reused.or_else(|| TcpStream::connect_timeout(&self.address, patience).ok()) else {
+        let reused = self.idle.take().filter(|(stream, _)| is_open(stream));
+        let connect = || Some((TcpStream::connect_timeout(&self.gateway.address, patience).ok()?, None));
+        let Some((mut stream, mut session)) = reused.or_else(connect) else {
             return Outcome::Unsent;
         };
-        match exchange(&stream, request, patience) {
+        match self.send_on(&mut stream, &mut session, request, patience) {
             Ok(reply) => {
                 // A server may close the connection after an error, at the very moment of the next request.
-                self.idle = (reply.status < 400).then_some(stream);
+                self.idle = (reply.status < 400).then_some((stream, session));
                 Outcome::Answered(reply)
             }
             Err(error) => Outcome::Lost(error.to_string()),
         }
+    }
+
+    fn send_on(
+        &self,
+        stream: &mut TcpStream,
+        session: &mut Option<ClientConnection>,
+        request: &Request,
+        patience: Duration,
+    ) -> Result<Reply> {
+        stream.set_nodelay(true)?;
+        stream.set_read_timeout(Some(patience))?;
+        stream.set_write_timeout(Some(patience))?;
+        let Some(Credentials { tls, api_key }) = self.gateway.credentials.as_deref() else {
+            return exchange(stream, request, "");
+        };
+        let session = match session {
+            Some(session) => session,
+            None => session.insert(ClientConnection::new(tls.clone(), self.gateway.address.ip().into())?),
+        };
+        let api_key = if request.forged { &api_key.chars().rev().collect() } else { api_key };
+        exchange(rustls::Stream::new(session, stream), request, &format!("Authorization: Bearer {api_key}\r\n"))
     }
 }
 
@@ -64,14 +132,11 @@ fn is_open(stream: &TcpStream) -> bool {
         && stream.set_nonblocking(false).is_ok()
 }
 
-fn exchange(mut stream: &TcpStream, request: &Request, patience: Duration) -> Result<Reply> {
-    let Request { method, target, key, body } = request;
-    stream.set_nodelay(true)?;
-    stream.set_read_timeout(Some(patience))?;
-    stream.set_write_timeout(Some(patience))?;
+fn exchange(mut stream: impl Read + Write, request: &Request, authorization: &str) -> Result<Reply> {
+    let Request { method, target, key, body, .. } = request;
     let key = key.as_ref().map(|key| format!("Idempotency-Key: {key}\r\n")).unwrap_or_default();
     let headers = format!("Host: epochal\r\nContent-Type: application/json\r\nContent-Length: {}\r\n{key}", body.len());
-    stream.write_all(format!("{method} {target} HTTP/1.1\r\n{headers}\r\n{body}").as_bytes())?;
+    stream.write_all(format!("{method} {target} HTTP/1.1\r\n{headers}{authorization}\r\n{body}").as_bytes())?;
 
     let mut reader = BufReader::new(stream);
     let status = read_line(&mut reader)?.split(' ').nth(1).context("no status")?.parse()?;

@@ -20,7 +20,8 @@ use clap::{Parser, ValueEnum};
 use clients::Workload;
 use cluster::Cluster;
 use cluster::faults::{self, Kind};
-use history::{Event, History, Recorder};
+use history::{Event, Extras, History, Recorder};
+use http::Gateway;
 
 /// Exit code 1: a promise was broken. 2: the run could not be made, or proves nothing.
 #[derive(Parser)]
@@ -35,10 +36,12 @@ struct Options {
     /// Only these faults, separated by commas [default: all]
     #[arg(long, value_delimiter = ',', conflicts_with = "short")]
     faults: Vec<Kind>,
+    #[command(flatten)]
+    extras: Extras,
     /// The server to run
     #[arg(long, default_value = "target/release/epochal")]
     binary: PathBuf,
-    /// The first of 18 loopback ports
+    /// The first of 20 loopback ports
     #[arg(long, default_value_t = 14000)]
     port: u16,
     /// Where the history and the nodes' logs go
@@ -79,11 +82,13 @@ fn run(options: &Options) -> Result<bool> {
 fn record(options: &Options) -> Result<History> {
     fs::create_dir_all(&options.out)?;
     let recorder = Recorder::new();
+    recorder.record(Event::Extras(options.extras));
     if options.urls.is_empty() {
         break_own_cluster(options, &recorder)?;
     } else {
         recorder.record(Event::ForeignFaults);
-        let workload = Workload::prepare(&recorder, options.urls.clone())?;
+        let gateways = options.urls.iter().map(|&address| Gateway { address, credentials: None }).collect();
+        let workload = Workload::prepare(&recorder, gateways, options.extras, options.seed)?;
         eprintln!("traffic started");
         workload.run(options.seed, || thread::sleep(Duration::from_secs(options.seconds)));
         workload.read_back(options.seed);
@@ -100,8 +105,8 @@ fn break_own_cluster(options: &Options, recorder: &Recorder) -> Result<()> {
         [] => Kind::value_variants(),
         chosen => chosen,
     };
-    let mut cluster = Cluster::found(&options.binary, options.port, &options.out)?;
-    let workload = Workload::prepare(recorder, cluster.gateways())?;
+    let mut cluster = Cluster::found(&options.binary, options.port, &options.out, options.extras)?;
+    let workload = Workload::prepare(recorder, cluster.gateways(), options.extras, options.seed)?;
     let recovered = workload.run(options.seed, || faults::inject(&mut cluster, recorder, kinds, options.seed))?;
     if recovered {
         workload.read_back(options.seed);

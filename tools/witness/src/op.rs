@@ -10,6 +10,8 @@ pub enum Op {
     Write(Write),
     /// A write under a key that another write has already used.
     ReuseKey(Write),
+    /// A write with an API key that nobody was given.
+    Trespass(Write),
     Read {
         index: String,
         read: Read,
@@ -45,6 +47,9 @@ pub struct Action {
     pub id: Option<String>,
     pub doc: Value,
     pub if_seq_no: Option<u64>,
+    /// Spaces inside the document, which make it heavy for the server but not for the history.
+    #[serde(default)]
+    pub padding: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -77,6 +82,7 @@ impl Op {
     pub fn request(&self) -> Request {
         match self {
             Op::Write(write) | Op::ReuseKey(write) => Request { key: write.key.clone(), ..write.request() },
+            Op::Trespass(write) => Request { forged: true, ..write.request() },
             Op::Read { index, read, min_epoch } => {
                 let prefix = if self.pin().is_some() { String::new() } else { format!("/{index}") };
                 read.request(&prefix).with("min_epoch", *min_epoch)
@@ -140,7 +146,7 @@ impl Write {
 
 impl Action {
     pub fn new(verb: Verb, index: &str, id: String, doc: Value) -> Self {
-        Self { verb, index: index.into(), id: Some(id), doc, if_seq_no: None }
+        Self { verb, index: index.into(), id: Some(id), doc, if_seq_no: None, padding: 0 }
     }
 
     fn name(&self) -> &'static str {
@@ -154,7 +160,7 @@ impl Action {
 
     fn body(&self) -> String {
         match self.verb {
-            Verb::Index | Verb::Create => format!("{}\n", self.doc),
+            Verb::Index | Verb::Create => format!("{{{}{}\n", " ".repeat(self.padding), &self.doc.to_string()[1..]),
             Verb::Update => format!("{}\n", json!({"doc": self.doc})),
             Verb::Upsert => format!("{}\n", json!({"doc": self.doc, "doc_as_upsert": true})),
             Verb::Delete => String::new(),

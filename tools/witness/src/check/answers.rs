@@ -13,7 +13,7 @@ pub fn check(history: &History, report: &mut Report) {
         let body = call.json();
         let check = if matches!(call.op, Op::ReuseKey(_)) { "key bound to its body" } else { "expected status" };
         report.judge(check, line, expected_status(call, reply.status), || format!("{} {body}", reply.status));
-        if reply.status >= 405 || reply.status == 400 || !body["error"].is_null() {
+        if reply.status >= 405 || matches!(reply.status, 400 | 401) || !body["error"].is_null() {
             report.judge_result("error body", line, error_body(reply, &body));
         } else if let Op::Read { read, .. } = &call.op {
             let parts = parts(read, &body);
@@ -43,6 +43,7 @@ fn expected_status(call: &Call, status: u16) -> bool {
         Op::Read { .. } if call.op.pin().is_some() => matches!(status, 200 | 400 | 404),
         Op::Read { read: Read::Get(_), .. } | Op::ClosePin(_) => matches!(status, 200 | 404),
         Op::Read { .. } | Op::OpenPin { .. } => status == 200,
+        Op::Trespass(_) => status == 401,
         Op::Nonsense { .. } => status == 400,
     }
 }
@@ -52,6 +53,7 @@ fn error_body(reply: &Reply, body: &Value) -> Result<()> {
     let explained = error["reason"].as_str().is_some_and(|reason| !reason.is_empty());
     ensure!(explained && !elements(&error["root_cause"]).is_empty() && body["status"] == reply.status, "{body}");
     let types: &[&str] = match reply.status {
+        401 => &["security_exception"],
         // The indexes always exist, so `index_not_found_exception` would be a lie.
         404 => &["document_missing_exception", "search_context_missing_exception"],
         409 => &["version_conflict_engine_exception"],

@@ -5,6 +5,7 @@ mod collection;
 mod evaluate;
 mod order;
 mod pins;
+mod reach;
 mod reads;
 mod report;
 mod service;
@@ -26,6 +27,7 @@ pub fn check(history: &History) -> Report {
     order::check(history, &decisions, &service, &mut report);
     pins::check(history, &mut report);
     service.check(history, &mut report);
+    reach::check(history, &mut report);
     report
 }
 

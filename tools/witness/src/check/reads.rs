@@ -2,6 +2,7 @@
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::thread;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
@@ -13,7 +14,7 @@ use crate::history::History;
 use crate::op::{Op, Read};
 
 pub fn check(history: &History, collection: &Collection, report: &mut Report) {
-    let mut rankings = Rankings::default();
+    let (mut rankings, mut cases) = (Rankings::default(), Vec::new());
     for (line, call) in history.calls() {
         let Op::Read { index, read, .. } = &call.op else { continue };
         let Some(epoch) = call.reply().and_then(|reply| reply.epoch_header) else { continue };
@@ -41,12 +42,36 @@ pub fn check(history: &History, collection: &Collection, report: &mut Report) {
             Read::Search(search) => std::slice::from_ref(search),
             Read::MultiSearch(searches) => searches,
         };
-        let docs = collection.snapshot(index, epoch);
         for (position, search) in searches.iter().enumerate() {
             let answer = answers::parts(read, &body).get(position).unwrap_or(&Value::Null);
-            report.judge_result("exact search", line, exact_search(search, &docs, answer));
-            rankings.compare(line, epoch, search, answer, report);
+            cases.push(Case { line, index, epoch, search, answer: answer.to_string() });
+            rankings.compare(line, (index, epoch), search, answer, report);
         }
+    }
+    // Brute force over a large index takes a while.
+    let threads = thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| {
+        let share =
+            |first| Vec::from_iter(cases.iter().skip(first).step_by(threads).map(|case| case.judge(collection)));
+        let workers = Vec::from_iter((0..threads).map(|first| scope.spawn(move || share(first))));
+        for (line, result) in workers.into_iter().flat_map(|worker| worker.join().expect("a check does not panic")) {
+            report.judge_result("exact search", line, result);
+        }
+    });
+}
+
+struct Case<'a> {
+    line: usize,
+    index: &'a str,
+    epoch: u64,
+    search: &'a Value,
+    answer: String,
+}
+
+impl Case<'_> {
+    fn judge(&self, collection: &Collection) -> (usize, Result<()>) {
+        let answer = serde_json::from_str(&self.answer).unwrap_or_default();
+        (self.line, exact_search(self.search, &collection.snapshot(self.index, self.epoch), &answer))
     }
 }
 
@@ -161,13 +186,13 @@ fn compare(a: &Value, b: &Value) -> Ordering {
     a.as_f64().partial_cmp(&b.as_f64()).unwrap_or(Ordering::Equal).then_with(|| a.as_str().cmp(&b.as_str()))
 }
 
-/// For each epoch and ranking, who was seen in each place, and on which line. Pages of any size must agree.
+/// For each index, epoch and ranking, who was seen in each place, and on which line. Pages of any size must agree.
 #[derive(Default)]
 struct Rankings(HashMap<String, HashMap<u64, (Value, usize)>>);
 
 impl Rankings {
-    fn compare(&mut self, line: usize, epoch: u64, search: &Value, answer: &Value, report: &mut Report) {
-        let ranking = format!("{epoch} {} {} {}", search["query"], search["sort"], search["search_after"]);
+    fn compare(&mut self, line: usize, snapshot: (&str, u64), search: &Value, answer: &Value, report: &mut Report) {
+        let ranking = format!("{snapshot:?} {} {} {}", search["query"], search["sort"], search["search_after"]);
         let places = self.0.entry(ranking).or_default();
         for (hit, place) in elements(&answer["hits"]["hits"]).iter().zip(search["from"].as_u64().unwrap_or(0)..) {
             if let Some((other, other_line)) = places.insert(place, (hit["_id"].clone(), line)) {

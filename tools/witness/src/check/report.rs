@@ -10,6 +10,8 @@ const EXAMPLES_SHOWN: usize = 4;
 #[derive(Default)]
 pub struct Report {
     checks: BTreeMap<&'static str, Tally>,
+    /// How often the run met each thing that it was meant to meet during its faults.
+    reached: BTreeMap<&'static str, usize>,
 }
 
 #[derive(Default)]
@@ -32,6 +34,10 @@ impl Report {
         self.judge(check, line, result.is_ok(), || result.err().map(|error| error.to_string()).unwrap_or_default());
     }
 
+    pub fn reach(&mut self, aim: &'static str, times: usize) {
+        self.reached.insert(aim, times);
+    }
+
     pub fn broken(&self) -> Vec<&'static str> {
         self.checks.iter().filter(|(_, tally)| !tally.violations.is_empty()).map(|(&check, _)| check).collect()
     }
@@ -41,6 +47,9 @@ impl Report {
         let held = self.broken().is_empty();
         for check in ["exact search", "exact document", "write result"] {
             ensure!(!held || self.checks.contains_key(check), "nothing was proved: no case of \"{check}\"");
+        }
+        for (aim, &times) in &self.reached {
+            ensure!(!held || times > 0, "too little was proved: no {aim} during faults");
         }
         Ok(held)
     }
@@ -54,6 +63,9 @@ impl fmt::Display for Report {
             for violation in tally.violations.iter().take(EXAMPLES_SHOWN) {
                 writeln!(f, "    {violation}")?;
             }
+        }
+        for (aim, times) in &self.reached {
+            writeln!(f, "during faults: {times} {aim}")?;
         }
         match &self.broken()[..] {
             [] => writeln!(f, "no violations"),

@@ -14,6 +14,8 @@ pub struct Circumstances<'a> {
     stalls: Vec<(Time, Time)>,
     /// Whether `faults` is all that happened.
     faults_known: bool,
+    /// Whether the cluster was flooded, when no document promises success.
+    overloaded: bool,
 }
 
 impl<'a> Circumstances<'a> {
@@ -22,7 +24,8 @@ impl<'a> Circumstances<'a> {
         Self {
             faults: history.faults().collect(),
             stalls: history.events.iter().filter_map(stall).collect(),
-            faults_known: !history.events.iter().any(|event| matches!(event, Event::ForeignFaults)),
+            faults_known: history.faults_known(),
+            overloaded: history.extras().overload,
         }
     }
 
@@ -45,7 +48,7 @@ impl<'a> Circumstances<'a> {
             let possible = !matches!(call.op, Op::Read { min_epoch, .. } if min_epoch > highest);
             let owed = self.during(call).all(|fault| fault.tolerable && cut_off(fault, call).is_none());
             // The promise names no time, so only the server's own default is held against it.
-            if owed && possible && call.timeout_ms.is_none() {
+            if owed && possible && !self.overloaded && call.timeout_ms.is_none() {
                 report.judge("available with one replica out", line, call.decided(), || self.describe(call));
             }
             if let Some(cut) = self.during(call).find_map(|fault| cut_off(fault, call)) {
@@ -55,7 +58,7 @@ impl<'a> Circumstances<'a> {
     }
 
     fn check_minority(&self, line: usize, call: &Call, cut: &Cut, report: &mut Report) {
-        if call.sent < cut.from || call.ended > cut.to {
+        if call.sent < cut.from || call.ended > cut.to || (self.overloaded && call.status() == Some(429)) {
             return;
         }
         let mut judge = |check, holds| report.judge(check, line, holds, || self.describe(call));

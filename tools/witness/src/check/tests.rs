@@ -2,18 +2,19 @@
 
 use serde_json::{Value, json};
 
-use crate::history::{Call, Cut, Event, Fault, History, MILLISECOND, Outcome, Reply, SECOND};
+use crate::history::{Call, Cut, Event, Extras, Fault, History, Layout, MILLISECOND, Outcome, Reply, SECOND};
 use crate::op::{Action, Op, Read, Verb, Write};
 
 /// Named calls, one a second, each taking 10 ms. Gateway 1 is cut off throughout the last ones.
 struct Story {
     calls: Vec<(&'static str, Call)>,
     cut: Fault,
+    more: Vec<Event>,
 }
 
 impl Story {
     fn good() -> Self {
-        let mut story = Self { calls: Vec::new(), cut: Fault::default() };
+        let mut story = Self { calls: Vec::new(), cut: Fault::default(), more: Vec::new() };
         story.writes();
         story.reads();
         story.minority();
@@ -114,9 +115,9 @@ impl Story {
         call.ended += seconds * SECOND;
     }
 
-    fn broken(self) -> Vec<&'static str> {
+    fn report(self) -> super::Report {
         let calls = self.calls.into_iter().map(|(_, call)| Event::Call(call));
-        super::check(&History { events: calls.chain([Event::Fault(self.cut)]).collect() }).broken()
+        super::check(&History { events: calls.chain([Event::Fault(self.cut)]).chain(self.more).collect() })
     }
 }
 
@@ -153,13 +154,13 @@ fn count(min_epoch: Option<u64>) -> Op {
 fn caught_by(check: &str, spoil: impl FnOnce(&mut Story)) {
     let mut story = Story::good();
     spoil(&mut story);
-    let broken = story.broken();
+    let broken = story.report().broken();
     assert!(broken.contains(&check), "\"{check}\" passed; these failed: {broken:?}");
 }
 
 #[test]
 fn the_good_history_passes() {
-    assert_eq!(Story::good().broken(), [""; 0]);
+    assert_eq!(Story::good().report().broken(), [""; 0]);
 }
 
 #[test]
@@ -233,4 +234,48 @@ fn spoiled_service_is_caught() {
         s.call("pinned").gateway = 1;
         s.delay("pinned", 9);
     });
+}
+
+#[test]
+fn a_trespasser_who_gets_in_is_caught() {
+    let trespass = |s: &mut Story| {
+        let Op::Write(write) = s.call("recreate").op.clone() else { unreachable!() };
+        s.call("recreate").op = Op::Trespass(write);
+    };
+    caught_by("expected status", trespass);
+    caught_by("versions in sequence", |s| {
+        trespass(s);
+        s.answer("recreate", 401, error(401, "security"));
+    });
+}
+
+#[test]
+fn overload_excuses_a_refusal_but_not_a_trace_of_it() {
+    let flooded = || Event::Extras(Extras { overload: true, ..Extras::default() });
+    let refuse = |s: &mut Story| s.answer("stale", 429, error(429, "rejected_execution"));
+    caught_by("minority answers while it can", refuse);
+    let mut story = Story::good();
+    story.more.push(flooded());
+    refuse(&mut story);
+    assert_eq!(story.report().broken(), [""; 0]);
+    caught_by("refused write never appears", |s| {
+        s.more.push(flooded());
+        s.answer("unknown", 429, error(429, "rejected_execution"));
+    });
+}
+
+#[test]
+fn a_run_that_missed_its_aim_proves_nothing() {
+    let none = Extras::default();
+    let aims = [
+        Extras { catalogue: 1, ..none },
+        Extras { moves: true, ..none },
+        Extras { overload: true, ..none },
+        Extras { tls: true, ..none },
+    ];
+    assert!(Story::good().report().verdict().unwrap());
+    for extras in aims {
+        let more = vec![Event::Extras(extras), Event::Layout(Layout { at: 0, split_tags: Vec::new(), moves: 0 })];
+        assert!(Story { more, ..Story::good() }.report().verdict().is_err());
+    }
 }

@@ -23,13 +23,13 @@ pub fn id(rng: &mut Rng) -> String {
     format!("d{}", rng.usize(..among))
 }
 
-fn words(rng: &mut Rng, count: usize) -> String {
+pub fn words(rng: &mut Rng, count: usize) -> String {
     // The lower of two draws makes some words common and others rare.
     let mut word = || WORDS[rng.usize(..WORDS.len()).min(rng.usize(..WORDS.len()))];
     (0..count).map(|_| word()).collect::<Vec<_>>().join(" ")
 }
 
-fn value(rng: &mut Rng, field: &str) -> Value {
+pub fn value(rng: &mut Rng, field: &str) -> Value {
     match field {
         "tags" => json!(format!("t{}", rng.u8(..8))),
         "category" => json!(format!("c{}", rng.u8(..6))),

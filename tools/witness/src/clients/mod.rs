@@ -1,11 +1,12 @@
 //! The clients. Each waits for one answer before it asks again, so every gateway has its own: a frozen gateway then
 //! holds up only those, and the rest keep up the load.
 
+mod catalogue;
+mod flood;
 mod generate;
 mod readers;
 mod writers;
 
-use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, Scope};
 use std::time::Duration;
@@ -13,9 +14,10 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use parking_lot::Mutex;
+use serde_json::Value;
 
-use crate::history::{Call, Event, MILLISECOND, Outcome, Recorder, SECOND};
-use crate::http::{Connection, Request};
+use crate::history::{Call, Event, Extras, Layout, MILLISECOND, Outcome, Recorder, SECOND};
+use crate::http::{Connection, Gateway, Request};
 use crate::op::{Op, Read};
 use readers::Token;
 
@@ -26,11 +28,14 @@ const WRITERS_PER_GATEWAY: usize = 4;
 /// What all clients share.
 pub struct Workload<'a> {
     recorder: &'a Recorder,
-    gateways: Vec<SocketAddr>,
+    gateways: Vec<Gateway>,
+    extras: Extras,
     /// The index that is fought over and searched.
     listings: String,
     /// The index of documents that are written once: receipts, and those with made-up ids.
     ledger: String,
+    /// The large index, if `extras` asks for one.
+    catalogue: String,
     /// Points in time that should last the whole run.
     pins: Mutex<Vec<String>>,
     stopping: AtomicBool,
@@ -38,16 +43,20 @@ pub struct Workload<'a> {
 
 impl<'a> Workload<'a> {
     /// Creates the indexes. Their names are new each time, as somebody else's cluster may hold an earlier run's.
-    pub fn prepare(recorder: &'a Recorder, gateways: Vec<SocketAddr>) -> Result<Self> {
+    pub fn prepare(recorder: &'a Recorder, gateways: Vec<Gateway>, extras: Extras, seed: u64) -> Result<Self> {
         let run = fastrand::u32(..);
         let (listings, ledger) = (format!("listings-{run:x}"), format!("ledger-{run:x}"));
-        for index in [&listings, &ledger] {
+        let catalogue = format!("catalogue-{run:x}");
+        for index in [&listings, &ledger].into_iter().chain((extras.catalogue > 0).then_some(&catalogue)) {
             let request = Request::new("PUT", format!("/{index}"), generate::mappings());
-            let outcome = Connection::to(gateways[0]).send(&request, Duration::from_secs(10));
+            let outcome = Connection::to(gateways[0].clone()).send(&request, Duration::from_secs(10));
             let created = matches!(&outcome, Outcome::Answered(reply) if reply.status == 200);
             ensure!(created, "cannot create {index}: {}", serde_json::to_string(&outcome)?);
         }
-        Ok(Self { recorder, gateways, listings, ledger, pins: Mutex::default(), stopping: AtomicBool::new(false) })
+        let (pins, stopping) = Default::default();
+        let workload = Self { recorder, gateways, extras, listings, ledger, catalogue, pins, stopping };
+        catalogue::load(&workload, seed)?;
+        Ok(workload)
     }
 
     /// Keeps up the traffic for as long as `meanwhile` runs.
@@ -60,6 +69,7 @@ impl<'a> Workload<'a> {
             for home in 0..self.gateways.len() {
                 self.start_clients(scope, home, &mut rng);
             }
+            self.start_extras(scope, &mut rng);
             let result = meanwhile();
             self.stopping.store(true, Ordering::Relaxed);
             result
@@ -82,6 +92,25 @@ impl<'a> Workload<'a> {
         scope.spawn(move || readers::read_lasting_pins(user));
     }
 
+    fn start_extras<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, rng: &mut Rng) {
+        if self.extras.catalogue > 0 || self.extras.moves {
+            scope.spawn(|| self.watch_layout());
+        }
+        for home in (0..self.gateways.len()).filter(|_| self.extras.catalogue > 0) {
+            for behaviour in [catalogue::edit, catalogue::shop] {
+                let client = Client::new(self, home, rng.fork());
+                scope.spawn(move || behaviour(client));
+            }
+        }
+        if self.extras.overload {
+            flood::start(scope, self, rng);
+        }
+        if self.extras.tls {
+            let client = Client::new(self, 0, rng.fork());
+            scope.spawn(move || writers::trespass(client));
+        }
+    }
+
     /// Reads every document that was ever sent through every gateway, and tries old keys and pins again.
     pub fn read_back(&self, seed: u64) {
         let (receipts, mut keyed, mut pins) = (self.receipts(), Vec::new(), Vec::new());
@@ -93,11 +122,14 @@ impl<'a> Workload<'a> {
                 {
                     keyed.push(call.op.clone());
                 }
-                Op::OpenPin { .. } => pins.extend(call.json()["pit_id"].as_str().map(String::from)),
+                Op::OpenPin { index, .. } if *index == self.listings => {
+                    pins.extend(call.json()["pit_id"].as_str().map(String::from))
+                }
                 _ => {}
             }
         }
-        let listings: Vec<_> = (0..generate::DOCUMENTS).map(|number| format!("d{number}")).collect();
+        let ids = |count| Vec::from_iter((0..count).map(|number| format!("d{number}")));
+        let (listings, catalogue) = (ids(generate::DOCUMENTS), ids(self.extras.catalogue));
         let mut rng = Rng::with_seed(seed);
         for home in 0..self.gateways.len() {
             let mut client = Client::new(self, home, rng.fork());
@@ -109,6 +141,8 @@ impl<'a> Workload<'a> {
                 (&self.ledger, Read::Count(serde_json::json!({"match_all": {}}))),
             ];
             reads.extend(receipts.chunks(2000).map(|ids| (&self.ledger, Read::MultiGet(ids.to_vec()))));
+            let share = catalogue.chunks(2000).skip(home).step_by(self.gateways.len());
+            reads.extend(share.map(|ids| (&self.catalogue, Read::MultiGet(ids.to_vec()))));
             for (index, read) in reads {
                 client.insist(&Op::Read { index: index.clone(), read, min_epoch: None });
             }
@@ -152,6 +186,18 @@ impl<'a> Workload<'a> {
         }
     }
 
+    fn watch_layout(&self) {
+        for gateway in self.gateways.iter().cycle().take_while(|_| self.running()) {
+            thread::sleep(Duration::from_millis(100));
+            let Some(status) = gateway.status(Duration::from_millis(500)) else { continue };
+            let list = |name: &str| status[name].as_array().into_iter().flatten();
+            let split = list("split_terms").filter(|term| term["field"] == "tags" && !term["pieces"][1].is_null());
+            let name = |term: &Value| Some((term["index"].as_str()?.into(), term["term"].as_str()?.into()));
+            let (split_tags, moves) = (split.filter_map(name).collect(), list("moves").count());
+            self.recorder.record(Event::Layout(Layout { at: self.recorder.now(), split_tags, moves }));
+        }
+    }
+
     fn running(&self) -> bool {
         !self.stopping.load(Ordering::Relaxed)
     }
@@ -172,7 +218,7 @@ impl<'a> Client<'a> {
             workload,
             home,
             roams: true,
-            connections: workload.gateways.iter().copied().map(Connection::to).collect(),
+            connections: workload.gateways.iter().cloned().map(Connection::to).collect(),
             rng,
         }
     }

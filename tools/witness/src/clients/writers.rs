@@ -25,6 +25,16 @@ pub fn write(mut client: Client, writer: usize) {
     }
 }
 
+/// If one of these took effect, the document's versions would have a gap.
+pub fn trespass(mut client: Client) {
+    while client.pace(200) {
+        let (id, doc) = (generate::id(&mut client.rng), generate::document(&mut client.rng, 0.9));
+        let actions = vec![Action::new(Verb::Index, &client.workload.listings, id, doc)];
+        let (gateway, bulk) = (client.pick_gateway(), client.rng.bool());
+        client.call(gateway, &Op::Trespass(Write { key: None, bulk, actions }));
+    }
+}
+
 impl Client<'_> {
     fn write_once(&mut self, receipt: String, documents: impl Iterator<Item = usize>) {
         let (listings, ledger) = (&self.workload.listings, &self.workload.ledger);
@@ -86,7 +96,7 @@ impl Client<'_> {
             9 | 10 => (Verb::Delete, json!(null)),
             _ => {
                 let (index, doc) = (self.workload.ledger.clone(), generate::document(rng, 0.0));
-                return Action { verb: Verb::Index, index, id: None, doc, if_seq_no: None };
+                return Action { verb: Verb::Index, index, id: None, doc, if_seq_no: None, padding: 0 };
             }
         };
         let mut action = Action::new(verb, listings, id.clone(), doc);

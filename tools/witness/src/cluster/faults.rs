@@ -42,8 +42,11 @@ pub fn inject(cluster: &mut Cluster, recorder: &Recorder, kinds: &[Kind], seed: 
     let mut schedule = Rng::with_seed(seed);
     let mut kinds = kinds.to_vec();
     schedule.shuffle(&mut kinds);
-    for kind in kinds {
+    for (number, kind) in kinds.into_iter().enumerate() {
         pause_ms(schedule.u64(500..1500));
+        if cluster.extras.moves {
+            cluster.start_moves(number, &mut schedule)?;
+        }
         let fault = Fault { what: format!("{kind:?}"), began: recorder.now(), tolerable: true, ..Fault::default() };
         let mut strike = Strike { cluster, recorder, rng: schedule.fork(), fault };
         strike.run(kind)?;
@@ -51,6 +54,7 @@ pub fn inject(cluster: &mut Cluster, recorder: &Recorder, kinds: &[Kind], seed: 
         pause_ms(200);
         fault.recovered = cluster.wait_until_whole();
         fault.ended = recorder.now();
+        cluster.see_visitor_off()?;
         let seconds = |time| time as f64 / SECOND as f64;
         eprintln!("{:6.1} to {:6.1} s  {}", seconds(fault.began), seconds(fault.ended), fault.what);
         let recovered = fault.recovered;
@@ -71,10 +75,6 @@ fn next_replica(node: usize) -> usize {
     node / 3 * 3 + (node + 1) % 3
 }
 
-fn zone_of(node: usize) -> [usize; 2] {
-    [node % 3, node % 3 + 3]
-}
-
 struct Strike<'a> {
     cluster: &'a mut Cluster,
     recorder: &'a Recorder,
@@ -91,10 +91,11 @@ impl Strike<'_> {
         self.fault.what += &format!(" {}", NAMES[node]);
         self.fault.tolerable =
             !matches!(kind, Kind::TwoDown | Kind::Amnesia | Kind::KillAll | Kind::KillAllAndRollOneBack);
-        let (all, dir) = (Vec::from_iter(0..NODES), self.cluster.dir(node));
+        let (all, dir) = (self.cluster.nodes(), self.cluster.dir(node));
+        let zone = Vec::from_iter(all.iter().copied().filter(|&other| self.cluster.zone(other) == node % 3));
         match kind {
             Kind::Kill | Kind::KillLeader => self.restart(&[node], 3000, |_| Ok(())),
-            Kind::KillZone => self.restart(&zone_of(node), 3000, |_| Ok(())),
+            Kind::KillZone => self.restart(&zone, 3000, |_| Ok(())),
             Kind::TwoDown => self.restart(&[node, next_replica(node)], 6000, |_| Ok(())),
             Kind::KillAll => self.restart(&all, 300, |_| Ok(())),
             Kind::Freeze | Kind::FreezeLeader => self.freeze(node, 10_000),
@@ -103,7 +104,7 @@ impl Strike<'_> {
                 self.freeze(node, frozen_ms).map(|()| pause_ms(150))
             }),
             Kind::CutZone | Kind::CutLeadersZone | Kind::MuteZone | Kind::DeafenZone => {
-                self.cut(zone_of(node), kind);
+                self.cut(&zone, kind);
                 Ok(())
             }
             Kind::EmptyDisk => self.restart(&[node], 1000, |_| disk::empty(&dir)),
@@ -132,8 +133,8 @@ impl Strike<'_> {
         self.cluster.signal(node, Signal::CONT)
     }
 
-    fn cut(&mut self, zone: [usize; 2], kind: Kind) {
-        let others = || (0..NODES).filter(|node| !zone.contains(node));
+    fn cut(&mut self, zone: &[usize], kind: Kind) {
+        let others = || (0..=NODES).filter(|node| !zone.contains(node));
         let outward = zone.iter().flat_map(|&inside| others().map(move |outside| (inside, outside)));
         let inward = outward.clone().map(|(inside, outside)| (outside, inside));
         self.cluster.links.set_cut(match kind {

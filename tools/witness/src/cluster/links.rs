@@ -15,7 +15,7 @@ pub struct Links {
     cut: Mutex<Vec<(usize, usize)>>,
     changed: Condvar,
     /// Each node's process, which tells whose a connection is.
-    pub pids: Mutex<[u32; super::NODES]>,
+    pub pids: Mutex<[u32; super::NODES + 1]>,
 }
 
 impl Links {

@@ -1,11 +1,13 @@
 //! Six `epochal node` processes in three zones, each a gateway, which reach one another through [`Links`].
 //!
 //! Node `n` is in zone `n % 3`. Nodes 0 to 2 are the coordinator, and replicas of one another; so are nodes 3 to 5.
+//! With `--moves` a seventh comes and goes, and then only the zones say who may be whose replica.
 
 mod disk;
 pub mod faults;
 mod links;
 mod sockets;
+mod visitor;
 
 use std::fs::{self, File};
 use std::net::{SocketAddr, TcpListener};
@@ -20,9 +22,10 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::history::Outcome;
-use crate::http::{Connection, Request};
+use crate::history::Extras;
+use crate::http::{Credentials, Gateway};
 use links::Links;
+use visitor::{VISITOR, Visitor};
 
 const NODES: usize = 6;
 const NAMES: [&str; NODES] = ["a1", "b1", "c1", "a2", "b2", "c2"];
@@ -35,22 +38,29 @@ pub struct Cluster {
     data: TempDir,
     logs: PathBuf,
     links: Arc<Links>,
-    processes: [Option<Child>; NODES],
+    processes: [Option<Child>; NODES + 1],
+    extras: Extras,
+    credentials: Option<Arc<Credentials>>,
+    visitor: Option<Visitor>,
 }
 
 #[derive(Clone, Copy)]
 enum Port {
-    Http,
     Peer,
     Proxy,
+    Http,
 }
 
 impl Cluster {
     /// Founds a cluster and waits until it serves. Its data lasts as long as it does; its logs stay in `out`.
-    pub fn found(binary: &Path, first_port: u16, out: &Path) -> Result<Self> {
+    pub fn found(binary: &Path, first_port: u16, out: &Path, extras: Extras) -> Result<Self> {
         let (binary, data, logs) = (binary.into(), TempDir::new_in(out)?, out.into());
-        let mut cluster = Self { binary, first_port, data, logs, links: Arc::default(), processes: Default::default() };
-        for node in 0..NODES {
+        let (links, processes, credentials, visitor) = Default::default();
+        let mut cluster = Self { binary, first_port, data, logs, links, processes, extras, credentials, visitor };
+        if extras.tls {
+            cluster.make_secrets()?;
+        }
+        for node in 0..NODES + usize::from(extras.moves) {
             let proxy = cluster.address(node, Port::Proxy);
             let listener = TcpListener::bind(proxy).with_context(|| format!("cannot listen on {proxy}"))?;
             cluster.links.clone().serve(listener, node, cluster.address(node, Port::Peer));
@@ -64,20 +74,45 @@ impl Cluster {
         Ok(cluster)
     }
 
-    pub fn gateways(&self) -> Vec<SocketAddr> {
-        (0..NODES).map(|node| self.address(node, Port::Http)).collect()
+    fn make_secrets(&mut self) -> Result<()> {
+        let secrets = self.data.path().join("secrets");
+        let made =
+            Command::new(&self.binary).args(["secrets", "--hosts", "127.0.0.1", "--dir"]).arg(&secrets).output()?;
+        ensure!(made.status.success(), "cannot make secrets: {}", String::from_utf8_lossy(&made.stderr));
+        self.credentials = Some(Arc::new(Credentials::read(&secrets)?));
+        Ok(())
+    }
+
+    pub fn gateways(&self) -> Vec<Gateway> {
+        (0..NODES).map(|node| self.gateway(node)).collect()
+    }
+
+    fn gateway(&self, node: usize) -> Gateway {
+        Gateway { address: self.address(node, Port::Http), credentials: self.credentials.clone() }
+    }
+
+    fn nodes(&self) -> Vec<usize> {
+        (0..NODES + usize::from(self.visitor.is_some())).collect()
+    }
+
+    fn zone(&self, node: usize) -> usize {
+        self.visitor.as_ref().filter(|_| node == VISITOR).map_or(node % 3, |visitor| visitor.zone)
+    }
+
+    fn name(&self, node: usize) -> &str {
+        NAMES.get(node).copied().or(self.visitor.as_ref().map(|visitor| &*visitor.name)).unwrap_or_default()
     }
 
     fn address(&self, node: usize, port: Port) -> SocketAddr {
-        ([127, 0, 0, 1], self.first_port + (port as usize * NODES + node) as u16).into()
+        ([127, 0, 0, 1], self.first_port + (port as usize * (NODES + 1) + node) as u16).into()
     }
 
     fn dir(&self, node: usize) -> PathBuf {
-        self.data.path().join(NAMES[node])
+        self.data.path().join(NAMES.get(node).unwrap_or(&"visitor"))
     }
 
     fn log(&self, node: usize) -> PathBuf {
-        self.logs.join(NAMES[node]).with_extension("log")
+        self.logs.join(NAMES.get(node).unwrap_or(&"visitor")).with_extension("log")
     }
 
     fn start(&mut self, node: usize) -> Result<()> {
@@ -85,14 +120,23 @@ impl Cluster {
     }
 
     fn spawn(&mut self, node: usize, founder: bool) -> Result<()> {
-        let roles = if node < 3 { "gateway,coordinator,documents,terms" } else { "gateway,documents,terms" };
+        let roles = ["gateway,coordinator,documents,terms", "gateway,documents,terms", "documents,terms"][node / 3];
         let seeds = [0, 1, 2].map(|seed| self.address(seed, Port::Proxy).to_string()).join(",");
         let log = File::options().append(true).open(self.log(node))?;
         let mut command = Command::new(&self.binary);
-        command.args(["node", "--name", NAMES[node], "--zone", &NAMES[node][..1], "--roles", roles]);
+        command.args(["node", "--name", self.name(node), "--zone", &self.name(node)[..1], "--roles", roles]);
         command.args(["--seeds", &seeds, "--threads", "2", "--dir"]).arg(self.dir(node));
-        for (flag, port) in [("--http", Port::Http), ("--listen", Port::Peer), ("--advertise", Port::Proxy)] {
+        for (flag, port) in [("--listen", Port::Peer), ("--advertise", Port::Proxy)] {
             command.arg(flag).arg(self.address(node, port).to_string());
+        }
+        if node != VISITOR {
+            command.arg("--http").arg(self.address(node, Port::Http).to_string());
+        }
+        if self.extras.tls {
+            command.arg("--secrets").arg(self.data.path().join("secrets/hosts/127.0.0.1"));
+        }
+        if self.extras.overload {
+            command.args(["--memory", "768M"]);
         }
         if founder {
             command.arg("--found").arg(NODES.to_string());
@@ -117,11 +161,7 @@ impl Cluster {
     }
 
     fn status(&self, node: usize) -> Option<Value> {
-        let request = Request::new("GET", "/_epochal/status", "");
-        match Connection::to(self.address(node, Port::Http)).send(&request, Duration::from_secs(6)) {
-            Outcome::Answered(reply) if reply.status == 200 => serde_json::from_str(&reply.body).ok(),
-            _ => None,
-        }
+        self.gateway(node).status(Duration::from_secs(6))
     }
 
     fn leader(&self) -> Option<usize> {
@@ -140,7 +180,15 @@ impl Cluster {
                 let serves = |node: &&Value| node["state"] == "serving" && node["durable_epoch"].as_u64() >= watermark;
                 let whole = |status: &Value| {
                     status["available"] == true
-                        && status["nodes"].as_array().is_some_and(|nodes| nodes.iter().filter(serves).count() == NODES)
+                        && status["nodes"].as_array().is_some_and(|nodes| {
+                            nodes
+                                .iter()
+                                .filter(|node| NAMES.iter().any(|&name| node["name"] == name))
+                                .filter(serves)
+                                .count()
+                                == NODES
+                        })
+                        && self.visitor.as_ref().is_none_or(|visitor| visitor.is_settled(status))
                 };
                 if statuses.iter().all(whole) {
                     return true;
@@ -154,7 +202,7 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        if let Err(error) = self.kill(&Vec::from_iter(0..NODES)) {
+        if let Err(error) = self.kill(&self.nodes()) {
             eprintln!("could not stop the nodes: {error}");
         }
     }
