@@ -8,8 +8,7 @@ use std::time::Duration;
 
 pub const INDEX: IndexId = IndexId(0);
 /// Every epoch becomes a segment.
-pub const OPTIONS: Options =
-    Options { counts: true, memtable_bytes: 1, memtable_age: Duration::ZERO, flush_delay: Duration::ZERO };
+pub const OPTIONS: Options = Options { searched: true, memtable_bytes: 1, memtable_age: Duration::ZERO };
 const TERMS: [&[u8]; 4] = [b"oak", b"oaken", b"pine", b"table"];
 const ROWS: u64 = 4;
 
