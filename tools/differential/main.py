@@ -114,7 +114,11 @@ def is_whole(highlight):
 def recount(opensearch, search):
     """OpenSearch takes short cuts to some totals, and two of them are wrong. Its list of hits takes none."""
     query = {"bool": {"filter": [search["query"], search.get("post_filter", {"match_all": {}})]}}
-    return len(opensearch.search("listings", {"query": query, "size": 10000, "_source": False})["hits"]["hits"])
+    page, count = {"query": query, "size": 10000, "_source": False, "sort": ["_doc"]}, 0
+    while hits := opensearch.search("listings", page)["hits"]["hits"]:
+        count += len(hits)
+        page["search_after"] = hits[-1]["sort"]
+    return count
 
 
 def total(search, count):
