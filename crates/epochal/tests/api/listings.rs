@@ -101,6 +101,16 @@ fn a_highlight_marks_what_matched_even_without_the_source() {
 }
 
 #[test]
+fn a_clause_that_asks_for_more_words_than_it_has_finds_nothing_but_is_highlighted() {
+    let (_server, client) = furniture();
+    let too_many = json!({"bool": {"should": {"match": {"title": "couch"}}, "minimum_should_match": 2}});
+    assert!(hits(&search(&client, json!({"query": too_many}))).is_empty());
+    let query = json!({"bool": {"should": [{"match": {"title": "velvet"}}, too_many]}});
+    let answer = search(&client, json!({"query": query, "highlight": {"fields": {"title": {}}}}));
+    assert_eq!(hits(&answer)[0]["highlight"], json!({"title": ["<em>Velvet</em> <em>couch</em>"]}));
+}
+
+#[test]
 fn a_phrase_under_a_point_in_time_is_checked_against_the_documents_of_then() {
     let (_server, client) = furniture();
     let pit = client.send("POST", "/shop/_search/point_in_time?keep_alive=1m", "").ok()["pit_id"].take();

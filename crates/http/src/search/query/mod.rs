@@ -160,15 +160,15 @@ impl Compiler<'_> {
 }
 
 /// Settles how many of the `should` clauses must match. If nothing else is required, at least one must.
-fn require_optional(bool: Bool, rule: Option<&str>) -> Result<Query> {
+fn require_optional(mut bool: Bool, rule: Option<&str>) -> Result<Query> {
     let by_rule = rule.map_or(Ok(0), |rule| minimum_should_match::required(rule, bool.should.len()))?;
     let only_optional = bool.must.is_empty() && bool.filter.is_empty() && !bool.should.is_empty();
     let minimum_should_match = by_rule.max(usize::from(only_optional));
-    Ok(if minimum_should_match > bool.should.len() {
-        Query::None
-    } else {
-        Query::Bool(Bool { minimum_should_match, ..bool })
-    })
+    if minimum_should_match > bool.should.len() {
+        // Nothing can match, but the clauses stay, since OpenSearch highlights their words all the same.
+        bool.filter.push(Query::None);
+    }
+    Ok(Query::Bool(Bool { minimum_should_match: minimum_should_match.min(bool.should.len()), ..bool }))
 }
 
 fn boost(name: &str, json: Json) -> Result<f32> {

@@ -37,7 +37,8 @@ fn bool_has_opensearchs_defaults() {
     let (oak, oaks) = (json!({"term": {"title": "oak"}}), || vec![word("oak")]);
     assert_eq!(compiled(json!({"bool": {"minimum_should_match": 1}})), Query::All);
     assert_eq!(compiled(json!({"bool": {"should": oak, "minimum_should_match": 0}})), any(oaks(), 1));
-    assert_eq!(compiled(json!({"bool": {"should": oak, "minimum_should_match": 2}})), Query::None);
+    let Query::Bool(too_many) = compiled(json!({"bool": {"should": oak, "minimum_should_match": 2}})) else { panic!() };
+    assert_eq!(too_many.filter, [Query::None]);
     assert_eq!(compiled(json!({"bool": {"must_not": oak}})), Query::Bool(Bool { must_not: oaks(), ..Bool::default() }));
     assert_eq!(
         compiled(json!({"bool": {"filter": [oak], "should": [oak]}})),
