@@ -54,7 +54,7 @@ class Searches:
         if kind == "terms":
             field = rng.choice([field, "category", "seller.city", "new"])
             orders = [{"_key": "asc"}, {"_key": "desc"}, {"_count": "desc"}]
-            options = {"shard_size": 10000, **self.some(0.4, size=[3, 50], order=orders, min_doc_count=[2])}
+            options = {"shard_size": 100000, **self.some(0.4, size=[3, 50], order=orders, min_doc_count=[2])}
         elif kind == "range":
             ranges = [self.some(0.8, **{"from": [value()], "to": [value()]}) for _ in range(rng.randint(1, 4))]
             ranges = list({str(it): it for it in ranges}.values())
@@ -131,7 +131,11 @@ class Searches:
 
     def phrase(self):
         field = self.rng.choice(TEXTS)
-        return "match_phrase", {field: {"query": self.text(field, 5)}}
+        return "match_phrase", {field: self.in_a_row(field, 5)}
+
+    def in_a_row(self, field, most):
+        """Where one synonym begins another, Lucene goes on from the shorter alone, and misses texts with the longer."""
+        return {"query": re.sub(r"(?i)(\bsource( code)?\b).*", r"\1", self.text(field, most))}
 
     def typed(self, field):
         options = self.words(field)
@@ -146,7 +150,7 @@ class Searches:
         kind = rng.choice(["best_fields", "best_fields", "most_fields", "phrase", "bool_prefix"])
         fields = rng.sample([*(TYPED if kind == "bool_prefix" else TEXTS), "tags", "nothing"], rng.randint(1, 3))
         source = next((field for field in fields if field in TEXTS), "title")
-        make = {"phrase": lambda field: {"query": self.text(field, 3)}, "bool_prefix": self.typed}.get(kind, self.words)
+        make = {"phrase": lambda field: self.in_a_row(field, 3), "bool_prefix": self.typed}.get(kind, self.words)
         fields = [field + rng.choice(["", "^2", "^0.3"]) for field in fields]
         return "multi_match", {"type": kind, "fields": fields, **make(source), **self.some(0.3, tie_breaker=[0.4])}
 
