@@ -46,6 +46,7 @@ fn words_are_found_however_they_are_inflected_accented_spelled_or_cut_short() {
         (json!({"match": {"title": "sofa"}}), "3"),
         (json!({"match": {"title": "daybed"}}), "4"),
         (json!({"match": {"title": {"query": "velevt", "fuzziness": "AUTO"}}}), "3"),
+        (json!({"fuzzy": {"title": {"value": "", "fuzziness": 2}}}), ""),
         (json!({"match_phrase": {"title": "of oak"}}), "2"),
         (json!({"match_phrase": {"title": "oak of"}}), ""),
         (json!({"match_phrase": {"about": "worth a guest"}}), "2"),

@@ -196,7 +196,8 @@ impl Compiler<'_> {
             return Err(Failure::against_mapping(reason));
         }
         let Fuzziness { lengths, swaps, fixed, most_words } = *fuzziness;
-        match lengths.iter().filter(|&&least| length >= least).count() as u8 {
+        // As in OpenSearch, nothing is near the empty word, or an empty search box would find every short keyword.
+        match lengths.iter().filter(|&&least| length >= least.max(1)).count() as u8 {
             0 => Ok(Query::Term(field, word)),
             edits => {
                 self.add_expansions(most_words)?;
