@@ -33,7 +33,10 @@ The priority shows only once the machine is full. At 11,500 a second, with the p
 normal priority gave a p50 of 33 ms and a p99 of 118. Niced, they gave 16 and 60, and the edits' p99 was 250 ms both ways. Searches
 have 50 ms and edits 250, so edits should be the ones to wait.
 
-That needs the nodes of a machine to be scheduled together. The launcher used to give each a session, and Linux shares the cores
+But a priority yields to strangers too. Beside several compilers, a cluster then took only 60% of the edits that it was sent. So a
+partition that has two more epochs waiting applies at normal priority until it has caught up.
+
+Priorities need the nodes of a machine to be scheduled together. The launcher used to give each a session, and Linux shares the cores
 equally among sessions, whatever their threads' priorities. It now gives each only a process group.
 
 ## Tried, and no better

@@ -35,12 +35,11 @@ const KEEPALIVE: TcpKeepalive =
 /// Room for a whole cluster to connect at once.
 const LISTEN_BACKLOG: i32 = 4096;
 
-/// These leave a thread a sixth and a fifteenth of a normal one's share of a busy core: it gives way, but is never starved.
-const REDUCED_NICENESS: i32 = 8;
-const LOW_NICENESS: i32 = 12;
+/// This leaves a thread a sixth of a normal one's share of a busy core: it gives way, but is never starved.
+const NICENESS: i32 = 8;
 
 /// Only their blocking threads are used. A thread cannot take back a priority that it gave up, so they are apart.
-static REDUCED: LazyLock<Runtime> = LazyLock::new(|| pool("reduced", || lower_thread_priority(REDUCED_NICENESS)));
+static REDUCED: LazyLock<Runtime> = LazyLock::new(|| pool("reduced", lower_thread_priority));
 static IDLE: LazyLock<Runtime> = LazyLock::new(|| pool("idle", give_way_to_all));
 
 fn pool(name: &str, prepare_thread: fn()) -> Runtime {
@@ -83,7 +82,7 @@ impl Process for RealProcess {
                 let run = move || slot.lock().take().map_or((), |job| job());
                 let fallback = run.clone();
                 let started = thread::Builder::new().name("background".into()).spawn(move || {
-                    lower_thread_priority(LOW_NICENESS);
+                    lower_thread_priority();
                     run();
                 });
                 if let Err(error) = started {
@@ -133,10 +132,10 @@ impl Process for RealProcess {
     }
 }
 
-fn lower_thread_priority(niceness: i32) {
+fn lower_thread_priority() {
     // Elsewhere this would apply to the whole process.
     if cfg!(target_os = "linux")
-        && let Err(error) = rustix::process::nice(niceness)
+        && let Err(error) = rustix::process::nice(NICENESS)
     {
         tracing::debug!(%error, "could not lower a thread's priority");
     }

@@ -20,6 +20,8 @@ const UNLOGGED_FETCHES: usize = 16;
 const INLINE_BYTES: usize = 24 << 10;
 /// But a group takes no steps while it applies up to this much, which is about ten milliseconds' work.
 const PAUSING_BYTES: usize = 512 << 10;
+/// A partition stops giving way once so many more epochs are waiting, lest whatever else runs on the machine starve it.
+const LATE: u64 = 2;
 /// A straggler applies about this much in one job: a few milliseconds' work.
 const PIECE_BYTES: usize = 64 << 10;
 /// How long an epoch that is known to exist may fail to come from upstream, before the peers' logs are tried.
@@ -149,7 +151,7 @@ impl Keeper<'_> {
             {
                 self.apply_when_idle(rest).await?
             } else {
-                self.apply_one(record.clone()).await.map(|()| 1)?
+                self.apply_one(record.clone(), sealed).await.map(|()| 1)?
             };
             rest = &rest[count..];
             self.replica.progress.send_modify(|progress| progress.applied.0 += count as u64);
@@ -171,15 +173,17 @@ impl Keeper<'_> {
         Ok(count)
     }
 
-    async fn apply_one(&self, record: Bytes) -> io::Result<()> {
+    async fn apply_one(&self, record: Bytes, sealed: Epoch) -> io::Result<()> {
         let fits = |bytes| record.len() <= self.context.host.limit(bytes);
         let apply = self.apply.clone();
         match self.set {
             ReplicaSet::Group(_) if fits(PAUSING_BYTES) => self.replica.pause.during(|| apply(&record)),
-            // This holds the memtable's lock most of the time, so to give way to searches would only hold them up.
-            ReplicaSet::Group(_) => self.replica.jobs.run(move || apply(&record)).await,
             ReplicaSet::Partition(_) if fits(INLINE_BYTES) => apply(&record),
-            ReplicaSet::Partition(_) => self.replica.jobs.run_behind_reads(move || apply(&record)).await,
+            ReplicaSet::Partition(_) if sealed.0 < self.next_epoch().0 + LATE => {
+                self.replica.jobs.run_behind_reads(move || apply(&record)).await
+            }
+            // A group holds the memtable's lock most of the time, so to give way to searches would only hold them up.
+            _ => self.replica.jobs.run(move || apply(&record)).await,
         }
     }
 
