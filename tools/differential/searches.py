@@ -56,6 +56,9 @@ class Searches:
             orders = [{"_key": "asc"}, {"_key": "desc"}, {"_count": "desc"}]
             options = {"shard_size": 100000, **self.some(0.4, size=[3, 50], order=orders, min_doc_count=[2])}
         elif kind == "range":
+            if field == "seller.stars":
+                # OpenSearch rounds these bounds to a `float` only if the query matches everything.
+                value = lambda: rng.randint(4, 20) / 4
             ranges = [self.some(0.8, **{"from": [value()], "to": [value()]}) for _ in range(rng.randint(1, 4))]
             ranges = list({str(it): it for it in ranges}.values())
             options = {"ranges": ranges, **self.some(0.3, keyed=[True])}
