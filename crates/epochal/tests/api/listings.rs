@@ -6,10 +6,13 @@ fn furniture() -> (Server, Client) {
     let server = Server::start();
     let client = server.client();
     let analysis = json!({
-        "filter": {"same": {"type": "synonym_graph", "synonyms": ["sofa, couch", "daybed, chaise longue"]}},
+        "filter": {
+            "same": {"type": "synonym_graph", "synonyms": ["sofa, couch", "daybed, chaise longue"]},
+            "noise": {"type": "stop", "stopwords": ["the"]},
+        },
         "analyzer": {
             "kept": {"tokenizer": "standard", "filter": ["lowercase", "asciifolding"]},
-            "asked": {"tokenizer": "standard", "filter": ["lowercase", "asciifolding", "same"]},
+            "asked": {"tokenizer": "standard", "filter": ["lowercase", "asciifolding", "same", "noise"]},
         },
     });
     let properties = json!({
@@ -44,6 +47,9 @@ fn words_are_found_however_they_are_inflected_accented_spelled_or_cut_short() {
         (json!({"match": {"about": "joiners"}}), "1"),
         (json!({"match": {"title": "CAFE"}}), "1"),
         (json!({"match": {"title": "sofa"}}), "3"),
+        (json!({"match": {"title": "the sofa"}}), "3"),
+        (json!({"match": {"title": {"query": "sofa", "minimum_should_match": 2}}}), "3"),
+        (json!({"match": {"title": {"query": "the sofa", "minimum_should_match": 2}}}), ""),
         (json!({"match": {"title": "daybed"}}), "4"),
         (json!({"match": {"title": {"query": "velevt", "fuzziness": "AUTO"}}}), "3"),
         (json!({"fuzzy": {"title": {"value": "", "fuzziness": 2}}}), ""),

@@ -140,13 +140,16 @@ impl Compiler<'_> {
         if wanted.manner == Manner::Phrase && (stretches.len() > 1 || has_several_words(&stretches[0])) {
             return Ok(Query::Phrase(field, stretches));
         }
-        if wanted.manner == Manner::Phrase && skipped > 0 && stretches[0].len() > 1 {
+        let has_late_synonyms = skipped > 0 && stretches[0].len() > 1;
+        if wanted.manner == Manner::Phrase && has_late_synonyms {
             // After a stop word Lucene takes this for a phrase of one stretch, and scores its synonyms apart.
             let should =
                 stretches.into_iter().flatten().flatten().flatten().map(|word| Query::Term(field, word)).collect();
             return require_optional(Bool { should, ..Bool::default() }, None);
         }
-        let (last, is_lone) = (stretches.len() - 1, stretches.len() == 1 && !has_several_words(&stretches[0]));
+        // Lucene spares a lone word its `minimum_should_match`, unless it has synonyms and follows a stop word.
+        let is_lone = stretches.len() == 1 && !has_several_words(&stretches[0]) && !has_late_synonyms;
+        let last = stretches.len() - 1;
         let mut clauses = Vec::with_capacity(stretches.len());
         for (number, stretch) in stretches.into_iter().enumerate().filter(|(_, stretch)| !is_gap(stretch)) {
             clauses.push(self.stretch(field, stretch, wanted, is_unfinished && number == last)?);
