@@ -7,6 +7,11 @@ footer and a checksum to match made opening the store panic, where it should rep
 Chance damage cannot do that; a faulty writer or a forger could. Now the manifest's checksums are compared first. Test:
 `a_file_that_matches_only_its_own_checksum_is_never_believed`.
 
+## By comparing with OpenSearch
+
+**An empty fuzzy word found every short keyword,** and two smaller differences in parsing a query.
+[All three](listings-search.md#again-after-the-rewrite-for-speed) are tested in `tests/api/listings.rs`.
+
 ## By reading the backup
 
 **A backup could not be restored** if a document held a field that had been ignored and was later mapped with a type that its

@@ -61,21 +61,25 @@ the referee's connections at once, but that was not established.
 
 ## Fuzzing
 
-`fuzz/run`, with overflow checks and debug assertions and without a sanitizer. Each ran for 10 minutes on one core. These
-runs predate phrases, fuzziness, highlighting, the newer aggregations and the operators' routes.
+`fuzz/run`, with overflow checks and debug assertions and without a sanitizer. Each ran on one core for 10 minutes at
+`f0cdd49`, after the rewrite for speed, and went on from the same corpus for 9½ more at `a8a02c0`. Neither run found
+anything; the very first had found [one bug](bugs-found.md), in `store`.
 
-| Target | What it feeds | Inputs | Findings |
-| --- | --- | --: | --- |
-| `http` | Requests to a whole node, through every parser and on to the store | 347,737 | None |
-| `document` | Our JSON reader: analysis, dynamic mapping, filtering and merging | 11,082,135 | None |
-| `wire` | Frames with true checksums, and the bodies of the public messages | 26,934,359 | None |
-| `log` | Log files, overwritten and cut | 942,100 | None |
-| `changes` | An epoch's changes, which are then flushed and read | 1,230,563 | None |
-| `store` | The manifest and segments, with and without forged checksums | 1,638,915 | [One](bugs-found.md), and none in this run after the fix |
+| Target | What it feeds | Inputs at `f0cdd49` | At `a8a02c0` |
+| --- | --- | --: | --: |
+| `http` | Requests to a whole node, through every parser and on to the store | 703,007 | 466,996 |
+| `document` | Our JSON reader: analysis, dynamic mapping, filtering and merging | 18,104,559 | 15,956,126 |
+| `wire` | Frames with true checksums, and the bodies of most public messages | 47,163,424 | 40,037,290 |
+| `log` | Log files, overwritten and cut | 1,295,449 | 842,395 |
+| `changes` | An epoch's changes, which are then flushed and read | 3,154,307 | 2,357,059 |
+| `store` | The manifest and segments, with and without forged checksums | 4,818,845 | 4,811,815 |
+
+CI does not build the targets, and `changes` and `store` had fallen behind the store's options; the run at `f0cdd49` had
+the one-line repair of `d12d7e8`. Their store has a dozen rows, so it never holds a list of several blocks.
 
 Two targets first failed through their own faults: one took a clear refusal of an unknown version for a failure, and the
 other did not wait for its sample to be flushed.
 
 Not fuzzed: the messages that crates keep private (Raft's, and those for feeds and copies), which go through the same
-decoder; the files of pins; the coordinator's snapshot; and backups. A segment is believed once its checksum matches the
+decoder; `Scan` and `ReadUsage`; the files of pins; the coordinator's snapshot; and backups. A segment is believed once its checksum matches the
 manifest's, so forging both can still crash a node. Checking every offset would slow the searches.

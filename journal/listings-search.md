@@ -73,3 +73,17 @@ to the groups, but moves every distinct value, and counts a document twice if tw
 Three disagreements were OpenSearch's own, which we knew because it contradicts itself: its total for `exists` leaves
 out empty texts that it matches; with `track_total_hits` off it skips some of the best hits of a `dis_max`; and it
 highlights a phrase rightly, except inside a `function_score`. The comparison works around each, and says so.
+
+### Again, after the rewrite for speed
+
+From `f0cdd49` on, 144,000 searches of up to 60,000 documents. We expected faults in the new planner and store, and found
+none. Three were ours, all in the parser of queries and older than the rewrite. Each now has a test.
+
+- A `bool` that asks for more clauses than it has was dropped, and its words were not highlighted.
+- An empty fuzzy word found every keyword of one or two letters.
+- A word with synonyms after a stop word was spared its `minimum_should_match`.
+
+Two were OpenSearch's, and the comparison no longer sends them. Its phrase `the source code is` misses a title with those
+words if `source` is a synonym of `source code`. And it puts a `float` of 3.3 in the range from 3.3 if the query matches
+everything, but in the range below otherwise, as we always do. Two were the comparison's own, which had not seen an
+index this large: it recounted at most 10,000 hits, and asked OpenSearch for at most 10,000 terms.
