@@ -95,6 +95,9 @@ mending it did not help. It was real all the same: the replica asked for 64 epoc
 simulation, catching up on 5 s took 8.8 MB from the members; it takes 0.3 MB now that the rest are kept. Test:
 `a_replica_that_missed_its_slices_is_not_sent_the_same_epochs_again_and_again`.
 
+**With far too few cores, answers miss their timeout. Not fixed, and not explained.** Found by the new runs with `--overload` on two
+cores, and with `--moves` on a machine with a load of 200. [The figures](../docs/fault-results.md#failures). No answer was wrong.
+
 ### A run that the witness itself broke
 
 On a machine with a load of about 250, a killed leader reached no member for 85 s, and 3,824 checks of exactness failed.
@@ -130,7 +133,7 @@ from preempting flushes. Now each replica puts its flushes off by its own delay,
 `older-disk-leader` had a search p99 of 67 ms, against a limit of 50. The restarted node took two to three of the 8 cores, of
 which three quarters were busy already. Since `1980a67` its replicas catch up one at a time. That lowered the p99 in 14 of 16
 pairs of runs, but not to the limit, and catching up takes up to about twice as long. It was taken out in `115f92d`, on the strength of the first
-few pairs, and put back in `9b2eaa2`. [The figures](../docs/fault-results.md#failures).
+few pairs, and put back in `9b2eaa2`. [The figures](../docs/fault-results.md#earlier-rounds).
 
 It was [fixed later](catching-up-gently.md#the-second-attempt-a-timeline), with three other causes.
 
@@ -153,6 +156,10 @@ nodes in reach what they hold. Test: `a_zone_that_was_behind_when_it_was_cut_off
 **Searches stopped for 401 ms when the leader's zone went mute.** By the code, this is the first bug above in another
 form: a follower that had missed the last commit gave no watermark until there was a new leader. That build predates the
 fix, and the five later cuts of the leader's zone did not show it.
+
+**A node that has returned from a power cut is shown as `unreachable`, once by each gateway. Not fixed.** Found by counting the nodes
+that served after each row. The first guess was that it still caught up, but another gateway had already called the cluster green.
+Asking four times a second hid it; asking once before the cut and twice after it showed it on every gateway that was tried.
 
 **Two requests had one number, so no hot term was split.** No answer was wrong. Found because a cluster of 1,000 nodes
 placed no term while it loaded 40 million listings. Serving two types under one number now panics, in every test.
@@ -229,3 +236,11 @@ sound, and at least as strict as what they replace.**
 | 429s | The excuse covers fewer calls, and no new one. |
 | Removals | It only adds an assertion. One leniency remains: a removal that was asked for and refused still excuses that node's leaving. |
 | Placements | Counting up to the refusal is looser than the first draft, and right: the coordinator decides at any time until then. One leniency remains: placements that have settled count too, so a wrong refusal passes once a term has been placed four times. |
+
+### Since `9504961`
+
+Up to `26a9fb9`, no line of code changed in the fault table, the referee, the benchmark's scenarios, the simulation or the models.
+
+The witness gained four flags, from the reviewer. Without them its clients, faults, limits and seeds are as they were. Only
+`--overload` excuses anything, as [its page](../tools/witness/PROMISES.md) says. *one tie order* now tells indexes apart: on the first run
+with two that are searched, it compared one's ranking with the other's. Nobody else has read these changes yet.

@@ -14,7 +14,7 @@ it can grow, and the sweep of the load's hot terms is still running when the fir
 | Fewer epochs at a moderate load: 6.4 ms apart there, not 3 | Not compared in pairs. Without the turns, the row had 105 ms. Kept, for the syncs that it saves. |
 
 **None of this met the limit in those runs,** and with both changes six rows missed it, which is the most of any build. Those six
-pass on 32 idle threads. [The results](../docs/fault-results.md) have every build. The next things to try are a
+pass on 32 idle threads. [The results](../docs/fault-results.md#earlier-rounds) have every build. The next things to try are a
 pace that follows the machine's idle time, and one sync for all the replicas of a node.
 
 **A wrong turn.** The turns were removed in `115f92d`, on the strength of the first two pairs, and restored in `9b2eaa2`
