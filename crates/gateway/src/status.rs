@@ -5,7 +5,7 @@ mod shards;
 use crate::Gateway;
 use epochal_coordinator::{Overview, Roster, majority};
 use epochal_model::{Epoch, Layout, MoveStatus, NodeId, NodeState, NodeStatus, Progress, ReplicaSet, Status};
-use epochal_platform::requests;
+use epochal_platform::{requests, rpc};
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
@@ -39,8 +39,14 @@ impl Gateway {
     pub async fn status(&self) -> Status {
         let gateway = &*self.0;
         let roster = gateway.coordinator.roster();
-        let healths =
-            roster.members().map(|(node, _)| timeout(PATIENCE, gateway.rpc.call(roster.address(node), &ReadHealth)));
+        let health = |address| async move {
+            match gateway.rpc.call(address, &ReadHealth).await {
+                // A connection that was idle while its machine lost power is found dead only by using it.
+                Err(rpc::Error::Lost(_)) => gateway.rpc.call(address, &ReadHealth).await,
+                reply => reply,
+            }
+        };
+        let healths = roster.members().map(|(node, _)| timeout(PATIENCE, health(roster.address(node))));
         let healths = join_all(healths.collect::<Vec<_>>());
         let ((overviews, healths), (shards, split_terms)) =
             join(join(gateway.coordinator.overviews(PATIENCE), healths), gateway.shards()).await;

@@ -31,7 +31,7 @@ pub(crate) async fn run_step(replica: &Replica, request: RunStep) -> Result<Resu
 }
 
 pub(crate) fn count_written(replica: &Replica, request: CountWritten) -> Result<Vec<u64>, Refusal> {
-    replica.durable().ok_or(Refusal::Behind)?;
+    replica.ready()?;
     let count = |(index, shard)| replica.latest(index).count(Term::postings_written(shard).as_bytes()) as u64;
     Ok(request.shards.into_iter().map(count).collect())
 }

@@ -189,7 +189,7 @@ impl Partition {
     }
 
     pub async fn sample_writes(&self, request: SampleWrites) -> Result<(Sample, Seq), Refusal> {
-        self.replica.durable().ok_or(Refusal::Behind)?;
+        self.replica.ready()?;
         let snapshot = self.replica.latest(request.index.id);
         Ok(self.replica.host.blocking(move || sampling::sample(&snapshot, &request)).await)
     }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use epochal_model::{Epoch, IndexId, ReplicaSet};
 use epochal_platform::{Dir, Host, Log};
 use epochal_store::{Options, Snapshot, Store, Unreadable};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
@@ -31,6 +32,9 @@ pub(crate) struct Replica {
     pub loans: Loans,
     pub jobs: Jobs,
     pub pause: Pause,
+    /// Set while records are applied in idle time. That thread may go a long time without a core while it holds the
+    /// store's locks, so requests are sent elsewhere and do not wait for them.
+    pub is_straggling: AtomicBool,
     pub digests: Digests,
     pub steps_aside: Arc<Semaphore>,
     /// The last epoch sealed before this life of the node began.
@@ -91,6 +95,7 @@ impl Replica {
             joined_at,
             jobs: Jobs::new(host),
             pause: Pause::default(),
+            is_straggling: AtomicBool::new(false),
             digests: Digests::default(),
             steps_aside: Arc::new(Semaphore::new(MOST_STEPS_ASIDE)),
         })
@@ -112,9 +117,14 @@ impl Replica {
         self.progress.borrow().applied.0 + FAR < epoch.0
     }
 
+    /// Whether it may answer at all.
+    pub fn ready(&self) -> Result<(), Refusal> {
+        if self.durable().is_none() || self.is_straggling.load(Relaxed) { Err(Refusal::Behind) } else { Ok(()) }
+    }
+
     /// Waits, for no longer than `patience`, until the replica is caught up and has applied an epoch.
     pub async fn reach(&self, epoch: Epoch, patience: Duration) -> Result<(), Refusal> {
-        self.durable().ok_or(Refusal::Behind)?;
+        self.ready()?;
         if self.progress.borrow().applied >= epoch {
             return Ok(());
         }

@@ -14,7 +14,7 @@ use epochal_coordinator::{Client, Joined};
 use epochal_model::{Epoch, NodeState, PartitionId, ReplicaSet, Usage};
 use epochal_platform::{Host, rpc::Rpc};
 use parking_lot::RwLock;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 /// A replica this far behind the sealed epochs is no longer shown as serving.
 const FAR_BEHIND: u64 = 100;
@@ -88,7 +88,8 @@ impl Replicas {
 
     fn usage(&self) -> Vec<(ReplicaSet, Usage)> {
         let sets: Vec<ReplicaSet> = self.lives.read().iter().flat_map(|lives| lives.keys()).copied().collect();
-        sets.into_iter().filter_map(|set| Some((set, self.replica(set).ok()?.store.usage()))).collect()
+        let open = |set| self.replica(set).ok().filter(|replica| !replica.is_straggling.load(Relaxed));
+        sets.into_iter().filter_map(|set| Some((set, open(set)?.store.usage()))).collect()
     }
 
     /// How the replica that is worst off is doing, and the epoch through which all are durable, if there are any.
