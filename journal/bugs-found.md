@@ -239,7 +239,7 @@ sound, and at least as strict as what they replace.**
 
 ### Since `9504961`
 
-Up to `26a9fb9`, no line of code changed in the fault table, the referee, the benchmark's scenarios, the simulation or the models.
+Up to `5c0204c`, no line of code changed in the fault table, the referee, the benchmark's scenarios, the simulation or the models.
 
 The witness gained four flags, from the reviewer. Without them its clients, faults, limits and seeds are as they were. Only
 `--overload` excuses anything, as [its page](../tools/witness/PROMISES.md) says. *one tie order* now tells indexes apart: on the first run
