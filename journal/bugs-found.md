@@ -239,8 +239,19 @@ sound, and at least as strict as what they replace.**
 
 ### Since `9504961`
 
-Up to `5c0204c`, no line of code changed in the fault table, the referee, the benchmark's scenarios, the simulation or the models.
+Up to `b4e0a2e`, no line of code changed in the fault table, the referee, the benchmark's scenarios, the simulation or the models.
 
 The witness gained four flags, from the reviewer. Without them its clients, faults, limits and seeds are as they were. Only
 `--overload` excuses anything, as [its page](../tools/witness/PROMISES.md) says. *one tie order* now tells indexes apart: on the first run
-with two that are searched, it compared one's ranking with the other's. Nobody else has read these changes yet.
+with two that are searched, it compared one's ranking with the other's.
+
+A second reader, who wrote none of it, then read that change (`063b127`). **Without the new flags, every check is as strict as before.**
+
+| Change | What the second reader found |
+| --- | --- |
+| *one tie order* tells indexes apart | The old key was wrong once two are searched. Without `--catalogue` only one is, so the same pages are compared. |
+| *exact search* runs on several threads | Every case is still judged, by the same function. An answer that could not be parsed again would fail. |
+| Clients, faults and recovery | Without a flag no further random number is drawn, and the bodies have the same bytes. Zones, cuts and the six nodes that must serve are the same. So are the pins that are read back. |
+| `--overload` | **More lenient than it need be.** It drops *available with one replica out* for the whole run, at every gateway. So a needless 503 or 504 passes too, where overload explains only a 429. Runs without the flag still judge it. |
+| `--tls` | A wrong key may get a 429, 503 or 504 in place of its 401, like any write. It must still leave no trace. |
+| The counts of aims met "during faults" | They include the recovery, and with `--urls` the whole run. They can turn a pass into exit code 2, and never hide a violation. |
