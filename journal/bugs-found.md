@@ -97,6 +97,7 @@ simulation, catching up on 5 s took 8.8 MB from the members; it takes 0.3 MB now
 
 **With far too few cores, answers miss their timeout. Not fixed, and not explained.** Found by the new runs with `--overload` on two
 cores, and with `--moves` on a machine with a load of 200. [The figures](../docs/fault-results.md#failures). No answer was wrong.
+On `b4e0a2e` the first still fails, with 9 late answers. The second was not run again under that load.
 
 ### A run that the witness itself broke
 
@@ -157,9 +158,10 @@ nodes in reach what they hold. Test: `a_zone_that_was_behind_when_it_was_cut_off
 form: a follower that had missed the last commit gave no watermark until there was a new leader. That build predates the
 fix, and the five later cuts of the leader's zone did not show it.
 
-**A node that has returned from a power cut is shown as `unreachable`, once by each gateway. Not fixed.** Found by counting the nodes
+**A node that had returned from a power cut was shown as `unreachable`, once by each gateway.** Found by counting the nodes
 that served after each row. The first guess was that it still caught up, but another gateway had already called the cluster green.
 Asking four times a second hid it; asking once before the cut and twice after it showed it on every gateway that was tried.
+Since `b4e0a2e` a gateway asks again if its connection was dead, and after two more cuts every first status was right. That commit adds no test.
 
 **Two requests had one number, so no hot term was split.** No answer was wrong. Found because a cluster of 1,000 nodes
 placed no term while it loaded 40 million listings. Serving two types under one number now panics, in every test.
