@@ -49,6 +49,20 @@ equally among sessions, whatever their threads' priorities. It now gives each on
 | Time slices of 0.5 or 10 ms, and waking with preemption | Within the noise, or worse. |
 | Watermark rounds 1 ms apart, not 5 | A p50 of 3.1 ms, not 6.3, for 15% more CPU. At 8 ms nothing more was saved. |
 
+On the whole machine, with 10 million listings at about 24,000 a second, none of these moved the p99 beyond the noise either:
+preemption, short slices, partitions on idle cores only, nodes bound to six cores, and the zones' pauses 6 or 10 ms apart. Epochs of
+20 ms were worse, and so was doing without the pause (a median slot of 101 ms against 81). Five threads a node gave 47 ms against 61
+with three, in one pair that was not alternated, so that was left alone.
+
+## Where the time goes now
+
+The model cluster at 9,500 a second with 4 million listings, on "Record what profile-guided optimisation would gain", which
+is before the last of the work on [steps](cheaper-steps.md) and [writes](writing-less.md). Of the nodes' CPU:
+
+| Searching groups | Applying edits | Flushes, merges, logs | HTTP | Gateway | Calls and waking | Fetching | Other |
+| --: | --: | --: | --: | --: | --: | --: | --: |
+| 26% | 23% | 8% | 12% | 10% | 15% | 4% | 2% |
+
 ## A gain that was left
 
 **Profile-guided optimisation saves a tenth of the CPU.** Two clusters ran side by side at 3,500 searches a second, five
