@@ -59,6 +59,17 @@ but its delay is. That row's slow requests come at the start: in one more run, w
 seconds had a search p99 of 0.6 to 1.3 s, and every later one at most 104 ms. The likely cause is the relay making all of
 the referee's connections at once, but that was not established.
 
+**Again on a quiet machine** (32 Xeon threads, `b4e0a2e`), with `tools/bench/tls-cost 2000000 8000 8 3`:
+
+| Encrypted | CPU seconds of all nodes | Search p50, ms | Search p99, ms |
+| --- | --- | --: | --- |
+| Nothing | 98.1, 86.3, 88.4 | 2.6 | 10, 8, 7 |
+| Between nodes | 90.3, 93.1, 89.4 | 2.6 | 6, 7, 8 |
+| That, and HTTPS with a key | 90.8, 93.7, 90.9 | 3.4 | 331, 359, 351 |
+
+The very first run came straight after the load. Without it, TLS costs 4% between nodes and 5% everywhere. The last row's tail
+is still there, and still has the relay in it.
+
 ## Fuzzing
 
 `fuzz/run`, with overflow checks and debug assertions and without a sanitizer. Each ran on one core for 10 minutes at
