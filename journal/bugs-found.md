@@ -257,3 +257,13 @@ A second reader, who wrote none of it, then read that change (`063b127`). **With
 | `--overload` | **More lenient than it need be.** It drops *available with one replica out* for the whole run, at every gateway. So a needless 503 or 504 passes too, where overload explains only a 429. Runs without the flag still judge it. |
 | `--tls` | A wrong key may get a 429, 503 or 504 in place of its 401, like any write. It must still leave no trace. |
 | The counts of aims met "during faults" | They include the recovery, and with `--urls` the whole run. They can turn a pass into exit code 2, and never hide a violation. |
+
+Two more tests changed in that round, and each was read by someone who did not write the change:
+
+- **The comparison with OpenSearch** no longer sends two kinds of request that OpenSearch itself gets wrong, so it covers slightly
+  less. It recounts past 10,000 hits, which is stricter.
+- **`room_waits_for_flushes_but_not_for_the_horizon`** now adds a write before it expects to wait, since a backlog of flushes alone
+  no longer holds a store up. It still fails if writes are never held.
+
+**A known fault of the simulator:** its reference never expires a deleted document's version, so a run of over 11 simulated minutes
+can report a wrong answer that is none.
