@@ -163,20 +163,17 @@ fn point(state: &mut State, number: u64, index: &str) {
     decide(state, number, Intent::ChangeAliases(remove.into_iter().chain([add]).collect())).outcome.unwrap();
 }
 
+/// With a second index, "others", and "live" leading to the first.
+fn cluster_with_an_alias() -> State {
+    let (mut state, sharding) = (cluster(), Sharding { shards: 4, ..Sharding::default() });
+    decide(&mut state, 1, Intent::CreateIndex("others".into(), sharding, Schema::default(), Vec::new()));
+    point(&mut state, 2, "things");
+    state
+}
+
 #[test]
 fn a_batch_that_was_aimed_through_an_old_alias_is_never_sealed_even_if_the_alias_returns() {
-    let mut state = cluster();
-    decide(
-        &mut state,
-        1,
-        Intent::CreateIndex(
-            "others".into(),
-            Sharding { shards: 4, ..Sharding::default() },
-            Schema::default(),
-            Vec::new(),
-        ),
-    );
-    point(&mut state, 2, "things");
+    let mut state = cluster_with_an_alias();
     let write = Intent::Write(Batch { targets: vec![state.catalog.target("live").unwrap().0], ..batch() });
     for (number, index) in [(4, "others"), (5, "things")] {
         point(&mut state, number, index);
@@ -187,18 +184,7 @@ fn a_batch_that_was_aimed_through_an_old_alias_is_never_sealed_even_if_the_alias
 
 #[test]
 fn an_old_alias_is_kept_for_as_long_as_its_epochs_can_be_read() {
-    let mut state = cluster();
-    decide(
-        &mut state,
-        1,
-        Intent::CreateIndex(
-            "others".into(),
-            Sharding { shards: 4, ..Sharding::default() },
-            Schema::default(),
-            Vec::new(),
-        ),
-    );
-    point(&mut state, 2, "things");
+    let mut state = cluster_with_an_alias();
     let pinned = decide(&mut state, 3, Intent::OpenPin(None, Duration::from_secs(60))).epoch;
     point(&mut state, 4, "others");
     pass(&mut state, Duration::ZERO);
