@@ -8,7 +8,7 @@ second of a busy cluster that is 790,000 calls a second. (That was counted, not 
 
 ## What was done
 
-**Relays** (`replica/relay.rs`). Groups are dealt out to the partitions. A partition's node gathers the feeds of all its
+**Relays** (`replica/group/relay.rs`). Groups are dealt out to the partitions. A partition's node gathers the feeds of all its
 groups in one call to each partition, and passes their reports on in bundles. With P partitions and T groups, a zone's
 epoch is P x P + 2 T calls and the bundles, not (P + 3) x T. A group fails over between relays as between any replicas,
 and goes to the partitions itself for what a relay has dropped, so relays add no state that matters. The price is a hop,

@@ -10,7 +10,7 @@ it can grow, and the sweep of the load's hot terms is still running when the fir
 | Option | What came of it |
 | --- | --- |
 | Replay at a lower priority | Not built. Where each node has its own scheduling group, a priority counts only within the node. |
-| A node's replicas take turns while far behind, for up to 15 s (`replica/stragglers.rs`), and the sweep slows when writes do | A lower p99 in 14 of 16 pairs of runs: for that row 57, 69, 77 and 110 ms before, and 55, 51, 91 and 53 after. Recovery takes about twice as long. **Kept.** |
+| A node's replicas take turns while far behind, for up to 15 s (`replica/keeper/stragglers.rs`), and the sweep slows when writes do | A lower p99 in 14 of 16 pairs of runs: for that row 57, 69, 77 and 110 ms before, and 55, 51, 91 and 53 after. Recovery takes about twice as long. **Kept.** |
 | Fewer epochs at a moderate load: 6.4 ms apart there, not 3 | Not compared in pairs. Without the turns, the row had 105 ms. Kept, for the syncs that it saves. |
 
 **None of this met the limit in those runs,** and with both changes six rows missed it, which is the most of any build. Those six

@@ -6,7 +6,7 @@ would cost 720 syncs, and a sync that takes 0.3 ms alone was measured at 49 ms w
 **The choice.** The unit is the *group*: all the shards that one node of a zone holds. It has one log, one store and
 one report, and its three replicas hold the same shards. So their logs are identical, record for record, and a replica
 that is behind needs nothing cleverer than a peer's log. Partitions work the same way, and both run on one loop
-(`replica/keeper.rs`) that differs only in where the next record comes from.
+(`replica/keeper/mod.rs`) that differs only in where the next record comes from.
 
 A replica asks for its next epoch; nothing is pushed to it. A frozen replica therefore has no queue anywhere, a slow
 one gets larger replies and shares more epochs in a sync, and moving to another zone's feed is just asking elsewhere.

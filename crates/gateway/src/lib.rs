@@ -8,16 +8,9 @@
 
 mod admin;
 mod admission;
-mod backlog;
-mod backup;
-mod batch;
 mod heat;
 mod read;
-mod renewal;
 mod status;
-mod targets;
-mod turns;
-mod usage;
 mod watermark;
 mod write;
 
@@ -25,15 +18,16 @@ pub use admission::Work;
 pub use epochal_coordinator::{Pin, PinInfo};
 pub use epochal_search::{Profile, Speller, occurrences};
 pub use read::{PinUse, Read, ReadOptions, Reader};
-pub use status::{Health, ReadHealth};
-pub use usage::{Queues, ReplicaUsage};
+pub use status::{Health, Queues, ReadHealth, ReplicaUsage};
 
+use admission::turns::Turns;
 use epochal_coordinator::{Client, PROPOSAL_LIFE, ProposalId};
 use epochal_model::{Error, ErrorKind, LogTime};
 use epochal_platform::{Host, rpc::Rpc};
 use epochal_replica::Routes;
 use epochal_search::Estimates;
 use parking_lot::Mutex;
+use read::renewal::Renewal;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{collections::BTreeMap, time::Duration};
@@ -54,9 +48,9 @@ struct Shared {
     estimates: Estimates,
     work: Arc<heat::Work>,
     admission: Arc<admission::Admission>,
-    turns: Arc<turns::Turns>,
+    turns: Arc<Turns>,
     /// The last renewal of each pin that is in use.
-    renewals: Mutex<BTreeMap<Pin, renewal::Renewal>>,
+    renewals: Mutex<BTreeMap<Pin, Renewal>>,
     name: u64,
     ids_made: AtomicU64,
 }
@@ -74,7 +68,7 @@ impl Gateway {
             estimates: Estimates::default(),
             work: heat::Work::start(rpc),
             admission: admission::Admission::new(host),
-            turns: turns::Turns::new(host.memory()),
+            turns: Turns::new(host.memory()),
             renewals: Mutex::default(),
             name: host.random(),
             ids_made: AtomicU64::new(0),

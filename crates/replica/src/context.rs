@@ -1,8 +1,8 @@
 //! What all replicas of a node share, and how a replica asks its peers for something.
 
+use crate::keeper::stragglers::Stragglers;
 use crate::messages::Refusal;
 use crate::routes::Routes;
-use crate::stragglers::Stragglers;
 use epochal_coordinator::Client;
 use epochal_model::{Epoch, NodeId, ReplicaSet};
 use epochal_platform::Host;

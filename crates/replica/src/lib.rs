@@ -15,31 +15,17 @@
 //! [`Replicas`] runs those of one node. [`Routes`] sends the [`messages`] to the best replica of a set.
 
 mod context;
-mod copy;
-mod digests;
-mod documents;
-mod feeds;
 mod group;
 mod jobs;
 mod keeper;
-mod life;
 pub mod messages;
-mod pace;
+mod node;
 mod partition;
-mod pause;
-mod relay;
 mod replica;
-mod replicas;
 mod routes;
-mod sampling;
-mod space;
-mod staging;
-mod stragglers;
-mod tenancy;
 
-pub use documents::{Edited, Editor};
-pub use life::Stopped;
-pub use replicas::Replicas;
+pub use node::{Replicas, Stopped};
+pub use partition::documents::{Edited, Editor};
 pub use routes::{Hedge, Routes};
 
 use bytes::Bytes;

@@ -1,6 +1,6 @@
 //! The requests that replicas answer.
 
-use crate::digests::ByEpoch;
+use crate::keeper::digests::ByEpoch;
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, ProposalId, Report, Roster};
 use epochal_heat::Sample;

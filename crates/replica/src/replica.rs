@@ -1,11 +1,11 @@
 //! What every replica has: a store, a log, and the rule for which epochs it may answer at.
 
-use crate::copy::Loans;
-use crate::digests::Digests;
+use crate::group::pause::Pause;
 use crate::jobs::Jobs;
+use crate::keeper::copy::Loans;
+use crate::keeper::digests::Digests;
+use crate::keeper::stragglers::FAR;
 use crate::messages::{BeginCopy, CopyOffer, ReadCopy, ReadLog, Refusal};
-use crate::pause::Pause;
-use crate::stragglers::FAR;
 use bytes::Bytes;
 use epochal_model::{Epoch, IndexId, ReplicaSet};
 use epochal_platform::{Dir, Host, Log};

@@ -9,7 +9,7 @@
 //! partition, and to the partitions themselves for what a relay no longer has.
 
 use crate::context::Context;
-use crate::feeds::{Feeds, Gathered};
+use crate::group::feeds::{Feeds, Gathered};
 use crate::messages::{PassOn, PassedOn, ReadRelayed, Refusal};
 use bytes::Bytes;
 use epochal_coordinator::{Report, Roster, majority};

@@ -4,7 +4,10 @@
 //! ask for, so it is reads that pile up when there is too much of either. A write is therefore refused whenever a read
 //! would be, which cuts both by the same share, unless writes are no more frequent than before the trouble began.
 
-use crate::backlog::Backlog;
+mod backlog;
+pub mod turns;
+
+use crate::admission::backlog::Backlog;
 use epochal_model::{Error, ErrorKind, Quota};
 use epochal_platform::Host;
 use parking_lot::Mutex;

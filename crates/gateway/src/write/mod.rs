@@ -1,9 +1,12 @@
 //! Takes write requests in, and gathers them into batches.
 
+mod batch;
+mod targets;
+
 use crate::admin::outcome_unknown;
 use crate::admission::Work;
-use crate::batch::Batch;
-use crate::targets::Targets;
+use crate::write::batch::Batch;
+use crate::write::targets::Targets;
 use crate::{Gateway, Shared, deadline};
 use epochal_model::{Action, Error, ErrorKind, IdempotencyKey, Quota, Write, WriteOutcome};
 use futures::FutureExt;

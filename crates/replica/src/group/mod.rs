@@ -1,11 +1,15 @@
 //! A replica of a group of term shards.
 
+mod feeds;
+pub mod pause;
+pub mod relay;
+
 use crate::context::Context;
 use crate::decode;
-use crate::feeds::Feeds;
+use crate::group::feeds::Feeds;
+use crate::group::relay::relay_of;
 use crate::keeper::Upstream;
 use crate::messages::{CountWritten, GroupRecord, ReadRelayed, Refusal, RunStep};
-use crate::relay::relay_of;
 use crate::replica::Replica;
 use crate::routes::Hedge;
 use bytes::Bytes;

@@ -1,13 +1,13 @@
 //! One replica through one life of its node: opened, kept up, and copied anew whenever it has to be.
 
 use crate::context::Context;
-use crate::copy::{Chunk, copy};
 use crate::group::{self, Records};
 use crate::jobs::Jobs;
+use crate::keeper::copy::{Chunk, copy};
 use crate::keeper::{Halt, Keeper};
+use crate::partition::staging::Staging;
 use crate::partition::{Partition, SealedEpochs};
 use crate::replica::{Home, Replica};
-use crate::staging::Staging;
 use epochal_coordinator::Joined;
 use epochal_model::{NodeState, Quota, ReplicaSet};
 use epochal_platform::is_damage;

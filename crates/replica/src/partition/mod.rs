@@ -1,12 +1,17 @@
 //! A replica of a document partition.
 
+pub mod documents;
+mod pace;
+mod sampling;
+pub mod staging;
+
 use crate::context::Context;
-use crate::documents::{self, Editor};
 use crate::keeper::Upstream;
 use crate::messages::*;
+use crate::partition::documents::Editor;
+use crate::partition::staging::Staging;
 use crate::replica::Replica;
-use crate::staging::Staging;
-use crate::{decode, encode, sampling};
+use crate::{decode, encode};
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, KEY_LIFE, ProposalId, RESULTS, Sealed, SealedBatch};
 use epochal_heat::Sample;

@@ -1,8 +1,13 @@
 //! Keeps one replica up with the sealed epochs: fetch, log, apply, report.
 
+pub mod copy;
+pub mod digests;
+mod space;
+pub mod stragglers;
+
 use crate::context::Context;
+use crate::group::relay::relay_of;
 use crate::messages::{PassOn, ReadLog, Refusal};
-use crate::relay::relay_of;
 use crate::replica::Replica;
 use crate::routes::Hedge;
 use bytes::Bytes;

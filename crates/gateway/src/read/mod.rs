@@ -1,7 +1,10 @@
 //! Reads: choose one epoch, and ask everything at it.
 
+mod backup;
+pub mod renewal;
+
+use crate::admission::turns::Turn;
 use crate::admission::{Ticket, Work};
-use crate::turns::Turn;
 use crate::watermark::View;
 use crate::{Gateway, Pin, Shared, deadline};
 use bytes::Bytes;

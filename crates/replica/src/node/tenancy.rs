@@ -2,7 +2,7 @@
 //! their hand-over, and deletes those that have moved away.
 
 use crate::context::Context;
-use crate::life::{Ending, Life, Stopped};
+use crate::node::life::{Ending, Life, Stopped};
 use epochal_coordinator::{Joined, Move, Roster};
 use epochal_model::{Epoch, Layout, ReplicaSet};
 use parking_lot::RwLock;

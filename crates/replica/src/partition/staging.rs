@@ -2,7 +2,7 @@
 
 use crate::jobs::Jobs;
 use crate::messages::Stage;
-use crate::pace::Pace;
+use crate::partition::pace::Pace;
 use crate::{decode, encode};
 use bytes::Bytes;
 use epochal_coordinator::ProposalId;

@@ -1,14 +1,19 @@
 //! The replicas of one node, and how each gets its requests.
 
+mod life;
+mod tenancy;
+
+pub use life::Stopped;
+
 use crate::context::Context;
 use crate::group;
-use crate::life::{Life, Slot, Stopped};
+use crate::group::relay::Relay;
 use crate::messages::*;
+use crate::node::life::{Life, Slot};
+use crate::node::tenancy::{Lives, Tenancy};
 use crate::partition::Partition;
-use crate::relay::Relay;
 use crate::replica::Replica;
 use crate::routes::Routes;
-use crate::tenancy::{Lives, Tenancy};
 use bytes::Bytes;
 use epochal_coordinator::{Client, Joined};
 use epochal_model::{Epoch, NodeState, PartitionId, ReplicaSet, Usage};

@@ -1,6 +1,9 @@
 //! Asks around for an operator. Nothing here is needed for a fresh read or a write.
 
 mod shards;
+mod usage;
+
+pub use usage::{Queues, ReplicaUsage};
 
 use crate::Gateway;
 use epochal_coordinator::{Overview, Roster, majority};
