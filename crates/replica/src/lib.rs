@@ -25,7 +25,7 @@ mod replica;
 mod routes;
 
 pub use node::{Replicas, Stopped};
-pub use partition::documents::{Edited, Editor};
+pub use partition::{Edited, Editor};
 pub use routes::{Hedge, Routes};
 
 use bytes::Bytes;

@@ -1,23 +1,15 @@
-//! What writes do to documents, and how documents are stored.
+//! How a partition's store holds documents, and how they are read back.
 //!
-//! All of this runs on every replica of a partition. It must give the same result on each, and must not fail on any
-//! input, since a write that stops one replica would stop them all. Whatever is wrong becomes that item's error.
+//! A document is a row whose one term is its id. Its blob is the id, any routing, and then the source. A deleted
+//! document leaves a *tombstone*, a row with no blob, which remembers its version number for a while.
 
-use crate::messages::{ItemRef, Page, Wanted};
+use crate::messages::{Page, Wanted};
 use bytes::Bytes;
-use epochal_model::{
-    Action, Change, ColumnId, Document, EpochHead, Error, ErrorKind, Index, LogTime, Seq, SourceFilter, Written,
-};
-use epochal_model::{Epoch, ExternalVersion, Update};
-use epochal_search::Indexer;
-use epochal_source::{Analysis, Projection, merge};
+use epochal_model::{Change, ColumnId, Document, Epoch, LogTime, Seq, SourceFilter, Written};
+use epochal_source::Projection;
 use epochal_store::{ChangeWriter, Row, Snapshot};
-use hashbrown::HashMap;
 use std::{borrow::Cow, time::Duration};
 
-const FULL_FETCH_BYTES: usize = 1 << 20;
-
-// A document is a row whose one term is its id. Its blob is the id, any routing, and then the source.
 const VERSION: ColumnId = ColumnId(0);
 const EPOCH: ColumnId = ColumnId(1);
 const ID_LENGTH: ColumnId = ColumnId(2);
@@ -29,271 +21,66 @@ const WRITTEN_SEQ: ColumnId = ColumnId(5);
 
 /// The ten minutes promised, and some slack.
 const TOMBSTONE_LIFE: Duration = Duration::from_secs(11 * 60);
-const MOST_SOURCE_BYTES: usize = 16 << 20;
-/// In one epoch. A gateway cannot tell how large a reissue is, so none of its limits on writes apply.
-const MOST_REISSUED_BYTES: usize = 1 << 20;
-
-/// How many documents are looked up together, so that their cache misses overlap.
-const LOOKUPS: usize = 64;
-/// A blob buffer that a larger document has stretched is given up.
-const MOST_RETAINED_BYTES: usize = 1 << 20;
-
-/// Applies writes. It keeps nothing from one call to the next but its buffers.
-#[derive(Default)]
-pub struct Editor {
-    old: Analysis,
-    new: Analysis,
-    blob: Vec<u8>,
-}
-
-/// What came of one epoch's writes to one index.
-pub struct Edited {
-    /// By item, with what it asked to see of its document.
-    pub outcomes: Vec<Result<(Written, Option<Bytes>), Error>>,
-    /// The changes to the partition's own store.
-    pub documents: Bytes,
-    /// The changes for each group.
-    pub feeds: Vec<Bytes>,
-}
-
-/// One epoch's writes to one index, so far.
-struct Edit<'a> {
-    index: &'a Index,
-    head: &'a EpochHead,
-    written: HashMap<&'a str, Version<'a>>,
-    next_seq: Seq,
-    reissued_bytes: usize,
-    documents: ChangeWriter,
-    postings: Indexer,
-}
+const FULL_FETCH_BYTES: usize = 1 << 20;
 
 /// The latest state of an id.
-struct Version<'a> {
-    seq: Seq,
-    stamp: Stamp,
-    routing: Option<Cow<'a, [u8]>>,
+pub(super) struct Version<'a> {
+    pub seq: Seq,
+    pub stamp: Stamp,
+    pub routing: Option<Cow<'a, [u8]>>,
     /// `None` if it is deleted.
-    source: Option<Cow<'a, [u8]>>,
+    pub source: Option<Cow<'a, [u8]>>,
 }
 
 /// What clients know a version by. Reissuing keeps it.
 #[derive(Clone, Copy)]
-struct Stamp {
-    number: u64,
-    seq: Seq,
+pub(super) struct Stamp {
+    pub number: u64,
+    pub seq: Seq,
     /// It is indexed with the mapping of this epoch.
-    epoch: Epoch,
+    pub epoch: Epoch,
 }
 
-enum Effect<'a> {
-    Store(Cow<'a, [u8]>),
-    Delete,
-    Leave(Written),
-}
+impl Stamp {
+    fn of(row: &Row) -> Stamp {
+        let seq = row.number(WRITTEN_SEQ).map_or(row.seq(), |seq| seq as Seq);
+        Stamp { number: number(row, VERSION), seq, epoch: Epoch(number(row, EPOCH)) }
+    }
 
-impl Editor {
-    /// Applies one epoch's writes to an index that was as `before`. The new versions are numbered from `next_seq`.
-    pub fn edit(
-        &mut self,
-        index: &Index,
-        head: &EpochHead,
-        before: &Snapshot,
-        next_seq: Seq,
-        items: &[&ItemRef],
-    ) -> Edited {
-        let (written, documents) = (HashMap::with_capacity(items.len()), ChangeWriter::default());
-        let mut edit =
-            Edit { index, head, written, next_seq, reissued_bytes: 0, documents, postings: Indexer::new(index) };
-        let mut outcomes = Vec::with_capacity(items.len());
-        for items in items.chunks(LOOKUPS) {
-            let rows = before.find_all(items.iter().map(|item| item.id.as_bytes()));
-            outcomes.extend(items.iter().zip(rows).map(|(item, row)| edit.write(item, row, self)));
-        }
-        self.blob.clear();
-        self.blob.shrink_to(MOST_RETAINED_BYTES);
-        Edited { outcomes, documents: edit.documents.finish(), feeds: edit.postings.finish() }
+    pub(super) fn written(self, change: Change) -> Written {
+        Written { change, version: self.number, seq: self.seq }
     }
 }
 
-impl<'a> Edit<'a> {
-    /// `row` is the id's before this epoch.
-    fn write(
-        &mut self,
-        item: &'a ItemRef<'a>,
-        row: Option<Row>,
-        buffers: &mut Editor,
-    ) -> Result<(Written, Option<Bytes>), Error> {
-        if item.action == Action::Reissue && self.reissued_bytes >= MOST_REISSUED_BYTES {
-            return Err(ErrorKind::Overloaded.because("this epoch has reissued enough"));
-        }
-        let (id, schema) = (item.id, &self.index.schema);
-        let old = match self.written.get(id) {
-            Some(old) => Some(Version {
-                routing: old.routing.as_deref().map(Cow::Borrowed),
-                source: old.source.as_deref().map(Cow::Borrowed),
-                ..*old
-            }),
-            None => row.and_then(|row| stored(&row, id, self.head.time, &mut buffers.blob)),
-        };
-        let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
-        let extras = item.extras.as_deref();
-        let number = next_number(id, old.as_ref(), extras.and_then(|extras| extras.version))?;
-        let show = |source: Option<&[u8]>| Some(project(source?, &Projection::new(extras?.show.as_ref()?)));
-        let source = match decide(item, live)? {
-            Effect::Store(source) => Some(source),
-            Effect::Delete => None,
-            Effect::Leave(written) => {
-                return Ok((written, show(live.filter(|_| written.change == Change::Noop).map(|(_, source)| source))));
-            }
-        };
-        // Postings are removed by making them again, so fields that were mapped since must stay out of it.
-        let extent = |old: &Version| schema.extent_at(old.stamp.epoch).unwrap_or(schema.extent());
-        let seq = self.next_seq;
-        let (stamp, routing) = match (live.filter(|_| item.action == Action::Reissue), &source) {
-            (Some((old, source)), _) => {
-                buffers.new.read_again(schema, extent(old), source, None)?;
-                self.reissued_bytes += source.len();
-                // No client is told of this, so the simulator learns of it here.
-                tracing::trace!(index = self.index.name, epoch = self.head.epoch.0, seq, id, "reissued a document");
-                (old.stamp, old.routing.as_deref().map(|routing| routing.to_vec().into()))
-            }
-            (None, source) => {
-                if let Some(source) = source {
-                    check_size(source)?;
-                    buffers.new.read(schema, source)?;
-                }
-                (Stamp { number, seq, epoch: self.head.epoch }, routing(item).map(Cow::Borrowed))
-            }
-        };
-        let change = match (live, &source) {
-            (None, Some(_)) => {
-                self.postings.add(seq, id, &buffers.new);
-                Change::Created
-            }
-            (Some((old, old_source)), Some(source)) => {
-                buffers.old.read_again(schema, extent(old), old_source, Some((source, &buffers.new)))?;
-                self.postings.replace(id, (old.seq, &buffers.old), (seq, &buffers.new));
-                Change::Updated
-            }
-            (Some((old, old_source)), None) => {
-                buffers.old.read_again(schema, extent(old), old_source, None)?;
-                self.postings.remove(old.seq, id, &buffers.old);
-                Change::Deleted
-            }
-            (None, None) => Change::NotFound,
-        };
-
-        if let Some(old) = old {
-            self.documents.kill(old.seq);
-        }
-        let shown = show(source.as_deref());
-        self.store(id, Version { seq, stamp, routing, source });
-        self.next_seq += 1;
-        Ok((stamp.written(change), shown))
+/// Adds the row for a version.
+pub(super) fn store(rows: &mut ChangeWriter, id: &str, version: &Version, now: LogTime) {
+    rows.row(version.seq);
+    rows.term(id.as_bytes(), 1);
+    rows.number(VERSION, version.stamp.number as i64);
+    rows.number(EPOCH, version.stamp.epoch.0 as i64);
+    if version.stamp.seq != version.seq {
+        rows.number(WRITTEN_SEQ, version.stamp.seq as i64);
     }
-
-    fn store(&mut self, id: &'a str, version: Version<'a>) {
-        self.documents.row(version.seq);
-        self.documents.term(id.as_bytes(), 1);
-        self.documents.number(VERSION, version.stamp.number as i64);
-        self.documents.number(EPOCH, version.stamp.epoch.0 as i64);
-        if version.stamp.seq != version.seq {
-            self.documents.number(WRITTEN_SEQ, version.stamp.seq as i64);
-        }
-        self.documents.number(ID_LENGTH, id.len() as i64);
-        match &version.source {
-            Some(source) => {
-                self.documents.blob(id.as_bytes());
-                if let Some(routing) = &version.routing {
-                    self.documents.number(ROUTING_LENGTH, routing.len() as i64);
-                    self.documents.blob(routing);
-                }
-                self.documents.blob(source);
+    rows.number(ID_LENGTH, id.len() as i64);
+    match &version.source {
+        Some(source) => {
+            rows.blob(id.as_bytes());
+            if let Some(routing) = &version.routing {
+                rows.number(ROUTING_LENGTH, routing.len() as i64);
+                rows.blob(routing);
             }
-            None => {
-                let until = self.head.time + TOMBSTONE_LIFE;
-                self.documents.number(DELETED_UNTIL, until.0 as i64);
-                self.documents.expires(until);
-            }
+            rows.blob(source);
         }
-        self.written.insert(id, version);
+        None => {
+            let until = now + TOMBSTONE_LIFE;
+            rows.number(DELETED_UNTIL, until.0 as i64);
+            rows.expires(until);
+        }
     }
 }
 
-fn decide<'a>(item: &ItemRef<'a>, live: Option<(&Version, &[u8])>) -> Result<Effect<'a>, Error> {
-    let id = item.id;
-    let conflict =
-        |reason: String| Err(ErrorKind::VersionConflict.because(format!("[{id}]: version conflict, {reason}")));
-    let missing = || ErrorKind::DocumentMissing.because(format!("[{id}]: document missing"));
-    let is_elsewhere = |old: &Version| old.routing.is_some() && old.routing.as_deref() != routing(item);
-    match (item.action.clone(), item.if_seq, live) {
-        (Action::Refuse(error), ..) => Err(error),
-        (Action::Reissue, _, live) => Ok(Effect::Store(live.ok_or_else(missing)?.1.to_vec().into())),
-        (Action::Delete, None, Some((old, _))) if is_elsewhere(old) => {
-            Ok(Effect::Leave(old.stamp.written(Change::NotFound)))
-        }
-        (Action::Update(Update { upsert: None, .. }), _, Some((old, _))) if is_elsewhere(old) => Err(missing()),
-        // OpenSearch would make a second document with this id. Replacing the first would lose it.
-        (.., Some((old, _))) if is_elsewhere(old) => conflict("the document exists with another routing".into()),
-        (Action::Update(Update { upsert: None, .. }), _, None) => Err(missing()),
-        (_, Some(wanted), None) => conflict(format!("required seqNo [{wanted}], but no document was found")),
-        (_, Some(wanted), Some((old, _))) if old.stamp.seq != wanted => {
-            conflict(format!("required seqNo [{wanted}], but the current document has seqNo [{}]", old.stamp.seq))
-        }
-        (Action::Create(_), _, Some((old, _))) => {
-            conflict(format!("document already exists (current version [{}])", old.stamp.number))
-        }
-        (Action::Index(source) | Action::Create(source), ..)
-        | (Action::Update(Update { upsert: Some(source), .. }), _, None) => Ok(Effect::Store(source.into())),
-        (Action::Update(update), _, Some((old, source))) => {
-            check_size(update.patch)?;
-            Ok(match merge(source, update.patch)? {
-                Some(merged) => Effect::Store(merged.into()),
-                None if !update.detect_noop => Effect::Store(source.to_vec().into()),
-                None => Effect::Leave(old.stamp.written(Change::Noop)),
-            })
-        }
-        (Action::Delete, ..) => Ok(Effect::Delete),
-    }
-}
-
-fn next_number(id: &str, old: Option<&Version>, given: Option<ExternalVersion>) -> Result<u64, Error> {
-    match (old.map(|old| old.stamp.number), given) {
-        (Some(old), Some(ExternalVersion { number, may_repeat })) if old > number || (old == number && !may_repeat) => {
-            Err(ErrorKind::VersionConflict.because(format!(
-                "[{id}]: version conflict, current version [{old}] is higher or equal to the one provided [{number}]"
-            )))
-        }
-        (_, Some(given)) => Ok(given.number),
-        (old, None) => Ok(old.map_or(1, |old| old.saturating_add(1))),
-    }
-}
-
-fn routing<'a>(item: &'a ItemRef) -> Option<&'a [u8]> {
-    Some(item.extras.as_ref()?.routing.as_ref()?.as_bytes())
-}
-
-/// Cuts what follows the id in a row's blob into the routing and the source.
-fn split<'a>(row: &Row, rest: &'a [u8]) -> (Option<&'a [u8]>, &'a [u8]) {
-    let (routing, source) = rest.split_at(row.number(ROUTING_LENGTH).unwrap_or(0) as usize);
-    ((!routing.is_empty()).then_some(routing), source)
-}
-
-fn project(whole: &[u8], projection: &Projection) -> Bytes {
-    let mut source = Vec::with_capacity(whole.len());
-    projection.apply(whole, &mut source);
-    source.into()
-}
-
-fn check_size(source: &[u8]) -> Result<(), Error> {
-    if source.len() <= MOST_SOURCE_BYTES {
-        return Ok(());
-    }
-    let reason = format!("the document is too large: {} bytes, and the limit is {MOST_SOURCE_BYTES}", source.len());
-    Err(ErrorKind::IllegalArgument.because(reason))
-}
-
-fn stored<'a>(row: &Row, id: &str, now: LogTime, blob: &'a mut Vec<u8>) -> Option<Version<'a>> {
+/// The version in a row, unless that is a tombstone which has expired.
+pub(super) fn stored<'a>(row: &Row, id: &str, now: LogTime, blob: &'a mut Vec<u8>) -> Option<Version<'a>> {
     let (routing, source) = match row.number(DELETED_UNTIL) {
         // Replicas drop an expired tombstone at different times, so it must count for nothing while it is still here.
         Some(until) if LogTime(until as u64) <= now => return None,
@@ -308,19 +95,8 @@ fn stored<'a>(row: &Row, id: &str, now: LogTime, blob: &'a mut Vec<u8>) -> Optio
     Some(Version { seq: row.seq(), stamp: Stamp::of(row), routing: routing.map(Cow::Borrowed), source })
 }
 
-impl Stamp {
-    fn of(row: &Row) -> Stamp {
-        let seq = row.number(WRITTEN_SEQ).map_or(row.seq(), |seq| seq as Seq);
-        Stamp { number: number(row, VERSION), seq, epoch: Epoch(number(row, EPOCH)) }
-    }
-
-    fn written(self, change: Change) -> Written {
-        Written { change, version: self.number, seq: self.seq }
-    }
-}
-
 /// The source of a row that a client's write made. Tombstones and reissued documents have none to give.
-pub(crate) fn written_source<'a>(row: &Row, blob: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+pub(super) fn written_source<'a>(row: &Row, blob: &'a mut Vec<u8>) -> Option<&'a [u8]> {
     (row.number(DELETED_UNTIL).is_none() && row.number(WRITTEN_SEQ).is_none()).then(|| {
         blob.clear();
         row.blob(blob);
@@ -329,7 +105,7 @@ pub(crate) fn written_source<'a>(row: &Row, blob: &'a mut Vec<u8>) -> Option<&'a
 }
 
 /// Each document, if it exists in the snapshot. Stops short once it has [`FULL_FETCH_BYTES`].
-pub(crate) fn fetch(snapshot: &Snapshot, wanted: &[Wanted], filter: &SourceFilter) -> Vec<Option<Document>> {
+pub(super) fn fetch(snapshot: &Snapshot, wanted: &[Wanted], filter: &SourceFilter) -> Vec<Option<Document>> {
     let mut read = reader(filter);
     let ids = wanted.iter().filter_map(|it| if let Wanted::Id(id) = it { Some(id.as_bytes()) } else { None });
     let seqs = wanted.iter().filter_map(|it| if let Wanted::Seq(seq) = it { Some(*seq) } else { None });
@@ -348,7 +124,7 @@ pub(crate) fn fetch(snapshot: &Snapshot, wanted: &[Wanted], filter: &SourceFilte
 }
 
 /// The documents from a version on, until they take about so many bytes.
-pub(crate) fn scan(snapshot: &Snapshot, from: Seq, most_bytes: usize) -> Page {
+pub(super) fn scan(snapshot: &Snapshot, from: Seq, most_bytes: usize) -> Page {
     let whole = SourceFilter::default();
     let (mut read, mut documents, mut bytes) = (reader(&whole), Vec::new(), 0);
     for row in snapshot.rows_from(from) {
@@ -379,6 +155,18 @@ fn reader(filter: &SourceFilter) -> impl FnMut(Row) -> Option<Document> {
         let Stamp { number: version, seq, epoch } = Stamp::of(&row);
         Some(Document { id: String::from_utf8_lossy(id).into(), version, seq, epoch, routing, source })
     }
+}
+
+/// Cuts what follows the id in a row's blob into the routing and the source.
+fn split<'a>(row: &Row, rest: &'a [u8]) -> (Option<&'a [u8]>, &'a [u8]) {
+    let (routing, source) = rest.split_at(row.number(ROUTING_LENGTH).unwrap_or(0) as usize);
+    ((!routing.is_empty()).then_some(routing), source)
+}
+
+pub(super) fn project(whole: &[u8], projection: &Projection) -> Bytes {
+    let mut source = Vec::with_capacity(whole.len());
+    projection.apply(whole, &mut source);
+    source.into()
 }
 
 fn number(row: &Row, column: ColumnId) -> u64 {

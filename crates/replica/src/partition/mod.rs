@@ -1,34 +1,39 @@
 //! A replica of a document partition.
+//!
+//! Gateways first send it slices, which wait in [`staging`]. Once their epoch is sealed, [`records`] joins them with it,
+//! and [`Partition::apply`] runs each write through [`edit`]. That stores the new [`documents`], and leaves in memory what
+//! others come to ask for: the groups their feeds, and the gateways their results.
 
-pub mod documents;
+mod documents;
+mod edit;
+mod kept;
 mod pace;
+mod records;
 mod sampling;
 pub mod staging;
 
-use crate::context::Context;
-use crate::keeper::Upstream;
+pub use edit::{Edited, Editor};
+pub(crate) use records::SealedEpochs;
+
+use crate::decode;
 use crate::messages::*;
-use crate::partition::documents::Editor;
-use crate::partition::staging::Staging;
 use crate::replica::Replica;
-use crate::{decode, encode};
 use bytes::Bytes;
-use epochal_coordinator::{Incarnation, KEY_LIFE, ProposalId, RESULTS, Sealed, SealedBatch};
+use epochal_coordinator::{Incarnation, ProposalId, RESULTS, Sealed, SealedBatch};
 use epochal_heat::Sample;
-use epochal_model::{Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, PartitionId, ReplicaSet, Seq};
+use epochal_model::{Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, PartitionId, Seq};
 use epochal_store::ChangeWriter;
+use kept::KeptResults;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use records::Record;
+use staging::Staging;
 use std::collections::{BTreeMap, VecDeque};
 use std::{io, sync::Arc, time::Duration};
-use tokio::time::sleep;
 
 const FEED_WAIT: Duration = Duration::from_secs(2);
 const FEED_BYTES: usize = 1 << 20;
 const PAGE_BYTES: usize = 1 << 20;
 const RESULTS_WAIT: Duration = Duration::from_millis(500);
-/// The third replica's slice is often still on its way when the epoch arrives.
-const SLICE_WAIT: Duration = Duration::from_millis(5);
 
 pub(crate) struct Partition {
     pub id: PartitionId,
@@ -40,13 +45,7 @@ pub(crate) struct Partition {
     editor: Mutex<Editor>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct Record<B> {
-    sealed: Sealed,
-    /// One for each of the epoch's batches that touch this partition.
-    slices: Vec<B>,
-}
-
+/// What applying one epoch made for others: feeds for the groups, and results for the gateways.
 struct Output {
     head: EpochHead,
     /// For each index, its changes by group.
@@ -209,86 +208,5 @@ impl Partition {
         // A whole index is not likely to be in memory.
         let most_bytes = host.limit(PAGE_BYTES);
         Ok(host.blocking(move || documents::scan(&snapshot, from, most_bytes)).await)
-    }
-}
-
-/// One epoch's rows of the [`RESULTS`] index.
-struct KeptResults {
-    next_seq: Seq,
-    rows: ChangeWriter,
-}
-
-impl KeptResults {
-    /// The epoch tells apart the uses of a key that has expired in between.
-    fn term(key: u128, epoch: Epoch) -> Vec<u8> {
-        [&epoch.0.to_be_bytes()[..], &key.to_be_bytes()].concat()
-    }
-
-    fn add(&mut self, key: u128, head: &EpochHead, results: &[ItemResult]) {
-        self.rows.row(self.next_seq);
-        self.rows.term(&Self::term(key, head.epoch), 1);
-        self.rows.blob(&encode(&results));
-        // Well after the coordinator forgets the key, so that a retry that it recognises always finds its results.
-        self.rows.expires(head.time + 2 * KEY_LIFE);
-        self.next_seq += 1;
-    }
-}
-
-/// Makes a partition's records from the coordinator's epochs and the staged slices.
-pub(crate) struct SealedEpochs<'a> {
-    pub context: &'a Context,
-    pub partition: &'a Partition,
-    /// What the coordinator sent last. A replica that lacks the slices gets through one epoch in a fetch, and asking
-    /// anew each time would have every member send each epoch dozens of times.
-    pub in_hand: Vec<Arc<Sealed>>,
-}
-
-impl Upstream for SealedEpochs<'_> {
-    async fn fetch(&mut self, first: Epoch) -> Option<Vec<Bytes>> {
-        self.in_hand.retain(|sealed| sealed.head.epoch >= first);
-        if self.in_hand.first().is_none_or(|sealed| sealed.head.epoch > first) {
-            self.in_hand = self.context.coordinator.follow(first).await?;
-        }
-        let mut records = Vec::new();
-        for sealed in &self.in_hand {
-            let batches = || self.partition.batches(sealed);
-            let staged: Option<Vec<Bytes>> = batches().map(|batch| self.partition.staging.slice(batch.id)).collect();
-            let slices = match staged {
-                Some(slices) => slices,
-                None if records.is_empty() => {
-                    let found = futures::future::join_all(batches().map(|batch| self.find_slice(batch.id))).await;
-                    found.into_iter().collect::<Option<_>>()?
-                }
-                None => break,
-            };
-            records.push(encode(&Record { sealed: Sealed::clone(sealed), slices }));
-        }
-        Some(records)
-    }
-}
-
-impl SealedEpochs<'_> {
-    /// `None` if the peers do not have it staged either. Then they are long past it, and their logs have the record.
-    async fn find_slice(&self, batch: ProposalId) -> Option<Bytes> {
-        let Partition { id, staging, incarnation, .. } = self.partition;
-        let arrival = async {
-            loop {
-                let arrived = staging.arrived.notified();
-                match staging.slice(batch) {
-                    Some(slice) => return slice,
-                    None => arrived.await,
-                }
-            }
-        };
-        let from_peers = async {
-            sleep(SLICE_WAIT).await;
-            let request = ReadSlice { partition: *id, batch };
-            self.context.ask_peers(ReplicaSet::Partition(*id), incarnation.node, &request).await.ok()
-        };
-        tokio::select! {
-            biased;
-            slice = arrival => Some(slice),
-            slice = from_peers => slice,
-        }
     }
 }

@@ -1,0 +1,83 @@
+//! Where a partition's records come from: each sealed epoch is joined with the slices that gateways staged for it.
+
+use super::Partition;
+use crate::context::Context;
+use crate::encode;
+use crate::keeper::Upstream;
+use crate::messages::ReadSlice;
+use bytes::Bytes;
+use epochal_coordinator::{ProposalId, Sealed};
+use epochal_model::{Epoch, ReplicaSet};
+use serde::{Deserialize, Serialize};
+use std::{sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+/// The third replica's slice is often still on its way when the epoch arrives.
+const SLICE_WAIT: Duration = Duration::from_millis(5);
+
+/// One epoch, as a partition logs it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Record<B> {
+    pub sealed: Sealed,
+    /// One for each of the epoch's batches that touch this partition.
+    pub slices: Vec<B>,
+}
+
+/// Makes a partition's records from the coordinator's epochs and the staged slices.
+pub(crate) struct SealedEpochs<'a> {
+    pub context: &'a Context,
+    pub partition: &'a Partition,
+    /// What the coordinator sent last. A replica that lacks the slices gets through one epoch in a fetch, and asking
+    /// anew each time would have every member send each epoch dozens of times.
+    pub in_hand: Vec<Arc<Sealed>>,
+}
+
+impl Upstream for SealedEpochs<'_> {
+    async fn fetch(&mut self, first: Epoch) -> Option<Vec<Bytes>> {
+        self.in_hand.retain(|sealed| sealed.head.epoch >= first);
+        if self.in_hand.first().is_none_or(|sealed| sealed.head.epoch > first) {
+            self.in_hand = self.context.coordinator.follow(first).await?;
+        }
+        let mut records = Vec::new();
+        for sealed in &self.in_hand {
+            let batches = || self.partition.batches(sealed);
+            let staged: Option<Vec<Bytes>> = batches().map(|batch| self.partition.staging.slice(batch.id)).collect();
+            let slices = match staged {
+                Some(slices) => slices,
+                None if records.is_empty() => {
+                    let found = futures::future::join_all(batches().map(|batch| self.find_slice(batch.id))).await;
+                    found.into_iter().collect::<Option<_>>()?
+                }
+                None => break,
+            };
+            records.push(encode(&Record { sealed: Sealed::clone(sealed), slices }));
+        }
+        Some(records)
+    }
+}
+
+impl SealedEpochs<'_> {
+    /// `None` if the peers do not have it staged either. Then they are long past it, and their logs have the record.
+    async fn find_slice(&self, batch: ProposalId) -> Option<Bytes> {
+        let Partition { id, staging, incarnation, .. } = self.partition;
+        let arrival = async {
+            loop {
+                let arrived = staging.arrived.notified();
+                match staging.slice(batch) {
+                    Some(slice) => return slice,
+                    None => arrived.await,
+                }
+            }
+        };
+        let from_peers = async {
+            sleep(SLICE_WAIT).await;
+            let request = ReadSlice { partition: *id, batch };
+            self.context.ask_peers(ReplicaSet::Partition(*id), incarnation.node, &request).await.ok()
+        };
+        tokio::select! {
+            biased;
+            slice = arrival => Some(slice),
+            slice = from_peers => slice,
+        }
+    }
+}
