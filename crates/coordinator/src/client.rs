@@ -1,4 +1,4 @@
-//! A node's way to the coordinator.
+//! How any node talks to the coordinator's members: to register, propose, follow the sealed epochs and report.
 
 use crate::messages::*;
 use crate::proposal::{Admission, Registration};

@@ -13,22 +13,15 @@
 mod catalog;
 mod client;
 mod messages;
-mod names;
 mod proposal;
 mod roster;
-mod sealer;
 mod server;
-mod splits;
 mod state;
-mod tally;
-mod vigil;
-mod watchdog;
 
-pub use catalog::{Catalog, Pin, PinInfo};
+pub use catalog::{Catalog, Pin, PinInfo, Target};
 pub use client::{Client, Unanswered};
 pub use epochal_consensus::Config as Seat;
 pub use messages::{Overview, ReadWatermark, Report, Watermark};
-pub use names::Target;
 pub use proposal::{
     Allotment, Batch, Decision, Founding, Incarnation, Intent, Joined, Outcome, PROPOSAL_LIFE, Proposal, ProposalId,
     RESULTS, Repeat, Sealed, SealedBatch, Share, Verdict,

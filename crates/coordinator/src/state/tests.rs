@@ -1,6 +1,11 @@
+use super::pins::{MOST_EPOCHS_PINNED, MOST_PINS};
 use super::*;
-use crate::tally::Tally;
-use epochal_model::{GroupId, Member, NodeId, PartitionId, ReplicaSet, Roles, Size};
+use crate::Target;
+use crate::server::tally::Tally;
+use epochal_model::{
+    Alias, Error, ErrorKind, GroupId, IdempotencyKey, MappingChange, Member, NodeId, PartitionId, Roles, Schema,
+    Sharding, Size,
+};
 use std::num::NonZeroU16;
 
 const INDEX: IndexId = IndexId(1);

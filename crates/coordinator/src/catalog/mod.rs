@@ -1,13 +1,18 @@
-//! The indexes and the pins.
+//! The catalog: the indexes, their aliases and the open pins. It is the part of the state that gateways keep a copy of.
 
-use crate::names::Link;
-use crate::splits::FormerSplits;
+mod names;
+mod splits;
+
+pub(crate) use names::Link;
+pub use names::Target;
+
 use epochal_model::{Epoch, Index, IndexId};
 use serde::{Deserialize, Serialize};
+use splits::FormerSplits;
 use std::{sync::Arc, time::Duration};
 
-/// The indexes and pins as of some sealed epoch. It remembers deleted indexes and aliases for as long as an epoch that had them
-/// can be read, so one copy can resolve names at any readable epoch up to its own.
+/// The indexes and pins as of some sealed epoch. It remembers deleted indexes and aliases for as long as an epoch that
+/// had them can be read, so one copy can resolve names at any readable epoch up to its own.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Catalog {
     /// Grows with each change.

@@ -1,6 +1,6 @@
 //! Where hot terms' postings are, now and at the older epochs that can still be read.
 
-use crate::catalog::{Catalog, Entry};
+use super::{Catalog, Entry};
 use epochal_model::{Epoch, Error, ErrorKind, Index, IndexId, Placement, Seq, Split, Term};
 use std::{collections::BTreeSet, sync::Arc};
 

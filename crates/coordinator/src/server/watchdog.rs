@@ -1,6 +1,6 @@
 //! Watches the watermark for operators: how long it has stood still, and who is keeping it there.
 
-use crate::server::Coordinator;
+use super::Coordinator;
 use epochal_model::{Epoch, Progress, ReplicaSet, SetProgress};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};

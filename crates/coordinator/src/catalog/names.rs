@@ -1,6 +1,6 @@
 //! What a name stands for at an epoch: an index, or through an alias any number of them.
 
-use crate::catalog::{Catalog, Entry};
+use super::{Catalog, Entry};
 use epochal_model::{Alias, AliasChange, Epoch, Error, ErrorKind, Index, IndexId, check_alias_name, fits};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;

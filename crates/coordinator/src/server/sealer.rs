@@ -1,7 +1,7 @@
-//! The leader's clockwork: when to seal an epoch, and how far the horizon may move.
+//! Runs on the leader: gathers proposals, decides when to seal the next epoch, and how far the horizon may move.
 
+use super::ledger::{Applied, Ledger};
 use crate::messages::Answer;
-use crate::server::{Applied, Ledger};
 use crate::state::{Command, Seal};
 use crate::{Intent, Proposal};
 use epochal_consensus::{Consensus, ProposeError, Standing};

@@ -1,24 +1,34 @@
-//! One member of the coordinator.
+//! One member of the coordinator, and the requests that it answers.
+//!
+//! Every member applies the log to its [`ledger`], and adds the replicas' reports up to a watermark ([`tally`]). The
+//! leader also seals epochs ([`sealer`]), and acts on nodes that have fallen silent ([`vigil`]). The [`watchdog`] only
+//! tells operators of a stall.
+
+mod ledger;
+mod sealer;
+pub(crate) mod tally;
+mod vigil;
+mod watchdog;
 
 use crate::messages::*;
 use crate::roster::{Change, TALLY_AHEAD};
-use crate::sealer::Sealer;
 use crate::state::{Command, State};
-use crate::tally::Tally;
-use crate::vigil::{self, Vigil};
-use crate::watchdog::Watchdog;
-use crate::{Incarnation, Joined, Roster, Seat, Verdict};
-use epochal_consensus::{Consensus, ProposeError, Standing, StateMachine};
+use crate::{Incarnation, Joined, Roster, Seat};
+use epochal_consensus::{Consensus, ProposeError, Standing};
 use epochal_model::{Epoch, NodeState};
 use epochal_platform::Host;
 use epochal_platform::rpc::{self, Address, Rpc};
+use ledger::{Applied, Ledger};
 use parking_lot::Mutex;
+use sealer::Sealer;
 use std::{
-    io,
     sync::{Arc, OnceLock},
     time::Duration,
 };
-use tokio::{sync::watch, time::timeout};
+use tally::Tally;
+use tokio::sync::watch;
+use vigil::Vigil;
+use watchdog::Watchdog;
 
 /// How long a request may wait here for something to happen, before it is told to ask again.
 const LONGEST_WAIT: Duration = Duration::from_millis(1500);
@@ -26,114 +36,19 @@ const MOST_EPOCHS_IN_A_REPLY: u64 = 64;
 
 /// One member of the coordinator. It runs for as long as its process does.
 pub struct Coordinator {
-    pub(crate) host: Host,
+    host: Host,
     rpc: Rpc,
     members: Vec<Address>,
     me: usize,
-    pub(crate) ledger: Arc<Ledger>,
+    ledger: Arc<Ledger>,
     consensus: Consensus<Ledger>,
     standing: watch::Receiver<Standing>,
     sealer: Arc<Sealer>,
-    pub(crate) tally: Mutex<Tally>,
-    pub(crate) watchdog: Watchdog,
+    tally: Mutex<Tally>,
+    watchdog: Watchdog,
     vigil: Vigil,
     /// The first life of this process.
     life: OnceLock<Incarnation>,
-}
-
-/// The state, and a way to wait for it to change.
-#[derive(Default)]
-pub(crate) struct Ledger {
-    pub state: Mutex<State>,
-    pub progress: watch::Sender<Progress>,
-}
-
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) struct Progress {
-    pub sealed: Epoch,
-    /// It may be ahead of `sealed`, on a member that is behind with the log and has been told of it by a gateway.
-    pub watermark: Epoch,
-    /// What the replicas' reports add up to.
-    tallied: Epoch,
-    /// The last epoch sealed before this process registered.
-    rejoined_at: Option<Epoch>,
-}
-
-pub(crate) enum Applied {
-    Answer(Answer),
-    Verdicts(Vec<Verdict>),
-}
-
-impl Progress {
-    /// A restart forgets the watermarks given out before it. None of them was above `rejoined_at`.
-    fn remembers_all(&self) -> bool {
-        self.rejoined_at.is_some_and(|epoch| self.watermark >= epoch)
-    }
-}
-
-impl Ledger {
-    fn advance(&self, sealed: Epoch, watermark: Epoch) {
-        self.change_progress(|progress| {
-            progress.sealed = progress.sealed.max(sealed);
-            progress.watermark = progress.watermark.max(watermark);
-        });
-    }
-
-    fn raise_tally(&self, tallied: Epoch) {
-        self.change_progress(|progress| progress.tallied = progress.tallied.max(tallied));
-    }
-
-    /// Replicas can have an epoch that only the leader knows to be sealed. If the leader stopped just then, and the
-    /// others gave that epoch out, every read would wait for its catalog. So a tally counts only as far as the log.
-    fn change_progress(&self, change: impl FnOnce(&mut Progress)) {
-        self.progress.send_if_modified(|progress| {
-            let before = *progress;
-            change(progress);
-            progress.watermark = progress.watermark.max(progress.tallied.min(progress.sealed));
-            *progress != before
-        });
-    }
-
-    fn raise_watermark(&self, watermark: Epoch) {
-        self.advance(Epoch(0), watermark);
-    }
-
-    async fn wait_until(&self, condition: impl Fn(&Progress) -> bool) -> Option<()> {
-        if condition(&self.progress.borrow()) {
-            return Some(());
-        }
-        let mut progress = self.progress.subscribe();
-        timeout(LONGEST_WAIT, progress.wait_for(condition)).await.ok().map(drop)
-    }
-}
-
-impl StateMachine for Ledger {
-    type Command = Command;
-    type Output = Applied;
-
-    fn apply(&self, command: Command) -> Applied {
-        let mut state = self.state.lock();
-        let applied = match command {
-            Command::Register(registration) => Applied::Answer(Answer::Admission(state.register(registration))),
-            Command::Renew(pin, keep_alive) => Applied::Answer(Answer::Renewed(state.renew(pin, keep_alive))),
-            Command::Change(change) => Applied::Answer(Answer::Changed(state.change(change))),
-            Command::Seal(seal) => Applied::Verdicts(state.seal(seal)),
-        };
-        self.advance(state.sealed, state.horizon);
-        applied
-    }
-
-    fn snapshot(&self) -> Vec<u8> {
-        postcard::to_stdvec(&*self.state.lock()).expect("the state is plain data")
-    }
-
-    fn restore(&self, snapshot: &[u8]) -> io::Result<()> {
-        let restored = postcard::from_bytes(snapshot).map_err(|e| io::Error::new(io::ErrorKind::InvalidData, e))?;
-        let mut state = self.state.lock();
-        *state = restored;
-        self.advance(state.sealed, state.horizon);
-        Ok(())
-    }
 }
 
 impl Coordinator {
@@ -194,7 +109,7 @@ impl Coordinator {
         }
     }
 
-    pub(crate) fn watermark(&self) -> Epoch {
+    fn watermark(&self) -> Epoch {
         self.ledger.progress.borrow().watermark
     }
 
@@ -312,16 +227,4 @@ fn newer_layout(state: &State, than: u64) -> Option<Arc<Roster>> {
 
 fn newer_roster(state: &State, than: u64) -> Option<Arc<Roster>> {
     (state.roster.version > than).then(|| state.roster.clone())
-}
-
-#[test]
-fn a_tally_raises_the_watermark_only_as_far_as_the_log() {
-    let ledger = Ledger::default();
-    ledger.advance(Epoch(4), Epoch(0));
-    ledger.raise_tally(Epoch(5));
-    assert_eq!(ledger.progress.borrow().watermark, Epoch(4));
-    ledger.advance(Epoch(6), Epoch(0));
-    assert_eq!(ledger.progress.borrow().watermark, Epoch(5));
-    ledger.raise_watermark(Epoch(7));
-    assert_eq!(ledger.progress.borrow().watermark, Epoch(7));
 }

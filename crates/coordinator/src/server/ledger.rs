@@ -1,0 +1,119 @@
+//! One member's copy of the replicated state, and its watermark, which is not replicated through the log.
+
+use super::LONGEST_WAIT;
+use crate::Verdict;
+use crate::messages::Answer;
+use crate::state::{Command, State};
+use epochal_consensus::StateMachine;
+use epochal_model::Epoch;
+use parking_lot::Mutex;
+use std::io;
+use tokio::{sync::watch, time::timeout};
+
+/// The state, and a way to wait for it to change.
+#[derive(Default)]
+pub(crate) struct Ledger {
+    pub state: Mutex<State>,
+    pub progress: watch::Sender<Reached>,
+}
+
+/// The epochs that this member has reached.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) struct Reached {
+    pub sealed: Epoch,
+    /// It may be ahead of `sealed`, on a member that is behind with the log and has been told of it by a gateway.
+    pub watermark: Epoch,
+    /// What the replicas' reports add up to.
+    tallied: Epoch,
+    /// The last epoch sealed before this process registered.
+    pub rejoined_at: Option<Epoch>,
+}
+
+pub(crate) enum Applied {
+    Answer(Answer),
+    Verdicts(Vec<Verdict>),
+}
+
+impl Reached {
+    /// A restart forgets the watermarks given out before it. None of them was above `rejoined_at`.
+    pub fn remembers_all(&self) -> bool {
+        self.rejoined_at.is_some_and(|epoch| self.watermark >= epoch)
+    }
+}
+
+impl Ledger {
+    fn advance(&self, sealed: Epoch, watermark: Epoch) {
+        self.change_progress(|progress| {
+            progress.sealed = progress.sealed.max(sealed);
+            progress.watermark = progress.watermark.max(watermark);
+        });
+    }
+
+    pub fn raise_tally(&self, tallied: Epoch) {
+        self.change_progress(|progress| progress.tallied = progress.tallied.max(tallied));
+    }
+
+    /// Replicas can have an epoch that only the leader knows to be sealed. If the leader stopped just then, and the
+    /// others gave that epoch out, every read would wait for its catalog. So a tally counts only as far as the log.
+    fn change_progress(&self, change: impl FnOnce(&mut Reached)) {
+        self.progress.send_if_modified(|progress| {
+            let before = *progress;
+            change(progress);
+            progress.watermark = progress.watermark.max(progress.tallied.min(progress.sealed));
+            *progress != before
+        });
+    }
+
+    pub fn raise_watermark(&self, watermark: Epoch) {
+        self.advance(Epoch(0), watermark);
+    }
+
+    pub async fn wait_until(&self, condition: impl Fn(&Reached) -> bool) -> Option<()> {
+        if condition(&self.progress.borrow()) {
+            return Some(());
+        }
+        let mut progress = self.progress.subscribe();
+        timeout(LONGEST_WAIT, progress.wait_for(condition)).await.ok().map(drop)
+    }
+}
+
+impl StateMachine for Ledger {
+    type Command = Command;
+    type Output = Applied;
+
+    fn apply(&self, command: Command) -> Applied {
+        let mut state = self.state.lock();
+        let applied = match command {
+            Command::Register(registration) => Applied::Answer(Answer::Admission(state.register(registration))),
+            Command::Renew(pin, keep_alive) => Applied::Answer(Answer::Renewed(state.renew(pin, keep_alive))),
+            Command::Change(change) => Applied::Answer(Answer::Changed(state.change(change))),
+            Command::Seal(seal) => Applied::Verdicts(state.seal(seal)),
+        };
+        self.advance(state.sealed, state.horizon);
+        applied
+    }
+
+    fn snapshot(&self) -> Vec<u8> {
+        postcard::to_stdvec(&*self.state.lock()).expect("the state is plain data")
+    }
+
+    fn restore(&self, snapshot: &[u8]) -> io::Result<()> {
+        let restored = postcard::from_bytes(snapshot).map_err(|e| io::Error::new(io::ErrorKind::InvalidData, e))?;
+        let mut state = self.state.lock();
+        *state = restored;
+        self.advance(state.sealed, state.horizon);
+        Ok(())
+    }
+}
+
+#[test]
+fn a_tally_raises_the_watermark_only_as_far_as_the_log() {
+    let ledger = Ledger::default();
+    ledger.advance(Epoch(4), Epoch(0));
+    ledger.raise_tally(Epoch(5));
+    assert_eq!(ledger.progress.borrow().watermark, Epoch(4));
+    ledger.advance(Epoch(6), Epoch(0));
+    assert_eq!(ledger.progress.borrow().watermark, Epoch(5));
+    ledger.raise_watermark(Epoch(7));
+    assert_eq!(ledger.progress.borrow().watermark, Epoch(7));
+}

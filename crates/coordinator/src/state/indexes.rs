@@ -1,0 +1,146 @@
+//! Changes to indexes, their mappings, their aliases and the placements of their hot terms.
+//!
+//! What is deleted or replaced stays in the catalog for as long as a read may still name an epoch that had it: until the
+//! horizon has passed it and no pin keeps it.
+
+use super::{Draft, State};
+use crate::catalog::{Catalog, Entry, Link, Target};
+use crate::proposal::Outcome;
+use epochal_model::{
+    Alias, AliasChange, Epoch, Error, ErrorKind, Index, IndexId, MappingChange, Placement, Schema, Sharding, Term,
+};
+use std::{collections::BTreeSet, sync::Arc};
+
+const MOST_INDEXES: usize = 10_000;
+
+impl State {
+    pub(super) fn create_index(
+        &mut self,
+        name: String,
+        Sharding { shards, splits_hot_terms }: Sharding,
+        schema: Schema,
+        aliases: Vec<Alias>,
+    ) -> Result<Outcome, Error> {
+        if self.catalog.current().any(|index| index.name == name) {
+            return Err(ErrorKind::IndexExists.because(format!("index [{name}] already exists")));
+        }
+        if self.catalog.is_alias(&name) {
+            return Err(
+                ErrorKind::BadIndexName.because(format!("Invalid index name [{name}], already exists as alias"))
+            );
+        }
+        if self.catalog.entries.len() >= MOST_INDEXES {
+            return Err(ErrorKind::IllegalArgument.because(format!("a cluster holds at most {MOST_INDEXES} indexes")));
+        }
+        let groups = self.roster.layout.as_ref().map_or(1, |layout| layout.groups.len() as u16);
+        let aliases = aliases.into_iter().map(|alias| AliasChange::Add(name.clone(), alias)).collect();
+        let index = Arc::new(Index {
+            id: IndexId(self.last_index + 1),
+            name,
+            shards,
+            groups,
+            schema,
+            splits: Vec::new(),
+            splits_hot_terms,
+        });
+        let mut catalog = Catalog::clone(&self.catalog);
+        catalog.entries.push(Entry { index, created: self.sealed, deleted: None, rules: 0, former_splits: Vec::new() });
+        catalog.change_aliases(aliases, self.sealed)?;
+        self.last_index += 1;
+        self.replace_catalog(catalog);
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn remap(
+        &mut self,
+        target: &Target,
+        change: MappingChange,
+        draft: &mut Draft,
+    ) -> Result<Outcome, Error> {
+        let Some((_, old)) = self.catalog.target(&target.name).ok().filter(|(now, _)| now == target) else {
+            return Ok(Outcome::Outdated);
+        };
+        let (epoch, old) = (self.sealed, old.clone());
+        let schema = old.schema.changed(change, epoch)?;
+        if schema == old.schema {
+            return Ok(Outcome::Done);
+        }
+        let has_new_rules =
+            (schema.unknown_fields, &schema.templates) != (old.schema.unknown_fields, &old.schema.templates);
+        let index = Arc::new(Index { schema, ..Index::clone(&old) });
+        for entry in self.edit_catalog().entries.iter_mut().filter(|entry| entry.index.id == index.id) {
+            entry.index = index.clone();
+            entry.rules += u64::from(has_new_rules);
+        }
+        // A version's epoch must tell which fields it was indexed with, so the epoch's earlier batches get them too.
+        draft.indexes.entry(index.id).and_modify(|written| *written = index);
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn place_term(
+        &mut self,
+        id: IndexId,
+        term: &Term,
+        pieces: Vec<u32>,
+        draft: &mut Draft,
+    ) -> Result<Outcome, Error> {
+        // This epoch's seqs are yet to be allotted, so the placement holds for its earlier batches too.
+        let from = self.next_seqs.get(&id).copied().unwrap_or(0);
+        let index = self.edit_catalog().place_term(id, term, Placement { from, pieces })?;
+        draft.indexes.entry(id).and_modify(|written| *written = index);
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn change_aliases(&mut self, changes: Vec<AliasChange>) -> Result<Outcome, Error> {
+        let mut catalog = Catalog::clone(&self.catalog);
+        catalog.change_aliases(changes, self.sealed)?;
+        self.replace_catalog(catalog);
+        let catalog = self.catalog.clone();
+        let is_gone = |id| !catalog.current().any(|index| index.id == id);
+        for info in catalog.pins.iter().filter(|info| info.index.is_some_and(is_gone)) {
+            self.close_pin(info.pin);
+        }
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn drop_unreadable_aliases(&mut self, pinned: &BTreeSet<Epoch>) {
+        let horizon = self.horizon;
+        let readable = |link: &Link| {
+            link.removed.is_none_or(|removed| removed > horizon) || pinned.iter().any(|&epoch| link.exists_at(epoch))
+        };
+        if !self.catalog.links.iter().all(readable) {
+            self.prune_catalog().links.retain(readable);
+        }
+    }
+
+    pub(super) fn drop_unreadable_splits(&mut self, pinned: &BTreeSet<Epoch>) {
+        for entry in 0..self.catalog.entries.len() {
+            while let Some(place) = self.catalog.entries[entry].needless_splits(self.horizon, pinned) {
+                self.prune_catalog().entries[entry].former_splits.remove(place);
+            }
+        }
+    }
+
+    pub(super) fn drop_unreadable_indexes(&mut self, pinned: &BTreeSet<Epoch>) -> Vec<IndexId> {
+        let unreadable = |entry: &&Entry| {
+            entry.deleted.is_some_and(|deleted| deleted <= self.horizon)
+                && !pinned.iter().any(|&epoch| entry.exists_at(epoch))
+        };
+        let dropped: Vec<IndexId> = self.catalog.entries.iter().filter(unreadable).map(|e| e.index.id).collect();
+        for id in &dropped {
+            self.prune_catalog().entries.retain(|entry| entry.index.id != *id);
+            self.next_seqs.remove(id);
+        }
+        dropped
+    }
+
+    fn replace_catalog(&mut self, catalog: Catalog) {
+        self.catalog = Arc::new(Catalog { version: catalog.version + 1, ..catalog });
+    }
+
+    /// For forgetting what no epoch from the horizon on needs.
+    fn prune_catalog(&mut self) -> &mut Catalog {
+        Arc::make_mut(&mut self.catalog).complete_from = self.horizon;
+        self.edit_catalog()
+    }
+}

@@ -1,0 +1,200 @@
+//! The replicated state, and how each committed command changes it. Pure: no clock, randomness or I/O.
+//!
+//! [`State::seal`] is the heart of it. It makes the next epoch, and hands each proposal to [`writes`], [`indexes`] or
+//! [`pins`].
+
+mod indexes;
+mod pins;
+mod writes;
+
+pub use pins::{PIN_GRACE, PIN_REFUSAL};
+pub use writes::KEY_LIFE;
+
+use crate::catalog::{Catalog, Pin};
+use crate::proposal::*;
+use crate::roster::{Change, Roster};
+use epochal_model::{AliasChange, Epoch, EpochHead, Index, IndexId, LogTime, ReplicaSet, Seq};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, VecDeque};
+use std::{sync::Arc, time::Duration};
+use writes::KeyUse;
+
+/// One entry of the log.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// Makes no epoch, because nodes must be able to come back while the watermark is stalled for want of them.
+    Register(Registration),
+    /// Makes no epoch either, because a pin can be read, and so renewed, while writes are stalled.
+    Renew(Pin, Duration),
+    /// Nor does this, because moving a replica may be what ends the stall.
+    Change(Change),
+    Seal(Seal),
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Seal {
+    /// By the leader's clock, since its previous seal.
+    pub elapsed: Duration,
+    pub horizon: Epoch,
+    pub proposals: Vec<Proposal>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub roster: Arc<Roster>,
+    pub catalog: Arc<Catalog>,
+    pub sealed: Epoch,
+    pub horizon: Epoch,
+    /// The present life of each node.
+    pub lives: Vec<u64>,
+    clock: Duration,
+    founding: Option<Founding>,
+    /// The epochs above the horizon. Whoever needs an older one finds it on a majority of its own peers.
+    history: VecDeque<Arc<Sealed>>,
+    last_index: u32,
+    next_seqs: BTreeMap<IndexId, Seq>,
+    decisions: BTreeMap<(LogTime, ProposalId), Decision>,
+    keys: BTreeMap<u128, KeyUse>,
+    keys_by_age: VecDeque<(LogTime, u128)>,
+    pin_deadlines: BTreeMap<Pin, LogTime>,
+    /// They count from the next seal, since only a seal tells the time.
+    renewals: BTreeMap<Pin, Duration>,
+    /// The set that is short of space, and until when.
+    pin_refusal: Option<(ReplicaSet, LogTime)>,
+}
+
+/// The epoch being sealed.
+#[derive(Default)]
+struct Draft {
+    batches: Vec<SealedBatch>,
+    indexes: BTreeMap<IndexId, Arc<Index>>,
+    shares: Vec<Share>,
+}
+
+impl State {
+    pub fn time(&self) -> LogTime {
+        LogTime(0) + self.clock
+    }
+
+    /// The sealed epochs from `first` on, or `None` if that one is no longer kept.
+    pub fn history(&self, first: Epoch) -> Option<impl Iterator<Item = &Arc<Sealed>>> {
+        let skipped = first.0.checked_sub(self.horizon.next().0)?;
+        Some(self.history.iter().skip(skipped as usize))
+    }
+
+    pub fn register(&mut self, Registration { member, seat, new, replaces, founding }: Registration) -> Admission {
+        self.founding = self.founding.or(founding);
+        let Some(founding) = self.founding else { return Admission::NotFounded };
+        let known = self.roster.find(&member.name);
+        let life = known.map_or(0, |node| self.lives[usize::from(node.0)]);
+        if life != replaces {
+            return Admission::Replace(life);
+        }
+        if let Some(reason) = self.roster.objection(&member, seat, new) {
+            return Admission::Refused(reason);
+        }
+        let node = self.roster.has(&member).unwrap_or_else(|| Arc::make_mut(&mut self.roster).enter(member, seat, new));
+        self.lives.resize(self.lives.len().max(usize::from(node.0) + 1), 0);
+        self.lives[usize::from(node.0)] = life + 1;
+        if self.roster.layout.is_none() && self.lives.len() >= founding.size.nodes {
+            Arc::make_mut(&mut self.roster).lay_out(founding);
+        }
+        let incarnation = Incarnation { node, number: life + 1 };
+        let roster = self.roster.version;
+        Admission::Joined(Joined { cluster: founding.cluster, incarnation, sealed: self.sealed, roster })
+    }
+
+    /// Changes the roster, and gives the new one.
+    pub fn change(&mut self, change: Change) -> Result<Arc<Roster>, String> {
+        Arc::make_mut(&mut self.roster).change(change, self.sealed, &self.lives)?;
+        Ok(self.roster.clone())
+    }
+
+    /// Seals the next epoch, and gives a verdict on each proposal.
+    pub fn seal(&mut self, Seal { elapsed, horizon, proposals }: Seal) -> Vec<Verdict> {
+        self.horizon = self.horizon.max(horizon.min(self.sealed));
+        self.sealed = self.sealed.next();
+        self.clock += elapsed;
+        self.apply_renewals();
+        let pinned_before = self.pinned_epochs();
+        self.forget_expired();
+        if self.roster.may_release(self.horizon) {
+            Arc::make_mut(&mut self.roster).release(self.horizon);
+        }
+
+        let mut draft = Draft::default();
+        let verdicts = proposals.into_iter().map(|proposal| self.judge(proposal, &mut draft)).collect();
+
+        let pinned = self.pinned_epochs();
+        self.drop_unreadable_aliases(&pinned);
+        self.drop_unreadable_splits(&pinned);
+        let head = EpochHead {
+            epoch: self.sealed,
+            time: self.time(),
+            horizon: self.horizon,
+            pinned: pinned.contains(&self.sealed),
+            unpinned: pinned_before.difference(&pinned).copied().collect(),
+            dropped: self.drop_unreadable_indexes(&pinned),
+        };
+        let allotments = self.allot(draft.shares);
+        let indexes = draft.indexes.into_values().collect();
+        self.history.push_back(Arc::new(Sealed { head, batches: draft.batches, indexes, allotments }));
+        verdicts
+    }
+
+    fn judge(&mut self, Proposal { id, deadline, intent }: Proposal, draft: &mut Draft) -> Verdict {
+        if deadline < self.time() {
+            return Verdict::Expired;
+        }
+        // A gateway that heard nothing asks again, perhaps of another leader.
+        if let Some(decision) = self.decisions.get(&(deadline, id)) {
+            tracing::debug!(?id, "a proposal was decided before");
+            return Verdict::Decided(decision.clone());
+        }
+        let outcome = match intent {
+            Intent::Write(batch) => match self.write(id, batch, draft) {
+                Ok(outcome) => Ok(outcome),
+                Err(verdict) => return verdict,
+            },
+            Intent::CreateIndex(name, sharding, schema, aliases) => self.create_index(name, sharding, schema, aliases),
+            Intent::DeleteIndex(name) => self.change_aliases(vec![AliasChange::DeleteIndex(name)]),
+            Intent::Remap(target, change) => self.remap(&target, change, draft),
+            Intent::ChangeAliases(changes) => self.change_aliases(changes),
+            Intent::PlaceTerm(index, term, pieces) => self.place_term(index, &term, pieces, draft),
+            Intent::SettleTerm(index, term, below) => {
+                let epoch = self.sealed;
+                self.edit_catalog().settle_term(index, &term, below, epoch).map(|()| Outcome::Done)
+            }
+            Intent::OpenPin(index, keep_alive) => self.open_pin(id, index.as_deref(), keep_alive),
+            Intent::RefusePins(set) => {
+                self.pin_refusal = Some((set, self.time() + PIN_REFUSAL));
+                Ok(Outcome::Done)
+            }
+            Intent::ClosePins(pins) => Ok(Outcome::Closed(pins.into_iter().map(|pin| self.close_pin(pin)).collect())),
+        };
+        let decision = Decision { epoch: self.sealed, outcome };
+        self.decisions.insert((deadline, id), decision.clone());
+        Verdict::Decided(decision)
+    }
+
+    fn forget_expired(&mut self) {
+        let now = self.time();
+        while self.history.front().is_some_and(|sealed| sealed.head.epoch <= self.horizon) {
+            self.history.pop_front();
+        }
+        while self.decisions.first_key_value().is_some_and(|((deadline, _), _)| *deadline < now) {
+            self.decisions.pop_first();
+        }
+        self.forget_expired_keys();
+        self.close_expired_pins();
+    }
+
+    fn edit_catalog(&mut self) -> &mut Catalog {
+        let catalog = Arc::make_mut(&mut self.catalog);
+        catalog.version += 1;
+        catalog
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,79 @@
+//! Opens, renews and closes pins. Their deadlines are in log time, so every member expires them in the same epoch.
+
+use super::State;
+use crate::catalog::{Pin, PinInfo};
+use crate::proposal::{Outcome, ProposalId};
+use epochal_model::{Epoch, Error, ErrorKind};
+use std::{collections::BTreeSet, time::Duration};
+
+/// Clients may have this many open, and gateways as many again for their own reads.
+pub(super) const MOST_PINS: usize = 300;
+/// A pin ends after so many epochs, which take a month at the least. Stores compare epochs by their low 32 bits.
+pub(super) const MOST_EPOCHS_PINNED: u64 = 1 << 30;
+/// How long new pins are refused after a replica has asked for that.
+pub const PIN_REFUSAL: Duration = Duration::from_secs(10);
+/// A pin outlives its keep-alive by this, so that one renewal stands for the uses that follow soon after.
+pub const PIN_GRACE: Duration = Duration::from_millis(1500);
+
+impl State {
+    pub(super) fn open_pin(
+        &mut self,
+        id: ProposalId,
+        index: Option<&str>,
+        keep_alive: Duration,
+    ) -> Result<Outcome, Error> {
+        let index = index.map(|name| self.catalog.index_at(name, self.sealed)).transpose()?.map(|index| index.id);
+        // A gateway's own pin lasts for one read, which clients' pins must not be able to deny its answer.
+        if let Some((set, _)) = self.pin_refusal.filter(|&(_, until)| index.is_some() && self.time() < until) {
+            let reason = format!("the old versions that points in time keep press on the space of {set}; close some");
+            return Err(ErrorKind::Overloaded.because(reason));
+        }
+        if self.catalog.pins.iter().filter(|info| info.index.is_some() == index.is_some()).count() >= MOST_PINS {
+            return Err(ErrorKind::Overloaded.because(format!("{MOST_PINS} points in time are open; close some")));
+        }
+        let pin = Pin { epoch: self.sealed, token: id.gateway.wrapping_add(id.number) };
+        self.pin_deadlines.insert(pin, self.time() + keep_alive + PIN_GRACE);
+        self.edit_catalog().pins.push(PinInfo { pin, index, keep_alive });
+        Ok(Outcome::Opened(pin))
+    }
+
+    /// Keeps a pin open for at least this long from now, and tells whether it was still open.
+    pub fn renew(&mut self, pin: Pin, keep_alive: Duration) -> bool {
+        let open = self.pin_deadlines.contains_key(&pin);
+        if open {
+            let longest = self.renewals.entry(pin).or_default();
+            *longest = keep_alive.max(*longest);
+        }
+        open
+    }
+
+    /// Turns the renewals since the last seal into deadlines.
+    pub(super) fn apply_renewals(&mut self) {
+        for (pin, keep_alive) in std::mem::take(&mut self.renewals) {
+            let renewed = self.time() + keep_alive + PIN_GRACE;
+            self.pin_deadlines.entry(pin).and_modify(|deadline| *deadline = renewed.max(*deadline));
+        }
+    }
+
+    /// Tells whether the pin was open.
+    pub(super) fn close_pin(&mut self, pin: Pin) -> bool {
+        let open = self.pin_deadlines.remove(&pin).is_some();
+        if open {
+            self.edit_catalog().pins.retain(|info| info.pin != pin);
+        }
+        open
+    }
+
+    pub(super) fn close_expired_pins(&mut self) {
+        let now = self.time();
+        let is_over = |pin: &Pin, deadline| deadline < now || self.sealed.0 - pin.epoch.0 > MOST_EPOCHS_PINNED;
+        let expired = self.pin_deadlines.iter().filter(|(pin, deadline)| is_over(pin, **deadline)).map(|(&pin, _)| pin);
+        for pin in expired.collect::<Vec<_>>() {
+            self.close_pin(pin);
+        }
+    }
+
+    pub(super) fn pinned_epochs(&self) -> BTreeSet<Epoch> {
+        self.pin_deadlines.keys().map(|pin| pin.epoch).collect()
+    }
+}

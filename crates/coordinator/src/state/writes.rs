@@ -1,0 +1,87 @@
+//! Admits batches of writes to the epoch being sealed, claims their idempotency keys, and numbers their versions.
+
+use super::{Draft, State};
+use crate::proposal::{Allotment, Batch, Outcome, ProposalId, Repeat, SealedBatch, Share, Verdict};
+use epochal_model::{Epoch, ErrorKind, IdempotencyKey, Seq};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, time::Duration};
+
+/// How long an idempotency key is remembered: the ten minutes promised, and some slack.
+pub const KEY_LIFE: Duration = Duration::from_secs(11 * 60);
+const MOST_KEYS: usize = 1_000_000;
+
+/// The request that first used an idempotency key: a hash of its body, and the epoch that it was sealed in.
+#[derive(Serialize, Deserialize)]
+pub(super) struct KeyUse {
+    body: u64,
+    epoch: Epoch,
+}
+
+impl State {
+    pub(super) fn write(&mut self, id: ProposalId, batch: Batch, draft: &mut Draft) -> Result<Outcome, Verdict> {
+        // A stager that has restarted may have lost its slice, and will not fetch it as it catches up.
+        if batch.stagers.iter().any(|stager| self.lives.get(usize::from(stager.node.0)) != Some(&stager.number)) {
+            tracing::debug!(?id, "a batch is turned away, as a stager has restarted");
+            return Err(Verdict::StagerRestarted);
+        }
+        if batch.roster < self.roster.stagers_since {
+            tracing::debug!(?id, "a batch is turned away, as a partition has moved");
+            return Err(Verdict::StagerMoved(self.roster.clone()));
+        }
+        if !batch.targets.iter().all(|target| self.catalog.holds(target)) {
+            tracing::debug!(?id, "a batch is turned away, as its targets have changed");
+            return Ok(Outcome::Outdated);
+        }
+        let written = self.catalog.current().filter(|index| batch.targets.iter().any(|it| it.index == index.id));
+        draft.indexes.extend(written.map(|index| (index.id, index.clone())));
+
+        let repeats = batch.keys.iter().filter_map(|&(request, key)| Some((request, self.use_key(key)?)));
+        let repeats: Vec<(u32, Repeat)> = repeats.collect();
+        let mut skipped = batch.withdrawn;
+        skipped.extend(repeats.iter().map(|(request, _)| request));
+        let partitions: BTreeSet<_> = batch.shares.iter().map(|share| share.partition).collect();
+        draft.batches.push(SealedBatch { id, partitions: partitions.into_iter().collect(), skipped });
+        draft.shares.extend(batch.shares);
+        Ok(Outcome::Written(repeats))
+    }
+
+    /// Claims a key for the present epoch, unless it is taken.
+    fn use_key(&mut self, IdempotencyKey { key, body }: IdempotencyKey) -> Option<Repeat> {
+        match self.keys.get(&key) {
+            Some(used) if used.body == body => Some(Repeat::Of(used.epoch)),
+            Some(_) => Some(Repeat::Refused(
+                ErrorKind::KeyReused.because("this Idempotency-Key was used for another request; choose a new key"),
+            )),
+            None if self.keys.len() >= MOST_KEYS => Some(Repeat::Refused(
+                ErrorKind::Overloaded.because(format!("{MOST_KEYS} idempotency keys are in use; send larger bulks")),
+            )),
+            None => {
+                self.keys.insert(key, KeyUse { body, epoch: self.sealed });
+                self.keys_by_age.push_back((self.time() + KEY_LIFE, key));
+                None
+            }
+        }
+    }
+
+    pub(super) fn forget_expired_keys(&mut self) {
+        let now = self.time();
+        while let Some(&(_, key)) = self.keys_by_age.front().filter(|(deadline, _)| *deadline < now) {
+            self.keys.remove(&key);
+            self.keys_by_age.pop_front();
+        }
+    }
+
+    /// Gives each partition a range of seqs in each index, as long as the number of its writes in this epoch.
+    pub(super) fn allot(&mut self, mut shares: Vec<Share>) -> Vec<Allotment> {
+        shares.sort_by_key(|share| (share.index, share.partition));
+        let runs = shares.chunk_by(|a, b| (a.index, a.partition) == (b.index, b.partition));
+        runs.map(|run| {
+            let Share { index, partition, .. } = run[0];
+            let next = self.next_seqs.entry(index).or_default();
+            let first = *next;
+            *next += run.iter().map(|share| Seq::from(share.writes)).sum::<Seq>();
+            Allotment { index, partition, first }
+        })
+        .collect()
+    }
+}
