@@ -15,7 +15,7 @@ Each search filters a page of 24. At 25,000 searches a second that is 600,000 so
 A serde visitor was only reasoned about. It would need no tree either, but it does not show a number as it was written
 (`1.50` in a keyword field is `"1.50"`), and it cannot both look inside a value and copy it unchanged.
 
-**Choice.** One small cursor, `json.rs`, under all three. Each is tested against a twin that works on a tree.
+**Choice.** One small cursor, `source/json/`, under all three. Each is tested against a twin that works on a tree.
 
 **What OpenSearch 3.9 does** was asked of a running one, with about 90 odd values, bounds, texts and filters. Surprises:
 

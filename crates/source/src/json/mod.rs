@@ -1,10 +1,15 @@
 //! A cursor over JSON text. Unlike a deserializer, it shows each value as it was written, and passes over values that
 //! are already known to be valid without looking inside them.
 
+mod string;
+
+pub use string::{Quoted, write_key};
+
 use crate::excerpt;
 use epochal_model::{Error, ErrorKind};
 use smallvec::SmallVec;
 use std::{borrow::Cow, ops::Range};
+use string::{plain_prefix, unescape};
 
 /// How deep objects and arrays may nest. All recursion over a source goes through a [`Cursor`], so this bounds it.
 const MAX_DEPTH: usize = 100;
@@ -32,14 +37,6 @@ pub enum Scalar<'a> {
     Boolean(bool),
     Number(&'a str),
     String(Quoted<'a>),
-}
-
-/// A valid string literal.
-#[derive(Clone, Copy)]
-pub struct Quoted<'a> {
-    /// What stands between the quotes.
-    pub raw: &'a str,
-    has_escapes: bool,
 }
 
 impl<'a> Cursor<'a> {
@@ -297,87 +294,6 @@ impl<'a> Cursor<'a> {
             None => malformed(&format!("expected {what} but the text ends"), self.at),
         }
     }
-}
-
-impl<'a> Quoted<'a> {
-    /// The string that the literal stands for.
-    #[inline(always)]
-    pub fn decode(self) -> Cow<'a, str> {
-        if self.has_escapes { Cow::Owned(self.decode_in(&mut String::new()).to_owned()) } else { self.raw.into() }
-    }
-
-    /// The same, using `scratch` if there are escapes to undo.
-    #[inline]
-    pub fn decode_in<'s>(self, scratch: &'s mut String) -> &'s str
-    where
-        'a: 's,
-    {
-        if !self.has_escapes {
-            return self.raw;
-        }
-        scratch.clear();
-        let mut rest = self.raw;
-        while let Some(at) = rest.find('\\')
-            && let Some((character, length)) = unescape(&rest.as_bytes()[at..])
-        {
-            scratch.push_str(&rest[..at]);
-            scratch.push(character);
-            rest = &rest[at + length..];
-        }
-        scratch.push_str(rest);
-        scratch
-    }
-}
-
-/// Appends a member's key to an object that is being written, after a comma unless it is the first.
-#[inline]
-pub fn write_key(out: &mut Vec<u8>, key: Quoted) {
-    if out.last() != Some(&b'{') {
-        out.push(b',');
-    }
-    out.push(b'"');
-    out.extend_from_slice(key.raw.as_bytes());
-    out.extend_from_slice(b"\":");
-}
-
-/// Counts the bytes before the first quote, backslash or control character, eight at a time.
-#[inline(always)]
-fn plain_prefix(bytes: &[u8]) -> usize {
-    const ONES: u64 = u64::MAX / 0xff;
-    // Sets the high bit of the first byte that is below the limit. Later bytes may be marked wrongly.
-    let below = |word: u64, limit: u64| word.wrapping_sub(ONES * limit) & !word & (ONES * 0x80);
-    let equal = |word: u64, byte: u8| below(word ^ (ONES * u64::from(byte)), 1);
-
-    let (words, tail) = bytes.as_chunks::<8>();
-    for (index, &word) in words.iter().enumerate() {
-        let word = u64::from_le_bytes(word);
-        let marks = equal(word, b'"') | equal(word, b'\\') | below(word, 0x20);
-        if marks != 0 {
-            return index * 8 + marks.trailing_zeros() as usize / 8;
-        }
-    }
-    words.len() * 8 + tail.iter().take_while(|byte| !matches!(byte, b'"' | b'\\' | ..0x20)).count()
-}
-
-/// The character and length of the escape that `bytes` start with. Half of a surrogate pair is no character.
-fn unescape(bytes: &[u8]) -> Option<(char, usize)> {
-    let character = match *bytes.get(1)? {
-        byte @ (b'"' | b'\\' | b'/') => char::from(byte),
-        b'b' => '\u{8}',
-        b'f' => '\u{c}',
-        b'n' => '\n',
-        b'r' => '\r',
-        b't' => '\t',
-        _ => {
-            let unit = |at: usize| {
-                let digits = bytes.get(at..at + 6)?.strip_prefix(b"\\u")?;
-                digits.iter().try_fold(0, |unit: u16, &digit| Some(unit * 16 + char::from(digit).to_digit(16)? as u16))
-            };
-            let character = char::decode_utf16([0, 6].into_iter().map_while(unit)).next()?.ok()?;
-            return Some((character, 6 * character.len_utf16()));
-        }
-    };
-    Some((character, 2))
 }
 
 #[cold]
