@@ -84,15 +84,6 @@ impl World {
         self.network.cut(self.machine(from).id(), self.machine(to).id());
     }
 
-    /// Cuts a machine off from every other that exists, both ways.
-    pub fn isolate(&self, name: &str) {
-        let others: Vec<String> = self.machines.lock().keys().filter(|other| *other != name).cloned().collect();
-        for other in others {
-            self.cut(name, &other);
-            self.cut(&other, name);
-        }
-    }
-
     /// Ends every cut. Bytes held back arrive, on the connections that have lasted.
     pub fn heal(&self) {
         self.network.heal();
