@@ -12,9 +12,11 @@
 //! All replicas of a set get the same records, so one that has fallen behind reads a peer's log, and one that has
 //! fallen too far behind, or whose disk is damaged, copies a peer's checkpoint.
 //!
-//! [`Replicas`] runs those of one node. [`Routes`] sends the [`messages`] to the best replica of a set.
+//! [`Replicas`] runs those of one node. [`Routes`] sends the [`messages`] to the best replica of a set, and
+//! a [`Courier`] sends a search's candidates through several groups.
 
 mod context;
+mod courier;
 mod group;
 mod jobs;
 mod keeper;
@@ -24,6 +26,7 @@ mod partition;
 mod replica;
 mod routes;
 
+pub use courier::Courier;
 pub use node::{Replicas, Stopped};
 pub use partition::{Edited, Editor};
 pub use routes::{Hedge, Routes};

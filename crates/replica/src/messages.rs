@@ -8,8 +8,8 @@ use epochal_model::{
     Action, Document, Epoch, EpochHead, Error, Extras, GroupId, Index, IndexId, LogTime, PartitionId, ReplicaSet, Seq,
     SourceFilter, Usage, Written,
 };
-use epochal_platform::requests;
-use epochal_search::{Answer, Step};
+use epochal_platform::{requests, rpc::Address};
+use epochal_search::{Answer, Journey, Log, Step};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -23,6 +23,8 @@ requests! {
     304 => ReadKeptResults -> Result<Vec<ItemResult>, Refusal>,
     305 => Fetch -> Result<Vec<Option<Document>>, Refusal>,
     306 => RunStep -> Result<Result<Answer, Error>, Refusal>,
+    312 => Forward -> (),
+    313 => Return -> (),
     307 => CountWritten -> Result<Vec<u64>, Refusal>,
     308 => ReadLog -> Result<Vec<Bytes>, Refusal>,
     309 => BeginCopy -> Result<CopyOffer, Refusal>,
@@ -209,6 +211,35 @@ pub struct RunStep {
     pub step: Step,
     /// Whether it is part of an expensive search, and should give way to other requests.
     pub aside: bool,
+}
+
+/// Tells a group to take a journey's step, and to send it on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Forward {
+    /// Where it began, and its number there.
+    pub gateway: Address,
+    pub number: u64,
+    pub index: IndexId,
+    pub epoch: Epoch,
+    /// The replica that the gateway chose of each later group.
+    pub addresses: Vec<(GroupId, Address)>,
+    pub journey: Journey,
+}
+
+/// Tells a gateway how a branch of its journey ended.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Return {
+    pub number: u64,
+    pub branch: Result<Log, Setback>,
+}
+
+/// Why a journey has no log.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Setback {
+    /// This group's replica is [behind](Refusal::Behind).
+    Behind(GroupId),
+    /// If it lasts, the gateway finds out what it is when it takes the steps itself.
+    Other,
 }
 
 /// Asks how many postings have been written to each of some shards.

@@ -14,6 +14,9 @@ use std::{collections::BTreeMap, future::poll_fn, sync::Arc, time::Duration};
 
 /// How long a replica that was slow or behind is asked last.
 const SHUN: Duration = Duration::from_millis(300);
+/// How long a small request waits for a silent replica, and how many times as long for a busy one.
+const PATIENCE: Duration = Duration::from_millis(20);
+const ROUNDS_FOR_THE_BUSY: u32 = 4;
 /// The pause before a replica that has failed is asked again.
 const RETRY: Duration = Duration::from_millis(15);
 /// When all replicas are slow, second copies only make them slower. So each small request earns one credit, and a
@@ -79,7 +82,7 @@ impl Routes {
         R: Request<Reply = Result<T, Refusal>>,
     {
         let (mut patience, rounds_for_the_busy) = match hedge {
-            Hedge::Soon => (Duration::from_millis(20), 4),
+            Hedge::Soon => (PATIENCE, ROUNDS_FOR_THE_BUSY),
             Hedge::Late => (Duration::from_millis(50), 1),
             Hedge::IfSilent => (Duration::from_millis(50), 40),
         };
@@ -103,9 +106,9 @@ impl Routes {
             }
             let overdue = async {
                 due().await;
-                self.lose_patience(&roster, &waiting, patience, rounds_for_the_busy).await;
+                self.lose_patience(&roster, &waiting, 1, patience, rounds_for_the_busy).await;
                 if is_rationed && !idle.is_empty() && !self.pay_for_hedge() {
-                    self.lose_patience(&roster, &waiting, SHUN, rounds_for_the_busy).await;
+                    self.lose_patience(&roster, &waiting, 1, SHUN, rounds_for_the_busy).await;
                 }
             };
             tokio::select! {
@@ -148,17 +151,36 @@ impl Routes {
         self.credits.fetch_update(Relaxed, Relaxed, |credits| credits.checked_sub(HEDGE_COST)).is_ok()
     }
 
-    /// Waits for one round of `patience` if the replicas that were asked fall silent, and for `rounds` if they are
-    /// only busy. When all are busy, a second copy of each slow request would make them busier still.
-    async fn lose_patience(&self, roster: &Roster, waiting: &[NodeId], patience: Duration, rounds: u32) {
+    /// Waits for one round of `patience` if fewer replicas than are `needed` answer a ping, and for `rounds` if they
+    /// are only busy. When all are busy, a second copy of each slow request would make them busier still.
+    async fn lose_patience(&self, roster: &Roster, waiting: &[NodeId], needed: usize, patience: Duration, rounds: u32) {
         for _ in 0..rounds {
             tokio::time::sleep(patience / 2).await;
             waiting.iter().for_each(|&node| self.rpc.suspect(roster.address(node)));
             tokio::time::sleep(patience / 2).await;
-            if !waiting.iter().any(|&node| self.rpc.is_responsive(roster.address(node))) {
+            if waiting.iter().filter(|&&node| self.rpc.is_responsive(roster.address(node))).count() < needed {
                 return;
             }
         }
+    }
+
+    /// The same for a small request that goes through all of these nodes, so that one silent node is enough. It returns
+    /// once a hedge is due and has been paid for.
+    pub(crate) async fn lose_patience_with_any(&self, roster: &Roster, nodes: &[NodeId]) {
+        self.earn(1);
+        self.lose_patience(roster, nodes, nodes.len(), PATIENCE, ROUNDS_FOR_THE_BUSY).await;
+        if !self.pay_for_hedge() {
+            self.lose_patience(roster, nodes, nodes.len(), SHUN, ROUNDS_FOR_THE_BUSY).await;
+        }
+    }
+
+    /// A hedge that wins is free.
+    pub(crate) fn refund_hedge(&self) {
+        self.earn(HEDGE_COST);
+    }
+
+    pub(crate) fn roster(&self) -> Arc<Roster> {
+        self.coordinator.roster()
     }
 
     /// The set's replicas, most promising first.
@@ -177,7 +199,7 @@ impl Routes {
         replicas
     }
 
-    fn shun(&self, set: ReplicaSet, node: NodeId) {
+    pub(crate) fn shun(&self, set: ReplicaSet, node: NodeId) {
         self.shunned_until.lock().insert((set, node), self.host.now() + SHUN);
     }
 }

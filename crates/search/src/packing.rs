@@ -22,7 +22,7 @@ pub struct PackedSeqs {
 }
 
 /// A [`Batch`], which the gateway hands on unread.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PackedBatch {
     seqs: PackedSeqs,
     evidence: Vec<(ListId, PackedFrequencies)>,

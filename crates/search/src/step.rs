@@ -21,12 +21,17 @@ impl Step {
     /// A rough guess at how many ordinary steps this one is worth. Its budget of postings does not cover the work for
     /// each term and each hit, and the guess grows faster than they do, so as to tell an expensive search early.
     pub fn effort(&self) -> u32 {
+        self.effort_with(self.0.lists())
+    }
+
+    /// The same, if it were to consult other lists.
+    pub(crate) fn effort_with(&self, lists: &[List]) -> u32 {
         let (mut scored, mut depth) = (0, 0);
         if let Request::Visit(visit) = &self.0 {
             visit.task.score.for_each_term(&mut |_| scored += 1);
             depth = visit.task.depth;
         }
-        let terms: usize = self.0.lists().iter().map(|list| list.terms.len()).sum();
+        let terms: usize = lists.iter().map(|list| list.terms.len()).sum();
         1 + [terms / 16, scored / 8, depth / 128].iter().map(|&size| size.min(1000).pow(2) as u32).sum::<u32>()
     }
 }

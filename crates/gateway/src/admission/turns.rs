@@ -86,6 +86,14 @@ impl Turn {
         Ok(self.turns.long_steps.acquire().await.ok())
     }
 
+    /// Lets several steps be sent as one, unless the read is long or they would make it so.
+    pub fn spend_if_short(&self, effort: u32) -> bool {
+        let mut held = self.held.lock();
+        let is_short = held.ticket.is_some() && held.effort.saturating_add(effort) <= EFFORT_OF_A_SHORT_READ;
+        held.effort += if is_short { effort } else { 0 };
+        is_short
+    }
+
     /// Charges the read for documents that it has fetched.
     pub fn hold(&self, bytes: usize) -> Result<(), Error> {
         let (mut held, most) = (self.held.lock(), self.turns.most_fetched_bytes);

@@ -15,7 +15,7 @@ use epochal_model::{
 };
 use epochal_replica::Hedge;
 use epochal_replica::messages::{Fetch, Refusal, RunStep, Wanted};
-use epochal_search::{Answer, Groups, Profile, Step, Watched};
+use epochal_search::{Answer, Groups, Journey, Log, Profile, Step, Watched, escort};
 use futures::future::{join, try_join_all};
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -338,6 +338,15 @@ impl Groups for IndexAtEpoch<'_> {
             RunStep { group, index: self.index.id, epoch: self.reader.epoch, step, aside: long_step.is_some() };
         let hedge = if request.aside { Hedge::IfSilent } else { Hedge::Soon };
         self.reader.ask(ReplicaSet::Group(group), &request, hedge).await?
+    }
+
+    async fn send(&self, journey: Journey) -> Result<Log, Error> {
+        let Reader { gateway, epoch, turn, .. } = self.reader;
+        // The steps of a long read take turns one by one.
+        if !turn.spend_if_short(journey.effort()) {
+            return escort(self, journey).await;
+        }
+        gateway.courier.send(self.index.id, *epoch, journey, |journey| escort(self, journey)).await
     }
 
     fn count_work(&self, group: GroupId, term: &Term, postings: u64) {

@@ -51,10 +51,12 @@ pub enum Kind {
     Pong,
     /// A long request is still arriving. A ping would be stuck behind it.
     Progress,
+    /// A request that gets no answer, whatever becomes of it.
+    Notice,
 }
 
-const KINDS: [Kind; 7] =
-    [Kind::Request, Kind::Reply, Kind::Refused, Kind::Failed, Kind::Ping, Kind::Pong, Kind::Progress];
+const KINDS: [Kind; 8] =
+    [Kind::Request, Kind::Reply, Kind::Refused, Kind::Failed, Kind::Ping, Kind::Pong, Kind::Progress, Kind::Notice];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Header {

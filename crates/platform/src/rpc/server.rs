@@ -41,13 +41,15 @@ pub fn erase<R: Request, F: Future<Output = R::Reply> + Send + 'static>(
 /// Where the answer to one request goes.
 #[derive(Clone)]
 pub struct Caller {
-    outbox: Arc<Outbox>,
+    /// A notice has none.
+    outbox: Option<Arc<Outbox>>,
     call: u64,
 }
 
 impl Caller {
     fn answer(&self, kind: Kind, body: &impl Serialize) {
-        let send = |frame: &[u8]| self.outbox.push(frame);
+        let Some(outbox) = &self.outbox else { return };
+        let send = |frame: &[u8]| outbox.push(frame);
         if let Err(cause) = frame::encode(Header::new(kind, self.call), body, send) {
             tracing::error!(cause, "a reply cannot be sent");
             let _ = frame::encode(Header::new(Kind::Failed, self.call), &format!("no reply, as {cause}"), send);
@@ -114,7 +116,7 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
             }
             match connection.next_frame()? {
                 Some((header, body)) => match header.kind {
-                    Kind::Request => dispatch(rpc, peer, header, body, &outbox),
+                    Kind::Request | Kind::Notice => dispatch(rpc, peer, header, body, &outbox),
                     Kind::Ping => outbox.push(&frame::signal(Kind::Pong)),
                     kind => return Poll::Ready(Err(damage(format!("the peer sent a {kind:?} unasked")))),
                 },
@@ -142,7 +144,7 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
 fn dispatch(rpc: &Rpc, peer: &str, header: Header, body: &[u8], outbox: &Arc<Outbox>) {
     let host = &rpc.0.host;
     rpc.0.calls_served.fetch_add(1, Relaxed);
-    let caller = Caller { outbox: outbox.clone(), call: header.call };
+    let caller = Caller { outbox: (header.kind == Kind::Request).then(|| outbox.clone()), call: header.call };
     let started = catch_unwind(AssertUnwindSafe(|| {
         let mut work = handler(rpc, header)?(body, caller.clone())
             .inspect_err(|cause| tracing::warn!(peer, cause, "a request is unreadable"))?;

@@ -13,8 +13,9 @@ use crate::messages::{CountWritten, GroupRecord, ReadRelayed, Refusal, RunStep};
 use crate::replica::Replica;
 use crate::routes::Hedge;
 use bytes::Bytes;
-use epochal_model::{Epoch, Error, GroupId, ReplicaSet, Term};
+use epochal_model::{Epoch, Error, GroupId, IndexId, ReplicaSet, Term};
 use epochal_search::Answer;
+use epochal_store::Snapshot;
 use std::io;
 
 pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
@@ -24,14 +25,18 @@ pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
 }
 
 pub(crate) async fn run_step(replica: &Replica, request: RunStep) -> Result<Result<Answer, Error>, Refusal> {
-    replica.pause.wait_out().await;
-    let snapshot = replica.snapshot(request.index, request.epoch).await?;
+    let snapshot = snapshot_for_step(replica, request.index, request.epoch).await?;
     let (aside, answer) = (request.aside, move || epochal_search::answer(&snapshot, &request.step));
     if !aside {
         return Ok(answer());
     }
     let turn = replica.steps_aside.clone().acquire_owned().await;
     Ok(replica.host.background(move || (answer(), turn).0).await)
+}
+
+pub(crate) async fn snapshot_for_step(replica: &Replica, index: IndexId, epoch: Epoch) -> Result<Snapshot, Refusal> {
+    replica.pause.wait_out().await;
+    replica.snapshot(index, epoch).await
 }
 
 pub(crate) fn count_written(replica: &Replica, request: CountWritten) -> Result<Vec<u64>, Refusal> {

@@ -6,6 +6,7 @@ mod tenancy;
 pub use life::Stopped;
 
 use crate::context::Context;
+use crate::courier;
 use crate::group;
 use crate::group::relay::Relay;
 use crate::messages::*;
@@ -57,6 +58,9 @@ impl Replicas {
         rpc.serve_with(&this, |this, r: ReadSlice| async move { this.slice(r) });
         rpc.serve_with(&this, |this, r: RunStep| async move {
             group::run_step(&*this.replica(ReplicaSet::Group(r.group))?, r).await
+        });
+        rpc.serve_with(&this, |this, r: Forward| async move {
+            courier::carry(&this.context.rpc, this.replica(ReplicaSet::Group(r.journey.group())), r).await
         });
         rpc.serve_with(&this, |this, r: CountWritten| async move {
             group::count_written(&*this.replica(ReplicaSet::Group(r.group))?, r)

@@ -11,7 +11,7 @@
 //! Few of the long lists have any hope left then, and those have their passes, as if the short ones' were over. But if
 //! many do, they are gathered likewise, a window of seqs at a time.
 
-use super::place::{self, Place};
+use super::place::Place;
 use super::plan::{Driver, Plan};
 use super::route::{lists_to_probe, task};
 use super::sums::{Sums, each_in_both};
@@ -20,6 +20,7 @@ use super::worth::{Worth, long_drivers, what_is_left};
 use super::{Groups, ask, unexpected};
 use crate::batch::{Batch, Values};
 use crate::condition::{Condition, ListId};
+use crate::journey::Dealer;
 use crate::packing::{PackedBatch, PackedSeqs};
 use crate::score::Score;
 use crate::step::{Allowance, Handed, Harvest, List, Outcome, Progress, Reply, Request, Source, Task, Visit};
@@ -208,7 +209,7 @@ impl Gathered {
             let seqs = match (&lists[..], &plan.list(lists[0].id).place) {
                 ([list], Place::Split(split)) => {
                     let all = || Batch { seqs: seqs.to_vec(), ..Batch::default() };
-                    let hands = hands.entry(list.id).or_insert_with(|| place::deal(&all(), plan.index, split));
+                    let hands = hands.entry(list.id).or_insert_with(|| Dealer::new(plan.index, split).deal(&all()));
                     hands.iter().find(|(to, _)| *to == group).map_or(&[][..], |(_, hand)| &hand.seqs)
                 }
                 _ => seqs,

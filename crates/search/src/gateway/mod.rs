@@ -17,6 +17,7 @@ mod tally;
 mod trip;
 mod worth;
 
+use crate::journey::{Journey, Log};
 use crate::step::{Answer, Reply, Request, Step};
 use bytes::Bytes;
 use epochal_model::{Error, ErrorKind, Found, GroupId, Hit, Index, Query, Search, Seq, SortBy, SortKey, Term, Total};
@@ -27,11 +28,17 @@ use plan::Plan;
 pub use profile::{Profile, Watched};
 use rewrite::Rewriter;
 use tally::Tally;
+pub use trip::escort;
 
 /// The groups of one index at one epoch.
-pub trait Groups: Sync {
+pub trait Groups: Sized + Sync {
     /// Has some replica of the group [`answer`](crate::answer) the step. Retrying and hedging are up to this method.
     fn ask(&self, group: GroupId, step: Step) -> impl Future<Output = Result<Answer, Error>> + Send;
+
+    /// Has the groups make a journey among themselves, or failing that [`escort`]s it.
+    fn send(&self, journey: Journey) -> impl Future<Output = Result<Log, Error>> + Send {
+        escort(self, journey)
+    }
 
     /// The sources of some hits, in order. Each may leave out all but this dotted path. Only phrases need them.
     fn sources(&self, hits: &[Hit], path: &str) -> impl Future<Output = Result<Vec<Bytes>, Error>> + Send;

@@ -1,6 +1,5 @@
 //! Which groups have a list's postings.
 
-use crate::batch::Batch;
 use epochal_model::{GroupId, Index, Split, Term};
 use smallvec::{SmallVec, smallvec};
 use std::sync::Arc;
@@ -40,22 +39,4 @@ impl Place {
         groups.dedup();
         groups
     }
-}
-
-/// Deals candidates out to the groups that would have their postings of a split term. Groups that get none are left out.
-pub fn deal(batch: &Batch, index: &Index, split: &Split) -> Vec<(GroupId, Batch)> {
-    let mut hands: SmallVec<[(GroupId, Vec<usize>); 8]> = SmallVec::new();
-    let mut hand_of_shard = vec![0; index.shards as usize];
-    for shard in split.shards() {
-        let group = index.group_of_shard(shard);
-        hand_of_shard[shard as usize] = hands.iter().position(|(other, _)| *other == group).unwrap_or_else(|| {
-            hands.push((group, Vec::with_capacity(batch.len() / 2)));
-            hands.len() - 1
-        });
-    }
-    for (place, &seq) in batch.seqs.iter().enumerate() {
-        hands[hand_of_shard[split.shard_at(seq) as usize]].1.push(place);
-    }
-    let dealt = hands.into_iter().filter(|(_, places)| !places.is_empty());
-    dealt.map(|(group, places)| (group, batch.pick(&places))).collect()
 }

@@ -20,7 +20,7 @@ pub struct Profile {
     pub documents_checked: u64,
 }
 
-/// Groups that keep a [`Profile`].
+/// Groups that keep a [`Profile`]. They escort every journey, so as to see its steps.
 pub struct Watched<'a, G> {
     /// Those that do the work.
     pub groups: G,

@@ -61,11 +61,12 @@ pub async fn run(groups: &impl Groups, plan: &mut Plan<'_>, tally: &mut Tally<'_
             let budget = budget(plan, tally, &route, &leg);
             // Dead postings use up the budget too, while those that are counted on the spot use up less.
             let reach = u64::from(budget) * if route.stops.len() == 1 { 8 } else { 3 } / 4;
-            let (skip, older) = leg.fit_skip(skip, reach, plan.postings(passes.driver(leg.pass)));
+            let postings = plan.postings(passes.driver(leg.pass));
+            let (skip, older) = leg.fit_skip(skip, reach, postings);
             legs.extend(older);
             let longest = longest.filter(|_| leg.trips == 0);
             let drive = Drive { rivals, longest, range: leg.range.clone(), budget, skip: PackedSeqs::new(skip) };
-            let trip = trip(groups, plan.index, route, drive, tally.progress(passes.room(plan)));
+            let trip = trip(groups, plan.index, route, drive, postings, tally.progress(passes.room(plan)));
             under_way.push(trip.map(|report| (report, leg, followers)));
         }
 

@@ -1,15 +1,20 @@
 //! Takes one batch from its driver to its harvest.
 
-use super::place::{self, Place};
+use super::place::Place;
 use super::route::Route;
 use super::{Groups, ask, unexpected};
 use crate::batch::Batch;
+use crate::journey::{Dealer, Entry, Journey, Log, Next, Stop};
 use crate::packing::PackedBatch;
 use crate::step::{Drive, Harvest, List, Outcome, Progress, Reply, Request, Rest, Source, Statistics, Visit};
 use epochal_model::{Error, GroupId, Index};
-use futures::future::try_join_all;
+use futures::future::{BoxFuture, FutureExt, try_join_all};
 use smallvec::{SmallVec, smallvec};
 use std::sync::Arc;
+
+/// Where there are more groups than this, most pairs of them have no connection, and few candidates are not worth one.
+const FEW_GROUPS: u16 = 32;
+const MANY_CANDIDATES: u64 = 4096;
 
 /// What a trip brings back.
 #[derive(Default)]
@@ -20,32 +25,39 @@ pub struct Report {
     pub rest: Option<Rest>,
 }
 
+/// `postings` is about how many the driver has.
 pub async fn trip(
     groups: &impl Groups,
     index: &Index,
-    route: Route,
+    Route { task, stops, .. }: Route,
     drive: Drive,
+    postings: u64,
     progress: Progress,
 ) -> Result<Report, Error> {
     let (may_decline, end) = (drive.longest.is_some(), drive.range.end);
-    let (mut task, mut source, stops) = (Arc::new(route.task), Source::Drive(drive), route.stops.len());
+    let (mut task, mut source, mut next) = (Arc::new(task), Source::Drive(drive), 0);
+    let goes_direct = index.groups <= FEW_GROUPS || postings >= MANY_CANDIDATES;
     let mut report = Report::default();
-    for (stop, (place, lists)) in route.stops.into_iter().enumerate() {
-        let last = stop + 1 == stops;
+    while let Some((_, lists)) = stops.get(next) {
+        let (lists, last) = (lists.clone(), next + 1 == stops.len());
         let visit = Visit { task: task.clone(), progress: progress.clone(), source, lists, last };
         let mut onward = SmallVec::<[PackedBatch; 1]>::new();
-        for (group, reply) in call_at(groups, index, &place, visit).await? {
-            let (outcome, rest, statistics) = match reply {
+        for Entry { stop, group, reply } in set_out(groups, index, &stops, next, visit, goes_direct).await? {
+            let (outcome, rest, statistics, work) = match reply {
                 Reply::Declined(statistics) if may_decline && stop == 0 && !statistics.lists.is_empty() => {
                     return Ok(Report { statistics: vec![(group, statistics)], ..report });
                 }
-                Reply::Visited { outcome, rest, statistics, .. }
-                    if rest.as_ref().is_none_or(|rest| rest.range.end < end) =>
+                Reply::Visited { outcome, rest, statistics, work }
+                    if stop < stops.len() && rest.as_ref().is_none_or(|rest| rest.range.end < end) =>
                 {
-                    (outcome, rest, statistics)
+                    (outcome, rest, statistics, work)
                 }
                 _ => return Err(unexpected(group)),
             };
+            for (List { terms, .. }, postings) in stops[stop].1.iter().zip(work) {
+                terms.iter().for_each(|term| groups.count_work(group, term, postings / terms.len() as u64));
+            }
+            let last = stop + 1 == stops.len();
             // Split terms were weighed before the trip.
             if !last && !statistics.fields.is_empty() {
                 statistics.weigh(&mut Arc::make_mut(&mut task).score);
@@ -57,6 +69,7 @@ pub async fn trip(
                 Outcome::Harvest(harvest) if last => report.harvests.push(harvest),
                 _ => return Err(unexpected(group)),
             }
+            next = next.max(stop + 1);
         }
         source = Source::Carried(match onward.len() {
             0 => break,
@@ -75,18 +88,31 @@ pub async fn trip(
     Ok(report)
 }
 
-/// Makes one stop. At a split list, each candidate goes to the one group that would have its posting.
-async fn call_at(
+/// Makes one stop, and if the trip `goes_direct` as many more as the groups can make among themselves.
+async fn set_out(
     groups: &impl Groups,
     index: &Index,
-    place: &Place,
+    stops: &[(Place, Vec<List>)],
+    stop: usize,
     visit: Visit,
-) -> Result<SmallVec<[(GroupId, Reply); 1]>, Error> {
-    match (place, &visit.source) {
-        (&Place::Whole(group), _) => Ok(smallvec![call(groups, group, visit).await?]),
+    goes_direct: bool,
+) -> Result<SmallVec<[Entry; 1]>, Error> {
+    let call = async |group, visit| Ok(Entry { stop, group, reply: ask(groups, group, Request::Visit(visit)).await? });
+    match (&stops[stop].0, &visit.source) {
+        (&Place::Whole(group), _) if visit.last || !goes_direct => Ok(smallvec![call(group, visit).await?]),
+        (&Place::Whole(group), _) => {
+            let later = &stops[stop + 1..];
+            let count = later.iter().position(|(place, _)| place.whole().is_none()).map_or(later.len(), |it| it + 1);
+            let ahead = later[..count].iter().map(|(place, lists)| match place {
+                Place::Whole(group) => Stop::Whole(*group, lists.clone()),
+                Place::Split(split) => Stop::Split(Dealer::new(index, split), lists.clone()),
+            });
+            let journey = Journey::new(group, visit, stop, ahead.collect(), count == later.len());
+            Ok(groups.send(journey).await?.entries.into())
+        }
         (Place::Split(split), Source::Carried(batch)) => {
-            let calls = place::deal(&batch.unpack()?, index, split).into_iter().map(|(group, batch)| {
-                call(groups, group, Visit { source: Source::Carried(PackedBatch::new(&batch)), ..visit.clone() })
+            let calls = Dealer::new(index, split).deal(&batch.unpack()?).into_iter().map(|(group, hand)| {
+                call(group, Visit { source: Source::Carried(PackedBatch::new(&hand)), ..visit.clone() })
             });
             Ok(try_join_all(calls.collect::<Vec<_>>()).await?.into())
         }
@@ -94,13 +120,17 @@ async fn call_at(
     }
 }
 
-async fn call(groups: &impl Groups, group: GroupId, visit: Visit) -> Result<(GroupId, Reply), Error> {
-    let lists: SmallVec<[_; 2]> = visit.lists.iter().map(|List { terms, .. }| terms.clone()).collect();
-    let reply = ask(groups, group, Request::Visit(visit)).await?;
-    if let Reply::Visited { work, .. } = &reply {
-        for (terms, &postings) in lists.iter().zip(work) {
-            terms.iter().for_each(|term| groups.count_work(group, term, postings / terms.len() as u64));
+/// Makes a journey by way of the gateway, which [asks](Groups::ask) for each step.
+pub fn escort<G: Groups>(groups: &G, journey: Journey) -> BoxFuture<'_, Result<Log, Error>> {
+    let escorted = async move {
+        let answer = groups.ask(journey.group(), journey.step().clone()).await?;
+        match journey.after(answer, |_| true)? {
+            Next::Back(log) => Ok(log),
+            Next::Onward(branches) => {
+                let logs = try_join_all(branches.into_iter().map(|branch| escort(groups, branch))).await?;
+                Ok(logs.into_iter().reduce(Log::join).expect("there is a branch"))
+            }
         }
-    }
-    Ok((group, reply))
+    };
+    escorted.boxed()
 }

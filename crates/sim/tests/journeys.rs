@@ -1,0 +1,66 @@
+//! Searches whose candidates go from group to group, while something is wrong on the way.
+
+use epochal_sim::Condition::{self, Frozen};
+use epochal_sim::Landmark::{JourneyOverdue, JourneySentOn};
+use epochal_sim::{Client, Shape, Simulation};
+use std::time::Duration;
+
+const GATEWAY: usize = 0;
+const ITS_TERM_NODES: [usize; 3] = [1, 2, 3];
+
+/// Plays a story on a few seeds, and gives how many journeys were overdue in all. Every answer is checked.
+fn play(story: impl AsyncFn(&Simulation, &mut Client)) -> u64 {
+    let run = |seed| {
+        Simulation::run(seed, Shape::new(["gcd t t t"; 3]), async |simulation| {
+            let mut client = simulation.client();
+            for _ in 0..10 {
+                client.write(GATEWAY).await.unwrap();
+            }
+            search(simulation, &mut client).await;
+            story(simulation, &mut client).await;
+        })
+    };
+    let reports = Vec::from_iter((0..4).map(run));
+    assert!(reports.iter().any(|report| report.coverage.of(JourneySentOn) > 20));
+    reports.iter().map(|report| report.coverage.of(JourneyOverdue)).sum()
+}
+
+/// Gives how many of some searches' journeys were overdue.
+async fn search(simulation: &Simulation, client: &mut Client<'_>) -> u64 {
+    let before = simulation.coverage().of(JourneyOverdue);
+    for _ in 0..100 {
+        client.read(GATEWAY).await.unwrap();
+    }
+    simulation.coverage().of(JourneyOverdue) - before
+}
+
+#[test]
+fn a_frozen_group_holds_up_one_search_and_is_then_avoided() {
+    let overdue = play(async |simulation @ Simulation { cluster, .. }, client| {
+        client.timeout = Duration::from_millis(500);
+        for node in ITS_TERM_NODES {
+            let frozen = cluster.impose(&[node], &[Frozen]);
+            search(simulation, client).await;
+            assert_eq!(search(simulation, client).await, 0);
+            cluster.lift(frozen);
+            cluster.await_serving().await;
+        }
+    });
+    assert!(overdue > 0);
+}
+
+#[test]
+fn groups_that_cannot_reach_each_other_soon_hand_their_candidates_back() {
+    let overdue = play(async |simulation @ Simulation { cluster, .. }, client| {
+        let _cuts = ITS_TERM_NODES.map(|node| {
+            let others = Vec::from_iter(ITS_TERM_NODES.into_iter().filter(|&other| other != node));
+            cluster.impose(&[node], &Condition::apart_from(&others))
+        });
+        for _ in 0..4 {
+            search(simulation, client).await;
+            tokio::time::sleep(Duration::from_secs(4)).await;
+        }
+        assert_eq!(search(simulation, client).await, 0);
+    });
+    assert!(overdue > 0);
+}
