@@ -3,8 +3,11 @@
 //! `cargo run --release -p epochal-search --example search_cost -- <directory> <listings> <groups> <searches> [whole]`
 //!
 //! `WORKLOAD` may name others of the referee's, with commas between them; the first gives the listings. Hot terms are split
-//! as a cluster would split them, unless they are to stay `whole`. *Rounds* are the steps that come one after another.
+//! as a cluster would split them, unless they are to stay `whole`. With `ESCORT` set, candidates go by way of the gateway.
 //! A directory that was loaded by an earlier run is used as it is.
+//!
+//! The *wait*, in microseconds, is a model of an idle cluster of separate machines: each step takes the time that it took
+//! here, and each message what it would on the network of docs/sizing.md.
 
 use anyhow::{Context, Result};
 use epochal_heat::{Counter, Heat};
@@ -13,21 +16,28 @@ use epochal_model::{
     Search, SortBy, SortKey, SortMode, TermsAggregation,
 };
 use epochal_platform::Host;
-use epochal_search::{Answer, Estimates, Groups, Indexer, Step, answer, search};
+use epochal_search::{Answer, Estimates, Groups, Indexer, Journey, Log, Next, Step, answer, escort, search};
 use epochal_source::{Analysis, parse_mapping};
 use epochal_store::{Options, Snapshot, Store};
+use futures::future::{BoxFuture, try_join_all};
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use referee::market::{self, Market, Sort, Word};
 use referee::{wire, workload::Workload};
+use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::task::Poll;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
 
 const WORKLOADS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/referee/workloads");
 /// So many other searches come before each one that is measured.
 const WARM_UP: u64 = 2;
+const ONE_WAY: Duration = Duration::from_millis(1);
+const MB_A_SECOND: u64 = 140;
+/// The paused clock counts whole milliseconds, so one of them stands for a microsecond.
+const SLOW_MOTION: u32 = 1000;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -72,39 +82,46 @@ async fn main() -> Result<()> {
     write(market, &index, &stores, edits.collect(), false).await?;
     let epoch = Epoch(stores[0].applied().0.0.saturating_sub(4));
     let snapshots = stores.iter().map(|store| store.snapshot(index.id, epoch).ok()).collect::<Option<_>>();
-    let groups = Meter { snapshots: snapshots.context("the load was cut short")?, ..Meter::default() };
-    for (name, market) in &markets {
-        println!("{name:<24} searches  steps rounds    bytes  mean us  median    p99  top 1%");
-        measure(&groups, market, &index, argument(4)?.parse()?).await?;
-    }
-    Ok(())
+    let escorts = std::env::var_os("ESCORT").is_some();
+    let groups = Meter { snapshots: snapshots.context("the load was cut short")?, escorts, ..Meter::default() };
+    let searches = argument(4)?.parse()?;
+    let measure_all = async {
+        for (name, market) in &markets {
+            println!("{name:<24} searches  steps messages    bytes  mean us  median    p99  top 1%    wait    p99");
+            measure(&groups, market, &index, searches).await?;
+        }
+        Ok(())
+    };
+    let paused = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
+    std::thread::scope(|scope| scope.spawn(move || paused.block_on(measure_all)).join().expect("it does not panic"))
 }
 
 async fn measure(groups: &Meter, market: &Market, index: &Index, searches: u64) -> Result<()> {
     let estimates = Estimates::default();
-    let mut costs: BTreeMap<&str, Vec<[usize; 4]>> = BTreeMap::new();
+    let mut costs: BTreeMap<&str, Vec<[usize; 5]>> = BTreeMap::new();
     for number in (0..(1 + WARM_UP) * searches).rev() {
         if number + 1 == searches {
             costs.clear();
         }
         let wanted = market.search(number);
-        let (request, began) = (translate(market, index, &wanted), cpu_time());
+        let (request, began, sent) = (translate(market, index, &wanted), cpu_time(), Instant::now());
         search(groups, &estimates, index, &request).await?;
-        let time = (cpu_time() - began).as_micros() as usize;
-        let [steps, rounds, bytes] = [&groups.steps, &groups.rounds, &groups.bytes].map(|it| it.swap(0, Relaxed));
+        let [time, wait] = [cpu_time() - began, sent.elapsed() / SLOW_MOTION].map(|it| it.as_micros() as usize);
+        let [steps, messages, bytes] = [&groups.steps, &groups.messages, &groups.bytes].map(|it| it.swap(0, Relaxed));
         for kind in ["all", kind(&wanted)] {
-            costs.entry(kind).or_default().push([time, steps, rounds, bytes]);
+            costs.entry(kind).or_default().push([time, steps, messages, bytes, wait]);
         }
     }
     for (kind, mut costs) in costs {
         costs.sort_unstable();
-        let [time, steps, rounds, bytes] =
-            [0, 1, 2, 3].map(|n| costs.iter().map(|cost| cost[n] as f64).sum::<f64>() / costs.len() as f64);
+        let [time, steps, messages, bytes, wait] =
+            [0, 1, 2, 3, 4].map(|n| costs.iter().map(|cost| cost[n] as f64).sum::<f64>() / costs.len() as f64);
         let (count, [median, p99]) = (costs.len(), [50, 99].map(|percent| costs[costs.len() * percent / 100][0]));
         let top = &costs[count * 99 / 100..];
         let top = top.iter().map(|cost| cost[0]).sum::<usize>() / top.len();
-        print!("{kind:<24} {count:>8} {steps:>6.1} {rounds:>6.1} {bytes:>8.0} ");
-        println!("{time:>8.0} {median:>7} {p99:>6} {top:>7}");
+        let long_wait = costs.select_nth_unstable_by_key(count * 99 / 100, |cost| cost[4]).1[4];
+        print!("{kind:<24} {count:>8} {steps:>6.1} {messages:>8.1} {bytes:>8.0} ");
+        println!("{time:>8.0} {median:>7} {p99:>6} {top:>7} {wait:>7.0} {long_wait:>6}");
     }
     Ok(())
 }
@@ -139,7 +156,7 @@ async fn load(host: &Host, market: &Market, index: &Index, stores: &[Store]) -> 
     for store in stores {
         store.apply(&EpochHead { epoch, horizon: epoch, time: LogTime(1 << 40), ..EpochHead::default() }, &[])?;
         while store.checkpoint() < epoch {
-            tokio::time::sleep(Duration::from_millis(50)).await;
+            sleep(Duration::from_millis(50)).await;
         }
     }
     Ok(())
@@ -240,38 +257,62 @@ fn translate(market: &Market, index: &Index, search: &market::Search) -> Search 
     }
 }
 
-/// Answers steps on the spot, but encodes and decodes them as a network would.
+/// Answers steps on the spot, but encodes and decodes them as a network would, and has them take its time.
 #[derive(Default)]
 struct Meter {
     snapshots: Vec<Snapshot>,
+    escorts: bool,
+    /// By sender, which is `None` for the gateway, and group.
+    connections: Mutex<BTreeMap<(Option<GroupId>, GroupId), Connection>>,
     steps: AtomicUsize,
-    rounds: AtomicUsize,
+    messages: AtomicUsize,
     bytes: AtomicUsize,
 }
 
+/// The steps that come on one are taken one after another.
+type Connection = Arc<tokio::sync::Mutex<()>>;
+
 impl Meter {
-    fn send<T: serde::Serialize + serde::de::DeserializeOwned>(&self, message: &T) -> T {
-        let bytes = postcard::to_stdvec(message).expect("steps and answers are plain data");
+    async fn cross<T: Serialize + DeserializeOwned>(&self, message: T) -> T {
+        let bytes = postcard::to_stdvec(&message).expect("messages are plain data");
+        self.messages.fetch_add(1, Relaxed);
         self.bytes.fetch_add(bytes.len(), Relaxed);
+        sleep(SLOW_MOTION * (ONE_WAY + Duration::from_micros(bytes.len() as u64 / MB_A_SECOND))).await;
         postcard::from_bytes(&bytes).expect("it was just encoded")
+    }
+
+    async fn step(&self, from: Option<GroupId>, group: GroupId, step: &Step) -> Result<Answer, Error> {
+        self.steps.fetch_add(1, Relaxed);
+        let connection = self.connections.lock().entry((from, group)).or_default().clone();
+        let (_turn, began) = (connection.lock().await, cpu_time());
+        let answer = answer(&self.snapshots[usize::from(group.0)], step);
+        sleep(SLOW_MOTION * (cpu_time() - began)).await;
+        answer
+    }
+
+    fn forward(&self, from: Option<GroupId>, journey: Journey) -> BoxFuture<'_, Result<Log, Error>> {
+        Box::pin(async move {
+            let journey = self.cross(journey).await;
+            let (group, answer) = (journey.group(), self.step(from, journey.group(), journey.step()).await?);
+            match journey.after(answer, |_| true)? {
+                Next::Back(log) => Ok(self.cross(log).await),
+                Next::Onward(branches) => {
+                    let logs = try_join_all(branches.into_iter().map(|branch| self.forward(Some(group), branch)));
+                    Ok(logs.await?.into_iter().reduce(Log::join).expect("there is a branch"))
+                }
+            }
+        })
     }
 }
 
 impl Groups for Meter {
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
-        self.steps.fetch_add(1, Relaxed);
-        // Waiting once lets the other steps that could be under way begin in the same round.
-        let (round, mut has_waited) = (self.rounds.load(Relaxed) + 1, false);
-        std::future::poll_fn(|context| {
-            if std::mem::replace(&mut has_waited, true) {
-                return Poll::Ready(());
-            }
-            context.waker().wake_by_ref();
-            Poll::Pending
-        })
-        .await;
-        self.rounds.fetch_max(round, Relaxed);
-        Ok(self.send(&answer(&self.snapshots[usize::from(group.0)], &self.send(&step))?))
+        let answer = self.step(None, group, &self.cross(step).await).await?;
+        Ok(self.cross(answer).await)
+    }
+
+    async fn send(&self, journey: Journey) -> Result<Log, Error> {
+        if self.escorts { escort(self, journey).await } else { self.forward(None, journey).await }
     }
 
     async fn sources(&self, _: &[Hit], _: &str) -> Result<Vec<bytes::Bytes>, Error> {
