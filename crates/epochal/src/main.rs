@@ -59,21 +59,7 @@ enum Command {
     Restore(backup::restore::Options),
 }
 
-/// A node frees a memtable every few seconds and soon needs as much again. Left to itself, the allocator gives the
-/// pages back within a second, and the kernel's clearing them anew then takes a tenth of the time that edits take.
-fn keep_freed_memory() {
-    /// `mi_option_purge_delay`, for which the bindings have no name.
-    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-    const MILLIS: std::ffi::c_long = 30_000;
-    #[allow(unsafe_code)]
-    // SAFETY: options must not be set while other threads run, and none has been started yet.
-    unsafe {
-        libmimalloc_sys::mi_option_set(PURGE_DELAY, MILLIS)
-    };
-}
-
 fn main() -> ExitCode {
-    keep_freed_memory();
     match run(Cli::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -45,6 +45,23 @@ impl From<Memory> for String {
     }
 }
 
+/// Stops the allocator from giving freed pages back of its own accord. Call it before any thread is started.
+///
+/// A node frees a memtable every few seconds and soon needs as much again. The allocator would give those pages back
+/// from whichever thread is serving a request, and in pieces so small that they break the huge pages up.
+pub fn keep_freed_pages() {
+    /// `mi_option_purge_delay`, for which the bindings have no name.
+    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    // Nodes that do without huge pages are many to a machine, and one can use what another has freed.
+    // The allocator has a value for "never", but with that it would not give pages back when told to either.
+    let millis = if huge_pages::are_allowed() { i32::MAX } else { 30_000 };
+    #[allow(unsafe_code)]
+    // SAFETY: options must not be set while other threads run, and none does yet.
+    unsafe {
+        libmimalloc_sys::mi_option_set(PURGE_DELAY, millis.into())
+    };
+}
+
 /// Looks after the allocator for ever.
 pub fn give_back_freed_pages(budget: usize) -> ! {
     let thrift = Thrift::new(budget);
@@ -58,8 +75,8 @@ pub fn give_back_freed_pages(budget: usize) -> ! {
 
 /// The allocator spends memory on speed in two ways, and both end while the process has more than half of its budget.
 ///
-/// It keeps freed pages for half a minute, since it will soon need as many again. And it asks for huge pages, so that
-/// touching one byte makes 2 MiB resident, and the kernel fills the holes in again where parts of one were given back.
+/// It keeps freed pages. And it asks for huge pages, so that touching one byte makes 2 MiB resident, and the kernel
+/// fills the holes in again where parts of one were given back.
 struct Thrift {
     budget: usize,
     /// Somebody has turned them off for good.

@@ -3,7 +3,7 @@
 //! There is no orderly shutdown. Whatever a node has promised is synced, so stopping is the same as crashing, and
 //! every restart exercises the one path that recovery has.
 
-use crate::memory::{Memory, give_back_freed_pages};
+use crate::memory::{Memory, give_back_freed_pages, keep_freed_pages};
 use crate::settings::{LogFormat, Settled};
 use anyhow::{Context, Result};
 use epochal_node::Node;
@@ -24,6 +24,7 @@ const HTTP_BACKLOG: u32 = 4096;
 const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn run(settled: Settled) -> Result<()> {
+    keep_freed_pages();
     log_to_stderr(settled.log_format);
     raise_open_file_limit();
     #[cfg(target_os = "linux")]
