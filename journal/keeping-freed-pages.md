@@ -1,0 +1,45 @@
+# Keeping freed pages, and the frozen node that missed its limit
+
+**The problem.** At 80% of the sustained rate, a run with a frozen node had a search p99 of 72 ms, where 50 are allowed. Its plot
+showed three bursts of about 0.4 s, in which the *median* search took up to 80 ms. The largest began before the freeze.
+
+## Looking for it
+
+All figures are from twelve nodes with 10 million listings, on a machine that other work kept full. The nodes had priority.
+
+Fifteen freezes of about 3 s, at 13,000 to 17,000 searches a second, were looked at in steps of 100 ms, with each node's CPU.
+**None had such a burst.** In its first 0.7 s a freeze hardly added to the searches that took over 50 ms. So the bursts were probably not
+the freeze's, and their cause is still not proven. The search turned up two other things, either of which may have had a part.
+
+**One node took all of the frozen one's searches.** Each zone fell back on the next, so that the hedges of three zones would
+not all land on one. But a single replica's whole load then did: that node went from 1.3 cores to between 2 and 3, with three
+threads. Now each step that cannot go to its own zone goes to either of the others at random. Feeds and fetches, which are
+small, fall back as before.
+
+**Two thirds of the heap were not in huge pages**, though the allocator asks for them everywhere. Every half minute it gave back
+whatever happened to be free, in pieces of 64 KB, and each piece broke up a huge page for good. It did so on whichever thread
+was serving a request, and the node then took page faults to get the same memory back.
+
+## The options
+
+The three zones do the same work, so each ran another option in one cluster, at the same time. The figures are for a zone's four nodes,
+at 12,000 searches a second for 25 s, about seven minutes after their start. There were two such runs.
+
+| | Cores | Page faults a second | Search p99, ms | Heap, GB | In huge pages |
+| --- | --- | --- | --- | --- | --- |
+| Given back every 30 s, as before | 4.70, 4.43 | 2,594, 2,058 | 41, 34 | 4.3, 4.6 | 57%, 54% |
+| The same, but only in pieces of 2 MiB | 4.79, 4.43 | 2,980, 1,551 | 41, 33 | 4.6, 4.3 | 53%, 49% |
+| **Kept**, up to half of the node's budget | 4.55, 4.23 | 7, 15 | 29, 33 | 6.8, 6.9 | 100% |
+
+Keeping saves 3 to 5% of the CPU. In the first two minutes, while the others still had 80 to 90% in huge pages, it saved nothing.
+**The price is memory:** a node stays at the largest size that it has needed, which was 20 to 55% more, and an idle one does not shrink.
+Past half of its budget it gives pages back as it always did. Nodes that are started without huge pages, a hundred or more to a
+machine, keep the half minute.
+
+## Wrong guesses
+
+- **That the allocator's option for whole huge pages would do.** It picks ranges of 2 MiB, but if part of one has been taken again
+  meanwhile, it gives back the rest piece by piece.
+- **That the giving back was itself the burst.** By a profile it took about 20 ms of a node's time in each half minute, and not 400.
+- **That AVX2 would matter**, for the [second time](reads-in-waves.md). Side by side in the same way it took 4.98, 4.96 and 4.70 cores, against
+  4.94, 4.74 and 4.67.
