@@ -1,6 +1,6 @@
 //! The queries that look at a field. One that is not mapped matches nothing.
 
-use super::{Compiler, flat};
+use super::{Compiler, NO_CHOICE, flat};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use epochal_model::{Bool, Error, Field, FieldId, FieldKind, Query};
@@ -45,6 +45,9 @@ impl Compiler<'_> {
             Searched::Number(field, kind) => {
                 let ranges = values.iter().filter_map(|value| parse_term(kind, value).transpose());
                 let ranges = ranges.collect::<std::result::Result<Vec<_>, _>>().map_err(unfit(&name))?;
+                if ranges.is_empty() {
+                    return Ok(NO_CHOICE);
+                }
                 // A date without a time stands for its whole day.
                 let (points, spans): (Vec<_>, Vec<_>) = ranges.into_iter().partition(|it| it.start() == it.end());
                 let points = distinct(points.iter().map(|point| *point.start()).collect());
@@ -77,7 +80,7 @@ impl Compiler<'_> {
             },
             Searched::Number(field, kind) => {
                 let range = parse_range(kind, lower.as_ref(), upper.as_ref()).map_err(unfit(name))?;
-                range.map_or(Query::None, |range| match kind {
+                range.map_or(NO_CHOICE, |range| match kind {
                     FieldKind::Boolean => self.numbers(field, (0..=1).filter(|it| range.contains(it)).collect()),
                     _ => between(field, range),
                 })
@@ -115,7 +118,7 @@ impl Compiler<'_> {
             // OpenSearch 3.9 gives every match of a keyword the same score.
             Searched::Keyword(field) => self.constant(Query::Term(field, text)),
             Searched::Number(field, kind) => match parse_term(kind, value).map_err(unfit(name))? {
-                None => Query::None,
+                None => NO_CHOICE,
                 Some(point) if point.start() == point.end() => self.numbers(field, vec![*point.start()]),
                 Some(span) => between(field, span),
             },

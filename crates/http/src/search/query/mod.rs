@@ -18,6 +18,8 @@ const MAX_DEPTH: usize = 30;
 const MAX_CLAUSES: usize = 1024;
 /// Each word that a fuzzy one stands for is a list to probe.
 const MAX_EXPANSIONS: usize = 4096;
+/// Matches nothing, where OpenSearch finds that out too late to treat it as `match_none`.
+const NO_CHOICE: Query = Query::Best(Vec::new(), 0.0);
 
 pub fn compile(schema: &Schema, query: Json) -> Result<Query> {
     Compiler { schema, depth: 0, clauses: 0, expansions: 0, scoring: true }.query(query)
@@ -120,7 +122,11 @@ impl Compiler<'_> {
         if bool == Bool::default() {
             return Ok(Query::All);
         }
-        require_optional(bool, rule.as_deref())
+        let is_void = match (&bool.must[..], &bool.filter[..]) {
+            ([], []) => !bool.should.is_empty() && bool.should.iter().all(is_match_none),
+            (must, filter) => must.iter().chain(filter).any(is_match_none),
+        };
+        require_optional(bool, rule.as_deref()).map(|query| if is_void { Query::None } else { query })
     }
 
     fn constant_score(&mut self, options: &mut Object) -> Result<Query> {
@@ -156,6 +162,14 @@ impl Compiler<'_> {
             return Err(Failure::bad_request("too_many_clauses", reason).in_search_phase());
         }
         Ok(())
+    }
+}
+
+/// OpenSearch drops a `bool` that requires such a query, and so highlights none of its words.
+fn is_match_none(query: &Query) -> bool {
+    match query {
+        Query::Constant(inner) | Query::Boost(inner, _) | Query::Scaled(inner, _) => is_match_none(inner),
+        _ => *query == Query::None,
     }
 }
 

@@ -28,7 +28,7 @@ fn match_cuts_text_into_words_and_term_does_not() {
         compiled(json!({"match": {"title": {"query": "a b c", "minimum_should_match": "-1"}}})),
         any(vec![word("a"), word("b"), word("c")], 2)
     );
-    assert_eq!(compiled(json!({"match": {"title": "?"}})), Query::None);
+    assert_eq!(compiled(json!({"match": {"title": "?"}})), NO_CHOICE);
     assert_eq!(compiled(json!({"match": {"title": {"query": "?", "zero_terms_query": "all"}}})), Query::All);
 }
 
@@ -80,14 +80,34 @@ fn an_object_exists_if_a_field_in_it_does() {
 
 #[test]
 fn an_unmapped_field_matches_nothing() {
+    assert_eq!(compiled(json!({"match": {"nothing": "a"}})), NO_CHOICE);
     for query in [
-        json!({"match": {"nothing": "a"}}),
         json!({"term": {"nothing": "a"}}),
         json!({"terms": {"nothing": ["a"]}}),
         json!({"range": {"nothing": {"gt": 1}}}),
         json!({"exists": {"field": "sell"}}),
     ] {
         assert_eq!(compiled(query), Query::None);
+    }
+}
+
+/// As OpenSearch 3.9's highlights show.
+#[test]
+fn a_bool_loses_its_words_only_to_what_opensearch_takes_for_match_none() {
+    let none = json!({"match_none": {}});
+    for (required, is_dropped) in [
+        (json!({"match_none": {"boost": 2}}), true),
+        (json!({"term": {"nothing": "a"}}), true),
+        (json!({"constant_score": {"filter": none}}), true),
+        (json!({"bool": {"should": [none, none]}}), true),
+        (json!({"bool": {"should": none, "must": {"match_all": {}}, "minimum_should_match": 1}}), false),
+        (json!({"dis_max": {"queries": [none]}}), false),
+        (json!({"match": {"title": "?"}}), false),
+        (json!({"range": {"price": {"gt": 5, "lt": 2}}}), false),
+        (json!({"terms": {"price": [1.5]}}), false),
+    ] {
+        let query = compiled(json!({"bool": {"must": [{"match": {"title": "oak"}}, required]}}));
+        assert_eq!(query == Query::None, is_dropped, "{required}");
     }
 }
 

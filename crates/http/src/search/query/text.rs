@@ -1,7 +1,7 @@
 //! The queries whose text is analyzed, and those for words that are unfinished or misspelled.
 
 use super::leaves::{Searched, text};
-use super::{Compiler, MAX_CLAUSES, boost, fraction, require_optional};
+use super::{Compiler, MAX_CLAUSES, NO_CHOICE, boost, fraction, require_optional};
 use crate::failure::{Failure, Result};
 use crate::in_proportion_to;
 use crate::json::{self, Object};
@@ -73,7 +73,7 @@ impl Compiler<'_> {
         for (name, factor) in boosts {
             let query = self.in_field(name, &wanted)?;
             self.add_clauses(1)?;
-            queries.extend((query != Query::None).then(|| self.boosted(query, factor)));
+            queries.extend((query != NO_CHOICE).then(|| self.boosted(query, factor)));
         }
         Ok(if queries.len() == 1 { queries.remove(0) } else { Query::Best(queries, others) })
     }
@@ -106,7 +106,7 @@ impl Compiler<'_> {
         let text = text(name, &wanted.value)?;
         let field = match (self.look_up(name)?, &wanted.fuzziness) {
             (Searched::Text(field), _) => field,
-            (Searched::Unmapped, _) => return Ok(Query::None),
+            (Searched::Unmapped, _) => return Ok(NO_CHOICE),
             _ if wanted.analyzer.is_some() => {
                 return Err(Failure::against_mapping(format!("[analyzer] needs a text, and [{name}] is not one")));
             }
@@ -135,7 +135,7 @@ impl Compiler<'_> {
         while stretches.pop_if(|stretch| is_gap(stretch)).is_some() {}
         let skipped = stretches.drain(..stretches.iter().take_while(|stretch| is_gap(stretch)).count()).len();
         if stretches.is_empty() {
-            return Ok(if wanted.wordless_matches { Query::All } else { Query::None });
+            return Ok(if wanted.wordless_matches { Query::All } else { NO_CHOICE });
         }
         if wanted.manner == Manner::Phrase && (stretches.len() > 1 || has_several_words(&stretches[0])) {
             return Ok(Query::Phrase(field, stretches));
