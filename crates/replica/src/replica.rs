@@ -117,6 +117,14 @@ impl Replica {
         self.progress.borrow().applied.0 + FAR < epoch.0
     }
 
+    /// Runs a job on the store in idle time, and refuses requests meanwhile.
+    pub async fn straggle<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        self.is_straggling.store(true, Relaxed);
+        let done = self.jobs.run_when_idle(job).await;
+        self.is_straggling.store(false, Relaxed);
+        done
+    }
+
     /// Whether it may answer at all.
     pub fn ready(&self) -> Result<(), Refusal> {
         if self.durable().is_none() || self.is_straggling.load(Relaxed) { Err(Refusal::Behind) } else { Ok(()) }
@@ -197,4 +205,15 @@ fn open_log(dir: Dir, checkpoint: Epoch) -> io::Result<Log> {
     drop(log);
     dir.clear()?;
     Log::open(dir, LOG_FILE_BYTES)
+}
+
+#[test]
+fn a_replica_refuses_even_what_it_holds_while_it_works_in_idle_time() {
+    epochal_platform::sim::World::run(0, |world| async move {
+        let (host, set) = (world.machine("a").boot(), ReplicaSet::Group(epochal_model::GroupId(0)));
+        let replica = Replica::open(&host, &Home::make(&host, set).unwrap(), set, Epoch(0), 1 << 20).await.unwrap();
+        let read = async || replica.snapshot(IndexId(1), Epoch(0)).await.map(drop);
+        let ((), meanwhile) = futures::future::join(replica.straggle(|| ()), read()).await;
+        assert_eq!((meanwhile, read().await), (Err(Refusal::Behind), Ok(())));
+    });
 }

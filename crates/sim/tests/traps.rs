@@ -2,7 +2,7 @@
 //!
 //! Besides what a story asserts, every call in it is checked as in a random run.
 
-use epochal_model::ErrorKind::Unavailable;
+use epochal_model::{ErrorKind::Unavailable, NodeState};
 use epochal_sim::Condition::{self, Deaf, Down, Frozen, Mute};
 use epochal_sim::Landmark::{CheckpointCopied, PinCopied, Resubmitted, StagerRestarted};
 use epochal_sim::{Client, Shape, Simulation};
@@ -342,5 +342,23 @@ fn with_two_replicas_down_writes_fail_and_searches_go_on() {
             assert_eq!(client.write(gateway).await.unwrap_err().kind, Unavailable);
             assert!(client.read(gateway).await.unwrap().epoch >= written);
         }
+    });
+}
+
+/// After a power cut, an idle connection is found dead only by using it. Here a cut link holds the news back as long.
+#[test]
+fn a_status_that_is_asked_on_a_dead_connection_finds_the_node_that_has_returned() {
+    play(async |Simulation { cluster, .. }, _| {
+        let [asker, other, _] = GATEWAYS;
+        cluster.status(asker).await.unwrap();
+        let unaware = cluster.impose(&[asker], &[Deaf(vec![other])]);
+        cluster.strike(other).kill();
+        assert!(cluster.comes_to_serve(other).await);
+        let find_out = async {
+            sleep(MOMENT).await;
+            cluster.lift(unaware);
+        };
+        let nodes = join(cluster.status(asker), find_out).await.0.unwrap().nodes;
+        assert!(nodes.iter().all(|node| node.state == NodeState::Serving), "{nodes:?}");
     });
 }

@@ -15,7 +15,6 @@ use epochal_coordinator::{Incarnation, Report};
 use epochal_model::{Epoch, ReplicaSet};
 use epochal_platform::rpc::Address;
 use futures::{StreamExt, stream::FuturesUnordered};
-use std::sync::atomic::Ordering::Relaxed;
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -175,10 +174,8 @@ impl Keeper<'_> {
         });
         let piece: Vec<Bytes> = piece.cloned().collect();
         let count = piece.len();
-        self.replica.is_straggling.store(true, Relaxed);
-        let applied = self.replica.jobs.run_when_idle(move || piece.iter().try_for_each(|record| apply(record))).await;
-        self.replica.is_straggling.store(false, Relaxed);
-        applied.map(|()| count)
+        self.replica.straggle(move || piece.iter().try_for_each(|record| apply(record))).await?;
+        Ok(count)
     }
 
     async fn apply_one(&self, record: Bytes, sealed: Epoch) -> io::Result<()> {
