@@ -1,6 +1,8 @@
 //! Counts the rare things that a run comes across, since a check proves nothing about paths that were never taken.
 
+use crate::reference::{Seal, Seals};
 use crate::splits::{Reissue, Reissues};
+use epochal_model::{Epoch, LogTime};
 use epochal_platform::sim::World;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -25,6 +27,7 @@ macro_rules! landmarks {
 }
 
 landmarks! {
+    Sealed => "sealed an epoch",
     Checkpoint => "saved a checkpoint",
     Merge => "merged segments",
     LogTrimmed => "trimmed a log",
@@ -97,16 +100,19 @@ impl Coverage {
 }
 
 /// Reads the log of one thread.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(crate) struct Lookout {
+    world: World,
     coverage: Arc<Mutex<Coverage>>,
     pub reissues: Arc<Mutex<Reissues>>,
+    pub seals: Arc<Mutex<Seals>>,
 }
 
 impl Lookout {
     /// Reads for as long as the guard is held, and if `print` passes the log on to standard output.
     pub fn start(world: &World, print: bool) -> (Lookout, DefaultGuard) {
-        let lookout = Lookout::default();
+        let (coverage, reissues, seals) = Default::default();
+        let lookout = Lookout { world: world.clone(), coverage, reissues, seals };
         let printer = print.then(|| tracing_subscriber::fmt::layer().with_timer(SimulatedTime(world.clone())));
         let subscriber = tracing_subscriber::registry().with(lookout.clone()).with(printer);
         (lookout, tracing::subscriber::set_default(subscriber))
@@ -115,6 +121,23 @@ impl Lookout {
     pub fn coverage(&self) -> Coverage {
         self.coverage.lock().clone()
     }
+
+    /// Each member tells of an epoch, and does so again whenever it replays its log.
+    fn note_seal(&self, event: &Event) {
+        let fields = fields_of(event);
+        let number = |name| fields[name].parse().expect("it is a number");
+        let seal = Seal { epoch: Epoch(number("epoch")), time: LogTime(number("time")), at: self.world.elapsed() };
+        let first = *self.seals.lock().entry(seal.epoch).or_insert(seal);
+        assert_eq!(first.time, seal.time, "members differ about the time of epoch {}", seal.epoch);
+    }
+}
+
+pub(crate) fn fields_of(event: &Event) -> BTreeMap<&'static str, String> {
+    let mut fields = BTreeMap::new();
+    event.record(&mut |field: &Field, value: &dyn Debug| {
+        fields.insert(field.name(), format!("{value:?}").trim_matches('"').to_owned());
+    });
+    fields
 }
 
 impl<S: Subscriber> Layer<S> for Lookout {
@@ -123,8 +146,10 @@ impl<S: Subscriber> Layer<S> for Lookout {
             let message = if field.name() == "message" { format!("{value:?}") } else { return };
             if let Some(&(landmark, _)) = LANDMARKS.iter().find(|(_, words)| message.contains(words)) {
                 *self.coverage.lock().0.entry(landmark).or_default() += 1;
-                if landmark == Landmark::Reissued {
-                    self.reissues.lock().extend(Reissue::of_main_index(event));
+                match landmark {
+                    Landmark::Sealed => self.note_seal(event),
+                    Landmark::Reissued => self.reissues.lock().extend(Reissue::of_main_index(event)),
+                    _ => {}
                 }
             }
         });

@@ -3,18 +3,34 @@
 use crate::history::{Lookup, Seen};
 use crate::listing::{CATEGORY, Edit, Item, Listing, TITLE};
 use epochal_model::{
-    Aggregated, Bucket, Change, Document, Epoch, ErrorKind, Found, Query, Search, Seq, SortBy, TermsResult, Total,
-    Value, Written, number,
+    Aggregated, Bucket, Change, Document, Epoch, ErrorKind, Found, LogTime, Query, Search, Seq, SortBy, TermsResult,
+    Total, Value, Written, number,
 };
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 const SCORE_TOLERANCE: f64 = 1e-4;
+/// How long a deleted document's version is carried on, by log time.
+const VERSION_KEPT: Duration = Duration::from_secs(11 * 60);
+/// And how long that is promised, by true time.
+const VERSION_PROMISED: Duration = Duration::from_secs(10 * 60);
+
+pub(crate) type Seals = BTreeMap<Epoch, Seal>;
+
+/// The coordinator's word on the log time of an epoch, and when it first gave that.
+#[derive(Clone, Copy)]
+pub(crate) struct Seal {
+    pub epoch: Epoch,
+    pub time: LogTime,
+    pub at: Duration,
+}
 
 #[derive(Default)]
 pub(crate) struct Reference {
     versions: BTreeMap<String, Version>,
     /// The seq that searches know each document by: that of its last write, or of a later reissue.
     issues: BTreeMap<String, Seq>,
+    /// When each document that is not there was last deleted.
+    deletions: BTreeMap<String, Seal>,
     /// What the next version will be called.
     pub next_seq: Seq,
 }
@@ -32,7 +48,8 @@ struct Version {
 type Scorer<'a> = Box<dyn Fn(&Listing) -> Option<f64> + 'a>;
 
 impl Reference {
-    pub fn apply(&mut self, id: &str, item: &Item, epoch: Epoch) -> Result<Written, ErrorKind> {
+    pub fn apply(&mut self, id: &str, item: &Item, seal: Seal) -> Result<Written, ErrorKind> {
+        self.forget_if_expired(id, seal);
         let old = self.versions.get(id);
         let live = old.and_then(|old| Some((old, old.listing.as_ref()?)));
         let listing = match (&item.edit, live) {
@@ -57,9 +74,23 @@ impl Reference {
         };
         let (number, seq) = (old.map_or(1, |old| old.number + 1), self.next_seq);
         self.next_seq += 1;
-        self.versions.insert(id.into(), Version { number, seq, epoch, listing });
+        match listing {
+            Some(_) => self.deletions.remove(id),
+            None => self.deletions.insert(id.into(), seal),
+        };
+        self.versions.insert(id.into(), Version { number, seq, epoch: seal.epoch, listing });
         self.issues.insert(id.into(), seq);
         Ok(Written { change, version: number, seq })
+    }
+
+    /// Log time says when, but a log whose time ran fast must not pass for that.
+    fn forget_if_expired(&mut self, id: &str, now: Seal) {
+        let Some(deleted) = self.deletions.get(id).filter(|deleted| deleted.time + VERSION_KEPT <= now.time) else {
+            return;
+        };
+        assert!(deleted.at + VERSION_PROMISED <= now.at, "log time has run fast since {id} was deleted");
+        self.deletions.remove(id);
+        self.versions.remove(id);
     }
 
     /// Changes a document's place among ties, and nothing else.
@@ -174,4 +205,14 @@ impl Reference {
 
 fn same<T: PartialEq + std::fmt::Debug>(what: &str, seen: T, right: T) -> Result<(), String> {
     if seen == right { Ok(()) } else { Err(format!("{what} is {seen:?}, but should be {right:?}")) }
+}
+
+#[test]
+fn a_deleted_version_is_carried_on_to_the_last_millisecond_and_no_further() {
+    let (mut reference, delete) = (Reference::default(), Item { id: None, edit: Edit::Delete, if_seq: None });
+    let mut version_at = |ms| {
+        let seal = Seal { epoch: Epoch(ms), time: LogTime(ms), at: Duration::from_millis(ms) };
+        reference.apply("gone", &delete, seal).unwrap().version
+    };
+    assert_eq!([0, 659_999, 659_999 + 660_000].map(&mut version_at), [1, 2, 1]);
 }

@@ -3,15 +3,15 @@
 //! A run writes too little for any term to be found hot, so a client proposes the placements instead.
 
 use crate::client::{CATEGORIES, WORDS};
+use crate::coverage::fields_of;
 use crate::history::{Lookup, Question};
 use crate::listing::{CATEGORY, MAIN_INDEX, TITLE};
 use crate::workload::Workload;
 use crate::{Client, Simulation};
 use epochal_model::{Epoch, Error, Index, Seq, Term};
-use std::collections::{BTreeMap, BTreeSet};
-use std::{fmt::Debug, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
-use tracing::{Event, field::Field};
+use tracing::Event;
 
 /// Gateways take 5 s to agree on who sweeps, and a sweep that a fault has held up takes as long to give up.
 const SETTLING: Duration = Duration::from_secs(20);
@@ -19,7 +19,7 @@ const SETTLING: Duration = Duration::from_secs(20);
 /// In the order in which they were applied. Should two replicas differ about one, the reference refuses the second.
 pub(crate) type Reissues = BTreeSet<Reissue>;
 
-/// A partition's word that it gave a document a new seq. The reference takes nothing else on trust.
+/// A partition's word that it gave a document a new seq. The reference takes that on trust.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Reissue {
     pub epoch: Epoch,
@@ -29,10 +29,7 @@ pub(crate) struct Reissue {
 
 impl Reissue {
     pub fn of_main_index(event: &Event) -> Option<Reissue> {
-        let mut fields = BTreeMap::new();
-        event.record(&mut |field: &Field, value: &dyn Debug| {
-            fields.insert(field.name(), format!("{value:?}").trim_matches('"').to_owned());
-        });
+        let fields = fields_of(event);
         let number = |name| fields[name].parse().expect("it is a number");
         let reissue = Reissue { epoch: Epoch(number("epoch")), seq: number("seq"), id: fields["id"].clone() };
         (fields["index"] == MAIN_INDEX).then_some(reissue)

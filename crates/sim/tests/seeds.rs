@@ -1,6 +1,7 @@
-//! Random runs.
+//! Random runs, and a long one.
 
-use epochal_sim::{Landmark, run_seed, sweep};
+use epochal_sim::{Landmark, Shape, Simulation, run_seed, sweep};
+use std::time::Duration;
 
 /// Each takes about a second of one core.
 const SEEDS_FOR_EACH_CORE: usize = 100;
@@ -26,4 +27,18 @@ fn a_seed_replays_exactly() {
         assert_eq!(first, replay);
     }
     assert_ne!(reports[0][0].digest, reports[1][0].digest);
+}
+
+/// Random runs are too short for that. Some of the documents are deleted as each pause begins.
+#[test]
+fn a_deleted_documents_version_is_kept_for_ten_minutes_and_then_forgotten() {
+    Simulation::run(0, Shape::new(["gcdt"; 3]), async |simulation| {
+        let mut client = simulation.client();
+        for minutes in [10, 12, 0] {
+            for _ in 0..20 {
+                client.write(0).await.unwrap();
+            }
+            tokio::time::sleep(Duration::from_secs(60 * minutes)).await;
+        }
+    });
 }

@@ -115,6 +115,8 @@ impl State {
         self.horizon = self.horizon.max(horizon.min(self.sealed));
         self.sealed = self.sealed.next();
         self.clock += elapsed;
+        // No client is told an epoch's time, so the simulator learns of it here.
+        tracing::trace!(epoch = self.sealed.0, time = self.time().0, "sealed an epoch");
         self.apply_renewals();
         let pinned_before = self.pinned_epochs();
         self.forget_expired();

@@ -5,7 +5,7 @@
 
 use crate::history::{Answer, Call, History, Question, Seen};
 use crate::listing::{Listing, MAIN_INDEX, Request};
-use crate::reference::Reference;
+use crate::reference::{Reference, Seals};
 use crate::splits::{Reissue, Reissues};
 use epochal_model::{Document, Epoch, ErrorKind, Split, Written};
 use std::collections::BTreeMap;
@@ -15,7 +15,7 @@ type Witnesses<'a> = BTreeMap<(usize, usize), &'a Document>;
 /// By request and part: each item's id and result.
 type Results = BTreeMap<(usize, usize), Vec<(String, Result<Written, ErrorKind>)>>;
 
-pub(super) fn check(history: &History, documents: &[Document], reissues: &Reissues) {
+pub(super) fn check(history: &History, documents: &[Document], reissues: &Reissues, seals: &Seals) {
     let mut witnesses = Witnesses::new();
     for document in documents {
         if let Some(part) = Listing::parse(&document.source).witnesses {
@@ -31,7 +31,7 @@ pub(super) fn check(history: &History, documents: &[Document], reissues: &Reissu
     }
     let requests = || history.requests.iter().zip(&attempts);
     requests().for_each(|(request, attempts)| check_fate(request, attempts, &witnesses));
-    let results = replay(history, &witnesses, reissues);
+    let results = replay(history, &witnesses, reissues, seals);
     requests().for_each(|(request, attempts)| check_results(request, attempts, &results));
 }
 
@@ -63,7 +63,7 @@ fn check_fate(request: &Request, attempts: &[(usize, &Call)], witnesses: &Witnes
 }
 
 /// Applies the parts and the reissues in their true order, and checks each read as its epoch goes by.
-fn replay(history: &History, witnesses: &Witnesses, reissues: &Reissues) -> Results {
+fn replay(history: &History, witnesses: &Witnesses, reissues: &Reissues, seals: &Seals) -> Results {
     let mut parts = Vec::from_iter(witnesses);
     parts.sort_by_key(|(_, witness)| (witness.epoch, witness.seq));
     let reads = history.calls.iter().enumerate().filter_map(|(number, call)| match (&call.question, call.answer()?) {
@@ -100,7 +100,7 @@ fn replay(history: &History, witnesses: &Witnesses, reissues: &Reissues) -> Resu
         reference.next_seq = witness.seq;
         let apply = |item: &crate::listing::Item| {
             let id = item.id.as_ref().unwrap_or(&witness.id);
-            (id.clone(), reference.apply(id, item, witness.epoch))
+            (id.clone(), reference.apply(id, item, seals[&witness.epoch]))
         };
         results.insert((request, part), history.requests[request].parts[part].iter().map(apply).collect());
     }
