@@ -112,8 +112,11 @@ fn every_gateway_gives_the_same_answers() {
         assert_eq!(hits(&reader.post("/_search", json!({"pit": {"id": pit["pit_id"]}})).ok()).len(), 1);
     }
 
-    // Alone, a gateway refuses a client that knows nothing of epochs, and acknowledges nothing.
     cluster.kill(1);
+    assert_eq!(a.get("/_cluster/health?wait_for_status=yellow&timeout=30s").ok()["status"], "yellow");
+    a.put("/shop/_doc/1?timeout=30s", json!({"price": 3})).ok();
+
+    // Alone, a gateway refuses a client that knows nothing of epochs, and acknowledges nothing.
     cluster.kill(2);
     harness::wait_until("the gateway is alone", || a.get("/_cluster/health").json["status"] == "red");
     refused(a.get("/shop/_count?timeout=300ms"), 503, "unavailable_exception", "");
