@@ -65,15 +65,17 @@ impl Request<'_> {
     }
 }
 
-/// When a request must be answered, counted from the arrival of its head.
+/// When a request must be answered, counted from the arrival of its head at this machine.
 pub struct Deadline {
     arrived: Instant,
     timeout: Option<Duration>,
 }
 
 impl Deadline {
-    pub fn start() -> Deadline {
-        Deadline { arrived: Instant::now(), timeout: None }
+    /// For a request that lay unread for so long.
+    pub fn start(unread: Duration) -> Deadline {
+        let now = Instant::now();
+        Deadline { arrived: now.checked_sub(unread).unwrap_or(now), timeout: None }
     }
 
     /// The first call wins, so that the URL overrides the body.

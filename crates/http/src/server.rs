@@ -10,13 +10,15 @@ use crate::reply::{Reply, accepts_gzip};
 use crate::request::{Deadline, Request};
 use crate::route::{route, work};
 use bytes::Bytes;
-use epochal_gateway::Gateway;
+use epochal_gateway::{Gateway, Work};
 use epochal_model::{ErrorKind, Quota};
+use epochal_platform::since_arrival;
 use epochal_platform::tls::{Lobby, Ticket, Tls};
 use futures::FutureExt;
 use http_body_util::Full;
 use hyper::{body::Incoming, http::request::Parts, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{convert::Infallible, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -71,10 +73,10 @@ pub async fn serve(listener: TcpListener, gateway: Gateway, node_name: String, g
             Ok((stream, client)) => {
                 // This fails only if the client has already gone, which the first read will show.
                 let _ = stream.set_nodelay(true);
-                let (server, done) = (server.clone(), |()| drop(place));
+                let (server, socket, done) = (server.clone(), stream.as_raw_fd(), |()| drop(place));
                 match guard.clone() {
                     Some(guard) => tokio::spawn(server.receive(stream, guard, lobby.enter(client.ip())).map(done)),
-                    None => tokio::spawn(async move { server.converse(stream, None).await }.map(done)),
+                    None => tokio::spawn(async move { server.converse(stream, socket, None).await }.map(done)),
                 };
             }
             Err(error) => {
@@ -90,16 +92,19 @@ impl Server {
     async fn receive(self: Arc<Server>, stream: TcpStream, guard: Arc<Guard>, ticket: Ticket) {
         let visit = Visit { keys: &guard.keys, ticket: &ticket, has_shown_key: AtomicBool::new(false) };
         let conversation = async {
+            let socket = stream.as_raw_fd();
             match guard.tls.accept_client(stream).await {
-                Ok(stream) => self.converse(stream, Some(&visit)).await,
+                Ok(stream) => self.converse(stream, socket, Some(&visit)).await,
                 Err(error) => tracing::debug!(%error, "a client's handshake failed"),
             }
         };
         ticket.unless_turned_out(conversation).await;
     }
 
-    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin, visit: Option<&Visit<'_>>) {
-        let service = service_fn(|request| self.respond(request, visit).map(Ok::<_, Infallible>));
+    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin, socket: RawFd, visit: Option<&Visit<'_>>) {
+        let service = service_fn(|request| {
+            self.respond(request, Deadline::start(since_arrival(socket)), visit).map(Ok::<_, Infallible>)
+        });
         let mut http = http1::Builder::new();
         if visit.is_some() {
             http.max_buf_size(MAX_HEAD_BYTES);
@@ -116,11 +121,12 @@ impl Server {
     async fn respond(
         &self,
         request: hyper::Request<Incoming>,
+        deadline: Deadline,
         visit: Option<&Visit<'_>>,
     ) -> hyper::Response<Full<Bytes>> {
         let passage = self.traffic.begin(request.method(), request.uri().path());
         let (mut pretty, may_compress) = (false, accepts_gzip(request.headers()));
-        let outcome = AssertUnwindSafe(self.answer(request, visit, &mut pretty)).catch_unwind().await;
+        let outcome = AssertUnwindSafe(self.answer(request, deadline, visit, &mut pretty)).catch_unwind().await;
         let reply = outcome.unwrap_or_else(|_| Err(Failure::panic())).unwrap_or_else(Reply::from);
         let response = if pretty { reply.indented() } else { reply }.into_response(may_compress);
         passage.end(response.status());
@@ -130,22 +136,28 @@ impl Server {
     async fn answer(
         &self,
         request: hyper::Request<Incoming>,
+        mut deadline: Deadline,
         visit: Option<&Visit<'_>>,
         pretty: &mut bool,
     ) -> Result<Reply> {
-        let mut deadline = Deadline::start();
         let (head, body) = request.into_parts();
         let upload = Upload::new(&head.headers, body);
         if let Some(visit) = visit {
             visit.check(&head, &upload)?;
         }
-        work(&head.method, head.uri.path()).map_or(Ok(()), |work| self.gateway.admit(work))?;
+        let work = work(&head.method, head.uri.path());
+        work.map_or(Ok(()), |work| self.gateway.admit(work))?;
         let mut params = Params::parse(head.uri.query().unwrap_or_default())?;
         *pretty = params.flag("pretty")?.unwrap_or(false);
         let filter = params.take("filter_path").as_deref().map(FilterPath::parse).transpose()?;
         params.ignore(&["human", "error_trace"]);
         if let Some(timeout) = params.duration("timeout")? {
             deadline.set(timeout);
+        }
+        // To start it now would only add to the load, and might leave its outcome unknown.
+        if work == Some(Work::Write) && deadline.left().is_zero() {
+            let reason = "not applied: its [timeout] ran out before this gateway came to it";
+            return Err(ErrorKind::Unavailable.because(reason).into());
         }
         let (body, _charge) = upload.receive(&head.headers, &self.budget, &deadline).await?;
         let request = Request { gateway: &self.gateway, headers: &head.headers, params, body, deadline };

@@ -7,6 +7,7 @@
 //!
 //! This crate knows nothing about search, epochs or replication.
 
+mod arrival;
 mod dir;
 mod envelope;
 mod host;
@@ -19,6 +20,7 @@ pub mod sim;
 mod system;
 pub mod tls;
 
+pub use arrival::since_arrival;
 pub use dir::{Dir, FileWriter, is_damage};
 pub use host::{Host, Task};
 pub use log::Log;

@@ -2,6 +2,7 @@
 
 use crate::*;
 use flate2::{Compression, write::GzEncoder};
+use std::fs::{DirEntry, read_dir, read_to_string};
 use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::time::Duration;
@@ -121,4 +122,27 @@ fn garbage_on_either_port_ends_only_its_own_connection() {
     }
     assert_eq!(count(&client), 1);
     assert_still_serves(&client);
+}
+
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "only Linux says when bytes arrived")]
+fn the_time_that_a_request_lies_unread_counts_towards_its_timeout() {
+    let cluster = harness::Cluster::start(3);
+    let client = cluster.client(0);
+    client.put("/shop/_doc/1?timeout=30s", json!({})).expect(201);
+    cluster.freeze(0);
+    let threads = format!("/proc/{}/task", cluster.nodes()[0].pid.unwrap());
+    let is_stopped = |thread: DirEntry| read_to_string(thread.path().join("stat")).is_ok_and(|it| it.contains(") T "));
+    harness::wait_until("the signal has arrived", || read_dir(&threads).unwrap().flatten().all(is_stopped));
+    let streams = ["2?timeout=1s", "3?timeout=30s"].map(|target| {
+        let mut stream = connect(address(&client));
+        write!(stream, "PUT /shop/_doc/{target} HTTP/1.0\r\nContent-Length: 2\r\n\r\n{{}}").unwrap();
+        stream
+    });
+    std::thread::sleep(Duration::from_millis(1100));
+    cluster.thaw(0);
+    let [hasty, patient] = streams.map(|stream| std::io::read_to_string(stream).unwrap());
+    assert!(hasty.starts_with("HTTP/1.0 503") && hasty.contains("before this gateway came to it"), "{hasty}");
+    assert!(patient.starts_with("HTTP/1.0 201"), "{patient}");
+    client.get("/shop/_doc/2").expect(404);
 }
