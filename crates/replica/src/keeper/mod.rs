@@ -27,8 +27,6 @@ const INLINE_BYTES: usize = 24 << 10;
 const PAUSING_BYTES: usize = 512 << 10;
 /// A partition stops giving way once so many more epochs are waiting, lest whatever else runs on the machine starve it.
 const LATE: u64 = 2;
-/// A straggler applies about this much in one job: a few milliseconds' work.
-const PIECE_BYTES: usize = 64 << 10;
 /// How long an epoch that is known to exist may fail to come from upstream, before the peers' logs are tried.
 const UPSTREAM_PATIENCE: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(5);
@@ -152,9 +150,12 @@ impl Keeper<'_> {
             self.replica.store.room().await;
             let sealed = *self.context.coordinator.sealed().borrow();
             let count = if self.replica.is_far_behind(sealed)
-                && let Some(_turn) = self.context.stragglers.turn(sealed, self.context.host.now()).await
+                && let piece @ [_, ..] = stragglers::piece_of(rest)
+                && let Some(turn) = self.context.stragglers.turn(sealed, self.context.host.now()).await
             {
-                self.apply_when_idle(rest).await?
+                self.apply_when_idle(piece.to_vec()).await?;
+                turn.end(self.context.host.now());
+                piece.len()
             } else {
                 self.apply_one(record.clone(), sealed).await.map(|()| 1)?
             };
@@ -165,17 +166,9 @@ impl Keeper<'_> {
         Ok(())
     }
 
-    /// Applies the first few, and says how many.
-    async fn apply_when_idle(&self, records: &[Bytes]) -> io::Result<usize> {
-        let (apply, mut bytes) = (self.apply.clone(), 0);
-        let piece = records.iter().take_while(|record| {
-            bytes += record.len();
-            bytes - record.len() < PIECE_BYTES
-        });
-        let piece: Vec<Bytes> = piece.cloned().collect();
-        let count = piece.len();
-        self.replica.straggle(move || piece.iter().try_for_each(|record| apply(record))).await?;
-        Ok(count)
+    async fn apply_when_idle(&self, piece: Vec<Bytes>) -> io::Result<()> {
+        let apply = self.apply.clone();
+        self.replica.straggle(move || piece.iter().try_for_each(|record| apply(record))).await
     }
 
     async fn apply_one(&self, record: Bytes, sealed: Epoch) -> io::Result<()> {

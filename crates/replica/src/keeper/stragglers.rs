@@ -1,5 +1,6 @@
 //! Has replicas that are catching up make do with idle time, so that the searches on their machine keep their cores.
 
+use bytes::Bytes;
 use epochal_model::Epoch;
 use parking_lot::Mutex;
 use std::time::Duration;
@@ -15,6 +16,10 @@ const LONGEST: Duration = Duration::from_secs(30);
 const STALL: Duration = Duration::from_millis(1200);
 /// After so long without a straggler, the next begins a new spell.
 const SPELL_ENDS: Duration = Duration::from_secs(5);
+/// A straggler applies about this much in one job: a few milliseconds' work.
+const PIECE_BYTES: usize = 64 << 10;
+/// A job in idle time cannot be hurried once it has begun, and on a full machine a larger record would take minutes.
+const LARGEST_RECORD_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub(crate) struct Stragglers {
@@ -32,6 +37,7 @@ struct Spell {
 
 /// To be held while one piece of catching up is done in idle time.
 pub(crate) struct Turn<'a> {
+    of: &'a Stragglers,
     _alone: Option<MutexGuard<'a, ()>>,
 }
 
@@ -51,8 +57,40 @@ impl Stragglers {
         if stalled || lasted >= LONGEST {
             return None;
         }
-        Some(Turn { _alone: if lasted < ONE_AT_A_TIME { Some(self.turns.lock().await) } else { None } })
+        Some(Turn { of: self, _alone: if lasted < ONE_AT_A_TIME { Some(self.turns.lock().await) } else { None } })
     }
+}
+
+impl Turn<'_> {
+    /// However long the piece had to wait for a core, that was no pause between two spells.
+    pub fn end(self, now: Duration) {
+        self.of.spell.lock().iter_mut().for_each(|spell| spell.last_seen = now);
+    }
+}
+
+/// The first few records, as one job in idle time. None if the very first is too large for that.
+pub(crate) fn piece_of(records: &[Bytes]) -> &[Bytes] {
+    let mut bytes = 0;
+    let belongs = |record: &&Bytes| {
+        bytes += record.len();
+        bytes - record.len() < PIECE_BYTES && record.len() <= LARGEST_RECORD_BYTES
+    };
+    &records[..records.iter().take_while(belongs).count()]
+}
+
+#[test]
+fn a_huge_record_is_never_left_to_idle_time() {
+    let records = [40 << 10, 40 << 10, 100, 2 << 20].map(|bytes| Bytes::from(vec![0; bytes]));
+    assert_eq!([0, 1, 2, 3].map(|first| piece_of(&records[first..]).len()), [2, 2, 1, 0]);
+}
+
+#[tokio::test]
+async fn pieces_that_wait_long_for_a_core_do_not_prolong_the_spell() {
+    let (stragglers, at) = (Stragglers::default(), Duration::from_secs);
+    for second in [0, 10, 20] {
+        stragglers.turn(Epoch(second), at(second)).await.unwrap().end(at(second + 10));
+    }
+    assert!(stragglers.turn(Epoch(30), at(30)).await.is_none());
 }
 
 #[tokio::test]
