@@ -195,7 +195,7 @@ impl Routes {
         };
         if replicas.first().is_some_and(|first| doubt(first) != (false, false)) {
             // Searching is most of a node's work. The other two share it, where one alone would have twice its own.
-            if matches!(set, ReplicaSet::Group(_)) && self.host.random() % 2 == 0 {
+            if matches!(set, ReplicaSet::Group(_)) && self.host.random().is_multiple_of(2) {
                 replicas[1..].reverse();
             }
             replicas.sort_by_cached_key(doubt);
