@@ -5,7 +5,7 @@ use crate::json::{self, Object};
 use crate::reply::{Quoted, Reply, emit, separated};
 use crate::request::Request;
 use crate::write::VersionType;
-use crate::{PRIMARY_TERM, in_proportion_to, indexes, source_filter};
+use crate::{PRIMARY_TERM, in_proportion_to, manage::indexes, source_filter};
 use epochal_gateway::{Read, Reader};
 use epochal_model::{Document, Error, ErrorKind, Index, SourceFilter};
 use serde_json::Value as Json;

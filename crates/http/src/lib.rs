@@ -5,18 +5,17 @@
 //!
 //! Nothing that a client sends is silently dropped. URL parameters and JSON objects are both read by *taking* the
 //! entries that are understood, and whatever is left over is refused by name before any work starts.
+//!
+//! `server` takes a request in, `access` checks its key, and `route` hands it to an endpoint: one of `search`, `get`,
+//! `write`, `pins`, `manage` or `observe`. The other modules are what the endpoints share.
 
 mod access;
-mod aliases;
-mod backup;
 mod body;
-mod change;
-mod cluster;
 mod failure;
 mod filter_path;
 mod get;
-mod indexes;
 mod json;
+mod manage;
 mod observe;
 mod params;
 mod pins;

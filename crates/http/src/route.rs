@@ -1,12 +1,13 @@
 //! Which endpoint a method and a path lead to. A new one is for admins alone, until [`crate::access`] says otherwise.
 
 use crate::failure::{Failure, Result};
-use crate::indexes::{self, Part};
-use crate::observe::{self, Traffic, cat, console, metrics, metrics::Scope};
+use crate::manage::indexes::{self, Part};
+use crate::manage::{aliases, backup, orders};
+use crate::observe::{self, Traffic, cat, cluster, console, metrics, metrics::Scope};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::write::{self, Verb};
-use crate::{aliases, backup, change, cluster, get, pins, search};
+use crate::{get, pins, search};
 use epochal_gateway::Work;
 use hyper::Method;
 use percent_encoding::percent_decode_str;
@@ -67,8 +68,8 @@ pub async fn route(
         ("GET", None, ["_cluster", "health"]) => cluster::health(request, None).await,
         ("GET", None, ["_cluster", "health", index]) => cluster::health(request, Some(indexes::single(index)?)).await,
         ("GET", None, ["_epochal", "status"]) => cluster::status(request).await,
-        ("DELETE", None, ["_epochal", "nodes", names]) => change::remove_nodes(request, names).await,
-        ("PUT", None, ["_epochal", "policy"]) => change::set_policy(request).await,
+        ("DELETE", None, ["_epochal", "nodes", names]) => orders::remove_nodes(request, names).await,
+        ("PUT", None, ["_epochal", "policy"]) => orders::set_policy(request).await,
         ("GET" | "HEAD", None, ["_epochal", "live"]) => observe::live(request),
         ("GET" | "HEAD", None, ["_epochal", "ready"]) => observe::ready(request),
         ("GET", None, ["_epochal", "console"]) => console::file(request, None),

@@ -5,7 +5,6 @@
 
 mod aggregation;
 mod analyzer;
-mod change;
 mod epoch;
 mod error;
 mod growth;
@@ -14,6 +13,7 @@ mod layout;
 pub mod length;
 mod memory;
 mod names;
+mod orders;
 mod query;
 mod schema;
 mod split;
@@ -23,7 +23,6 @@ mod write;
 
 pub use aggregation::{Aggregated, Aggregation, Arithmetic, Stats};
 pub use analyzer::{Analyzers, Reading, Stretch, WordFilter};
-pub use change::{Order, Policy, Size};
 pub use epoch::{Epoch, EpochHead, LogTime, Seq};
 pub use error::{Error, ErrorKind};
 pub use growth::{Extent, MappingChange};
@@ -31,6 +30,7 @@ pub use head::Head;
 pub use layout::{GroupId, Layout, Member, NodeId, PartitionId, ReplicaSet, Roles, Slot};
 pub use memory::Quota;
 pub use names::{Alias, AliasChange, check_alias_name, check_index_name, fits};
+pub use orders::{Order, Policy, Size};
 pub use query::{
     Bool, Bucket, BucketOrder, Effect, Factor, Found, Fuzzy, Hit, Modifier, Query, Search, SortBy, SortKey, SortMode,
     SourceFilter, TermsAggregation, TermsResult, Total, Value, Weight,

@@ -1,11 +1,11 @@
 //! `_cat`: tables for people, or with `format=json` for scripts. An empty cell is something that nobody answered for.
 
+use super::cluster::Health;
 use super::{role_names, state_name};
-use crate::cluster::Health;
 use crate::failure::{Failure, Result};
 use crate::reply::Reply;
 use crate::request::Request;
-use crate::{indexes, search};
+use crate::{manage::indexes, search};
 use epochal_gateway::{Gateway, ReadOptions, Reader, ReplicaUsage};
 use epochal_model::{Index, NodeState, NodeStatus, ReplicaSet, TableUsage};
 use futures::future::{join, join_all, join3};

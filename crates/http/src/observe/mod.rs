@@ -1,9 +1,10 @@
-//! What operators look at: metrics, tables, probes and the console.
+//! What operators look at: the status, metrics, tables, probes and the console.
 //!
 //! Only a gateway's own requests are counted as they pass. All else is asked of the nodes when somebody looks, so a
 //! node needs no HTTP port to be seen, and one that is frozen is reported by the others.
 
 pub mod cat;
+pub mod cluster;
 pub mod console;
 pub mod metrics;
 mod traffic;

@@ -19,7 +19,7 @@ use crate::failure::{Failure, Result, own_fault};
 use crate::json::{self, Object};
 use crate::reply::{Reply, emit, separated};
 use crate::request::Request;
-use crate::{in_proportion_to, indexes};
+use crate::{in_proportion_to, manage::indexes};
 use answer::Answer;
 use body::{Plan, SearchBody};
 use epochal_gateway::{PinUse, Read, Reader};

@@ -1,6 +1,6 @@
 //! Creating, describing and deleting indexes.
 
-use crate::aliases;
+use super::aliases;
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::reply::Reply;

@@ -1,7 +1,7 @@
-//! Aliases.
+//! Adding, removing and listing aliases: `_aliases` and `_alias`.
 
+use super::indexes;
 use crate::failure::{Failure, Result};
-use crate::indexes;
 use crate::json::{self, Object};
 use crate::reply::Reply;
 use crate::request::Request;

@@ -1,7 +1,7 @@
 //! What `epochal backup` reads: one pinned epoch of every index, in pages that any gateway can give.
 
+use super::indexes::{self, Part};
 use crate::failure::{Failure, Result, own_fault};
-use crate::indexes::{self, Part};
 use crate::reply::{Quoted, Reply, emit};
 use crate::request::Request;
 use crate::{in_proportion_to, pins, search};

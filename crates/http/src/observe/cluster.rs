@@ -1,4 +1,4 @@
-//! What the cluster says about itself.
+//! What the cluster says about itself: `/`, `/_cluster/health` and `/_epochal/status`.
 
 use crate::failure::Result;
 use crate::observe::{describe_progress, role_names, state_name};

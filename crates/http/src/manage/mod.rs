@@ -1,0 +1,6 @@
+//! Requests that look after the collection and the cluster: indexes, aliases, backups and an operator's orders.
+
+pub mod aliases;
+pub mod backup;
+pub mod indexes;
+pub mod orders;
