@@ -56,7 +56,7 @@ saves nothing there. A table now has more than five only if they average 8 MB.
 - **Freeing files.** A sustained run had one bad minute, in which a pin was released. The suspect was the discarding of its files, and
   a small test bore that out. While 1.6 GB of files were freed at once, a log's sync took up to 128 and 139 ms. While they were cut
   down 2 MiB at a time it took up to 17 and 16 ms, and with nothing going on 20 and 13. So a thread now does that
-  (`platform/reaper.rs`), for logs as well. What waits for it has no name, so `du` does not show it, though `df` does.
+  (`platform/real/reaper.rs`), for logs as well. What waits for it has no name, so `du` does not show it, though `df` does.
 - **Jobs rest between buffers**, as long as they have worked in a group and three times as long in a partition, and less as they
   fall behind. This replaced a random delay before each flush, which only kept a memtable in the searches' way for longer. It was
   reasoned, and not timed apart.

@@ -13,7 +13,6 @@ mod envelope;
 mod host;
 mod log;
 mod real;
-mod reaper;
 pub mod rpc;
 #[cfg(feature = "sim")]
 pub mod sim;

@@ -1,15 +1,12 @@
-//! The operating system's side of the seam.
+//! A real process: its threads and their priorities, its clock, its randomness and its sockets.
 
 use std::any::Any;
 use std::hash::{BuildHasher, RandomState};
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
-use std::{fs, io, thread};
+use std::{io, thread};
 
-use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -18,8 +15,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{self, Handle, Runtime};
 use tokio::task::AbortHandle;
 
-use crate::reaper::{self, Use};
-use crate::system::{Disk, File, Listener, Priority, Process, Stream};
+use crate::system::{Listener, Priority, Process, Stream};
 use crate::tls::Tls;
 
 #[cfg(target_os = "linux")]
@@ -167,135 +163,5 @@ impl Listener for TcpListener {
             let (stream, peer) = TcpListener::accept(self).await?;
             Ok((Box::new(tune(stream)?) as _, peer.to_string()))
         })
-    }
-}
-
-pub(crate) struct RealDisk {
-    _locked_dir: fs::File,
-}
-
-impl RealDisk {
-    pub fn lock(path: &Path) -> io::Result<RealDisk> {
-        let path = std::path::absolute(path)?;
-        let missing = path.ancestors().take_while(|dir| !dir.exists()).count();
-        fs::create_dir_all(&path)?;
-        for parent in path.ancestors().skip(1).take(missing) {
-            fs::File::open(parent)?.sync_all()?;
-        }
-        let dir = fs::File::open(&path)?;
-        match dir.try_lock() {
-            Ok(()) => Ok(RealDisk { _locked_dir: dir }),
-            Err(fs::TryLockError::WouldBlock) => {
-                Err(io::Error::new(io::ErrorKind::ResourceBusy, "another process is using it"))
-            }
-            Err(fs::TryLockError::Error(error)) => Err(error),
-        }
-    }
-}
-
-impl Disk for RealDisk {
-    fn create_dir(&self, path: &Path) -> io::Result<()> {
-        fs::create_dir(path).or_else(|error| if path.is_dir() { Ok(()) } else { Err(error) })
-    }
-
-    fn remove_dir(&self, path: &Path) -> io::Result<()> {
-        fs::remove_dir_all(path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) })
-    }
-
-    fn sync_dir(&self, path: &Path) -> io::Result<()> {
-        fs::File::open(path)?.sync_all()
-    }
-
-    fn list(&self, path: &Path) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        for entry in fs::read_dir(path)? {
-            let entry = entry?;
-            if entry.file_type()?.is_file() {
-                names.extend(entry.file_name().into_string());
-            }
-        }
-        Ok(names)
-    }
-
-    fn create(&self, path: &Path) -> io::Result<Box<dyn File>> {
-        // Truncating in place would take the pages from under anyone who has the old file mapped.
-        match reaper::remove(path) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => {
-                let file = fs::File::create_new(path)?;
-                Ok(Box::new(RealFile { in_use: Use::of(&file)?, file }))
-            }
-        }
-    }
-
-    fn open(&self, path: &Path) -> io::Result<Box<dyn File>> {
-        let (file, in_use) = reaper::open(path)?;
-        Ok(Box::new(RealFile { file, in_use }))
-    }
-
-    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        fs::rename(from, to)
-    }
-
-    fn remove(&self, path: &Path) -> io::Result<()> {
-        reaper::remove(path)
-    }
-
-    fn free_bytes(&self, path: &Path) -> io::Result<u64> {
-        let usage = rustix::fs::statvfs(path)?;
-        Ok(usage.f_bavail.saturating_mul(usage.f_frsize))
-    }
-}
-
-struct RealFile {
-    file: fs::File,
-    in_use: Arc<Use>,
-}
-
-struct Map {
-    map: memmap2::Mmap,
-    /// Dropped after the map.
-    _in_use: Arc<Use>,
-}
-
-impl AsRef<[u8]> for Map {
-    fn as_ref(&self) -> &[u8] {
-        &self.map
-    }
-}
-
-impl File for RealFile {
-    fn len(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
-    }
-
-    fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; len];
-        self.file.read_exact_at(&mut bytes, offset)?;
-        Ok(bytes)
-    }
-
-    #[allow(unsafe_code)]
-    fn map(&self) -> io::Result<Bytes> {
-        // SAFETY: the mapped bytes never change. Only finished files are mapped, `create` makes a new file rather than
-        // reuse one, a removed file is cut only when no `Use` of it is left, and the directory's lock keeps other nodes out.
-        let map = unsafe { memmap2::Mmap::map(&self.file) }?;
-        // Only a hint, so that what is read back from the disk is cached in huge pages too.
-        #[cfg(target_os = "linux")]
-        let _ = map.advise(memmap2::Advice::HugePage);
-        Ok(Bytes::from_owner(Map { map, _in_use: self.in_use.clone() }))
-    }
-
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        reaper::count_written(bytes.len());
-        self.file.write_all_at(bytes, offset)
-    }
-
-    fn truncate(&self, len: u64) -> io::Result<()> {
-        self.file.set_len(len)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
     }
 }
