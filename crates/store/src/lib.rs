@@ -45,7 +45,6 @@
 //! The store has no log: its owner replays what came after the checkpoint. It knows nothing of schemas, queries or
 //! scores. The byte layouts are described in the modules `changes`, `segment` and `checkpoint`.
 
-mod breaks;
 mod changes;
 mod checkpoint;
 mod codec;
@@ -55,7 +54,6 @@ mod interner;
 mod maintain;
 mod memtable;
 mod past;
-mod policy;
 mod rank;
 mod read;
 mod segment;

@@ -3,10 +3,9 @@
 use crate::changes::Changes;
 use crate::checkpoint::{self, Checkpoint, Export, Pasts, Settled};
 use crate::codec::damaged;
-use crate::maintain::Maintenance;
+use crate::maintain::{Maintenance, Policy};
 use crate::memtable::{self, Memtable};
 use crate::past::Rewind;
-use crate::policy::Policy;
 use crate::read::{Glossary, Snapshot};
 use bytes::Bytes;
 use epochal_model::{Epoch, EpochHead, IndexId, LogTime, Seq};

@@ -4,7 +4,7 @@ use super::{Contents, offset, terms::Terms};
 use crate::column::{Column, ColumnKey};
 use crate::deaths::RowSet;
 use crate::segment::{ListWriter, Rewinds, Source, SourceColumn, SourceTerms};
-use crate::{BLOCK, RowId, breaks::Breaks, rank};
+use crate::{BLOCK, RowId, maintain::Breaks, rank};
 use epochal_model::{Epoch, Seq};
 use epochal_platform::Dir;
 use std::io;

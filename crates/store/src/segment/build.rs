@@ -5,7 +5,7 @@
 
 use super::dictionary::{Dictionary, DictionaryWriter};
 use super::{Segment, file::Output, file_names, list::ListWriter, rows::Rows, rows_writer};
-use crate::{RowId, breaks::Breaks, column::ColumnKey, deaths::RowSet};
+use crate::{RowId, column::ColumnKey, deaths::RowSet, maintain::Breaks};
 use epochal_model::{Head, Seq};
 use epochal_platform::Dir;
 use std::io;

@@ -7,8 +7,8 @@
 //! The footer is a structure in `postcard`'s encoding, which says where things are in the body. The checksum is the
 //! XXH3 of all that precedes it.
 
-use crate::breaks::Breaks;
 use crate::codec::{damaged, fixed_at, put_fixed, u64_at, width_of};
+use crate::maintain::Breaks;
 use bytes::Bytes;
 use epochal_platform::{Dir, FileWriter};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};

@@ -10,8 +10,8 @@
 use super::dictionary::{Dictionary, DictionaryWriter};
 use super::file::{self, Output};
 use crate::Key;
-use crate::breaks::Breaks;
 use crate::codec::{Reader, Shape, put_signed, put_varint};
+use crate::maintain::Breaks;
 use bytes::Bytes;
 use epochal_platform::Dir;
 use std::io;

@@ -1,0 +1,90 @@
+//! A flush: writes the oldest frozen generation of memtables to segments, and moves the checkpoint up to its epoch.
+
+use super::Breaks;
+use crate::checkpoint::Settled;
+use crate::column::ColumnKey;
+use crate::deaths::{Handover, RowSet};
+use crate::memtable::Memtable;
+use crate::past::{Past, Young};
+use crate::segment::{Input, Segment, Source, SourceColumn};
+use crate::store::{Generation, Shared};
+use epochal_model::{Epoch, IndexId, LogTime};
+use std::{collections::BTreeMap, io, sync::Arc};
+
+/// A generation whose segments have been written.
+pub(super) struct Flushed {
+    generation: Generation,
+    /// Each with its memtable, and the rows of that which it left out.
+    segments: Vec<(IndexId, Arc<Segment>, Arc<Memtable>, RowSet)>,
+    /// Those of the generation that were open when the flush began, and what they need of the segments.
+    pins: Vec<Epoch>,
+    young: BTreeMap<IndexId, Vec<Arc<Young>>>,
+}
+
+impl Shared {
+    pub(super) fn flush(&self, generation: Generation) -> io::Result<Flushed> {
+        let leisure = || if self.is_pressed(&self.state.read()) { 0 } else { self.policy().leisure };
+        let breaks = Breaks::new(&self.host, &self.maintenance.closed, &leisure);
+        let (mut segments, mut young) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        let (checkpoint, pins) = {
+            let state = self.state.read();
+            let pins = state.pins.range(state.checkpoint.epoch.next()..=generation.epoch);
+            (state.checkpoint.clone(), pins.copied().collect::<Vec<_>>())
+        };
+        for (&index, memtables) in generation.memtables.iter().filter(|(index, _)| !generation.dropped.contains(index))
+        {
+            let newest = checkpoint.tables.get(&index).and_then(|table| table.last()).map(|it| &*it.segment);
+            for memtable in memtables {
+                let contents = memtable.read();
+                let (source, rows) = (&*contents, contents.ranks.rows);
+                let mut dropped = contents.unseen(generation.epoch, &pins);
+                expire(source, rows, generation.time, &mut dropped);
+                let segment =
+                    self.build(&[Input { source, base: memtable.base, rows, dropped: &dropped }], newest, &breaks)?;
+                if !pins.is_empty() {
+                    let rewinds = contents.rewinds(&self.dir, segment.id, &pins, &breaks)?;
+                    let (segment, born) = (segment.clone(), contents.born(&pins, &dropped));
+                    young.entry(index).or_default().push(Arc::new(Young { segment, born, rewinds }));
+                }
+                segments.push((index, segment, memtable.clone(), dropped));
+            }
+        }
+        Ok(Flushed { generation, segments, pins, young })
+    }
+
+    pub(super) fn commit_flush(&self, Flushed { generation, segments, pins, young }: Flushed) -> io::Result<()> {
+        let (manifest, mut checkpoint) = self.begin_commit();
+        checkpoint.tables.retain(|index, _| !generation.dropped.contains(index));
+        let epoch = generation.epoch;
+        let past = (!pins.is_empty()).then(|| Past { epoch, pins, base: Arc::new(checkpoint.clone()), young });
+        (checkpoint.epoch, checkpoint.time) = (epoch, generation.time);
+
+        let mut handovers: Vec<_> = segments.iter().map(|(.., dropped)| Handover::new(dropped, 0)).collect();
+        let mut hand_over_deaths = || {
+            for (handover, (_, segment, memtable, _)) in handovers.iter_mut().zip(&segments) {
+                handover.catch_up(&memtable.read().deaths, segment);
+            }
+        };
+        // A new segment has the dead rows that a pin can see, and these are settled along with the older ones'.
+        hand_over_deaths();
+        for (index, segment, ..) in &segments {
+            let settled = Settled { segment: segment.clone(), dead: Arc::default() };
+            checkpoint.tables.entry(*index).or_default().push(settled);
+        }
+        for Settled { segment, dead } in checkpoint.tables.values_mut().flatten() {
+            let dead = Arc::make_mut(dead);
+            segment.deaths.settle(epoch, dead);
+            expire(&**segment, segment.rows.len(), generation.time, dead);
+            segment.settle(dead, epoch);
+        }
+        self.commit(manifest, checkpoint, Some((&generation, past)), hand_over_deaths)
+    }
+}
+
+/// Adds the rows that expired before a time to the dead.
+fn expire(source: &impl Source, rows: u32, time: LogTime, dead: &mut RowSet) {
+    if let Some(expiries) = source.source_column(ColumnKey::Expiry) {
+        let expired = |&row: &u32| expiries.values(row).any(|expiry| (expiry as u64) < time.0);
+        (0..rows).filter(expired).for_each(|row| dead.insert(row));
+    }
+}

@@ -1,0 +1,88 @@
+//! A merge: joins neighbouring segments into one, without the rows that were dead at the checkpoint.
+
+use super::Breaks;
+use super::policy::Candidate;
+use crate::checkpoint::Settled;
+use crate::deaths::{Handover, RowSet};
+use crate::segment::{self, Input, Segment};
+use crate::store::Shared;
+use epochal_model::IndexId;
+use std::{io, sync::Arc};
+
+/// Neighbouring segments that one lane is merging, with the rows to leave out.
+pub(super) struct Claim {
+    store: Arc<Shared>,
+    index: IndexId,
+    sources: Vec<Settled>,
+}
+
+impl Claim {
+    pub(super) fn next(store: &Arc<Shared>) -> Option<Claim> {
+        let mut claimed = store.maintenance.claimed.lock();
+        let checkpoint = store.state.read().checkpoint.clone();
+        checkpoint.tables.iter().find_map(|(&index, segments)| {
+            let candidate = |Settled { segment, dead }: &Settled| Candidate {
+                rows: segment.rows.len(),
+                bytes: segment.bytes() as f64,
+                debt_bytes: segment.debt_bytes() as f64,
+                dead_share: f64::from(dead.len()) / f64::from(segment.rows.len().max(1)),
+                claimed: claimed.contains(&segment.id),
+            };
+            let sources =
+                segments[store.policy().choose(&segments.iter().map(candidate).collect::<Vec<_>>())?].to_vec();
+            claimed.extend(sources.iter().map(|source| source.segment.id));
+            Some(Claim { store: store.clone(), index, sources })
+        })
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        let mut claimed = self.store.maintenance.claimed.lock();
+        self.sources.iter().for_each(|source| _ = claimed.remove(&source.segment.id));
+    }
+}
+
+impl Shared {
+    pub(super) fn merge(&self, claim: Claim) -> io::Result<(Claim, Arc<Segment>)> {
+        let segments = || self.state.read().checkpoint.tables.get(&claim.index).map_or(0, Vec::len);
+        let leisure = || self.policy().leisure_with(segments());
+        let breaks = Breaks::new(&self.host, &self.maintenance.closed, &leisure);
+        // Otherwise damage that came after opening would be copied, under a fresh checksum.
+        claim.sources.iter().try_for_each(|source| source.segment.verify().and_then(|()| breaks.take()))?;
+        let inputs = claim.sources.iter().map(|Settled { segment, dead }| Input {
+            source: &**segment,
+            base: segment.rows.seqs().start,
+            rows: segment.rows.len(),
+            dropped: dead,
+        });
+        let largest = claim.sources.iter().map(|source| &*source.segment).max_by_key(|segment| segment.bytes());
+        let merged = self.build(&inputs.collect::<Vec<_>>(), largest, &breaks)?;
+        tracing::debug!(sources = claim.sources.len(), bytes = merged.bytes(), "merged segments");
+        Ok((claim, merged))
+    }
+
+    pub(super) fn commit_merge(&self, (claim, merged): (Claim, Arc<Segment>)) -> io::Result<()> {
+        let (manifest, mut checkpoint) = self.begin_commit();
+        let is_first = |settled: &Settled| settled.segment.id == claim.sources[0].segment.id;
+        let table = checkpoint.tables.get_mut(&claim.index);
+        let Some((start, table)) = table.and_then(|table| Some((table.iter().position(is_first)?, table))) else {
+            // The index was dropped meanwhile.
+            return segment::file_names(merged.id).iter().try_for_each(|name| self.dir.remove(name));
+        };
+        let (mut handovers, mut dead, mut first_row) = (Vec::new(), RowSet::default(), 0);
+        for (source, now) in claim.sources.iter().zip(&table[start..]) {
+            let mut handover = Handover::new(&source.dead, first_row);
+            handover.settled(&now.dead, &mut dead);
+            handovers.push(handover);
+            first_row += source.segment.rows.len() - source.dead.len();
+        }
+        merged.settle(&dead, checkpoint.epoch);
+        table.splice(start..start + claim.sources.len(), [Settled { segment: merged.clone(), dead: Arc::new(dead) }]);
+        self.commit(manifest, checkpoint, None, || {
+            for (handover, source) in handovers.iter_mut().zip(&claim.sources) {
+                handover.catch_up(&source.segment.deaths, &merged);
+            }
+        })
+    }
+}

@@ -1,0 +1,195 @@
+//! Flushes and merges.
+//!
+//! Each is done in two steps. Writing a segment takes long, and holds no lock that anyone waits for. Committing it is
+//! brief, and done by one job at a time: save a manifest that names the segment, swap it for the parts that it was
+//! made from, and remove the files that are no longer named.
+//!
+//! Jobs run in three lanes. One only flushes, so that no flush waits for a merge. Two merge, so that small segments
+//! do not pile up behind a large merge.
+
+mod breaks;
+mod flush;
+mod merge;
+mod policy;
+
+pub use breaks::Breaks;
+pub use policy::Policy;
+
+use crate::checkpoint::{self, Checkpoint};
+use crate::past::Past;
+use crate::segment::{self, Input, Segment, Source};
+use crate::store::{Generation, Shared, Store, Table};
+use breaks::check_open;
+use merge::Claim;
+use parking_lot::{Mutex, MutexGuard};
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
+
+const LONGEST_USUAL_READ: Duration = Duration::from_millis(200);
+
+/// A job carries its lane's guard, so a lane is free only when nothing of it runs, even if its task was dropped.
+type Lane = Arc<tokio::sync::Mutex<()>>;
+
+pub struct Maintenance {
+    lanes: [Lane; 3],
+    manifest: Mutex<()>,
+    /// The segments that are being merged.
+    claimed: Mutex<BTreeSet<u64>>,
+    next_segment: AtomicU64,
+    closed: AtomicBool,
+}
+
+impl Maintenance {
+    pub fn new(next_segment: u64) -> Maintenance {
+        let (lanes, manifest, claimed, closed) = Default::default();
+        Maintenance { lanes, manifest, claimed, next_segment: next_segment.into(), closed }
+    }
+}
+
+impl Store {
+    /// Flushes, checkpoints and merges, until the disk fails or is found damaged. Dropping the future stops it.
+    pub async fn maintain(&self) -> io::Error {
+        let [flushes, merges, more_merges] = &self.0.maintenance.lanes;
+        let Err(error) = tokio::select! {
+            biased;
+            stopped = self.flush_in(flushes) => stopped,
+            stopped = self.merge_in(merges) => stopped,
+            stopped = self.merge_in(more_merges) => stopped,
+        };
+        error
+    }
+
+    /// Once [`maintain`](Self::maintain) has been dropped, cuts short the jobs that it left running, and waits for
+    /// them. The store never writes to its directory again, and can still be read.
+    pub async fn close(&self) {
+        self.0.maintenance.closed.store(true, Relaxed);
+        for lane in &self.0.maintenance.lanes {
+            drop(lane.lock().await);
+        }
+    }
+
+    async fn flush_in(&self, lane: &Lane) -> io::Result<Infallible> {
+        loop {
+            let next = || {
+                let state = self.0.state.read();
+                let generation = state.flushable().next().cloned();
+                (generation.is_some() || state.has_idle_past()).then_some(generation)
+            };
+            let write =
+                |store: &Shared, generation: Option<Generation>| generation.map(|it| store.flush(it)).transpose();
+            self.run(lane, next, write, |store, flushed| match flushed {
+                Some(flushed) => store.commit_flush(flushed),
+                None => store.commit_pins(),
+            })
+            .await?;
+        }
+    }
+
+    async fn merge_in(&self, lane: &Lane) -> io::Result<Infallible> {
+        loop {
+            self.run(lane, || Claim::next(&self.0), Shared::merge, Shared::commit_merge).await?;
+        }
+    }
+
+    /// Waits for one job, and does both of its steps.
+    async fn run<Job: Send + 'static, Written: Send + 'static>(
+        &self,
+        lane: &Lane,
+        next: impl FnMut() -> Option<Job>,
+        write: fn(&Shared, Job) -> io::Result<Written>,
+        commit: fn(&Shared, Written) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let guard = lane.clone().lock_owned().await;
+        let job = self.0.until(next).await;
+        check_open(&self.0.maintenance.closed)?;
+        let store = self.0.clone();
+        let (written, store, guard) = self.0.host.background(move || (write(&store, job), store, guard)).await;
+        let written = written?;
+        self.0.host.blocking(move || (commit(&store, written), guard)).await.0?;
+        self.0.changed.send_replace(());
+        Ok(())
+    }
+}
+
+impl Shared {
+    fn build<S: Source>(
+        &self,
+        inputs: &[Input<'_, S>],
+        relative: Option<&Segment>,
+        breaks: &Breaks,
+    ) -> io::Result<Arc<Segment>> {
+        let id = self.maintenance.next_segment.fetch_add(1, Relaxed);
+        segment::build(&self.dir, id, inputs, relative, breaks).map(Arc::new)
+    }
+
+    /// Lets go of the files of pins that have ended.
+    fn commit_pins(&self) -> io::Result<()> {
+        let (manifest, checkpoint) = self.begin_commit();
+        self.commit(manifest, checkpoint, None, || {})
+    }
+
+    /// Takes the right to change the checkpoint, and a copy of it to change.
+    fn begin_commit(&self) -> (MutexGuard<'_, ()>, Checkpoint) {
+        let manifest = self.maintenance.manifest.lock();
+        (manifest, Checkpoint::clone(&self.state.read().checkpoint))
+    }
+
+    /// Makes a checkpoint durable, and then current. If it covers the oldest frozen generation, that is `flushed`, with
+    /// the past that it leaves.
+    fn commit(
+        &self,
+        _manifest: MutexGuard<'_, ()>,
+        checkpoint: Checkpoint,
+        flushed: Option<(&Generation, Option<Past>)>,
+        mut hand_over_deaths: impl FnMut(),
+    ) -> io::Result<()> {
+        let checkpoint = Arc::new(checkpoint);
+        let (pins, mut pasts, before) = {
+            let state = self.state.read();
+            (state.pins.range(..=checkpoint.epoch).copied().collect(), state.pasts.clone(), state.export.clone())
+        };
+        let (flushed, past) = flushed.unzip();
+        // A new past stays even if its pins have just ended, so that its files are retired like any others.
+        pasts.retain(|_, past| past.is_pinned(&pins));
+        pasts.extend(past.flatten().map(|past| (past.epoch, Arc::new(past))));
+        // After a failed sync, a later one proves nothing, so no other lane may commit.
+        let closed = &self.maintenance.closed;
+        check_open(closed)?;
+        let export = checkpoint::save(&self.dir, &checkpoint, (pins, &pasts), &before)
+            .inspect_err(|_| closed.store(true, Relaxed))?;
+        tracing::debug!(epoch = checkpoint.epoch.0, pasts = pasts.len(), "saved a checkpoint");
+
+        hand_over_deaths();
+        let writer = self.writer.lock();
+        hand_over_deaths();
+        let mut state = self.state.write();
+        let generation = flushed.and_then(|_| state.frozen.pop_front());
+        let old_tables = std::mem::take(&mut state.tables);
+        for (index, old) in &old_tables {
+            let gone = flushed.and_then(|generation| generation.memtables.get(index)).map_or(0, Vec::len);
+            let segments = checkpoint.tables.get(index).cloned().unwrap_or_default();
+            if !segments.is_empty() || gone < old.memtables.len() {
+                state.tables.insert(*index, Table::new(segments, old.memtables[gone..].to_vec()));
+            }
+        }
+        let old_checkpoint = std::mem::replace(&mut state.checkpoint, checkpoint);
+        let old_pasts = std::mem::replace(&mut state.pasts, pasts);
+        state.export = export.clone();
+        drop((state, writer));
+        before.retire(&self.dir, &export)?;
+        self.free_later((generation, old_tables, old_checkpoint, old_pasts, before));
+        Ok(())
+    }
+
+    /// Whoever lets go of a part last has to free and unmap it, which takes tens of milliseconds. That should not be
+    /// a search that happened to be under way.
+    fn free_later(&self, parts: impl Send + 'static) {
+        let host = self.host.clone();
+        let free = async move {
+            tokio::time::sleep(LONGEST_USUAL_READ).await;
+            host.background(move || drop(parts)).await;
+        };
+        self.host.spawn(free).detach();
+    }
+}
