@@ -1,4 +1,6 @@
-//! Feeds the state machine, and answers proposers. It outlasts the replica's lives, so the machine only moves forward.
+//! Applies committed commands to the state machine, and tells each proposer its result.
+//!
+//! It is not started again with each life of the replica, so the state machine only ever moves forward.
 
 use std::collections::VecDeque;
 use std::io;

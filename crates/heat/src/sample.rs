@@ -1,4 +1,6 @@
-//! Work, counted by term and by the term's home shard. Where the terms' pieces are plays no part.
+//! Counts the work that some writes or searches caused, by term and by the shard that the term hashes to.
+//!
+//! It takes no account of splits, so a sample stays true when placements change.
 
 use epochal_model::{Index, Term};
 use foldhash::HashMap;

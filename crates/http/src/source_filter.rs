@@ -1,4 +1,4 @@
-//! The many spellings of `_source`.
+//! Reads which fields of a source the client wants, in each of the ways that OpenSearch lets it say so.
 
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};

@@ -1,4 +1,4 @@
-//! Short strings as integers.
+//! Packs the start of a string into one integer, so that short terms are sorted and compared without branches.
 
 /// A string's first bytes and its length, in an integer that sorts as the strings do.
 ///

@@ -159,7 +159,7 @@ pub struct Document {
     pub epoch: Epoch,
     /// Its [`Extras::routing`].
     pub routing: Option<String>,
-    /// Its JSON, as far as the [`SourceFilter`](crate::SourceFilter) let it through.
+    /// Its JSON, as far as the [`SourceFilter`] let it through.
     pub source: Option<Bytes>,
 }
 

@@ -1,4 +1,4 @@
-//! Files.
+//! Directories and files. All of a node's disk access goes through a [`Dir`], so that it can be simulated.
 
 use std::io::{self, Write};
 use std::path::Path;

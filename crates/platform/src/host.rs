@@ -1,4 +1,4 @@
-//! One process's handle on the world.
+//! A [`Host`] is how a process reads the clock, draws random numbers, starts tasks and reaches its data directory.
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};

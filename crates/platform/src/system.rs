@@ -1,4 +1,6 @@
-//! The seam between the real world and the simulated one, drawn as close to the system calls as it can be.
+//! The traits that the real world and the simulated one both implement.
+//!
+//! They are as close to system calls as they can be, so that the simulator runs nearly all of the production code.
 
 use std::any::Any;
 use std::io;

@@ -1,4 +1,7 @@
-//! Work on other threads, which goes on even if whoever started it has stopped.
+//! Tracks the blocking jobs that use a replica's files.
+//!
+//! A job runs to its end even if the task that started it is dropped, so the files must not be reopened or removed
+//! before all have finished.
 
 use epochal_platform::Host;
 use std::sync::Arc;

@@ -4,8 +4,8 @@
 //! - [`Analysis`] checks a source against a schema, and finds its terms and covered values.
 //! - An [`Analyzer`] cuts a text into words, in the way that the index's settings ask.
 //! - [`Discovery`] finds the fields that sources have and a schema lacks.
-//! - [`merge`] applies a partial update, and [`Projection`] picks out the fields that a reader asked for.
-//! - [`words`], [`parse_term`], [`parse_range`] and their kin read the values of a query as documents' values are read.
+//! - [`merge()`] applies a partial update, and [`Projection`] picks out the fields that a reader asked for.
+//! - [`words()`], [`parse_term`], [`parse_range`] and their kin read the values of a query as documents' values are read.
 //!
 //! Every replica runs this code on every write, so it is a pure function of its input, and no input makes it panic or
 //! recurse without bound. Sources are read in place and never become a tree. The meanings are those of OpenSearch 3.

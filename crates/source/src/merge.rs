@@ -1,4 +1,4 @@
-//! Partial updates.
+//! Partial updates: merges the `doc` of an `_update` into the stored source.
 
 use crate::json::{Cursor, Quoted, Scalar, Shape, write_key};
 use epochal_model::Error;

@@ -1,4 +1,4 @@
-//! `_source` filtering.
+//! `_source` filtering: copies out of a source only the fields that a reader asked for.
 
 use crate::json::{Cursor, Shape, write_key};
 use epochal_model::{Error, SourceFilter};

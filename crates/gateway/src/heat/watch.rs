@@ -1,4 +1,4 @@
-//! Samples the traffic, and acts on the advice.
+//! Samples the newest writes and the gateways' searches, and proposes the placements that `epochal-heat` advises.
 
 use super::PATIENCE;
 use super::work::TakeWork;

@@ -1,4 +1,6 @@
-//! Asks around for an operator. Nothing here is needed for a fresh read or a write.
+//! Puts the cluster's status together for an operator, by asking the nodes how they are doing.
+//!
+//! Nothing here is needed for a fresh read or a write.
 
 mod shards;
 mod usage;

@@ -1,4 +1,7 @@
-//! Takes write requests in, and gathers them into batches.
+//! The way of a write through a gateway.
+//!
+//! A request is admitted, given its indexes ([`targets`]), and queued. Queued requests are gathered into a [`batch`],
+//! which shares one sync on each partition and one proposal among them.
 
 mod batch;
 mod targets;

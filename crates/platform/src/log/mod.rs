@@ -1,4 +1,4 @@
-//! A write-ahead log.
+//! A write-ahead log: records are appended and synced at one end, and trimmed a file at a time from the other.
 
 mod format;
 

@@ -1,6 +1,6 @@
 //! TLS 1.3, between nodes and towards clients.
 //!
-//! It lies below the seam of [`crate::system`], so calls and the simulator know nothing of it. A cluster has an
+//! It is part of the real host's sockets, so calls and the simulator know nothing of it. A cluster has an
 //! authority of its own, and whoever shows a certificate from that authority is one of its nodes.
 
 mod lobby;

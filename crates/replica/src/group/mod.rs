@@ -1,4 +1,7 @@
 //! A replica of a group of term shards.
+//!
+//! Its record of an epoch is made of every partition's feed ([`feeds`]), which in a large cluster a [`relay`] gathers for
+//! it. It stores the postings, and answers the steps of searches.
 
 mod feeds;
 pub mod pause;

@@ -1,4 +1,8 @@
-//! Keeps one replica up with the sealed epochs: fetch, log, apply, report.
+//! Keeps one replica, of either kind, up with the sealed epochs.
+//!
+//! For each epoch the keeper fetches a record, logs and applies it side by side, and reports to the coordinator once
+//! both are done. A replica that cannot go on this way is replaced by a [`copy`] of a peer's: one that has been left too
+//! far behind, or whose [`digests`] show that it differs from both peers.
 
 pub mod copy;
 pub mod digests;

@@ -1,4 +1,4 @@
-//! Keeps a replica's disk level: its log short, and pins from filling it.
+//! Bounds a replica's disk use. It trims the log, and has new pins refused when the open ones keep too much.
 
 use crate::keeper::Keeper;
 use crate::messages::ReadLogged;

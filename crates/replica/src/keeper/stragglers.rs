@@ -1,4 +1,5 @@
-//! Has replicas that are catching up make do with idle time, so that the searches on their machine keep their cores.
+//! A *straggler* is a replica that is far behind. It catches up on idle cores, so that it does not slow the searches
+//! that other replicas on its machine are serving.
 
 use bytes::Bytes;
 use epochal_model::Epoch;

@@ -1,4 +1,5 @@
-//! One replica through one life of its node: opened, kept up, and copied anew whenever it has to be.
+//! Runs one replica for one life of its node, which lasts from one registration to the next. The replica is opened,
+//! kept up, and copied anew from a peer whenever it has to be.
 
 use crate::context::Context;
 use crate::group::{self, Records};

@@ -1,4 +1,4 @@
-//! The replicas of one node, and how each gets its requests.
+//! All the replicas of one node: which they are ([`tenancy`]), how each is run ([`life`]), and how it gets its requests.
 
 mod life;
 mod tenancy;

@@ -1,4 +1,7 @@
-//! Slices that gateways have sent, from their arrival until the horizon passes their epoch or their deadline.
+//! Holds the slices that gateways have sent ahead of their batches' proposals.
+//!
+//! A slice is synced here, but has no effect unless its batch is sealed. It is kept until the horizon passes that
+//! epoch, or if it is never sealed, its deadline.
 
 use crate::jobs::Jobs;
 use crate::messages::Stage;

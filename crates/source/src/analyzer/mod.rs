@@ -61,7 +61,7 @@ impl<'a> Analyzer<'a> {
         Analyzer::named(schema, name).unwrap_or_else(|| Analyzer::of_documents(schema, field))
     }
 
-    /// Whether [`words`](crate::words) gives the same words, which is quicker.
+    /// Whether [`words`](crate::words()) gives the same words, which is quicker.
     pub fn is_standard(self) -> bool {
         matches!(self.0, [WordFilter::Lowercase])
     }
