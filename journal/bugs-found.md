@@ -258,7 +258,7 @@ A second reader, who wrote none of it, then read that change (`063b127`). **With
 | `--tls` | A wrong key may get a 429, 503 or 504 in place of its 401, like any write. It must still leave no trace. |
 | The counts of aims met "during faults" | They include the recovery, and with `--urls` the whole run. They can turn a pass into exit code 2, and never hide a violation. |
 
-Two more tests changed in that round, and each was read by someone who did not write the change:
+Two more tests changed before that check, and each was read by someone who did not write the change:
 
 - **The comparison with OpenSearch** no longer sends two kinds of request that OpenSearch itself gets wrong, so it covers slightly
   less. It recounts past 10,000 hits, which is stricter.
