@@ -19,10 +19,12 @@ const MIN_READ_BYTES: usize = 1 << 10;
 /// A frame's length is only the peer's word, so memory is reserved at most this far ahead of the bytes.
 const MAX_RESERVE_BYTES: usize = 1 << 20;
 
-/// A larger buffer for sending is kept only while large writes recur within so many. One roster sent to each of a
-/// thousand peers would otherwise stay with every connection for good.
+/// A larger buffer for sending is kept only while large writes are a habit. The few rosters that are sent to each of a
+/// thousand peers would otherwise stay with every connection.
 const SMALL_WRITE_BYTES: usize = 4 << 10;
-const WRITES_REMEMBERED: u8 = 64;
+/// A large write makes up for so many small ones.
+const LARGE_WRITE: u8 = 32;
+const HABIT: u8 = 4 * LARGE_WRITE;
 
 /// Frames that wait for their connection's task.
 #[derive(Default)]
@@ -86,8 +88,8 @@ pub struct Connection {
     sending: Vec<u8>,
     /// How much of `sending` the stream has accepted.
     sent: usize,
-    /// For how many more writes the last large one is remembered.
-    large_write: u8,
+    /// Rises with each large write, and falls with each small one.
+    habit: u8,
 }
 
 impl Connection {
@@ -99,7 +101,7 @@ impl Connection {
             appetite: MIN_READ_BYTES,
             sending: Vec::new(),
             sent: 0,
-            large_write: 0,
+            habit: 0,
         }
     }
 
@@ -142,12 +144,12 @@ impl Connection {
     pub fn flush(&mut self, cx: &mut Context, outbox: &Outbox) -> io::Result<()> {
         loop {
             if self.sent == self.sending.len() {
-                let kept = if self.large_write > 0 { KEPT_BUFFER_BYTES } else { SMALL_WRITE_BYTES };
-                self.large_write = match std::mem::take(&mut self.sent) {
-                    0 => self.large_write,
-                    1..SMALL_WRITE_BYTES => self.large_write.saturating_sub(1),
-                    _ => WRITES_REMEMBERED,
+                self.habit = match std::mem::take(&mut self.sent) {
+                    0 => self.habit,
+                    1..SMALL_WRITE_BYTES => self.habit.saturating_sub(1),
+                    _ => self.habit.saturating_add(LARGE_WRITE),
                 };
+                let kept = if self.habit > HABIT { KEPT_BUFFER_BYTES } else { SMALL_WRITE_BYTES };
                 self.sending.clear();
                 if self.sending.capacity() > kept {
                     self.sending = Vec::new();
