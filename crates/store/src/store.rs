@@ -158,10 +158,23 @@ impl Store {
     /// Applies the next epoch, in memory. An index may be listed several times, with seqs that ascend throughout.
     /// After an error, nothing has changed.
     pub fn apply(&self, head: &EpochHead, changes: &[(IndexId, Bytes)]) -> io::Result<()> {
+        self.apply_with(head, changes, || ())
+    }
+
+    /// Like [`Store::apply`], but takes a guard for just the time in which it contends with readers. Before that it makes
+    /// room, which now and then takes far longer.
+    pub fn apply_with<Guard>(
+        &self,
+        head: &EpochHead,
+        changes: &[(IndexId, Bytes)],
+        guard: impl FnOnce() -> Guard,
+    ) -> io::Result<()> {
         let decoded = changes.iter().map(|(index, bytes)| Ok((*index, Changes::decode(bytes)?)));
         let decoded = decoded.collect::<io::Result<Vec<_>>>()?;
         let mut writer = self.0.writer.lock();
         self.check(&writer, head, &decoded)?;
+        self.make_room(&mut writer, &decoded);
+        let _guard = guard();
         let bytes_before = writer.active.bytes;
         for (index, changes) in &decoded {
             self.insert(&mut writer, *index, changes, head.epoch);
@@ -225,24 +238,44 @@ impl Store {
         Ok(())
     }
 
+    fn has_counts(&self, changes: &Changes<'_>) -> bool {
+        self.0.options.searched && changes.terms.len() > 0
+    }
+
+    fn make_room(&self, writer: &mut Writer, changes: &[(IndexId, Changes<'_>)]) {
+        let mut needs = BTreeMap::new();
+        for (index, changes) in changes.iter().filter(|(_, it)| self.has_counts(it) || !it.seqs.is_empty()) {
+            let (_, rows, terms) = needs.entry(*index).or_insert((changes.seqs.first().copied(), 0, 0));
+            *rows += changes.seqs.len();
+            *terms += changes.terms.len();
+        }
+        for (index, (first, rows, terms)) in needs {
+            self.memtable_for(writer, index, first).make_room(rows, terms);
+        }
+    }
+
+    /// The memtable that takes an index's rows from this seq on, or just its counts.
+    fn memtable_for(&self, writer: &mut Writer, index: IndexId, first: Option<Seq>) -> Arc<Memtable> {
+        let next_seq = *writer.next_seqs.entry(index).or_default();
+        let memtables = writer.active.memtables.entry(index).or_default();
+        if memtables.last().is_none_or(|last| first.is_some_and(|first| first - last.base >= memtable::SPAN)) {
+            let previous = self.0.state.read().tables.get(&index).and_then(|table| table.memtables.last().cloned());
+            let memtable = Arc::new(Memtable::new(first.unwrap_or(next_seq), previous.as_deref()));
+            Arc::make_mut(self.0.state.write().tables.entry(index).or_default()).memtables.push(memtable.clone());
+            memtables.push(memtable);
+        }
+        memtables[memtables.len() - 1].clone()
+    }
+
     fn insert(&self, writer: &mut Writer, index: IndexId, changes: &Changes<'_>, epoch: Epoch) {
-        let mut counts = self.0.options.searched && changes.terms.len() > 0;
+        let mut counts = self.has_counts(changes);
         let mut done = 0;
         // One round is enough, unless the seqs run past the span of the memtable.
         while counts || done < changes.seqs.len() {
-            let next_seq = writer.next_seqs.entry(index).or_default();
-            let first = changes.seqs.get(done).copied();
-            let memtables = writer.active.memtables.entry(index).or_default();
-            if memtables.last().is_none_or(|last| first.is_some_and(|first| first - last.base >= memtable::SPAN)) {
-                let previous = self.0.state.read().tables.get(&index).and_then(|table| table.memtables.last().cloned());
-                let memtable = Arc::new(Memtable::new(first.unwrap_or(*next_seq), previous.as_deref()));
-                Arc::make_mut(self.0.state.write().tables.entry(index).or_default()).memtables.push(memtable.clone());
-                memtables.push(memtable);
-            }
-            let memtable = &memtables[memtables.len() - 1];
+            let memtable = self.memtable_for(writer, index, changes.seqs.get(done).copied());
             let end = done + changes.seqs[done..].partition_point(|seq| seq - memtable.base < memtable::SPAN);
             writer.active.bytes += memtable.insert(epoch, changes, done as u32..end as u32, counts);
-            *next_seq = changes.seqs[..end].last().map_or(*next_seq, |last| last + 1);
+            writer.next_seqs.extend(changes.seqs[..end].last().map(|last| (index, last + 1)));
             (counts, done) = (false, end);
         }
     }

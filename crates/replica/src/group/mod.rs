@@ -19,12 +19,13 @@ use bytes::Bytes;
 use epochal_model::{Epoch, Error, GroupId, IndexId, ReplicaSet, Term};
 use epochal_search::Answer;
 use epochal_store::Snapshot;
-use std::io;
+use std::{io, sync::atomic::Ordering::Relaxed};
 
 pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
     let GroupRecord { head, changes } = decode(record)?;
     replica.digests.record(head.epoch, changes.iter().map(|(_, changes)| changes));
-    replica.store.apply(&head, &changes)
+    let pauses = record.len() <= replica.host.limit(pause::PAUSING_BYTES) && !replica.is_straggling.load(Relaxed);
+    replica.store.apply_with(&head, &changes, || pauses.then(|| replica.pause.begin()))
 }
 
 pub(crate) async fn run_step(replica: &Replica, request: RunStep) -> Result<Result<Answer, Error>, Refusal> {

@@ -6,15 +6,25 @@
 
 use tokio::sync::watch;
 
+/// A group pauses for a record of up to this much, which is about ten milliseconds' work.
+pub(crate) const PAUSING_BYTES: usize = 512 << 10;
+
 #[derive(Default)]
 pub(crate) struct Pause(watch::Sender<bool>);
 
+/// The pause lasts until this is dropped.
+pub(crate) struct Paused<'a>(&'a Pause);
+
+impl Drop for Paused<'_> {
+    fn drop(&mut self) {
+        self.0.0.send_replace(false);
+    }
+}
+
 impl Pause {
-    pub fn during<T>(&self, work: impl FnOnce() -> T) -> T {
+    pub fn begin(&self) -> Paused<'_> {
         self.0.send_replace(true);
-        let done = work();
-        self.0.send_replace(false);
-        done
+        Paused(self)
     }
 
     pub async fn wait_out(&self) {

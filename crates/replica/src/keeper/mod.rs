@@ -9,6 +9,7 @@ pub mod digests;
 mod space;
 pub mod stragglers;
 
+use crate::group::pause::PAUSING_BYTES;
 use crate::context::Context;
 use crate::group::relay::relay_of;
 use crate::messages::{PassOn, ReadLog, Refusal};
@@ -27,8 +28,6 @@ use tokio::time::{sleep, timeout};
 const UNLOGGED_FETCHES: usize = 16;
 /// Larger records are applied on a thread of their own, so that searches need not wait.
 const INLINE_BYTES: usize = 24 << 10;
-/// But a group takes no steps while it applies up to this much, which is about ten milliseconds' work.
-const PAUSING_BYTES: usize = 512 << 10;
 /// A partition stops giving way once so many more epochs are waiting, lest whatever else runs on the machine starve it.
 const LATE: u64 = 2;
 /// How long an epoch that is known to exist may fail to come from upstream, before the peers' logs are tried.
@@ -179,7 +178,7 @@ impl Keeper<'_> {
         let fits = |bytes| record.len() <= self.context.host.limit(bytes);
         let apply = self.apply.clone();
         match self.set {
-            ReplicaSet::Group(_) if fits(PAUSING_BYTES) => self.replica.pause.during(|| apply(&record)),
+            ReplicaSet::Group(_) if fits(PAUSING_BYTES) => apply(&record),
             ReplicaSet::Partition(_) if fits(INLINE_BYTES) => apply(&record),
             ReplicaSet::Partition(_) if sealed.0 < self.next_epoch().0 + LATE => {
                 self.replica.jobs.run_behind_reads(move || apply(&record)).await

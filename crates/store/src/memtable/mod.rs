@@ -77,7 +77,6 @@ impl Memtable {
     /// Adds some of the rows of some changes, which must be within the span, and the counts if asked to. Returns the
     /// memory that this took.
     pub fn insert(&self, epoch: Epoch, changes: &Changes<'_>, rows: Range<u32>, counts: bool) -> usize {
-        self.make_room(changes);
         let mut contents = self.write();
         let bytes_before = contents.bytes();
         let earlier_undos = contents.extent(Epoch(epoch.0 - 1)).undos;
@@ -102,13 +101,12 @@ impl Memtable {
         contents.bytes() - bytes_before
     }
 
-    /// Enlarges what these changes would be likely to outgrow. Growing in place would keep readers waiting for the copy.
-    fn make_room(&self, changes: &Changes<'_>) {
-        let (rows, terms) = (changes.seqs.len(), changes.terms.len());
+    /// Enlarges what so many more would be likely to outgrow. Growing in place would keep readers waiting for the copy.
+    pub fn make_room(&self, rows: usize, terms: usize) {
         self.renew(|it| it.terms.dictionary.enlarged(terms), |it| &mut it.terms.dictionary);
         self.renew(|it| enlarged(&it.terms.undos, terms + 1), |it| &mut it.terms.undos);
         // One long list that moves takes much of the arena at once.
-        self.renew(|it| enlarged(&it.terms.arena, it.terms.arena.len() / 16), |it| &mut it.terms.arena);
+        self.renew(|it| enlarged(&it.terms.arena, it.terms.arena.len() / 16 + terms), |it| &mut it.terms.arena);
         let columns = self.read().columns.len();
         for place in 0..columns {
             self.renew(|it| enlarged(&it.columns[place].values, rows), |it| &mut it.columns[place].values);
