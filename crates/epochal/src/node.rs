@@ -23,6 +23,7 @@ use tracing_subscriber::EnvFilter;
 const HTTP_BACKLOG: u32 = 4096;
 const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 
+#[allow(unexpected_cfgs, reason = "`tokio_unstable` is set in .cargo/config.toml")]
 pub fn run(settled: Settled) -> Result<()> {
     keep_freed_pages();
     log_to_stderr(settled.log_format);
@@ -32,26 +33,35 @@ pub fn run(settled: Settled) -> Result<()> {
     // Catching SIGXFSZ makes a file size limit an error of the write, like a full disk, instead of sudden death.
     let mut signals = Signals::new([SIGINT, SIGTERM, SIGXFSZ])?;
 
+    let cores = std::thread::available_parallelism()?;
+    let threads = settled.threads.unwrap_or(cores);
+    let has_own_cores = threads >= cores && cores.get() > 1;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    if let Some(threads) = settled.threads {
-        runtime.worker_threads(threads.get());
+    // Otherwise nobody watches the sockets while the worker that last did is busy, though all others may be asleep.
+    #[cfg(tokio_unstable)]
+    if has_own_cores {
+        runtime.enable_eager_driver_handoff();
     }
-    let runtime = runtime.enable_all().thread_name("worker").build()?;
+    let runtime = runtime.worker_threads(threads.get()).enable_all().thread_name("worker").build()?;
     let budget = settled.memory.map_or(Host::USUAL_MEMORY, Memory::bytes);
     std::thread::Builder::new().name("memory".into()).spawn(move || give_back_freed_pages(budget))?;
-    let _node = runtime.block_on(start(settled, budget))?;
+    let _node = runtime.block_on(start(settled, budget, has_own_cores))?;
 
     signals.forever().find(|&signal| signal != SIGXFSZ);
     info!("stopping");
     std::process::exit(0)
 }
 
-async fn start(Settled { config, dir, http, security, .. }: Settled, budget: usize) -> Result<Arc<Node>> {
+async fn start(
+    Settled { config, dir, http, security, .. }: Settled,
+    budget: usize,
+    has_own_cores: bool,
+) -> Result<Arc<Node>> {
     let protection = security.protect(&config.listen, http.as_deref(), &config.member.address)?;
     if security.insecure || security.insecure_http {
         warn!("running insecurely, as told: whoever reaches this node can read, change and delete everything");
     }
-    let host = take_over(&dir, protection.nodes).await?.with_memory(budget);
+    let host = take_over(&dir, protection.nodes).await?.with_memory(budget).with_own_cores(has_own_cores);
     let listener = match &http {
         Some(address) => Some(listen(address).await.with_context(|| format!("listening for clients on {address}"))?),
         None => None,

@@ -91,7 +91,7 @@ pub struct Settings {
     /// The data directory
     #[arg(long)]
     pub dir: Option<PathBuf>,
-    /// Worker threads [default: one for each core]
+    /// Worker threads. Give fewer to nodes that share a machine [default: one for each core]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
     /// The memory to keep to, besides the page cache, such as 768M or 8G [default: 8G]

@@ -1,9 +1,11 @@
 //! A [`Host`] is how a process reads the clock, draws random numbers, starts tasks and reaches its data directory.
 
+use std::future::poll_fn;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use tokio::sync::{oneshot, watch};
@@ -20,6 +22,7 @@ pub struct Host {
     pub(crate) process: Arc<dyn Process>,
     pub(crate) dir: Dir,
     pub(crate) memory: usize,
+    pub(crate) has_own_cores: bool,
     /// Each job of [`Host::background`] holds a receiver.
     pub(crate) in_background: watch::Sender<()>,
 }
@@ -38,12 +41,17 @@ impl Host {
         let disk = RealDisk::lock(data_dir)
             .map_err(|error| io::Error::new(error.kind(), format!("data directory {}: {error}", data_dir.display())))?;
         let (process, dir) = (Arc::new(RealProcess::new(tls)), Dir::new(Arc::new(disk), data_dir));
-        Ok(Host { process, dir, memory: Host::USUAL_MEMORY, in_background: Default::default() })
+        Ok(Host { process, dir, memory: Host::USUAL_MEMORY, has_own_cores: false, in_background: Default::default() })
     }
 
     /// The same host, with a memory budget of so many bytes.
     pub fn with_memory(self, memory: usize) -> Host {
         Host { memory, ..self }
+    }
+
+    /// The same host, told whether it has a worker for every core, and so presumably the machine to itself.
+    pub fn with_own_cores(self, has_own_cores: bool) -> Host {
+        Host { has_own_cores, ..self }
     }
 
     /// How many bytes the process should keep to. It is up to the host's users to do so.
@@ -54,6 +62,21 @@ impl Host {
     /// Runs a future as a task of this process.
     pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) -> Task {
         Task(Some(self.process.spawn(Box::pin(future))))
+    }
+
+    /// Offers the rest of a request to another worker. One connection's requests are otherwise handled one after another,
+    /// which is cheapest, and so is best where the other cores are not this process's to use.
+    pub async fn spread(&self) {
+        let mut yields = self.has_own_cores;
+        // Not `yield_now`, which wakes no other worker, and goes on only once this one has nothing else to do.
+        poll_fn(|cx| match std::mem::take(&mut yields) {
+            true => {
+                cx.waker().wake_by_ref();
+                Poll::Pending
+            }
+            false => Poll::Ready(()),
+        })
+        .await
     }
 
     /// Runs short disk work. Once started, the job runs to its end even if this future is dropped.

@@ -63,7 +63,7 @@ impl Machine {
         let process = SimProcess::new(self.hardware.clone());
         *self.process.lock() = Some(process.clone());
         let dir = Dir::new(Arc::new(SimDisk(process.clone())), Path::new(ROOT));
-        Host { process, dir, memory: Host::USUAL_MEMORY, in_background: Default::default() }
+        Host { process, dir, memory: Host::USUAL_MEMORY, has_own_cores: false, in_background: Default::default() }
     }
 
     /// Whether there is a process, frozen or not.

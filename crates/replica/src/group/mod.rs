@@ -39,6 +39,7 @@ pub(crate) async fn run_step(replica: &Replica, request: RunStep) -> Result<Resu
 }
 
 pub(crate) async fn snapshot_for_step(replica: &Replica, index: IndexId, epoch: Epoch) -> Result<Snapshot, Refusal> {
+    replica.host.spread().await;
     replica.pause.wait_out().await;
     replica.snapshot(index, epoch).await
 }

@@ -9,8 +9,8 @@ pub mod digests;
 mod space;
 pub mod stragglers;
 
-use crate::group::pause::PAUSING_BYTES;
 use crate::context::Context;
+use crate::group::pause::PAUSING_BYTES;
 use crate::group::relay::relay_of;
 use crate::messages::{PassOn, ReadLog, Refusal};
 use crate::replica::Replica;
