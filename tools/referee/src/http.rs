@@ -51,7 +51,12 @@ impl Node {
 
     /// Never retries. `Failure::Connect` means that nothing was sent.
     pub fn call(&self, request: &Request, timeout: Duration) -> Result<Response, Failure> {
-        let mut connection = self.connection(timeout).map_err(|_| Failure::Connect)?;
+        self.call_if_reached(request, timeout, timeout)
+    }
+
+    /// The same, with a limit of its own for connecting. A machine that is gone does not refuse: it says nothing.
+    pub fn call_if_reached(&self, request: &Request, within: Duration, timeout: Duration) -> Result<Response, Failure> {
+        let mut connection = self.connection(within, timeout).map_err(|_| Failure::Connect)?;
         let (response, reusable) = connection.exchange(&self.host, request).map_err(|error| {
             self.idle.lock().unwrap().clear(); // The others are likely dead too.
             match error.kind() {
@@ -67,13 +72,13 @@ impl Node {
         Ok(response)
     }
 
-    fn connection(&self, timeout: Duration) -> io::Result<Connection> {
+    fn connection(&self, within: Duration, timeout: Duration) -> io::Result<Connection> {
         let pooled = self.idle.lock().unwrap().pop();
         if let Some(connection) = pooled.filter(|pooled| pooled.timeout == timeout && pooled.seems_open()) {
             return Ok(connection);
         }
         let mut addresses = self.host.to_socket_addrs()?;
-        let stream = addresses.find_map(|address| TcpStream::connect_timeout(&address, timeout).ok());
+        let stream = addresses.find_map(|address| TcpStream::connect_timeout(&address, within).ok());
         let stream = stream.ok_or(ErrorKind::NotConnected)?;
         stream.set_nodelay(true)?;
         stream.set_read_timeout(Some(timeout))?;

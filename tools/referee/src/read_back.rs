@@ -37,11 +37,12 @@ fn await_nodes(target: &Target, nodes: BTreeSet<usize>) {
         Ok(response) => response.status == 200,
         Err(failure) => failure == Failure::Connect,
     };
-    for &node in &nodes {
+    let wait_for = &|node| {
         while start.elapsed() < target.patience() && !settled(node) {
             std::thread::sleep(Duration::from_millis(250));
         }
-    }
+    };
+    std::thread::scope(|scope| nodes.iter().for_each(|&node| _ = scope.spawn(move || wait_for(node))));
     if !nodes.is_empty() {
         std::thread::sleep(target.timeout() / 3);
     }

@@ -112,7 +112,7 @@ impl Target {
             let turn = self.next_turn();
             let node = (turn..self.nodes.len()).chain(0..turn).find(|&node| !self.failing[node].load(Relaxed));
             let node = node.unwrap_or(turn);
-            let response = self.nodes[node].call(request, self.patience() / 2);
+            let response = self.nodes[node].call_if_reached(request, self.timeout(), self.patience() / 2);
             self.failing[node].store(!response.as_ref().is_ok_and(|response| response.status < 500), Relaxed);
             let problem = match response {
                 Ok(response) if response.status < 300 => {
