@@ -23,7 +23,6 @@ use tracing_subscriber::EnvFilter;
 const HTTP_BACKLOG: u32 = 4096;
 const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[allow(unexpected_cfgs, reason = "`tokio_unstable` is set in .cargo/config.toml")]
 pub fn run(settled: Settled) -> Result<()> {
     keep_freed_pages();
     log_to_stderr(settled.log_format);
@@ -37,11 +36,6 @@ pub fn run(settled: Settled) -> Result<()> {
     let threads = settled.threads.unwrap_or(cores);
     let has_own_cores = threads >= cores && cores.get() > 1;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    // Otherwise nobody watches the sockets while the worker that last did is busy, though all others may be asleep.
-    #[cfg(tokio_unstable)]
-    if has_own_cores {
-        runtime.enable_eager_driver_handoff();
-    }
     let runtime = runtime.worker_threads(threads.get()).enable_all().thread_name("worker").build()?;
     let budget = settled.memory.map_or(Host::USUAL_MEMORY, Memory::bytes);
     std::thread::Builder::new().name("memory".into()).spawn(move || give_back_freed_pages(budget))?;
