@@ -19,6 +19,14 @@ value did not suit. If it did suit, searches of the restored index found documen
 [Now](backups.md) each is loaded under the mapping of its time. Test:
 `a_field_that_was_ignored_when_a_document_was_written_is_ignored_in_the_restored_one`.
 
+## By trying it as a new user
+
+**A cluster's directory could not be moved or copied.** The launcher wrote each node's absolute path into its settings. After
+`mv`, the nodes made empty directories at the old place and `cluster up` waited in vain. A copy would have started, and
+written to the original's data. Now the launcher says where the data is at each start. Also, `serve` took a cluster's directory
+for an empty one of its own, and `cluster up` did the same to that of `serve`, so all data seemed lost. Both now refuse. Test:
+`a_cluster_that_is_moved_takes_its_data_along`.
+
 ## By the simulation
 
 The first four were in its first 1,000 seeds. A seed names a run of one commit only, so few are given here.

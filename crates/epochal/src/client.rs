@@ -6,6 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use std::fmt;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 use ureq::http::{Request, header::AUTHORIZATION};
@@ -23,11 +24,17 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 #[derive(clap::Args)]
 pub struct Target {
     /// Gateways, separated by commas. When one fails, the next is asked
-    #[arg(long, value_delimiter = ',', default_values_t = [format!("http://127.0.0.1:{}", crate::DEFAULT_PORT)])]
+    #[arg(long, value_delimiter = ',', value_parser = parse_url)]
+    #[arg(default_values_t = [format!("http://127.0.0.1:{}", crate::DEFAULT_PORT)])]
     url: Vec<String>,
     /// Use the gateways of the cluster that `cluster up` made in this directory
     #[arg(long, conflicts_with = "url")]
     dir: Option<PathBuf>,
+}
+
+fn parse_url(text: &str) -> Result<String, &'static str> {
+    let has_scheme = text.starts_with("http://") || text.starts_with("https://");
+    has_scheme.then(|| text.into()).ok_or("it must begin with http:// or https://")
 }
 
 impl Target {
@@ -95,7 +102,7 @@ impl Client {
                 request = request.header("Idempotency-Key", key);
             }
             let request = self.agent.configure_request(request.body(body)?).timeout_global(Some(timeout)).build();
-            let mut response = self.agent.run(request)?;
+            let mut response = self.agent.run(request).map_err(explain)?;
             let answer = response.body_mut().with_config().limit(u64::MAX).read_to_vec()?;
             match response.status() {
                 status if status.is_success() => anyhow::Ok(answer),
@@ -104,6 +111,16 @@ impl Client {
         };
         exchange().with_context(|| format!("{method} {url}"))
     }
+}
+
+/// Says what the commonest mistakes mean.
+fn explain(error: ureq::Error) -> anyhow::Error {
+    let meaning = match &error {
+        ureq::Error::Io(error) if error.kind() == ErrorKind::ConnectionRefused => "no gateway is running there",
+        ureq::Error::Protocol(_) => "that is not a gateway's port for clients, or it needs https://",
+        _ => return error.into(),
+    };
+    anyhow::Error::new(error).context(meaning)
 }
 
 fn credentials_for(url: &str) -> Result<Option<&'static Credentials>> {

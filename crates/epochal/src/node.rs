@@ -25,6 +25,7 @@ const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn run(settled: Settled) -> Result<()> {
     keep_freed_pages();
+    crate::cluster::ensure_none_in(&settled.dir)?;
     log_to_stderr(settled.log_format);
     raise_open_file_limit();
     #[cfg(target_os = "linux")]

@@ -83,6 +83,26 @@ fn up_names_what_stops_it() {
 }
 
 #[test]
+fn a_cluster_that_is_moved_takes_its_data_along() {
+    let (old, moved) = (Cluster::start(3), Cluster::unstarted());
+    let ledger = Ledger::create(&old.client(0));
+    ledger.write_and_find(&old.client(0));
+    stdout(old.run(&["cluster", "down"]));
+    std::fs::rename(old.dir.path(), moved.dir.path()).unwrap();
+    assert_refused(moved.run(&["status"]), "no gateway is running there");
+    assert_refused(moved.run(&["serve"]), "holds a whole cluster");
+
+    moved.up();
+    ledger.verify(&moved.client(0));
+    assert!(!old.dir.path().exists());
+    let data = &moved.nodes()[0].dir;
+    assert!(data.starts_with(moved.dir.path()));
+    let port = moved.ports.first.to_string();
+    let on_a_nodes_data = epochal().args(["cluster", "up", "--port", &port, "--dir"]).arg(data).output().unwrap();
+    assert_refused(on_a_nodes_data, "has data but no cluster.json");
+}
+
+#[test]
 fn a_stranger_with_a_recorded_pid_is_neither_trusted_nor_killed() {
     let cluster = Cluster::start(3);
     stdout(cluster.run(&["cluster", "down"]));

@@ -35,7 +35,7 @@ impl Cluster {
                 http: roles.contains(&Role::Gateway).then(&mut address).transpose()?,
                 listen: Some(address()?),
                 advertise: None,
-                dir: Some(self.dir.data(&name)),
+                dir: None,
                 ..model.clone()
             };
             self.nodes.push(self.dir.enter(&settings, &lock)?);

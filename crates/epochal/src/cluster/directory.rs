@@ -5,7 +5,7 @@
 //! elsewhere.json      the nodes of other machines, if the cluster spans several
 //! founding            exists until the first start has succeeded, and says how many sets to make
 //! lock                held while a command starts or stops nodes
-//! config/NAME.toml    for `epochal node --config`
+//! config/NAME.toml    for `epochal node --config`; it has no `dir`, so that all this can be moved or copied
 //! data/NAME/          the node's data and nothing else, so that an operator may empty or swap it
 //! logs/NAME.log
 //! run/NAME.pid
@@ -74,7 +74,9 @@ impl Directory {
 
     /// Writes the files of a new cluster.
     pub fn lay_out(&self, plan: &Plan, sets: Sets, security: &Security, lock: &Lock) -> Result<()> {
-        ensure!(!self.0.join("data").exists(), "{} has data but no {MANIFEST}; use a new directory", self.0.display());
+        // A node's own directory, such as that of `epochal serve`, has an identity.
+        let has_data = ["data", "identity"].iter().any(|name| self.0.join(name).exists());
+        ensure!(!has_data, "{} has data but no {MANIFEST}; use a new directory", self.0.display());
         for folder in ["config", "logs", "run"] {
             fs::create_dir_all(self.0.join(folder))?;
         }
@@ -83,7 +85,7 @@ impl Directory {
         let (mut entries, mut elsewhere) = (Vec::new(), Vec::new());
         for node in &plan.nodes {
             let (name, zone, roles) = (node.name.clone(), node.zone.to_string(), node.roles.clone());
-            let (http, dir) = (node.http.clone(), self.data(&name));
+            let http = node.http.clone();
             let url = http.as_ref().map(|address| security.url(address));
             if !node.here {
                 elsewhere.push(Remote { name, url });
@@ -97,7 +99,7 @@ impl Directory {
                 advertise: None,
                 seeds: seeds.clone(),
                 http,
-                dir: Some(dir),
+                dir: None,
                 threads: Some(node.threads),
                 memory: plan.memory,
                 log_format: None,
@@ -152,9 +154,11 @@ impl Directory {
         serde_json::from_slice(&fs::read(&path)?).with_context(|| format!("reading {}", path.display()))
     }
 
-    /// Replaces `cluster.json` atomically, with the pids of this moment.
+    /// Replaces `cluster.json` atomically, with the pids and paths of this moment.
     pub fn write_manifest(&self, nodes: &[Entry], _: &Lock) -> Result<()> {
-        let nodes = nodes.iter().map(|node| Entry { pid: self.process(&node.name).pid(), ..node.clone() }).collect();
+        let renew =
+            |node: &Entry| Entry { pid: self.process(&node.name).pid(), dir: self.data(&node.name), ..node.clone() };
+        let nodes = nodes.iter().map(renew).collect();
         let draft = self.0.join("cluster.json.new");
         write_synced(&draft, &(serde_json::to_string_pretty(&Manifest { nodes })? + "\n"))?;
         fs::rename(draft, self.0.join(MANIFEST))?;

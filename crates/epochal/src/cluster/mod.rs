@@ -112,6 +112,13 @@ pub fn run(command: Command) -> Result<()> {
     }
 }
 
+/// A node that took a cluster's directory for its own would find it empty, as if all were lost.
+pub fn ensure_none_in(path: &Path) -> Result<()> {
+    let is_cluster = Directory::new(path)?.holds_cluster();
+    ensure!(!is_cluster, "{} holds a whole cluster, which `epochal cluster up` starts", path.display());
+    Ok(())
+}
+
 pub struct Cluster {
     dir: Directory,
     nodes: Vec<Entry>,
@@ -235,7 +242,9 @@ impl Cluster {
         let states = self.names().take(awaited).map(|name| (name, state(name.as_str())));
         let behind: Vec<_> = states.filter(|&(_, state)| state != "serving").collect();
         if let Some((name, state)) = behind.first() {
-            bail!("{} of {awaited} nodes do not serve yet, such as {name} ({state})", behind.len());
+            let may_be_removed = status.leader.is_some() && status.node(name).is_none() && !self.dir.is_founding();
+            let cure = if may_be_removed { ". If it was being removed, run `cluster remove` again" } else { "" };
+            bail!("{} of {awaited} nodes do not serve yet, such as {name} ({state}){cure}", behind.len());
         }
         ensure!(status.leader.is_some(), "the coordinator has no leader");
         Ok(())
@@ -273,11 +282,12 @@ impl Cluster {
         }
         let (process, config) = (self.dir.process(&node.name), self.dir.config(&node.name));
         ensure!(wait_until(EXIT_TIMEOUT, || !process.is_running()), "its last process was killed but does not exit");
-        let Settings { listen, http, .. } = Settings::read(&config)?;
+        let Settings { listen, http, dir, .. } = Settings::read(&config)?;
         listen.iter().chain(&http).try_for_each(|address| ensure_free(address))?;
 
         let mut command = std::process::Command::new(std::env::current_exe()?);
         command.arg("node").arg("--config").arg(config);
+        command.arg("--dir").arg(dir.unwrap_or_else(|| self.dir.data(&node.name)));
         if self.nodes.len() >= CROWD {
             command.env("MIMALLOC_ALLOW_THP", "0");
         }
