@@ -91,7 +91,9 @@ async fn live<S: StateMachine>(
     let own = known.insert(own);
 
     if own.ballot.term == 0 && !context.config.may_found {
-        warn!("this coordinator replica has no state: it waits for a peer that has some, or that may found a cluster");
+        warn!(
+            "this coordinator replica has no state: it waits for a peer that has some (only a new cluster takes --found)"
+        );
     }
     let image = inbox.abstain(Some(own), recover(context, own)).await;
     applier.check_within(&image)?;

@@ -18,12 +18,14 @@ const PATIENCE: Duration = Duration::from_secs(30);
 pub enum Command {
     /// Show progress until these nodes have joined and serve, and no replica is being moved
     Wait {
+        /// The nodes' names. Without any, only the moves are waited for
         names: Vec<String>,
         #[command(flatten)]
         gateways: Target,
     },
     /// Move every replica off these nodes, dead or alive, and forget them. They can then be stopped
     Remove {
+        /// The nodes' names, as `epochal status` shows them
         #[arg(required = true)]
         names: Vec<String>,
         #[command(flatten)]

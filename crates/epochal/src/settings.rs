@@ -24,7 +24,7 @@ pub struct Settled {
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Options {
-    /// A TOML file with any of the settings below down to --insecure-http, the last three under [security]. Flags override it
+    /// A TOML file with any of the settings from --name to --insecure-http, the last three under [security]. Flags override it
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     #[command(flatten)]
@@ -43,10 +43,10 @@ pub struct Options {
 /// What a new cluster's data is cut into, for good.
 #[derive(Clone, Copy, Default, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct Sets {
-    /// A new cluster's partitions: the most document nodes that a zone can ever use [default: its own, and 4 or more]
+    /// A new cluster's partitions: the most document nodes that a zone can ever use [default: enough for the first nodes, and at least 4]
     #[arg(long, value_name = "N", value_parser = parse_partitions)]
     pub partitions: Option<NonZeroU16>,
-    /// A new cluster's groups: the most term nodes that a zone can ever use [default: its own, and 4 or more]
+    /// A new cluster's groups: the most term nodes that a zone can ever use [default: enough for the first nodes, and at least 4]
     #[arg(long, value_name = "N")]
     pub groups: Option<NonZeroU16>,
 }

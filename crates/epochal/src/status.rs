@@ -3,9 +3,13 @@
 use crate::client::{Client, Target, is_distrust};
 use anyhow::{Result, anyhow};
 use serde::Deserialize;
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::io::Write;
+
+/// A busy index has hundreds, which would push the nodes off the screen.
+const HOT_TERMS_SHOWN: usize = 5;
 
 pub fn run(target: &Target) -> Result<()> {
     Ok(std::io::stdout().write_all(Status::from_any(&target.urls()?)?.to_string().as_bytes())?)
@@ -135,10 +139,16 @@ impl fmt::Display for Status {
         });
         table(f, ["INDEX", "SHARDS", "POSTINGS WRITTEN", "BUSIEST SHARD"], indexes.collect())?;
 
-        let splits = self.split_terms.iter().map(|SplitTerm { index, field, term, pieces }| {
+        let mut widest: Vec<&SplitTerm> = self.split_terms.iter().collect();
+        widest.sort_by_key(|split| Reverse(split.pieces.len()));
+        let splits = widest.into_iter().take(HOT_TERMS_SHOWN).map(|SplitTerm { index, field, term, pieces }| {
             [index.clone(), format!("{field}:{term}"), Vec::from_iter(pieces.iter().map(u32::to_string)).join(" ")]
         });
-        table(f, ["INDEX", "HOT TERM", "SHARDS"], splits.collect())
+        table(f, ["INDEX", "HOT TERM", "SHARDS"], splits.collect())?;
+        match self.split_terms.len().saturating_sub(HOT_TERMS_SHOWN) {
+            0 => Ok(()),
+            more => writeln!(f, "and {more} more, which /_epochal/status lists"),
+        }
     }
 }
 

@@ -9,7 +9,7 @@
 //!
 //! Run again, it keeps the authority and the keys that are there, and renews the folders of the hosts that are named.
 
-use super::{API_KEYS, AUTHORITY, CERTIFICATE, PRIVATE_KEY};
+use super::{API_KEYS, AUTHORITY, CERTIFICATE, HOSTS, PRIVATE_KEY};
 use anyhow::{Context, Result, ensure};
 use epochal_http::{Keys, Right};
 use rcgen::{
@@ -55,7 +55,7 @@ pub fn run(Options { dir, hosts, also }: &Options) -> Result<()> {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         params.use_authority_key_identifier_extension = true;
-        let (key, folder) = (KeyPair::generate()?, dir.join("hosts").join(host));
+        let (key, folder) = (KeyPair::generate()?, dir.join(HOSTS).join(host));
         write(&folder, CERTIFICATE, &params.signed_by(&key, &issuer)?.pem())?;
         write(&folder, PRIVATE_KEY, &key.serialize_pem())?;
         write(&folder, AUTHORITY, &authority)?;
@@ -75,7 +75,7 @@ fn authority(dir: &Path) -> Result<Issuer<'static, KeyPair>> {
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     // The certificate is written last. If it is there without its key, a new authority would split the cluster.
     if !dir.join(AUTHORITY).exists() {
-        ensure!(!dir.join("hosts").exists(), "{} has hosts but no {AUTHORITY}; copy one of theirs", dir.display());
+        ensure!(!dir.join(HOSTS).exists(), "{} has hosts but no {AUTHORITY}; copy one of theirs", dir.display());
         let key = KeyPair::generate()?;
         write(dir, AUTHORITY_KEY, &key.serialize_pem())?;
         write(dir, AUTHORITY, &params.self_signed(&key)?.pem())?;

@@ -23,6 +23,8 @@ use std::net::ToSocketAddrs;
 use std::ops::Not;
 use std::path::PathBuf;
 
+/// Where [`issue`] puts the hosts' folders.
+const HOSTS: &str = "hosts";
 const AUTHORITY: &str = "ca.pem";
 const CERTIFICATE: &str = "node.pem";
 const PRIVATE_KEY: &str = "node.key";
@@ -81,6 +83,12 @@ impl Security {
             return Ok(Protection::default());
         };
         ensure!(!self.insecure, "`secrets` and `insecure` contradict each other");
+        let hosts = dir.join(HOSTS);
+        ensure!(
+            !hosts.is_dir(),
+            "--secrets takes this host's own folder, which is one of those in {}",
+            hosts.display()
+        );
         let read = |name| fs::read_to_string(dir.join(name)).with_context(|| format!("reading {name}"));
         let load = || {
             let (authority, certificate, key) = (read(AUTHORITY)?, read(CERTIFICATE)?, read(PRIVATE_KEY)?);
