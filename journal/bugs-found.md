@@ -27,6 +27,9 @@ written to the original's data. Now the launcher says where the data is at each 
 for an empty one of its own, and `cluster up` did the same to that of `serve`, so all data seemed lost. Both now refuse. Test:
 `a_cluster_that_is_moved_takes_its_data_along`.
 
+**Rust 1.90 could not build it,** though the README said so. One line relied on a newer compiler's inference, which neither
+`rust-version` nor clippy notices. CI still has only one compiler; `cargo +1.90 check --workspace --all-targets` is the check.
+
 ## By the simulation
 
 The first four were in its first 1,000 seeds. A seed names a run of one commit only, so few are given here.
