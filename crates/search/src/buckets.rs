@@ -57,6 +57,9 @@ impl Buckets {
         if let Some(theirs) = other.summary {
             return self.summary.get_or_insert_default().merge(*theirs);
         }
+        if other.counts.is_empty() {
+            return;
+        }
         if self.counts.is_empty() && self.summary.is_none() {
             *self = other;
             return;

@@ -1,6 +1,7 @@
 //! The small encodings that changes and segments share. Everything is little-endian.
 
 use std::io;
+use std::ops::Range;
 
 /// The error for bytes that are not what was written.
 pub fn damaged(what: impl Into<String>) -> io::Error {
@@ -207,14 +208,50 @@ pub fn enlarged<T: Clone>(items: &Vec<T>, more: usize) -> Option<Vec<T>> {
 /// Starts loading an item into the cache, so that several misses can overlap.
 #[inline]
 pub fn prefetch<T>(items: &[T], index: usize) {
+    hint::<_, true>(items, index);
+}
+
+/// The same for one of many. It stops at the second level of cache, which can await three times as many lines.
+#[inline]
+pub fn prefetch_among_many<T>(items: &[T], index: usize) {
+    hint::<_, false>(items, index);
+}
+
+#[inline]
+fn hint<T, const IS_URGENT: bool>(items: &[T], index: usize) {
     let address = items.as_ptr().wrapping_add(index);
     #[cfg(target_arch = "x86_64")]
     #[allow(unsafe_code)]
     // SAFETY: a prefetch is only a hint. It has no effect on memory, and never faults, whatever the address.
     unsafe {
-        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0)
+        use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1, _mm_prefetch};
+        if IS_URGENT { _mm_prefetch(address.cast(), _MM_HINT_T0) } else { _mm_prefetch(address.cast(), _MM_HINT_T1) }
     };
     let _ = address;
+}
+
+/// Cuts ascending keys into runs, and keeps the items at the `place`s of the next few runs on their way into the cache.
+#[inline]
+pub fn read_ahead<K: Copy, T>(
+    keys: &[K],
+    items: &[T],
+    place: impl Fn(K) -> usize,
+) -> impl Iterator<Item = Range<usize>> {
+    const RUN: usize = 32;
+    const RUNS_AHEAD: usize = 3;
+    let load = move |run: &[K]| {
+        let (first, last, line) = (place(run[0]), place(run[run.len() - 1]), 64 / size_of::<T>());
+        match last.wrapping_sub(first) / line {
+            lines if lines < run.len() => (0..=lines).for_each(|n| prefetch(items, last - n * line)),
+            _ => run.iter().for_each(|&key| prefetch_among_many(items, place(key))),
+        }
+    };
+    let mut ahead = keys.chunks(RUN);
+    ahead.by_ref().take(RUNS_AHEAD - 1).for_each(&load);
+    (0..keys.len()).step_by(RUN).map(move |start| {
+        ahead.next().map(&load);
+        start..keys.len().min(start + RUN)
+    })
 }
 
 #[test]

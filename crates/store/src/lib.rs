@@ -52,6 +52,7 @@ mod column;
 mod deaths;
 mod interner;
 mod maintain;
+pub mod mask;
 mod memtable;
 mod past;
 mod rank;
@@ -64,14 +65,15 @@ pub use changes::ChangeWriter;
 pub use checkpoint::{Export, Space};
 pub use column::Bounds;
 pub use interner::Key;
-pub use read::{BlockBounds, Detail, Inline, Keywords, Numbers, Part, Postings, Row, Snapshot};
+pub use mask::Mask;
+pub use read::{
+    Block, BlockBounds, Detail, Inline, Keywords, Numbering, Numbers, Part, Postings, Renumbering, Row, Snapshot,
+};
+pub use segment::Fates;
 pub use store::{Options, Store, Unreadable};
 
 /// A row's place in its [`Part`]. It ascends with the row's seq.
 pub type RowId = u32;
-
-/// A bit for each posting of a block.
-pub type Mask = u128;
 
 /// The postings in each block of a list but the last.
 pub const BLOCK: usize = 128;

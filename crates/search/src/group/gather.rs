@@ -6,7 +6,7 @@ use crate::condition::Condition;
 use crate::packing::PackedBatch;
 use crate::step::{Allowance, Handed, List};
 use epochal_model::{Seq, Term};
-use epochal_store::{BLOCK, Part, Postings, Snapshot};
+use epochal_store::{BLOCK, Mask, Part, Postings, Snapshot};
 use std::ops::Range;
 
 /// The postings that are wanted, as far as the allowance goes. The shortest lists come first.
@@ -41,7 +41,7 @@ pub fn hand_over(snapshot: &Snapshot, lists: &[List], allowance: &Allowance) -> 
             for block in blocks {
                 postings.decode(block, &mut seqs);
                 if list.scored {
-                    postings.frequencies(block, &mut frequencies);
+                    postings.frequencies(block, Mask::MAX, &mut frequencies);
                 }
             }
         }

@@ -3,13 +3,13 @@
 use super::aggregate::Counter;
 use super::contest::Contest;
 use super::judge::Judge;
-use super::sieve::Aim;
+use super::sieve::{Aim, Bystanders};
 use crate::batch::Batch;
-use crate::order::{self, Bar};
+use crate::order::{self, Bar, Merit};
 use crate::packing::PackedSeqs;
 use crate::step::{Harvest, Progress};
 use epochal_model::{Seq, number};
-use epochal_store::{Part, RowId};
+use epochal_store::{Part, RowId, Snapshot};
 
 pub struct Harvester<'a> {
     judge: &'a Judge<'a>,
@@ -22,9 +22,14 @@ pub struct Harvester<'a> {
 
 impl<'a> Harvester<'a> {
     /// `has_repeats` says that a match may be taken twice once counting is over.
-    pub fn new(judge: &'a Judge<'a>, progress: &'a Progress, has_repeats: bool) -> Harvester<'a> {
+    pub fn new(
+        snapshot: &'a Snapshot,
+        judge: &'a Judge<'a>,
+        progress: &'a Progress,
+        has_repeats: bool,
+    ) -> Harvester<'a> {
         let contest = Contest::new(judge, progress.bar.as_ref(), has_repeats);
-        let counters = judge.task.aggregations.iter().map(Counter::new).collect();
+        let counters = judge.task.aggregations.iter().map(|counted| Counter::new(snapshot, counted)).collect();
         Harvester { judge, progress, count: 0, contest, counters, matches: Vec::new() }
     }
 
@@ -44,8 +49,26 @@ impl<'a> Harvester<'a> {
     }
 
     /// What the driver's next run is to be read for.
-    pub fn aim(&self, is_last: bool) -> Aim {
-        Aim { bar: self.contest.bar, ceiling: self.contest.ceiling, is_counting: self.is_counting(), is_last }
+    pub fn aim(&self, is_last: bool, is_alone: bool) -> Aim {
+        let Contest { bar, ceiling, .. } = self.contest;
+        Aim { bar, ceiling, is_counting: self.is_counting(), is_last, is_alone, is_naming: self.is_naming() }
+    }
+
+    /// The merit above which a match comes before `after`.
+    pub fn ceiling(&self) -> Option<Merit> {
+        self.contest.ceiling
+    }
+
+    fn is_naming(&self) -> bool {
+        self.matches.len() < self.progress.name_below
+    }
+
+    /// Counts matches of one part that will not be taken.
+    pub fn count(&mut self, part: Part<'a>, bystanders: &Bystanders) {
+        if bystanders.len > 0 {
+            self.count += bystanders.len as u64;
+            self.counters.iter_mut().for_each(|counter| counter.add_bystanders(part, bystanders));
+        }
     }
 
     /// Takes candidates of one part. Those that are only counted may never have their rows read.
@@ -67,8 +90,9 @@ impl<'a> Harvester<'a> {
         if self.is_counting() {
             self.count += batch.len() as u64;
             self.counters.iter_mut().for_each(|counter| counter.add(part, &batch));
-            if self.matches.len() < self.progress.name_below {
-                self.matches.extend(&batch.seqs);
+            if self.is_naming() {
+                // Runs come newest first, and a list that descends throughout is sorted at once.
+                self.matches.extend(batch.seqs.iter().rev());
             }
         }
         if let Some(hopefuls) = &batch.notes.hopefuls {
@@ -83,7 +107,7 @@ impl<'a> Harvester<'a> {
     }
 
     pub fn finish(mut self) -> Harvest {
-        let has_all_matches = self.is_counting() && self.matches.len() < self.progress.name_below;
+        let has_all_matches = self.is_counting() && self.is_naming();
         if has_all_matches {
             self.matches.sort();
         }

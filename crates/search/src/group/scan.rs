@@ -6,14 +6,14 @@
 use super::aggregate::is_foregone;
 use super::judge::Judge;
 use super::list::ListReader;
-use super::sieve::{Aim, Sieve};
+use super::sieve::{Aim, Bystanders, Sieve};
 use crate::batch::{Batch, Values};
 use crate::order::{Bar, Merit};
 use crate::step::Counted;
 use epochal_model::Seq;
 use epochal_store::{BLOCK, Part};
 use smallvec::SmallVec;
-use std::collections::BinaryHeap;
+use std::collections::binary_heap::{BinaryHeap, PeekMut};
 use std::ops::{Range, RangeInclusive};
 
 /// What passing over a block costs, in postings.
@@ -22,6 +22,8 @@ const SKIP_COST: usize = 1;
 const SIEVE_COST: usize = 6;
 /// So many candidates that are only counted, by what lies beside their postings, cost as much as one of the others.
 const COUNTED_FOR_ONE: usize = 4;
+/// The same for bystanders.
+const BYSTANDERS_FOR_ONE: usize = 8;
 /// A driver with more terms in a part has short lists, and is cheaper to merge first and to judge by its rows.
 const MOST_SIEVES: usize = 8;
 /// How many of the most promising blocks are read before the bar is looked at again: the more have been read, the
@@ -34,6 +36,8 @@ pub struct Scan<'a, 'list> {
     judge: &'a Judge<'a>,
     /// What has not been taken yet.
     range: Range<Seq>,
+    /// What is not to be taken at all, ascending.
+    skip: &'a [Seq],
     /// How many more postings may be taken. Most turn out cheaper than that, and are then paid back.
     budget: isize,
     /// By part and term, once the part has been read.
@@ -42,6 +46,13 @@ pub struct Scan<'a, 'list> {
     backlog: Vec<Window>,
     /// How many blocks it has read.
     best_read: usize,
+}
+
+/// What was read at once, all of it from one part.
+pub struct Run<'a> {
+    pub part: Part<'a>,
+    pub batch: Batch,
+    pub bystanders: Bystanders,
 }
 
 /// Some seqs of one part, and the blocks that hold all the postings among them that may matter.
@@ -67,12 +78,13 @@ impl<'a, 'list> Scan<'a, 'list> {
         parts: &'a [Part<'a>],
         judge: &'a Judge<'a>,
         range: Range<Seq>,
+        skip: &'a [Seq],
         budget: usize,
     ) -> Self {
         let oldest = parts.first().map_or(range.end, |part| part.seqs().start);
         let range = range.start.max(oldest)..range.end;
-        let sieves = parts.iter().map(|_| Vec::new()).collect();
-        Scan { driver, parts, judge, range, budget: budget.max(1) as isize, sieves, backlog: Vec::new(), best_read: 0 }
+        let (sieves, budget) = (parts.iter().map(|_| Vec::new()).collect(), budget.max(1) as isize);
+        Scan { driver, parts, judge, range, skip, budget, sieves, backlog: Vec::new(), best_read: 0 }
     }
 
     /// What is left for a later step.
@@ -93,13 +105,13 @@ impl<'a, 'list> Scan<'a, 'list> {
     }
 
     /// About `size` of the newest postings, leaving out blocks that cannot hold a match that clears the bar.
-    pub fn newest_run(&mut self, size: usize, aim: Aim) -> Option<(Part<'a>, Batch)> {
+    pub fn newest_run(&mut self, size: usize, aim: Aim) -> Option<Run<'a>> {
         self.take(size, aim.bar_to_matter()).map(|window| self.read(window, aim))
     }
 
     /// The postings of the few blocks with the best bounds. They tend to raise the bar so far that most other blocks
     /// need no reading. A document that has several of the driver's terms may come more than once.
-    pub fn best_run(&mut self, aim: Aim) -> Option<(Part<'a>, Batch)> {
+    pub fn best_run(&mut self, aim: Aim) -> Option<Run<'a>> {
         let bar = aim.bar;
         for Window { blocks, .. } in &mut self.backlog {
             let beaten = blocks.partition_point(|block| !bar.admits(block.best_merit, block.newest));
@@ -153,7 +165,8 @@ impl<'a, 'list> Scan<'a, 'list> {
         }
 
         let (mut blocks, mut spent, mut start) = (Vec::new(), 0, self.range.start.max(self.parts[part].seqs().start));
-        while let Some((last, term, number)) = waiting.pop().filter(|&(last, ..)| last >= start) {
+        while let Some(mut next) = waiting.peek_mut().filter(|next| next.0 >= start) {
+            let (last, term, number) = *next;
             // The window before paid for the blocks that it left unfinished, and progress must not hang on them.
             let is_paid_for = last == newest;
             if spent >= size && !is_paid_for {
@@ -168,8 +181,9 @@ impl<'a, 'list> Scan<'a, 'list> {
                 }
                 None => spent += cost.min(SKIP_COST),
             }
-            if let Some(number) = number.checked_sub(1) {
-                waiting.push((terms[term].last(number), term, number));
+            match number.checked_sub(1) {
+                Some(number) => *next = (terms[term].last(number), term, number),
+                None => _ = PeekMut::pop(next),
             }
         }
         self.budget -= spent.max(1) as isize;
@@ -177,19 +191,22 @@ impl<'a, 'list> Scan<'a, 'list> {
         Window { part, seqs: start..newest + 1, blocks }
     }
 
-    fn read(&mut self, mut window: Window, aim: Aim) -> (Part<'a>, Batch) {
+    fn read(&mut self, mut window: Window, aim: Aim) -> Run<'a> {
         let (part, terms) = (self.parts[window.part], self.driver.postings(window.part));
         window.blocks.sort_unstable_by_key(|block| (block.term, block.number));
         let postings = window.blocks.iter().map(|block| terms[block.term].places(block.number).len() as u64);
         self.driver.work.update(|work| work + postings.sum::<u64>());
+        let [start, end] = [window.seqs.start, window.seqs.end].map(|end| self.skip.partition_point(|&seq| seq < end));
+        let skip = &self.skip[start..end];
         if terms.len() > MOST_SIEVES {
             let mut seqs = Vec::with_capacity(window.blocks.len() * BLOCK);
             window.blocks.iter().for_each(|block| terms[block.term].decode(block.number, &mut seqs));
-            seqs.retain(|seq| window.seqs.contains(seq));
+            seqs.retain(|seq| window.seqs.contains(seq) && skip.binary_search(seq).is_err());
             // The stable sort merges runs that are in order already.
             seqs.sort();
             seqs.dedup();
-            return (part, Batch { seqs, evidence: vec![(self.driver.list.id, Values::Same(1))], ..Batch::default() });
+            let batch = Batch { seqs, evidence: vec![(self.driver.list.id, Values::Same(1))], ..Batch::default() };
+            return Run { part, batch, bystanders: Bystanders::default() };
         }
         let sieves = &mut self.sieves[window.part];
         if sieves.is_empty() {
@@ -197,17 +214,20 @@ impl<'a, 'list> Scan<'a, 'list> {
         }
         let read = |blocks: &[Block]| {
             let numbers: SmallVec<[_; 16]> = blocks.iter().map(|block| (block.number, block.newest)).collect();
-            sieves[blocks[0].term].read(&numbers, window.seqs.clone(), aim)
+            sieves[blocks[0].term].read(&numbers, &window.seqs, skip, aim)
         };
-        let batch = window.blocks.chunk_by(|a, b| a.term == b.term).map(read).reduce(Batch::union).unwrap_or_default();
+        // Only a list of one term has bystanders.
+        let union = |(ours, none): (Batch, Bystanders), (theirs, _)| (ours.union(theirs), none);
+        let (batch, bystanders) =
+            window.blocks.chunk_by(|a, b| a.term == b.term).map(read).reduce(union).unwrap_or_default();
 
         let charged: usize = window.blocks.iter().map(|block| block.cost).sum();
         let is_noted = |counted: &Counted| is_foregone(counted, part) || batch.notes.ordinals(counted.column).is_some();
         let is_cheap = batch.notes.hopefuls.is_some() && self.judge.task.aggregations.iter().all(is_noted);
-        let candidates = batch.len() / if is_cheap { COUNTED_FOR_ONE } else { 1 };
+        let candidates = batch.len() / if is_cheap { COUNTED_FOR_ONE } else { 1 } + bystanders.len / BYSTANDERS_FOR_ONE;
         let spent = charged.min(SIEVE_COST * window.blocks.len() + candidates)
             + sieves.iter_mut().map(Sieve::take_gathered).sum::<usize>() / 2;
         self.budget += charged as isize - spent as isize;
-        (part, batch)
+        Run { part, batch, bystanders }
     }
 }

@@ -1,7 +1,8 @@
 //! Reading blocks of one term's postings together with the columns that lie beside them.
 //!
 //! A posting that fails a filter or cannot clear the bar never becomes a candidate, and one that is only counted never
-//! has its row read. All of this is a short cut: what it leaves undecided, the [`Judge`] decides from the rows.
+//! has its row read. If nothing else is in doubt, it is counted on the spot, as one of the [`Bystanders`].
+//! All of this is a short cut: what it leaves undecided, the [`Judge`] decides from the rows.
 
 use super::aggregate::is_foregone;
 use super::judge::Judge;
@@ -11,13 +12,17 @@ use crate::order::{self, Bar, Merit};
 use crate::score::Bm25;
 use crate::step::List;
 use epochal_model::{ColumnId, Seq, SortBy};
-use epochal_store::{BLOCK, BlockBounds, Bounds, Detail, Inline, Mask, Part, Postings};
+use epochal_store::{BLOCK, Block, BlockBounds, Bounds, Detail, Inline, Mask, Part, Postings, mask};
 use std::ops::{Range, RangeInclusive};
 
 /// How many blocks ahead a read starts its cache misses.
 const AHEAD: usize = 3;
 /// So few postings of a block have their rows read for less than it takes to find, let alone copy, another column.
 const FEW: u32 = 4;
+/// So many are worth a copy only if it is likely to be used again.
+const SOME: u32 = 48;
+/// Fewer than this are better asked about together with those of other blocks, whose cache misses then overlap.
+const FEWEST_BYSTANDERS: u32 = 16;
 const LONGEST_CODE: i64 = u8::MAX as i64;
 
 /// What a run of the driver is read for.
@@ -31,6 +36,18 @@ pub struct Aim {
     pub is_counting: bool,
     /// Whether the candidates are harvested in this step.
     pub is_last: bool,
+    /// Whether they are harvested without meeting any other list.
+    pub is_alone: bool,
+    /// Whether the harvest is to name its matches.
+    pub is_naming: bool,
+}
+
+/// Matches that cannot enter the page. They never become candidates, and are known only by what is counted of them.
+#[derive(Default)]
+pub struct Bystanders {
+    pub len: usize,
+    /// As in [`Notes`].
+    pub ordinals: Vec<(ColumnId, Vec<u32>)>,
 }
 
 impl Aim {
@@ -43,6 +60,7 @@ impl Aim {
 pub struct Sieve<'a> {
     judge: &'a Judge<'a>,
     list: &'a List,
+    part: Part<'a>,
     postings: Postings<'a>,
     filters: Vec<Filter<'a>>,
     /// The column on which the merit depends: the sort field, or the lengths of the term's field.
@@ -51,6 +69,8 @@ pub struct Sieve<'a> {
     /// What the condition demands of the sort field.
     demanded: RangeInclusive<i64>,
     facets: Vec<(ColumnId, Inline<'a>)>,
+    /// Whether the filters and facets leave nothing for the rows to tell, and no other term brings the same matches.
+    is_complete: bool,
     /// What [`Sieve::longest`] has worked out, for the bar's merit and a frequency.
     longest: Vec<((Merit, u32), i64)>,
 }
@@ -110,92 +130,131 @@ impl<'a> Sieve<'a> {
             }),
             _ => {}
         }
+        let clauses = judge.task.condition.clauses();
+        let filters: Vec<Filter> = clauses.iter().enumerate().filter_map(filter).collect();
+        let counted = || judge.task.aggregations.iter().filter(|it| !is_foregone(it, part));
+        let facets: Vec<_> = counted().filter_map(|it| Some((it.column, ordinals(it.column)?))).collect();
+        let tested = clauses.iter().filter(|clause| **clause != Condition::In(list.id));
         Sieve {
             judge,
             list,
+            part,
             postings,
-            filters: judge.task.condition.clauses().iter().enumerate().filter_map(filter).collect(),
             lead: lead.and_then(|(field, detail)| numbers(field.column(), detail)),
             lead_bounds: lead.map(|(field, _)| postings.bounds(field.column())),
-            facets: (judge.task.aggregations.iter().filter(|it| !is_foregone(it, part)))
-                .filter_map(|it| Some((it.column, ordinals(it.column)?)))
-                .collect(),
+            is_complete: list.terms.len() == 1 && filters.len() == tested.count() && facets.len() == counted().count(),
+            filters,
+            facets,
             demanded: demanded.unwrap_or(i64::MIN..=i64::MAX),
             longest: Vec::new(),
         }
     }
 
-    /// The postings `within` a range that may matter, of some ascending blocks, each given with its newest seq.
-    pub fn read(&mut self, blocks: &[(usize, Seq)], within: Range<Seq>, aim: Aim) -> Batch {
+    /// The postings that may matter, of some ascending blocks, each given with its newest seq. They are `within` a range,
+    /// and not among those to `skip`.
+    pub fn read(
+        &mut self,
+        blocks: &[(usize, Seq)],
+        within: &Range<Seq>,
+        skip: &[Seq],
+        aim: Aim,
+    ) -> (Batch, Bystanders) {
         let is_harvest = aim.is_counting && aim.is_last;
         let wants_page = self.judge.task.depth > 0;
         let notes_hopefuls = is_harvest && (!wants_page || (self.lead.is_some() && aim.bar != Bar::NONE));
-        // While counting, most blocks are ruled out of the page by their bounds alone.
-        let reads_lead = aim.bar != Bar::NONE && !aim.is_counting && self.judge.key.by != SortBy::Score;
-        let is_choosy = !aim.is_counting && aim.bar != Bar::NONE && self.lead.is_some();
+        let has_bystanders = notes_hopefuls && aim.is_alone && !aim.is_naming && self.is_complete;
         let room = if aim.is_counting { blocks.len() * BLOCK } else { 0 };
-        let mut notes = Notes {
-            passed: self.filters.iter().map(|filter| filter.clause).collect(),
-            hopefuls: None,
-            ordinals: self
-                .facets
-                .iter()
-                .filter(|_| is_harvest)
-                .map(|facet| (facet.0, Vec::with_capacity(room)))
-                .collect(),
-        };
+        let (room, room_to_stand) = if has_bystanders { (BLOCK, room) } else { (room, 0) };
+        let facets = self.facets.iter().filter(|_| is_harvest);
+        let ordinals = |room| facets.clone().map(|facet| (facet.0, Vec::with_capacity(room))).collect();
+        let passed = self.filters.iter().map(|filter| filter.clause).collect();
+        let mut notes = Notes { passed, hopefuls: None, ordinals: ordinals(room) };
+        let mut bystanders = Bystanders { len: 0, ordinals: ordinals(room_to_stand) };
         let (mut seqs, mut frequencies, mut hopefuls) = (Vec::with_capacity(room.max(BLOCK)), Vec::new(), Vec::new());
         frequencies.reserve(if self.list.scored { seqs.capacity() } else { 0 });
-        for (place, &(block, newest)) in blocks.iter().enumerate() {
+
+        let postings = self.postings;
+        let mut block = Block::of(&postings);
+        for (place, &(number, newest)) in blocks.iter().enumerate() {
             for &(ahead, _) in blocks.iter().take(place + AHEAD + 1).skip(if place == 0 { 0 } else { place + AHEAD }) {
-                self.postings.prefetch_block(ahead);
-                let lead = self.lead.iter_mut().filter(|_| reads_lead);
-                let facets = self.facets.iter_mut().filter(|_| is_harvest).map(|(_, inline)| inline);
-                let filters = self.filters.iter_mut().filter(|_| !is_choosy).map(|filter| &mut filter.values);
-                lead.chain(facets).chain(filters).for_each(|inline| inline.prefetch(block, ahead));
+                self.prefetch(number, ahead, aim);
             }
-            let all = Mask::MAX >> (BLOCK - self.postings.places(block).len());
-            let mut wanted = if aim.is_counting { all } else { self.hopeful(block, newest, aim, all) };
-            for Filter { clause, values, test } in &mut self.filters {
-                if wanted == 0 {
-                    break;
-                }
-                let (passing, is_exact) = match test {
-                    _ if wanted.count_ones() <= FEW && !is_harvest => (Mask::MAX, false),
-                    // The last stop will test the few candidates that reach it, for less than a copy costs.
-                    _ if !aim.is_last && !values.is_in_demand(block) => (Mask::MAX, false),
-                    Test::Within(range) => values.within(block, range, false),
-                    Test::Marked(bit, true) => (values.having(block, *bit), true),
-                    Test::Marked(bit, false) => (!values.having(block, *bit), true),
-                };
-                wanted &= passing;
-                notes.passed.retain(|passed| is_exact || passed != clause);
-            }
+            let all = mask::first(postings.places(number).len());
+            let wanted = if aim.is_counting { all } else { self.hopeful(number, newest, aim, all) };
+            let (mut wanted, is_exact) = self.filter(number, wanted, aim, &mut notes);
             if wanted == 0 {
                 continue;
             }
+            block.read(number);
+            wanted &= block.within(within) & !block.among(skip);
 
-            let start = seqs.len();
-            self.postings.decode(block, &mut seqs);
-            wanted &= places_within(&seqs[start..], &within);
-            if notes_hopefuls && wants_page {
-                let hopeful =
-                    if wanted.count_ones() <= FEW { wanted } else { self.hopeful(block, newest, aim, wanted) };
-                hopefuls.extend(ones(hopeful).map(|place| seqs[start + place]));
+            let hopeful = match wanted.count_ones() {
+                _ if !notes_hopefuls || !wants_page => 0,
+                ..=FEW => wanted,
+                len if (len <= SOME || !aim.is_alone)
+                    && self.lead.as_mut().is_some_and(|it| !it.is_in_demand(number)) =>
+                {
+                    wanted
+                }
+                _ => self.hopeful(number, newest, aim, wanted),
+            };
+            block.append(hopeful, &mut hopefuls);
+            let mut standing = 0;
+            if has_bystanders && is_exact && (wanted & !hopeful).count_ones() >= FEWEST_BYSTANDERS {
+                let fates = block.fates(self.part, wanted & !hopeful);
+                (standing, wanted) = (fates.alive, wanted & !(fates.alive | fates.dead));
+                bystanders.len += standing.count_ones() as usize;
             }
-            keep(&mut seqs, start, wanted);
+
+            block.append(wanted, &mut seqs);
             if self.list.scored {
-                self.postings.frequencies(block, &mut frequencies);
-                keep(&mut frequencies, start, wanted);
+                postings.frequencies(number, wanted, &mut frequencies);
             }
-            for ((_, ordinals), (_, inline)) in notes.ordinals.iter_mut().zip(&mut self.facets) {
-                ordinals.extend(inline.ordinals(block));
-                keep(ordinals, start, wanted);
+            for (facet, (_, ordinals)) in notes.ordinals.iter_mut().enumerate() {
+                let all = self.facets[facet].1.ordinals(number);
+                mask::extend(&mut bystanders.ordinals[facet].1, standing, |place| all[place]);
+                match wanted {
+                    Mask::MAX => ordinals.extend(all),
+                    _ => mask::extend(ordinals, wanted, |place| all[place]),
+                }
             }
         }
         notes.hopefuls = notes_hopefuls.then_some(hopefuls);
         let frequencies = if self.list.scored { Values::Each(frequencies) } else { Values::Same(1) };
-        Batch { seqs, evidence: vec![(self.list.id, frequencies)], rows: None, notes }
+        (Batch { seqs, evidence: vec![(self.list.id, frequencies)], rows: None, notes }, bystanders)
+    }
+
+    /// Starts loading what a block `ahead` is likely to need.
+    fn prefetch(&mut self, reading: usize, ahead: usize, aim: Aim) {
+        self.postings.prefetch_block(ahead);
+        // While counting, most blocks are ruled out of the page by their bounds alone.
+        let is_choosy = !aim.is_counting && aim.bar != Bar::NONE && self.lead.is_some();
+        let lead = self.lead.iter_mut().filter(|_| is_choosy && self.judge.key.by != SortBy::Score);
+        let facets = self.facets.iter_mut().filter(|_| aim.is_counting && aim.is_last).map(|(_, inline)| inline);
+        let filters = self.filters.iter_mut().filter(|_| !is_choosy).map(|filter| &mut filter.values);
+        lead.chain(facets).chain(filters).for_each(|inline| inline.prefetch(reading, ahead));
+    }
+
+    /// Those of a block's `wanted` postings that may pass the filters, and whether they are sure to. A clause that is left
+    /// in doubt is struck from the notes.
+    fn filter(&mut self, block: usize, mut wanted: Mask, aim: Aim, notes: &mut Notes) -> (Mask, bool) {
+        let mut are_all_exact = true;
+        for Filter { clause, values, test } in &mut self.filters {
+            if wanted == 0 {
+                break;
+            }
+            let (passing, is_exact) = match test {
+                _ if wanted.count_ones() <= FEW && !(aim.is_counting && aim.is_last) => (Mask::MAX, false),
+                // The few candidates that the other lists leave will be tested for less than a copy costs.
+                _ if !aim.is_alone && !values.is_in_demand(block) => (Mask::MAX, false),
+                Test::Within(range) => values.within(block, range, false),
+                Test::Marked(bit, true) => (values.having(block, *bit), true),
+                Test::Marked(bit, false) => (!values.having(block, *bit), true),
+            };
+            (wanted, are_all_exact) = (wanted & passing, are_all_exact && is_exact);
+            notes.passed.retain(|passed| is_exact || passed != clause);
+        }
+        (wanted, are_all_exact)
     }
 
     /// How many rows had to be read since the last call, because their values were not yet beside the postings.
@@ -265,34 +324,4 @@ impl<'a> Sieve<'a> {
         self.longest.push(((merit, frequency), longest));
         longest
     }
-}
-
-fn places_within(block: &[Seq], within: &Range<Seq>) -> Mask {
-    if within.contains(&block[0]) && within.contains(&block[block.len() - 1]) {
-        return Mask::MAX;
-    }
-    let below = |end: Seq| !Mask::MAX.unbounded_shl(block.partition_point(|&seq| seq < end) as u32);
-    below(within.end) & !below(within.start)
-}
-
-/// Of the block that `values` has from `start` on, keeps those in the mask.
-fn keep<T: Copy>(values: &mut Vec<T>, start: usize, mask: Mask) {
-    let (block, mut kept) = (&mut values[start..], mask.trailing_ones() as usize);
-    for place in ones(mask & Mask::MAX.unbounded_shl(kept as u32)) {
-        block[kept] = block[place];
-        kept += 1;
-    }
-    values.truncate(start + kept);
-}
-
-fn ones(mask: Mask) -> impl Iterator<Item = usize> {
-    let (mut word, mut later, mut first) = (mask as u64, (mask >> 64) as u64, 0);
-    std::iter::from_fn(move || {
-        if word == 0 {
-            (word, first) = (std::mem::take(&mut later), 64);
-        }
-        let place = first + word.trailing_zeros() as usize;
-        word &= word.checked_sub(1)?;
-        Some(place)
-    })
 }

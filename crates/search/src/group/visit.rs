@@ -8,7 +8,7 @@ use super::judge::Judge;
 use super::list::ListReader;
 use super::measure;
 use super::rest::share_out;
-use super::scan::Scan;
+use super::scan::{Run, Scan};
 use crate::batch::Batch;
 use crate::order::Bar;
 use crate::packing::PackedBatch;
@@ -37,16 +37,17 @@ pub fn visit(snapshot: &Snapshot, visit: &Visit) -> Result<Reply, Error> {
         lists.into_iter().map(|list| ListReader::new(list, &visit.task.condition, snapshot, &parts)).collect();
     // See `Scan::best_run` and `Stop::drive`.
     let has_repeats = lists.first().is_some_and(|driver| driver.list.terms.len() > 1 || driver.has_repeaters());
+    let skip = if let Source::Drive(drive) = &visit.source { drive.skip.unpack()? } else { Vec::new() };
     let stop = Stop {
         judge: &judge,
         parts: &parts,
         lists: &lists,
         repeaters: &OnceCell::new(),
         last: visit.last,
-        harvester: Harvester::new(&judge, &visit.progress, has_repeats),
+        harvester: Harvester::new(snapshot, &judge, &visit.progress, has_repeats),
     };
     let (outcome, rest) = match &visit.source {
-        Source::Drive(drive) => stop.drive(snapshot, drive, &drive.skip.unpack()?),
+        Source::Drive(drive) => stop.drive(snapshot, drive, &skip),
         Source::Carried(batch) => (stop.carry(batch.unpack()?), None),
     };
     let rest = match &visit.source {
@@ -90,10 +91,10 @@ struct Stop<'a, 'list> {
     harvester: Harvester<'a>,
 }
 
-impl<'list> Stop<'_, 'list> {
-    fn drive(mut self, snapshot: &'list Snapshot, drive: &Drive, skip: &[Seq]) -> (Outcome, Option<Range<Seq>>) {
+impl<'a, 'list> Stop<'a, 'list> {
+    fn drive(mut self, snapshot: &'list Snapshot, drive: &Drive, skip: &'a [Seq]) -> (Outcome, Option<Range<Seq>>) {
         let (driver, repeaters) = (&self.lists[0], self.repeaters);
-        let mut scan = Scan::new(driver, self.parts, self.judge, drive.range.clone(), drive.budget as usize);
+        let mut scan = Scan::new(driver, self.parts, self.judge, drive.range.clone(), skip, drive.budget as usize);
         driver.open(drive.range.clone());
         let (mut onward, mut run_sizes) = (Vec::new(), self.run_sizes());
         loop {
@@ -105,24 +106,23 @@ impl<'list> Stop<'_, 'list> {
                 let (repeaters, (range, budget)) =
                     (repeaters.get_or_init(|| driver.repeaters(snapshot)), scan.unread());
                 repeaters.open(range.clone());
-                scan = Scan::new(repeaters, self.parts, self.judge, range, budget);
+                scan = Scan::new(repeaters, self.parts, self.judge, range, skip, budget);
             }
-            let run = match self.harvester.aim(self.last) {
+            let run = match self.harvester.aim(self.last, self.last && self.lists.len() == 1) {
                 aim if self.last && aim.bar_to_matter() != Bar::NONE => scan.best_run(aim),
                 aim => scan.newest_run(run_sizes.next().unwrap_or(usize::MAX), aim),
             };
-            let Some((part, mut batch)) = run else { break };
-            if batch.is_empty() {
-                continue;
+            let Some(Run { part, mut batch, bystanders }) = run else { break };
+            if !batch.is_empty() {
+                self.probe(&self.lists[1..], &mut batch);
+                if self.last {
+                    self.harvester.take(part, batch);
+                } else {
+                    self.screen(part, &mut batch);
+                    onward.extend(Some(batch).filter(|batch| !batch.is_empty()));
+                }
             }
-            drop_skipped(&mut batch, skip);
-            self.probe(&self.lists[1..], &mut batch);
-            if self.last {
-                self.harvester.take(part, batch);
-            } else {
-                self.screen(part, &mut batch);
-                onward.extend(Some(batch).filter(|batch| !batch.is_empty()));
-            }
+            self.harvester.count(part, &bystanders);
             if self.harvester.is_done() {
                 scan.abandon();
             }
@@ -169,7 +169,7 @@ impl<'list> Stop<'_, 'list> {
             // Rows would tighten the bounds of scores too little to pay for reading them.
             return self.judge.sift_by_score(Some(part), batch, bar);
         }
-        let ceiling = self.harvester.aim(false).ceiling;
+        let ceiling = self.harvester.ceiling();
         find_rows(part, batch);
         let merits = self.judge.merits(Some(part), batch);
         let may_enter = |(&merit, &seq)| bar.admits(merit, seq) && ceiling.is_none_or(|top| merit <= top);
@@ -181,15 +181,4 @@ impl<'list> Stop<'_, 'list> {
     fn outcome(self, batch: &Batch) -> Outcome {
         if self.last { Outcome::Harvest(self.harvester.finish()) } else { Outcome::Onward(PackedBatch::new(batch)) }
     }
-}
-
-fn drop_skipped(batch: &mut Batch, skip: &[Seq]) {
-    let Some(&first) = batch.seqs.first().filter(|_| !skip.is_empty()) else { return };
-    let mut skip = skip[skip.partition_point(|&seq| seq < first)..].iter().peekable();
-    let is_new = |&seq: &Seq| {
-        while skip.next_if(|&&skipped| skipped < seq).is_some() {}
-        skip.peek() != Some(&&seq)
-    };
-    let keep: Vec<bool> = batch.seqs.iter().map(is_new).collect();
-    batch.retain(&keep);
 }

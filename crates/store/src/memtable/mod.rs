@@ -15,7 +15,7 @@ use crate::column::{Column, ColumnKey};
 use crate::deaths::Deaths;
 use crate::interner::Key;
 use crate::rank::RankWords;
-use crate::read::InlineCache;
+use crate::read::{InlineCache, Renumberings};
 use bytes::Bytes;
 use epochal_model::{Epoch, Seq};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -31,6 +31,7 @@ const INLINE_ROWS: u32 = 1 << 22;
 pub struct Memtable {
     pub base: Seq,
     pub inline: InlineCache,
+    pub renumberings: Renumberings,
     contents: RwLock<Contents>,
 }
 
@@ -61,7 +62,8 @@ impl Memtable {
     /// The one before it, if any, tells how large it is likely to grow.
     pub fn new(base: Seq, previous: Option<&Memtable>) -> Memtable {
         let contents = previous.map(|previous| previous.read().successor()).unwrap_or_default();
-        Memtable { base, inline: InlineCache::new(INLINE_ROWS), contents: RwLock::new(contents) }
+        let (inline, renumberings) = (InlineCache::new(INLINE_ROWS), Renumberings::default());
+        Memtable { base, inline, renumberings, contents: RwLock::new(contents) }
     }
 
     pub fn read(&self) -> RwLockReadGuard<'_, Contents> {

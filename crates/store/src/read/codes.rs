@@ -9,7 +9,7 @@
 //! allocation, to cost one cache miss.
 
 use crate::codec::{prefetch, u64_at};
-use crate::{BLOCK, Mask};
+use crate::{BLOCK, Mask, mask};
 use bitpacking::{BitPacker, BitPacker4x};
 use std::ops::RangeInclusive;
 
@@ -43,12 +43,13 @@ struct Scale {
 }
 
 impl Scale {
+    /// For a value within the range.
     #[inline]
     fn code(&self, value: i64) -> u32 {
         1 + match self.rounding {
-            FROM_MIN => roughly(value.abs_diff(self.min)),
-            FROM_MAX => roughly(value.abs_diff(self.max)),
-            shift => (value.abs_diff(self.min) >> shift) as u32,
+            FROM_MIN => roughly(value.wrapping_sub(self.min) as u64),
+            FROM_MAX => roughly(self.max.wrapping_sub(value) as u64),
+            shift => (value.wrapping_sub(self.min) as u64 >> shift) as u32,
         }
     }
 }
@@ -60,17 +61,42 @@ fn roughly(distance: u64) -> u32 {
     8 * exponent + (distance >> exponent) as u32
 }
 
+/// One block's values, as they come from the rows.
+pub struct Values {
+    numbers: [i64; BLOCK],
+    are_present: [bool; BLOCK],
+    len: usize,
+}
+
+impl Values {
+    pub const EMPTY: Values = Values { numbers: [0; BLOCK], are_present: [false; BLOCK], len: 0 };
+
+    #[inline]
+    pub fn fill(&mut self, values: impl ExactSizeIterator<Item = Option<i64>>) {
+        self.len = values.len();
+        for ((number, is_present), value) in self.numbers.iter_mut().zip(&mut self.are_present).zip(values) {
+            (*number, *is_present) = (value.unwrap_or(0), value.is_some());
+        }
+    }
+}
+
 impl Codes {
-    pub fn new(values: &mut [Option<i64>], detail: Detail) -> Codes {
+    pub fn new(values: &mut Values, detail: Detail) -> Codes {
+        let (numbers, are_present) = (&mut values.numbers[..values.len], &values.are_present[..values.len]);
         if let Detail::Byte(byte) = detail {
-            values.iter_mut().flatten().for_each(|value| *value = value.unbounded_shr(8 * u32::from(byte)) & 0xff);
+            numbers.iter_mut().for_each(|number| *number = number.unbounded_shr(8 * u32::from(byte)) & 0xff);
         }
-        let (mut min, mut max, mut missing) = (i64::MAX, i64::MIN, false);
-        for value in &*values {
-            (min, max) = (min.min(value.unwrap_or(i64::MAX)), max.max(value.unwrap_or(i64::MIN)));
-            missing |= value.is_none();
+        // With a stand-in for the missing values, the loops below need not ask about them.
+        let missing = are_present.iter().fold(false, |missing, is_present| missing | !is_present);
+        if missing {
+            let stand_in = are_present.iter().position(|&is_present| is_present).map_or(0, |place| numbers[place]);
+            numbers
+                .iter_mut()
+                .zip(are_present)
+                .filter(|(_, is_present)| !**is_present)
+                .for_each(|(it, _)| *it = stand_in);
         }
-        let (min, max) = if min <= max { (min, max) } else { (0, 0) };
+        let (min, max) = numbers.iter().fold((i64::MAX, i64::MIN), |(min, max), &it| (min.min(it), max.max(it)));
         let rounding = match detail {
             Detail::Lowest => FROM_MIN,
             Detail::Highest => FROM_MAX,
@@ -79,12 +105,14 @@ impl Codes {
         let scale = Scale { min, max, missing, rounding };
 
         let mut codes = [0; BLOCK];
-        codes.iter_mut().zip(&*values).for_each(|(code, value)| *code = value.map_or(0, |value| scale.code(value)));
+        for ((code, &number), &is_present) in codes.iter_mut().zip(&*numbers).zip(are_present) {
+            *code = scale.code(number) * u32::from(is_present);
+        }
         let (bits, mut packed) =
             ((u32::BITS - (scale.code(min) | scale.code(max)).leading_zeros()) as u8, [0; 4 * BLOCK]);
         BitPacker4x::new().compress(&codes, &mut packed, bits);
         // Each of four lanes has every fourth code, and the lanes take turns by the 32-bit word.
-        let used = 16 * (values.len().div_ceil(4) * usize::from(bits)).div_ceil(32);
+        let used = 16 * (numbers.len().div_ceil(4) * usize::from(bits)).div_ceil(32);
         let parts = [&min.to_le_bytes()[..], &max.to_le_bytes(), &[missing.into(), rounding, bits], &packed[..used]];
         Codes(parts.concat().into())
     }
@@ -153,8 +181,5 @@ impl Codes {
 /// It is written so that the compiler uses SIMD.
 #[inline]
 fn passing(codes: &[u32; BLOCK], passes: impl Fn(u32) -> bool) -> Mask {
-    let flags: [u8; BLOCK] = std::array::from_fn(|place| u8::from(passes(codes[place])));
-    // The product gathers the lowest bits of eight bytes in its top byte.
-    let byte = |eight: [u8; 8]| (u64::from_le_bytes(eight).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
-    Mask::from_le_bytes(std::array::from_fn(|place| byte(flags.as_chunks().0[place])))
+    mask::of(&std::array::from_fn(|place| passes(codes[place])))
 }

@@ -1,14 +1,16 @@
 //! Gathering columns.
 
-use super::part::Kind;
-use crate::codec::prefetch;
+use super::codes::Values;
+use super::part::{Kind, Part};
+use crate::codec::prefetch_among_many;
 use crate::column::{Bounds, Column, ColumnKey};
 use crate::memtable::Memtable;
 use crate::segment::{Cells, SourceColumn};
-use crate::{Key, RowId};
+use crate::{BLOCK, Key, RowId};
+use epochal_model::Seq;
 
 /// How many rows ahead a gather starts its cache misses.
-const AHEAD: usize = 24;
+const AHEAD: usize = 64;
 
 /// One part's numbers in one column. A segment keeps a row's columns together, so that after one gather the same
 /// rows' other columns are in the cache.
@@ -90,6 +92,31 @@ impl<'a> Numbers<'a> {
         }
     }
 
+    /// The values of a block's postings, in a column where no row of the snapshot has several.
+    pub(super) fn of_postings(&self, part: Part<'_>, seqs: &[Seq], values: &mut Values) {
+        let (mut rows, mut len) = ([0; BLOCK], 0);
+        let mut note = |row| {
+            rows[len] = row;
+            len += 1;
+        };
+        match self.0 {
+            Of::Segment(cells) => {
+                // Each record is on its way while the later rows are still being found.
+                part.each_row(seqs, |row| {
+                    cells.prefetch(row);
+                    note(row);
+                });
+                values.fill(rows[..len].iter().map(|&row| cells.single(row)));
+            }
+            Of::Memtable(memtable, column) => {
+                part.each_row(seqs, note);
+                let column = &memtable.read().columns[column];
+                rows[..len].iter().for_each(|&row| prefetch_among_many(&column.values, row as usize));
+                values.fill(rows[..len].iter().map(|&row| column.of(row).first().copied()));
+            }
+        }
+    }
+
     pub(super) fn key(&self) -> ColumnKey {
         self.either(|cells| cells.layout.key, |column| column.key)
     }
@@ -107,10 +134,10 @@ impl<'a> Numbers<'a> {
             Of::Memtable(memtable, column) => {
                 let column = &memtable.read().columns[column];
                 let values = rows.iter().enumerate().map(|(place, &row)| {
-                    prefetch(&column.values, rows[(place + AHEAD).min(rows.len() - 1)] as usize);
+                    prefetch_among_many(&column.values, rows[(place + AHEAD).min(rows.len() - 1)] as usize);
                     column.of(row)
                 });
-                rows.iter().take(AHEAD).for_each(|&row| prefetch(&column.values, row as usize));
+                rows.iter().take(AHEAD).for_each(|&row| prefetch_among_many(&column.values, row as usize));
                 out.extend(values.map(|values| if last { values.last() } else { values.first() }.copied()));
             }
         }

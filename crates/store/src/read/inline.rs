@@ -4,12 +4,12 @@
 //! every column for every posting would triple the disk. So copies are made in memory, a block at a time, when a search
 //! first wants them, and each part keeps those that are used most. Postings never change, so neither do the copies.
 
-use super::codes::{Codes, Detail};
+use super::codes::{Codes, Detail, Values};
 use super::part::Kind;
 use super::{Numbers, Part, Postings};
 use crate::codec::prefetch;
 use crate::column::ColumnKey;
-use crate::{BLOCK, Mask};
+use crate::{BLOCK, Mask, mask};
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::{Weighter, unsync};
@@ -130,7 +130,7 @@ impl<'a> Inline<'a> {
     }
 
     fn all(&self, block: usize) -> Mask {
-        Mask::MAX >> (BLOCK - self.postings.places(block).len())
+        mask::first(self.postings.places(block).len())
     }
 
     fn block(&mut self, block: usize) -> &Codes {
@@ -141,9 +141,9 @@ impl<'a> Inline<'a> {
         }
         let held = self.held.as_ref().filter(|_| is_kept);
         held.map_or(&self.tail, |held| &held.blocks[block % CHUNK_BLOCKS]).get_or_init(|| {
-            let (mut seqs, mut values) = (Vec::with_capacity(BLOCK), Vec::with_capacity(BLOCK));
+            let (mut seqs, mut values) = (Vec::with_capacity(BLOCK), Values::EMPTY);
             self.postings.decode(block, &mut seqs);
-            self.numbers.lowest(&self.part.rows_dead_or_alive(&seqs), &mut values);
+            self.numbers.of_postings(self.part, &seqs, &mut values);
             self.gathered += seqs.len();
             Codes::new(&mut values, self.detail)
         })

@@ -130,20 +130,17 @@ impl<'a> Part<'a> {
         }
     }
 
-    /// The rows of some postings.
-    pub(super) fn rows_dead_or_alive(&self, seqs: &[Seq]) -> Vec<RowId> {
-        if let Kind::Segment(Segment { census: Some(census), .. }, _) = self.kind {
-            // The census is likelier to be in the processor's cache than the ranks in the file are.
-            let mut rows = Vec::with_capacity(seqs.len());
-            census.look_up(seqs, Epoch(u64::MAX), |row, _| row, &mut rows);
-            return rows;
-        }
-        let mut rows = Vec::with_capacity(seqs.len());
+    /// Visits the rows of some postings, dead or alive.
+    #[inline]
+    pub(super) fn each_row(&self, seqs: &[Seq], mut each: impl FnMut(RowId)) {
+        let mut rows = Vec::new();
         match self.kind {
+            // The census is likelier to be in the processor's cache than the ranks in the file are.
+            Kind::Segment(Segment { census: Some(census), .. }, _) => return census.each_row(seqs, each),
             Kind::Segment(segment, _) => segment.rows.find_all(seqs, &mut rows),
             Kind::Memtable(memtable, _) => self.rows_in(&memtable.read(), seqs, &mut rows),
         }
-        rows.into_iter().map(|row| row.expect("every posting has a row")).collect()
+        rows.into_iter().for_each(|row| each(row.expect("every posting has a row")));
     }
 
     fn ask_census<T>(&self, seqs: &[Seq], make: impl Fn(RowId, bool) -> T, out: &mut Vec<T>) -> bool {

@@ -4,7 +4,7 @@ use crate::codec::{bisect, gallop, prefetch};
 use crate::column::{Bounds, ColumnKey};
 use crate::memtable::{Extent, Memtable, offset};
 use crate::segment::{Decoded, List, ListBounds};
-use crate::{BLOCK, Key, Mask};
+use crate::{BLOCK, Key, Mask, mask};
 use epochal_model::{ColumnId, Seq};
 use std::hint::select_unpredictable;
 use std::ops::{Range, RangeInclusive};
@@ -121,37 +121,38 @@ impl<'a> Postings<'a> {
     pub fn decode(&self, block: usize, seqs: &mut Vec<Seq>) {
         let mut decoded = [0; BLOCK];
         let offsets = self.offsets(block, &mut decoded).iter();
-        if self.is_vast() {
-            seqs.extend(offsets.map(|&offset| self.seq(offset)));
-        } else {
-            seqs.extend(offsets.map(|&offset| self.base + Seq::from(offset)));
+        match self.base() {
+            Some(base) => seqs.extend(offsets.map(|&offset| base + Seq::from(offset))),
+            None => seqs.extend(offsets.map(|&offset| self.seq(offset))),
         }
     }
 
-    /// Appends a block's frequencies.
-    pub fn frequencies(&self, block: usize, out: &mut Vec<u32>) {
+    /// Appends the frequencies of a block's `wanted` postings.
+    pub fn frequencies(&self, block: usize, wanted: Mask, out: &mut Vec<u32>) {
+        let wanted = wanted & mask::first(self.places(block).len());
         match self.of {
+            Of::Segment(list) if wanted == Mask::MAX => list.append_frequencies(block, out),
             Of::Segment(list) => {
-                let end = out.len() + self.places(block).len();
-                list.append_frequencies(block, out);
-                out.truncate(end);
+                let block = list.block(block);
+                mask::extend(out, wanted, |place| block.frequency(place));
             }
             Of::Memtable { memtable, term, .. } => {
                 let terms = &memtable.read().terms;
-                out.extend(terms.list(term)[self.places(block)].iter().map(|&posting| terms.frequency(term, posting)));
+                let postings = &terms.list(term)[self.places(block)];
+                mask::extend(out, wanted, |place| terms.frequency(term, postings[place]));
             }
         }
     }
 
     /// The postings of a block whose frequency is above 1.
     pub fn repeating(&self, block: usize) -> Mask {
-        let mask = |mask: Mask, frequency: u32| mask << 1 | Mask::from(frequency > 1);
+        let push = |mask: Mask, frequency: u32| mask << 1 | Mask::from(frequency > 1);
         match self.of {
-            Of::Segment(list) => list.repeating(block) & Mask::MAX >> (BLOCK - self.places(block).len()),
+            Of::Segment(list) => list.repeating(block) & mask::first(self.places(block).len()),
             Of::Memtable { memtable, term, .. } => {
                 let terms = &memtable.read().terms;
                 let postings = terms.list(term)[self.places(block)].iter();
-                postings.rev().map(|&posting| terms.frequency(term, posting)).fold(0, mask)
+                postings.rev().map(|&posting| terms.frequency(term, posting)).fold(0, push)
             }
         }
     }
@@ -247,7 +248,7 @@ impl<'a> Postings<'a> {
         }
     }
 
-    fn offsets<'b>(&self, block: usize, out: &'b mut Decoded) -> &'b [u32] {
+    pub(super) fn offsets<'b>(&self, block: usize, out: &'b mut Decoded) -> &'b [u32] {
         match self.of {
             Of::Segment(list) => &list.decode(block, out)[..self.places(block).len()],
             Of::Memtable { memtable, term, .. } => {
@@ -274,16 +275,17 @@ impl<'a> Postings<'a> {
     }
 
     #[inline]
-    fn seq(&self, offset: u32) -> Seq {
+    pub(super) fn seq(&self, offset: u32) -> Seq {
         match self.of {
             Of::Segment(list) => list.rows.seq_of_posting(offset),
             Of::Memtable { .. } => self.base + Seq::from(offset),
         }
     }
 
+    /// What the offsets count from, unless the segment is so vast that they are rows.
     #[inline]
-    fn is_vast(&self) -> bool {
-        matches!(self.of, Of::Segment(list) if list.rows.is_vast())
+    pub(super) fn base(&self) -> Option<Seq> {
+        (!matches!(self.of, Of::Segment(list) if list.rows.is_vast())).then_some(self.base)
     }
 }
 

@@ -12,6 +12,8 @@ use crate::{BLOCK, Mask};
 use bitpacking::{BitPacker, BitPacker4x};
 
 const HAS_FREQUENCIES: u8 = 1 << 7;
+/// See [`Finder`].
+const GROUP: usize = 16;
 
 /// Room for a block's offsets.
 pub type Decoded = [u32; BLOCK];
@@ -119,6 +121,31 @@ impl<'a> Block<'a> {
     #[inline]
     fn repeats(&self) -> &'a [u8] {
         &self.bytes[(self.len * usize::from(self.gap_bits)).div_ceil(8)..]
+    }
+}
+
+/// Finds offsets in a decoded block: first the group that could have one, and then its place in that.
+pub struct Finder<'a> {
+    decoded: &'a Decoded,
+    lasts: [u32; BLOCK / GROUP],
+}
+
+impl Finder<'_> {
+    /// For a block of so many postings.
+    #[inline]
+    pub fn new(decoded: &mut Decoded, len: usize) -> Finder<'_> {
+        decoded[len..].fill(u32::MAX);
+        Finder { lasts: std::array::from_fn(|group| decoded[(group + 1) * GROUP - 1]), decoded }
+    }
+
+    /// Some place, and whether the offset is there. If not, it is nowhere.
+    #[inline]
+    pub fn find(&self, offset: u32) -> (usize, bool) {
+        // It is written so that the compiler uses SIMD.
+        let below = |offsets: &[u32]| offsets.iter().map(|&it| u32::from(it < offset)).sum::<u32>() as usize;
+        let start = below(&self.lasts) * GROUP % BLOCK;
+        let place = start + below(&self.decoded[start..start + GROUP]) % GROUP;
+        (place, self.decoded[place] == offset)
     }
 }
 

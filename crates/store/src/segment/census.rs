@@ -5,19 +5,20 @@
 //! and beside each of them two bits an offset: the row is *doubtful* if it has died at all, and *gone* if that was a
 //! while ago. Only rows that are doubtful and not gone need the exact answer.
 
-use crate::RowId;
-use crate::codec::prefetch;
+use crate::codec::{prefetch, prefetch_among_many, read_ahead};
 use crate::deaths::RowSet;
 use crate::rank::{self, WORD_SPAN, ones};
+use crate::{Mask, RowId};
 use epochal_model::{Epoch, Seq};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 /// A row is gone so many epochs after its death. The census is of no use to a snapshot that is further behind.
 const DOUBTFUL_EPOCHS: u64 = 64;
-/// How many seqs ahead a lookup starts its cache misses.
+/// How many seqs ahead a kill starts its cache misses.
 const AHEAD: usize = 24;
 
 pub struct Census {
@@ -39,6 +40,18 @@ struct Word {
     fates: AtomicU64,
 }
 
+/// Which postings of a block are sure to be alive, and which to be dead. Some may be neither.
+#[derive(Clone, Copy)]
+#[allow(missing_docs)]
+pub struct Fates {
+    pub alive: Mask,
+    pub dead: Mask,
+}
+
+impl Fates {
+    pub(crate) const UNKNOWN: Fates = Fates { alive: 0, dead: 0 };
+}
+
 impl Census {
     pub fn new(base: Seq, rank_words: impl Iterator<Item = u64>) -> Census {
         // The last word stands for all seqs outside the segment.
@@ -56,30 +69,89 @@ impl Census {
         make: impl Fn(RowId, bool) -> T,
         out: &mut Vec<T>,
     ) -> Option<Vec<(usize, RowId)>> {
-        let is_of_use = || self.gone_by.load(Relaxed) <= epoch.0;
-        if !is_of_use() {
+        if !self.serves(epoch) {
             return None;
         }
         out.clear();
+        out.reserve(seqs.len());
         // With these in registers, the loop need not read them again after each atomic load.
         let (base, words, mut doubtful) = (self.base, &self.words[..], Vec::new());
-        let place_of = |seq: Seq| place(seq.wrapping_sub(base), words);
-        seqs.iter().take(AHEAD).for_each(|&seq| prefetch(words, place_of(seq)));
-        out.extend(seqs.iter().enumerate().map(|(place, &seq)| {
-            if let Some(&ahead) = seqs.get(place + AHEAD) {
-                prefetch(words, (ahead.wrapping_sub(base) / u64::from(WORD_SPAN)) as usize);
+        let word_of = move |seq: Seq| {
+            let offset = seq.wrapping_sub(base);
+            (&words[place(offset, words)], offset as u32 % WORD_SPAN)
+        };
+        for run in self.read_ahead(seqs) {
+            // Deaths cannot be predicted, so there is no branch on them, nor on doubts until the run is over.
+            let mut doubts = 0;
+            out.extend(seqs[run.clone()].iter().map(|&seq| {
+                let (word, bit) = word_of(seq);
+                let fates = word.fates.load(Acquire);
+                let standing = word.ranks as u32 & !(fates >> WORD_SPAN) as u32;
+                doubts = doubts << 1 | u64::from((standing & fates as u32) >> bit & 1 == 1);
+                make(rank::rows_before(word.ranks, bit), standing >> bit & 1 == 1)
+            }));
+            for place in ones(doubts).map(|back| run.end - 1 - back as usize) {
+                let (word, bit) = word_of(seqs[place]);
+                doubtful.push((place, rank::rows_before(word.ranks, bit)));
             }
-            let (word, bit) = (&words[place_of(seq)], seq.wrapping_sub(base) as u32 % WORD_SPAN);
-            let fates = word.fates.load(Acquire);
-            let standing = word.ranks & !(fates >> WORD_SPAN);
-            let row = || rank::rows_before(word.ranks, bit);
-            // Deaths cannot be predicted, so the only branch is on the rare doubt.
-            if (standing & fates) >> bit & 1 == 1 {
-                doubtful.push((place, row()));
+        }
+        self.serves(epoch).then_some(doubtful)
+    }
+
+    /// The fates of the `wanted` of a block's offsets, all of which have rows.
+    pub fn fates(&self, offsets: &[u32], wanted: Mask, epoch: Epoch) -> Fates {
+        const BOTH_HALVES: u64 = 1 << WORD_SPAN | 1;
+        const WORDS_IN_A_LINE: usize = 64 / size_of::<Word>();
+        let (words, word_of) = (&self.words[..], |offset: u32| (offset / WORD_SPAN) as usize);
+        let fate = |offset: u32| words[word_of(offset)].fates.load(Acquire) >> (offset % WORD_SPAN) & BOTH_HALVES;
+        // Both halves of the fates of 32 postings fit in one word.
+        let quarters = || offsets.chunks(32).zip((0..).step_by(32).map(|start| (start, (wanted >> start) as u32)));
+
+        let (first, last) = (word_of(offsets[0]), word_of(offsets[offsets.len() - 1]));
+        let is_dense = (last - first) / WORDS_IN_A_LINE < wanted.count_ones() as usize / 2;
+        if is_dense {
+            // The next block is likely to reach as far again.
+            (first..=2 * last - first).step_by(WORDS_IN_A_LINE).for_each(|word| prefetch(words, word));
+        } else {
+            for (offsets, (_, wanted)) in quarters() {
+                ones(wanted.into()).for_each(|place| prefetch_among_many(words, word_of(offsets[place as usize])));
             }
-            make(row(), standing >> bit & 1 == 1)
-        }));
-        is_of_use().then_some(doubtful)
+        }
+        let (mut doubtful, mut gone) = (0, 0);
+        for (offsets, (start, wanted)) in quarters() {
+            let fates = match is_dense {
+                true => offsets.iter().rfold(0, |fates, &offset| 2 * fates + fate(offset)),
+                false => ones(wanted.into()).fold(0, |fates, place| fates | fate(offsets[place as usize]) << place),
+            };
+            doubtful |= Mask::from(fates as u32) << start;
+            gone |= Mask::from(fates >> WORD_SPAN) << start;
+        }
+        if self.serves(epoch) {
+            Fates { alive: wanted & !(doubtful | gone), dead: wanted & gone }
+        } else {
+            Fates::UNKNOWN
+        }
+    }
+
+    /// Whether all the rows that were seen to be gone had died by an epoch.
+    fn serves(&self, epoch: Epoch) -> bool {
+        self.gone_by.load(Relaxed) <= epoch.0
+    }
+
+    /// Visits the rows of seqs that are known to have one, dead or alive.
+    #[inline]
+    pub fn each_row(&self, seqs: &[Seq], mut each: impl FnMut(RowId)) {
+        for run in self.read_ahead(seqs) {
+            for offset in seqs[run].iter().map(|seq| (seq - self.base) as u32) {
+                each(rank::rows_before(self.words[(offset / WORD_SPAN) as usize].ranks, offset % WORD_SPAN));
+            }
+        }
+    }
+
+    #[inline]
+    fn read_ahead(&self, seqs: &[Seq]) -> impl Iterator<Item = Range<usize>> {
+        let base = self.base;
+        read_ahead(seqs, &self.words, move |seq| (seq.wrapping_sub(base) / u64::from(WORD_SPAN)) as usize)
     }
 
     /// Takes note of an epoch's kills, and returns their rows.
@@ -164,6 +236,8 @@ fn a_death_is_doubtful_for_a_while_and_then_only_fresh_snapshots_are_served() {
 
     census.kill(&[], Epoch(10 + DOUBTFUL_EPOCHS));
     assert_eq!((living(9, &[]), living(10, &[])), (None, Some(vec![0, 2])));
+    let fates = |epoch| census.fates(&[0, 5, 100], 0b111, Epoch(epoch));
+    assert_eq!([fates(9), fates(10)].map(|fates| (fates.alive, fates.dead)), [(0, 0), (0b001, 0b010)]);
 
     census.kill(&[], Epoch(10 + 2 * DOUBTFUL_EPOCHS));
     assert_eq!((living(10, &[]), living(10 + DOUBTFUL_EPOCHS, &[])), (None, Some(vec![0])));

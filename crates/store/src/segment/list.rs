@@ -11,7 +11,7 @@
 //! A very common term also has a [`map`].
 
 use super::SourceColumn;
-use super::block::{self, Block, Decoded};
+use super::block::{self, Block, Decoded, Finder};
 use super::dictionary::Entry;
 use super::map::{self, MapWriter};
 use super::rows::{Cells, Layout, Rows};
@@ -20,7 +20,6 @@ use crate::column::{Bounds, ColumnKey};
 use crate::{BLOCK, Mask, RowId};
 use epochal_model::Seq;
 use smallvec::SmallVec;
-use std::hint::select_unpredictable;
 use std::ops::Range;
 
 /// How many blocks a search finds, and starts loading, before it reads any.
@@ -142,11 +141,11 @@ impl<'a> List<'a> {
     }
 
     /// Looks for seqs. Whether one is present cannot be predicted, so the absent may be reported too, with the block
-    /// and the place where they would be.
+    /// and some place in it.
     fn search<T>(&self, seqs: &[Seq], out: &mut [T], report: impl Fn(&mut T, bool, &Block, usize)) {
         if !self.rows.is_vast() {
-            let offset = |place: usize| (seqs[place] - self.rows.seqs().start) as u32;
-            return self.search_offsets(offset, out, report);
+            let base = self.rows.seqs().start;
+            return self.search_offsets(move |place| (seqs[place] - base) as u32, out, report);
         }
         let rows = seqs.iter().zip(out).filter_map(|(&seq, out)| Some((self.rows.find(seq)?, out)));
         let (rows, mut out): (Vec<RowId>, Vec<&mut T>) = rows.unzip();
@@ -179,12 +178,10 @@ impl<'a> List<'a> {
             }
             for (block, places) in stretches {
                 let (len, packed) = (self.decode(block, &mut decoded).len(), self.block(block));
-                decoded[len..].fill(u32::MAX);
+                let finder = Finder::new(&mut decoded, len);
                 for (wanted, out) in places.clone().map(offset).zip(&mut out[places]) {
-                    let step =
-                        |at: usize, half: usize| select_unpredictable(decoded[at + half - 1] < wanted, at + half, at);
-                    let at = [64, 32, 16, 8, 4, 2, 1].into_iter().fold(0, step);
-                    report(out, decoded[at] == wanted, &packed, at.min(len - 1));
+                    let (at, is_present) = finder.find(wanted);
+                    report(out, is_present, &packed, at.min(len - 1));
                 }
             }
         }
@@ -211,7 +208,7 @@ impl<'a> List<'a> {
     }
 
     #[inline]
-    fn block(&self, block: usize) -> Block<'a> {
+    pub fn block(&self, block: usize) -> Block<'a> {
         match self.inline {
             Some(_) => Block::new(&[0], 1),
             None => Block::new(&self.bytes[self.start(block)..], BLOCK.min(self.len - block * BLOCK)),

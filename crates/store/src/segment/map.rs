@@ -8,7 +8,7 @@
 
 use super::SPAN;
 use crate::BLOCK;
-use crate::codec::prefetch;
+use crate::codec::read_ahead;
 use epochal_model::Seq;
 use std::ops::Range;
 
@@ -16,8 +16,6 @@ use std::ops::Range;
 pub const SATURATED: u32 = 3;
 /// A term has a map if it is at one of so many offsets.
 const DENSITY: u64 = 64;
-/// How many seqs ahead a probe starts its cache misses.
-const AHEAD: usize = 24;
 
 /// Whether a list of so many postings has a map, in a segment of these seqs.
 pub fn is_kept(len: usize, seqs: Range<Seq>) -> bool {
@@ -26,15 +24,26 @@ pub fn is_kept(len: usize, seqs: Range<Seq>) -> bool {
 
 /// Reports the code of each seq to its place in `out`. The seqs are within the segment, which starts at `base`.
 #[inline]
-pub fn probe<T>(map: &[u8], base: Seq, seqs: &[Seq], out: &mut [T], mut report: impl FnMut(&mut T, u32)) {
-    let (bits, codes) = (usize::from(map[0]), &map[1..]);
-    let position = |seq: Seq| (seq - base) as usize * bits;
-    seqs.iter().take(AHEAD).for_each(|&seq| prefetch(codes, position(seq) / 8));
-    for (place, (&seq, out)) in seqs.iter().zip(out).enumerate() {
-        if let Some(&ahead) = seqs.get(place + AHEAD) {
-            prefetch(codes, position(ahead) / 8);
+pub fn probe<T>(map: &[u8], base: Seq, seqs: &[Seq], out: &mut [T], report: impl Fn(&mut T, u32)) {
+    match map[0] {
+        1 => probe_codes::<1, T>(&map[1..], base, seqs, out, report),
+        _ => probe_codes::<2, T>(&map[1..], base, seqs, out, report),
+    }
+}
+
+#[inline]
+fn probe_codes<const BITS: usize, T>(
+    codes: &[u8],
+    base: Seq,
+    seqs: &[Seq],
+    out: &mut [T],
+    report: impl Fn(&mut T, u32),
+) {
+    let position = |seq: Seq| (seq - base) as usize * BITS;
+    for run in read_ahead(seqs, codes, |seq| position(seq) / 8) {
+        for (&seq, out) in seqs[run.clone()].iter().zip(&mut out[run]) {
+            report(out, u32::from(codes[position(seq) / 8]) >> (position(seq) % 8) & ((1 << BITS) - 1));
         }
-        report(out, u32::from(codes[position(seq) / 8]) >> (position(seq) % 8) & ((1 << bits) - 1));
     }
 }
 

@@ -18,8 +18,9 @@ mod rewinds;
 mod rows;
 mod rows_writer;
 
-pub use block::Decoded;
+pub use block::{Decoded, Finder};
 pub use build::{Input, Source, SourceColumn, SourceTerms, build};
+pub use census::Fates;
 pub use list::{List, ListBounds, ListWriter};
 pub use rewinds::Rewinds;
 pub use rows::Cells;
@@ -29,7 +30,7 @@ use crate::codec::Shape;
 use crate::column::ColumnKey;
 use crate::deaths::{Deaths, RowSet};
 use crate::interner::Key;
-use crate::read::InlineCache;
+use crate::read::{InlineCache, Renumberings};
 use bytes::Bytes;
 use census::Census;
 use dictionary::{Cursor, Dictionary, Entry, LOOKUP_STEPS};
@@ -56,6 +57,7 @@ pub struct Segment {
     /// Unless the rows are very far apart.
     pub census: Option<Census>,
     pub inline: InlineCache,
+    pub renumberings: Renumberings,
     dictionary: Dictionary,
 }
 
@@ -76,7 +78,8 @@ impl Segment {
         let mut deaths = Deaths::default();
         deaths.grow(rows.len());
         let census = rows.rank_words().map(|words| Census::new(rows.seqs().start, words));
-        Segment { id, inline: InlineCache::new(rows.len()), rows, deaths, census, dictionary }
+        let (inline, renumberings) = (InlineCache::new(rows.len()), Renumberings::default());
+        Segment { id, inline, renumberings, rows, deaths, census, dictionary }
     }
 
     /// The names and contents of its files.

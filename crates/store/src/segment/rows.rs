@@ -16,7 +16,7 @@ use super::blobs::{BlobReader, StoredSymbols};
 use super::file::{self, Array};
 use super::{SPAN, SourceColumn, ranks::Ranks};
 use crate::RowId;
-use crate::codec::{bisect, fixed_at, prefetch, u64_at, width_of};
+use crate::codec::{bisect, fixed_at, prefetch, prefetch_among_many, u64_at, width_of};
 use crate::column::{Bounds, ColumnKey};
 use crate::rank::{self, WORD_SPAN};
 use bytes::Bytes;
@@ -252,8 +252,8 @@ impl Cells<'_> {
     #[inline]
     pub fn prefetch(&self, row: RowId) {
         // One load in nine straddles two cache lines, and to wait for those would cost more than all the rest.
-        prefetch(self.fields, row as usize * self.record_bytes);
-        prefetch(self.fields, row as usize * self.record_bytes + 7);
+        prefetch_among_many(self.fields, row as usize * self.record_bytes);
+        prefetch_among_many(self.fields, row as usize * self.record_bytes + 7);
     }
 
     /// The same for a row's fields from this one to a later one.

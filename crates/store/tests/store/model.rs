@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use epochal_model::{ColumnId, Epoch, EpochHead, IndexId, LogTime, Seq};
-use epochal_store::{BLOCK, Bounds, ChangeWriter, Detail, Key, Numbers, Part, Postings, Snapshot};
+use epochal_store::{BLOCK, Block, Bounds, ChangeWriter, Detail, Key, Mask, Numbers, Part, Postings, Snapshot};
 use fastrand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -147,6 +147,7 @@ impl History {
             BTreeSet::from_iter(table.rows.keys().flat_map(|&seq| [seq, seq + 1])).into_iter().collect();
         assert!(snapshot.parts().map(|part| part.seqs()).is_sorted_by(|a, b| a.end <= b.start));
         snapshot.parts().for_each(|part| check_part(part, &seqs, &alive));
+        check_numberings(&snapshot);
 
         for (term, deltas) in &table.counts {
             let count: i64 = deltas.iter().filter(|(at, _)| *at <= epoch).map(|(_, delta)| delta).sum();
@@ -162,6 +163,7 @@ impl History {
                 assert_eq!(part.postings(Key::new(term)).map(|postings| postings.len()), Some(postings.len()));
                 found.extend(check_postings(postings, table, &seqs));
                 check_inline(part, postings, table);
+                check_blocks(part, postings, &alive);
             }
             assert!(
                 found.iter().all(|(seq, _)| table.rows[seq].born <= epoch && table.rows[seq].terms.contains_key(term))
@@ -263,6 +265,50 @@ fn covers(bounds: Bounds, values: &[i64]) -> bool {
     (bounds.missing || !values.is_empty()) && values.iter().all(|value| (bounds.min..=bounds.max).contains(value))
 }
 
+/// A keyword's number is its ordinal among those that have one.
+fn check_numberings(snapshot: &Snapshot) {
+    for column in (NUMBER_COLUMNS..NUMBER_COLUMNS + KEYWORD_COLUMNS).map(ColumnId) {
+        let Some(numbering) = snapshot.numbering(column) else { continue };
+        for (part, keywords) in snapshot.parts().filter_map(|part| Some((part, part.keywords(column)?))) {
+            let renumbering = numbering.renumber(part).unwrap();
+            for ordinal in 0..keywords.distinct() as u32 {
+                let mut keyword = Vec::new();
+                keywords.keyword(ordinal, &mut keyword);
+                assert_eq!(renumbering.get(ordinal), numbering.keywords.ordinal(&keyword));
+            }
+        }
+    }
+}
+
+/// Compares what masks choose from a list's blocks with a filter of its seqs.
+fn check_blocks(part: Part<'_>, postings: Postings<'_>, alive: &BTreeMap<Seq, &Row>) {
+    let mut block = Block::of(&postings);
+    for number in 0..postings.blocks() {
+        let (mut seqs, mut frequencies) = (Vec::new(), Vec::new());
+        postings.decode(number, &mut seqs);
+        postings.frequencies(number, Mask::MAX, &mut frequencies);
+        block.read(number);
+        let mask = |has: &dyn Fn(&Seq) -> bool| seqs.iter().rev().fold(0, |mask, seq| mask << 1 | Mask::from(has(seq)));
+        let (first, middle, last) = (seqs[0], seqs[seqs.len() / 2], seqs[seqs.len() - 1]);
+        for range in [0..first, first..middle, middle..last, middle + 1..last + 1, 0..Seq::MAX] {
+            assert_eq!(block.within(&range), mask(&|seq| range.contains(seq)));
+        }
+        let some = Vec::from_iter(BTreeSet::from_iter(seqs.iter().map(|seq| seq + seq % 3).chain([0, Seq::MAX])));
+        assert_eq!(block.among(&some), mask(&|seq| some.contains(seq)));
+
+        let living = mask(&|seq| alive.contains_key(seq));
+        for wanted in [mask(&|_| true), mask(&|seq| seq % 5 > 0), mask(&|seq| seq % 16 == 0)] {
+            let fates = block.fates(part, wanted);
+            assert_eq!((fates.alive & !(wanted & living), fates.dead & !(wanted & !living)), (0, 0));
+            let (mut chosen, mut their_frequencies) = (Vec::new(), Vec::new());
+            block.append(wanted, &mut chosen);
+            postings.frequencies(number, wanted, &mut their_frequencies);
+            let places = (0..seqs.len()).filter(|place| wanted >> place & 1 == 1);
+            assert_eq!((chosen, their_frequencies), places.map(|place| (seqs[place], frequencies[place])).unzip());
+        }
+    }
+}
+
 /// Compares the values beside a list with those of its rows.
 fn check_inline(part: Part<'_>, postings: Postings<'_>, table: &Table) {
     for column in 0..NUMBER_COLUMNS {
@@ -299,7 +345,7 @@ fn check_postings(postings: Postings<'_>, table: &Table, seqs: &[Seq]) -> Vec<(S
     let (mut decoded, mut frequencies) = (Vec::new(), Vec::new());
     for block in 0..postings.blocks() {
         postings.decode(block, &mut decoded);
-        postings.frequencies(block, &mut frequencies);
+        postings.frequencies(block, Mask::MAX, &mut frequencies);
         let (first, last) = (decoded[block * BLOCK], decoded[decoded.len() - 1]);
         assert_eq!(postings.last(block), last);
         assert_eq!([first, last, last + 1].map(|seq| postings.seek(seq)), [block, block, block + 1]);

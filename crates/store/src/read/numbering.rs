@@ -1,0 +1,99 @@
+//! One numbering of a column's keywords for all parts of a snapshot.
+//!
+//! Each part has its own ordinals, so a facet would have to spell every bucket in every part, and merge them by their
+//! bytes. Instead the segment with the most keywords lends its ordinals to the others, which remember theirs in it.
+
+use super::part::Kind;
+use super::{Keywords, Part, Snapshot};
+use crate::column::ColumnKey;
+use crate::segment::Segment;
+use epochal_model::ColumnId;
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+/// With more keywords than this, parts have few in common, and an array of counts is too long for a short search.
+const MOST_KEYWORDS: usize = 1 << 13;
+/// These stand in a [`Table`] for a keyword that has not been looked up, and for one that the lender lacks.
+const UNKNOWN: u16 = u16::MAX;
+const ABSENT: u16 = u16::MAX - 1;
+
+/// The lender's ordinal for each of a part's.
+type Table = Arc<[AtomicU16]>;
+
+/// What one part remembers: for each column, its table for the lender that it last had.
+#[derive(Default)]
+pub struct Renumberings(Mutex<BTreeMap<ColumnKey, (Weak<Segment>, Table)>>);
+
+/// Ordinals for most of a snapshot's keywords in one column. They sort as the keywords do.
+#[derive(Clone, Copy)]
+pub struct Numbering<'a> {
+    lender: &'a Arc<Segment>,
+    /// The keywords that have a number, and what it is.
+    pub keywords: Keywords<'a>,
+    column: ColumnId,
+}
+
+/// From one part's ordinals to those of a [`Numbering`].
+pub struct Renumbering<'a> {
+    from: Keywords<'a>,
+    to: Keywords<'a>,
+    table: Table,
+}
+
+impl Snapshot {
+    /// A numbering of a column, unless no segment has keywords in it, or one has very many.
+    pub fn numbering(&self, column: ColumnId) -> Option<Numbering<'_>> {
+        let offers = self.table.segments.iter().zip(self.parts()).filter_map(|(settled, part)| {
+            Some(Numbering { lender: &settled.segment, keywords: part.keywords(column)?, column })
+        });
+        // Of equals, the oldest lasts longest.
+        let fullest = offers.min_by_key(|offer| std::cmp::Reverse(offer.keywords.distinct()));
+        fullest.filter(|numbering| numbering.keywords.distinct() <= MOST_KEYWORDS)
+    }
+}
+
+impl<'a> Numbering<'a> {
+    /// For a part that has keywords in the column.
+    pub fn renumber(&self, part: Part<'a>) -> Option<Renumbering<'a>> {
+        let (from, key) = (part.keywords(self.column)?, ColumnKey::Keywords(self.column));
+        let len = from.distinct().min(MOST_KEYWORDS);
+        let mut known = match part.kind {
+            Kind::Segment(segment, _) => segment.renumberings.0.lock(),
+            Kind::Memtable(memtable, _) => memtable.renumberings.0.lock(),
+        };
+        // The weak reference keeps a later segment from taking a former lender's address.
+        let fits =
+            |(lender, table): &&(Weak<_>, Table)| lender.as_ptr() == Arc::as_ptr(self.lender) && table.len() >= len;
+        let table = known.get(&key).filter(fits).map(|(_, table)| table.clone()).unwrap_or_else(|| {
+            // A memtable's keywords go on growing.
+            let table: Table = (0..len.next_power_of_two()).map(|_| UNKNOWN.into()).collect();
+            known.insert(key, (Arc::downgrade(self.lender), table.clone()));
+            table
+        });
+        Some(Renumbering { from, to: self.keywords, table })
+    }
+}
+
+impl Renumbering<'_> {
+    /// The number of the keyword that has this ordinal in the part. Some have none.
+    #[inline]
+    pub fn get(&self, ordinal: u32) -> Option<u32> {
+        let place = self.table.get(ordinal as usize)?;
+        match place.load(Relaxed) {
+            number @ ..ABSENT => Some(number.into()),
+            ABSENT => None,
+            UNKNOWN => self.look_up(ordinal, place),
+        }
+    }
+
+    #[cold]
+    fn look_up(&self, ordinal: u32, place: &AtomicU16) -> Option<u32> {
+        let mut keyword = Vec::new();
+        self.from.keyword(ordinal, &mut keyword);
+        let number = self.to.ordinal(&keyword);
+        place.store(number.map_or(ABSENT, |number| number as u16), Relaxed);
+        number
+    }
+}
