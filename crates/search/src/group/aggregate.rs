@@ -6,7 +6,7 @@ use crate::batch::Batch;
 use crate::buckets::Buckets;
 use crate::step::Counted;
 use epochal_model::{Arithmetic, FieldKind, number};
-use epochal_store::{Keywords, Numbering, Numbers, Part, Renumbering, RowId, Snapshot};
+use epochal_store::{Keywords, Numbering, Numbers, Part, RowId, Snapshot};
 
 /// Ordinals are counted in an array once there is a match for so many of its places. Until then they are gathered.
 const PLACES_PER_MATCH: usize = 16;
@@ -19,31 +19,28 @@ pub struct Counter<'a> {
     /// A bucket's key for each match that is in it.
     numbers: Vec<i64>,
     buckets: Buckets,
-    /// Keywords are counted by their numbers in the whole snapshot, and spelled only at the end.
-    numbered: Option<(Numbering<'a>, Ordinals<'a>)>,
-    /// Those that have no such number are counted by their ordinals, for as long as the part stays the same.
-    current: Option<Current<'a>>,
+    /// Keywords are counted by ordinal for as long as the part stays the same.
+    current: Option<Ordinals<'a>>,
+    /// Then they are added up by their numbers in the whole snapshot, if they have any, and spelled only at the end.
+    numbering: Option<Numbering<'a>>,
+    numbered: Vec<u64>,
 }
 
-struct Current<'a> {
-    part: Part<'a>,
-    renumbering: Option<Renumbering<'a>>,
-    unnumbered: Ordinals<'a>,
-}
-
-/// How often each of some keywords occurs.
+/// Counts of *codes*: one more than an ordinal, or 0 for no keyword.
 struct Ordinals<'a> {
+    part: Part<'a>,
     keywords: Keywords<'a>,
-    /// By ordinal.
+    /// By code.
     counts: Vec<u32>,
     /// Each occurrence, while `counts` is empty.
-    occurrences: Vec<u32>,
+    codes: Vec<u32>,
 }
 
 impl<'a> Counter<'a> {
     pub fn new(snapshot: &'a Snapshot, counted: &'a Counted) -> Counter<'a> {
-        let numbered = snapshot.numbering(counted.column).map(|it| (it, Ordinals::new(it.keywords)));
-        Counter { counted, with_required: 0, numbers: Vec::new(), buckets: Buckets::default(), numbered, current: None }
+        let (numbers, buckets, current, numbered) = Default::default();
+        let numbering = snapshot.numbering(counted.column);
+        Counter { counted, with_required: 0, numbers, buckets, current, numbering, numbered }
     }
 
     /// Whether [`add`](Self::add) can do without the batch's rows.
@@ -58,11 +55,11 @@ impl<'a> Counter<'a> {
             self.with_required += batch.len() as u64;
         } else if let Some(keywords) = part.keywords(self.counted.column) {
             match batch.notes.ordinals(self.counted.column) {
-                Some(codes) => self.add_keywords(part, keywords, codes),
+                Some(codes) => self.ordinals(part, keywords).add(codes),
                 None => {
                     let mut codes = Vec::with_capacity(rows.len());
                     keywords.ordinals().each_distinct(rows, |ordinal| codes.push(ordinal as u32 + 1));
-                    self.add_keywords(part, keywords, &codes);
+                    self.ordinals(part, keywords).add(&codes);
                 }
             }
         } else if let Some(numbers) = part.numbers(self.counted.column) {
@@ -77,7 +74,7 @@ impl<'a> Counter<'a> {
     pub fn add_bystanders(&mut self, part: Part<'a>, bystanders: &Bystanders) {
         let codes = bystanders.ordinals.iter().find(|(column, _)| *column == self.counted.column);
         match codes.zip(part.keywords(self.counted.column)) {
-            Some(((_, codes), keywords)) => self.add_keywords(part, keywords, codes),
+            Some(((_, codes), keywords)) => self.ordinals(part, keywords).add(codes),
             None => self.with_required += bystanders.len as u64,
         }
     }
@@ -108,8 +105,8 @@ impl<'a> Counter<'a> {
 
     pub fn finish(mut self) -> Buckets {
         self.leave_part();
-        if let Some((_, numbered)) = self.numbered {
-            self.buckets.merge(numbered.into_buckets());
+        if let Some(numbering) = self.numbering {
+            self.buckets.merge(spelled((0..).zip(self.numbered).filter(|&(_, count)| count > 0), numbering.keywords));
         }
         if let Some(keyword) = self.counted.required.as_ref().filter(|_| self.with_required > 0) {
             let spell = |keyword: &String, key: &mut Vec<u8>| key.extend(keyword.as_bytes());
@@ -121,30 +118,32 @@ impl<'a> Counter<'a> {
         self.buckets
     }
 
-    /// Counts *codes*: one more than an ordinal of the part's, or 0 for no keyword.
-    fn add_keywords(&mut self, part: Part<'a>, keywords: Keywords<'a>, codes: &[u32]) {
+    fn ordinals(&mut self, part: Part<'a>, keywords: Keywords<'a>) -> &mut Ordinals<'a> {
         if self.current.as_ref().is_some_and(|current| current.part.seqs() != part.seqs()) {
             self.leave_part();
         }
-        let Current { renumbering, unnumbered, .. } = self.current.get_or_insert_with(|| {
-            let renumbering = self.numbered.as_ref().and_then(|(numbering, _)| numbering.renumber(part));
-            Current { part, renumbering, unnumbered: Ordinals::new(keywords) }
-        });
-        let ordinals = codes.iter().filter_map(|code| code.checked_sub(1));
-        let Some((renumbering, (_, numbered))) = renumbering.as_ref().zip(self.numbered.as_mut()) else {
-            return unnumbered.add(codes.len(), ordinals);
-        };
-        let mut others = Vec::new();
-        let renumber = |ordinal| renumbering.get(ordinal).ok_or_else(|| others.push(ordinal)).ok();
-        numbered.add(codes.len(), ordinals.filter_map(renumber));
-        unnumbered.add(others.len(), others.into_iter());
+        self.current.get_or_insert(Ordinals { part, keywords, counts: Vec::new(), codes: Vec::new() })
     }
 
     fn leave_part(&mut self) {
-        if let Some(current) = self.current.take() {
-            self.buckets.merge(current.unnumbered.into_buckets());
-        }
+        let Some(Ordinals { part, keywords, counts, mut codes }) = self.current.take() else { return };
+        let renumbering = self.numbering.and_then(|numbering| numbering.renumber(part));
+        self.numbered.resize(self.numbering.map_or(0, |numbering| numbering.keywords.distinct()), 0);
+        let counts = (0..).zip(counts.into_iter().map(u64::from)).chain(tally(&mut codes));
+        let mut unnumbered = Vec::new();
+        counts.filter(|&(code, count)| code > 0 && count > 0).for_each(|(code, count)| {
+            match renumbering.as_ref().and_then(|renumbering| renumbering.get(code - 1)) {
+                Some(number) => self.numbered[number as usize] += count,
+                None => unnumbered.push((code - 1, count)),
+            }
+        });
+        self.buckets.merge(spelled(unnumbered, keywords));
     }
+}
+
+/// The buckets of some counts by ordinal.
+fn spelled(counts: impl IntoIterator<Item = (u32, u64)>, keywords: Keywords) -> Buckets {
+    Buckets::of_keywords(counts, |ordinal, key| keywords.keyword(ordinal, key))
 }
 
 /// Whether every match in the part has the required keyword and no other.
@@ -158,27 +157,16 @@ fn tally<T: Copy + Ord>(values: &mut [T]) -> impl Iterator<Item = (T, u64)> {
     values.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as u64))
 }
 
-impl<'a> Ordinals<'a> {
-    fn new(keywords: Keywords<'a>) -> Ordinals<'a> {
-        Ordinals { keywords, counts: Vec::new(), occurrences: Vec::new() }
-    }
-
-    /// Counts about so many ordinals.
-    fn add(&mut self, about: usize, ordinals: impl Iterator<Item = u32>) {
+impl Ordinals<'_> {
+    fn add(&mut self, codes: &[u32]) {
         if self.counts.is_empty() {
             let distinct = self.keywords.distinct();
-            if distinct > PLACES_PER_MATCH * (self.occurrences.len() + about) {
-                return self.occurrences.extend(ordinals);
+            if distinct > PLACES_PER_MATCH * (self.codes.len() + codes.len()) {
+                return self.codes.extend(codes);
             }
-            self.counts = vec![0; distinct];
+            self.counts = vec![0; distinct + 1];
         }
         let counts = &mut self.counts[..];
-        std::mem::take(&mut self.occurrences).into_iter().chain(ordinals).for_each(|it| counts[it as usize] += 1);
-    }
-
-    fn into_buckets(mut self) -> Buckets {
-        let counts = (0..).zip(self.counts.into_iter().map(u64::from)).chain(tally(&mut self.occurrences));
-        let counts = counts.filter(|&(_, count)| count > 0);
-        Buckets::of_keywords(counts, |ordinal, key| self.keywords.keyword(ordinal, key))
+        std::mem::take(&mut self.codes).iter().chain(codes).for_each(|&code| counts[code as usize] += 1);
     }
 }
