@@ -2,6 +2,7 @@
 
 mod cluster;
 mod exactness;
+mod facets;
 mod marks;
 mod naive;
 mod random;

@@ -147,7 +147,7 @@ impl History {
             BTreeSet::from_iter(table.rows.keys().flat_map(|&seq| [seq, seq + 1])).into_iter().collect();
         assert!(snapshot.parts().map(|part| part.seqs()).is_sorted_by(|a, b| a.end <= b.start));
         snapshot.parts().for_each(|part| check_part(part, &seqs, &alive));
-        check_numberings(&snapshot);
+        check_numberings(snapshot);
 
         for (term, deltas) in &table.counts {
             let count: i64 = deltas.iter().filter(|(at, _)| *at <= epoch).map(|(_, delta)| delta).sum();
