@@ -3,7 +3,7 @@
 //! `cargo run --release -p epochal-search --example search_cost -- <directory> <listings> <groups> <searches> [whole]`
 //!
 //! `WORKLOAD` may name others of the referee's, with commas between them; the first gives the listings. Hot terms are split
-//! as a cluster would split them, unless they are to stay `whole`. With `ESCORT` set, candidates go by way of the gateway.
+//! as a cluster would split them, unless they are to stay `whole`. `ESCORT` may give another [`Groups::most_to_escort`].
 //! A directory that was loaded by an earlier run is used as it is.
 //!
 //! The *wait*, in microseconds, is a model of an idle cluster of separate machines: each step takes the time that it took
@@ -16,7 +16,7 @@ use epochal_model::{
     Search, SortBy, SortKey, SortMode, TermsAggregation,
 };
 use epochal_platform::Host;
-use epochal_search::{Answer, Estimates, Groups, Indexer, Journey, Log, Next, Step, answer, escort, search};
+use epochal_search::{Answer, Estimates, FEW_POSTINGS, Groups, Indexer, Journey, Log, Next, Step, answer, search};
 use epochal_source::{Analysis, parse_mapping};
 use epochal_store::{Options, Snapshot, Store};
 use futures::future::{BoxFuture, try_join_all};
@@ -82,8 +82,8 @@ async fn main() -> Result<()> {
     write(market, &index, &stores, edits.collect(), false).await?;
     let epoch = Epoch(stores[0].applied().0.0.saturating_sub(4));
     let snapshots = stores.iter().map(|store| store.snapshot(index.id, epoch).ok()).collect::<Option<_>>();
-    let escorts = std::env::var_os("ESCORT").is_some();
-    let groups = Meter { snapshots: snapshots.context("the load was cut short")?, escorts, ..Meter::default() };
+    let most_to_escort = std::env::var("ESCORT").map_or(Ok(FEW_POSTINGS), |most| most.parse())?;
+    let groups = Meter { snapshots: snapshots.context("the load was cut short")?, most_to_escort, ..Meter::default() };
     let searches = argument(4)?.parse()?;
     let measure_all = async {
         for (name, market) in &markets {
@@ -261,7 +261,7 @@ fn translate(market: &Market, index: &Index, search: &market::Search) -> Search 
 #[derive(Default)]
 struct Meter {
     snapshots: Vec<Snapshot>,
-    escorts: bool,
+    most_to_escort: u64,
     /// By sender, which is `None` for the gateway, and group.
     connections: Mutex<BTreeMap<(Option<GroupId>, GroupId), Connection>>,
     steps: AtomicUsize,
@@ -312,7 +312,11 @@ impl Groups for Meter {
     }
 
     async fn send(&self, journey: Journey) -> Result<Log, Error> {
-        if self.escorts { escort(self, journey).await } else { self.forward(None, journey).await }
+        self.forward(None, journey).await
+    }
+
+    fn most_to_escort(&self) -> u64 {
+        self.most_to_escort
     }
 
     async fn sources(&self, _: &[Hit], _: &str) -> Result<Vec<bytes::Bytes>, Error> {

@@ -23,7 +23,7 @@
 //! - A pass is a series of *trips*. A trip takes a *batch* of candidates along a route, making one *visit* to each
 //!   group that has a list to *probe*. Until every list is known, the query is true, false or undecided of a
 //!   candidate, and the candidate travels on unless it is false.
-//! - Groups send a trip on to each other, as a [`Journey`], and the gateway hears only how it ended.
+//! - Groups send a long driver's trips on to each other, as a [`Journey`], and the gateway hears only how they end.
 //! - The last visit is to a group that is sure to have each match's row, and so its columns. It returns a *harvest*:
 //!   a count, the best hits and the buckets.
 //! - The last hit of a full page is the *bar*. Once nothing more needs counting, only candidates that might clear
@@ -56,7 +56,7 @@ mod step;
 #[cfg(test)]
 mod tests;
 
-pub use gateway::{Estimates, Groups, Profile, Watched, escort, holders, occurrences, search};
+pub use gateway::{Estimates, FEW_POSTINGS, Groups, Profile, Watched, escort, holders, occurrences, search};
 pub use group::answer;
 pub use indexer::Indexer;
 pub use journey::{Journey, Log, Next};

@@ -15,7 +15,7 @@ use epochal_model::{
 };
 use epochal_replica::Hedge;
 use epochal_replica::messages::{Fetch, Refusal, RunStep, Wanted};
-use epochal_search::{Answer, Groups, Journey, Log, Profile, Step, Watched, escort};
+use epochal_search::{Answer, FEW_POSTINGS, Groups, Journey, Log, Profile, Step, Watched, escort};
 use futures::future::{join, try_join_all};
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -347,6 +347,10 @@ impl Groups for IndexAtEpoch<'_> {
             return escort(self, journey).await;
         }
         gateway.courier.send(self.index.id, *epoch, journey, |journey| escort(self, journey)).await
+    }
+
+    fn most_to_escort(&self) -> u64 {
+        self.reader.gateway.host.limit(FEW_POSTINGS as usize) as u64
     }
 
     fn count_work(&self, group: GroupId, term: &Term, postings: u64) {

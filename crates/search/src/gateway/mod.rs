@@ -30,6 +30,9 @@ use rewrite::Rewriter;
 use tally::Tally;
 pub use trip::escort;
 
+/// So few are not worth a [`Journey`]. Its messages cost a little more than calls do, and it may need new connections.
+pub const FEW_POSTINGS: u64 = 4096;
+
 /// The groups of one index at one epoch.
 pub trait Groups: Sized + Sync {
     /// Has some replica of the group [`answer`](crate::answer) the step. Retrying and hedging are up to this method.
@@ -38,6 +41,11 @@ pub trait Groups: Sized + Sync {
     /// Has the groups make a journey among themselves, or failing that [`escort`]s it.
     fn send(&self, journey: Journey) -> impl Future<Output = Result<Log, Error>> + Send {
         escort(self, journey)
+    }
+
+    /// The trips of a driver with no more postings than this go by way of the gateway.
+    fn most_to_escort(&self) -> u64 {
+        FEW_POSTINGS
     }
 
     /// The sources of some hits, in order. Each may leave out all but this dotted path. Only phrases need them.

@@ -12,10 +12,6 @@ use futures::future::{BoxFuture, FutureExt, try_join_all};
 use smallvec::{SmallVec, smallvec};
 use std::sync::Arc;
 
-/// Where there are more groups than this, most pairs of them have no connection, and few candidates are not worth one.
-const FEW_GROUPS: u16 = 32;
-const MANY_CANDIDATES: u64 = 4096;
-
 /// What a trip brings back.
 #[derive(Default)]
 pub struct Report {
@@ -36,7 +32,7 @@ pub async fn trip(
 ) -> Result<Report, Error> {
     let (may_decline, end) = (drive.longest.is_some(), drive.range.end);
     let (mut task, mut source, mut next) = (Arc::new(task), Source::Drive(drive), 0);
-    let goes_direct = index.groups <= FEW_GROUPS || postings >= MANY_CANDIDATES;
+    let goes_direct = postings > groups.most_to_escort();
     let mut report = Report::default();
     while let Some((_, lists)) = stops.get(next) {
         let (lists, last) = (lists.clone(), next + 1 == stops.len());

@@ -212,6 +212,10 @@ impl Groups for Wire<'_> {
         Ok(answer)
     }
 
+    fn most_to_escort(&self) -> u64 {
+        [0, u64::MAX][self.cluster.world.below(2) as usize]
+    }
+
     async fn sources(&self, hits: &[Hit], _: &str) -> Result<Vec<Bytes>, Error> {
         let versions: BTreeMap<_, _> = self.cluster.history[self.epoch.0 as usize].values().cloned().collect();
         self.traffic.lock().read += hits.len();
