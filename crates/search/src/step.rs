@@ -247,6 +247,8 @@ pub struct Drive {
     pub range: Range<Seq>,
     /// About how many postings to read.
     pub budget: u32,
+    /// That of the steps which go on where this one stops.
+    pub later_budget: u32,
     /// Matches of earlier passes, which are not candidates.
     pub skip: PackedSeqs,
 }

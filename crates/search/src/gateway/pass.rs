@@ -69,10 +69,9 @@ impl Passes {
             // The trips so far have measured lists whose lengths were guesses.
             self.drivers[pass..].sort_by_key(|&driver| plan.postings(driver));
         }
-        let driver = *self.drivers.get(pass)?;
-        // A higher bar may spare a pass altogether. Waiting for one is worth it at first, and before a long pass.
-        let is_long = plan.postings(driver) > plan.pace.first_batch.into();
-        let awaits_bar = plan.scores_differ() && (pass == 1 || tally.bar().is_none() || is_long);
+        self.drivers.get(pass)?;
+        // A higher bar may spare a pass altogether. Waiting for one is worth it only at first.
+        let awaits_bar = plan.scores_differ() && (pass == 1 || tally.bar().is_none());
         if !idle && !self.are_disjoint && (tally.is_counting() || awaits_bar) {
             return None;
         }

@@ -58,24 +58,27 @@ pub async fn run(groups: &impl Groups, plan: &mut Plan<'_>, tally: &mut Tally<'_
             let Some(Course { route, rivals, longest, skip }) = passes.course(plan, tally, leg.pass, leg.group) else {
                 continue;
             };
-            let budget = budget(plan, tally, &route, &leg);
+            let later_budget = plan.pace.full_batch / route.effort;
+            let budget = budget(plan, tally, &route, &leg).min(later_budget);
             // Dead postings use up the budget too, while those that are counted on the spot use up less.
             let reach = u64::from(budget) * if route.stops.len() == 1 { 8 } else { 3 } / 4;
             let postings = plan.postings(passes.driver(leg.pass));
             let (skip, older) = leg.fit_skip(skip, reach, postings);
             legs.extend(older);
             let longest = longest.filter(|_| leg.trips == 0);
-            let drive = Drive { rivals, longest, range: leg.range.clone(), budget, skip: PackedSeqs::new(skip) };
+            let drive =
+                Drive { rivals, longest, range: leg.range.clone(), budget, later_budget, skip: PackedSeqs::new(skip) };
             let trip = trip(groups, plan.index, route, drive, postings, tally.progress(passes.room(plan)));
-            under_way.push(trip.map(|report| (report, leg, followers)));
+            under_way.push(trip.map(move |report| (report, leg, followers, later_budget / budget.max(1))));
         }
 
-        let Some((report, leg, followers)) = under_way.next().await else { return Ok(true) };
+        let Some((report, leg, followers, growth)) = under_way.next().await else { return Ok(true) };
         let Report { statistics, harvests, rest } = report?;
         statistics.into_iter().try_for_each(|(group, statistics)| plan.learn(group, statistics))?;
         if harvests.is_empty() {
             return Ok(false);
         }
+        let counted = harvests.iter().map(|harvest| harvest.count).fold(0, u64::saturating_add);
         for harvest in harvests {
             passes.remember(harvest.matches.as_ref())?;
             tally.add(harvest);
@@ -84,7 +87,8 @@ pub async fn run(groups: &impl Groups, plan: &mut Plan<'_>, tally: &mut Tally<'_
         if let Some(Rest { range, cuts }) = rest {
             passes.follow_choice(plan);
             let mut leg = Leg { range, trips: leg.trips + 1, ..leg };
-            if leg.trips >= TRIPS_BEFORE_SPLITTING || sees_all {
+            // If one more trip is unlikely to end the counting, nothing is saved by waiting for it.
+            if leg.trips >= TRIPS_BEFORE_SPLITTING || counted.saturating_mul(growth.into()) < tally.uncounted() {
                 let room = plan.pace.trips.saturating_sub(under_way.len() + legs.len()).max(1);
                 let stride = (cuts.len() + 1).div_ceil(room);
                 for cut in cuts.into_iter().skip(stride - 1).step_by(stride) {
@@ -98,13 +102,12 @@ pub async fn run(groups: &impl Groups, plan: &mut Plan<'_>, tally: &mut Tally<'_
     }
 }
 
-/// How many postings a trip may take.
+/// How many postings a trip may take, if each takes the usual effort.
 fn budget(plan: &Plan, tally: &Tally, route: &Route, leg: &Leg) -> u32 {
     // A cautious start finds a bar for the rest. Candidates that do not travel, or must all be seen, gain nothing.
     let lacks_bar = tally.is_counting() || tally.bar().is_none();
     let is_cautious = leg.trips == 0 && lacks_bar && route.stops.len() > 1 && !plan.counts_without_limit();
-    let batch = if is_cautious { plan.pace.first_batch } else { plan.pace.full_batch };
-    batch.min(plan.pace.full_batch / route.effort)
+    if is_cautious { plan.pace.first_batch } else { plan.pace.full_batch }
 }
 
 impl Leg {

@@ -84,7 +84,7 @@ impl<'a> Tally<'a> {
         }
     }
 
-    fn uncounted(&self) -> u64 {
+    pub fn uncounted(&self) -> u64 {
         if !self.search.aggregations.is_empty() {
             u64::MAX
         } else if self.is_counted {

@@ -51,7 +51,7 @@ pub fn visit(snapshot: &Snapshot, visit: &Visit) -> Result<Reply, Error> {
         Source::Carried(batch) => (stop.carry(batch.unpack()?), None),
     };
     let rest = match &visit.source {
-        Source::Drive(drive) => rest.map(|range| share_out(&lists[0], &parts, range, drive.range.end)),
+        Source::Drive(drive) => rest.map(|range| share_out(&lists[0], &parts, range, drive)),
         Source::Carried(_) => None,
     };
     let work =
