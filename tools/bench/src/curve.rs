@@ -4,8 +4,10 @@ use crate::stage::Stage;
 use crate::verdicts::{failed_percent, within_limits};
 use anyhow::{Context, Result};
 use faults::plot::{Axis, BLUE, GREEN, Line, ORANGE, Panel, Plot};
+use referee::stats::Stats;
 use referee::target::positive;
 use serde::{Deserialize, Serialize};
+use std::fmt;
 use std::fs::{self, File};
 use std::io::Write;
 
@@ -34,21 +36,49 @@ struct Curve {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Step {
-    rate: f64,
+pub struct Step {
+    pub rate: f64,
     search_p50_ms: f64,
     search_p99_ms: f64,
     search_p999_ms: f64,
     edit_p50_ms: f64,
     edit_p99_ms: f64,
     failed_percent: f64,
-    within_limits: bool,
+    pub within_limits: bool,
+}
+
+impl Step {
+    pub fn of(rate: f64, both @ [searches, edits]: &[Stats; 2]) -> Step {
+        Step {
+            rate,
+            search_p50_ms: searches.latency_ms(0.5),
+            search_p99_ms: searches.latency_ms(0.99),
+            search_p999_ms: searches.latency_ms(0.999),
+            edit_p50_ms: edits.latency_ms(0.5),
+            edit_p99_ms: edits.latency_ms(0.99),
+            failed_percent: failed_percent(both),
+            within_limits: within_limits(both),
+        }
+    }
+}
+
+/// Four cells of a table.
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Step { rate, search_p50_ms, search_p99_ms, search_p999_ms, edit_p50_ms, edit_p99_ms, .. } = self;
+        write!(f, "{rate} | {search_p50_ms:.1} / {search_p99_ms:.1} / {search_p999_ms:.1} | ")?;
+        write!(f, "{edit_p50_ms:.1} / {edit_p99_ms:.1} | {:.3}", self.failed_percent)
+    }
 }
 
 pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
     let steps = options.rates.iter().map(|&rate| measure(stage, rate, options.seconds)).collect::<Result<_>>()?;
+    add(stage, &options.label, steps)
+}
+
+pub fn add(stage: &Stage, label: &str, steps: Vec<Step>) -> Result<()> {
     let workload = &stage.target.market.workload;
-    let curve = Curve { label: options.label.clone(), listings: workload.listings, seed: workload.seed, steps };
+    let curve = Curve { label: label.into(), listings: workload.listings, seed: workload.seed, steps };
     let path = stage.path("curves.jsonl");
     writeln!(File::options().create(true).append(true).open(&path)?, "{}", serde_json::to_string(&curve)?)?;
     let curves: Result<Vec<Curve>, _> = fs::read_to_string(&path)?.lines().map(serde_json::from_str).collect();
@@ -59,20 +89,7 @@ fn measure(stage: &mut Stage, rate: f64, seconds: f64) -> Result<Step> {
     let mut traffic = stage.traffic(rate, seconds)?;
     traffic.warmup = traffic.warmup.min(seconds / 4.0);
     let report = stage.record(&traffic, None)?.report;
-    let both = [report.searches, report.edits];
-    let [search_p50_ms, search_p99_ms, search_p999_ms] = [0.5, 0.99, 0.999].map(|share| both[0].latency_ms(share));
-    let [edit_p50_ms, edit_p99_ms] = [0.5, 0.99].map(|share| both[1].latency_ms(share));
-    let (failed_percent, within_limits) = (failed_percent(&both), within_limits(&both));
-    Ok(Step {
-        rate,
-        search_p50_ms,
-        search_p99_ms,
-        search_p999_ms,
-        edit_p50_ms,
-        edit_p99_ms,
-        failed_percent,
-        within_limits,
-    })
+    Ok(Step::of(rate, &[report.searches, report.edits]))
 }
 
 fn plot(curves: &[Curve]) -> Plot {

@@ -14,6 +14,7 @@ mod steady;
 mod surge;
 mod sustained;
 mod timeline;
+mod turn;
 mod verdicts;
 
 use anyhow::Result;
@@ -52,6 +53,8 @@ enum Scenario {
     Resize(resize::Options),
     /// Latency at each of several rates, added to a plot of such curves
     Curve(curve::Options),
+    /// One system's capacity and its curve, found within a given time, for a comparison
+    Turn(turn::Options),
 }
 
 fn main() -> ExitCode {
@@ -76,6 +79,7 @@ fn run(cli: Cli) -> Result<bool> {
         Scenario::Fault(options) => fault::run(&mut stage, &options),
         Scenario::Resize(options) => resize::run(&mut stage, &options),
         Scenario::Curve(options) => curve::run(&mut stage, &options),
+        Scenario::Turn(options) => turn::run(&mut stage, &options),
     }?;
     let missed = stage.verdicts.missed();
     println!("{}", if missed == 0 { "passed".into() } else { format!("FAILED: {missed} missed") });

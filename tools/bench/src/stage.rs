@@ -76,6 +76,11 @@ impl Stage {
         Ok(Recording { report, history, shards })
     }
 
+    /// Sends the traffic and checks it, but judges nothing, and needs no status page.
+    pub fn measure(&mut self, traffic: &run::Options) -> Result<Report> {
+        run::measure(&self.target, &mut self.state, traffic)
+    }
+
     pub fn title(&self, scenario: &str, rate: f64) -> String {
         let (nodes, workload) = (self.target.nodes.len(), &self.target.market.workload);
         format!(
