@@ -119,7 +119,9 @@ impl Cluster {
             found,
             without: None,
         };
-        let process = Process { host: machine.boot(), node: Arc::default() };
+        let host = machine.boot();
+        let has_own_cores = host.random().is_multiple_of(2);
+        let process = Process { host: host.with_own_cores(has_own_cores), node: Arc::default() };
         self.state.lock().processes.insert(node, process.clone());
         let host = process.host.clone();
         let start = async move {
