@@ -271,9 +271,7 @@ impl Watermarks {
         silent.sort_by_key(|&member| (!self.rpc.is_responsive(&members[member]), shunned == Some(member)));
         let spare = silent.get(needed).copied();
         let (mut calls, mut lowest) = (FuturesUnordered::new(), Epoch(u64::MAX));
-        // Between machines, the slower of two answers is much later than the middle one of three. Nodes that share a
-        // machine are too many, or too short of cores, to pay for that.
-        let mut to_ask = if self.host.has_own_cores() { members.len() } else { needed };
+        let mut to_ask = needed;
         loop {
             let request = self.request(least);
             for &member in silent.iter().take(to_ask) {

@@ -54,11 +54,6 @@ impl Host {
         Host { has_own_cores, ..self }
     }
 
-    /// See [`Host::with_own_cores`].
-    pub fn has_own_cores(&self) -> bool {
-        self.has_own_cores
-    }
-
     /// How many bytes the process should keep to. It is up to the host's users to do so.
     pub fn memory(&self) -> usize {
         self.memory
