@@ -112,6 +112,10 @@ pub struct Extras {
     /// Run the cluster with certificates and keys
     #[arg(long, conflicts_with = "urls")]
     pub tls: bool,
+    /// Also send bulks of 10,000 documents and up to 97 MB
+    #[arg(long, conflicts_with = "overload")]
+    #[serde(default)]
+    pub bulks: bool,
 }
 
 /// What the cluster's status said of where things are.

@@ -15,7 +15,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result};
-use clap::{Parser, ValueEnum};
+use clap::Parser;
 
 use clients::Workload;
 use cluster::Cluster;
@@ -33,7 +33,7 @@ struct Options {
     /// Only four faults, in under a minute
     #[arg(long)]
     short: bool,
-    /// Only these faults, separated by commas [default: all]
+    /// Only these faults, separated by commas [default: all but those of single links]
     #[arg(long, value_delimiter = ',', conflicts_with = "short")]
     faults: Vec<Kind>,
     #[command(flatten)]
@@ -101,13 +101,13 @@ fn record(options: &Options) -> Result<History> {
 
 fn break_own_cluster(options: &Options, recorder: &Recorder) -> Result<()> {
     let kinds = match &options.faults[..] {
-        [] if options.short => &faults::SHORT,
-        [] => Kind::value_variants(),
-        chosen => chosen,
+        [] if options.short => faults::SHORT.to_vec(),
+        [] => faults::usual(),
+        chosen => chosen.to_vec(),
     };
     let mut cluster = Cluster::found(&options.binary, options.port, &options.out, options.extras)?;
     let workload = Workload::prepare(recorder, cluster.gateways(), options.extras, options.seed)?;
-    let recovered = workload.run(options.seed, || faults::inject(&mut cluster, recorder, kinds, options.seed))?;
+    let recovered = workload.run(options.seed, || faults::inject(&mut cluster, recorder, &kinds, options.seed))?;
     if recovered {
         workload.read_back(options.seed);
     } else {

@@ -1,6 +1,7 @@
 //! Whether a run met what it set out to meet. One that did not has broken nothing, but proves nothing either.
 
 use super::Report;
+use crate::clients::is_huge;
 use crate::history::{Call, Event, History, Layout, Time};
 use crate::op::{Op, Read};
 
@@ -33,6 +34,10 @@ pub fn check(history: &History, report: &mut Report) {
     if extras.overload {
         report.reach("writes with a 429", count(&|c| matches!(c.op, Op::Write(_)) && c.status() == Some(429)));
         report.reach("reads with a 429", count(&|c| matches!(c.op, Op::Read { .. }) && c.status() == Some(429)));
+    }
+    if extras.bulks {
+        report.reach("huge bulks acknowledged", count(&|call| is_huge(&call.op) && call.decided()));
+        report.reach("huge bulks not acknowledged", count(&|call| is_huge(&call.op) && !call.decided()));
     }
     if extras.tls {
         report.reach("writes with a 401", count(&|call| call.status() == Some(401)));

@@ -3,6 +3,7 @@
 
 mod catalogue;
 mod flood;
+mod freight;
 mod generate;
 mod readers;
 mod writers;
@@ -36,6 +37,8 @@ pub struct Workload<'a> {
     ledger: String,
     /// The large index, if `extras` asks for one.
     catalogue: String,
+    /// The index of the huge bulks, if `extras` asks for them.
+    freight: String,
     /// Points in time that should last the whole run.
     pins: Mutex<Vec<String>>,
     stopping: AtomicBool,
@@ -46,15 +49,16 @@ impl<'a> Workload<'a> {
     pub fn prepare(recorder: &'a Recorder, gateways: Vec<Gateway>, extras: Extras, seed: u64) -> Result<Self> {
         let run = fastrand::u32(..);
         let (listings, ledger) = (format!("listings-{run:x}"), format!("ledger-{run:x}"));
-        let catalogue = format!("catalogue-{run:x}");
-        for index in [&listings, &ledger].into_iter().chain((extras.catalogue > 0).then_some(&catalogue)) {
+        let (catalogue, freight) = (format!("catalogue-{run:x}"), format!("freight-{run:x}"));
+        let optional = [(extras.catalogue > 0).then_some(&catalogue), extras.bulks.then_some(&freight)];
+        for index in [&listings, &ledger].into_iter().chain(optional.into_iter().flatten()) {
             let request = Request::new("PUT", format!("/{index}"), generate::mappings());
             let outcome = Connection::to(gateways[0].clone()).send(&request, Duration::from_secs(10));
             let created = matches!(&outcome, Outcome::Answered(reply) if reply.status == 200);
             ensure!(created, "cannot create {index}: {}", serde_json::to_string(&outcome)?);
         }
         let (pins, stopping) = Default::default();
-        let workload = Self { recorder, gateways, extras, listings, ledger, catalogue, pins, stopping };
+        let workload = Self { recorder, gateways, extras, listings, ledger, catalogue, freight, pins, stopping };
         catalogue::load(&workload, seed)?;
         Ok(workload)
     }
@@ -109,6 +113,14 @@ impl<'a> Workload<'a> {
             let client = Client::new(self, 0, rng.fork());
             scope.spawn(move || writers::trespass(client));
         }
+        if self.extras.bulks {
+            let client = Client::new(self, 0, rng.fork());
+            scope.spawn(move || freight::write(client));
+            for home in 0..self.gateways.len() {
+                let client = Client::new(self, home, rng.fork());
+                scope.spawn(move || freight::read(client));
+            }
+        }
     }
 
     /// Reads every document that was ever sent through every gateway, and tries old keys and pins again.
@@ -143,6 +155,7 @@ impl<'a> Workload<'a> {
             reads.extend(receipts.chunks(2000).map(|ids| (&self.ledger, Read::MultiGet(ids.to_vec()))));
             let share = catalogue.chunks(2000).skip(home).step_by(self.gateways.len());
             reads.extend(share.map(|ids| (&self.catalogue, Read::MultiGet(ids.to_vec()))));
+            reads.extend(self.extras.bulks.then(|| (&self.freight, freight::sample(&mut client))));
             for (index, read) in reads {
                 client.insist(&Op::Read { index: index.clone(), read, min_epoch: None });
             }
@@ -203,6 +216,10 @@ impl<'a> Workload<'a> {
     }
 }
 
+pub fn is_huge(op: &Op) -> bool {
+    matches!(op, Op::Write(write) if write.actions.len() >= freight::BULK_DOCUMENTS)
+}
+
 struct Client<'a> {
     workload: &'a Workload<'a>,
     home: usize,
@@ -235,7 +252,12 @@ impl<'a> Client<'a> {
 
     fn call(&mut self, gateway: usize, op: &Op) -> Call {
         // Short timeouts make for more writes of unknown outcome, and keep a cut-off gateway's clients asking.
-        let timeout_ms = self.rng.bool().then_some(SHORT_TIMEOUT_MS);
+        let short = self.rng.bool();
+        let timeout_ms = if is_huge(op) {
+            Some(freight::TIMEOUTS_MS[usize::from(short)])
+        } else {
+            short.then_some(SHORT_TIMEOUT_MS)
+        };
         let request = op.request().with("timeout", timeout_ms.map(|ms| format!("{ms}ms")));
         let patience = Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS) + 8000);
         let recorder = self.workload.recorder;

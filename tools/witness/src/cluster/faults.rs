@@ -9,7 +9,7 @@ use clap::ValueEnum;
 use fastrand::Rng;
 use rustix::process::Signal;
 
-use super::{Cluster, NAMES, NODES, disk};
+use super::{Cluster, NAMES, NODES, VISITOR, disk};
 use crate::history::{Cut, Event, Fault, Recorder, SECOND};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -33,9 +33,21 @@ pub enum Kind {
     Amnesia,
     KillAll,
     KillAllAndRollOneBack,
+    /// Two nodes of one zone cannot reach each other, though all others reach both.
+    CutLink,
+    /// The same, in one direction.
+    MuteLink,
+    /// One link after another is silent for a moment, in one direction.
+    FlickerLinks,
 }
 
 pub const SHORT: [Kind; 4] = [Kind::KillLeader, Kind::CutZone, Kind::Amnesia, Kind::KillAll];
+
+/// The faults of single links run only by name. Among these they would change what every seed does.
+pub fn usual() -> Vec<Kind> {
+    let of_a_link = |kind: &Kind| matches!(kind, Kind::CutLink | Kind::MuteLink | Kind::FlickerLinks);
+    Kind::value_variants().iter().copied().filter(|kind| !of_a_link(kind)).collect()
+}
 
 /// Injects each of `kinds` once. Returns false at the first fault that the cluster does not recover from.
 pub fn inject(cluster: &mut Cluster, recorder: &Recorder, kinds: &[Kind], seed: u64) -> Result<bool> {
@@ -115,6 +127,14 @@ impl Strike<'_> {
             Kind::OlderDisk => self.roll_back(node, &[node]),
             Kind::KillAllAndRollOneBack => self.roll_back(node, &all),
             Kind::Amnesia => self.amnesia(node),
+            Kind::CutLink | Kind::MuteLink => {
+                self.cut_link(node, kind);
+                Ok(())
+            }
+            Kind::FlickerLinks => {
+                self.flicker(&all);
+                Ok(())
+            }
         }
     }
 
@@ -146,6 +166,35 @@ impl Strike<'_> {
         // Well past the 5 s for which stale answers are allowed.
         pause_ms(8000);
         self.fault.cut = Some(Cut { gateways: zone.to_vec(), from, to: self.recorder.now() });
+        self.cluster.links.set_cut(Vec::new());
+    }
+
+    /// Every gateway still reaches a majority of everything, so all owe full service.
+    fn cut_link(&mut self, node: usize, kind: Kind) {
+        // With the visitor, a zone has a third node, whose gateway may send a search across the link.
+        let mut ends = match &self.cluster.visitor {
+            Some(visitor) => [node / 3 * 3 + visitor.zone, VISITOR],
+            None => [node, (node + 3) % NODES],
+        };
+        self.rng.shuffle(&mut ends);
+        let [from, to] = ends;
+        self.fault.what = format!("{kind:?} {} to {}", self.cluster.name(from), self.cluster.name(to));
+        self.cluster.links.set_cut(match kind {
+            Kind::MuteLink => vec![(from, to)],
+            _ => vec![(from, to), (to, from)],
+        });
+        pause_ms(8000);
+        self.cluster.links.set_cut(Vec::new());
+    }
+
+    fn flicker(&mut self, nodes: &[usize]) {
+        self.fault.what = "FlickerLinks".into();
+        for _ in 0..40 {
+            let ends = self.rng.choose_multiple(nodes.iter().copied(), 2);
+            let from = self.rng.usize(..2);
+            self.cluster.links.set_cut(vec![(ends[from], ends[1 - from])]);
+            pause_ms(self.rng.u64(20..400));
+        }
         self.cluster.links.set_cut(Vec::new());
     }
 
