@@ -3,9 +3,11 @@
 mod aggregate;
 mod columns;
 mod contest;
+mod filter;
 mod gather;
 mod harvest;
 mod judge;
+mod lead;
 mod list;
 mod rest;
 mod scan;
