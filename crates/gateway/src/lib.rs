@@ -9,6 +9,7 @@
 mod admin;
 mod admission;
 mod heat;
+mod punctual;
 mod read;
 mod status;
 mod watermark;

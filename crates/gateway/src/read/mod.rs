@@ -6,7 +6,7 @@ pub mod renewal;
 use crate::admission::turns::Turn;
 use crate::admission::{Ticket, Work};
 use crate::watermark::View;
-use crate::{Gateway, Pin, Shared, deadline};
+use crate::{Gateway, Pin, Shared, deadline, punctual};
 use bytes::Bytes;
 use epochal_coordinator::{Catalog, Intent};
 use epochal_model::{
@@ -20,8 +20,8 @@ use futures::future::{join, try_join_all};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::{collections::BTreeMap, time::Duration};
-use tokio::time::{Instant, timeout_at};
+use std::{collections::BTreeMap, pin::pin, time::Duration};
+use tokio::time::Instant;
 
 const HOUSEKEEPING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Keeps each request's work, and the size of its reply, within bounds.
@@ -93,7 +93,7 @@ impl Gateway {
                 None => self.read_newest(options.min_epoch, deadline, &body).await,
             }
         };
-        timeout_at(deadline, read).await.unwrap_or_else(|_| {
+        punctual::by(deadline, pin!(read)).await.unwrap_or_else(|| {
             let goal = options.min_epoch.map(|epoch| format!(" at epoch {epoch} or later")).unwrap_or_default();
             let cause = match self.is_connected() {
                 true => "a replica set may be out of reach or busy, or the epoch not yet visible",

@@ -10,13 +10,13 @@ use crate::admin::outcome_unknown;
 use crate::admission::Work;
 use crate::write::batch::Batch;
 use crate::write::targets::Targets;
-use crate::{Gateway, Shared, deadline};
+use crate::{Gateway, Shared, deadline, punctual};
 use epochal_model::{Action, Error, ErrorKind, IdempotencyKey, Quota, Write, WriteOutcome};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, pin::pin, time::Duration};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_128;
@@ -97,8 +97,8 @@ impl Gateway {
             queue.requests.lock().push_back(request);
             queue.arrived.notify_one();
         }
-        match timeout_at(deadline, replied).await {
-            Ok(Ok(outcomes)) => outcomes.inspect(|_| ticket.finish()),
+        match punctual::by(deadline, pin!(replied)).await {
+            Some(Ok(outcomes)) => outcomes.inspect(|_| ticket.finish()),
             _ if claim.take() => Err(ErrorKind::Unavailable.because(format!(
                 "not applied: no majority of the coordinator or of a partition answered within {timeout:?}"
             ))),
