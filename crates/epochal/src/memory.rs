@@ -5,6 +5,7 @@ use std::{str::FromStr, time::Duration};
 
 /// Below this, what every node needs leaves no room for the shares.
 const LEAST_MEBIBYTES: usize = 768;
+const LEAST_FOR_HUGE_PAGES: usize = 2 << 30;
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 
 /// A whole number of mebibytes, written like `768M` or `8G`.
@@ -42,6 +43,16 @@ impl TryFrom<String> for Memory {
 impl From<Memory> for String {
     fn from(Memory(mebibytes): Memory) -> String {
         format!("{mebibytes}M")
+    }
+}
+
+/// Turns huge pages off for good in a small node. Call it before [`keep_freed_pages`].
+///
+/// Such a node would give them up in its first surge anyway, but only after clearing them had taken a quarter of its
+/// cores' time, just when requests were waiting.
+pub fn spare_a_small_node_huge_pages(budget: usize) {
+    if budget < LEAST_FOR_HUGE_PAGES {
+        huge_pages::allow(false);
     }
 }
 

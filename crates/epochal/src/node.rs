@@ -3,7 +3,7 @@
 //! There is no orderly shutdown. Whatever a node has promised is synced, so stopping is the same as crashing, and
 //! every restart exercises the one path that recovery has.
 
-use crate::memory::{Memory, give_back_freed_pages, keep_freed_pages};
+use crate::memory::{Memory, give_back_freed_pages, keep_freed_pages, spare_a_small_node_huge_pages};
 use crate::settings::{LogFormat, Settled};
 use anyhow::{Context, Result};
 use epochal_node::Node;
@@ -24,6 +24,8 @@ const HTTP_BACKLOG: u32 = 4096;
 const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn run(settled: Settled) -> Result<()> {
+    let budget = settled.memory.map_or(Host::USUAL_MEMORY, Memory::bytes);
+    spare_a_small_node_huge_pages(budget);
     keep_freed_pages();
     crate::cluster::ensure_none_in(&settled.dir)?;
     log_to_stderr(settled.log_format);
@@ -38,7 +40,6 @@ pub fn run(settled: Settled) -> Result<()> {
     let has_own_cores = threads >= cores && cores.get() > 1;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(threads.get()).enable_all().thread_name("worker").build()?;
-    let budget = settled.memory.map_or(Host::USUAL_MEMORY, Memory::bytes);
     std::thread::Builder::new().name("memory".into()).spawn(move || give_back_freed_pages(budget))?;
     let _node = runtime.block_on(start(settled, budget, has_own_cores))?;
 
