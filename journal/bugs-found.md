@@ -12,6 +12,15 @@ Chance damage cannot do that; a faulty writer or a forger could. Now the manifes
 **An empty fuzzy word found every short keyword,** and two smaller differences in parsing a query.
 [All three](listings-search.md#again-after-the-rewrite-for-speed) are tested in `tests/api/listings.rs`.
 
+**The words of a `bool` that requires `match_none` were highlighted.** OpenSearch drops such a `bool`, also for a `term` on an unmapped field, but not
+for a `match` on one. Both now agree on 27 such clauses. Test: `a_bool_loses_its_words_only_to_what_opensearch_takes_for_match_none`.
+
+## By reading how replicas catch up
+
+**Catching up could stay in idle time for far longer than its 30 s.** A piece that waited 5 s for a core looked like a pause, so the count began again.
+And a piece always took its first record, though that of a huge bulk is seconds of work, which nothing can hurry once it has begun. Neither was reproduced on a cluster. Tests:
+`pieces_that_wait_long_for_a_core_do_not_prolong_the_spell`, `a_huge_record_is_never_left_to_idle_time`.
+
 ## By reading the backup
 
 **A backup could not be restored** if a document held a field that had been ignored and was later mapped with a type that its
@@ -106,9 +115,12 @@ mending it did not help. It was real all the same: the replica asked for 64 epoc
 simulation, catching up on 5 s took 8.8 MB from the members; it takes 0.3 MB now that the rest are kept. Test:
 `a_replica_that_missed_its_slices_is_not_sent_the_same_epochs_again_and_again`.
 
-**With far too few cores, answers miss their timeout. Not fixed, and not explained.** Found by the new runs with `--overload` on two
+**With far too few cores, answers missed their timeout.** Found by the new runs with `--overload` on two
 cores, and with `--moves` on a machine with a load of 200. [The figures](../docs/fault-results.md#failures). No answer was wrong.
-On `b4e0a2e` the first still fails, with 9 late answers. The second was not run again under that load.
+The first had [three causes](answering-in-time.md), chiefly that a request's clock started only once it was read. Tests:
+`the_time_that_a_request_lies_unread_counts_towards_its_timeout`, `a_request_that_is_woken_late_gives_up_that_much_earlier`. The second was not run
+again under that load. What `b4e0a2e` did about it and about the status is tested by
+`a_replica_refuses_even_what_it_holds_while_it_works_in_idle_time` and `a_status_that_is_asked_on_a_dead_connection_finds_the_node_that_has_returned`.
 
 ### A run that the witness itself broke
 
@@ -276,5 +288,6 @@ Two more tests changed before that check, and each was read by someone who did n
 - **`room_waits_for_flushes_but_not_for_the_horizon`** now adds a write before it expects to wait, since a backlog of flushes alone
   no longer holds a store up. It still fails if writes are never held.
 
-**A known fault of the simulator:** its reference never expires a deleted document's version, so a run of over 11 simulated minutes
-can report a wrong answer that is none.
+**The simulator's reference never expired a deleted document's version,** so a run of over 11 simulated minutes could report a wrong answer that
+was none. Since "Have the simulator's reference forget a deleted document's version when the log's time says", it learns each epoch's log time from the
+coordinator, and forgets at exactly 11 minutes of that. It also fails if members differ about a time, or if a version goes before 10 minutes of true time.

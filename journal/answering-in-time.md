@@ -1,0 +1,39 @@
+# Answering in time on too few cores
+
+**The problem.** `witness --seed 1 --overload`, with six nodes and 354 clients on two cores, saw 503s come 251 to 330 ms after
+their timeout, where 250 are allowed. All were in the first surge.
+
+**How it was measured.** A build logged, for each 503, when the kernel had its bytes, and when the gateway accepted it, read its
+head and answered. That was joined with the witness's record. The runs had only the first fault (`--faults kill-leader`), which keeps
+the first surge. They took turns on two cores of a machine with a load of 30 to 160, under `nice -n -10` to keep most of the rest off those
+cores. So they are harsher and noisier than the test, and only the large differences mean anything.
+
+There were three causes.
+
+1. **The clock started when the gateway read the head.** A worker got about a tenth of a core, so a request lay in the accept queue and its
+   socket for up to 850 ms first. The kernel's `TCP_INFO` gave that same time to within a tick. Now the clock starts there, for one system call a
+   request, and a write whose time is already up is refused without being started.
+2. **Clearing huge pages took a quarter of both cores during the first surge,** as six heaps grew: 31% and 29% of the samples in two runs
+   that failed, and 16% in one that passed. That is why later surges were spared. A node of less than 2G now does without them.
+3. **A timer's task waits its turn like any other.** Now a request that has used two thirds of its time wakes a few times, sees how late it
+   was woken, and gives up earlier by that much.
+
+| | Runs | Failed | The latest flooding write of each run, in ms past its timeout |
+| --- | --: | --: | --- |
+| Before | 9 | 3 | 63, 77, 84, 106, 147, 231, 286, 378, 413 |
+| 1 | 11 | 2 | 6, 12, 86, 86, 106, 123, 129, 175, 215, 282, 823 |
+| 1 and 3 | 13 | 5 | 0, 0, 4, 15, 60, 115, 146, 238, 252, 307, 455, 681, 910 |
+| 1 and 2 | 8 | 1 | -16, 37, 41, 50, 95, 117, 222, 245 |
+| All three | 8 | 1 | -10, -3, -3, 14, 17, 26, 71, 143 |
+
+The one failure in each of the last two rows, of 1 and 5 answers, was not of a flooding write, and was not traced. The third cure shows nothing
+without the second, and is the least certain. It was kept as it costs a request that is on time nothing.
+
+**Wrong guesses.**
+
+- **That the witness was starved itself.** From the gateway's answer to the witness's clock took at most 40 ms.
+- **That a worker was blocked on a lock.** In samples of their state, they were runnable nearly throughout the surge.
+- **That the first cure would do.** Its first run had nothing later than 11 ms, and its fourth failed.
+
+**What is left.** A node of 2G or more still clears huge pages as its heap first grows, since they save it 3 to 5% afterwards. The kernel tells when
+the *latest* bytes came, so the wait of a body that is still arriving counts short. A TLS handshake does not count, and outside Linux no wait does.
