@@ -69,23 +69,7 @@ A search takes 2.2 steps one after another, and 8 at the 99th percentile. With 6
 steps, and with pages that start at 5,000 it also takes 2.5, and 2 ms. Any of 12 words, scored, went from 111 steps,
 70 of them in sequence, to 65 and 25.
 
-## Who runs the probes
-
-Both ways were built. In the commit "Try having each group send a trip on to the next by itself", a trip carries its
-route and only the harvest returns. It passed this crate's tests, and was not run in a cluster or in the simulator.
-Messages and bytes are counted as if the last group answered the gateway directly, which is the best case.
-
-| For each search | Messages, relayed | Sent on | Bytes, relayed | Sent on |
-| --- | --- | --- | --- | --- |
-| The peak's mix, 4 groups, 10M | 4.8 | 3.6 | 19,139 | 10,143 |
-| Any of 12 words, 4 groups, 10M | 129 | 80 | 811,936 | 416,539 |
-| The peak's mix, 60 groups, 2M | 5.0 | 3.6 | 6,952 | 3,828 |
-| Any of 12 words, 60 groups, 2M | 172 | 99 | 435,572 | 229,712 |
-
-The time outside the network did not differ beyond the noise. **The gateway still relays.** Calls between nodes are
-answered by the node that was asked, so as built the harvest comes back along the chain, and no message is saved. And a
-frozen replica then makes every replica before it look slow, where a relayed step is hedged alone. A direct answer
-would save 1.1 messages and 9 KB a search at the peak. It is worth another look where the network is the limit.
+Whether candidates go by way of the gateway has [a file of its own](who-runs-the-probes.md).
 
 ## Wrong guesses
 
