@@ -37,7 +37,7 @@ zone's replicas, and those that it has called before.
 
 **Memory.** A member kept two roster-sized buffers for each of 1,000 connections. Now a connection keeps a large buffer
 only while large writes recur, and no roster is sent before it has a layout. Huge pages were 11 of a term node's 13 MB
-of heap, so the launcher turns them off from 100 nodes on a machine.
+of heap, so the launcher turns them off from 32 nodes on a machine (at first from 100).
 
 ## Measured on one machine
 

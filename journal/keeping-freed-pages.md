@@ -33,7 +33,7 @@ at 12,000 searches a second for 25 s, about seven minutes after their start. The
 
 Keeping saves 3 to 5% of the CPU. In the first two minutes, while the others still had 80 to 90% in huge pages, it saved nothing.
 **The price is memory:** a node stays at the largest size that it has needed, which was 20 to 55% more, and an idle one does not shrink.
-Past half of its budget it gives pages back as it always did. Nodes that are started without huge pages, a hundred or more to a
+Past half of its budget it gives pages back as it always did. Nodes that are started without huge pages, 32 or more to a
 machine, keep the half minute.
 
 ## Wrong guesses

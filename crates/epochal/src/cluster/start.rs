@@ -11,8 +11,9 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::time::{Duration, Instant};
 
-/// Huge pages make a node faster, and 10 to 15 MB larger however little it holds. So many on one machine do without.
-const CROWD: usize = 100;
+/// Huge pages make a node faster, and 10 to 15 MB larger however little it holds. With them it also keeps the pages that
+/// it has freed, from its neighbours too. So many on one machine do without.
+const CROWD: usize = 32;
 const SERVE_TIMEOUT: Duration = Duration::from_secs(600);
 
 impl Cluster {
