@@ -53,7 +53,7 @@ All of these were judged on paper.
 | --- | --- |
 | Masks of the living, kept beside the postings | A mask must be corrected by the deaths since it was made. The commonest words get a plain facet about once a second at each replica, and 60,000 rows die meanwhile. `search_cost` never moves its snapshot, so it would have shown a gain that a cluster does not get. |
 | Counts kept for each segment | They need the same correction. Comparing a word's map with the census, 32 seqs at a time, would do it in perhaps a millisecond. But that serves only the two facets in five that have no filter, and not a union's second word: about 3% of the mean. It is the way to go if one-word facets matter most. |
-| A dense array of ordinals by row | Only 120 of the 2,170 values that a search copies are ordinals, and nearly all copies are for lists so sparse that each posting would still be a miss. |
+| A dense array of ordinals by row | Only 150 of the 2,170 values that a search copies are for a facet, and nearly all copies are for lists so sparse that each posting would still be a miss. |
 | Copying all of a row's columns while it is at hand | It triples the cost of a first use, and fills the cache that [was thrashing](cheaper-steps.md). |
 
 ## Wrong guesses
@@ -76,4 +76,4 @@ trusting a rounded filter, failed only the new `tests/facets.rs`.
 
 The dearest searches, of 50 to 70 ms, are facets over two long words: the second still travels to the first and back, and then
 has its rows read. Around the p99, a quarter of the time is first copies and a seventh is probing. No line of the profile has
-more than 7%. A search makes about 5,700 probes and decodes 180 blocks for them, and only fewer candidates will change that.
+more than 7%. A search decodes some 180 blocks for its probes, and only fewer candidates will change that.
