@@ -1,7 +1,8 @@
 //! A memory budget: how an operator writes it, and how the allocator is kept to it.
 
 use serde::{Deserialize, Serialize};
-use std::{str::FromStr, time::Duration};
+use std::str::FromStr;
+use std::time::{Duration, Instant};
 
 /// Below this, what every node needs leaves no room for the shares.
 const LEAST_MEBIBYTES: usize = 768;
@@ -75,12 +76,53 @@ pub fn keep_freed_pages() {
 
 /// Looks after the allocator for ever.
 pub fn give_back_freed_pages(budget: usize) -> ! {
-    let thrift = Thrift::new(budget);
+    let (thrift, mut peaks, mut looked) = (Thrift::new(budget), Peaks::default(), Instant::now());
     loop {
         let bytes = anonymous_bytes().unwrap_or(0);
         thrift.meet(bytes);
+        if looked.elapsed() >= Peaks::LOOK_EVERY {
+            looked = Instant::now();
+            if peaks.has_passed_one(bytes) {
+                collect();
+            }
+        }
         // For a node that holds next to nothing, looking this often would be a third of all that it does.
         std::thread::sleep(if bytes < budget / 64 { 10 * CHECK_EVERY } else { CHECK_EVERY });
+    }
+}
+
+/// Gives back every page that is free.
+#[allow(unsafe_code)]
+fn collect() {
+    // SAFETY: any thread may call this at any time.
+    unsafe { libmimalloc_sys::mi_collect(true) };
+}
+
+/// Notices when a node has stopped growing, at a size well above its usual one, as after a bulk load. To give pages
+/// back just then, and not again under steady traffic, leaves most huge pages whole.
+#[derive(Default)]
+struct Peaks {
+    /// The size at the last look.
+    last: usize,
+    /// Where it levelled out after pages were last given back.
+    usual: usize,
+    is_levelling_out: bool,
+}
+
+impl Peaks {
+    const LOOK_EVERY: Duration = Duration::from_secs(30);
+
+    fn has_passed_one(&mut self, bytes: usize) -> bool {
+        let last = std::mem::replace(&mut self.last, bytes);
+        if bytes > last + last / 20 {
+            return false;
+        }
+        if std::mem::take(&mut self.is_levelling_out) {
+            self.usual = bytes;
+        } else if bytes > self.usual + self.usual / 2 {
+            (self.last, self.is_levelling_out) = (0, true);
+        }
+        self.is_levelling_out
     }
 }
 
@@ -106,11 +148,7 @@ impl Thrift {
         }
         if bytes > self.budget / 2 {
             huge_pages::allow(false);
-            #[allow(unsafe_code)]
-            // SAFETY: any thread may call this at any time.
-            unsafe {
-                libmimalloc_sys::mi_collect(true)
-            };
+            collect();
         } else if bytes < self.budget / 3 && !self.never_huge {
             huge_pages::allow(true);
         }
@@ -164,4 +202,13 @@ fn a_node_that_is_short_of_memory_does_without_huge_pages_until_it_has_plenty() 
         huge_pages::are_allowed()
     });
     assert_eq!(allowed, [were_allowed, false, false, were_allowed]);
+}
+
+#[test]
+fn pages_are_given_back_once_after_each_peak() {
+    let mut peaks = Peaks::default();
+    let load_then_traffic = [100, 270, 272, 120, 170, 172, 180, 188, 196];
+    let surge_then_traffic = [400, 400, 190, 191, 192];
+    let sizes = load_then_traffic.into_iter().chain(surge_then_traffic);
+    assert_eq!(Vec::from_iter(sizes.filter(|&bytes| peaks.has_passed_one(bytes))), [272, 400]);
 }
