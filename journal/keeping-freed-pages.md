@@ -32,7 +32,9 @@ at 12,000 searches a second for 25 s, about seven minutes after their start. The
 | **Kept**, up to half of the node's budget | 4.55, 4.23 | 7, 15 | 29, 33 | 6.8, 6.9 | 100% |
 
 Keeping saves 3 to 5% of the CPU. In the first two minutes, while the others still had 80 to 90% in huge pages, it saved nothing.
-**The price is memory:** a node stays at the largest size that it has needed, which was 20 to 55% more, and an idle one does not shrink.
+**The price is memory:** a node stays at the largest size that it has needed, which here was 20 to 55% more. After a load it was far
+worse, 10.5 to 11.3 GB a zone. But it takes several givings back to break most huge pages up: after the first, over 90% were whole. So a
+node does give back once, on a thread of its own, when it has stopped growing at over 1.5 times its usual size.
 Past half of its budget it gives pages back as it always did. Nodes that are started without huge pages, 32 or more to a
 machine, keep the half minute.
 
