@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 requests! {
     300 => Stage -> Result<Incarnation, Refusal>,
+    319 => Unstage -> (),
     301 => ReadSlice -> Result<Bytes, Refusal>,
     302 => ReadFeed -> Result<Vec<Feed>, Refusal>,
     352 => ReadRelayed -> Result<Vec<Bytes>, Refusal>,
@@ -34,6 +35,15 @@ requests! {
     370 => ReadLogged -> Result<Epoch, Refusal>,
     390 => ReadUsage -> Vec<(ReplicaSet, Usage)>,
     391 => Scan -> Result<Page, Refusal>,
+}
+
+/// Tells a replica that a batch has never been proposed and never will be, so that it can drop its slice.
+#[derive(Serialize, Deserialize)]
+pub struct Unstage {
+    /// Whose slice.
+    pub partition: PartitionId,
+    /// Which batch.
+    pub batch: ProposalId,
 }
 
 /// Why a replica gives no answer. It never gives a short one instead.

@@ -33,6 +33,7 @@ landmarks! {
     LogTrimmed => "trimmed a log",
     TornLog => "dropping the torn tail",
     SlicesExpired => "dropped staged slices",
+    Unstaged => "dropping the slice of an abandoned batch",
     CoordinatorSnapshot => "took a snapshot",
     CoordinatorDamaged => "the coordinator's files are damaged",
     ReplicaDamaged => "is damaged, and must be copied",

@@ -12,7 +12,7 @@ use epochal_model::{
     Action, Epoch, Error, IndexId, LogTime, NodeId, PartitionId, ReplicaSet, Slot, Write, WriteOutcome,
 };
 use epochal_replica::Hedge;
-use epochal_replica::messages::{Item, ItemResult, ReadKeptResults, ReadResults, Slice, SliceRequest, Stage};
+use epochal_replica::messages::{Item, ItemResult, ReadKeptResults, ReadResults, Slice, SliceRequest, Stage, Unstage};
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{
@@ -24,6 +24,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout_at};
 
 const STAGE_AGAIN: Duration = Duration::from_millis(25);
+/// A slice may wait this long at a replica before it is let in, and must not come in after the word to drop it.
+const UNSTAGE_AFTER: Duration = Duration::from_secs(1);
 
 pub(crate) struct Batch {
     gateway: Arc<Shared>,
@@ -60,7 +62,12 @@ impl Batch {
     async fn seal(&mut self, mut turn: Option<OwnedSemaphorePermit>) -> Result<(Sliced, Decision), Error> {
         let mut sliced = self.slice().await?;
         loop {
-            let (roster, stagers) = timeout_at(self.deadline, self.stage(&sliced)).await.map_err(|_| not_sealed())?;
+            let Ok((roster, stagers)) = timeout_at(self.deadline, self.stage(&sliced)).await else {
+                if self.withdrawn.is_none() {
+                    self.unstage(sliced);
+                }
+                return Err(not_sealed());
+            };
             let proposal = self.proposal(&sliced, roster, stagers);
             match self.gateway.coordinator.propose(proposal, self.deadline).await {
                 Ok(Verdict::Decided(Decision { outcome: Ok(Outcome::Outdated), .. }) | Verdict::Expired) => {
@@ -76,6 +83,22 @@ impl Batch {
                 Err(Unanswered::Unknown) => return Err(outcome_unknown()),
             }
         }
+    }
+
+    /// Only for a batch that was never proposed. Left to their deadline, the slices of those that time out in a flood
+    /// would take all the room, and later batches would time out for want of it.
+    fn unstage(&self, Sliced { id: batch, slices, .. }: Sliced) {
+        let (gateway, partitions) = (self.gateway.clone(), Vec::from_iter(slices.into_keys()));
+        let tell = async move {
+            sleep(UNSTAGE_AFTER).await;
+            let roster = gateway.coordinator.roster();
+            for partition in partitions {
+                for &node in roster.replicas(ReplicaSet::Partition(partition)) {
+                    drop(gateway.rpc.call_bulk(roster.address(node), &Unstage { partition, batch }));
+                }
+            }
+        };
+        self.gateway.host.spawn(tell).detach();
     }
 
     async fn aim_again(&mut self) -> Result<(), Error> {

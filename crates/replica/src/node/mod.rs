@@ -55,6 +55,7 @@ impl Replicas {
         );
         rpc.serve_with(&this, |this, r: Scan| async move { this.partition(r.partition)?.scan(r).await });
         rpc.serve_with(&this, |this, ReadUsage| async move { this.usage() });
+        rpc.serve_with(&this, |this, r: Unstage| async move { this.unstage(r) });
         rpc.serve_with(&this, |this, r: ReadSlice| async move { this.slice(r) });
         rpc.serve_with(&this, |this, r: RunStep| async move {
             group::run_step(&*this.replica(ReplicaSet::Group(r.group))?, r).await
@@ -89,6 +90,12 @@ impl Replicas {
 
     fn replica(&self, set: ReplicaSet) -> Result<Arc<Replica>, Refusal> {
         self.find(set, |life| life.slot.read().replica().cloned())
+    }
+
+    fn unstage(&self, Unstage { partition, batch }: Unstage) {
+        if let Ok(staging) = self.find(ReplicaSet::Partition(partition), |life| life.staging.read().clone()) {
+            staging.unstage(batch);
+        }
     }
 
     fn slice(&self, ReadSlice { partition, batch }: ReadSlice) -> Result<Bytes, Refusal> {

@@ -86,7 +86,9 @@ impl Staging {
 
     /// Tells whether the slice is now on disk.
     pub async fn stage(&self, stage: Stage) -> bool {
-        if !self.pace.admit(stage.slice.len()).await {
+        // A slice that is turned away comes again and again, and must not be charged for each time.
+        let is_full = self.held.lock().bytes > self.most_bytes;
+        if is_full || !self.pace.admit(stage.slice.len()).await {
             return false;
         }
         let Ok(place) = self.to_sync.try_reserve() else { return false };
@@ -101,6 +103,11 @@ impl Staging {
         let (synced, when_synced) = oneshot::channel();
         place.send((stage, synced));
         when_synced.await.is_ok()
+    }
+
+    pub fn unstage(&self, batch: ProposalId) {
+        tracing::debug!("dropping the slice of an abandoned batch");
+        self.held.lock().remove(batch);
     }
 
     pub fn slice(&self, batch: ProposalId) -> Option<Bytes> {
