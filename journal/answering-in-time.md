@@ -29,6 +29,18 @@ There were three causes.
 The one failure in each of the last two rows, of 1 and 5 answers, was not of a flooding write, and was not traced. The third cure shows nothing
 without the second, and is the least certain. It was kept as it costs a request that is on time nothing.
 
+**The whole test,** once for each of two builds, on that same crowded machine. **Neither passed.**
+
+| | Late answers | Other violations | The witness's own stalls | Writes done in 10 s at a flooded gateway |
+| --- | --: | --- | --: | --- |
+| All three | 0 | One write, retried there for 90 s, was never decided | 1.7 s | Mostly under 30, and under 5 for a minute |
+| And abandoned slices dropped | 1,065 of 215,658 | None | 10.6 s | Mostly 50 to 160 |
+
+The first showed a collapse that the old build had too. A batch that timed out before it was proposed left its slices staged until their deadline, 30 s on.
+Those took all the room, so the next batches timed out as well, and each attempt that was turned away was charged to the pace. Now the gateway has such slices
+dropped, and a full replica charges nothing. In the second, every late answer came in ten seconds in which the witness itself stalled, but the cluster
+also does far more work, and the two were not told apart. It needs a run on cores of its own.
+
 **Wrong guesses.**
 
 - **That the witness was starved itself.** From the gateway's answer to the witness's clock took at most 40 ms.

@@ -122,6 +122,9 @@ The first had [three causes](answering-in-time.md), chiefly that a request's clo
 again under that load. What `b4e0a2e` did about it and about the status is tested by
 `a_replica_refuses_even_what_it_holds_while_it_works_in_idle_time` and `a_status_that_is_asked_on_a_dead_connection_finds_the_node_that_has_returned`.
 
+**Under a flood, a small cluster's writes nearly stopped,** as [the slices of abandoned batches](answering-in-time.md) took all the room. Found by *retry learns
+the outcome*. The simulation's random runs must now come across their being dropped.
+
 ### A run that the witness itself broke
 
 On a machine with a load of about 250, a killed leader reached no member for 85 s, and 3,824 checks of exactness failed.
