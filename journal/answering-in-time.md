@@ -38,8 +38,12 @@ without the second, and is the least certain. It was kept as it costs a request 
 
 The first showed a collapse that the old build had too. A batch that timed out before it was proposed left its slices staged until their deadline, 30 s on.
 Those took all the room, so the next batches timed out as well, and each attempt that was turned away was charged to the pace. Now the gateway has such slices
-dropped, and a full replica charges nothing. In the second, every late answer came in ten seconds in which the witness itself stalled, but the cluster
+dropped, and a full replica charges nothing. In the second, most late answers came while the witness itself was stalling, but the cluster
 also does far more work, and the two were not told apart. It needs a run on cores of its own.
+
+**One hang is not explained by that.** Just after its zone's cut had healed, one gateway held 120 requests for up to 8 s, and answered them together. Its replicas
+were catching up in idle time. The likely cause, not confirmed, is a worker that waited for a lock which such a thread held: requests are refused meanwhile, but staging and
+maintenance take those locks too. `nice -n -10` starves that thread about ten times as much as usual.
 
 **Wrong guesses.**
 
