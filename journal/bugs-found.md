@@ -294,3 +294,19 @@ Two more tests changed before that check, and each was read by someone who did n
 **The simulator's reference never expired a deleted document's version,** so a run of over 11 simulated minutes could report a wrong answer that
 was none. Since "Have the simulator's reference forget a deleted document's version when the log's time says", it learns each epoch's log time from the
 coordinator, and forgets at exactly 11 minutes of that. It also fails if members differ about a time, or if a version goes before 10 minutes of true time.
+
+### Since `07f9b1e`
+
+A second reader, who wrote none of them, read the changes to the simulation, the referee and the benchmark. No line of code changed in the
+fault table or the models. **Every fault test is as strict as before.** The comparison with other systems checks less in its short trials.
+
+| Change | What the second reader found |
+| --- | --- |
+| The reference forgets a deleted version | The old one was wrong past 11 minutes, and the new one is exact on both sides of that. It takes the coordinator's word for the time, but fails if that runs fast, or if members differ. Shorter runs are judged as before. |
+| Half of the simulated processes have cores of their own | It adds a case and removes none. It draws a random number at each start, so a seed no longer plays the run that it played before. |
+| Planted bugs | Twelve follow the code that moved, and remove the same safeguards. All apply. One is new. |
+| The referee's waits after the traffic | It waits for the same nodes with the same patience, but for all at once. Only requests that are retried give up connecting sooner. The traffic and the checks are untouched. |
+| `compare` finds capacity with `turn` | A confirming run has the same checks as before, and one more limit, on the searches' p99.9. **The short trials no longer have the oracle or the reading back,** and all rounds share one load and one seed. The sides are not treated alike: this version rests for 90 s after its load and the others for 20, which favours it; it is confirmed for 60 s and they for 30, which favours them. |
+
+The witness gained `--bulks` and three faults of single links, from that same reader. Unless they are named, no further random number is
+drawn, and the 17 faults come in the same order.
