@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use epochal_model::{ColumnId, Epoch, EpochHead, IndexId};
-use epochal_store::{ChangeWriter, Options, Store};
+use epochal_store::{ChangeWriter, Mask, Options, Store};
 use std::io::Write;
 use std::time::Duration;
 
@@ -59,7 +59,7 @@ pub fn read_all(store: &Store, epoch: Epoch) -> Vec<u8> {
             for block in 0..postings.blocks() {
                 let (mut seqs, mut frequencies) = (Vec::new(), Vec::new());
                 postings.decode(block, &mut seqs);
-                postings.frequencies(block, &mut frequencies);
+                postings.frequencies(block, Mask::MAX, &mut frequencies);
                 write!(out, "{seqs:?}{frequencies:?}").unwrap();
             }
         }
