@@ -310,3 +310,7 @@ fault table or the models. **Every fault test is as strict as before.** The comp
 
 The witness gained `--bulks` and three faults of single links, from that same reader. Unless they are named, no further random number is
 drawn, and the 17 faults come in the same order.
+
+**The last check's own script put the faults 0.24 s late in the witness's record,** as it read the clock before a slow command and not after. So six answers
+from just after a cut had healed [passed for the minority side's](../docs/fault-results.md#failures). The same record was judged again with both ends of
+every fault moved alike, and nothing was run again. Up to `fbeebcf`, the only further change to a check is one more landmark in the simulation.
