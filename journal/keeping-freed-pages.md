@@ -38,6 +38,21 @@ node does give back once, on a thread of its own, when it has stopped growing at
 Past half of its budget it gives pages back as it always did. Nodes that are started without huge pages, 32 or more to a
 machine, keep the half minute.
 
+## The outcome
+
+`07f9b1e` and `44582ab` ran side by side, each with twelve nodes, 10 million listings and 9,000 searches a second. The newer also has
+[cheaper facets](facets.md), [journeys](who-runs-the-probes.md) and [a shorter pause](where-a-search-waits.md). There were four runs of 20 s, of which the first found it
+just restarted, and shared the machine with a compiler.
+
+| | Cores | Search p99, ms | p99.9 |
+| --- | --- | --- | --- |
+| Before | 13.1, 11.6, 11.6, 12.3 | 144, 28, 27, 31 | 240, 71, 73, 75 |
+| After | 12.3, 10.6, 10.8, 11.1 | 95, 21, 20, 22 | 156, 33, 32, 36 |
+
+The run with a frozen node [then passed](../docs/benchmarks.md#a-frozen-node-and-a-killed-one), with a p99 of 21 ms at a higher rate. But **the price was higher than these short runs
+had shown.** After thirty minutes the heap was 984 bytes for each listing and replica, against 598: giving back once after the load did not keep it down. Whether
+3 to 5% of the CPU is worth that is doubtful. Giving back every half minute as before, but on the thread of its own, was not tried.
+
 ## Wrong guesses
 
 - **That the allocator's option for whole huge pages would do.** It picks ranges of 2 MiB, but if part of one has been taken again
