@@ -65,6 +65,11 @@ Part of the 2.00 idle cores was a thread that looked at the node's memory ten ti
 second in a nearly empty node, 1,000 idle nodes took **1.4 cores** on a quiet machine of 8. There the three members still had 53
 to 59 MB in the first minute, which is over the aim of 30; the others had 14 to 28.
 
+**That was not seen again, and is not explained.** One cause was found: a single large write let a connection keep its buffer for
+the next 64, and a member sends a roster on each of 1,000. Now it takes five in close succession. On two idle machines of 4 cores, the
+members had 29, 19 and 18 MB before that (`07f9b1e`), and 19 each after (`fbeebcf`), when the mean node had 13 and the largest 25. On
+a crowded one of 32 they had 23 to 32 before, and 26 to 30 after with a larger program.
+
 At 1,000 nodes the referee's `run --rate 500 --seconds 32 --pin-seconds 30` had the verdict `ok` and no failed request,
 with a term node frozen for 10 s and then a document node, which is a relay. The longest gaps were 31 ms for searches and
 136 ms for edits. **Edits miss the limit of 250 ms there** (p99 254, and 327 at twice the rate), since an epoch is 744
@@ -75,6 +80,16 @@ could not even be sent.
 hit. None of these goes with the number of nodes as such: 8.1, 7.9 and 7.8 on 3, 6 and 12 nodes. But they are not constant. With
 more groups, the pieces of a hot term are on different nodes: term nodes took 3.3 calls a search at 120 nodes and 4.8 at
 1,000, and 9 with 40 million listings. Those three were counted while documents were being reissued, whose searches they include.
+
+## A referee that seemed to hang
+
+A run in which a machine was destroyed never gave its verdict, and had a pinned search of 6 s. Neither was the cluster's doing.
+Both were reproduced with 17 of 255 addresses that drop connections without a word, as a lost machine's do.
+
+- The pinned searches of a round are due together, and go to each gateway in turn. One that waits 6 s for a dead gateway is
+  counted against all those behind it.
+- The read-back gave each dead gateway 60 s to connect, after probing those with writes in doubt for 6 s each, one after another. It
+  now gives them 6 s, and probes them together. A small run went from 87 s to 33, and the large one [has its verdict](../docs/sizing.md#faults).
 
 ## Wrong guesses, and what is left
 

@@ -7,7 +7,7 @@ its median. Nobody knew why.
 Each gateway added these up along the chain of calls that ended a search last. The settings under test changed every second, in a
 shuffled order and on all machines together, so a table compares them within one run. There were 12 virtual machines of 4 cores
 with a node each, and a round trip of 1 to 2 ms through a tunnel. Three different sets of them were used, and figures of different
-tables cannot be compared. Times are the gateways' own, in ms; a client sees 1.5 to 2.5 more.
+tables cannot be compared. Times are the gateways' own, in ms; a client sees 1 to 4 more at the median.
 
 ## The account
 

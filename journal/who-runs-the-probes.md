@@ -113,4 +113,5 @@ A planted bug, taking the first branch to come back for all of them, failed seed
 - **That the steps of one search queuing on one connection were the tail.** They do queue, but threads took 3% off the p99.
 - **That twelve trips at once would beat six.** It was 3% in one run, and nothing in the next.
 - A dear search still takes two or three rounds of trips, and any of many words takes more. Candidates are packed as before.
-- Journeys have not been run on 1,000 nodes, where they add connections among the term nodes and from those to gateways.
+- On 1,000 nodes journeys add connections among the term nodes and from those to gateways. They [have run there](../docs/sizing.md),
+  but were not compared with escorting.
