@@ -309,7 +309,7 @@ fault table or the models. **Every fault test is as strict as before.** The comp
 | `compare` finds capacity with `turn` | A confirming run has the same checks as before, and one more limit, on the searches' p99.9. **The short trials no longer have the oracle or the reading back,** and all rounds share one load and one seed. The sides are not treated alike: this version rests for 90 s after its load and the others for 20, which favours it; it is confirmed for 60 s and they for 30, which favours them. |
 
 The witness gained `--bulks` and three faults of single links, from that same reader. Unless they are named, no further random number is
-drawn, and the 17 faults come in the same order.
+drawn, and the 17 faults come in the same order. Somebody else has read that change too, and found that it only adds clients and faults.
 
 **The last check's own script put the faults 0.24 s late in the witness's record,** as it read the clock before a slow command and not after. So six answers
 from just after a cut had healed [passed for the minority side's](../docs/fault-results.md#failures). The same record was judged again with both ends of
