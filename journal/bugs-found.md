@@ -313,4 +313,5 @@ drawn, and the 17 faults come in the same order. Somebody else has read that cha
 
 **The last check's own script put the faults 0.24 s late in the witness's record,** as it read the clock before a slow command and not after. So six answers
 from just after a cut had healed [passed for the minority side's](../docs/fault-results.md#failures). The same record was judged again with both ends of
-every fault moved alike, and nothing was run again. Up to `fbeebcf`, the only further change to a check is one more landmark in the simulation.
+every fault moved alike, and nothing was run again. Somebody else has read the script's correction, which only takes the slow command first, but did not see
+the record. Up to `fbeebcf`, the only further change to a check is one more landmark in the simulation.
