@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 const IDENTITY_FILE: &str = "identity";
 /// Raised whenever what the logs and checkpoints hold changes its form or its meaning.
-const DATA_FORMAT: u32 = 4;
+const DATA_FORMAT: u32 = 5;
 const BETWEEN_LIVES: Duration = Duration::from_secs(1);
 /// Then a life is tried anyway, as it may free some room, or have something to lend.
 const MOST_DISK_PROBES: usize = 10;

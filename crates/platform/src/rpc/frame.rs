@@ -20,7 +20,7 @@ use crate::dir::damage;
 use crate::system::Stream;
 
 const MAGIC: [u8; 8] = *b"EPOCHRPC";
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 const HEADER_BYTES: usize = 32;
 const MAX_BODY_BYTES: usize = 1 << 30;
 /// Buffers that grew past this for a large frame are given back.
