@@ -131,13 +131,8 @@ impl File for SimFile {
     }
 
     fn map(&self) -> io::Result<Bytes> {
-        struct Map(Arc<Vec<u8>>);
-        impl AsRef<[u8]> for Map {
-            fn as_ref(&self) -> &[u8] {
-                &self.0
-            }
-        }
-        Ok(Bytes::from_owner(Map(self.bytes()?)))
+        self.disk.0.check_alive()?;
+        Ok(Bytes::from_owner(self.inode.lock().map()))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
 use super::fate::Fate;
+use super::map::Map;
 
 /// The data directory's path.
 pub const ROOT: &str = "data";
@@ -88,6 +90,17 @@ impl Drive {
         fate.flip(Arc::make_mut(&mut file.lock().bytes).as_mut_slice());
         Some(path.join(name).display().to_string())
     }
+
+    pub fn flip_bit(&mut self, fate: &Fate, among: impl Fn(&str) -> bool) -> Option<String> {
+        let mut files = Vec::new();
+        for (path, dir) in &self.dirs {
+            files.extend(dir.files.iter().map(|(name, file)| (path.join(name).display().to_string(), file)));
+        }
+        files.retain(|(path, file)| among(path) && !file.lock().bytes.is_empty());
+        let (path, file) = files.get(fate.below(files.len().max(1)))?;
+        file.lock().flip_bit(fate);
+        Some(path.clone())
+    }
 }
 
 type Files = BTreeMap<String, Inode>;
@@ -149,19 +162,34 @@ impl Directory {
 /// A file's bytes. On the platter are `bytes[..clean]` followed by `replaced`.
 #[derive(Default)]
 pub struct Content {
-    /// Shared with maps and copies until the next write.
+    /// Shared with copies until the next write.
     bytes: Arc<Vec<u8>>,
     clean: usize,
     replaced: Vec<u8>,
+    maps: Vec<Weak<[AtomicU8]>>,
 }
 
 impl Content {
     fn synced(bytes: Arc<Vec<u8>>) -> Content {
-        Content { clean: bytes.len(), bytes, replaced: Vec::new() }
+        Content { clean: bytes.len(), bytes, replaced: Vec::new(), maps: Vec::new() }
     }
 
     pub fn share(&self) -> Arc<Vec<u8>> {
         self.bytes.clone()
+    }
+
+    pub fn map(&mut self) -> Map {
+        let map = Map::of(&self.bytes);
+        self.maps.retain(|map| map.strong_count() > 0);
+        self.maps.push(Arc::downgrade(&map.0));
+        map
+    }
+
+    fn flip_bit(&mut self, fate: &Fate) {
+        let at = fate.below(self.bytes.len());
+        let mask = 1 << fate.below(8);
+        Arc::make_mut(&mut self.bytes)[at] ^= mask;
+        self.maps.iter().filter_map(Weak::upgrade).for_each(|map| Map(map).flip(at, mask));
     }
 
     /// The bytes, for changing from `offset` on.
@@ -174,7 +202,8 @@ impl Content {
     }
 
     pub fn sync(&mut self) {
-        *self = Content::synced(self.share());
+        self.clean = self.bytes.len();
+        self.replaced = Vec::new();
     }
 
     /// The length and each sector reach the platter or not on their own. A hole reads as zeros.

@@ -139,6 +139,12 @@ impl Machine {
         self.hardware.drive.lock().corrupt(&self.hardware.fate)
     }
 
+    /// Flips a random bit in a random one of the files whose paths are `among` those wanted, and returns its path. A
+    /// process that has the file mapped sees the change at once.
+    pub fn flip_bit(&self, among: impl Fn(&str) -> bool) -> Option<String> {
+        self.hardware.drive.lock().flip_bit(&self.hardware.fate, among)
+    }
+
     /// While set, creating a file fails, and a write fails part of the way through.
     pub fn set_disk_full(&self, full: bool) {
         self.hardware.drive.lock().full = full;

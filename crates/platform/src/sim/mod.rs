@@ -18,6 +18,7 @@ mod disk;
 mod drive;
 mod fate;
 mod machine;
+mod map;
 mod network;
 mod process;
 mod socket;
