@@ -23,7 +23,7 @@ pub use status::{Health, Queues, ReadHealth, ReplicaUsage};
 
 use admission::turns::Turns;
 use epochal_coordinator::{Client, PROPOSAL_LIFE, ProposalId};
-use epochal_model::{Error, ErrorKind, LogTime};
+use epochal_model::{Error, ErrorKind, LogTime, Pool};
 use epochal_platform::{Host, rpc::Rpc};
 use epochal_replica::{Courier, Routes};
 use epochal_search::Estimates;
@@ -51,6 +51,7 @@ struct Shared {
     work: Arc<heat::Work>,
     admission: Arc<admission::Admission>,
     turns: Arc<Turns>,
+    pool: Arc<Pool>,
     /// The last renewal of each pin that is in use.
     renewals: Mutex<BTreeMap<Pin, Renewal>>,
     name: u64,
@@ -72,6 +73,7 @@ impl Gateway {
             work: heat::Work::start(rpc),
             admission: admission::Admission::new(host),
             turns: Turns::new(host.memory()),
+            pool: Pool::new(host.memory()),
             renewals: Mutex::default(),
             name: host.random(),
             ids_made: AtomicU64::new(0),
@@ -89,6 +91,11 @@ impl Gateway {
     /// The node's memory budget, in bytes.
     pub fn memory(&self) -> usize {
         self.0.host.memory()
+    }
+
+    /// The memory that its requests share.
+    pub fn pool(&self) -> &Arc<Pool> {
+        &self.0.pool
     }
 
     /// How many replicas there are of everything.

@@ -97,11 +97,12 @@ impl Failure {
 }
 
 /// Sorts the outcome of one part of a read. What is the part's own fault stays with it. Trouble in the cluster fails
-/// the whole read, so that the gateway can try again at another epoch, and no answer is ever partial.
+/// the whole read, so that the gateway can try again at another epoch, and no answer is ever partial. So does running
+/// out of memory, which the parts share.
 pub fn own_fault<T>(outcome: Result<T>) -> std::result::Result<Result<T>, Error> {
-    use ErrorKind::{Overloaded, PinMissing, Unavailable};
+    use ErrorKind::{OverBudget, Overloaded, PinMissing, Unavailable};
     match outcome {
-        Err(Failure { kind: Some(kind @ (Unavailable | Overloaded | PinMissing)), reason, .. }) => {
+        Err(Failure { kind: Some(kind @ (Unavailable | Overloaded | OverBudget | PinMissing)), reason, .. }) => {
             Err(kind.because(reason))
         }
         outcome => Ok(outcome),
@@ -111,7 +112,7 @@ pub fn own_fault<T>(outcome: Result<T>) -> std::result::Result<Result<T>, Error>
 impl From<Error> for Failure {
     fn from(Error { kind, reason }: Error) -> Failure {
         let (status, name) = match kind {
-            ErrorKind::IllegalArgument => (400, "illegal_argument_exception"),
+            ErrorKind::IllegalArgument | ErrorKind::OverBudget => (400, "illegal_argument_exception"),
             ErrorKind::BadDocument => (400, "mapper_parsing_exception"),
             ErrorKind::UnmappedField => (400, "strict_dynamic_mapping_exception"),
             ErrorKind::IndexNotFound => (404, "index_not_found_exception"),

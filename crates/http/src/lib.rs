@@ -27,16 +27,10 @@ mod server;
 mod source_filter;
 mod write;
 
+use epochal_platform::in_proportion_to;
+
 pub use access::{Keys, Right};
 pub use server::{Guard, serve};
 
 /// Shards have no primaries here, so the primary term that OpenSearch's clients expect never changes.
 const PRIMARY_TERM: u64 = 1;
-
-/// Runs work that is proportional to `bytes`. If that is long, the thread's other tasks are first handed to another.
-fn in_proportion_to<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
-    use tokio::runtime::{Handle, RuntimeFlavor};
-    const ABOUT_A_MILLISECOND: usize = 512 << 10;
-    let has_other_threads = || Handle::try_current().is_ok_and(|it| it.runtime_flavor() == RuntimeFlavor::MultiThread);
-    if bytes > ABOUT_A_MILLISECOND && has_other_threads() { tokio::task::block_in_place(work) } else { work() }
-}

@@ -45,6 +45,8 @@ pub enum ErrorKind {
     Unavailable,
     /// The write may or may not take effect, whole or not at all.
     OutcomeUnknown,
+    /// The request would take more memory than one may have, so trying again is of no use.
+    OverBudget,
 }
 
 impl ErrorKind {

@@ -3,6 +3,7 @@
 //! Time is counted in [`Epoch`]s. Every write makes a new *version* of a document, named by a [`Seq`]. A version is
 //! cut into [`Term`]s, and the [`Layout`] says which nodes hold each term and each document.
 
+mod account;
 mod aggregation;
 mod analyzer;
 mod epoch;
@@ -21,6 +22,7 @@ mod status;
 mod term;
 mod write;
 
+pub use account::{Account, Pool};
 pub use aggregation::{Aggregated, Aggregation, Arithmetic, Stats};
 pub use analyzer::{Analyzers, Reading, Stretch, WordFilter};
 pub use epoch::{Epoch, EpochHead, LogTime, Seq};

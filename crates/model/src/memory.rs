@@ -19,6 +19,8 @@ pub enum Quota {
     Connections,
     /// Small reads that wait at a gateway, and as many writes.
     Requests,
+    /// All that requests hold beyond that, as their [`Account`](crate::Account)s count it.
+    Accounts,
     /// The bodies of all requests.
     Bodies,
     /// One body. Applying it takes many times its size, all at once.
@@ -36,6 +38,7 @@ impl Quota {
             Quota::Postings => (budget / 32).min(250_000_000),
             Quota::Recent => budget / 12,
             Quota::Window => (budget / 512).min(16 << 20),
+            Quota::Accounts => budget / 3,
             Quota::Connections => budget / 8,
             Quota::Requests | Quota::Bodies => budget / 16,
             Quota::Body => (budget / 32).min(100 << 20),

@@ -8,10 +8,12 @@
 //! This crate knows nothing about search, epochs or replication.
 
 mod arrival;
+mod deadline;
 mod dir;
 mod envelope;
 mod host;
 mod log;
+mod long_work;
 mod real;
 pub mod rpc;
 #[cfg(feature = "sim")]
@@ -20,6 +22,8 @@ mod system;
 pub mod tls;
 
 pub use arrival::since_arrival;
+pub use deadline::Deadline;
 pub use dir::{Dir, FileWriter, is_damage};
 pub use host::{Host, Task};
 pub use log::Log;
+pub use long_work::{copying, in_proportion_to, off_the_workers};

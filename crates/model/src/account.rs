@@ -1,0 +1,223 @@
+//! Meters the memory that requests take.
+//!
+//! Limits on what a request *is* cannot bound what it *makes*, since its parts multiply. So whoever is about to make
+//! something for a request charges its [`Account`] first, and all accounts of a node draw on one [`Pool`].
+
+use crate::{Error, ErrorKind, Quota};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// [`Quota::Requests`] pays for this much of each request, so most never touch the pool.
+const FREE_BYTES: usize = 32 << 10;
+/// Accounts draw on the pool in multiples of this.
+const CHUNK_BYTES: usize = 64 << 10;
+/// A request with more than this is large. The last eighth of the pool is kept for the others.
+const SMALL_BYTES: usize = 1 << 20;
+
+/// The memory that all of a node's requests share.
+#[derive(Debug)]
+pub struct Pool {
+    /// The budget of the whole process.
+    budget: usize,
+    capacity: usize,
+    drawn: AtomicUsize,
+    /// How far large requests may fill it just now.
+    ceiling: AtomicUsize,
+}
+
+impl Pool {
+    /// For a node with a budget of so many bytes.
+    pub fn new(budget: usize) -> Arc<Pool> {
+        let capacity = Quota::Accounts.of(budget);
+        let pool = Pool { budget, capacity, drawn: AtomicUsize::new(0), ceiling: AtomicUsize::new(0) };
+        pool.ceiling.store(pool.max_for_one(), Relaxed);
+        Arc::new(pool)
+    }
+
+    /// An account for one request.
+    pub fn open(self: &Arc<Pool>) -> Account {
+        let request = Arc::new(Balance { pool: self.clone(), bytes: AtomicUsize::new(0) });
+        Account { request, charged: AtomicUsize::new(0) }
+    }
+
+    /// How many bytes accounts have drawn.
+    pub fn drawn(&self) -> usize {
+        self.drawn.load(Relaxed)
+    }
+
+    /// Takes note of how much memory the process really has. Charges are estimates, and requests are not all that a
+    /// node holds, so large requests get only what is left of the budget.
+    pub fn observe(&self, resident_bytes: usize) {
+        let room = (self.drawn() + self.budget).saturating_sub(resident_bytes);
+        // A node that has outgrown its budget for other reasons must still take a modest bulk.
+        self.ceiling.store(room.clamp(self.capacity / 4, self.max_for_one()), Relaxed);
+    }
+
+    fn max_for_one(&self) -> usize {
+        self.capacity / 8 * 7
+    }
+}
+
+/// What all the parts of one request have been charged.
+#[derive(Debug)]
+struct Balance {
+    pool: Arc<Pool>,
+    bytes: AtomicUsize,
+}
+
+/// What a request that has been charged so much has drawn from the pool.
+fn drawn_for(bytes: usize) -> usize {
+    bytes.saturating_sub(FREE_BYTES).next_multiple_of(CHUNK_BYTES)
+}
+
+/// The memory of one request, or of a [part](Account::part) of one. Dropping it refunds what it was charged.
+#[derive(Debug)]
+pub struct Account {
+    request: Arc<Balance>,
+    charged: AtomicUsize,
+}
+
+impl Account {
+    /// One that refuses nothing, for tests and tools.
+    pub fn unlimited() -> Account {
+        Pool::new(usize::MAX / 4).open()
+    }
+
+    /// An account for something that is freed earlier or later than the rest of the request. They share one limit.
+    pub fn part(&self) -> Account {
+        Account { request: self.request.clone(), charged: AtomicUsize::new(0) }
+    }
+
+    /// Asks for memory that is about to be used. A refusal charges nothing, and is [`ErrorKind::OverBudget`] if the
+    /// request would not fit even alone, and otherwise [`ErrorKind::Overloaded`].
+    pub fn charge(&self, bytes: usize) -> Result<(), Error> {
+        let pool = &self.request.pool;
+        if drawn_for(self.total().saturating_add(bytes).min(pool.capacity)) > pool.max_for_one() {
+            return Err(ErrorKind::OverBudget.because(format!(
+                "this request needs more than the {} MB that the node's --memory allows for one; ask for less at a \
+                 time, or send smaller bulks",
+                pool.max_for_one() >> 20
+            )));
+        }
+        let Some(drawn) = self.add(bytes) else { return Ok(()) };
+        let ceiling = if self.is_large() { pool.ceiling.load(Relaxed) } else { pool.capacity };
+        if drawn > ceiling {
+            self.refund(bytes);
+            let reason = format!("this gateway has {} MB for such requests, and others are using it", ceiling >> 20);
+            return Err(ErrorKind::Overloaded.because(reason));
+        }
+        Ok(())
+    }
+
+    /// Records memory that cannot be refused, such as the results of a write that has been applied. The pool may be
+    /// overdrawn by it, and then refuses others.
+    pub fn overdraw(&self, bytes: usize) {
+        self.add(bytes);
+    }
+
+    /// Gives back some of what this account was charged.
+    pub fn refund(&self, bytes: usize) {
+        let charged = self.charged.fetch_sub(bytes, Relaxed);
+        assert!(bytes <= charged, "an account gives back no more than it was charged");
+        let before = self.request.bytes.fetch_sub(bytes, Relaxed);
+        let surplus = drawn_for(before) - drawn_for(before - bytes);
+        if surplus > 0 {
+            self.request.pool.drawn.fetch_sub(surplus, Relaxed);
+        }
+    }
+
+    /// Takes over all that another part of the same request has been charged.
+    pub fn absorb(&self, part: &Account) {
+        assert!(Arc::ptr_eq(&self.request, &part.request), "only parts of one request share a balance");
+        self.charged.fetch_add(part.charged.swap(0, Relaxed), Relaxed);
+    }
+
+    /// What this account has been charged, without the request's other parts.
+    pub fn charged(&self) -> usize {
+        self.charged.load(Relaxed)
+    }
+
+    /// What the whole request has been charged.
+    pub fn total(&self) -> usize {
+        self.request.bytes.load(Relaxed)
+    }
+
+    /// Whether the request holds so much that working on it takes long.
+    pub fn is_large(&self) -> bool {
+        self.total() > SMALL_BYTES
+    }
+
+    /// If that drew on the pool, returns how much of it is now drawn.
+    fn add(&self, bytes: usize) -> Option<usize> {
+        self.charged.fetch_add(bytes, Relaxed);
+        let before = self.request.bytes.fetch_add(bytes, Relaxed);
+        let due = drawn_for(before + bytes) - drawn_for(before);
+        (due > 0).then(|| self.request.pool.drawn.fetch_add(due, Relaxed) + due)
+    }
+}
+
+impl Drop for Account {
+    fn drop(&mut self) {
+        if self.charged() > 0 {
+            self.refund(self.charged());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BUDGET: usize = 2 << 30;
+
+    fn refusal(account: &Account, bytes: usize) -> Option<ErrorKind> {
+        account.charge(bytes).err().map(|error| error.kind)
+    }
+
+    #[test]
+    fn the_parts_of_a_request_share_its_limit() {
+        let pool = Pool::new(BUDGET);
+        let account = pool.open();
+        let part = account.part();
+        assert_eq!(refusal(&part, pool.capacity / 2), None);
+        assert_eq!(refusal(&account, pool.capacity / 2), Some(ErrorKind::OverBudget));
+        assert_eq!(refusal(&account, usize::MAX), Some(ErrorKind::OverBudget));
+        drop(part);
+        assert_eq!(refusal(&account, pool.capacity / 2), None);
+        drop(account);
+        assert_eq!(pool.drawn(), 0);
+    }
+
+    #[test]
+    fn a_request_that_would_fit_alone_is_told_to_try_again_and_small_ones_pass() {
+        let pool = Pool::new(BUDGET);
+        let hog = pool.open();
+        hog.charge(pool.max_for_one()).unwrap();
+        assert_eq!(refusal(&pool.open(), 2 * SMALL_BYTES), Some(ErrorKind::Overloaded));
+        assert_eq!(refusal(&pool.open(), SMALL_BYTES), None);
+        hog.overdraw(pool.capacity);
+        assert_eq!(refusal(&pool.open(), SMALL_BYTES), Some(ErrorKind::Overloaded));
+        assert_eq!(refusal(&pool.open(), FREE_BYTES), None);
+        drop(hog);
+        assert_eq!(refusal(&pool.open(), 2 * SMALL_BYTES), None);
+    }
+
+    #[test]
+    fn large_requests_get_only_what_the_process_has_left() {
+        let pool = Pool::new(BUDGET);
+        pool.observe(BUDGET - pool.capacity / 2);
+        assert_eq!(refusal(&pool.open(), pool.capacity / 2), None);
+        assert_eq!(refusal(&pool.open(), pool.capacity / 4 * 3), Some(ErrorKind::Overloaded));
+        pool.observe(BUDGET / 2);
+        assert_eq!(refusal(&pool.open(), pool.capacity / 4 * 3), None);
+    }
+
+    #[test]
+    fn threads_that_share_an_account_leave_the_pool_as_they_found_it() {
+        let pool = Pool::new(BUDGET);
+        let account = pool.open();
+        let churn = || (0..20_000).for_each(|bytes| account.part().charge(bytes * 7).unwrap_or_default());
+        std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(churn))));
+        assert_eq!((account.total(), pool.drawn()), (0, 0));
+    }
+}
