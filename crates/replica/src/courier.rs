@@ -118,9 +118,13 @@ impl Drop for Forgets<'_> {
 pub(crate) async fn carry(rpc: &Rpc, replica: Result<Arc<Replica>, Refusal>, forward: Forward) {
     let Forward { gateway, number, index, epoch, addresses, journey } = forward;
     let address = |of| addresses.iter().find(|&&(group, _)| group == of).map(|(_, address)| address);
-    let snapshot = async { crate::group::snapshot_for_step(&*replica?, index, epoch).await };
-    let next = match snapshot.await {
-        Ok(snapshot) => epochal_search::answer(&snapshot, journey.step())
+    let answer = async {
+        let replica = replica?;
+        let snapshot = crate::group::snapshot_for_step(&replica, index, epoch).await?;
+        Ok(replica.store.read(|| epochal_search::answer(&snapshot, journey.step()))?)
+    };
+    let next = match answer.await {
+        Ok(answer) => answer
             .and_then(|answer| journey.after(answer, |group| address(group).is_some_and(|it| rpc.is_connected(it))))
             .map_err(|_| Setback::Other),
         Err(Refusal::Behind) => Err(Setback::Behind(journey.group())),

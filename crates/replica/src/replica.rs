@@ -9,7 +9,7 @@ use crate::messages::{BeginCopy, CopyOffer, ReadCopy, ReadLog, Refusal};
 use bytes::Bytes;
 use epochal_model::{Epoch, IndexId, ReplicaSet};
 use epochal_platform::{Dir, Host, Log};
-use epochal_store::{Options, Snapshot, Store, Unreadable};
+use epochal_store::{Damage, Options, Snapshot, Store, Unreadable};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, watch};
@@ -127,7 +127,8 @@ impl Replica {
 
     /// Whether it may answer at all.
     pub fn ready(&self) -> Result<(), Refusal> {
-        if self.durable().is_none() || self.is_straggling.load(Relaxed) { Err(Refusal::Behind) } else { Ok(()) }
+        let is_fit = self.durable().is_some() && !self.is_straggling.load(Relaxed) && self.store.damage().is_none();
+        if is_fit { Ok(()) } else { Err(Refusal::Behind) }
     }
 
     /// Waits, for no longer than `patience`, until the replica is caught up and has applied an epoch.
@@ -147,17 +148,17 @@ impl Replica {
     pub async fn snapshot(&self, index: IndexId, epoch: Epoch) -> Result<Snapshot, Refusal> {
         self.reach(epoch, BRIEF_WAIT).await?;
         self.store.snapshot(index, epoch).map_err(|unreadable| match unreadable {
-            Unreadable::NotYet => Refusal::Behind,
+            Unreadable::NotYet | Unreadable::Damaged => Refusal::Behind,
             Unreadable::Collected => Refusal::Collected,
         })
     }
 
-    /// An index at the last epoch applied.
-    pub fn latest(&self, index: IndexId) -> Snapshot {
+    /// Reads an index at the last epoch applied.
+    pub fn read_latest<T>(&self, index: IndexId, work: impl FnOnce(&Snapshot) -> T) -> Result<T, Damage> {
         loop {
             // This fails only if the checkpoint overtakes the epoch between the two calls.
-            if let Ok(snapshot) = self.store.snapshot(index, self.store.applied().0) {
-                return snapshot;
+            if let Ok(snapshot) = self.store.read(|| self.store.snapshot(index, self.store.applied().0))? {
+                return self.store.read(|| work(&snapshot));
             }
         }
     }
@@ -182,12 +183,19 @@ impl Replica {
     }
 
     pub fn begin_copy(&self, _: BeginCopy) -> Result<CopyOffer, Refusal> {
-        self.durable().ok_or(Refusal::Behind)?;
+        self.durable().filter(|_| self.store.damage().is_none()).ok_or(Refusal::Behind)?;
         Ok(self.loans.lend_checkpoint(self.host.random(), self.store.export(), self.host.now()))
     }
 
     pub fn read_copy(&self, request: ReadCopy) -> Result<Bytes, Refusal> {
-        self.loans.read(&request, self.host.now()).ok_or(Refusal::Collected)
+        self.loans.read(&self.store, &request, self.host.now()).ok_or(Refusal::Collected)
+    }
+}
+
+/// To whoever asks, a damaged replica is like one that is behind: another is asked, and this one will catch up.
+impl From<Damage> for Refusal {
+    fn from(_: Damage) -> Refusal {
+        Refusal::Behind
     }
 }
 

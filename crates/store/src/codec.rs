@@ -167,7 +167,7 @@ pub fn u64_at(bytes: &[u8], at: usize) -> u64 {
     u64::from_le_bytes(bytes[at..at + 8].try_into().expect("eight bytes"))
 }
 
-/// Undoes [`put_fixed`] with one load. It reads eight bytes whatever the width, which a file's trailer makes safe.
+/// Undoes [`put_fixed`] with one load. It reads eight bytes whatever the width.
 #[inline]
 pub fn fixed_at(bytes: &[u8], at: usize, width: usize) -> u64 {
     u64_at(bytes, at) & ((1u128 << (8 * width)) - 1) as u64
@@ -175,7 +175,7 @@ pub fn fixed_at(bytes: &[u8], at: usize, width: usize) -> u64 {
 
 /// The first index in `from..len` for which `before` is false, found in time logarithmic in its distance from `from`.
 #[inline]
-pub fn gallop(mut from: usize, len: usize, before: impl Fn(usize) -> bool) -> usize {
+pub fn gallop(mut from: usize, len: usize, mut before: impl FnMut(usize) -> bool) -> usize {
     let mut step = 1;
     while from + step <= len && before(from + step - 1) {
         from += step;
@@ -186,7 +186,7 @@ pub fn gallop(mut from: usize, len: usize, before: impl Fn(usize) -> bool) -> us
 
 /// The first index in `from..to` for which `before` is false, or `to`.
 #[inline]
-pub fn bisect(mut from: usize, to: usize, before: impl Fn(usize) -> bool) -> usize {
+pub fn bisect(mut from: usize, to: usize, mut before: impl FnMut(usize) -> bool) -> usize {
     let mut len = to - from;
     while len > 1 {
         let half = len / 2;

@@ -19,8 +19,8 @@
 //! for (epoch, changes) in [(Epoch(1), first), (Epoch(2), second)] {
 //!     store.apply(&EpochHead { epoch, ..EpochHead::default() }, &[(index, changes.finish())])?;
 //! }
-//! assert!(store.snapshot(index, Epoch(1))?.find(b"lamp").is_some());
-//! assert!(store.snapshot(index, Epoch(2))?.find(b"lamp").is_none());
+//! let (before, after) = (store.snapshot(index, Epoch(1))?, store.snapshot(index, Epoch(2))?);
+//! assert!(store.read(|| before.find(b"lamp").is_some() && after.find(b"lamp").is_none())?);
 //! # anyhow::Ok(()) }).unwrap();
 //! ```
 //!
@@ -40,6 +40,11 @@
 //! becomes the *checkpoint*. Merges join neighbouring segments and leave out the rows that were dead at the checkpoint.
 //! The pins of a generation share a *past*, which keeps the segments of that time.
 //!
+//! # Damage
+//!
+//! Every read of a file is verified, each time, and a scrub looks at what nobody reads. Snapshots are used inside
+//! [`Store::read`], which gives a [`Damage`] in place of any result that would have rested on damaged bytes.
+//!
 //! # What it does not do
 //!
 //! The store has no log: its owner replays what came after the checkpoint. It knows nothing of schemas, queries or
@@ -49,6 +54,7 @@ mod changes;
 mod checkpoint;
 mod codec;
 mod column;
+mod damage;
 mod deaths;
 mod interner;
 mod maintain;
@@ -64,6 +70,7 @@ mod usage;
 pub use changes::ChangeWriter;
 pub use checkpoint::{Export, Space};
 pub use column::Bounds;
+pub use damage::Damage;
 pub use interner::Key;
 pub use mask::Mask;
 pub use read::{

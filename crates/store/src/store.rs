@@ -3,16 +3,19 @@
 use crate::changes::Changes;
 use crate::checkpoint::{self, Checkpoint, Export, Pasts, Settled};
 use crate::codec::damaged;
+use crate::damage::Damage;
 use crate::maintain::{Maintenance, Policy};
 use crate::memtable::{self, Memtable};
 use crate::past::Rewind;
 use crate::read::{Glossary, Snapshot};
+use crate::segment;
 use bytes::Bytes;
 use epochal_model::{Epoch, EpochHead, IndexId, LogTime, Seq};
 use epochal_platform::{Dir, Host};
 use parking_lot::{Mutex, RwLock};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::{io, sync::Arc, time::Duration};
+use std::sync::{Arc, OnceLock};
+use std::{io, ops::Range, time::Duration};
 use tokio::sync::watch;
 
 /// With no changes, the checkpoint is still moved after so many memtable ages, so that the owner can trim its log.
@@ -38,6 +41,9 @@ pub enum Unreadable {
     /// It is before the checkpoint, and not pinned.
     #[error("the epoch has been collected")]
     Collected,
+    /// Damage has been found, so nothing is read any more.
+    #[error("the store is damaged")]
+    Damaged,
 }
 
 /// A table for each index, in one directory. It has one writer and any number of readers.
@@ -54,6 +60,7 @@ pub(crate) struct Shared {
     /// Only ever held for a moment.
     pub state: RwLock<State>,
     pub maintenance: Maintenance,
+    pub damage: OnceLock<Damage>,
     /// Signals that maintenance may have something new to do, or has done something.
     pub changed: watch::Sender<()>,
 }
@@ -114,7 +121,7 @@ impl Store {
     pub async fn open(host: &Host, dir: Dir, options: Options) -> io::Result<Store> {
         let loaded = host.background({
             let dir = dir.clone();
-            move || checkpoint::load(&dir)
+            move || Damage::catch(|| checkpoint::load(&dir))?
         });
         let checkpoint::Loaded { checkpoint, pins, pasts, export, next_segment } = loaded.await?;
         let (mut tables, mut next_seqs) = (BTreeMap::new(), BTreeMap::new());
@@ -141,6 +148,7 @@ impl Store {
             writer: Mutex::new(Writer { active: Generation::default(), active_since: applied.1, next_seqs }),
             state: RwLock::new(state),
             maintenance: Maintenance::new(next_segment),
+            damage: OnceLock::new(),
             changed: watch::Sender::default(),
         })))
     }
@@ -156,7 +164,7 @@ impl Store {
     }
 
     /// Applies the next epoch, in memory. An index may be listed several times, with seqs that ascend throughout.
-    /// After an error, nothing has changed.
+    /// After an error, nothing has changed that a snapshot could show.
     pub fn apply(&self, head: &EpochHead, changes: &[(IndexId, Bytes)]) -> io::Result<()> {
         self.apply_with(head, changes, || ())
     }
@@ -181,7 +189,7 @@ impl Store {
         }
         for (index, changes) in &decoded {
             writer.active.bytes += size_of_val(&changes.kills[..]);
-            self.kill(*index, &changes.kills, head.epoch);
+            self.read(|| self.kill(*index, &changes.kills, head.epoch))?;
         }
         let added = writer.active.bytes - bytes_before;
         self.publish(&mut writer, head, added);
@@ -203,7 +211,9 @@ impl Store {
     /// An index at an epoch from the checkpoint to the last applied, or at a pinned one. An unknown index is empty.
     pub fn snapshot(&self, index: IndexId, epoch: Epoch) -> Result<Snapshot, Unreadable> {
         let state = self.0.state.read();
-        let table = if epoch > state.applied.0 {
+        let table = if self.damage().is_some() {
+            return Err(Unreadable::Damaged);
+        } else if epoch > state.applied.0 {
             return Err(Unreadable::NotYet);
         } else if epoch >= state.checkpoint.epoch {
             let table = state.tables.get(&index).cloned();
@@ -212,7 +222,7 @@ impl Store {
         } else {
             let past = state.pasts.range(epoch..).next().filter(|_| state.pins.contains(&epoch)).map(|it| it.1.clone());
             drop(state);
-            past.and_then(|past| past.table(index, epoch)).ok_or(Unreadable::Collected)?
+            self.read(|| past?.table(index, epoch)).map_err(|_| Unreadable::Damaged)?.ok_or(Unreadable::Collected)?
         };
         Ok(Snapshot::new(table, epoch))
     }
@@ -220,6 +230,12 @@ impl Store {
     /// The files of the last checkpoint and of the pins before it.
     pub fn export(&self) -> Export {
         self.0.state.read().export.clone()
+    }
+
+    /// A verified copy of part of one of an export's files, for a peer. Only the checksum that ends a segment's file is
+    /// left to the peer to verify.
+    pub fn lend(&self, name: &str, file: &Bytes, range: Range<usize>) -> Result<Bytes, Damage> {
+        self.read(|| segment::copy_stored(name, file, range))
     }
 
     fn check(&self, writer: &Writer, head: &EpochHead, changes: &[(IndexId, Changes<'_>)]) -> io::Result<()> {

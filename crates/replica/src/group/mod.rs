@@ -18,7 +18,7 @@ use crate::routes::Hedge;
 use bytes::Bytes;
 use epochal_model::{Epoch, Error, GroupId, IndexId, ReplicaSet, Term};
 use epochal_search::Answer;
-use epochal_store::Snapshot;
+use epochal_store::{Snapshot, Store};
 use std::{io, sync::atomic::Ordering::Relaxed};
 
 pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
@@ -30,12 +30,13 @@ pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
 
 pub(crate) async fn run_step(replica: &Replica, request: RunStep) -> Result<Result<Answer, Error>, Refusal> {
     let snapshot = snapshot_for_step(replica, request.index, request.epoch).await?;
-    let (aside, answer) = (request.aside, move || epochal_search::answer(&snapshot, &request.step));
-    if !aside {
-        return Ok(answer());
+    let answer = move |store: &Store| store.read(|| epochal_search::answer(&snapshot, &request.step));
+    if !request.aside {
+        return Ok(answer(&replica.store)?);
     }
+    let store = replica.store.clone();
     let turn = replica.steps_aside.clone().acquire_owned().await;
-    Ok(replica.host.background(move || (answer(), turn).0).await)
+    Ok(replica.host.background(move || (answer(&store), turn).0).await?)
 }
 
 pub(crate) async fn snapshot_for_step(replica: &Replica, index: IndexId, epoch: Epoch) -> Result<Snapshot, Refusal> {
@@ -46,8 +47,9 @@ pub(crate) async fn snapshot_for_step(replica: &Replica, index: IndexId, epoch: 
 
 pub(crate) fn count_written(replica: &Replica, request: CountWritten) -> Result<Vec<u64>, Refusal> {
     replica.ready()?;
-    let count = |(index, shard)| replica.latest(index).count(Term::postings_written(shard).as_bytes()) as u64;
-    Ok(request.shards.into_iter().map(count).collect())
+    let count =
+        |(index, shard)| replica.read_latest(index, |it| it.count(Term::postings_written(shard).as_bytes()) as u64);
+    Ok(request.shards.into_iter().map(count).collect::<Result<_, _>>()?)
 }
 
 /// Gets a group's records from its relay if it has one, and otherwise from the partitions.

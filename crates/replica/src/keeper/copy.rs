@@ -6,7 +6,7 @@ use crate::replica::Home;
 use bytes::Bytes;
 use epochal_model::{Epoch, ReplicaSet};
 use epochal_platform::rpc::Address;
-use epochal_store::Export;
+use epochal_store::{Export, Store};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, io, io::Write, time::Duration};
 use tokio::time::timeout;
@@ -40,13 +40,13 @@ impl Loans {
         offer
     }
 
-    pub fn read(&self, request: &ReadCopy, now: Duration) -> Option<Bytes> {
+    pub fn read(&self, store: &Store, request: &ReadCopy, now: Duration) -> Option<Bytes> {
         let mut checkpoints = self.checkpoints.lock();
         let (export, last_used) = checkpoints.get_mut(&request.id)?;
         *last_used = now;
-        let (_, bytes) = export.files().get(request.file)?;
+        let (name, bytes) = export.files().get(request.file)?;
         let rest = bytes.len().checked_sub(request.offset)?;
-        Some(bytes.slice(request.offset..request.offset + rest.min(CHUNK_BYTES)))
+        store.lend(name, bytes, request.offset..request.offset + rest.min(CHUNK_BYTES)).ok()
     }
 
     pub fn lend_log(&self, first: Epoch, now: Duration) {

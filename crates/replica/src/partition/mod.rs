@@ -22,7 +22,7 @@ use bytes::Bytes;
 use epochal_coordinator::{Incarnation, ProposalId, RESULTS, Sealed, SealedBatch};
 use epochal_heat::Sample;
 use epochal_model::{Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, PartitionId, Seq};
-use epochal_store::ChangeWriter;
+use epochal_store::{ChangeWriter, Snapshot};
 use kept::KeptResults;
 use parking_lot::Mutex;
 use records::Record;
@@ -92,7 +92,8 @@ impl Partition {
         let (mut changes, mut feeds, mut outcomes) = (Vec::new(), Vec::new(), BTreeMap::new());
         for index in &sealed.indexes {
             let Some((first_seq, items)) = first_seq(index.id).zip(items.get(&index.id)) else { continue };
-            let edited = self.editor.lock().edit(index, head, &self.replica.latest(index.id), first_seq, items);
+            let edit = |snapshot: &Snapshot| self.editor.lock().edit(index, head, snapshot, first_seq, items);
+            let edited = self.replica.read_latest(index.id, edit)?;
             changes.push((index.id, edited.documents));
             feeds.push((index.id, edited.feeds));
             outcomes.insert(index.id, edited.outcomes.into_iter());
@@ -185,28 +186,31 @@ impl Partition {
     /// Empty if the request had nothing for this partition.
     pub async fn read_kept_results(&self, request: ReadKeptResults) -> Result<Vec<ItemResult>, Refusal> {
         self.replica.reach(request.epoch, RESULTS_WAIT).await?;
-        let snapshot = self.replica.latest(RESULTS);
-        let Some(row) = snapshot.find(&KeptResults::term(request.key, request.epoch)) else { return Ok(Vec::new()) };
+        let term = KeptResults::term(request.key, request.epoch);
         let mut blob = Vec::new();
-        row.blob(&mut blob);
+        if self.replica.read_latest(RESULTS, |kept| kept.find(&term).map(|row| row.blob(&mut blob)))?.is_none() {
+            return Ok(Vec::new());
+        }
         decode(&blob).map_err(|_| Refusal::Behind)
     }
 
     pub async fn sample_writes(&self, request: SampleWrites) -> Result<(Sample, Seq), Refusal> {
         self.replica.ready()?;
-        let snapshot = self.replica.latest(request.index.id);
-        Ok(self.replica.host.blocking(move || sampling::sample(&snapshot, &request)).await)
+        let replica = self.replica.clone();
+        let sample = move || replica.read_latest(request.index.id, |snapshot| sampling::sample(snapshot, &request));
+        Ok(self.replica.host.blocking(sample).await?)
     }
 
     pub async fn fetch(&self, request: Fetch) -> Result<Vec<Option<Document>>, Refusal> {
         let snapshot = self.replica.snapshot(request.index, request.epoch).await?;
-        Ok(documents::fetch(&snapshot, &request.wanted, &request.filter))
+        Ok(self.replica.store.read(|| documents::fetch(&snapshot, &request.wanted, &request.filter))?)
     }
 
     pub async fn scan(&self, Scan { index, epoch, from, .. }: Scan) -> Result<Page, Refusal> {
         let (snapshot, host) = (self.replica.snapshot(index, epoch).await?, &self.replica.host);
         // A whole index is not likely to be in memory.
         let most_bytes = host.limit(PAGE_BYTES);
-        Ok(host.blocking(move || documents::scan(&snapshot, from, most_bytes)).await)
+        let store = self.replica.store.clone();
+        Ok(host.blocking(move || store.read(|| documents::scan(&snapshot, from, most_bytes))).await?)
     }
 }

@@ -1,6 +1,7 @@
 //! A flush: writes the oldest frozen generation of memtables to segments, and moves the checkpoint up to its epoch.
 
 use super::Breaks;
+use crate::BLOCK;
 use crate::checkpoint::Settled;
 use crate::column::ColumnKey;
 use crate::deaths::{Handover, RowSet};
@@ -84,7 +85,15 @@ impl Shared {
 /// Adds the rows that expired before a time to the dead.
 fn expire(source: &impl Source, rows: u32, time: LogTime, dead: &mut RowSet) {
     if let Some(expiries) = source.source_column(ColumnKey::Expiry) {
-        let expired = |&row: &u32| expiries.values(row).any(|expiry| (expiry as u64) < time.0);
-        (0..rows).filter(expired).for_each(|row| dead.insert(row));
+        let mut run = Vec::with_capacity(BLOCK);
+        for first in (0..rows).step_by(BLOCK) {
+            run.clear();
+            run.extend((first..rows).take(BLOCK));
+            expiries.each(&run, |place, expiry| {
+                if (expiry as u64) < time.0 {
+                    dead.insert(run[place]);
+                }
+            });
+        }
     }
 }

@@ -48,8 +48,6 @@ impl Shared {
         let segments = || self.state.read().checkpoint.tables.get(&claim.index).map_or(0, Vec::len);
         let leisure = || self.policy().leisure_with(segments());
         let breaks = Breaks::new(&self.host, &self.maintenance.closed, &leisure);
-        // Otherwise damage that came after opening would be copied, under a fresh checksum.
-        claim.sources.iter().try_for_each(|source| source.segment.verify().and_then(|()| breaks.take()))?;
         let inputs = claim.sources.iter().map(|Settled { segment, dead }| Input {
             source: &**segment,
             base: segment.rows.seqs().start,

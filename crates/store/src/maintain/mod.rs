@@ -11,6 +11,7 @@ mod breaks;
 mod flush;
 mod merge;
 mod policy;
+mod scrub;
 
 pub use breaks::Breaks;
 pub use policy::Policy;
@@ -48,11 +49,13 @@ impl Maintenance {
 }
 
 impl Store {
-    /// Flushes, checkpoints and merges, until the disk fails or is found damaged. Dropping the future stops it.
+    /// Flushes, checkpoints, merges and scrubs, until the disk fails or is found damaged. Dropping the future stops it.
     pub async fn maintain(&self) -> io::Error {
         let [flushes, merges, more_merges] = &self.0.maintenance.lanes;
         let Err(error) = tokio::select! {
             biased;
+            damage = self.0.until(|| self.damage().cloned()) => Err(damage.into()),
+            damage = self.scrub() => Err(damage.into()),
             stopped = self.flush_in(flushes) => stopped,
             stopped = self.merge_in(merges) => stopped,
             stopped = self.merge_in(more_merges) => stopped,
@@ -104,9 +107,10 @@ impl Store {
         let job = self.0.until(next).await;
         check_open(&self.0.maintenance.closed)?;
         let store = self.0.clone();
-        let (written, store, guard) = self.0.host.background(move || (write(&store, job), store, guard)).await;
-        let written = written?;
-        self.0.host.blocking(move || (commit(&store, written), guard)).await.0?;
+        let (written, store, guard) =
+            self.0.host.background(move || (store.read(|| write(&store, job)), store, guard)).await;
+        let written = written??;
+        self.0.host.blocking(move || (store.read(|| commit(&store, written)), guard)).await.0??;
         self.0.changed.send_replace(());
         Ok(())
     }

@@ -52,7 +52,7 @@ impl Source for Contents {
         self.columns.iter().map(|column| column.key)
     }
 
-    fn source_column(&self, key: ColumnKey) -> Option<impl SourceColumn<'_>> {
+    fn source_column(&self, key: ColumnKey) -> Option<impl SourceColumn> {
         self.column(key).map(|place| &self.columns[place])
     }
 
@@ -71,11 +71,7 @@ impl Source for Contents {
     }
 }
 
-impl<'a> SourceColumn<'a> for &'a Column {
-    fn values(&self, row: RowId) -> impl ExactSizeIterator<Item = i64> {
-        self.of(row).iter().copied()
-    }
-
+impl SourceColumn for &Column {
     #[inline(always)]
     fn each(&self, rows: &[RowId], mut each: impl FnMut(usize, i64)) {
         for (place, &row) in rows.iter().enumerate() {
@@ -87,8 +83,8 @@ impl<'a> SourceColumn<'a> for &'a Column {
         self.keywords.len()
     }
 
-    fn keyword(&self, ordinal: u32) -> &'a [u8] {
-        self.keywords.text(ordinal)
+    fn append_keyword(&self, ordinal: u32, out: &mut Vec<u8>) {
+        out.extend_from_slice(self.keywords.text(ordinal));
     }
 }
 

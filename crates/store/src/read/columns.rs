@@ -62,8 +62,9 @@ impl<'a> Numbers<'a> {
     pub fn each(&self, rows: &[RowId], mut each: impl FnMut(usize, i64)) {
         match self.0 {
             Of::Segment(cells) => {
+                let mut window = cells.window();
                 for (place, row) in prefetched(cells, rows).enumerate() {
-                    cells.values(row).for_each(|value| each(place, value));
+                    cells.each_value(&mut window, row, |value| each(place, value));
                 }
             }
             Of::Memtable(memtable, column) => {
@@ -79,7 +80,8 @@ impl<'a> Numbers<'a> {
     pub fn each_distinct(&self, rows: &[RowId], mut each: impl FnMut(i64)) {
         match self.0 {
             Of::Segment(cells) if cells.layout.list.is_none() => {
-                prefetched(cells, rows).filter_map(|row| cells.single(row)).for_each(each);
+                let mut window = cells.window();
+                prefetched(cells, rows).filter_map(|row| cells.single(&mut window, row)).for_each(each);
             }
             _ => {
                 let mut previous = None;
@@ -106,7 +108,8 @@ impl<'a> Numbers<'a> {
                     cells.prefetch(row);
                     note(row);
                 });
-                values.fill(rows[..len].iter().map(|&row| cells.single(row)));
+                let mut window = cells.window();
+                values.fill(rows[..len].iter().map(|&row| cells.single(&mut window, row)));
             }
             Of::Memtable(memtable, column) => {
                 part.each_row(seqs, note);
@@ -125,11 +128,12 @@ impl<'a> Numbers<'a> {
         out.clear();
         match self.0 {
             Of::Segment(cells) if cells.layout.list.is_none() => {
-                out.extend(prefetched(cells, rows).map(|row| cells.single(row)));
+                let mut window = cells.window();
+                out.extend(prefetched(cells, rows).map(|row| cells.single(&mut window, row)));
             }
-            Of::Segment(cells) => {
-                let values = prefetched(cells, rows).map(|row| cells.values(row));
-                out.extend(values.map(|mut values| if last { values.last() } else { values.next() }));
+            Of::Segment(_) => {
+                out.resize(rows.len(), None);
+                self.each(rows, |place, value| out[place] = out[place].filter(|_| !last).or(Some(value)));
             }
             Of::Memtable(memtable, column) => {
                 let column = &memtable.read().columns[column];
@@ -189,7 +193,7 @@ impl<'a> Keywords<'a> {
     /// Appends an ordinal's keyword.
     pub fn keyword(&self, ordinal: u32, out: &mut Vec<u8>) {
         match self.0.0 {
-            Of::Segment(cells) => out.extend_from_slice(cells.keyword(ordinal)),
+            Of::Segment(cells) => cells.append_keyword(ordinal, out),
             Of::Memtable(table, place) => out.extend_from_slice(table.read().columns[place].keywords.text(ordinal)),
         }
     }

@@ -58,7 +58,7 @@ impl Snapshot {
 impl Row<'_> {
     fn prefetch_blob(&self) {
         match self.part.kind {
-            Kind::Segment(segment, _) => _ = segment.rows.stored_blob(self.row),
+            Kind::Segment(segment, _) => segment.rows.prefetch_blob(self.row),
             Kind::Memtable(memtable, _) => memtable.read().prefetch_row(self.row),
         }
     }

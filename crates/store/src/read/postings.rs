@@ -133,8 +133,7 @@ impl<'a> Postings<'a> {
         match self.of {
             Of::Segment(list) if wanted == Mask::MAX => list.append_frequencies(block, out),
             Of::Segment(list) => {
-                let block = list.block(block);
-                mask::extend(out, wanted, |place| block.frequency(place));
+                list.read_block(block, |block| mask::extend(out, wanted, |place| block.frequency(place)));
             }
             Of::Memtable { memtable, term, .. } => {
                 let terms = &memtable.read().terms;

@@ -12,6 +12,8 @@ use crate::{BLOCK, Mask};
 use bitpacking::{BitPacker, BitPacker4x};
 
 const HAS_FREQUENCIES: u8 = 1 << 7;
+/// Decoding loads whole words, and so up to this much beyond a block.
+pub const OVERREAD: usize = size_of::<u64>();
 /// See [`Finder`].
 const GROUP: usize = 16;
 
@@ -48,7 +50,7 @@ pub fn put(out: &mut Vec<u8>, previous: Option<u32>, offsets: &[u32], frequencie
 
 #[derive(Clone, Copy)]
 pub struct Block<'a> {
-    /// The file, from the gaps on.
+    /// From the gaps on, and [`OVERREAD`] bytes beyond the block.
     bytes: &'a [u8],
     pub len: usize,
     gap_bits: u8,

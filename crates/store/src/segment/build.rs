@@ -15,7 +15,7 @@ pub trait Source {
     /// Each row's offset.
     fn offsets(&self) -> impl Iterator<Item = u64>;
     fn column_keys(&self) -> impl Iterator<Item = ColumnKey>;
-    fn source_column(&self, key: ColumnKey) -> Option<impl SourceColumn<'_>>;
+    fn source_column(&self, key: ColumnKey) -> Option<impl SourceColumn>;
     fn has_blobs(&self) -> bool;
     fn append_blob(&self, row: RowId, out: &mut Vec<u8>);
     /// Its rows, if their blobs are stored with these symbols.
@@ -25,13 +25,12 @@ pub trait Source {
     fn source_terms(&self) -> impl SourceTerms;
 }
 
-pub trait SourceColumn<'a> {
-    fn values(&self, row: RowId) -> impl ExactSizeIterator<Item = i64>;
+pub trait SourceColumn {
     /// Visits the values of some rows, each with the place of its row.
     fn each(&self, rows: &[RowId], each: impl FnMut(usize, i64));
     /// The number of keywords.
     fn distinct(&self) -> usize;
-    fn keyword(&self, ordinal: u32) -> &'a [u8];
+    fn append_keyword(&self, ordinal: u32, out: &mut Vec<u8>);
 }
 
 /// A cursor over terms in order, which starts before the first.

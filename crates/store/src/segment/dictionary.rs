@@ -1,7 +1,7 @@
 //! A segment's terms, in order for merges and ranges, and hashed for lookups.
 //!
 //! ```text
-//! body  = (list* page)* (position of a page)* slot*
+//! body  = (list* page)* (start and end of a page)* slot*
 //! page  = (bytes of the lists before it) count entry*          16 entries, but for the last page
 //! entry = front-coded-bytes shape (bytes of its list)?         see `codec`
 //! ```
@@ -9,13 +9,13 @@
 //! A slot is a `u32`: zero, or some bits of a term's hash above the number of its page plus one. Probing is linear.
 //! So a term that is absent usually costs one cache miss, and the table five bytes for each that is present.
 
-use super::file::{self, Array, Output};
-use crate::codec::{Reader, Shape, bisect, common_prefix, fixed_at, prefetch, put_term, put_varint};
+use super::file::{self, Array, Opened, Output};
+use super::lines::Lines;
+use crate::codec::{Reader, Shape, bisect, common_prefix, prefetch, put_term, put_varint};
 use crate::interner::Key;
-use bytes::Bytes;
 use epochal_platform::Dir;
 use serde::{Deserialize, Serialize};
-use std::{cmp::Ordering, io};
+use std::{cmp::Ordering, io, ops::Range};
 
 /// A lookup reads a slot, then the position of a page, then the page.
 pub const LOOKUP_STEPS: usize = 3;
@@ -24,21 +24,25 @@ const SLOT_BYTES_PER_TERM: usize = 5;
 
 #[derive(Serialize, Deserialize)]
 struct Footer {
+    /// Two positions for each.
     pages: Array,
     slots: Array,
     debt_bytes: u64,
 }
 
 pub struct Dictionary {
-    pub file: Bytes,
+    pub file: Lines,
+    pub checksum: u64,
     footer: Footer,
 }
 
+/// What a dictionary says of a term.
 #[derive(Clone, Copy)]
-pub struct Entry<'a> {
+pub struct Entry {
     pub shape: Shape,
-    /// The file, from the term's list on.
-    pub list: &'a [u8],
+    /// Where its list is in the file.
+    pub start: usize,
+    pub end: usize,
 }
 
 /// Where a hash is looked for first.
@@ -53,7 +57,7 @@ fn page_mask(pages: usize) -> u32 {
 
 impl Dictionary {
     pub fn open(dir: &Dir, name: &str) -> io::Result<Dictionary> {
-        file::open(dir, name).map(|(file, footer)| Dictionary { file, footer })
+        file::open(dir, name).map(|Opened { file, footer, checksum }| Dictionary { file, checksum, footer })
     }
 
     /// The bytes spent on terms that have no postings here and a negative net. Each cancels an older segment's entry.
@@ -61,8 +65,8 @@ impl Dictionary {
         self.footer.debt_bytes
     }
 
-    pub fn find(&self, key: Key<'_>) -> Option<Entry<'_>> {
-        self.likely_pages(key).find_map(|page| self.page(page)?.find(key.bytes))
+    pub fn find(&self, key: Key<'_>) -> Option<Entry> {
+        self.likely_pages(key).find_map(|page| self.read_page(page, |page, bytes| page.find(bytes, key.bytes))?)
     }
 
     /// Whether a term may be here, as far as the first of the [`LOOKUP_STEPS`] tells.
@@ -75,73 +79,91 @@ impl Dictionary {
     #[inline]
     pub fn prefetch(&self, key: Key<'_>, step: usize) {
         let Footer { pages, slots, .. } = self.footer;
-        let page = || self.likely_pages(key).next();
+        let page = || self.likely_pages(key).next().map(|page| pages.position(2 * page));
         let (position, lines) = match step {
-            0 => (Some(slots.start + 4 * home(key.hash, slots.len)), 2),
-            1 => (page().map(|page| pages.start + page * pages.width), 1),
-            _ => (page().map(|page| pages.get(&self.file, page) as usize), 3),
+            0 => (Some(slots.position(home(key.hash, slots.len))), 2),
+            1 => (page(), 1),
+            _ => (page().map(|page| self.file.guess(page, pages.width) as usize), 4),
         };
         if let Some(position) = position {
-            (0..lines).for_each(|line| prefetch(&self.file, position + 64 * line));
+            self.file.prefetch(position, lines);
         }
     }
 
     /// The pages that have a term whose hash looks like this one's.
     #[inline]
     fn likely_pages(&self, key: Key<'_>) -> impl Iterator<Item = usize> {
-        let Footer { pages, slots, .. } = self.footer;
-        let (mask, home) = (page_mask(pages.len), home(key.hash, slots.len));
-        let probed =
-            (home..slots.len).chain(0..home).map(move |at| fixed_at(&self.file, slots.start + 4 * at, 4) as u32);
+        let slots = self.footer.slots;
+        let (mask, home) = (page_mask(self.pages()), home(key.hash, slots.len));
+        let mut window = self.file.window();
+        let probed = (home..slots.len).chain(0..home).map(move |at| window.number(slots.start + 4 * at, 4) as u32);
         let alike = probed.take_while(|&slot| slot != 0).filter(move |slot| (slot ^ key.hash as u32) & !mask == 0);
         alike.map(move |slot| (slot & mask) as usize - 1)
     }
 
     /// A cursor that will come to the first term at or after this one within a page.
     pub fn cursor_near(&self, term: &[u8]) -> Cursor<'_> {
-        let begins_by =
-            |page| self.page(page).and_then(|mut page| page.next()).is_some_and(|(_, first, _)| first <= term);
-        let next_page = bisect(0, self.footer.pages.len, begins_by).saturating_sub(1);
-        let entry = Entry { shape: Shape::List { len: 0, net: 0 }, list: &[] };
-        Cursor { dictionary: self, page: None, next_page, term: Vec::new(), entry }
+        let begins_by = |mut page: Page, bytes: &[u8]| page.next(bytes).is_some_and(|(_, first, _)| first <= term);
+        let next_page = bisect(0, self.pages(), |page| self.read_page(page, begins_by) == Some(true)).saturating_sub(1);
+        let entry = Entry { shape: Shape::List { len: 0, net: 0 }, start: 0, end: 0 };
+        Cursor { dictionary: self, page: Page::default(), bytes: Vec::new(), next_page, term: Vec::new(), entry }
     }
 
+    fn pages(&self) -> usize {
+        self.footer.pages.len / 2
+    }
+
+    fn page_range(&self, page: usize) -> Range<usize> {
+        let mut window = self.file.window();
+        let mut position = |index| self.footer.pages.get_near(&mut window, index) as usize;
+        position(2 * page)..position(2 * page + 1)
+    }
+
+    /// Shows a page's entries, unless there is no such page.
     #[inline]
-    fn page(&self, page: usize) -> Option<Page<'_>> {
-        let start = (page < self.footer.pages.len).then(|| self.footer.pages.get(&self.file, page))? as usize;
-        (1..3).for_each(|line| prefetch(&self.file, start + 64 * line));
-        let mut entries = Reader(&self.file[start..]);
-        let lists = &self.file[start - entries.varint()? as usize..];
-        Some(Page { left: entries.byte()?, entries, lists })
+    fn read_page<T>(&self, page: usize, look: impl FnOnce(Page, &[u8]) -> T) -> Option<T> {
+        let range = (page < self.pages()).then(|| self.page_range(page))?;
+        self.file.read(range.clone(), |bytes| {
+            let mut reader = Reader(bytes);
+            let next_list = range.start - reader.varint()? as usize;
+            Some(look(Page { left: reader.byte()?, at: 0, next_list }, reader.0))
+        })
     }
 }
 
-struct Page<'a> {
+/// How far the entries of a page have been read.
+#[derive(Default)]
+struct Page {
     left: u8,
-    entries: Reader<'a>,
-    lists: &'a [u8],
+    /// Among the entries' bytes.
+    at: usize,
+    /// In the file.
+    next_list: usize,
 }
 
-impl<'a> Page<'a> {
+impl Page {
     /// The next entry, after how much its term shares with the previous one and the rest of the term.
-    #[inline]
-    fn next(&mut self) -> Option<(usize, &'a [u8], Entry<'a>)> {
+    #[inline(always)]
+    fn next<'a>(&mut self, bytes: &'a [u8]) -> Option<(usize, &'a [u8], Entry)> {
         self.left = self.left.checked_sub(1)?;
-        let (shared, rest) = self.entries.term()?;
-        let entry = Entry { shape: self.entries.shape()?, list: self.lists };
-        if let Shape::List { len: 1.., .. } = entry.shape {
-            self.lists = &self.lists[self.entries.varint()? as usize..];
+        let mut reader = Reader(&bytes[self.at..]);
+        let (shared, rest) = reader.term()?;
+        let shape = reader.shape()?;
+        let start = self.next_list;
+        if let Shape::List { len: 1.., .. } = shape {
+            self.next_list += reader.varint()? as usize;
         }
-        Some((shared, rest, entry))
+        self.at = bytes.len() - reader.0.len();
+        Some((shared, rest, Entry { shape, start, end: self.next_list }))
     }
 
     /// Finds a term without rebuilding those before it.
     #[inline]
-    fn find(mut self, term: &[u8]) -> Option<Entry<'a>> {
+    fn find(mut self, bytes: &[u8], term: &[u8]) -> Option<Entry> {
         // How much of the term the previous entry had.
         let mut matched = 0;
         loop {
-            let (shared, rest, entry) = self.next()?;
+            let (shared, rest, entry) = self.next(bytes)?;
             match shared.cmp(&matched) {
                 Ordering::Less => return None,
                 Ordering::Greater => {}
@@ -160,19 +182,23 @@ impl<'a> Page<'a> {
 /// Walks through the terms in order. It starts before its first.
 pub struct Cursor<'a> {
     pub term: Vec<u8>,
-    pub entry: Entry<'a>,
+    pub entry: Entry,
     dictionary: &'a Dictionary,
-    page: Option<Page<'a>>,
+    page: Page,
+    bytes: Vec<u8>,
     next_page: usize,
 }
 
 impl Cursor<'_> {
     pub fn advance(&mut self) -> bool {
-        if self.page.as_ref().is_none_or(|page| page.left == 0) {
-            self.page = self.dictionary.page(self.next_page);
+        if self.page.left == 0 {
+            self.dictionary.read_page(self.next_page, |page, bytes| {
+                self.page = page;
+                bytes.clone_into(&mut self.bytes);
+            });
             self.next_page += 1;
         }
-        let Some((shared, rest, entry)) = self.page.as_mut().and_then(Page::next) else { return false };
+        let Some((shared, rest, entry)) = self.page.next(&self.bytes) else { return false };
         self.term.truncate(shared);
         self.term.extend_from_slice(rest);
         self.entry = entry;
@@ -183,7 +209,7 @@ impl Cursor<'_> {
 pub struct DictionaryWriter<'a> {
     out: Output<'a>,
     hashes: Vec<u64>,
-    pages: Vec<u64>,
+    pages: Vec<[u64; 2]>,
     debt_bytes: u64,
     // The page that is being filled.
     entries: Vec<u8>,
@@ -238,7 +264,7 @@ impl<'a> DictionaryWriter<'a> {
             }
             slots[at] = hash as u32 & !mask | (place / PAGE_ENTRIES + 1) as u32;
         }
-        let pages = self.out.array(self.out.position() as u64, self.pages)?;
+        let pages = self.out.array(self.out.position() as u64, self.pages.into_iter().flatten())?;
         let slots = self.out.array(u32::MAX.into(), slots.into_iter().map(u64::from))?;
         self.out.finish(&Footer { pages, slots, debt_bytes: self.debt_bytes })
     }
@@ -248,7 +274,7 @@ impl<'a> DictionaryWriter<'a> {
         put_varint(&mut self.out.buffer, (start - self.lists_start) as u64);
         self.out.buffer.push((self.hashes.len() - self.pages.len() * PAGE_ENTRIES) as u8);
         self.out.buffer.append(&mut self.entries);
-        self.pages.push(start as u64);
+        self.pages.push([start as u64, self.out.position() as u64]);
         self.previous.clear();
         self.lists_start = self.out.position();
     }

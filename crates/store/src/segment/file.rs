@@ -1,52 +1,81 @@
 //! The frame around each of a segment's files.
 //!
 //! ```text
-//! file = "EPSG" version:u32 body footer footer-position:u64 checksum:u64
+//! file     = line* checksum:u64
+//! contents = "EPSG" version:u32 body footer zero* footer-position:u64
 //! ```
 //!
-//! The footer is a structure in `postcard`'s encoding, which says where things are in the body. The checksum is the
-//! XXH3 of all that precedes it.
+//! The contents are cut into [`lines`](super::lines), and the zeros fill the last. The footer is a structure in
+//! `postcard`'s encoding, which says where things are in the body. The checksum is the XXH3 of all that precedes it.
 
+use super::lines::{CONTENT_BYTES, LINE_BYTES, Lines, Seed, Window};
 use crate::codec::{damaged, fixed_at, put_fixed, u64_at, width_of};
+use crate::damage::Damage;
 use crate::maintain::Breaks;
 use bytes::Bytes;
 use epochal_platform::{Dir, FileWriter};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io::{self, Write};
+use std::ops::Range;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 const MAGIC: &[u8; 4] = b"EPSG";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 const HEADER: usize = 8;
 const TRAILER: usize = 16;
 const BUFFER: usize = 256 << 10;
 
+/// A file that has been checked whole.
+pub struct Opened<Footer> {
+    pub file: Lines,
+    pub footer: Footer,
+    pub checksum: u64,
+}
+
 /// Maps a file, checks it and reads its footer.
-pub fn open<Footer: DeserializeOwned>(dir: &Dir, name: &str) -> io::Result<(Bytes, Footer)> {
+pub fn open<Footer: DeserializeOwned>(dir: &Dir, name: &str) -> io::Result<Opened<Footer>> {
     let bytes = dir.map(name)?;
-    verify(name, &bytes)?;
+    let checksum = verify(name, &bytes)?;
+    if !bytes.starts_with(MAGIC) {
+        return Err(damaged(format!("{name} is not a segment's file")));
+    }
     let version = fixed_at(&bytes, MAGIC.len(), 4);
     if version != VERSION.into() {
         let cause = format!("{name} has format version {version}; this build reads version {VERSION}");
         return Err(io::Error::new(io::ErrorKind::Unsupported, cause));
     }
-    let end = bytes.len() - TRAILER;
-    let footer = bytes.get(u64_at(&bytes, end) as usize..end).and_then(|footer| postcard::from_bytes(footer).ok());
-    Ok((bytes, footer.ok_or_else(|| damaged(format!("{name} has a malformed footer")))?))
+    if bytes.len() < LINE_BYTES {
+        return Err(damaged(format!("{name} is cut short")));
+    }
+    let file = Lines::new(name, bytes);
+    let end = file.len() - size_of::<u64>();
+    let start = file.number(end, size_of::<u64>()) as usize;
+    let footer = file.read(start.min(end)..end, |footer| postcard::from_bytes(footer).ok());
+    Ok(Opened { file, checksum, footer: footer.ok_or_else(|| damaged(format!("{name} has a malformed footer")))? })
 }
 
-pub fn verify(name: &str, bytes: &[u8]) -> io::Result<()> {
-    if bytes.len() < HEADER + TRAILER || !bytes.starts_with(MAGIC) {
-        return Err(damaged(format!("{name} is not a segment's file")));
+/// Checks all of a file of any kind that a store has, and gives its checksum.
+fn verify(name: &str, bytes: &[u8]) -> Result<u64, Damage> {
+    if bytes.len() < HEADER + TRAILER {
+        return Err(Damage::new(format!("{name} is cut short")));
     }
-    if xxh3_64(&bytes[..bytes.len() - 8]) != checksum(bytes) {
-        return Err(damaged(format!("{name} does not match its checksum")));
+    let end = bytes.len() - size_of::<u64>();
+    let checksum = xxh3_64(&bytes[..end]);
+    if checksum == u64_at(bytes, end) {
+        Ok(checksum)
+    } else {
+        Err(Damage::new(format!("{name} does not match its checksum")))
     }
-    Ok(())
 }
 
-pub fn checksum(bytes: &[u8]) -> u64 {
-    u64_at(bytes, bytes.len() - 8)
+/// A verified copy of part of a file of any kind that a store has.
+pub fn copy_stored(name: &str, stored: &Bytes, range: Range<usize>) -> Bytes {
+    if stored.starts_with(MAGIC) {
+        return Lines::new(name, stored.clone()).copy_stored(range);
+    }
+    // The other kinds are small, and have no lines.
+    let copy = Bytes::copy_from_slice(&stored[range]);
+    verify(name, stored).map_or_else(|damage| damage.raise(), |_| copy)
 }
 
 /// Unsigned numbers of one width, somewhere in a file.
@@ -59,8 +88,24 @@ pub struct Array {
 
 impl Array {
     #[inline]
-    pub fn get(&self, file: &[u8], index: usize) -> u64 {
-        fixed_at(file, self.start + index * self.width, self.width)
+    pub fn get(&self, file: &Lines, index: usize) -> u64 {
+        file.number(self.position(index), self.width)
+    }
+
+    /// The same, for one of several that are close together.
+    #[inline]
+    pub fn get_near(&self, window: &mut Window<'_>, index: usize) -> u64 {
+        window.number(self.position(index), self.width)
+    }
+
+    pub fn iter(self, file: &Lines) -> impl Iterator<Item = u64> {
+        let mut window = file.window();
+        (0..self.len).map(move |index| self.get_near(&mut window, index))
+    }
+
+    #[inline]
+    pub fn position(&self, index: usize) -> usize {
+        self.start + index * self.width
     }
 }
 
@@ -69,7 +114,10 @@ pub struct Output<'a> {
     /// Append here, and call `drain` now and then.
     pub buffer: Vec<u8>,
     file: FileWriter,
+    /// The contents that have left the buffer, which are whole lines.
     drained: usize,
+    seed: Seed,
+    lines: Vec<u8>,
     hasher: Xxh3Default,
     breaks: &'a Breaks<'a>,
 }
@@ -77,7 +125,15 @@ pub struct Output<'a> {
 impl<'a> Output<'a> {
     pub fn create(dir: &Dir, name: &str, breaks: &'a Breaks<'a>) -> io::Result<Output<'a>> {
         let buffer = [*MAGIC, VERSION.to_le_bytes()].concat();
-        Ok(Output { buffer, file: dir.create(name)?, drained: 0, hasher: Xxh3Default::new(), breaks })
+        Ok(Output {
+            buffer,
+            file: dir.create(name)?,
+            drained: 0,
+            seed: Seed::of(name),
+            lines: Vec::new(),
+            hasher: Xxh3Default::new(),
+            breaks,
+        })
     }
 
     pub fn position(&self) -> usize {
@@ -92,6 +148,8 @@ impl<'a> Output<'a> {
 
     /// Writes numbers, none of which is above `max`.
     pub fn array(&mut self, max: u64, values: impl IntoIterator<Item = u64>) -> io::Result<Array> {
+        // So that no number of four bytes lies across two lines, and few of eight.
+        self.pad_to(4, 0);
         let mut array = Array { start: self.position(), len: 0, width: width_of(max) };
         for value in values {
             put_fixed(&mut self.buffer, value, array.width);
@@ -105,18 +163,31 @@ impl<'a> Output<'a> {
     pub fn finish(mut self, footer: &impl Serialize) -> io::Result<()> {
         let position = self.position() as u64;
         self.buffer.extend(postcard::to_stdvec(footer).map_err(io::Error::other)?);
+        self.pad_to(CONTENT_BYTES, size_of_val(&position));
         self.buffer.extend(position.to_le_bytes());
         self.write_buffer()?;
         self.file.write_all(&self.hasher.digest().to_le_bytes())?;
         self.file.sync()
     }
 
+    /// Adds zeros, so that `more` bytes would bring the position to a multiple of `unit`.
+    fn pad_to(&mut self, unit: usize, more: usize) {
+        let end = self.position() + more;
+        self.buffer.resize(self.buffer.len() + end.next_multiple_of(unit) - end, 0);
+    }
+
     fn write_buffer(&mut self) -> io::Result<()> {
         self.breaks.take()?;
-        self.hasher.update(&self.buffer);
-        self.file.write_all(&self.buffer)?;
-        self.drained += self.buffer.len();
-        self.buffer.clear();
+        let whole = self.buffer.as_chunks().0;
+        self.lines.clear();
+        for (contents, number) in whole.iter().zip(self.drained / CONTENT_BYTES..) {
+            self.lines.extend_from_slice(&self.seed.seal(number, contents));
+        }
+        self.hasher.update(&self.lines);
+        self.file.write_all(&self.lines)?;
+        let written = whole.len() * CONTENT_BYTES;
+        self.drained += written;
+        self.buffer.drain(..written);
         Ok(())
     }
 }

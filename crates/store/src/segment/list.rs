@@ -10,12 +10,12 @@
 //!
 //! A very common term also has a [`map`].
 
-use super::SourceColumn;
-use super::block::{self, Block, Decoded, Finder};
+use super::block::{self, Block, Decoded, Finder, OVERREAD};
 use super::dictionary::Entry;
+use super::lines::{Lines, Window};
 use super::map::{self, MapWriter};
 use super::rows::{Cells, Layout, Rows};
-use crate::codec::{Shape, fixed_at, gallop, prefetch, put_fixed};
+use crate::codec::{Shape, gallop, put_fixed};
 use crate::column::{Bounds, ColumnKey};
 use crate::{BLOCK, Mask, RowId};
 use epochal_model::Seq;
@@ -37,8 +37,9 @@ fn bounds_bytes(layout: &Layout) -> usize {
 pub struct List<'a> {
     pub rows: &'a Rows,
     pub len: usize,
-    /// The file, from the list on.
-    bytes: &'a [u8],
+    file: &'a Lines,
+    start: usize,
+    end: usize,
     /// The only posting, if the dictionary has it.
     inline: Option<u32>,
 }
@@ -46,11 +47,11 @@ pub struct List<'a> {
 impl<'a> List<'a> {
     /// An entry's postings, if it has any.
     #[inline]
-    pub(super) fn new(rows: &'a Rows, entry: Entry<'a>) -> Option<List<'a>> {
-        match entry.shape {
-            Shape::One { posting, .. } => Some(List { rows, len: 1, bytes: &[], inline: Some(posting) }),
+    pub(super) fn new(rows: &'a Rows, file: &'a Lines, Entry { shape, start, end }: Entry) -> Option<List<'a>> {
+        match shape {
+            Shape::One { posting, .. } => Some(List { rows, len: 1, file, start: 0, end: 0, inline: Some(posting) }),
             Shape::List { len: 0, .. } => None,
-            Shape::List { len, .. } => Some(List { rows, len: len as usize, bytes: entry.list, inline: None }),
+            Shape::List { len, .. } => Some(List { rows, len: len as usize, file, start, end, inline: None }),
         }
     }
 
@@ -71,27 +72,37 @@ impl<'a> List<'a> {
             out[0] = offset;
             return &out[..1];
         }
-        let packed = self.block(block);
-        packed.decode(block.checked_sub(1).map(|before| self.word(before)), out);
-        &out[..packed.len]
+        let previous = self.last_before(block);
+        self.read_block(block, |packed| packed.decode(previous, out));
+        &out[..self.block_len(block)]
+    }
+
+    /// Like `decode`, and shows the offsets along with the block, which has their frequencies.
+    #[inline]
+    pub fn decode_with(&self, block: usize, out: &mut Decoded, look: impl FnOnce(&mut Decoded, &Block)) {
+        let previous = self.last_before(block);
+        self.read_block(block, |packed| {
+            match self.inline {
+                Some(offset) => out[0] = offset,
+                None => packed.decode(previous, out),
+            }
+            look(out, packed);
+        });
     }
 
     pub fn repeating(&self, block: usize) -> Mask {
-        self.block(block).repeating()
+        self.read_block(block, |block| block.repeating())
     }
 
     pub fn append_frequencies(&self, block: usize, out: &mut Vec<u32>) {
-        self.block(block).append_frequencies(out);
+        self.read_block(block, |block| block.append_frequencies(out));
     }
 
     #[inline]
     pub fn max_frequency(&self, block: usize) -> u32 {
-        if self.len <= BLOCK {
-            return self.block(0).max_frequency();
-        }
-        match self.bytes[8 * self.blocks() + block] {
-            u8::MAX => self.block(block).max_frequency(),
-            highest => highest.into(),
+        match (self.len > BLOCK).then(|| self.file.number(self.start + 8 * self.blocks() + block, 1) as u8) {
+            None | Some(u8::MAX) => self.read_block(block, |block| block.max_frequency()),
+            Some(highest) => highest.into(),
         }
     }
 
@@ -100,8 +111,8 @@ impl<'a> List<'a> {
         let mut before = SKIP_BYTES;
         for Cells { layout, .. } in self.rows.bounded_columns().filter(|_| self.len > BLOCK) {
             if layout.key == key {
-                let (bytes, width) = (&self.bytes[before * self.blocks()..], layout.value_width());
-                return Some(ListBounds { bytes, width, column: layout.bounds });
+                let start = self.start + before * self.blocks();
+                return Some(ListBounds { file: self.file, start, width: layout.value_width(), column: layout.bounds });
             }
             before += bounds_bytes(layout);
         }
@@ -110,13 +121,13 @@ impl<'a> List<'a> {
 
     /// What tells this list from the segment's others, unless it has only one posting.
     pub fn id(&self) -> usize {
-        self.bytes.len()
+        self.start
     }
 
     /// Sets the places of the seqs that are in the list. They ascend, and are within the segment's range.
     pub fn contains(&self, seqs: &[Seq], out: &mut [bool]) {
         match self.map() {
-            Some(map) => map::probe(map, self.rows.seqs().start, seqs, out, |out, code| *out |= code > 0),
+            Some(map) => map::probe(self.file, map, self.rows.seqs().start, seqs, out, |out, code| *out |= code > 0),
             None => self.search(seqs, out, |out, is_present, _, _| *out |= is_present),
         }
     }
@@ -127,17 +138,18 @@ impl<'a> List<'a> {
             *out = (u32::from(is_present) * block.frequency(at)).max(*out);
         };
         let Some(map) = self.map() else { return self.search(seqs, out, raise) };
-        map::probe(map, self.rows.seqs().start, seqs, out, |out, code| *out = code.max(*out));
+        map::probe(self.file, map, self.rows.seqs().start, seqs, out, |out, code| *out = code.max(*out));
         let saturated: Vec<usize> = (0..seqs.len()).filter(|&place| out[place] >= map::SATURATED).collect();
         let mut frequencies = vec![0; saturated.len()];
         self.search(&saturated.iter().map(|&place| seqs[place]).collect::<Vec<_>>(), &mut frequencies, raise);
         saturated.into_iter().zip(frequencies).for_each(|(place, frequency)| out[place] = frequency.max(out[place]));
     }
 
-    fn map(&self) -> Option<&'a [u8]> {
+    /// Where its map is, if it has one.
+    fn map(&self) -> Option<usize> {
         let bounds = self.rows.bounded_columns().map(|cells| bounds_bytes(cells.layout));
         map::is_kept(self.len, self.rows.seqs())
-            .then(|| &self.bytes[(SKIP_BYTES + bounds.sum::<usize>()) * self.blocks()..])
+            .then(|| self.start + (SKIP_BYTES + bounds.sum::<usize>()) * self.blocks())
     }
 
     /// Looks for seqs. Whether one is present cannot be predicted, so the absent may be reported too, with the block
@@ -164,62 +176,89 @@ impl<'a> List<'a> {
         report: impl Fn(&mut T, bool, &Block, usize),
     ) {
         let (mut decoded, mut block, mut next) = ([0; BLOCK], 0, 0);
+        let mut lasts = self.file.window();
         while next < out.len() {
             let mut stretches = SmallVec::<[(usize, Range<usize>); BLOCKS_AHEAD]>::new();
             while next < out.len() && stretches.len() < BLOCKS_AHEAD {
                 let first = next;
-                block = gallop(block, self.blocks() - 1, |block| self.word(block) < offset(first));
+                block = gallop(block, self.blocks() - 1, |block| self.word_near(&mut lasts, block) < offset(first));
                 next = match block + 1 < self.blocks() {
-                    true => gallop(first + 1, out.len(), |place| offset(place) <= self.word(block)),
+                    true => {
+                        let last = self.word_near(&mut lasts, block);
+                        gallop(first + 1, out.len(), |place| offset(place) <= last)
+                    }
                     false => out.len(),
                 };
                 self.prefetch_block(block);
                 stretches.push((block, first..next));
             }
             for (block, places) in stretches {
-                let (len, packed) = (self.decode(block, &mut decoded).len(), self.block(block));
-                let finder = Finder::new(&mut decoded, len);
-                for (wanted, out) in places.clone().map(offset).zip(&mut out[places]) {
-                    let (at, is_present) = finder.find(wanted);
-                    report(out, is_present, &packed, at.min(len - 1));
-                }
+                self.decode_with(block, &mut decoded, |decoded, packed| {
+                    let finder = Finder::new(decoded, packed.len);
+                    for (wanted, out) in places.clone().map(offset).zip(&mut out[places]) {
+                        let (at, is_present) = finder.find(wanted);
+                        report(out, is_present, packed, at.min(packed.len - 1));
+                    }
+                });
             }
         }
     }
 
     pub fn prefetch(&self) {
-        (0..self.len.min(PREFETCHED_BYTES / 2) * 2).step_by(64).for_each(|line| prefetch(self.bytes, line));
+        self.file.prefetch(self.start, (self.end - self.start).min(PREFETCHED_BYTES).div_ceil(64) + 1);
     }
 
     #[inline]
     pub fn prefetch_block(&self, block: usize) {
-        let start = self.start(block);
-        (0..4).for_each(|line| prefetch(self.bytes, start + 64 * line));
+        let start = if self.len > BLOCK { self.file.guess(self.start + 4 * (self.blocks() + block), 4) } else { 0 };
+        self.file.prefetch(self.start + start as usize, 4);
     }
 
     #[inline]
-    fn start(&self, block: usize) -> usize {
-        if self.len > BLOCK { self.word(self.blocks() + block) as usize } else { 0 }
+    pub fn read_block<T>(&self, block: usize, look: impl FnOnce(&Block) -> T) -> T {
+        if self.inline.is_some() {
+            return look(&Block::new(&[0], 1));
+        }
+        let Range { start, end } = self.block_range(block);
+        self.file.read(start..end + OVERREAD, |bytes| look(&Block::new(bytes, self.block_len(block))))
+    }
+
+    #[inline]
+    fn block_range(&self, block: usize) -> Range<usize> {
+        if self.len <= BLOCK {
+            return self.start..self.end;
+        }
+        let starts = self.file.number(self.start + 4 * (self.blocks() + block), 8);
+        let end = if block + 1 < self.blocks() { self.start + (starts >> 32) as usize } else { self.end };
+        self.start + starts as u32 as usize..end
+    }
+
+    #[inline]
+    fn block_len(&self, block: usize) -> usize {
+        BLOCK.min(self.len - block * BLOCK)
+    }
+
+    #[inline]
+    fn last_before(&self, block: usize) -> Option<u32> {
+        block.checked_sub(1).map(|before| self.word(before))
     }
 
     #[inline]
     fn word(&self, place: usize) -> u32 {
-        u32::from_le_bytes(self.bytes[4 * place..][..4].try_into().expect("four bytes"))
+        self.file.number(self.start + 4 * place, 4) as u32
     }
 
     #[inline]
-    pub fn block(&self, block: usize) -> Block<'a> {
-        match self.inline {
-            Some(_) => Block::new(&[0], 1),
-            None => Block::new(&self.bytes[self.start(block)..], BLOCK.min(self.len - block * BLOCK)),
-        }
+    fn word_near(&self, window: &mut Window<'_>, place: usize) -> u32 {
+        window.number(self.start + 4 * place, 4) as u32
     }
 }
 
 /// One column's bounds in each block of a list.
 #[derive(Clone, Copy)]
 pub struct ListBounds<'a> {
-    bytes: &'a [u8],
+    file: &'a Lines,
+    start: usize,
     width: usize,
     column: Bounds,
 }
@@ -227,10 +266,12 @@ pub struct ListBounds<'a> {
 impl ListBounds<'_> {
     #[inline]
     pub fn get(&self, block: usize) -> Bounds {
-        let at = block * (2 * self.width + usize::from(self.column.missing));
-        let value = |at| self.column.min.wrapping_add_unsigned(fixed_at(self.bytes, at, self.width));
-        let missing = self.column.missing && self.bytes[at + 2 * self.width] != 0;
-        Bounds { min: value(at), max: value(at + self.width), missing }
+        let at = self.start + block * (2 * self.width + usize::from(self.column.missing));
+        let mut window = self.file.window();
+        let mut value = |at| self.column.min.wrapping_add_unsigned(window.number(at, self.width));
+        let min = value(at);
+        let max = value(at + self.width);
+        Bounds { min, max, missing: self.column.missing && window.number(at + 2 * self.width, 1) != 0 }
     }
 }
 
@@ -321,12 +362,20 @@ impl<'a> ListWriter<'a> {
         block::put(&mut self.blocks, self.lasts.last().copied(), offsets, frequencies);
         self.lasts.extend(offsets.last());
         self.highest_frequencies.push(frequencies.iter().copied().fold(1, u32::max).try_into().unwrap_or(u8::MAX));
-        for (cells, out) in &mut self.columns {
+        // A block with no values keeps these, which are the wrong way round.
+        let reversed = |Bounds { min, max, .. }| Bounds { min: max, max: min, missing: false };
+        let mut found: SmallVec<[Bounds; 16]> =
+            self.columns.iter().map(|(cells, _)| reversed(cells.layout.bounds)).collect();
+        // A row at a time, so that its record is verified once for all columns.
+        let mut window = self.rows.file.window();
+        for &row in rows {
+            for ((cells, _), bounds) in self.columns.iter().zip(&mut found) {
+                let has_value = cells.each_value(&mut window, row, |value| bounds.include(value));
+                bounds.missing |= !has_value;
+            }
+        }
+        for ((cells, out), bounds) in self.columns.iter_mut().zip(found) {
             let column = cells.layout.bounds;
-            // A block with no values keeps these, which are the wrong way round.
-            let mut bounds = Bounds { min: column.max, max: column.min, missing: false };
-            cells.each(rows, |_, value| bounds.include(value));
-            bounds.missing = column.missing && rows.iter().any(|&row| cells.values(row).len() == 0);
             for value in [bounds.min, bounds.max] {
                 put_fixed(out, value.abs_diff(column.min), cells.layout.value_width());
             }
@@ -353,8 +402,7 @@ impl<'a> ListWriter<'a> {
     fn map(&mut self, len: usize) -> Vec<u8> {
         let mut map = MapWriter::new(self.rows.seqs(), self.highest_frequencies.iter().any(|&highest| highest > 1));
         let (end, mut decoded) = (self.blocks.len(), [0; BLOCK]);
-        // Decoding reads a little beyond a block.
-        self.blocks.extend([0; 8]);
+        self.blocks.extend([0; OVERREAD]);
         for (place, &start) in self.starts.iter().enumerate() {
             let block = Block::new(&self.blocks[start as usize..], BLOCK.min(len - place * BLOCK));
             block.decode(self.lasts[..place].last().copied(), &mut decoded);

@@ -7,8 +7,8 @@
 //! A code is the frequency, or 0. It has one bit if that is enough, and otherwise two.
 
 use super::SPAN;
+use super::lines::Lines;
 use crate::BLOCK;
-use crate::codec::read_ahead;
 use epochal_model::Seq;
 use std::ops::Range;
 
@@ -22,27 +22,31 @@ pub fn is_kept(len: usize, seqs: Range<Seq>) -> bool {
     len > BLOCK && SPAN.min(len as u64 * DENSITY) >= seqs.end - seqs.start
 }
 
-/// Reports the code of each seq to its place in `out`. The seqs are within the segment, which starts at `base`.
+/// Reports the code of each seq to its place in `out`, from the map that starts `at` a position. The seqs are within the
+/// segment, which starts at `base`.
 #[inline]
-pub fn probe<T>(map: &[u8], base: Seq, seqs: &[Seq], out: &mut [T], report: impl Fn(&mut T, u32)) {
-    match map[0] {
-        1 => probe_codes::<1, T>(&map[1..], base, seqs, out, report),
-        _ => probe_codes::<2, T>(&map[1..], base, seqs, out, report),
+pub fn probe<T>(file: &Lines, at: usize, base: Seq, seqs: &[Seq], out: &mut [T], report: impl Fn(&mut T, u32)) {
+    match file.number(at, 1) {
+        1 => probe_codes::<1, T>(file, at + 1, base, seqs, out, report),
+        _ => probe_codes::<2, T>(file, at + 1, base, seqs, out, report),
     }
 }
 
 #[inline]
 fn probe_codes<const BITS: usize, T>(
-    codes: &[u8],
+    file: &Lines,
+    start: usize,
     base: Seq,
     seqs: &[Seq],
     out: &mut [T],
     report: impl Fn(&mut T, u32),
 ) {
     let position = |seq: Seq| (seq - base) as usize * BITS;
-    for run in read_ahead(seqs, codes, |seq| position(seq) / 8) {
+    let mut window = file.window();
+    for run in file.read_ahead(seqs, |seq| start + position(seq) / 8) {
         for (&seq, out) in seqs[run.clone()].iter().zip(&mut out[run]) {
-            report(out, u32::from(codes[position(seq) / 8]) >> (position(seq) % 8) & ((1 << BITS) - 1));
+            let codes = window.number(start + position(seq) / 8, 1) as u32;
+            report(out, codes >> (position(seq) % 8) & ((1 << BITS) - 1));
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! `N.rows` is written first. It maps seqs to rows, and has the rows' columns ([`rows`]) and blobs ([`blobs`]).
 //! `N.terms` is written with its help, and has the dictionary ([`dictionary`]) and the postings ([`list`]). Both are
-//! framed as [`mod@file`] describes.
+//! framed as [`mod@file`] describes, and read only through [`lines`], which verifies each read.
 
 mod blobs;
 mod block;
@@ -11,6 +11,7 @@ mod census;
 mod dictionary;
 mod encoder;
 mod file;
+mod lines;
 mod list;
 mod map;
 mod ranks;
@@ -21,19 +22,20 @@ mod rows_writer;
 pub use block::{Decoded, Finder};
 pub use build::{Input, Source, SourceColumn, SourceTerms, build};
 pub use census::Fates;
+pub use dictionary::Entry as Located;
+pub use file::copy_stored;
 pub use list::{List, ListBounds, ListWriter};
 pub use rewinds::Rewinds;
 pub use rows::Cells;
 
 use crate::RowId;
-use crate::codec::Shape;
 use crate::column::ColumnKey;
 use crate::deaths::{Deaths, RowSet};
 use crate::interner::Key;
 use crate::read::{InlineCache, Renumberings};
 use bytes::Bytes;
 use census::Census;
-use dictionary::{Cursor, Dictionary, Entry, LOOKUP_STEPS};
+use dictionary::{Cursor, Dictionary, LOOKUP_STEPS};
 use epochal_model::{Epoch, Seq};
 use epochal_platform::Dir;
 use rows::Rows;
@@ -41,14 +43,6 @@ use std::io;
 
 /// The most seqs whose offsets fit in postings. See [`Rows::is_vast`].
 const SPAN: u64 = u32::MAX as u64;
-
-/// What a segment's dictionary says of a term, in a form that can be kept.
-#[derive(Clone, Copy)]
-pub struct Located {
-    pub shape: Shape,
-    /// From the start of its list to the end of the file.
-    bytes_left: usize,
-}
 
 pub struct Segment {
     pub id: u64,
@@ -85,11 +79,11 @@ impl Segment {
     /// The names and contents of its files.
     pub fn files(&self) -> [(String, Bytes); 2] {
         let [rows, terms] = file_names(self.id);
-        [(rows, self.rows.file.clone()), (terms, self.dictionary.file.clone())]
+        [(rows, self.rows.file.stored().clone()), (terms, self.dictionary.file.stored().clone())]
     }
 
     pub fn bytes(&self) -> u64 {
-        (self.rows.file.len() + self.dictionary.file.len()) as u64
+        (self.rows.file.stored().len() + self.dictionary.file.stored().len()) as u64
     }
 
     /// See [`Dictionary::debt_bytes`].
@@ -99,12 +93,7 @@ impl Segment {
 
     /// The checksums that its files end with.
     pub fn checksums(&self) -> [u64; 2] {
-        [&self.rows.file, &self.dictionary.file].map(|bytes| file::checksum(bytes))
-    }
-
-    /// Checks every byte again.
-    pub fn verify(&self) -> io::Result<()> {
-        self.files().iter().try_for_each(|(name, bytes)| file::verify(name, bytes))
+        [self.rows.checksum, self.dictionary.checksum]
     }
 
     /// Kills those of these rows that are here.
@@ -147,23 +136,21 @@ impl Segment {
     }
 
     pub fn locate(&self, key: Key<'_>) -> Option<Located> {
-        let Entry { shape, list } = self.dictionary.find(key)?;
-        Some(Located { shape, bytes_left: list.len() })
+        self.dictionary.find(key)
     }
 
-    pub fn list_at(&self, Located { shape, bytes_left }: Located) -> Option<List<'_>> {
-        let file = &self.dictionary.file;
-        List::new(&self.rows, Entry { shape, list: &file[file.len() - bytes_left..] })
+    pub fn list_at(&self, located: Located) -> Option<List<'_>> {
+        List::new(&self.rows, &self.dictionary.file, located)
     }
 
     pub fn list(&self, key: Key<'_>) -> Option<List<'_>> {
-        List::new(&self.rows, self.dictionary.find(key)?)
+        self.list_at(self.locate(key)?)
     }
 
     /// Visits the terms that have postings, from one at or a little before `from`, until `each` returns false.
     pub fn terms_near(&self, from: &[u8], mut each: impl FnMut(&[u8]) -> bool) {
         let mut cursor = self.dictionary.cursor_near(from);
-        while cursor.advance() && (List::new(&self.rows, cursor.entry).is_none() || each(&cursor.term)) {}
+        while cursor.advance() && (self.list_at(cursor.entry).is_none() || each(&cursor.term)) {}
     }
 }
 
@@ -180,7 +167,7 @@ impl Source for Segment {
         self.rows.columns().map(|cells| cells.layout.key)
     }
 
-    fn source_column(&self, key: ColumnKey) -> Option<impl SourceColumn<'_>> {
+    fn source_column(&self, key: ColumnKey) -> Option<impl SourceColumn> {
         self.rows.column(key)
     }
 
@@ -198,7 +185,7 @@ impl Source for Segment {
 
     fn source_terms(&self) -> impl SourceTerms {
         SegmentTerms {
-            rows: &self.rows,
+            segment: self,
             cursor: self.dictionary.cursor_near(&[]),
             decoded: [0; _],
             frequencies: Vec::new(),
@@ -207,7 +194,7 @@ impl Source for Segment {
 }
 
 struct SegmentTerms<'a> {
-    rows: &'a Rows,
+    segment: &'a Segment,
     cursor: Cursor<'a>,
     // The block that is being offered.
     decoded: Decoded,
@@ -228,13 +215,14 @@ impl SourceTerms for SegmentTerms<'_> {
     }
 
     fn offer(&mut self, base: Seq, out: &mut ListWriter<'_>) {
-        let Some(list) = List::new(self.rows, self.cursor.entry) else { return };
+        let Some(list) = self.segment.list_at(self.cursor.entry) else { return };
+        let rows = &self.segment.rows;
         for block in 0..list.blocks() {
             self.frequencies.clear();
-            list.append_frequencies(block, &mut self.frequencies);
-            let postings = list.decode(block, &mut self.decoded).iter().zip(&self.frequencies);
-            if self.rows.is_vast() {
-                out.offer(postings.map(|(&row, &frequency)| (self.rows.seq(row), frequency)));
+            list.decode_with(block, &mut self.decoded, |_, packed| packed.append_frequencies(&mut self.frequencies));
+            let postings = self.decoded.iter().zip(&self.frequencies);
+            if rows.is_vast() {
+                out.offer(postings.map(|(&row, &frequency)| (rows.seq(row), frequency)));
             } else {
                 out.offer(postings.map(|(&offset, &frequency)| (base + Seq::from(offset), frequency)));
             }

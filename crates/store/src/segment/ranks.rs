@@ -2,8 +2,9 @@
 
 use super::SPAN;
 use super::file::{Array, Output};
+use super::lines::Lines;
 use crate::RowId;
-use crate::codec::{bisect, u64_at};
+use crate::codec::bisect;
 use crate::rank::{self, RankWords, WORD_SPAN};
 use serde::{Deserialize, Serialize};
 use std::io;
@@ -21,8 +22,6 @@ impl Ranks {
         if span <= SPAN && span / u64::from(WORD_SPAN) <= rows.into() {
             let mut ranks = RankWords::default();
             offsets.for_each(|offset| ranks.push(offset as u32));
-            // No word is to straddle two cache lines.
-            out.buffer.resize(out.buffer.len() + out.position().wrapping_neg() % 8, 0);
             return out.array(u64::MAX, ranks.words).map(Ranks::Dense);
         }
         // Four to eight rows to a bucket.
@@ -39,20 +38,21 @@ impl Ranks {
 
     /// The row at an offset within the segment's span.
     #[inline]
-    pub fn row(&self, file: &[u8], offset: u64) -> Option<RowId> {
+    pub fn row(&self, file: &Lines, offset: u64) -> Option<RowId> {
         match self {
-            Ranks::Dense(_) => rank::row_in_word(u64_at(file, self.position(offset)), offset as u32),
+            Ranks::Dense(_) => rank::row_in_word(file.number(self.position(offset), 8), offset as u32),
             Ranks::Sparse { offsets, buckets, shift } => {
                 let bucket = (offset >> shift) as usize;
-                let [from, to] = [bucket, bucket + 1].map(|bucket| buckets.get(file, bucket) as usize);
-                let row = bisect(from, to, |row| offsets.get(file, row) < offset);
-                (row < to && offsets.get(file, row) == offset).then_some(row as RowId)
+                let mut window = file.window();
+                let [from, to] = [bucket, bucket + 1].map(|bucket| buckets.get_near(&mut window, bucket) as usize);
+                let row = bisect(from, to, |row| offsets.get_near(&mut window, row) < offset);
+                (row < to && offsets.get_near(&mut window, row) == offset).then_some(row as RowId)
             }
         }
     }
 
     /// The offset of a row.
-    pub fn offset(&self, file: &[u8], row: RowId) -> u64 {
+    pub fn offset(&self, file: &Lines, row: RowId) -> u64 {
         match self {
             Ranks::Dense(words) => rank::offset_of(words.len, |place| words.get(file, place), row).into(),
             Ranks::Sparse { offsets, .. } => offsets.get(file, row as usize),
@@ -60,7 +60,7 @@ impl Ranks {
     }
 
     /// The first offset from this one on that has a row.
-    pub fn next_offset(&self, file: &[u8], from: u64) -> Option<u64> {
+    pub fn next_offset(&self, file: &Lines, from: u64) -> Option<u64> {
         match self {
             Ranks::Dense(words) => {
                 rank::next_offset(words.len, |place| words.get(file, place), from as u32).map(u64::from)
@@ -82,17 +82,16 @@ impl Ranks {
     }
 
     /// The rank words, if there are any.
-    pub fn words<'a>(&'a self, file: &'a [u8]) -> Option<impl Iterator<Item = u64>> {
+    pub fn words<'a>(&'a self, file: &'a Lines) -> Option<impl Iterator<Item = u64>> {
         let Ranks::Dense(words) = self else { return None };
-        Some((0..words.len).map(|index| words.get(file, index)))
+        Some(words.iter(file))
     }
 
     /// Each row's offset.
-    pub fn offsets<'a>(&'a self, file: &'a [u8]) -> Box<dyn Iterator<Item = u64> + 'a> {
-        let all = |array: &'a Array| (0..array.len).map(move |index| array.get(file, index));
+    pub fn offsets<'a>(&'a self, file: &'a Lines) -> Box<dyn Iterator<Item = u64> + 'a> {
         match self {
-            Ranks::Dense(words) => Box::new(rank::offsets(all(words)).map(u64::from)),
-            Ranks::Sparse { offsets, .. } => Box::new(all(offsets)),
+            Ranks::Dense(words) => Box::new(rank::offsets(words.iter(file)).map(u64::from)),
+            Ranks::Sparse { offsets, .. } => Box::new(offsets.iter(file)),
         }
     }
 }

@@ -8,7 +8,7 @@
 //! ```
 
 use super::dictionary::{Dictionary, DictionaryWriter};
-use super::file::{self, Output};
+use super::file::Output;
 use crate::Key;
 use crate::codec::{Reader, Shape, put_signed, put_varint};
 use crate::maintain::Breaks;
@@ -53,18 +53,21 @@ impl Rewinds {
     }
 
     pub fn file(&self) -> &Bytes {
-        &self.0.file
+        self.0.file.stored()
     }
 
     pub fn checksum(&self) -> u64 {
-        file::checksum(self.file())
+        self.0.checksum
     }
 
     /// A term's count at a pin, which is named by its place, less its count in the segment.
     pub fn at(&self, key: Key<'_>, pin: usize) -> i64 {
         let Some(entry) = self.0.find(key) else { return 0 };
-        let (Shape::List { len, .. }, mut reader) = (entry.shape, Reader(entry.list)) else { return 0 };
-        let steps = (0..len).map_while(|_| reader.varint().zip(reader.signed()));
-        steps.take_while(|&(pins, _)| pins > pin as u64).last().map_or(0, |(_, difference)| difference)
+        let Shape::List { len, .. } = entry.shape else { return 0 };
+        self.0.file.read(entry.start..entry.end, |bytes| {
+            let mut reader = Reader(bytes);
+            let steps = (0..len).map_while(|_| reader.varint().zip(reader.signed()));
+            steps.take_while(|&(pins, _)| pins > pin as u64).last().map_or(0, |(_, difference)| difference)
+        })
     }
 }

@@ -13,13 +13,13 @@
 //!   record tells where they end, so there is one record more than there are rows. Blobs are found in the same way.
 
 use super::blobs::{BlobReader, StoredSymbols};
-use super::file::{self, Array};
+use super::file::{self, Array, Opened};
+use super::lines::{Lines, Window};
 use super::{SPAN, SourceColumn, ranks::Ranks};
 use crate::RowId;
-use crate::codec::{bisect, fixed_at, prefetch, prefetch_among_many, u64_at, width_of};
+use crate::codec::{bisect, width_of};
 use crate::column::{Bounds, ColumnKey};
 use crate::rank::{self, WORD_SPAN};
-use bytes::Bytes;
 use epochal_model::Seq;
 use epochal_platform::Dir;
 use serde::{Deserialize, Serialize};
@@ -68,7 +68,8 @@ impl Layout {
 }
 
 pub struct Rows {
-    pub file: Bytes,
+    pub file: Lines,
+    pub checksum: u64,
     footer: Footer,
     blobs: BlobReader,
     /// The places of the columns that are `bounded`.
@@ -77,9 +78,9 @@ pub struct Rows {
 
 impl Rows {
     pub fn open(dir: &Dir, name: &str) -> io::Result<Rows> {
-        let (file, footer) = file::open::<Footer>(dir, name)?;
+        let Opened { file, footer, checksum } = file::open::<Footer>(dir, name)?;
         let bounded = (0..footer.columns.len()).filter(|&place| footer.columns[place].bounded).collect();
-        Ok(Rows { file, blobs: BlobReader::new(&footer.blob_symbols), footer, bounded })
+        Ok(Rows { file, checksum, blobs: BlobReader::new(&footer.blob_symbols), footer, bounded })
     }
 
     pub fn len(&self) -> u32 {
@@ -135,11 +136,12 @@ impl Rows {
     pub fn rank_each<T: Copy>(&self, items: &[(Seq, T)], mut each: impl FnMut(Seq, T, RowId, bool)) {
         let (base, span) = (self.footer.seqs.start, self.footer.seqs.end - self.footer.seqs.start);
         let items = items.iter().map(|&(seq, item)| (seq, item, seq.wrapping_sub(base)));
+        let mut window = self.file.window();
         match &self.footer.ranks {
             _ if self.is_gapless() => items.for_each(|(seq, item, at)| each(seq, item, at as RowId, at < span)),
             Ranks::Dense(words) => items.filter(|&(.., at)| at < span).for_each(|(seq, item, at)| {
                 let (place, bit) = (at as usize / WORD_SPAN as usize, at as u32 % WORD_SPAN);
-                let word = u64_at(&self.file, words.start + 8 * place);
+                let word = window.number(words.start + 8 * place, 8);
                 each(seq, item, rank::rows_before(word, bit), word >> bit & 1 == 1);
             }),
             Ranks::Sparse { .. } => items.for_each(|(seq, item, _)| {
@@ -160,7 +162,7 @@ impl Rows {
     #[inline]
     pub fn prefetch_rank(&self, seq: Seq) {
         if let Some(offset) = self.offset(seq) {
-            prefetch(&self.file, self.footer.ranks.position(offset));
+            self.file.prefetch(self.footer.ranks.position(offset), 1);
         }
     }
 
@@ -168,16 +170,16 @@ impl Rows {
     #[inline]
     pub fn prefetch_ranks(&self, seqs: impl Iterator<Item = Seq>) {
         if let Ranks::Dense(words) = &self.footer.ranks {
-            let (words, base) = (&self.file[words.start..], self.footer.seqs.start);
-            seqs.for_each(|seq| prefetch(words, 8 * (seq.wrapping_sub(base) / u64::from(WORD_SPAN)) as usize));
+            let place = |seq: Seq| (seq.wrapping_sub(self.footer.seqs.start) / u64::from(WORD_SPAN)) as usize;
+            seqs.for_each(|seq| self.file.prefetch(words.start + 8 * place(seq), 1));
         }
     }
 
     /// Starts loading a row's record, and the front of the next, which tells where its blob ends.
     pub fn prefetch_record(&self, row: RowId) {
         let Footer { records_start, record_bytes, .. } = self.footer;
-        prefetch(&self.file, records_start + row as usize * record_bytes);
-        prefetch(&self.file, records_start + (row as usize + 2) * record_bytes);
+        self.file.prefetch(records_start + row as usize * record_bytes, 1);
+        self.file.prefetch(records_start + (row as usize + 2) * record_bytes, 1);
     }
 
     pub fn columns(&self) -> impl Iterator<Item = Cells<'_>> {
@@ -195,10 +197,11 @@ impl Rows {
 
     /// Appends a row's blob.
     pub fn blob(&self, row: RowId, out: &mut Vec<u8>) {
-        let stored = self.stored_blob(row);
-        if !stored.is_empty() {
-            self.blobs.append(stored, out);
-        }
+        self.stored_blob(row, |stored| {
+            if !stored.is_empty() {
+                self.blobs.append(stored, out);
+            }
+        });
     }
 
     pub fn has_blobs(&self) -> bool {
@@ -209,15 +212,21 @@ impl Rows {
         &self.footer.blob_symbols
     }
 
-    /// A row's blob as it is stored. It is on its way into the cache.
-    pub fn stored_blob(&self, row: RowId) -> &[u8] {
-        let Footer { records_start, record_bytes, blob_field, blobs_start, .. } = self.footer;
-        let [start, end] = [row as usize, row as usize + 1].map(|row| {
-            blobs_start
-                + fixed_at(&self.file, records_start + row * record_bytes + blob_field.at, blob_field.width) as usize
-        });
-        (start..end).step_by(64).take(8).for_each(|line| prefetch(&self.file, line));
-        &self.file[start..end]
+    /// Shows a row's blob as it is stored.
+    pub fn stored_blob(&self, row: RowId, look: impl FnOnce(&[u8])) {
+        let mut window = self.file.window();
+        self.file.read(self.blob_range(row, |at, width| window.number(at, width)), look);
+    }
+
+    pub fn prefetch_blob(&self, row: RowId) {
+        let range = self.blob_range(row, |at, width| self.file.guess(at, width));
+        self.file.prefetch(range.start, range.len().div_ceil(64).min(7) + 1);
+    }
+
+    fn blob_range(&self, row: RowId, mut number: impl FnMut(usize, usize) -> u64) -> Range<usize> {
+        let Footer { records_start, record_bytes, blob_field: Field { at, width }, blobs_start, .. } = self.footer;
+        let mut start = |row: usize| blobs_start + number(records_start + row * record_bytes + at, width) as usize;
+        start(row as usize)..start(row as usize + 1)
     }
 
     #[inline]
@@ -226,8 +235,8 @@ impl Rows {
     }
 
     fn cells<'a>(&'a self, layout: &'a Layout) -> Cells<'a> {
-        let fields = &self.file[self.footer.records_start + layout.field.at..];
-        Cells { layout, file: &self.file, fields, record_bytes: self.footer.record_bytes }
+        let start = self.footer.records_start + layout.field.at;
+        Cells { layout, file: &self.file, start, record_bytes: self.footer.record_bytes }
     }
 }
 
@@ -235,71 +244,80 @@ impl Rows {
 #[derive(Clone, Copy)]
 pub struct Cells<'a> {
     pub layout: &'a Layout,
-    file: &'a [u8],
-    /// The file, from this column's field in the first record on.
-    fields: &'a [u8],
+    file: &'a Lines,
+    /// Where this column's field is in the first record.
+    start: usize,
     record_bytes: usize,
 }
 
-impl Cells<'_> {
-    /// A row's value, in a column that has no `list`.
+impl<'a> Cells<'a> {
+    /// For reading records, in this column or any other of the segment.
     #[inline]
-    pub fn single(&self, row: RowId) -> Option<i64> {
+    pub fn window(&self) -> Window<'a> {
+        self.file.window()
+    }
+
+    /// A row's value, in a column that has no `list`.
+    #[inline(always)]
+    pub fn single(&self, window: &mut Window<'_>, row: RowId) -> Option<i64> {
         let Bounds { min, missing, .. } = self.layout.bounds;
-        self.field(row).checked_sub(missing.into()).map(|distance| min.wrapping_add_unsigned(distance))
+        self.field(window, row).checked_sub(missing.into()).map(|distance| min.wrapping_add_unsigned(distance))
+    }
+
+    /// Visits a row's values, and tells whether it has any.
+    #[inline(always)]
+    pub fn each_value(&self, window: &mut Window<'_>, row: RowId, mut each: impl FnMut(i64)) -> bool {
+        let Some(list) = &self.layout.list else { return self.single(window, row).map(each).is_some() };
+        let places = self.field(window, row) as usize..self.field(window, row + 1) as usize;
+        for place in places.clone() {
+            each(self.layout.bounds.min.wrapping_add_unsigned(list.get_near(window, place)));
+        }
+        !places.is_empty()
     }
 
     #[inline]
     pub fn prefetch(&self, row: RowId) {
-        // One load in nine straddles two cache lines, and to wait for those would cost more than all the rest.
-        prefetch_among_many(self.fields, row as usize * self.record_bytes);
-        prefetch_among_many(self.fields, row as usize * self.record_bytes + 7);
+        // Some fields lie across two cache lines, and to wait for those would cost more than all the rest.
+        self.file.prefetch_among_many(self.position(row));
+        self.file.prefetch_among_many(self.position(row) + self.layout.field.width - 1);
     }
 
     /// The same for a row's fields from this one to a later one.
     #[inline]
     pub fn prefetch_through(&self, last: &Cells<'_>, row: RowId) {
-        prefetch(self.fields, row as usize * self.record_bytes);
-        prefetch(last.fields, row as usize * self.record_bytes + 7);
+        self.file.prefetch(self.position(row), 1);
+        self.file.prefetch(last.position(row) + last.layout.field.width - 1, 1);
     }
 
     pub fn ordinal(&self, keyword: &[u8]) -> Option<u32> {
-        let place = bisect(0, self.distinct(), |ordinal| self.keyword(ordinal as u32) < keyword);
-        (place < self.distinct() && self.keyword(place as u32) == keyword).then_some(place as u32)
+        let compare = |ordinal: usize| self.file.read(self.keyword_range(ordinal as u32), |own| own.cmp(keyword));
+        let place = bisect(0, self.distinct(), |ordinal| compare(ordinal).is_lt());
+        (place < self.distinct() && compare(place).is_eq()).then_some(place as u32)
     }
 
-    #[inline]
-    fn field(&self, row: RowId) -> u64 {
-        fixed_at(self.fields, row as usize * self.record_bytes, self.layout.field.width)
-    }
-}
-
-impl<'a> SourceColumn<'a> for Cells<'a> {
-    #[inline]
-    fn values(&self, row: RowId) -> impl ExactSizeIterator<Item = i64> {
-        let Layout { list, bounds, .. } = self.layout;
-        let field = self.field(row);
-        let places = match list {
-            Some(_) => field as usize..self.field(row + 1) as usize,
-            None => 0..usize::from(field > 0 || !bounds.missing),
-        };
-        places.map(move |place| {
-            let distance =
-                list.as_ref().map_or_else(|| field - u64::from(bounds.missing), |list| list.get(self.file, place));
-            bounds.min.wrapping_add_unsigned(distance)
-        })
+    fn keyword_range(&self, ordinal: u32) -> Range<usize> {
+        let mut window = self.window();
+        let mut position = |ordinal: u32| self.layout.keywords.get_near(&mut window, ordinal as usize) as usize;
+        position(ordinal)..position(ordinal + 1)
     }
 
     #[inline(always)]
+    fn field(&self, window: &mut Window<'_>, row: RowId) -> u64 {
+        window.number(self.position(row), self.layout.field.width)
+    }
+
+    #[inline(always)]
+    fn position(&self, row: RowId) -> usize {
+        self.start + row as usize * self.record_bytes
+    }
+}
+
+impl SourceColumn for Cells<'_> {
+    #[inline(always)]
     fn each(&self, rows: &[RowId], mut each: impl FnMut(usize, i64)) {
-        let (Layout { list, bounds, field, .. }, rows) = (self.layout, rows.iter().copied().enumerate());
-        if list.is_some() || bounds.missing {
-            return rows.for_each(|(place, row)| self.values(row).for_each(|value| each(place, value)));
-        }
-        let (Cells { fields, record_bytes, .. }, min) = (*self, bounds.min);
-        let mask = u64::MAX.unbounded_shr(64 - 8 * field.width as u32);
-        for (place, row) in rows {
-            each(place, min.wrapping_add_unsigned(u64_at(fields, row as usize * record_bytes) & mask));
+        let mut window = self.window();
+        for (place, &row) in rows.iter().enumerate() {
+            self.each_value(&mut window, row, |value| each(place, value));
         }
     }
 
@@ -307,8 +325,7 @@ impl<'a> SourceColumn<'a> for Cells<'a> {
         self.layout.keywords.len.saturating_sub(1)
     }
 
-    fn keyword(&self, ordinal: u32) -> &'a [u8] {
-        let position = |ordinal: u32| self.layout.keywords.get(self.file, ordinal as usize) as usize;
-        &self.file[position(ordinal)..position(ordinal + 1)]
+    fn append_keyword(&self, ordinal: u32, out: &mut Vec<u8>) {
+        self.file.read(self.keyword_range(ordinal), |keyword| out.extend_from_slice(keyword));
     }
 }

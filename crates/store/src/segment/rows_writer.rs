@@ -146,7 +146,7 @@ fn write_blobs<S: Source>(out: &mut Output<'_>, kept: &[Kept<'_, S>], blobs: &mu
         let copyable = source.stored_blobs(&blobs.symbols);
         for &row in rows {
             match copyable {
-                Some(stored) => put(out, stored.stored_blob(row)),
+                Some(stored) => stored.stored_blob(row, |stored| put(out, stored)),
                 None if blobs.add(|plain| source.append_blob(row, plain)) => blobs.drain(|stored| put(out, stored)),
                 None => {}
             }
@@ -167,7 +167,7 @@ struct ColumnWriter<C> {
     listed: u64,
 }
 
-impl<'a, C: SourceColumn<'a>> ColumnWriter<C> {
+impl<C: SourceColumn> ColumnWriter<C> {
     /// Chooses the layout, and writes all that goes outside the records. There is no column if no row has a value.
     fn begin<S: Source>(
         out: &mut Output<'_>,
@@ -221,14 +221,18 @@ impl<'a, C: SourceColumn<'a>> ColumnWriter<C> {
         self.ordinals =
             self.sources.iter().map(|source| vec![UNUSED; source.as_ref().map_or(0, C::distinct)]).collect();
         let mut used = Vec::new();
+        let mut text = Vec::new();
         for (input, Kept { rows, .. }) in kept.iter().enumerate() {
             let (Some(source), ordinals) = (&self.sources[input], &mut self.ordinals[input]) else { continue };
             source.each(rows, |_, ordinal| {
                 if std::mem::replace(&mut ordinals[ordinal as usize], 0) == UNUSED {
-                    used.push((source.keyword(ordinal as u32), input as u32, ordinal as u32));
+                    let start = text.len();
+                    source.append_keyword(ordinal as u32, &mut text);
+                    used.push((start..text.len(), input as u32, ordinal as u32));
                 }
             });
         }
+        let mut used: Vec<_> = used.into_iter().map(|(keyword, input, old)| (&text[keyword], input, old)).collect();
         used.sort_unstable();
         let mut positions = vec![out.position() as u64];
         for (same, ordinal) in used.chunk_by(|a, b| a.0 == b.0).zip(0..) {
@@ -261,9 +265,11 @@ impl<'a, C: SourceColumn<'a>> ColumnWriter<C> {
                 records.set(place, field, value.abs_diff(min).wrapping_add(missing.into()));
             }),
             Some((input, rows)) => {
-                for (place, &row) in rows.iter().enumerate() {
+                let mut counts = vec![0; rows.len()];
+                self.each_value(input, rows, |place, _| counts[place] += 1);
+                for (place, count) in counts.into_iter().enumerate() {
                     records.set(place, field, self.listed);
-                    self.listed += self.sources[input].as_ref().map_or(0, |source| source.values(row).len() as u64);
+                    self.listed += count;
                 }
             }
         }

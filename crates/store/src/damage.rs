@@ -1,0 +1,68 @@
+//! What happens when stored bytes are not what was written.
+//!
+//! Reads are many and tiny, and none can do anything about damage, so they do not return errors. The one that meets it
+//! unwinds the stack, without a panic's message, up to the nearest [`Store::read`]. No code runs on with a wrong value,
+//! so none can loop on it, or leave it in a cache. From then on the store refuses everything, and [`Store::maintain`] ends
+//! with the error.
+
+use crate::codec::damaged;
+use crate::store::{Shared, Store};
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+#[cfg(not(panic = "unwind"))]
+compile_error!("the store abandons a read of damaged bytes by unwinding");
+
+/// Some of a store's bytes are not what was written.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Damage(String);
+
+impl Damage {
+    pub(crate) fn new(what: String) -> Damage {
+        Damage(what)
+    }
+
+    pub(crate) fn raise(self) -> ! {
+        resume_unwind(Box::new(self))
+    }
+
+    pub(crate) fn catch<T>(work: impl FnOnce() -> T) -> Result<T, Damage> {
+        // Whatever the work leaves half done belongs to a store that is never used again.
+        catch_unwind(AssertUnwindSafe(work)).map_err(|cause| *cause.downcast().unwrap_or_else(|bug| resume_unwind(bug)))
+    }
+}
+
+impl From<Damage> for io::Error {
+    fn from(Damage(what): Damage) -> io::Error {
+        damaged(what)
+    }
+}
+
+impl Store {
+    /// Runs work that reads this store's snapshots, as all such work must be run. It is cut short if it meets damage, and
+    /// not begun if any has been found.
+    pub fn read<T>(&self, work: impl FnOnce() -> T) -> Result<T, Damage> {
+        self.0.read(work)
+    }
+
+    /// The first damage that was found, if any has been.
+    pub fn damage(&self) -> Option<&Damage> {
+        self.0.damage.get()
+    }
+}
+
+impl Shared {
+    pub fn read<T>(&self, work: impl FnOnce() -> T) -> Result<T, Damage> {
+        match self.damage.get() {
+            Some(damage) => Err(damage.clone()),
+            None => Damage::catch(work).inspect_err(|damage| self.note(damage)),
+        }
+    }
+
+    pub fn note(&self, damage: &Damage) {
+        if self.damage.set(damage.clone()).is_ok() {
+            self.changed.send_replace(());
+        }
+    }
+}

@@ -1,0 +1,310 @@
+//! The one way to read a segment's file. All that it gives out has just been verified.
+//!
+//! ```text
+//! line = (60 bytes of contents) crc:u32
+//! ```
+//!
+//! A mapped page can come back from the disk changed at any time, so to have checked it once proves nothing. Instead each
+//! line of the processor's cache carries its own checksum, which costs no further cache miss, and every read checks the
+//! lines that it touches. Positions count only contents, so no other module knows of lines.
+//!
+//! The CRC-32C starts from the file's name and the line's number, so that a line of zeros or one from elsewhere fails too.
+//! A read that meets a bad line does not return. See [`damage`](crate::damage).
+
+use crate::codec::{fixed_at, prefetch, prefetch_among_many, read_ahead};
+use crate::damage::Damage;
+use bytes::Bytes;
+use std::hint::black_box;
+use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64;
+
+pub const LINE_BYTES: usize = 64;
+pub const CONTENT_BYTES: usize = 60;
+/// A read of up to so many lines allocates nothing. That is enough for most blocks and pages.
+const STACK_LINES: usize = 8;
+
+type Line = [u8; LINE_BYTES];
+
+/// A mapped file.
+pub struct Lines {
+    stored: Bytes,
+    name: Box<str>,
+    seed: Seed,
+}
+
+impl Lines {
+    pub fn new(name: &str, stored: Bytes) -> Lines {
+        Lines { stored, name: name.into(), seed: Seed::of(name) }
+    }
+
+    /// The file as it is on disk, unverified.
+    pub fn stored(&self) -> &Bytes {
+        &self.stored
+    }
+
+    /// The length of the contents.
+    pub fn len(&self) -> usize {
+        self.stored.len() / LINE_BYTES * CONTENT_BYTES
+    }
+
+    /// Shows a range of the contents. They are copied before they are checked, so they cannot change while in use.
+    #[inline]
+    pub fn read<T>(&self, range: Range<usize>, look: impl FnOnce(&[u8]) -> T) -> T {
+        let first = range.start / CONTENT_BYTES;
+        let count = range.end.div_ceil(CONTENT_BYTES) - first;
+        let mut on_stack;
+        let mut on_heap;
+        let copy = if count <= STACK_LINES {
+            on_stack = [0; STACK_LINES * LINE_BYTES];
+            &mut on_stack[..]
+        } else {
+            on_heap = vec![0; count * LINE_BYTES];
+            &mut on_heap[..]
+        };
+        self.copy(first..first + count, copy);
+        look(&copy[range.start % CONTENT_BYTES..][..range.len()])
+    }
+
+    /// An unsigned number of up to eight bytes.
+    #[inline]
+    pub fn number(&self, at: usize, width: usize) -> u64 {
+        let number = at / CONTENT_BYTES;
+        let offset = at - number * CONTENT_BYTES;
+        if offset + width > CONTENT_BYTES {
+            return self.number_across_lines(at, width);
+        }
+        // It is loaded before its line is checked, so that there is no moment at which it could go bad unseen.
+        let value = black_box(fixed_at(&self.stored, number * LINE_BYTES + offset, width));
+        self.check(number, self.line(number));
+        value
+    }
+
+    /// For reading numbers that may lie close together.
+    #[inline]
+    pub fn window(&self) -> Window<'_> {
+        Window { file: self, start: 0, len: 0, copy: [0; _] }
+    }
+
+    /// What [`number`](Self::number) would probably give. It is unverified, and good only for choosing what to prefetch.
+    #[inline]
+    pub fn guess(&self, at: usize, width: usize) -> u64 {
+        fixed_at(&self.stored, stored_position(at), width)
+    }
+
+    /// Starts loading so many lines, from the one that has a position.
+    #[inline]
+    pub fn prefetch(&self, at: usize, lines: usize) {
+        let first = at / CONTENT_BYTES;
+        (0..lines).for_each(|line| prefetch(&self.stored, (first + line).wrapping_mul(LINE_BYTES)));
+    }
+
+    /// See [`prefetch_among_many`].
+    #[inline]
+    pub fn prefetch_among_many(&self, at: usize) {
+        prefetch_among_many(&self.stored, (at / CONTENT_BYTES).wrapping_mul(LINE_BYTES));
+    }
+
+    /// See [`read_ahead`].
+    #[inline]
+    pub fn read_ahead<K: Copy>(&self, keys: &[K], position: impl Fn(K) -> usize) -> impl Iterator<Item = Range<usize>> {
+        read_ahead(keys, &self.stored, move |key| stored_position(position(key)))
+    }
+
+    /// A verified copy of a range of the file as it is stored. What follows the last line is not covered.
+    pub fn copy_stored(&self, range: Range<usize>) -> Bytes {
+        let first = range.start / LINE_BYTES;
+        let end = range.end.next_multiple_of(LINE_BYTES).min(self.stored.len());
+        let copy = black_box(self.stored[first * LINE_BYTES..end].to_vec());
+        copy.as_chunks().0.iter().zip(first..).for_each(|(line, number)| self.check(number, line));
+        Bytes::from(copy).slice(range.start % LINE_BYTES..).slice(..range.len())
+    }
+
+    #[inline(never)]
+    fn number_across_lines(&self, at: usize, width: usize) -> u64 {
+        self.window().number(at, width)
+    }
+
+    /// Copies the contents of some lines. Each one's checksum is overwritten by the next.
+    #[inline(never)]
+    fn copy(&self, numbers: Range<usize>, out: &mut [u8]) {
+        let lines = &self.stored.as_chunks().0[numbers.clone()];
+        for (place, (line, number)) in lines.iter().zip(numbers).enumerate() {
+            self.copy_line(number, line, &mut out[place * CONTENT_BYTES..]);
+        }
+    }
+
+    #[inline(always)]
+    fn copy_line(&self, number: usize, line: &Line, out: &mut [u8]) {
+        let copy = out.first_chunk_mut().expect("there is room for a whole line");
+        *copy = *line;
+        // The compiler takes the file for unchanging, and would otherwise check that in place of the copy.
+        self.check(number, black_box(copy));
+    }
+
+    #[inline(always)]
+    fn line(&self, number: usize) -> &Line {
+        &self.stored.as_chunks().0[number]
+    }
+
+    #[inline(always)]
+    fn check(&self, number: usize, line: &Line) {
+        // Bytes that end with their own CRC have a CRC of zero.
+        if crc(self.seed.of_line(number), line) != 0 {
+            self.fail(number);
+        }
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn fail(&self, number: usize) -> ! {
+        let at = number * LINE_BYTES;
+        Damage::new(format!("the {LINE_BYTES} bytes at offset {at} of {} do not match their checksum", self.name))
+            .raise()
+    }
+}
+
+/// Reads numbers, and keeps a verified copy of the line or two that had the last.
+pub struct Window<'a> {
+    file: &'a Lines,
+    /// The range of the contents that `copy` has.
+    start: usize,
+    len: usize,
+    copy: [u8; 2 * LINE_BYTES + size_of::<u64>()],
+}
+
+impl Window<'_> {
+    /// As [`Lines::number`].
+    #[inline(always)]
+    pub fn number(&mut self, at: usize, width: usize) -> u64 {
+        if at < self.start || at + width > self.start + self.len {
+            self.move_to(at, width);
+        }
+        fixed_at(&self.copy, (at - self.start) % (2 * LINE_BYTES), width)
+    }
+
+    #[inline]
+    fn move_to(&mut self, at: usize, width: usize) {
+        let file = self.file;
+        let number = at / CONTENT_BYTES;
+        self.start = number * CONTENT_BYTES;
+        self.len = CONTENT_BYTES;
+        file.copy_line(number, file.line(number), &mut self.copy);
+        if at + width > self.start + self.len {
+            self.len += CONTENT_BYTES;
+            file.copy_line(number + 1, file.line(number + 1), &mut self.copy[CONTENT_BYTES..]);
+        }
+    }
+}
+
+/// What the checksums of one file start from.
+#[derive(Clone, Copy)]
+pub struct Seed(u32);
+
+impl Seed {
+    pub fn of(name: &str) -> Seed {
+        Seed(xxh3_64(name.as_bytes()) as u32)
+    }
+
+    /// The line of this number that has these contents.
+    #[inline]
+    pub fn seal(self, number: usize, contents: &[u8; CONTENT_BYTES]) -> Line {
+        let mut line = [0; LINE_BYTES];
+        line[..CONTENT_BYTES].copy_from_slice(contents);
+        line[CONTENT_BYTES..].copy_from_slice(&crc(self.of_line(number), contents).to_le_bytes());
+        line
+    }
+
+    #[inline(always)]
+    fn of_line(self, number: usize) -> u32 {
+        self.0 ^ number as u32
+    }
+}
+
+#[inline]
+fn stored_position(at: usize) -> usize {
+    at + at / CONTENT_BYTES * (LINE_BYTES - CONTENT_BYTES)
+}
+
+/// CRC-32C without its usual inversions, of a multiple of four bytes. A call to the library costs several times as much.
+#[cfg(all(target_arch = "x86_64", target_feature = "sse4.2"))]
+#[inline(always)]
+#[allow(unsafe_code)]
+fn crc<const N: usize>(seed: u32, bytes: &[u8; N]) -> u32 {
+    use std::arch::x86_64::{_mm_crc32_u32, _mm_crc32_u64};
+    let (words, rest) = bytes.as_chunks();
+    // SAFETY: these need only SSE 4.2, which the whole build is for.
+    unsafe {
+        let crc = words.iter().fold(seed.into(), |crc, &word| _mm_crc32_u64(crc, u64::from_le_bytes(word)));
+        rest.as_chunks().0.iter().fold(crc as u32, |crc, &half| _mm_crc32_u32(crc, u32::from_le_bytes(half)))
+    }
+}
+
+#[cfg(not(all(target_arch = "x86_64", target_feature = "sse4.2")))]
+fn crc<const N: usize>(seed: u32, bytes: &[u8; N]) -> u32 {
+    !crc32c::crc32c_append(!seed, bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LINES: usize = 12;
+
+    fn contents() -> Vec<u8> {
+        let mut rng = fastrand::Rng::with_seed(1);
+        (0..LINES * CONTENT_BYTES).map(|_| rng.u8(..)).collect()
+    }
+
+    fn stored(name: &str) -> Vec<u8> {
+        let contents = contents();
+        let lines = contents.as_chunks().0.iter().enumerate().flat_map(|(number, it)| Seed::of(name).seal(number, it));
+        lines.chain([0; 8]).collect()
+    }
+
+    #[test]
+    fn every_range_and_number_reads_back() {
+        let contents = contents();
+        let file = Lines::new("a", stored("a").into());
+        let mut window = file.window();
+        for start in (0..contents.len() - 8).chain((0..contents.len() - 8).rev()) {
+            for end in (start..=contents.len()).step_by(7) {
+                file.read(start..end, |bytes| assert_eq!(bytes, &contents[start..end]));
+            }
+            for width in 0..=8 {
+                assert_eq!(file.number(start, width), fixed_at(&contents, start, width));
+                assert_eq!(window.number(start, width), fixed_at(&contents, start, width));
+            }
+        }
+    }
+
+    #[test]
+    fn a_flipped_bit_stops_every_read_that_touches_its_line_and_no_other() {
+        for bit in 0..8 * LINE_BYTES {
+            let mut stored = stored("a");
+            stored[LINE_BYTES + bit / 8] ^= 1 << (bit % 8);
+            let file = Lines::new("a", stored.into());
+            for at in [56, 57, 60, 119, 120] {
+                let is_touched = at + 4 > CONTENT_BYTES && at < 2 * CONTENT_BYTES;
+                assert_eq!(Damage::catch(|| file.read(at..at + 4, |_| ())).is_err(), is_touched);
+                assert_eq!(Damage::catch(|| file.number(at, 4)).is_err(), is_touched);
+                assert_eq!(Damage::catch(|| file.window().number(at, 4)).is_err(), is_touched);
+            }
+            assert!(Damage::catch(|| file.copy_stored(127..200)).is_err());
+        }
+    }
+
+    #[test]
+    fn zeros_and_lines_from_elsewhere_are_damage() {
+        let mut shifted = stored("a");
+        shifted.rotate_left(LINE_BYTES);
+        for stored in [vec![0; 2 * LINE_BYTES], shifted, stored("b")] {
+            assert!(Damage::catch(|| Lines::new("a", stored.into()).number(0, 1)).is_err());
+        }
+    }
+
+    #[test]
+    fn every_processor_computes_the_same_checksum() {
+        let contents: [u8; CONTENT_BYTES] = *contents().first_chunk().unwrap();
+        assert_eq!(crc(7, &contents), !crc32c::crc32c_append(!7, &contents));
+    }
+}
