@@ -4,6 +4,7 @@
 
 #![no_main]
 
+use epochal_http::Access;
 use epochal_model::{Member, Roles, Size};
 use epochal_node::{Config, Node};
 use epochal_platform::Host;
@@ -61,7 +62,7 @@ impl Server {
             let node = Node::start(&Host::real(dir.path()).unwrap(), config).await.unwrap();
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let address = listener.local_addr().unwrap();
-            tokio::spawn(epochal_http::serve(listener, node.gateway().unwrap(), "only".into(), None));
+            tokio::spawn(epochal_http::serve(listener, node.gateway().unwrap(), "only".into(), Access::Loopback));
             while !send(address, b"GET /_mapping").await.starts_with(b"HTTP/1.1 200") {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }

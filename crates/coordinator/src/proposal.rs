@@ -51,10 +51,19 @@ pub enum Intent {
     PlaceTerm(IndexId, Term, Vec<u32>),
     /// Forget a term's old placements. The sender has seen an epoch at which no version below this seq had the term.
     SettleTerm(IndexId, Term, Seq),
-    /// Pin the epoch that this is sealed in, for an index or for the gateway itself, with this keep-alive.
-    OpenPin(Option<String>, Duration),
-    /// End these pins.
-    ClosePins(Vec<Pin>),
+    /// Pin the epoch that this is sealed in.
+    OpenPin {
+        /// The index of a client's point in time. A backup's pin has none, nor has a gateway's own.
+        index: Option<String>,
+        /// How long it outlives its last use.
+        keep_alive: Duration,
+        /// Drawn at random for this pin alone, since whoever knows it can use the pin and end it.
+        token: u64,
+    },
+    /// End those of these pins that are clients' points in time.
+    ClosePointsInTime(Vec<Pin>),
+    /// End a pin of any kind.
+    ClosePin(Pin),
     /// Refuse clients new pins for the next [`PIN_REFUSAL`](crate::PIN_REFUSAL): the old versions press on this set's space.
     RefusePins(ReplicaSet),
 }

@@ -58,9 +58,17 @@ impl Secrets {
     }
 
     fn cluster(&self) -> Cluster {
+        self.cluster_with(&[])
+    }
+
+    fn cluster_with(&self, flags: &[&str]) -> Cluster {
         let cluster = Cluster::unstarted();
         let (port, secrets) = (cluster.ports.first.to_string(), self.host(HOSTS[0]));
-        stdout(self.run("admin", &cluster, &["cluster", "up", "--port", &port, "--secrets", &secrets]));
+        stdout(self.run(
+            "admin",
+            &cluster,
+            &[&["cluster", "up", "--port", &port, "--secrets", &secrets], flags].concat(),
+        ));
         cluster
     }
 
@@ -214,6 +222,10 @@ fn connect(address: &str) -> TcpStream {
 }
 
 fn is_greeted(address: &str, trusted: &Secrets, shown: Option<&Secrets>) -> bool {
+    answers_hello(connect_with_tls(address, trusted, shown))
+}
+
+fn connect_with_tls(address: &str, trusted: &Secrets, shown: Option<&Secrets>) -> impl Read + Write + use<> {
     let mut roots = rustls::RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(trusted.path("ca.pem")).unwrap()).unwrap();
     let config = rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
@@ -227,7 +239,7 @@ fn is_greeted(address: &str, trusted: &Secrets, shown: Option<&Secrets>) -> bool
         }
     };
     let session = rustls::ClientConnection::new(Arc::new(config), HOSTS[0].try_into().unwrap()).unwrap();
-    answers_hello(rustls::StreamOwned::new(session, connect(address)))
+    rustls::StreamOwned::new(session, connect(address))
 }
 
 fn answers_hello(mut stream: impl Read + Write) -> bool {
@@ -272,6 +284,57 @@ fn floods_garbage_and_slow_handshakes_keep_nobody_out() {
     assert_eq!(admin.get("/shop/_count").ok()["count"], 1);
     let log = fs::read_to_string(cluster.dir.path().join("logs/a1.log")).unwrap();
     assert!((1..20).contains(&log.matches("refused a caller").count()));
+}
+
+/// Begins a reader's search that may take an hour, on a connection of its own.
+fn begin_search(secrets: &Secrets, cluster: &Cluster, parameters: &str, rest: &str) -> impl Read + Write + use<> {
+    let mut stream = connect_with_tls(&format!("127.0.0.1:{}", cluster.ports.first), secrets, None);
+    let head = format!("POST /shop/_search?timeout=1h{parameters} HTTP/1.1\r\n");
+    // It may be refused before it has all been sent.
+    let _ = stream.write_all(format!("{head}Authorization: Bearer {}\r\n{rest}", secrets.key("read")).as_bytes());
+    stream
+}
+
+#[test]
+fn one_key_cannot_take_all_the_connections() {
+    let secrets = Secrets::new();
+    let cluster = secrets.cluster_with(&["--memory", "768M"]);
+    secrets.client(&cluster, "admin").put("/shop", json!({})).ok();
+
+    // More than the node has connections for.
+    let parked: Vec<_> = (0..600).map(|_| begin_search(&secrets, &cluster, "&min_epoch=999999999", "\r\n")).collect();
+    let search = || secrets.client(&cluster, "read").get("/shop/_search");
+    wait_until("the reader has its whole share", || search().status == 429);
+
+    secrets.stranger(&cluster).get("/_epochal/live").ok();
+    let written = secrets.client(&cluster, "write").put("/shop/_doc/1", json!({"title": "oak"}));
+    assert_eq!((written.status, written.header("Connection")), (201, None));
+    secrets.client(&cluster, "read").get("/metrics").ok();
+    stdout(secrets.run("read", &cluster, &["status"]));
+    let files = TempDir::new().unwrap();
+    stdout(secrets.run("admin", &cluster, &["backup", &files.path().join("backup").display().to_string()]));
+
+    drop(parked);
+    wait_until("the reader's share is free again", || search().status == 200);
+}
+
+#[test]
+fn one_key_cannot_take_all_the_memory_for_bodies() {
+    let secrets = Secrets::new();
+    let cluster = secrets.cluster_with(&["--memory", "768M"]);
+    let [reader, writer, admin] = ["read", "write", "admin"].map(|right| secrets.client(&cluster, right));
+    admin.put("/shop", json!({})).ok();
+
+    // They would fill the node's 16 MB twice over, and each lacks its last byte.
+    let unfinished = format!("Content-Length: 500001\r\n\r\n{}", " ".repeat(500_000));
+    let mut uploads: Vec<_> = (0..64).map(|_| begin_search(&secrets, &cluster, "", &unfinished)).collect();
+    let padded = format!("{{{}}}", " ".repeat(700_000));
+    wait_until("the reader has its whole share", || {
+        uploads.push(begin_search(&secrets, &cluster, "", &unfinished));
+        reader.send("POST", "/shop/_search", &padded).status == 429
+    });
+    writer.send("PUT", "/shop/_doc/1", &padded).expect(201);
+    reader.post("/shop/_search", json!({"size": 0})).ok();
 }
 
 #[test]

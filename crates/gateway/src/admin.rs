@@ -65,9 +65,9 @@ impl Gateway {
         self.0.open_pin(Some(index.into()), keep_alive, deadline(timeout)).await
     }
 
-    /// Ends pins, and tells whether each was open.
+    /// Ends pins that [`Gateway::open_pin`] made, and no others. It tells whether each was open.
     pub async fn close_pins(&self, pins: Vec<Pin>, timeout: Duration) -> Result<Vec<bool>, Error> {
-        match self.0.decide(Intent::ClosePins(pins), deadline(timeout)).await? {
+        match self.0.decide(Intent::ClosePointsInTime(pins), deadline(timeout)).await? {
             Outcome::Closed(were_open) => Ok(were_open),
             _ => Err(outcome_unknown()),
         }
@@ -93,7 +93,7 @@ impl Shared {
         keep_alive: Duration,
         by: Instant,
     ) -> Result<Pin, Error> {
-        match self.decide(Intent::OpenPin(index, keep_alive), by).await {
+        match self.decide(Intent::OpenPin { index, keep_alive, token: self.host.random() }, by).await {
             Ok(Outcome::Opened(pin)) => Ok(pin),
             Err(error) if error.kind != ErrorKind::OutcomeUnknown => Err(error),
             // A pin that nobody knows of changes no answer, and expires by itself.

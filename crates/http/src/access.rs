@@ -54,8 +54,39 @@ impl Right {
     }
 }
 
+/// Tells a gateway's keys apart. They are numbered from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyId(pub usize);
+
+impl KeyId {
+    /// Stands for all the clients of a gateway that has no keys.
+    pub const ANYONE: KeyId = KeyId(0);
+}
+
+/// Who sent a request.
+#[derive(Clone, Copy, Debug)]
+pub struct Caller {
+    pub key: KeyId,
+    pub right: Right,
+}
+
+impl Caller {
+    /// Any client of a gateway that has no keys.
+    pub const ANYONE: Caller = Caller { key: KeyId::ANYONE, right: Right::Admin };
+
+    /// Refuses a request whose key is not enough for it.
+    pub fn check(self, needed: Right) -> Result<()> {
+        if self.right < needed {
+            let reason =
+                format!("this request needs a key for [{}], and has one for [{}]", needed.name(), self.right.name());
+            return Err(Failure::new(403, "security_exception", reason));
+        }
+        Ok(())
+    }
+}
+
 /// The keys that a gateway accepts. It holds only their digests, so neither its files nor its timing give one away.
-pub struct Keys(HashMap<[u8; 32], Right>);
+pub struct Keys(HashMap<[u8; 32], Caller>);
 
 impl Keys {
     /// A key's line in the list that [`Keys::parse`] reads: its right, and its SHA-256 in hexadecimal.
@@ -71,12 +102,22 @@ impl Keys {
         };
         let lines = list.lines().zip(1..).filter(|(line, _)| !line.trim().is_empty());
         let complaint = |number| format!("line {number} is not `read`, `write` or `admin`, a space and a SHA-256");
-        let entries = lines.map(|(line, number)| entry(line).ok_or_else(|| complaint(number)));
-        entries.collect::<std::result::Result<_, _>>().map(Keys)
+        let mut keys = HashMap::new();
+        for (line, number) in lines {
+            let (digest, right) = entry(line).ok_or_else(|| complaint(number))?;
+            let key = KeyId(keys.len());
+            keys.entry(digest).or_insert(Caller { key, right }).right = right;
+        }
+        Ok(Keys(keys))
     }
 
-    /// The right of the key that a request shows.
-    pub(crate) fn identify(&self, headers: &HeaderMap) -> Result<Right> {
+    /// How many there are.
+    pub(crate) fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Whose key a request shows.
+    pub(crate) fn identify(&self, headers: &HeaderMap) -> Result<Caller> {
         let refusal = |reason| Failure::new(401, "security_exception", reason);
         let missing = "this request needs an API key, as the password of Basic authentication or as a Bearer token";
         let shown = headers.get(AUTHORIZATION).ok_or_else(|| refusal(missing))?;
@@ -93,20 +134,6 @@ fn digest_of_key(authorization: &str) -> Option<[u8; 32]> {
         return Some(Sha256::digest(&pair[memchr::memchr(b':', &pair)? + 1..]).into());
     }
     scheme.eq_ignore_ascii_case("Bearer").then(|| Sha256::digest(value.trim()).into())
-}
-
-/// Refuses a request whose key is not enough for it.
-pub fn permit(held: Right, needed: Right, method: &Method, headers: &HeaderMap) -> Result<()> {
-    let refuse = |reason: String| Err(Failure::new(403, "security_exception", reason));
-    if held < needed {
-        return refuse(format!("this request needs a key for [{}], and has one for [{}]", needed.name(), held.name()));
-    }
-    // A browser that has been given a key for the console adds it to whatever any other page sends here.
-    let is_foreign = headers.get("sec-fetch-site").is_some_and(|site| site != "same-origin" && site != "none");
-    if is_foreign && method != Method::GET {
-        return refuse("another site's page may not use this browser's key".into());
-    }
-    Ok(())
 }
 
 #[cfg(test)]
@@ -143,11 +170,11 @@ mod tests {
             |value: &str| keys.identify(&HeaderMap::from_iter([(AUTHORIZATION, value.parse().unwrap())])).ok();
         let basic = |pair| format!("Basic {}", BASE64_STANDARD.encode(pair));
         for right in [&basic("anyone:sesame"), &basic(":sesame"), "bearer sesame"] {
-            assert_eq!(identify(right), Some(Right::Write));
+            assert_eq!(identify(right).map(|caller| caller.right), Some(Right::Write));
         }
         let digest = line.replace("write", "Bearer");
         for wrong in [&basic("sesame"), &basic("sesame:"), "Basic sesame", "Bearer ", "sesame", "", digest.trim()] {
-            assert_eq!(identify(wrong), None, "{wrong}");
+            assert!(identify(wrong).is_none(), "{wrong}");
         }
     }
 

@@ -1,8 +1,10 @@
-//! Receives request bodies, within a limit for each and a budget for all.
+//! Receives request bodies, within a limit for each and a budget for all, which the keys share.
 
+use crate::access::KeyId;
 use crate::failure::{Failure, Result};
 use crate::in_proportion_to;
 use crate::request::Deadline;
+use crate::shares::{Share, Shares};
 use bytes::Bytes;
 use epochal_model::{ErrorKind, Quota};
 use flate2::read::MultiGzDecoder;
@@ -11,7 +13,6 @@ use hyper::HeaderMap;
 use hyper::body::{Body, Incoming};
 use hyper::header::{CONTENT_ENCODING, EXPECT};
 use std::io::Read;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -22,15 +23,18 @@ const LINGER: Duration = Duration::from_secs(10);
 
 /// Counts the bytes of the bodies in memory.
 pub struct Budget {
-    held: AtomicUsize,
     for_one: usize,
-    for_all: usize,
+    for_all: Shares,
 }
 
 impl Budget {
-    /// For a node with so much memory.
-    pub fn new(memory: usize) -> Budget {
-        Budget { held: AtomicUsize::new(0), for_one: Quota::Body.of(memory), for_all: Quota::Bodies.of(memory) }
+    /// For a node with so much memory, whose clients have so many keys.
+    pub fn new(memory: usize, keys: usize) -> Budget {
+        Budget { for_one: Quota::Body.of(memory), for_all: Shares::new(Quota::Bodies.of(memory), keys) }
+    }
+
+    fn charge(&self, key: KeyId) -> Charge<'_> {
+        Charge { budget: self, share: self.for_all.open(key) }
     }
 
     fn too_large(&self) -> Failure {
@@ -41,7 +45,7 @@ impl Budget {
 /// One body's share of the [`Budget`], returned when this is dropped.
 pub struct Charge<'a> {
     budget: &'a Budget,
-    bytes: usize,
+    share: Share<'a>,
 }
 
 impl Charge<'_> {
@@ -52,21 +56,12 @@ impl Charge<'_> {
             return Err(self.budget.too_large());
         }
         let due = more.len().min(length.saturating_sub(FREE_BYTES));
-        self.bytes += due;
-        if due > 0 && self.budget.held.fetch_add(due, Relaxed) + due > self.budget.for_all {
-            let reason = format!("this gateway already holds {} MB of request bodies", self.budget.for_all >> 20);
+        if !self.share.grow(due) {
+            let reason = "this client has its whole share of this gateway's memory for request bodies";
             return Err(ErrorKind::Overloaded.because(reason).into());
         }
         body.extend_from_slice(more);
         Ok(())
-    }
-}
-
-impl Drop for Charge<'_> {
-    fn drop(&mut self) {
-        if self.bytes > 0 {
-            self.budget.held.fetch_sub(self.bytes, Relaxed);
-        }
     }
 }
 
@@ -91,10 +86,11 @@ impl Upload {
         mut self,
         headers: &HeaderMap,
         budget: &'a Budget,
+        key: KeyId,
         deadline: &Deadline,
     ) -> Result<(Bytes, Charge<'a>)> {
         let gzip = is_gzip(headers)?;
-        let mut charge = Charge { budget, bytes: 0 };
+        let mut charge = budget.charge(key);
         let late = |_| ErrorKind::Unavailable.because("the request's body did not arrive within its [timeout]");
         let mut body = timeout(deadline.left(), self.collect(&mut charge)).await.map_err(late)??;
         if gzip && !body.is_empty() {
@@ -158,15 +154,13 @@ mod tests {
 
     #[test]
     fn a_spent_budget_refuses_large_bodies_only_until_it_is_returned() {
-        let budget = Budget::new(4 << 30);
-        let admit = |bytes| Charge { budget: &budget, bytes: 0 }.append(&mut Vec::new(), &vec![0; bytes]);
-        budget.held.store(budget.for_all, Relaxed);
-        let others = Charge { budget: &budget, bytes: budget.for_all };
+        let budget = Budget::new(4 << 30, 1);
+        let admit = |bytes| budget.charge(KeyId::ANYONE).append(&mut Vec::new(), &vec![0; bytes]);
+        let others = budget.for_all.take(KeyId::ANYONE, Quota::Bodies.of(4 << 30)).unwrap();
         assert_eq!(admit(FREE_BYTES + 1).unwrap_err().status, 429);
         assert!(admit(FREE_BYTES).is_ok());
         drop(others);
         assert!(admit(FREE_BYTES + 1).is_ok());
-        assert_eq!(budget.held.load(Relaxed), 0);
     }
 
     #[test]
@@ -174,8 +168,8 @@ mod tests {
         let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
         encoder.write_all(&vec![b' '; 1 << 20]).unwrap();
         let megabyte = encoder.finish().unwrap();
-        let budget = Budget::new(4 << 30);
-        let inflate = |copies| gunzip(&megabyte.repeat(copies), &mut Charge { budget: &budget, bytes: 0 });
+        let budget = Budget::new(4 << 30, 1);
+        let inflate = |copies| gunzip(&megabyte.repeat(copies), &mut budget.charge(KeyId::ANYONE));
         assert_eq!(inflate(2).unwrap().len(), 2 << 20);
         assert_eq!(inflate(1000).unwrap_err().status, 413);
     }

@@ -6,11 +6,14 @@
 //! Nothing that a client sends is silently dropped. URL parameters and JSON objects are both read by *taking* the
 //! entries that are understood, and whatever is left over is refused by name before any work starts.
 //!
-//! `server` takes a request in, `access` checks its key, and `route` hands it to an endpoint: one of `search`, `get`,
-//! `write`, `pins`, `manage` or `observe`. The other modules are what the endpoints share.
+//! `server` takes a request in, `browser` and `access` check who sent it, `connections` finds it a place, and `route`
+//! hands it to an endpoint: one of `search`, `get`, `write`, `pins`, `manage` or `observe`. The other modules are what
+//! the endpoints share.
 
 mod access;
 mod body;
+mod browser;
+mod connections;
 mod failure;
 mod filter_path;
 mod get;
@@ -24,13 +27,14 @@ mod request;
 mod route;
 mod search;
 mod server;
+mod shares;
 mod source_filter;
 mod write;
 
 use epochal_platform::in_proportion_to;
 
 pub use access::{Keys, Right};
-pub use server::{Guard, serve};
+pub use server::{Access, Guard, serve};
 
 /// Shards have no primaries here, so the primary term that OpenSearch's clients expect never changes.
 const PRIMARY_TERM: u64 = 1;

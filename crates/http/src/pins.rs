@@ -11,6 +11,8 @@ use serde_json::{Value as Json, json};
 use std::time::{Duration, UNIX_EPOCH};
 
 const LONGEST_KEEP_ALIVE: Duration = Duration::from_secs(24 * 60 * 60);
+/// Several times as many as can be open. They all go into the coordinator's log.
+const MAX_IDS_TO_CLOSE: usize = 1000;
 
 pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
     let keep_alive = request.params.take("keep_alive").ok_or_else(|| Failure::invalid("[keep_alive] is missing"))?;
@@ -34,6 +36,9 @@ pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
 pub async fn close(request: Request<'_>) -> Result<Reply> {
     let mut body = request.object("point_in_time")?;
     let ids = json::strings("pit_id", body.require("pit_id")?)?;
+    if ids.len() > MAX_IDS_TO_CLOSE {
+        return Err(Failure::illegal(format!("[pit_id] may have at most {MAX_IDS_TO_CLOSE} ids, not {}", ids.len())));
+    }
     body.finish()?;
     request.params.finish()?;
     close_these(&request, ids.iter().map(|id| decode(id)).collect::<Result<_>>()?).await

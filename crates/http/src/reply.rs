@@ -9,7 +9,8 @@ use epochal_model::Epoch;
 use flate2::{Compression, write::GzEncoder};
 use http_body_util::Full;
 use hyper::header::{
-    ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE,
+    ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_SECURITY_POLICY, CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER,
+    WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS,
 };
 use hyper::{HeaderMap, Response, StatusCode};
 use serde::Serialize;
@@ -20,6 +21,9 @@ use std::io::Write;
 const LEAST_BYTES_TO_COMPRESS: usize = 1024;
 
 const JSON: &str = "application/json; charset=UTF-8";
+/// The console may load its own files and ask its own gateway, and no other page may put it in a frame.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; \
+    base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 pub struct Reply {
     status: u16,
@@ -84,6 +88,11 @@ impl Reply {
             CONTENT_TYPE,
             self.content_type.map_or(const { HeaderValue::from_static(JSON) }, HeaderValue::from_static),
         );
+        // A browser runs nothing in JSON, so searches are spared these bytes.
+        if self.content_type.is_some() {
+            headers.insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static(POLICY));
+            headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+        }
         if is_compressed {
             headers.insert(CONTENT_ENCODING, HeaderValue::from_static("gzip"));
         }

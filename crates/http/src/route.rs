@@ -95,8 +95,9 @@ pub async fn route(
 
 /// The work that a request is, if it is of a kind that an overload refuses. An operator's requests never are.
 pub fn work(method: &Method, path: &str) -> Option<Work> {
-    let mut endpoint = path.split('/').skip_while(|segment| !segment.starts_with('_') || *segment == "_all");
-    match (endpoint.next()?, endpoint.next()) {
+    let segments = path.split('/').map(|segment| percent_decode_str(segment).decode_utf8_lossy());
+    let mut endpoint = segments.skip_while(|segment| !segment.starts_with('_') || segment == "_all");
+    match (endpoint.next()?.as_ref(), endpoint.next().as_deref()) {
         ("_search", Some("point_in_time")) => None,
         ("_search" | "_count" | "_msearch" | "_mget" | "_source", _) => Some(Work::Read),
         ("_doc", _) if matches!(method.as_str(), "GET" | "HEAD") => Some(Work::Read),
@@ -120,6 +121,13 @@ pub fn segments(path: &str) -> Result<Vec<Cow<'_, str>>> {
         _ => Err(Failure::illegal(format!("the path [{path}] has a part that is empty or not UTF-8"))),
     };
     path.strip_prefix('/').unwrap_or(path).split_terminator('/').map(decode).collect()
+}
+
+#[test]
+fn work_cannot_be_disguised_by_escapes() {
+    assert_eq!(work(&Method::POST, "/shop/%5Fsearch"), Some(Work::Read));
+    assert_eq!(work(&Method::POST, "/_bul%6B"), Some(Work::Write));
+    assert_eq!(work(&Method::GET, "/_epochal/status"), None);
 }
 
 #[test]

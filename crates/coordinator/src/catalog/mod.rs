@@ -47,7 +47,7 @@ impl Entry {
 pub struct Pin {
     /// The epoch kept.
     pub epoch: Epoch,
-    /// Tells apart the pins of one epoch.
+    /// Tells apart the pins of one epoch, and cannot be guessed.
     pub token: u64,
 }
 

@@ -167,12 +167,15 @@ impl State {
                 let epoch = self.sealed;
                 self.edit_catalog().settle_term(index, &term, below, epoch).map(|()| Outcome::Done)
             }
-            Intent::OpenPin(index, keep_alive) => self.open_pin(id, index.as_deref(), keep_alive),
+            Intent::OpenPin { index, keep_alive, token } => self.open_pin(index.as_deref(), keep_alive, token),
             Intent::RefusePins(set) => {
                 self.pin_refusal = Some((set, self.time() + PIN_REFUSAL));
                 Ok(Outcome::Done)
             }
-            Intent::ClosePins(pins) => Ok(Outcome::Closed(pins.into_iter().map(|pin| self.close_pin(pin)).collect())),
+            Intent::ClosePointsInTime(pins) => {
+                Ok(Outcome::Closed(pins.into_iter().map(|pin| self.close_point_in_time(pin)).collect()))
+            }
+            Intent::ClosePin(pin) => Ok(Outcome::Closed(vec![self.close_pin(pin)])),
         };
         let decision = Decision { epoch: self.sealed, outcome };
         self.decisions.insert((deadline, id), decision.clone());

@@ -2,7 +2,7 @@
 
 use super::State;
 use crate::catalog::{Pin, PinInfo};
-use crate::proposal::{Outcome, ProposalId};
+use crate::proposal::Outcome;
 use epochal_model::{Epoch, Error, ErrorKind};
 use std::{collections::BTreeSet, time::Duration};
 
@@ -16,12 +16,7 @@ pub const PIN_REFUSAL: Duration = Duration::from_secs(10);
 pub const PIN_GRACE: Duration = Duration::from_millis(1500);
 
 impl State {
-    pub(super) fn open_pin(
-        &mut self,
-        id: ProposalId,
-        index: Option<&str>,
-        keep_alive: Duration,
-    ) -> Result<Outcome, Error> {
+    pub(super) fn open_pin(&mut self, index: Option<&str>, keep_alive: Duration, token: u64) -> Result<Outcome, Error> {
         let index = index.map(|name| self.catalog.index_at(name, self.sealed)).transpose()?.map(|index| index.id);
         // A gateway's own pin lasts for one read, which clients' pins must not be able to deny its answer.
         if let Some((set, _)) = self.pin_refusal.filter(|&(_, until)| index.is_some() && self.time() < until) {
@@ -31,7 +26,7 @@ impl State {
         if self.catalog.pins.iter().filter(|info| info.index.is_some() == index.is_some()).count() >= MOST_PINS {
             return Err(ErrorKind::Overloaded.because(format!("{MOST_PINS} points in time are open; close some")));
         }
-        let pin = Pin { epoch: self.sealed, token: id.gateway.wrapping_add(id.number) };
+        let pin = Pin { epoch: self.sealed, token };
         self.pin_deadlines.insert(pin, self.time() + keep_alive + PIN_GRACE);
         self.edit_catalog().pins.push(PinInfo { pin, index, keep_alive });
         Ok(Outcome::Opened(pin))
@@ -53,6 +48,11 @@ impl State {
             let renewed = self.time() + keep_alive + PIN_GRACE;
             self.pin_deadlines.entry(pin).and_modify(|deadline| *deadline = renewed.max(*deadline));
         }
+    }
+
+    /// Leaves a backup's pin alone, and tells of it what it would of one that is not open.
+    pub(super) fn close_point_in_time(&mut self, pin: Pin) -> bool {
+        self.catalog.pin(pin).is_some_and(|info| info.index.is_some()) && self.close_pin(pin)
     }
 
     /// Tells whether the pin was open.

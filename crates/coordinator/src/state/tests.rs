@@ -127,10 +127,14 @@ fn trap_6_a_batch_is_not_sealed_once_its_slices_may_be_gone() {
     assert!(matches!(propose(&mut state, 1, LogTime(9), Intent::Write(batch())), Verdict::Expired));
 }
 
+fn opening(index: Option<&str>, keep_alive: Duration) -> Intent {
+    Intent::OpenPin { index: index.map(Into::into), keep_alive, token: 7 }
+}
+
 #[test]
 fn a_pin_lasts_while_it_is_renewed() {
     let (mut state, minute) = (cluster(), Duration::from_secs(60));
-    let Ok(Outcome::Opened(pin)) = decide(&mut state, 1, Intent::OpenPin(None, minute)).outcome else { panic!() };
+    let Ok(Outcome::Opened(pin)) = decide(&mut state, 1, opening(None, minute)).outcome else { panic!() };
     assert!(state.history.back().unwrap().head.pinned);
     assert_eq!(pass(&mut state, minute).unpinned, []);
     assert!(state.renew(pin, minute));
@@ -143,7 +147,7 @@ fn a_pin_lasts_while_it_is_renewed() {
 #[test]
 fn a_deleted_index_is_dropped_only_when_no_pin_can_see_it() {
     let (mut state, minute) = (cluster(), Duration::from_secs(60));
-    decide(&mut state, 1, Intent::OpenPin(None, minute));
+    decide(&mut state, 1, opening(None, minute));
     decide(&mut state, 2, Intent::DeleteIndex("things".into()));
     assert!(matches!(decide(&mut state, 3, Intent::Write(batch())).outcome, Ok(Outcome::Outdated)));
     assert_eq!(pass(&mut state, minute).dropped, []);
@@ -153,8 +157,7 @@ fn a_deleted_index_is_dropped_only_when_no_pin_can_see_it() {
 #[test]
 fn a_slow_read_gets_its_pin_however_many_clients_hold() {
     let (mut state, day) = (cluster(), Duration::from_secs(86_400));
-    let mut open =
-        |number, index: Option<&str>| decide(&mut state, number, Intent::OpenPin(index.map(Into::into), day));
+    let mut open = |number, index: Option<&str>| decide(&mut state, number, opening(index, day));
     assert_eq!((1..400).filter(|&number| open(number, Some("things")).outcome.is_ok()).count(), MOST_PINS);
     assert!(open(400, None).outcome.is_ok());
 
@@ -190,7 +193,7 @@ fn a_batch_that_was_aimed_through_an_old_alias_is_never_sealed_even_if_the_alias
 #[test]
 fn an_old_alias_is_kept_for_as_long_as_its_epochs_can_be_read() {
     let mut state = cluster_with_an_alias();
-    let pinned = decide(&mut state, 3, Intent::OpenPin(None, Duration::from_secs(60))).epoch;
+    let pinned = decide(&mut state, 3, opening(None, Duration::from_secs(60))).epoch;
     point(&mut state, 4, "others");
     pass(&mut state, Duration::ZERO);
     assert_eq!(state.catalog.index_at("live", pinned).unwrap().name, "things");

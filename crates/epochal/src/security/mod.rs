@@ -15,7 +15,7 @@ pub mod issue;
 pub use credentials::Credentials;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use epochal_http::{Guard, Keys};
+use epochal_http::{Access, Guard, Keys};
 use epochal_platform::tls::Tls;
 use serde::{Deserialize, Serialize};
 use std::fs;
@@ -47,10 +47,9 @@ pub struct Security {
 }
 
 /// What a node's ports are protected with.
-#[derive(Default)]
 pub struct Protection {
     pub nodes: Option<Tls>,
-    pub clients: Option<Guard>,
+    pub clients: Access,
 }
 
 impl Security {
@@ -77,10 +76,11 @@ impl Security {
     pub fn protect(&self, listen: &str, http: Option<&str>, advertised: &str) -> Result<Protection> {
         let Some(dir) = &self.secrets else {
             ensure!(!self.insecure_http, "`insecure_http` goes with `secrets`");
-            if !self.insecure {
-                http.into_iter().chain([listen]).try_for_each(ensure_loopback)?;
+            if self.insecure {
+                return Ok(Protection { nodes: None, clients: Access::Open });
             }
-            return Ok(Protection::default());
+            http.into_iter().chain([listen]).try_for_each(ensure_loopback)?;
+            return Ok(Protection { nodes: None, clients: Access::Loopback });
         };
         ensure!(!self.insecure, "`secrets` and `insecure` contradict each other");
         let hosts = dir.join(HOSTS);
@@ -97,7 +97,8 @@ impl Security {
                 let keys = Keys::parse(&read(API_KEYS)?).map_err(|complaint| anyhow!("{API_KEYS}: {complaint}"))?;
                 anyhow::Ok(Guard { tls: tls.clone(), keys })
             };
-            let clients = (http.is_some() && self.guards_clients()).then(guard).transpose()?;
+            let clients =
+                if http.is_some() && self.guards_clients() { Access::Guarded(guard()?) } else { Access::Open };
             anyhow::Ok(Protection { nodes: Some(tls), clients })
         };
         load().with_context(|| format!("the host's secrets in {}", dir.display()))

@@ -2,6 +2,7 @@
 
 mod aliases;
 mod bad_input;
+mod browsers;
 mod epochs;
 #[path = "../harness/mod.rs"]
 mod harness;
@@ -9,6 +10,7 @@ mod indexes;
 mod listings;
 mod mappings;
 mod overload;
+mod pins;
 mod searches;
 mod transport;
 mod writes;

@@ -114,6 +114,22 @@ fn idle_connections_shut_nobody_out() {
 }
 
 #[test]
+fn reads_that_wait_leave_room_for_probes_and_the_operator() {
+    let (_cluster, client) = cramped_shop();
+    let park = |_| {
+        let mut stream = TcpStream::connect(client.url.trim_start_matches("http://")).unwrap();
+        stream.write_all(b"GET /shop/_search?min_epoch=999999999&timeout=1h HTTP/1.1\r\n\r\n").unwrap();
+        stream
+    };
+    // More than the node has connections for.
+    let _parked: Vec<_> = (0..600).map(park).collect();
+    let newcomer = Client::new(&client.url);
+    newcomer.get("/_epochal/live").ok();
+    newcomer.get("/_epochal/status").ok();
+    newcomer.put("/other", json!({})).ok();
+}
+
+#[test]
 fn bodies_and_answers_keep_to_the_memory_budget() {
     let (_cluster, client) = cramped_shop();
     refused(client.send("PUT", "/shop/_doc/1", vec![b' '; 9 << 20]), 413, "content_too_long_exception", "8 MB");

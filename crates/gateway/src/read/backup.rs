@@ -1,6 +1,7 @@
 //! Reading the whole collection at one epoch.
 
 use crate::{Gateway, Pin, Reader, deadline, no_majority};
+use epochal_coordinator::Intent;
 use epochal_model::{Error, Index, PartitionId, ReplicaSet, Seq};
 use epochal_replica::Hedge;
 use epochal_replica::messages::{Page, Scan};
@@ -10,6 +11,11 @@ impl Gateway {
     /// Pins a fresh epoch of every index. The pin outlives the deletion of any of them.
     pub async fn pin_everything(&self, keep_alive: Duration, timeout: Duration) -> Result<Pin, Error> {
         self.0.open_pin(None, keep_alive, deadline(timeout)).await
+    }
+
+    /// Ends such a pin, if it is still open.
+    pub async fn unpin_everything(&self, pin: Pin, timeout: Duration) -> Result<(), Error> {
+        self.0.decide(Intent::ClosePin(pin), deadline(timeout)).await.map(drop)
     }
 }
 

@@ -197,7 +197,7 @@ struct ClosesPin(Gateway, Pin);
 
 impl Drop for ClosesPin {
     fn drop(&mut self) {
-        self.0.decide_in_background(Intent::ClosePins(vec![self.1]));
+        self.0.decide_in_background(Intent::ClosePin(self.1));
     }
 }
 

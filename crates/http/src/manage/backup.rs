@@ -21,7 +21,7 @@ pub async fn open(request: Request<'_>) -> Result<Reply> {
 
 pub async fn close(request: Request<'_>, id: &str) -> Result<Reply> {
     request.finish_without_body()?;
-    request.gateway.close_pins(vec![pins::decode(id)?], request.deadline.left()).await?;
+    request.gateway.unpin_everything(pins::decode(id)?, request.deadline.left()).await?;
     Ok(Reply::ok(&json!({"acknowledged": true})))
 }
 

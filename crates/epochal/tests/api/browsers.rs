@@ -1,0 +1,36 @@
+//! What another site's page can make a browser send to a server on loopback.
+
+use crate::*;
+
+const FORBIDDEN: &str = "security_exception";
+
+#[test]
+fn a_web_page_can_neither_read_nor_change_anything() {
+    let (_server, client) = shop();
+    let rebound = client.with_header("Host", "evil.example:9200");
+    refused(rebound.get("/shop/_search"), 403, FORBIDDEN, "[evil.example:9200]");
+
+    let removal = json!({"actions": [{"remove_index": {"index": "shop"}}]});
+    for (name, value) in [("Origin", "https://evil.example"), ("Origin", "null"), ("Sec-Fetch-Site", "cross-site")] {
+        let page = client.with_header(name, value);
+        refused(page.post("/_aliases", removal.clone()), 403, FORBIDDEN, "another site");
+        refused(page.get("/shop/_search"), 403, FORBIDDEN, "another site");
+    }
+    let form = client.with_header("Content-Type", "text/plain;charset=UTF-8");
+    refused(form.post("/_aliases", removal), 406, "illegal_argument_exception", "application/json");
+    assert_eq!(count(&client), 0);
+}
+
+#[test]
+fn curl_and_the_console_still_get_in() {
+    let (_server, client) = shop();
+    let curl = client.with_header("Host", "localhost:9200");
+    curl.with_header("Content-Type", "application/x-www-form-urlencoded").put("/shop/_doc/1", json!({})).expect(201);
+    client.with_header("Origin", &client.url).post("/shop/_search", json!({})).ok();
+
+    let link = client.with_header("Sec-Fetch-Site", "cross-site").with_header("Sec-Fetch-Dest", "document");
+    let page = link.get("/_epochal/console");
+    let policy = page.header("Content-Security-Policy").unwrap();
+    assert!(policy.contains("default-src 'none'") && policy.contains("frame-ancestors 'none'"), "{policy}");
+    assert!(page.status == 200 && !policy.contains("unsafe"));
+}

@@ -1,0 +1,37 @@
+//! Who can end a pin.
+
+use crate::*;
+
+fn open(client: &Client) -> String {
+    client.send("POST", "/shop/_search/point_in_time?keep_alive=1m", "").ok()["pit_id"].as_str().unwrap().into()
+}
+
+fn close(client: &Client, ids: Value) -> Reply {
+    client.send("DELETE", "/_search/point_in_time", json!({"pit_id": ids}).to_string())
+}
+
+#[test]
+fn one_id_tells_nothing_of_the_next() {
+    let (_server, client) = shop();
+    let tokens: Vec<u64> = (0..40).map(|_| u64::from_str_radix(&open(&client)[16..], 16).unwrap()).collect();
+    // By chance, a bit would stay the same in all of them once in billions of runs.
+    assert_eq!(tokens.iter().fold(0, |changed, token| changed | (token ^ tokens[0])), u64::MAX);
+    refused(close(&client, json!(vec![open(&client); 1001])), 400, "illegal_argument_exception", "at most 1000");
+}
+
+#[test]
+fn a_backup_is_not_among_the_points_in_time_even_for_one_who_knows_its_id() {
+    let (_server, client) = shop();
+    let backup = client.send("POST", "/_epochal/backup", "").ok()["id"].take();
+    let path = format!("/_epochal/backup/{}", backup.as_str().unwrap());
+    assert_eq!(client.get("/_search/point_in_time/_all").ok()["pits"], json!([]));
+
+    let own = open(&client);
+    close(&client, json!([backup, own])).ok();
+    client.post("/_search", json!({"pit": {"id": own}})).expect(404);
+    client.delete("/_search/point_in_time/_all").ok();
+    client.get(&path).ok();
+
+    client.delete(&path).ok();
+    client.get(&path).expect(404);
+}
