@@ -57,7 +57,8 @@ test("the watermark moves, and every zone shows its replicas", async () => {
 
 test("a document is shown as text, whatever it holds", async () => {
   const title = "<img src=x onerror=alert(1)> zeppelin";
-  assert((await fetch(`${origin}/listings/_doc/x`, { method: "PUT", body: JSON.stringify({ title }) })).ok);
+  const put = { method: "PUT", headers: { "Content-Type": "application/json" }, body: JSON.stringify({ title }) };
+  assert((await fetch(`${origin}/listings/_doc/x`, put)).ok);
   await page.fill("#words", "zeppelin");
   await shows("#hits h3", title);
   assert.equal(await page.locator("#hits img").count(), 0);
