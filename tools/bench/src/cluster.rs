@@ -7,6 +7,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 pub struct Cluster {
     pub dir: PathBuf,
@@ -76,6 +77,20 @@ impl Cluster {
 impl Node {
     pub fn signal(&self, signal: Signal) -> Result<()> {
         Ok(kill_process(Pid::from_raw(self.pid).context("a bad pid")?, signal)?)
+    }
+
+    /// Its resident memory that no file backs, in bytes, unless it has ended.
+    pub fn anonymous_memory(&self) -> Option<u64> {
+        self.memory("RssAnon:")
+    }
+
+    /// What all its threads have used so far, unless it has ended.
+    pub fn cpu_time(&self) -> Option<Duration> {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?;
+        // `utime` and `stime`, counted from the end of the command's name, which may hold spaces.
+        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        let ticks: u64 = times.map(|ticks| ticks.parse::<u64>().ok()).sum::<Option<u64>>()?;
+        Some(Duration::from_millis(ticks * 1000 / rustix::param::clock_ticks_per_second()))
     }
 
     /// `None` if the process has ended, even if nobody has reaped it.

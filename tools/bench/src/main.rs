@@ -4,7 +4,6 @@
 //! space, and a plot.
 
 mod balance;
-mod cluster;
 mod curve;
 mod fault;
 mod flash_sale;

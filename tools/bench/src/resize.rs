@@ -2,10 +2,10 @@
 //!
 //! Traffic goes only to the gateways that stay, since nothing tells a client that one is about to be stopped.
 
-use crate::cluster::Cluster;
 use crate::stage::{Recording, Stage, WARMUP};
 use crate::timeline;
 use anyhow::{Result, ensure};
+use bench::cluster::Cluster;
 use referee::history::SECOND;
 use referee::run::micros;
 use referee::stats::Stats;

@@ -1,9 +1,9 @@
 //! What every scenario has: a loaded cluster, the referee, and a place for the results.
 
 use crate::balance::Shards;
-use crate::cluster::Cluster;
 use crate::verdicts::Verdicts;
 use anyhow::{Context, Result};
+use bench::cluster::Cluster;
 use referee::history::History;
 use referee::run::{self, Report};
 use referee::state::State;

@@ -1,9 +1,9 @@
 //! A long run with a point in time, after which memory and disk must be back where they were.
 
-use crate::cluster::Usage;
 use crate::stage::{Recording, Stage, WARMUP};
 use crate::timeline;
 use anyhow::{Context, Result, ensure};
+use bench::cluster::Usage;
 use faults::chart::seconds;
 use faults::plot::{BLUE, GREEN, Line, ORANGE};
 use referee::history::SECOND;

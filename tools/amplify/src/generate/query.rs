@@ -1,0 +1,141 @@
+//! Queries, and the other parts of a search's body.
+
+use super::dice::{Dice, list};
+use super::index::Index;
+use super::patterns;
+
+/// Half of the limit, since some leaves count for two.
+const MAX_CLAUSES: usize = 480;
+const MAX_DEPTH: usize = 25;
+const MAX_WINDOW: usize = 10_000;
+const MAX_BUCKETS: usize = 65_000;
+
+/// A search's body, of about `room` bytes at most.
+pub fn search(dice: &mut Dice, index: &Index, room: usize) -> String {
+    let size = dice.size("size", MAX_WINDOW);
+    let mut body = format!(r#""size":{size},"query":{}"#, query(dice, index, room / 3));
+    if dice.one_in(4) {
+        body += &format!(r#","from":{}"#, dice.size("from", MAX_WINDOW).min(MAX_WINDOW - size));
+    }
+    if dice.one_in(2) {
+        body += &format!(r#","_source":{}"#, patterns::source(dice, room / 3));
+    }
+    if dice.one_in(3) {
+        body += &format!(r#","aggs":{}"#, aggregations(dice, room / 6));
+    }
+    if dice.one_in(3) {
+        body += &format!(r#","highlight":{}"#, highlight(dice));
+    }
+    if dice.one_in(4) {
+        let key = dice.pick(&[r#"{"tags":"desc"}"#, r#"{"price":{"mode":"max"}}"#, r#""_score""#]);
+        body += &format!(r#","sort":[{}]"#, list(dice.size("sort_keys", 32), |_| key.into()));
+    }
+    if dice.one_in(8) {
+        body += &format!(r#","post_filter":{}"#, leaf(dice, index, 1, room / 8));
+    }
+    body += dice.pick(&["", "", r#","profile":true"#, r#","track_total_hits":true,"track_scores":true"#]);
+    format!("{{{body}}}")
+}
+
+/// A few kinds of leaf, repeated side by side and then buried.
+pub fn query(dice: &mut Dice, index: &Index, room: usize) -> String {
+    if dice.one_in(4) {
+        return dice.pick(&[r#"{"match_all":{}}"#, r#"{"exists":{"field":"title"}}"#]).into();
+    }
+    let count = dice.size("clauses", MAX_CLAUSES.min(room / 100));
+    let kinds = dice.pick(&[1, 1, 3, count]).min(count);
+    let leaves: Vec<String> = (0..kinds).map(|_| leaf(dice, index, MAX_CLAUSES / count, room / count)).collect();
+    let clauses = list(count, |place| leaves[place % kinds].clone());
+    let common = format!(r#"{{"match":{{"title":"{}"}}}}"#, index.word(0));
+    let mut query = match dice.below(6) {
+        0 => format!(r#"{{"bool":{{"must":[{clauses}]}}}}"#),
+        1 => format!(r#"{{"bool":{{"must_not":[{clauses}]}}}}"#),
+        2 => format!(r#"{{"dis_max":{{"queries":[{clauses}],"tie_breaker":0.5}}}}"#),
+        3 => format!(r#"{{"bool":{{"should":[{clauses}],"minimum_should_match":"50%"}}}}"#),
+        _ => format!(r#"{{"bool":{{"should":[{common},{clauses}]}}}}"#),
+    };
+    let (before, after) = dice.pick(&[
+        (r#"{"bool":{"must":"#, "}}"),
+        (r#"{"bool":{"must_not":"#, "}}"),
+        (r#"{"bool":{"should":[{"exists":{"field":"price"}},"#, "]}}"),
+        (r#"{"constant_score":{"filter":"#, "}}"),
+        (r#"{"function_score":{"field_value_factor":{"field":"price","missing":1},"query":"#, "}}"),
+    ]);
+    for _ in 1..dice.size("query_depth", MAX_DEPTH.min(room / 100)) {
+        query = format!("{before}{query}{after}");
+    }
+    query
+}
+
+/// One that counts for at most so many clauses.
+fn leaf(dice: &mut Dice, index: &Index, clauses: usize, room: usize) -> String {
+    let first = dice.pick(&[0, 0, 1, 5000]);
+    let fit = room / index.word_bytes();
+    let text = |dice: &mut Dice| index.text(first, dice.size("words", clauses.min(fit)));
+    let field = dice.pick(&["title", "title", "tags", "attributes"]);
+    match dice.below(10) {
+        0 => format!(
+            r#"{{"match":{{"title":{{"query":"{}","operator":"{}"}}}}}}"#,
+            text(dice),
+            dice.pick(&["and", "or"])
+        ),
+        1 => format!(r#"{{"match_phrase":{{"title":"{}"}}}}"#, text(dice)),
+        2 => format!(r#"{{"match_bool_prefix":{{"title":"{} w"}}}}"#, text(dice)),
+        3 => {
+            let words = dice.size("fuzzy_words", clauses.min(fit).min(40));
+            let expansions = dice.size("expansions", 4 * clauses / words);
+            let query = index.text(first, words);
+            format!(r#"{{"match":{{"title":{{"query":"{query}","fuzziness":2,"max_expansions":{expansions}}}}}}}"#)
+        }
+        4 => {
+            let fields = dice.size("fields", clauses.min(room / 20));
+            let query = index.text(first, dice.size("words", (clauses / fields).min(fit)));
+            let fields = list(fields, |copy| format!(r#""title.c{copy}""#));
+            let kind = dice.pick(&["best_fields", "most_fields", "phrase", "bool_prefix"]);
+            format!(r#"{{"multi_match":{{"query":"{query}","fields":[{fields}],"type":"{kind}"}}}}"#)
+        }
+        5 => format!(r#"{{"prefix":{{"{field}":"{}"}}}}"#, dice.pick(&["", "w", "w1"])),
+        6 | 7 => {
+            let stranger = dice.pick(&["", "z"]);
+            let terms =
+                list(dice.size("terms", fit.min(65_536)), |n| format!(r#""{stranger}{}""#, index.word(first + n)));
+            format!(r#"{{"terms":{{"{field}":[{terms}]}}}}"#)
+        }
+        8 => format!(
+            r#"{{"ids":{{"values":[{}]}}}}"#,
+            list(dice.size("ids", 65_536.min(room / 8)), |n| format!(r#""{n}""#))
+        ),
+        _ => format!(r#"{{"range":{{"{}":{{"gte":"0"}}}}}}"#, dice.pick(&["price", "tags", "attributes"])),
+    }
+}
+
+fn aggregations(dice: &mut Dice, room: usize) -> String {
+    let count = dice.size("aggregations", 64.min(room / 100));
+    let buckets = dice.size("buckets", MAX_BUCKETS / count);
+    let keyed = dice.one_in(2);
+    let one = match dice.below(5) {
+        0 | 1 => format!(r#"{{"terms":{{"field":"{}","size":{buckets}}}}}"#, dice.pick(&["tags", "price"])),
+        2 => format!(
+            r#"{{"histogram":{{"field":"{}","interval":1,"keyed":{keyed},"extended_bounds":{{"min":1,"max":{buckets}}}}}}}"#,
+            dice.pick(&["price", "revision"])
+        ),
+        3 => {
+            let ranges = list(dice.size("ranges", 256.min(room / count / 16)), |from| format!(r#"{{"from":{from}}}"#));
+            format!(r#"{{"range":{{"field":"price","keyed":{keyed},"ranges":[{ranges}]}}}}"#)
+        }
+        _ => r#"{"stats":{"field":"price"}}"#.into(),
+    };
+    format!("{{{}}}", list(count, |number| format!(r#""a{number}":{one}"#)))
+}
+
+fn highlight(dice: &mut Dice) -> String {
+    let tag = dice.pick(&["b", r"\u0001"]).repeat(dice.size("tag_bytes", 256));
+    let fields = dice.pick(&["title", "*", "title*"]);
+    let fragments = dice.size("fragments", 1_000_000) - 1;
+    let fragment_size = dice.size("fragment_size", 1_000_000);
+    let encoder = dice.pick(&["default", "html"]);
+    let must_match = dice.one_in(2);
+    format!(
+        r#"{{"fields":{{"{fields}":{{}}}},"pre_tags":["{tag}"],"post_tags":["{tag}"],"number_of_fragments":{fragments},"fragment_size":{fragment_size},"encoder":"{encoder}","require_field_match":{must_match}}}"#
+    )
+}

@@ -1,0 +1,115 @@
+//! A fuzzer for valid requests that multiply: small ones that make much work, much memory or a huge answer.
+//!
+//! [`generate`] makes up cases, a [`trial`] sends them to a real cluster with little memory, and a [`watch`] plays
+//! another client meanwhile, and looks at the nodes from outside.
+
+mod generate;
+mod tally;
+mod trial;
+mod watch;
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+use tally::Tally;
+
+const SHORT_CASES: u64 = 6;
+/// `--short` runs on a debug build and on any machine, so it tells only a hang from a delay.
+const SHORT_PATIENCE: u32 = 5;
+
+/// Sends a small cluster valid requests that multiply. Exits with 1 if it finds something, and 2 if it could not run
+#[derive(Parser)]
+struct Cli {
+    /// A few fixed cases, with five times the patience, for a debug build
+    #[arg(long, conflicts_with = "minutes")]
+    short: bool,
+    /// Begin no case after this long
+    #[arg(long, default_value_t = 5)]
+    minutes: u64,
+    /// A case is a function of this and its number
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// The number of the first case
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    /// Stop after so many cases
+    #[arg(long)]
+    cases: Option<u64>,
+    /// Each of the three nodes' budget, in megabytes. All are killed as soon as one passes it
+    #[arg(long, default_value_t = 1024)]
+    memory: u64,
+    /// The first of six ports
+    #[arg(long, default_value_t = 19400)]
+    port: u16,
+    /// The binary to test [default: the one beside this program]
+    #[arg(long)]
+    epochal: Option<PathBuf>,
+    /// Print a line for each request
+    #[arg(long)]
+    verbose: bool,
+}
+
+/// To pass any of these is a finding.
+#[derive(Clone, Copy)]
+struct Limits {
+    /// A node's anonymous memory.
+    memory_bytes: u64,
+    answer_bytes: u64,
+    /// How long after its timeout an answer may have been read to its end.
+    lateness: Duration,
+    /// How long the nodes may stay busy after a read has timed out. It allows for the merges of earlier writes.
+    overrun: Duration,
+    /// How long the watermark may stand.
+    standstill: Duration,
+    /// How long another client may go without a search, or a write, at any one gateway.
+    starvation: Duration,
+}
+
+impl Cli {
+    fn limits(&self) -> Limits {
+        let seconds = |count| Duration::from_secs(count) * if self.short { SHORT_PATIENCE } else { 1 };
+        Limits {
+            memory_bytes: self.memory << 20,
+            answer_bytes: (self.memory << 20) / 4,
+            lateness: seconds(2),
+            overrun: seconds(10),
+            standstill: seconds(2),
+            starvation: seconds(10),
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    match run(&Cli::parse()) {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("{error:#}");
+            ExitCode::from(2)
+        }
+    }
+}
+
+/// Tells whether nothing was found.
+fn run(cli: &Cli) -> Result<bool> {
+    let epochal =
+        cli.epochal.clone().map_or_else(|| std::env::current_exe().map(|own| own.with_file_name("epochal")), Ok)?;
+    let count = cli.cases.unwrap_or(if cli.short { SHORT_CASES } else { u64::MAX });
+    let end = Instant::now() + Duration::from_secs(60 * cli.minutes);
+    let mut cases = (cli.first..cli.first.saturating_add(count)).take_while(|_| Instant::now() < end).peekable();
+    let mut tally = Tally::default();
+    while cases.peek().is_some() {
+        trial::run(cli, &epochal, &mut cases, &mut tally)?;
+    }
+    tally.show();
+    if !tally.findings.is_empty() {
+        return Ok(false);
+    }
+    ensure!(
+        tally.cases < SHORT_CASES || tally.has_done_enough(),
+        "too few requests succeeded for this to mean anything"
+    );
+    Ok(true)
+}

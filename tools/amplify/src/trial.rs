@@ -1,0 +1,230 @@
+//! Sends cases to one cluster until one of them finds something, and judges the answers.
+
+use crate::generate::{self, PREFIX, Shot};
+use crate::tally::Tally;
+use crate::watch::{Watch, bystanders_write};
+use crate::{Cli, Limits};
+use anyhow::{Context, Result, anyhow, ensure};
+use bench::cluster::Cluster;
+use referee::http::{Node, Request, Response};
+use serde::Deserialize;
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
+
+const HOUSEKEEPING_PATIENCE: Duration = Duration::from_secs(30);
+/// Deleted indexes leave the logs only in time, so a cluster whose files have grown to this is replaced.
+const MAX_DISK_BYTES: u64 = 3 << 30;
+/// A node is at rest if it uses less than half a core for this long.
+const REST: Duration = Duration::from_millis(300);
+
+/// A cluster of `epochal cluster up`, which is stopped and removed when this is dropped.
+struct Launch<'a> {
+    epochal: &'a Path,
+    dir: TempDir,
+}
+
+struct Trial<'a> {
+    cli: &'a Cli,
+    limits: Limits,
+    cluster: &'a Cluster,
+    gateways: Vec<Node>,
+    watch: &'a Watch<'a>,
+}
+
+/// Starts a cluster, and takes cases until they run out or the cluster has to be replaced.
+pub fn run(cli: &Cli, epochal: &Path, cases: &mut impl Iterator<Item = u64>, tally: &mut Tally) -> Result<()> {
+    let launch = Launch { epochal, dir: TempDir::with_prefix("amplify-")? };
+    launch.run(&["up", "--port", &cli.port.to_string(), "--memory", &format!("{}M", cli.memory)])?;
+    let cluster = Cluster::open(launch.dir.path())?;
+    let gateways: Vec<Node> =
+        cluster.nodes.iter().flat_map(|node| &node.url).map(|url| Node::new(url)).collect::<Result<_>>()?;
+    succeed(&gateways[0], &bystanders_write())?;
+
+    let limits = cli.limits();
+    let watch = Watch::new(&cluster, limits);
+    let trial = Trial { cli, limits, cluster: &cluster, gateways, watch: &watch };
+    std::thread::scope(|scope| {
+        let _watching = watch.start(scope)?;
+        for number in cases {
+            if let Some(finding) = trial.run_case(number, tally) {
+                tally.note_finding(cli.seed, number, finding);
+                launch.show_complaints();
+                break;
+            }
+            if cluster.usage().disk > MAX_DISK_BYTES {
+                break;
+            }
+        }
+        Ok(())
+    })
+}
+
+impl Trial<'_> {
+    fn run_case(&self, number: u64, tally: &mut Tally) -> Option<String> {
+        tally.cases += 1;
+        let mut story = String::new();
+        for shot in generate::case(self.cli.seed, number, self.gateways.len()) {
+            let outcome = self.fire(&shot, tally);
+            self.watch.wait_for_bystander();
+            let peaks = self.watch.take_peaks();
+            tally.peaks.include(peaks);
+            let line = format!(
+                "    {} x {}, {} KB, {}: {outcome}; {} MB, stood {:.1?}\n",
+                shot.copies,
+                shot.kind.name,
+                (shot.request.path.len() + shot.request.body.len()) >> 10,
+                shot.sizes,
+                peaks.memory_bytes >> 20,
+                peaks.standstill,
+            );
+            if self.cli.verbose {
+                print!("{number}{line}");
+            }
+            story += &line;
+            if let Some(finding) = self.watch.finding() {
+                let Request { method, path, body } = &shot.request;
+                return Some(format!("{finding}\n{story}    {method} {}\n    {}", abridged(path), abridged(body)));
+            }
+        }
+        if let Err(error) = self.delete_indexes() {
+            self.watch.report(format!("{error:#}"));
+        }
+        self.watch.finding().map(|finding| format!("{finding}\n{story}    and while its indexes were deleted"))
+    }
+
+    /// Sends all the copies at once, and tells how the slowest fared.
+    fn fire(&self, shot: &Shot, tally: &mut Tally) -> String {
+        let send = || {
+            let began = Instant::now();
+            let response = self.gateways[shot.gateway].call(&shot.request, shot.timeout + self.limits.lateness);
+            let took = began.elapsed();
+            let answer = response.map_err(|failure| format!("no answer after {took:.1?} ({failure})"));
+            let judged = answer.and_then(|response| self.judge(shot, &response, took));
+            judged.inspect_err(|finding| self.blame(finding)).ok()
+        };
+        let answers: Vec<Answer> = std::thread::scope(|scope| {
+            let clients: Vec<_> = (0..shot.copies).map(|_| scope.spawn(send)).collect();
+            clients.into_iter().filter_map(|client| client.join().expect("a client does not panic")).collect()
+        });
+        for answer in &answers {
+            tally.note_answer(shot.kind.name, answer.status, answer.bytes);
+        }
+        if shot.kind.only_reads && answers.iter().any(|answer| answer.status == 503) && !self.comes_to_rest() {
+            self.watch.report(format!("work went on for {:?} after the timeout", self.limits.overrun));
+        }
+        match answers.iter().max_by_key(|answer| answer.took) {
+            Some(Answer { status, bytes, took, reason }) => {
+                format!("{status} of {} KB in {took:.1?}{reason}", bytes >> 10)
+            }
+            None => "no good answer".into(),
+        }
+    }
+
+    /// A connection may have broken because its node died, which is then the better finding.
+    fn blame(&self, finding: &str) {
+        let dead = self.cluster.dead();
+        self.watch.report(if dead.is_empty() { finding.into() } else { format!("{} died", dead.join(" and ")) });
+    }
+
+    fn judge(&self, shot: &Shot, response: &Response, took: Duration) -> Result<Answer, String> {
+        let (status, bytes) = (response.status, response.body.len());
+        let reason = if status < 400 { String::new() } else { format!(" ({})", reason(response)) };
+        if status == 500 {
+            return Err(format!("an internal error{reason}"));
+        }
+        if bytes as u64 > self.limits.answer_bytes {
+            return Err(format!("an answer of {} MB", bytes >> 20));
+        }
+        if took > shot.timeout + self.limits.lateness {
+            return Err(format!("an answer took {took:.1?}, with a timeout of {:?}", shot.timeout));
+        }
+        Ok(Answer { status, bytes, took, reason })
+    }
+
+    fn comes_to_rest(&self) -> bool {
+        let began = Instant::now();
+        let cpu_times = || self.cluster.nodes.iter().map(|node| node.cpu_time().unwrap_or_default());
+        while began.elapsed() < self.limits.overrun {
+            let before: Vec<Duration> = cpu_times().collect();
+            std::thread::sleep(REST);
+            if cpu_times().zip(before).all(|(after, before)| after.saturating_sub(before) < REST / 2) {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn delete_indexes(&self) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Row {
+            index: String,
+        }
+        let gateway = &self.gateways[0];
+        let listing = Request::new("GET", format!("/_cat/indices/{PREFIX}*?format=json&h=index&timeout=20s"), "");
+        let rows: Vec<Row> = serde_json::from_slice(&succeed(gateway, &listing)?.body)?;
+        for some in rows.chunks(500) {
+            let actions: Vec<_> =
+                some.iter().map(|row| serde_json::json!({"remove_index": {"index": row.index}})).collect();
+            let body = serde_json::json!({"actions": actions}).to_string();
+            succeed(gateway, &Request::new("POST", "/_aliases?timeout=20s", body))?;
+        }
+        Ok(())
+    }
+}
+
+struct Answer {
+    status: u16,
+    bytes: usize,
+    took: Duration,
+    /// Of a refusal, in brackets.
+    reason: String,
+}
+
+fn reason(response: &Response) -> String {
+    let body: serde_json::Value = serde_json::from_slice(&response.body).unwrap_or_default();
+    abridged(body["error"]["root_cause"][0]["reason"].as_str().unwrap_or_default())
+}
+
+fn abridged(text: &str) -> String {
+    const KEPT: usize = 240;
+    let kept: String = text.chars().take(KEPT).collect();
+    kept.replace('\n', "\\n") + if kept.len() < text.len() { "..." } else { "" }
+}
+
+fn succeed(gateway: &Node, request: &Request) -> Result<Response> {
+    let what = format!("{} {}", request.method, request.path);
+    let response = gateway.call(request, HOUSEKEEPING_PATIENCE).map_err(|failure| anyhow!("{what}: {failure}"))?;
+    ensure!(response.status < 300, "{what}: {} {}", response.status, reason(&response));
+    Ok(response)
+}
+
+impl Launch<'_> {
+    fn run(&self, arguments: &[&str]) -> Result<()> {
+        let mut command = Command::new(self.epochal);
+        command.arg("cluster").args(arguments).arg("--dir").arg(self.dir.path());
+        let output = command.output().with_context(|| format!("running {}", self.epochal.display()))?;
+        ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
+    /// The last lines of each node's log that are not routine.
+    fn show_complaints(&self) {
+        for log in std::fs::read_dir(self.dir.path().join("logs")).into_iter().flatten().flatten() {
+            let text = std::fs::read_to_string(log.path()).unwrap_or_default();
+            let complaints: Vec<&str> = text.lines().filter(|line| !line.contains(" INFO ")).collect();
+            for line in &complaints[complaints.len().saturating_sub(3)..] {
+                println!("    {}: {}", log.file_name().display(), abridged(line));
+            }
+        }
+    }
+}
+
+impl Drop for Launch<'_> {
+    fn drop(&mut self) {
+        if let Err(error) = self.run(&["down"]) {
+            eprintln!("{error:#}");
+        }
+    }
+}
