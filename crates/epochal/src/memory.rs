@@ -74,11 +74,12 @@ pub fn keep_freed_pages() {
     };
 }
 
-/// Looks after the allocator for ever.
-pub fn give_back_freed_pages(budget: usize) -> ! {
+/// Looks after the allocator for ever, and tells `report` how much memory the process has.
+pub fn give_back_freed_pages(budget: usize, report: impl Fn(usize)) -> ! {
     let (thrift, mut peaks, mut looked) = (Thrift::new(budget), Peaks::default(), Instant::now());
     loop {
         let bytes = anonymous_bytes().unwrap_or(0);
+        report(bytes);
         thrift.meet(bytes);
         if looked.elapsed() >= Peaks::LOOK_EVERY {
             looked = Instant::now();

@@ -6,6 +6,7 @@
 use crate::memory::{Memory, give_back_freed_pages, keep_freed_pages, spare_a_small_node_huge_pages};
 use crate::settings::{LogFormat, Settled};
 use anyhow::{Context, Result};
+use epochal_model::Pool;
 use epochal_node::Node;
 use epochal_platform::{Host, tls::Tls};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -13,7 +14,7 @@ use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use std::io::{self, IsTerminal};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use tokio::net::{TcpListener, TcpSocket};
 use tracing::{info, level_filters::LevelFilter, warn};
@@ -40,8 +41,14 @@ pub fn run(settled: Settled) -> Result<()> {
     let has_own_cores = threads >= cores && cores.get() > 1;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(threads.get()).enable_all().thread_name("worker").build()?;
-    std::thread::Builder::new().name("memory".into()).spawn(move || give_back_freed_pages(budget))?;
-    let _node = runtime.block_on(start(settled, budget, has_own_cores))?;
+    let pool = Arc::new(OnceLock::<Arc<Pool>>::new());
+    let watched = pool.clone();
+    let report = move |bytes| watched.get().map_or((), |pool| pool.observe(bytes));
+    std::thread::Builder::new().name("memory".into()).spawn(move || give_back_freed_pages(budget, report))?;
+    let node = runtime.block_on(start(settled, budget, has_own_cores))?;
+    if let Some(gateway) = node.gateway() {
+        pool.get_or_init(|| gateway.pool().clone());
+    }
 
     signals.forever().find(|&signal| signal != SIGXFSZ);
     info!("stopping");

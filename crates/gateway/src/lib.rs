@@ -72,7 +72,7 @@ impl Gateway {
             estimates: Estimates::default(),
             work: heat::Work::start(rpc),
             admission: admission::Admission::new(host),
-            turns: Turns::new(host.memory()),
+            turns: Turns::new(),
             pool: Pool::new(host.memory()),
             renewals: Mutex::default(),
             name: host.random(),

@@ -72,6 +72,12 @@ impl Failure {
         Failure { index: Some(index.to_owned()), ..self }
     }
 
+    /// Whether it is no fault of the part of the request that met it.
+    pub fn is_of_whole_request(&self) -> bool {
+        use ErrorKind::{OverBudget, Overloaded, PinMissing, Unavailable};
+        matches!(self.kind, Some(Unavailable | Overloaded | OverBudget | PinMissing))
+    }
+
     /// Writes `{"type":…,"reason":…}`.
     pub fn write_cause(&self, out: &mut Vec<u8>) {
         out.push(b'{');
@@ -100,10 +106,9 @@ impl Failure {
 /// the whole read, so that the gateway can try again at another epoch, and no answer is ever partial. So does running
 /// out of memory, which the parts share.
 pub fn own_fault<T>(outcome: Result<T>) -> std::result::Result<Result<T>, Error> {
-    use ErrorKind::{OverBudget, Overloaded, PinMissing, Unavailable};
     match outcome {
-        Err(Failure { kind: Some(kind @ (Unavailable | Overloaded | OverBudget | PinMissing)), reason, .. }) => {
-            Err(kind.because(reason))
+        Err(failure @ Failure { kind: Some(kind), .. }) if failure.is_of_whole_request() => {
+            Err(kind.because(failure.reason))
         }
         outcome => Ok(outcome),
     }

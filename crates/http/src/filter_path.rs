@@ -1,12 +1,18 @@
 //! `filter_path`: cuts a response down to the members that the client names.
 
 use crate::failure::{Failure, Result};
+use crate::meter::Meter;
 use crate::reply::{Quoted, emit};
 use epochal_model::fits;
+use serde::de::{Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 
 const MAX_PARTS: usize = 256;
+/// What each member or element of a value takes while that is being copied.
+const MEMBER_BYTES: usize = 160;
+/// Shorter values are copied without a look at the meter, so a small reply never fails here.
+const METERED_BYTES: usize = 4 << 10;
 
 /// Dotted paths, in which `*` stands for any characters of one key. Arrays are looked through.
 pub struct FilterPath {
@@ -26,22 +32,36 @@ impl FilterPath {
     }
 
     /// What is kept whole keeps its exact text.
-    pub fn apply(&self, json: &[u8]) -> Vec<u8> {
-        let Ok(json) = serde_json::from_slice(json) else { return json.to_vec() };
+    pub fn apply(&self, text: &[u8], meter: Meter) -> Result<Vec<u8>> {
+        if text.len() > METERED_BYTES {
+            meter.spend(text.len())?;
+        }
+        let Ok(json) = serde_json::from_slice(text) else { return Ok(text.to_vec()) };
         let [includes, excludes] =
             [&self.includes, &self.excludes].map(|paths| Vec::from_iter(paths.iter().map(Vec::as_slice)));
         let mut out = Vec::new();
-        if copy(json, (!includes.is_empty()).then_some(&includes), &excludes, &mut out) { out } else { b"{}".into() }
+        let is_shown = copy(json, (!includes.is_empty()).then_some(&includes), &excludes, &mut out, meter)?;
+        Ok(if is_shown { out } else { b"{}".into() })
     }
 }
 
 /// The paths are what is left of them at this depth, and `includes` is `None` once one has been followed to its end.
 /// If it returns false, there is nothing to show, and the caller takes back what was written.
-fn copy(json: &RawValue, includes: Option<&[&[String]]>, excludes: &[&[String]], out: &mut Vec<u8>) -> bool {
+fn copy(
+    json: &RawValue,
+    includes: Option<&[&[String]]>,
+    excludes: &[&[String]],
+    out: &mut Vec<u8>,
+    meter: Meter,
+) -> Result<bool> {
     let text = json.get();
     if includes.is_none() && (excludes.is_empty() || !text.starts_with(['{', '['])) {
         emit!(out, text);
-        return true;
+        return Ok(true);
+    }
+    let members = (text.len() > METERED_BYTES).then(|| meter.account.part());
+    if let Some(members) = &members {
+        meter.on(members).spend(MEMBER_BYTES * count_members(text))?;
     }
     let is_object = text.starts_with('{');
     let inside: Vec<(Option<String>, &RawValue)> = if is_object {
@@ -54,6 +74,9 @@ fn copy(json: &RawValue, includes: Option<&[&[String]]>, excludes: &[&[String]],
     out.push(if is_object { b'{' } else { b'[' });
     let empty = out.len();
     for (key, value) in inside {
+        if members.is_some() {
+            meter.check_time()?;
+        }
         let (start, excludes) = (out.len(), follow(excludes, key.as_deref()));
         let includes = includes.and_then(|paths| follow(paths, key.as_deref()));
         let Some(excludes) = excludes.filter(|_| includes.as_ref().is_none_or(|paths| !paths.is_empty())) else {
@@ -63,13 +86,34 @@ fn copy(json: &RawValue, includes: Option<&[&[String]]>, excludes: &[&[String]],
         if let Some(key) = key {
             emit!(out, Quoted(key), ":");
         }
-        if !copy(value, includes.as_deref(), &excludes, out) {
+        if !copy(value, includes.as_deref(), &excludes, out, meter)? {
             out.truncate(start);
         }
     }
     let is_shown = out.len() > empty || includes.is_none();
     out.push(if is_object { b'}' } else { b']' });
-    is_shown
+    Ok(is_shown)
+}
+
+/// Of an array or an object, without holding them.
+fn count_members(text: &str) -> usize {
+    struct Counter;
+    impl<'de> Visitor<'de> for Counter {
+        type Value = usize;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            f.write_str("an array or an object")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> std::result::Result<usize, A::Error> {
+            Ok(std::iter::from_fn(|| input.next_element::<IgnoredAny>().ok()?).count())
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut input: A) -> std::result::Result<usize, A::Error> {
+            Ok(std::iter::from_fn(|| input.next_entry::<IgnoredAny, IgnoredAny>().ok()?).count())
+        }
+    }
+    serde_json::Deserializer::from_str(text).deserialize_any(Counter).unwrap_or(0)
 }
 
 /// The rests of the paths that lead into a member or an element. `None` if one of them ends there.
@@ -88,6 +132,10 @@ fn only_the_named_members_are_left() {
         ("-items", r#"{"errors":true}"#),
         ("errors.more,*.status", "{}"),
     ] {
-        assert_eq!(FilterPath::parse(list).unwrap().apply(json), expected.as_bytes(), "{list}");
+        assert_eq!(
+            FilterPath::parse(list).unwrap().apply(json, Meter::unlimited()).unwrap(),
+            expected.as_bytes(),
+            "{list}"
+        );
     }
 }

@@ -2,7 +2,8 @@
 
 use crate::failure::{Failure, Result, own_fault};
 use crate::json::{self, Object};
-use crate::reply::{Quoted, Reply, emit, separated};
+use crate::meter::Meter;
+use crate::reply::{Quoted, Reply, emit, escaped_len, separated};
 use crate::request::Request;
 use crate::write::VersionType;
 use crate::{PRIMARY_TERM, in_proportion_to, manage::indexes, source_filter};
@@ -12,6 +13,10 @@ use serde_json::Value as Json;
 use std::sync::Arc;
 
 const MAX_DOCUMENTS: usize = 65_536;
+/// What a document has around its source in a response, or what an error has around its reason.
+const WRAPPING_BYTES: usize = 256;
+/// The most that a byte of a source takes, as part of a stored field's value and again in the response.
+const STORED_FIELD_EXPANSION: usize = 96;
 
 /// Neighbours in a request that can be looked up together.
 #[derive(Debug, PartialEq)]
@@ -21,12 +26,12 @@ struct Lookup {
     ids: Vec<String>,
 }
 
-/// What is said about a document besides its index and id.
+/// What is said about a document besides its index and id. What the URL says is shared by all.
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Wishes {
-    source: Option<SourceFilter>,
-    stored_fields: Option<Vec<String>>,
-    routing: Option<String>,
+    source: Option<Arc<SourceFilter>>,
+    stored_fields: Option<Arc<Vec<String>>>,
+    routing: Option<Arc<String>>,
     version: Option<u64>,
 }
 
@@ -35,19 +40,22 @@ struct Found {
     index: Arc<Index>,
     /// One for each id.
     documents: Vec<Option<Document>>,
-    /// Likewise, or none if no stored fields were asked for.
-    fields: Vec<Json>,
+    /// Likewise, as JSON, or none if no stored fields were asked for.
+    fields: Vec<Vec<u8>>,
 }
 
 impl Lookup {
     async fn run(&self, reader: &Reader) -> Result<Found> {
         let Wishes { source, stored_fields, routing, version } = &self.wishes;
+        let meter = Meter::of(reader);
+        meter.check_time()?;
         let index = indexes::find(reader, &self.index)?;
         let hides_source = stored_fields.as_ref().is_some_and(|names| !names.iter().any(|name| name == "_source"));
-        let filter = source.as_ref().unwrap_or(if hides_source { &SourceFilter::Nothing } else { &SourceFilter::All });
+        let filter =
+            source.as_deref().unwrap_or(if hides_source { &SourceFilter::Nothing } else { &SourceFilter::All });
         let mut documents = reader.get(&index, &self.ids, filter).await?;
         for document in &mut documents {
-            document.take_if(|document| document.routing.is_some() && document.routing != *routing);
+            document.take_if(|document| document.routing.is_some() && document.routing.as_ref() != routing.as_deref());
         }
         if let Some(wanted) = *version
             && let Some(Document { id, version, .. }) = documents.iter().flatten().find(|it| it.version != wanted)
@@ -57,12 +65,34 @@ impl Lookup {
         }
         let mut fields = Vec::new();
         if let Some(names) = stored_fields {
-            let values = |whole: Document| Some(epochal_source::stored_values(&index.schema, &whole.source?, names));
-            let wholes = reader.get(&index, &self.ids, &SourceFilter::All).await?;
-            fields.extend(wholes.into_iter().map(|whole| whole.and_then(values).unwrap_or_default()));
+            for whole in reader.get(&index, &self.ids, &SourceFilter::All).await? {
+                let source = whole.and_then(|whole| whole.source).unwrap_or_default();
+                fields.push(stored_values(&index, &source, names, meter)?);
+            }
         }
+        meter.spend(room_for(documents.iter().flatten()))?;
         Ok(Found { index, documents, fields })
     }
+
+    /// What it takes of the response, whether or not it finds anything. An error is repeated for each id.
+    fn room_for(&self, result: &Result<Found>) -> usize {
+        let error = result.as_ref().map_or_else(|failure| 4 * failure.reason.len(), |_| 0);
+        self.ids.iter().map(|id| WRAPPING_BYTES + error + escaped_len(&self.index) + escaped_len(id)).sum()
+    }
+}
+
+/// Empty if there are none.
+fn stored_values(index: &Index, source: &[u8], names: &[String], meter: Meter) -> Result<Vec<u8>> {
+    let mut out = Vec::new();
+    let tree = meter.account.part();
+    meter.on(&tree).spend(source.len() * STORED_FIELD_EXPANSION)?;
+    in_proportion_to(source.len() * (10 + names.len()), || {
+        let values = epochal_source::stored_values(&index.schema, source, names);
+        if values.as_object().is_some_and(|values| !values.is_empty()) {
+            emit!(&mut out, Quoted(values));
+        }
+    });
+    meter.spend(2 * out.len()).map(|()| out)
 }
 
 pub async fn document(request: Request<'_>, index: &str, id: &str) -> Result<Reply> {
@@ -91,22 +121,24 @@ async fn read_one(mut request: Request<'_>, index: &str, id: &str) -> Result<Rea
     let lookup = &Lookup { index: index.to_owned(), wishes, ids: vec![id.to_owned()] };
     let options = request.read_options(None)?;
     request.finish_without_body()?;
-    Ok(request.gateway.read(options, |reader| async move { own_fault(lookup.run(&reader).await) }).await?)
+    Ok(request.read(options, |reader| async move { own_fault(lookup.run(&reader).await) }).await?)
 }
 
 pub async fn multi_get(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
     let wishes = take_params(&mut request)?;
-    let lookups = &parse_lookups(request.object("mget")?, index, &wishes)?;
+    let lookups = &parse_lookups(request.object("mget")?, index, &wishes, request.meter())?;
     let options = request.read_options(None)?;
     request.params.finish()?;
-    let get_all = |reader| async move {
+    let get_all = |reader: Reader| async move {
         let mut results = Vec::with_capacity(lookups.len());
         for lookup in lookups {
-            results.push(own_fault(lookup.run(&reader).await)?);
+            let result = own_fault(lookup.run(&reader).await)?;
+            reader.account().charge(lookup.room_for(&result))?;
+            results.push(result);
         }
         Ok::<_, Error>(Ok(results))
     };
-    Ok(Reply::of_read(request.gateway.read(options, get_all).await?, |results, snapshot| {
+    Ok(Reply::of_read(request.read(options, get_all).await?, |results, snapshot| {
         let bytes = room_for(results.iter().flatten().flat_map(|found| &found.documents).flatten());
         let mut out = Vec::with_capacity(bytes);
         emit!(&mut out, r#"{"docs":["#);
@@ -118,9 +150,7 @@ pub async fn multi_get(mut request: Request<'_>, index: Option<&str>) -> Result<
 
 /// About how many bytes these take in a response.
 pub fn room_for<'a>(documents: impl IntoIterator<Item = &'a Document>) -> usize {
-    const WRAPPING_BYTES: usize = 128;
-    let source_bytes = |document: &Document| document.source.as_ref().map_or(0, |source| source.len());
-    documents.into_iter().map(|document| WRAPPING_BYTES + source_bytes(document)).sum()
+    documents.into_iter().map(|document| WRAPPING_BYTES / 2 + document.bytes()).sum()
 }
 
 fn take_params(request: &mut Request<'_>) -> Result<Wishes> {
@@ -128,14 +158,17 @@ fn take_params(request: &mut Request<'_>) -> Result<Wishes> {
     request.params.flag("realtime")?;
     request.params.flag("refresh")?;
     Ok(Wishes {
-        source: source_filter::from_params(&mut request.params)?,
-        stored_fields: request.params.take("stored_fields").map(|names| names.split(',').map(String::from).collect()),
-        routing: request.params.take("routing").map(String::from),
+        source: source_filter::from_params(&mut request.params)?.map(Arc::new),
+        stored_fields: request
+            .params
+            .take("stored_fields")
+            .map(|names| Arc::new(names.split(',').map(String::from).collect())),
+        routing: request.params.take("routing").map(|routing| Arc::new(routing.into())),
         version: None,
     })
 }
 
-fn parse_lookups(mut body: Object, index: Option<&str>, defaults: &Wishes) -> Result<Vec<Lookup>> {
+fn parse_lookups(mut body: Object, index: Option<&str>, defaults: &Wishes, meter: Meter) -> Result<Vec<Lookup>> {
     let docs = body.read("docs", json::array)?.unwrap_or_default();
     let ids = body.read("ids", json::array)?.unwrap_or_default();
     body.finish()?;
@@ -149,6 +182,7 @@ fn parse_lookups(mut body: Object, index: Option<&str>, defaults: &Wishes) -> Re
     let mut add = |own_index: Option<String>, id: Json, wishes: &Wishes| {
         let index = own_index.as_deref().or(index).ok_or_else(|| Failure::invalid("index is missing for a doc"))?;
         let id = json::string("_id", id)?;
+        meter.spend(size_of::<Lookup>() + index.len())?;
         match lookups.last_mut() {
             Some(last) if last.index == index && last.wishes == *wishes => last.ids.push(id),
             _ => lookups.push(Lookup { index: indexes::single(index)?.into(), wishes: wishes.clone(), ids: vec![id] }),
@@ -158,9 +192,12 @@ fn parse_lookups(mut body: Object, index: Option<&str>, defaults: &Wishes) -> Re
     for doc in docs {
         let mut doc = Object::new("docs", doc)?;
         let wishes = Wishes {
-            source: doc.read("_source", source_filter::from_json)?.or_else(|| defaults.source.clone()),
-            stored_fields: doc.read("stored_fields", json::strings)?.or_else(|| defaults.stored_fields.clone()),
-            routing: doc.read("routing", json::string)?.or_else(|| defaults.routing.clone()),
+            source: doc.read("_source", source_filter::from_json)?.map(Arc::new).or_else(|| defaults.source.clone()),
+            stored_fields: doc
+                .read("stored_fields", json::strings)?
+                .map(Arc::new)
+                .or_else(|| defaults.stored_fields.clone()),
+            routing: doc.read("routing", json::string)?.map(Arc::new).or_else(|| defaults.routing.clone()),
             version: None,
         };
         let id = doc.take("_id").ok_or_else(|| Failure::invalid("id is missing for a doc"))?;
@@ -193,8 +230,8 @@ fn write_members(out: &mut Vec<u8>, found: &Found, place: usize, id: &str) {
     if let Some(routing) = &document.routing {
         emit!(out, r#","_routing":"#, Quoted(routing));
     }
-    if let Some(fields) = found.fields.get(place).and_then(Json::as_object).filter(|fields| !fields.is_empty()) {
-        emit!(out, r#","fields":"#, Quoted(fields));
+    if let Some(fields) = found.fields.get(place).filter(|fields| !fields.is_empty()) {
+        emit!(out, r#","fields":"#, &fields[..]);
     }
     if let Some(source) = &document.source {
         emit!(out, r#","_source":"#, &source[..]);
@@ -204,8 +241,9 @@ fn write_members(out: &mut Vec<u8>, found: &Found, place: usize, id: &str) {
 #[test]
 fn neighbours_that_ask_alike_are_looked_up_together() {
     let docs = serde_json::json!({"docs": [{"_id": 1}, {"_id": "2", "_index": "a"}, {"_id": "3", "_source": false}]});
-    let lookups = parse_lookups(Object::new("mget", docs).unwrap(), Some("a"), &Wishes::default()).unwrap();
-    let bare = Wishes { source: Some(SourceFilter::Nothing), ..Wishes::default() };
+    let lookups =
+        parse_lookups(Object::new("mget", docs).unwrap(), Some("a"), &Wishes::default(), Meter::unlimited()).unwrap();
+    let bare = Wishes { source: Some(Arc::new(SourceFilter::Nothing)), ..Wishes::default() };
     let expected = [
         Lookup { index: "a".into(), wishes: Wishes::default(), ids: vec!["1".into(), "2".into()] },
         Lookup { index: "a".into(), wishes: bare, ids: vec!["3".into()] },

@@ -1,18 +1,17 @@
 //! Reads the JSON of requests strictly. As in OpenSearch, a number or a boolean may also be given as a string.
 
 use crate::failure::{Failure, Result};
-use crate::in_proportion_to;
-use serde::de::{self, Deserialize, Deserializer, MapAccess, SeqAccess, Visitor};
-use serde_json::{Map, Value as Json, map::Entry};
-use std::fmt;
+use crate::meter::Meter;
+use crate::{in_proportion_to, json_tree};
+use serde_json::{Map, Value as Json};
 
 /// A parsed value takes many times the memory of its text. Documents are not parsed here, and may be larger.
 const MAX_JSON_BYTES: usize = 8 << 20;
 
-pub fn parse(text: &[u8]) -> Result<Json> {
+pub fn parse(text: &[u8], meter: Meter) -> Result<Json> {
     check_size(text)?;
     // Building the tree costs about ten times as much as scanning.
-    in_proportion_to(text.len() * 10, || serde_json::from_slice(text)).map(|Strict(json)| json).map_err(not_json)
+    in_proportion_to(text.len() * 10, || json_tree::build(text, meter))
 }
 
 pub fn check_size(text: &[u8]) -> Result<()> {
@@ -21,10 +20,6 @@ pub fn check_size(text: &[u8]) -> Result<()> {
         return Err(Failure::too_large(reason));
     }
     Ok(())
-}
-
-fn not_json(error: serde_json::Error) -> Failure {
-    Failure::bad_request("json_parse_exception", format!("the JSON is broken or nested too deeply: {error}"))
 }
 
 /// The lines of a newline-delimited body, trimmed, with their numbers from 1.
@@ -176,64 +171,13 @@ pub fn expected(name: &str, what: &str, found: &Json) -> Failure {
     Failure::malformed(format!("[{name}] must be {what}, not [{found}]"))
 }
 
-/// A value in which no object repeats a key. `serde_json` would keep the last, and so drop a clause without a word.
-struct Strict(Json);
-
-impl<'de> Deserialize<'de> for Strict {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> std::result::Result<Strict, D::Error> {
-        deserializer.deserialize_any(StrictVisitor).map(Strict)
-    }
-}
-
-struct StrictVisitor;
-
-macro_rules! visit_scalars {
-    ($($method:ident: $scalar:ty),+) => {$(
-        fn $method<E>(self, value: $scalar) -> std::result::Result<Json, E> {
-            Ok(value.into())
-        }
-    )+};
-}
-
-impl<'de> Visitor<'de> for StrictVisitor {
-    type Value = Json;
-
-    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("any JSON value")
-    }
-
-    visit_scalars!(visit_bool: bool, visit_i64: i64, visit_u64: u64, visit_f64: f64, visit_str: &str);
-
-    fn visit_unit<E>(self) -> std::result::Result<Json, E> {
-        Ok(Json::Null)
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut input: A) -> std::result::Result<Json, A::Error> {
-        let mut items = Vec::new();
-        while let Some(Strict(item)) = input.next_element()? {
-            items.push(item);
-        }
-        Ok(Json::Array(items))
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut input: A) -> std::result::Result<Json, A::Error> {
-        let mut members = Map::new();
-        while let Some((key, Strict(value))) = input.next_entry::<String, _>()? {
-            match members.entry(key) {
-                Entry::Vacant(entry) => entry.insert(value),
-                Entry::Occupied(entry) => return Err(de::Error::custom(format!("duplicate field [{}]", entry.key()))),
-            };
-        }
-        Ok(Json::Object(members))
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn repeated_keys_trailing_text_and_bottomless_nesting_are_refused() {
+        let parse = |text: &[u8]| parse(text, Meter::unlimited());
         assert!(parse(br#"{"a":{"must":1,"must":2}}"#).unwrap_err().reason.contains("duplicate field [must]"));
         assert!(parse(b"{} {}").is_err());
         assert!(parse(&[b'['; 100_000]).unwrap_err().reason.contains("nested too deeply"));

@@ -6,11 +6,15 @@
 //! Nothing that a client sends is silently dropped. URL parameters and JSON objects are both read by *taking* the
 //! entries that are understood, and whatever is left over is refused by name before any work starts.
 //!
+//! Whatever a request makes is charged to its account first, and every loop that it can prolong looks at its deadline.
+//! A `Meter` does both.
+//!
 //! `server` takes a request in, `browser` and `access` check who sent it, `connections` finds it a place, and `route`
 //! hands it to an endpoint: one of `search`, `get`, `write`, `pins`, `manage` or `observe`. The other modules are what
 //! the endpoints share.
 
 mod access;
+mod aside;
 mod body;
 mod browser;
 mod connections;
@@ -18,7 +22,9 @@ mod failure;
 mod filter_path;
 mod get;
 mod json;
+mod json_tree;
 mod manage;
+mod meter;
 mod observe;
 mod params;
 mod pins;

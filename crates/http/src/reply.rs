@@ -3,9 +3,11 @@
 use crate::failure::Result;
 use crate::filter_path::FilterPath;
 use crate::in_proportion_to;
+use crate::meter::Meter;
 use bytes::Bytes;
 use epochal_gateway::Read;
-use epochal_model::Epoch;
+use epochal_model::{Account, Epoch};
+use epochal_platform::Deadline;
 use flate2::{Compression, write::GzEncoder};
 use http_body_util::Full;
 use hyper::header::{
@@ -19,6 +21,9 @@ use std::io::Write;
 
 /// A shorter body fits in one packet anyway.
 const LEAST_BYTES_TO_COMPRESS: usize = 1024;
+
+/// A body is indented or compressed this much at a time. One that is no longer is always finished, whatever the time.
+const STRETCH_BYTES: usize = 64 << 10;
 
 const JSON: &str = "application/json; charset=UTF-8";
 /// The console may load its own files and ask its own gateway, and no other page may put it in a frame.
@@ -65,23 +70,36 @@ impl Reply {
         self
     }
 
-    /// An error is left whole.
-    pub fn filtered(self, filter: Option<FilterPath>) -> Reply {
-        let Some(filter) = filter.filter(|_| self.status < 400) else { return self };
-        Reply { body: in_proportion_to(self.body.len() * 4, || filter.apply(&self.body)), ..self }
+    /// An error is left whole. So is the reply if this fails.
+    pub fn filter(&mut self, filter: &FilterPath, meter: Meter) -> Result<()> {
+        if self.status < 400 {
+            self.body = in_proportion_to(self.body.len() * 16, || filter.apply(&self.body, meter))?;
+        }
+        Ok(())
     }
 
-    pub fn indented(self) -> Reply {
+    /// A reply that there is no time or no memory to indent means the same without.
+    pub fn indented(self, meter: Meter) -> Reply {
         if self.content_type.is_some() {
             return self;
         }
-        Reply { body: in_proportion_to(self.body.len(), || indent(&self.body)), ..self }
+        let part = meter.account.part();
+        let Ok(body) = in_proportion_to(self.body.len() * 8, || indent(&self.body, meter.on(&part))) else {
+            return self;
+        };
+        meter.account.absorb(&part);
+        Reply { body, ..self }
     }
 
-    pub fn into_response(self, may_compress: bool) -> Response<Full<Bytes>> {
-        let is_compressed = may_compress && self.body.len() >= LEAST_BYTES_TO_COMPRESS;
-        let body = if is_compressed { in_proportion_to(self.body.len() * 4, || gzip(&self.body)) } else { self.body };
-        let mut response = Response::new(Full::new(body.into()));
+    /// A reply that there is no time or no memory to compress is sent as it is. The account stays charged for the body,
+    /// and for no more, until the client has taken it.
+    pub fn into_response(self, may_compress: bool, account: Account, deadline: Deadline) -> Response<Full<Bytes>> {
+        let compressed = (may_compress && self.body.len() >= LEAST_BYTES_TO_COMPRESS).then(|| {
+            in_proportion_to(self.body.len() * 4, || gzip(&self.body, Meter { account: &account, deadline }).ok())
+        });
+        let compressed = compressed.flatten();
+        let is_compressed = compressed.is_some();
+        let mut response = Response::new(Full::new(Unsent::hold(compressed.unwrap_or(self.body), account)));
         *response.status_mut() = StatusCode::from_u16(self.status).expect("every status is a constant");
         let headers = response.headers_mut();
         headers.insert(
@@ -110,6 +128,31 @@ impl Reply {
     }
 }
 
+/// A body that waits for its client.
+struct Unsent {
+    body: Vec<u8>,
+    _account: Account,
+}
+
+impl Unsent {
+    fn hold(body: Vec<u8>, account: Account) -> Bytes {
+        // So much fits the connection's own buffers.
+        if body.len() <= STRETCH_BYTES {
+            return body.into();
+        }
+        let held = account.part();
+        drop(account);
+        held.overdraw(body.len());
+        Bytes::from_owner(Unsent { body, _account: held })
+    }
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.body
+    }
+}
+
 /// Whether a request's `Accept-Encoding` names gzip, and not with a weight of zero.
 pub fn accepts_gzip(headers: &HeaderMap) -> bool {
     let lists = headers.get_all(ACCEPT_ENCODING).iter().filter_map(|list| list.to_str().ok());
@@ -120,9 +163,15 @@ pub fn accepts_gzip(headers: &HeaderMap) -> bool {
     })
 }
 
-fn gzip(body: &[u8]) -> Vec<u8> {
+fn gzip(body: &[u8], meter: Meter) -> Result<Vec<u8>> {
     let mut encoder = GzEncoder::new(Vec::with_capacity(body.len() / 4), Compression::fast());
-    encoder.write_all(body).and_then(|()| encoder.finish()).expect("memory takes all writes")
+    for (place, stretch) in body.chunks(STRETCH_BYTES).enumerate() {
+        if place > 0 {
+            meter.spend(STRETCH_BYTES / 2)?;
+        }
+        encoder.write_all(stretch).expect("memory takes all writes");
+    }
+    Ok(encoder.finish().expect("memory takes all writes"))
 }
 
 /// Appends [`Piece`]s to a buffer.
@@ -184,6 +233,11 @@ macro_rules! integer_pieces {
 }
 integer_pieces!(u16, u32, u64, usize);
 
+/// At least the length of a text in a JSON string.
+pub fn escaped_len(text: &str) -> usize {
+    text.bytes().map(|byte| if byte < b' ' || byte == b'"' || byte == b'\\' { 6 } else { 1 }).sum()
+}
+
 /// Writes each item, with commas between them.
 pub fn separated<T>(out: &mut Vec<u8>, items: impl IntoIterator<Item = T>, mut write: impl FnMut(&mut Vec<u8>, T)) {
     for (place, item) in items.into_iter().enumerate() {
@@ -195,10 +249,15 @@ pub fn separated<T>(out: &mut Vec<u8>, items: impl IntoIterator<Item = T>, mut w
 }
 
 /// Lays JSON out as OpenSearch's `pretty` does. It works on the text, so a source's numbers keep every digit.
-fn indent(json: &[u8]) -> Vec<u8> {
-    let mut out = Vec::with_capacity(json.len() * 2);
+fn indent(json: &[u8], meter: Meter) -> Result<Vec<u8>> {
+    let mut out = Vec::new();
+    let mut paid = STRETCH_BYTES;
     let (mut depth, mut in_string, mut escaped, mut previous) = (0usize, false, false, 0);
     for &byte in json {
+        if out.len() > paid {
+            meter.spend(2 * STRETCH_BYTES)?;
+            paid += STRETCH_BYTES;
+        }
         if in_string {
             out.push(byte);
             in_string = escaped || byte != b'"';
@@ -220,12 +279,12 @@ fn indent(json: &[u8]) -> Vec<u8> {
         (in_string, previous) = (byte == b'"', byte);
     }
     out.push(b'\n');
-    out
+    Ok(out)
 }
 
 #[test]
 fn indenting_leaves_strings_and_numbers_alone() {
-    let indented = indent(br#"{"a\"{": [1.10, {}], "b" :"x,\\"}"#);
+    let indented = indent(br#"{"a\"{": [1.10, {}], "b" :"x,\\"}"#, Meter::unlimited()).unwrap();
     let expected = "{\n  \"a\\\"{\" : [\n    1.10,\n    { }\n  ],\n  \"b\" : \"x,\\\\\"\n}\n";
     assert_eq!(String::from_utf8(indented).unwrap(), expected);
 }

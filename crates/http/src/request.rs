@@ -2,11 +2,13 @@
 
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use crate::meter::Meter;
 use crate::params::Params;
 use bytes::Bytes;
-use epochal_gateway::{Gateway, PinUse, ReadOptions};
-use epochal_model::{Epoch, IdempotencyKey};
+use epochal_gateway::{Gateway, PinUse, Read, ReadOptions, Reader};
+use epochal_model::{Account, Epoch, Error, IdempotencyKey};
 use hyper::HeaderMap;
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -19,16 +21,31 @@ pub struct Request<'a> {
     pub headers: &'a HeaderMap,
     pub params: Params<'a>,
     pub body: Bytes,
-    pub deadline: Deadline,
+    pub account: &'a Account,
+    pub deadline: &'a Deadline,
 }
 
-impl Request<'_> {
+impl<'a> Request<'a> {
+    /// It goes by the timeout that is known so far.
+    pub fn meter(&self) -> Meter<'a> {
+        self.deadline.meter(self.account)
+    }
+
+    /// A read that is charged to this request.
+    pub fn read<T, F: Future<Output = std::result::Result<T, Error>> + Send>(
+        &self,
+        options: ReadOptions,
+        body: impl Fn(Reader) -> F + Send + Sync,
+    ) -> impl Future<Output = std::result::Result<Read<T>, Error>> {
+        self.gateway.read_for(self.account, options, body)
+    }
+
     /// The body as a JSON object, which is empty if there is no body.
     pub fn object(&self, name: &'static str) -> Result<Object> {
         if self.body.trim_ascii().is_empty() {
             return Ok(Object::empty(name));
         }
-        Object::new(name, json::parse(&self.body)?)
+        Object::new(name, json::parse(&self.body, self.meter())?)
     }
 
     /// The body, which must not be blank.
@@ -68,25 +85,29 @@ impl Request<'_> {
 /// When a request must be answered, counted from the arrival of its head at this machine.
 pub struct Deadline {
     arrived: Instant,
-    timeout: Option<Duration>,
+    timeout: OnceLock<Duration>,
 }
 
 impl Deadline {
     /// For a request that lay unread for so long.
     pub fn start(unread: Duration) -> Deadline {
         let now = Instant::now();
-        Deadline { arrived: now.checked_sub(unread).unwrap_or(now), timeout: None }
+        Deadline { arrived: now.checked_sub(unread).unwrap_or(now), timeout: OnceLock::new() }
     }
 
     /// The first call wins, so that the URL overrides the body.
-    pub fn set(&mut self, timeout: Duration) {
-        self.timeout.get_or_insert(timeout.min(LONGEST_TIMEOUT));
+    pub fn set(&self, timeout: Duration) {
+        self.timeout.get_or_init(|| timeout.min(LONGEST_TIMEOUT));
     }
 
     /// How much longer the work may take.
     pub fn left(&self) -> Duration {
-        let timeout = self.timeout.unwrap_or(DEFAULT_TIMEOUT);
+        let timeout = self.timeout.get().copied().unwrap_or(DEFAULT_TIMEOUT);
         timeout.saturating_sub(self.arrived.elapsed() + TIME_TO_REPLY.min(timeout / 10))
+    }
+
+    pub fn meter<'a>(&self, account: &'a Account) -> Meter<'a> {
+        Meter { account, deadline: epochal_platform::Deadline::after(self.left()) }
     }
 
     pub fn took_ms(&self) -> u64 {

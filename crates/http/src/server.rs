@@ -1,6 +1,7 @@
 //! Connections, and what every request goes through.
 
 use crate::access::{Caller, KeyId, Keys, Right};
+use crate::aside::Aside;
 use crate::body::{Budget, Upload};
 use crate::browser;
 use crate::connections::{Connections, Visit};
@@ -13,7 +14,7 @@ use crate::request::{Deadline, Request};
 use crate::route::{route, work};
 use bytes::Bytes;
 use epochal_gateway::{Gateway, Work};
-use epochal_model::ErrorKind;
+use epochal_model::{Account, ErrorKind};
 use epochal_platform::since_arrival;
 use epochal_platform::tls::{Ticket, Tls};
 use futures::FutureExt;
@@ -22,13 +23,15 @@ use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{body::Incoming, http::request::Parts, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use std::os::fd::{AsRawFd, RawFd};
-use std::{convert::Infallible, panic::AssertUnwindSafe, sync::Arc, time::Duration};
+use std::{convert::Infallible, panic::AssertUnwindSafe, pin::pin, sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 
 const PAUSE_AFTER_FAILED_ACCEPT: Duration = Duration::from_millis(100);
 /// With a [`Guard`], the longest head of a request, since a stranger can make us hold one.
 const MAX_HEAD_BYTES: usize = 64 << 10;
+/// A list in a URL, such as of fields to sort by, can take this many times its length once it is split.
+const URL_EXPANSION: usize = 40;
 
 /// Whom a gateway answers.
 pub enum Access {
@@ -55,6 +58,7 @@ struct Server {
     connections: Connections,
     budget: Budget,
     traffic: Traffic,
+    aside: Aside,
 }
 
 /// Answers HTTP/1.1 clients for as long as it is polled.
@@ -65,7 +69,15 @@ pub async fn serve(listener: TcpListener, gateway: Gateway, node_name: String, a
     };
     let connections = Connections::new(gateway.memory(), keys);
     let budget = Budget::new(gateway.memory(), keys);
-    let server = Arc::new(Server { gateway, node_name, access, connections, budget, traffic: Traffic::default() });
+    let server = Arc::new(Server {
+        gateway,
+        node_name,
+        access,
+        connections,
+        budget,
+        traffic: Traffic::default(),
+        aside: Aside::default(),
+    });
     loop {
         let room = server.connections.room().await;
         match listener.accept().await {
@@ -130,9 +142,14 @@ impl Server {
     ) -> hyper::Response<Full<Bytes>> {
         let passage = self.traffic.begin(request.method(), request.uri().path());
         let (mut pretty, may_compress) = (false, accepts_gzip(request.headers()));
-        let outcome = AssertUnwindSafe(self.answer(request, deadline, visit, &mut pretty)).catch_unwind().await;
+        let account = self.gateway.pool().open();
+        let outcome =
+            AssertUnwindSafe(self.answer(request, &account, &deadline, visit, &mut pretty)).catch_unwind().await;
         let reply = outcome.unwrap_or_else(|_| Err(Failure::panic())).unwrap_or_else(Reply::from);
-        let mut response = if pretty { reply.indented() } else { reply }.into_response(may_compress);
+        let meter = deadline.meter(&account);
+        let end = meter.deadline;
+        let reply = if pretty { reply.indented(meter) } else { reply };
+        let mut response = reply.into_response(may_compress, account, end);
         if !visit.may_stay_open() {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
@@ -143,7 +160,8 @@ impl Server {
     async fn answer(
         &self,
         request: hyper::Request<Incoming>,
-        mut deadline: Deadline,
+        account: &Account,
+        deadline: &Deadline,
         visit: &Visit<'_>,
         pretty: &mut bool,
     ) -> Result<Reply> {
@@ -164,11 +182,16 @@ impl Server {
             let reason = "not applied: its [timeout] ran out before this gateway came to it";
             return Err(ErrorKind::Unavailable.because(reason).into());
         }
-        let (body, _charge) = upload.receive(&head.headers, &self.budget, key, &deadline).await?;
-        let request = Request { gateway: &self.gateway, headers: &head.headers, params, body, deadline };
-        route(&head.method, head.uri.path(), request, &self.node_name, &self.traffic)
-            .await
-            .map(|reply| reply.filtered(filter))
+        let (body, _charge) = upload.receive(&head.headers, &self.budget, key, deadline).await?;
+        account.charge(head.uri.query().map_or(0, str::len) * URL_EXPANSION + body.len())?;
+        let request = Request { gateway: &self.gateway, headers: &head.headers, params, body, account, deadline };
+        let endpoint = pin!(route(&head.method, head.uri.path(), request, &self.node_name, &self.traffic));
+        let mut reply = self.aside.run(account, deadline, endpoint).await?;
+        match filter.map(|filter| reply.filter(&filter, deadline.meter(account))) {
+            // Anything else has taken effect, and its client must be told so.
+            Some(Err(refusal)) if work == Some(Work::Read) => Err(refusal),
+            _ => Ok(reply),
+        }
     }
 
     /// Checks who sent a request. It comes before all else, so that no byte of a stranger's body is kept or parsed.

@@ -5,7 +5,7 @@
 
 use crate::{Error, ErrorKind, Quota};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed};
 
 /// [`Quota::Requests`] pays for this much of each request, so most never touch the pool.
 const FREE_BYTES: usize = 32 << 10;
@@ -20,7 +20,8 @@ pub struct Pool {
     /// The budget of the whole process.
     budget: usize,
     capacity: usize,
-    drawn: AtomicUsize,
+    /// Signed, since one thread may give a chunk back a moment before another has drawn it.
+    drawn: AtomicIsize,
     /// How far large requests may fill it just now.
     ceiling: AtomicUsize,
 }
@@ -29,7 +30,7 @@ impl Pool {
     /// For a node with a budget of so many bytes.
     pub fn new(budget: usize) -> Arc<Pool> {
         let capacity = Quota::Accounts.of(budget);
-        let pool = Pool { budget, capacity, drawn: AtomicUsize::new(0), ceiling: AtomicUsize::new(0) };
+        let pool = Pool { budget, capacity, drawn: AtomicIsize::new(0), ceiling: AtomicUsize::new(0) };
         pool.ceiling.store(pool.max_for_one(), Relaxed);
         Arc::new(pool)
     }
@@ -42,7 +43,7 @@ impl Pool {
 
     /// How many bytes accounts have drawn.
     pub fn drawn(&self) -> usize {
-        self.drawn.load(Relaxed)
+        self.drawn.load(Relaxed).max(0) as usize
     }
 
     /// Takes note of how much memory the process really has. Charges are estimates, and requests are not all that a
@@ -122,7 +123,7 @@ impl Account {
         let before = self.request.bytes.fetch_sub(bytes, Relaxed);
         let surplus = drawn_for(before) - drawn_for(before - bytes);
         if surplus > 0 {
-            self.request.pool.drawn.fetch_sub(surplus, Relaxed);
+            self.request.pool.drawn.fetch_sub(surplus as isize, Relaxed);
         }
     }
 
@@ -152,7 +153,7 @@ impl Account {
         self.charged.fetch_add(bytes, Relaxed);
         let before = self.request.bytes.fetch_add(bytes, Relaxed);
         let due = drawn_for(before + bytes) - drawn_for(before);
-        (due > 0).then(|| self.request.pool.drawn.fetch_add(due, Relaxed) + due)
+        (due > 0).then(|| self.request.pool.drawn.fetch_add(due as isize, Relaxed).max(0) as usize + due)
     }
 }
 

@@ -48,6 +48,17 @@ pub enum Aggregated {
     Stats(Option<Stats>),
 }
 
+impl Aggregated {
+    /// About how much memory its buckets take.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Aggregated::Terms(terms) => terms.buckets.iter().map(|it| it.value.bytes() + size_of_val(&it.count)).sum(),
+            Aggregated::Counts(counts) => size_of_val(&counts[..]),
+            Aggregated::Stats(_) => 0,
+        }
+    }
+}
+
 /// A summary of all the values that the matches have.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stats {

@@ -25,8 +25,6 @@ pub enum Quota {
     Bodies,
     /// One body. Applying it takes many times its size, all at once.
     Body,
-    /// The documents that reads have fetched.
-    Answers,
 }
 
 impl Quota {
@@ -42,7 +40,6 @@ impl Quota {
             Quota::Connections => budget / 8,
             Quota::Requests | Quota::Bodies => budget / 16,
             Quota::Body => (budget / 32).min(100 << 20),
-            Quota::Answers => budget / 32,
         }
     }
 }

@@ -195,6 +195,13 @@ pub enum Value {
     Keyword(String),
 }
 
+impl Value {
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        size_of::<Value>() + if let Value::Keyword(keyword) = self { keyword.len() } else { 0 }
+    }
+}
+
 /// Counts the matches that have each value of a field with `doc_values`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TermsAggregation {
@@ -287,4 +294,12 @@ pub enum SourceFilter {
         /// What to leave out of that.
         excludes: Vec<String>,
     },
+}
+
+impl SourceFilter {
+    /// About how much memory its patterns take.
+    pub fn bytes(&self) -> usize {
+        let SourceFilter::Paths { includes, excludes } = self else { return 0 };
+        includes.iter().chain(excludes).map(|pattern| 2 * size_of::<String>() + pattern.len()).sum()
+    }
 }

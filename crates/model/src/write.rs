@@ -22,6 +22,27 @@ pub struct Write {
     pub extras: Option<Box<Extras>>,
 }
 
+impl Write {
+    /// The bytes of its documents, which share the memory of the request's body.
+    pub fn source_bytes(&self) -> usize {
+        match &self.action {
+            Action::Index(source) | Action::Create(source) => source.len(),
+            Action::Update(update) => update.patch.len() + update.upsert.as_ref().map_or(0, |upsert| upsert.len()),
+            Action::Delete | Action::Refuse(_) | Action::Reissue => 0,
+        }
+    }
+
+    /// About how much memory its names and options take, beyond the `Write` itself.
+    pub fn option_bytes(&self) -> usize {
+        let refusal = if let Action::Refuse(error) = &self.action { error.reason.len() } else { 0 };
+        let extras = self.extras.as_ref().map_or(0, |extras| {
+            let routing = extras.routing.as_ref().map_or(0, String::len);
+            size_of::<Extras>() + routing + extras.show.as_ref().map_or(0, SourceFilter::bytes)
+        });
+        self.index.len() + self.id.as_ref().map_or(0, String::len) + refusal + extras
+    }
+}
+
 /// What a [`Write`] requires of the name that it is sent to.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Expect {

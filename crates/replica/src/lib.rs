@@ -32,13 +32,14 @@ pub use partition::{Edited, Editor};
 pub use routes::{Hedge, Routes};
 
 use bytes::Bytes;
+use epochal_platform::copying;
 use serde::{Deserialize, Serialize};
 use std::io;
 
 fn encode(value: &impl Serialize) -> Bytes {
     // A record is mostly a few long runs of bytes, so measuring it costs less than growing its buffer.
-    let sized = postcard::experimental::serialized_size(value).map(Vec::with_capacity);
-    sized.and_then(|buffer| postcard::to_extend(value, buffer)).expect("records are plain data").into()
+    let write = |size| copying(size, || postcard::to_extend(value, Vec::with_capacity(size)));
+    postcard::experimental::serialized_size(value).and_then(write).expect("records are plain data").into()
 }
 
 fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> io::Result<T> {

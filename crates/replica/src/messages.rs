@@ -11,7 +11,7 @@ use epochal_model::{
 use epochal_platform::{requests, rpc::Address};
 use epochal_search::{Answer, Journey, Log, Step};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 requests! {
     300 => Stage -> Result<Incarnation, Refusal>,
@@ -219,8 +219,9 @@ pub struct RunStep {
     pub epoch: Epoch,
     /// The step.
     pub step: Step,
-    /// Whether it is part of an expensive search, and should give way to other requests.
-    pub aside: bool,
+    /// Set if it is part of an expensive search, and should give way to other requests. It is the time that the search
+    /// has left, after which the step is not worth taking. Other steps never queue.
+    pub aside_within: Option<Duration>,
 }
 
 /// Tells a group to take a journey's step, and to send it on.

@@ -8,8 +8,11 @@ use crate::json::{Cursor, Scalar, Shape};
 use crate::mapping::add_properties;
 use crate::templates::Templates;
 use crate::{Analysis, date};
-use epochal_model::{Error, MappingChange, Schema, UnknownFields};
+use epochal_model::{Error, ErrorKind, MappingChange, Schema, UnknownFields};
 use serde_json::{Value as Json, json};
+
+/// So many keys or values are read between two questions whether it is too late.
+const ITEMS_AT_A_STRETCH: u32 = 1024;
 
 /// Collects what some documents add to a schema.
 pub struct Discovery<'a> {
@@ -28,21 +31,35 @@ impl<'a> Discovery<'a> {
     /// Adds the new fields of a source, or of a patch. If it would not fit the mapping that they make, it adds none
     /// and must not be written. Any other fault of a document is left for its partition to find.
     pub fn read(&mut self, source: &[u8]) -> Result<(), Error> {
+        self.read_until(source, &|| false)
+    }
+
+    /// The same, but once it is too late it may stop, with [`ErrorKind::Unavailable`].
+    pub fn read_until(&mut self, source: &[u8], is_too_late: &dyn Fn() -> bool) -> Result<(), Error> {
         if matches!(self.known.unknown_fields, UnknownFields::Refuse | UnknownFields::Ignore) {
             return Ok(());
         }
         let Ok(start) = Cursor::at_object(source) else { return Ok(()) };
         self.path.clear();
         let mut all_known = true;
-        let glance =
-            glance(self.grown.as_ref().unwrap_or(self.known), &mut self.path, &mut start.clone(), &mut all_known);
+        let mut clock = Clock { is_too_late, items: 0 };
+        let glance = glance(
+            self.grown.as_ref().unwrap_or(self.known),
+            &mut self.path,
+            &mut start.clone(),
+            &mut all_known,
+            &mut clock,
+        );
+        if glance.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable) {
+            return glance;
+        }
         if (glance.is_ok() && all_known) || start.clone().check().is_err() {
             return Ok(());
         }
 
         let schema = self.grown.get_or_insert_with(|| self.known.clone());
         let (before, templates) = (schema.extent(), Templates::of(schema)?);
-        let outcome = Growth { schema, templates: &templates }.members("", &mut start.clone());
+        let outcome = Growth { schema, templates: &templates, clock }.members("", &mut start.clone());
         let is_grown = schema.extent() != before;
         let outcome = outcome.and_then(|()| if is_grown { Analysis::default().read(schema, source) } else { Ok(()) });
         outcome.inspect_err(|_| schema.truncate(before))
@@ -57,19 +74,42 @@ impl<'a> Discovery<'a> {
     }
 }
 
+/// Each key is compared with every field, so one source can take seconds.
+struct Clock<'a> {
+    is_too_late: &'a dyn Fn() -> bool,
+    items: u32,
+}
+
+impl Clock<'_> {
+    fn tick(&mut self) -> Result<(), Error> {
+        self.items += 1;
+        if self.items.is_multiple_of(ITEMS_AT_A_STRETCH) && (self.is_too_late)() {
+            return Err(ErrorKind::Unavailable.because("there was no time to read the document"));
+        }
+        Ok(())
+    }
+}
+
 /// Reads an object, or the arrays and nulls that may stand for one. It does not check that the text is valid.
-fn glance(schema: &Schema, path: &mut String, cursor: &mut Cursor, all_known: &mut bool) -> Result<(), Error> {
+fn glance(
+    schema: &Schema,
+    path: &mut String,
+    cursor: &mut Cursor,
+    all_known: &mut bool,
+    clock: &mut Clock,
+) -> Result<(), Error> {
     let parent = path.len();
     match cursor.shape() {
         Shape::Scalar => cursor.skip().map(drop),
-        Shape::Array => cursor.array(|cursor| glance(schema, path, cursor, all_known)),
+        Shape::Array => cursor.array(|cursor| glance(schema, path, cursor, all_known, clock)),
         Shape::Object => cursor.object(|cursor, key| {
+            clock.tick()?;
             path.push_str(&key.decode());
             if schema.fields.iter().any(|field| field.path == *path) {
                 cursor.skip()?;
             } else if schema.objects.contains(path) {
                 path.push('.');
-                glance(schema, path, cursor, all_known)?;
+                glance(schema, path, cursor, all_known, clock)?;
             } else {
                 // Some clients send every optional field, and those that are always empty are never mapped.
                 *all_known &= matches!(cursor.skip()?, "null" | "[]");
@@ -84,6 +124,7 @@ fn glance(schema: &Schema, path: &mut String, cursor: &mut Cursor, all_known: &m
 struct Growth<'a> {
     schema: &'a mut Schema,
     templates: &'a Templates,
+    clock: Clock<'a>,
 }
 
 impl Growth<'_> {
@@ -95,6 +136,7 @@ impl Growth<'_> {
         if cursor.shape() == Shape::Array {
             return cursor.array(|cursor| self.value(path, cursor));
         }
+        self.clock.tick()?;
         let is_field = |schema: &Schema| schema.fields.iter().any(|field| field.path == path);
         let is_object = |schema: &Schema| schema.objects.iter().any(|object| object == path);
         if !is_field(self.schema) && !is_object(self.schema) {

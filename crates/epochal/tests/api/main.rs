@@ -9,6 +9,7 @@ mod harness;
 mod indexes;
 mod listings;
 mod mappings;
+mod multiplying;
 mod overload;
 mod pins;
 mod searches;

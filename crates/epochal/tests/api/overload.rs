@@ -10,8 +10,8 @@ use std::time::Duration;
 
 const OVERLOADED: &str = "rejected_execution_exception";
 
-/// Three nodes with the least memory that is allowed. A body or an answer may then have 8 MB.
-fn cramped_shop() -> (Cluster, Client) {
+/// Three nodes with the least memory that is allowed. A body may then have 8 MB, and a request 74 MB.
+pub fn cramped_shop() -> (Cluster, Client) {
     let cluster = Cluster::unstarted();
     stdout(cluster.run(&["cluster", "up", "--memory", "768M", "--port", &cluster.ports.first.to_string()]));
     let client = cluster.client(0);
@@ -142,7 +142,7 @@ fn bodies_and_answers_keep_to_the_memory_budget() {
     let prices: Vec<_> =
         answer["docs"].as_array().unwrap().iter().map(|doc| doc["_source"]["price"].as_u64()).collect();
     assert_eq!(prices, ids.map(|id| (id < 14).then_some(id)));
-    refused(client.post("/shop/_search", json!({"size": 14})), 400, "illegal_argument_exception", "--memory");
+    refused(client.post("/shop/_mget", json!({"ids": vec![0; 100]})), 400, "illegal_argument_exception", "--memory");
     assert_eq!(hits(&client.post("/shop/_search", json!({"size": 10})).ok()).len(), 10);
 }
 

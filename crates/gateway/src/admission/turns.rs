@@ -5,10 +5,9 @@
 //! So however many expensive searches there are, only a few of their steps are ahead of a cheap one.
 
 use crate::admission::Ticket;
-use epochal_model::{Error, ErrorKind, Quota};
+use epochal_model::{Error, ErrorKind};
 use parking_lot::Mutex;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 /// Enough to keep every replica busy. More would only lengthen their queues, which writes must get through too.
@@ -17,15 +16,11 @@ const MOST_LONG_READS: usize = 64;
 const MOST_LONG_STEPS: usize = 4;
 /// In ordinary steps, each of which takes up to about a millisecond.
 const EFFORT_OF_A_SHORT_READ: u32 = 256;
-/// This much of each read's documents is free, so that large answers cannot starve small ones.
-const FREE_BYTES: usize = 64 << 10;
 
 pub(crate) struct Turns {
     short_reads: Arc<Semaphore>,
     long_reads: Arc<Semaphore>,
     long_steps: Semaphore,
-    fetched_bytes: AtomicUsize,
-    most_fetched_bytes: usize,
 }
 
 /// What one read has of the gateway, until this is dropped.
@@ -40,17 +35,14 @@ struct Held {
     /// `None` once the read is long, since its slowness then says nothing of the cluster.
     ticket: Option<Ticket>,
     effort: u32,
-    fetched_bytes: usize,
 }
 
 impl Turns {
-    pub fn new(memory: usize) -> Arc<Turns> {
+    pub fn new() -> Arc<Turns> {
         Arc::new(Turns {
             short_reads: Arc::new(Semaphore::new(MOST_SHORT_READS)),
             long_reads: Arc::new(Semaphore::new(MOST_LONG_READS)),
             long_steps: Semaphore::new(MOST_LONG_STEPS),
-            fetched_bytes: AtomicUsize::new(0),
-            most_fetched_bytes: Quota::Answers.of(memory),
         })
     }
 
@@ -61,7 +53,7 @@ impl Turns {
 
     pub async fn take(self: &Arc<Self>, ticket: Ticket) -> Result<Turn, Error> {
         let _place = ticket.queue(self.short_reads.clone().acquire_owned()).await?.expect("it is never closed");
-        let held = Held { _place, ticket: Some(ticket), effort: 0, fetched_bytes: 0 };
+        let held = Held { _place, ticket: Some(ticket), effort: 0 };
         Ok(Turn { turns: self.clone(), held: Mutex::new(held) })
     }
 }
@@ -94,32 +86,11 @@ impl Turn {
         is_short
     }
 
-    /// Charges the read for documents that it has fetched.
-    pub fn hold(&self, bytes: usize) -> Result<(), Error> {
-        let (mut held, most) = (self.held.lock(), self.turns.most_fetched_bytes);
-        held.fetched_bytes += bytes;
-        let of_all = self.turns.fetched_bytes.fetch_add(bytes, Relaxed) + bytes;
-        if held.fetched_bytes > most {
-            let reason = format!("an answer is limited to {} MB of documents by the node's --memory", most >> 20);
-            Err(ErrorKind::IllegalArgument.because(reason + "; ask for fewer at a time"))
-        } else if held.fetched_bytes > FREE_BYTES && of_all > most {
-            Err(ErrorKind::Overloaded.because(format!("this gateway already holds {} MB of answers", most >> 20)))
-        } else {
-            Ok(())
-        }
-    }
-
     /// Counts the read as work that got done.
     pub fn finish(&self) {
         if let Some(ticket) = self.held.lock().ticket.take() {
             ticket.finish();
         }
-    }
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        self.turns.fetched_bytes.fetch_sub(self.held.get_mut().fetched_bytes, Relaxed);
     }
 }
 
@@ -131,7 +102,7 @@ fn expensive_reads_make_way_for_cheap_ones() {
     epochal_platform::sim::World::run(0, |world| {
         tokio::task::unconstrained(async move {
             let host = world.machine("gateway").boot();
-            let (admission, turns) = (Admission::new(&host), Turns::new(host.memory()));
+            let (admission, turns) = (Admission::new(&host), Turns::new());
             let take = || turns.take(admission.enter(Work::Read).unwrap()).now_or_never()?.ok();
             let reads: Vec<Turn> = std::iter::from_fn(take).collect();
             assert_eq!(reads.len(), MOST_SHORT_READS);

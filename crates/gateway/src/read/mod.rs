@@ -1,18 +1,21 @@
 //! Reads: choose one epoch, and ask everything at it.
 
 mod backup;
+mod metering;
 pub mod renewal;
 
 use crate::admission::turns::Turn;
 use crate::admission::{Ticket, Work};
+use crate::read::metering::Replies;
 use crate::watermark::View;
 use crate::{Gateway, Pin, Shared, deadline, punctual};
 use bytes::Bytes;
 use epochal_coordinator::{Catalog, Intent};
 use epochal_model::{
-    Alias, Document, Epoch, Error, ErrorKind, Found, GroupId, Hit, Index, IndexId, PartitionId, ReplicaSet, Search,
-    Seq, Slot, SourceFilter, Term,
+    Account, Alias, Document, Epoch, Error, ErrorKind, Found, GroupId, Hit, Index, IndexId, PartitionId, ReplicaSet,
+    Search, Seq, Slot, SourceFilter, Term,
 };
+use epochal_platform::Deadline;
 use epochal_replica::Hedge;
 use epochal_replica::messages::{Fetch, Refusal, RunStep, Wanted};
 use epochal_search::{Answer, FEW_POSTINGS, Groups, Journey, Log, Profile, Step, Watched, escort};
@@ -65,9 +68,23 @@ pub struct Reader {
     pub(crate) epoch: Epoch,
     catalog: Arc<Catalog>,
     kind: Kind,
-    turn: Arc<Turn>,
+    attempt: Arc<Attempt>,
+}
+
+/// What one run of a read has, at one epoch.
+struct Attempt {
+    turn: Turn,
+    account: Account,
+    deadline: Deadline,
     /// Set when a replica says that the epoch has been collected.
-    outlived: Arc<AtomicBool>,
+    outlived: AtomicBool,
+}
+
+/// What a read may spend, over all of its attempts.
+#[derive(Clone, Copy)]
+struct Means<'a> {
+    account: &'a Account,
+    deadline: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -80,17 +97,29 @@ enum Kind {
 }
 
 impl Gateway {
-    /// Runs `body` at one epoch. If it takes so long that the epoch is collected, it is run again under a pin.
+    /// Like [`Gateway::read_for`], on an account of its own.
     pub async fn read<T, F: Future<Output = Result<T, Error>> + Send>(
         &self,
         options: ReadOptions,
         body: impl Fn(Reader) -> F + Send + Sync,
     ) -> Result<Read<T>, Error> {
+        self.read_for(&self.0.pool.open(), options, body).await
+    }
+
+    /// Runs `body` at one epoch. If it takes so long that the epoch is collected, it is run again under a pin. The
+    /// account is left charged for what was found.
+    pub async fn read_for<T, F: Future<Output = Result<T, Error>> + Send>(
+        &self,
+        account: &Account,
+        options: ReadOptions,
+        body: impl Fn(Reader) -> F + Send + Sync,
+    ) -> Result<Read<T>, Error> {
         let deadline = deadline(options.timeout);
+        let means = Means { account, deadline };
         let read = async {
             match options.pin {
-                Some(pin) => self.read_pinned(pin, options.min_epoch, deadline, &body).await,
-                None => self.read_newest(options.min_epoch, deadline, &body).await,
+                Some(pin) => self.read_pinned(pin, options.min_epoch, means, &body).await,
+                None => self.read_newest(options.min_epoch, means, &body).await,
             }
         };
         punctual::by(deadline, pin!(read)).await.unwrap_or_else(|| {
@@ -106,7 +135,7 @@ impl Gateway {
     async fn read_newest<T, F: Future<Output = Result<T, Error>>>(
         &self,
         min_epoch: Option<Epoch>,
-        deadline: Instant,
+        means @ Means { deadline, .. }: Means<'_>,
         body: impl Fn(Reader) -> F,
     ) -> Result<Read<T>, Error> {
         let watermarks = &self.0.watermarks;
@@ -119,22 +148,22 @@ impl Gateway {
             ticket = self.ticket()?;
             view = watermarks.fresh().await?;
         }
-        match self.run(ticket, &view, view.epoch, Kind::Newest { stale }, &body).await {
+        match self.run(ticket, means, &view, view.epoch, Kind::Newest { stale }, &body).await {
             Some(_) if stale && !watermarks.is_recent(&view) => Err(crate::no_majority()),
             Some(value) => Ok(Read { epoch: view.epoch, stale, value: value? }),
-            None => self.read_under_own_pin(deadline, body).await,
+            None => self.read_under_own_pin(means, body).await,
         }
     }
 
     async fn read_under_own_pin<T, F: Future<Output = Result<T, Error>>>(
         &self,
-        deadline: Instant,
+        means @ Means { deadline, .. }: Means<'_>,
         body: impl Fn(Reader) -> F,
     ) -> Result<Read<T>, Error> {
         let pin = self.0.open_pin(None, deadline - Instant::now(), deadline).await?;
         let _closer = ClosesPin(self.clone(), pin);
         let view = self.0.watermarks.fresh().await?;
-        let run = self.run(self.ticket()?, &view, pin.epoch, Kind::Newest { stale: false }, body);
+        let run = self.run(self.ticket()?, means, &view, pin.epoch, Kind::Newest { stale: false }, body);
         let value = run.await.ok_or_else(collected)??;
         Ok(Read { epoch: pin.epoch, stale: false, value })
     }
@@ -143,7 +172,7 @@ impl Gateway {
         &self,
         PinUse { pin, keep_alive }: PinUse,
         min_epoch: Option<Epoch>,
-        deadline: Instant,
+        means @ Means { deadline, .. }: Means<'_>,
         body: impl Fn(Reader) -> F,
     ) -> Result<Read<T>, Error> {
         let epoch = pin.epoch;
@@ -156,7 +185,7 @@ impl Gateway {
         let view = self.0.watermarks.fresh().await?;
         let info = view.catalog.pin(pin).filter(|_| epoch <= view.epoch).ok_or_else(missing)?;
         let renewal = self.0.renew(pin, keep_alive.unwrap_or(info.keep_alive), deadline);
-        let (open, value) = join(renewal, self.run(ticket, &view, epoch, Kind::Pinned(info.index), body)).await;
+        let (open, value) = join(renewal, self.run(ticket, means, &view, epoch, Kind::Pinned(info.index), body)).await;
         let value = if open? { value.ok_or_else(missing)?? } else { return Err(missing()) };
         Ok(Read { epoch, stale: false, value })
     }
@@ -169,21 +198,30 @@ impl Gateway {
     async fn run<T, F: Future<Output = Result<T, Error>>>(
         &self,
         ticket: Ticket,
+        means: Means<'_>,
         view: &View,
         epoch: Epoch,
         kind: Kind,
         body: impl Fn(Reader) -> F,
     ) -> Option<F::Output> {
         let turn = match self.0.turns.take(ticket).await {
-            Ok(turn) => Arc::new(turn),
+            Ok(turn) => turn,
             Err(overloaded) => return Some(Err(overloaded)),
         };
-        let outlived = Arc::new(AtomicBool::new(false));
+        let attempt = Arc::new(Attempt {
+            turn,
+            account: means.account.part(),
+            deadline: Deadline::at(means.deadline),
+            outlived: AtomicBool::new(false),
+        });
         let (gateway, catalog) = (self.0.clone(), view.catalog.clone());
-        let output =
-            body(Reader { gateway, epoch, catalog, kind, turn: turn.clone(), outlived: outlived.clone() }).await;
-        turn.finish();
-        (!outlived.load(Relaxed)).then_some(output)
+        let output = body(Reader { gateway, epoch, catalog, kind, attempt: attempt.clone() }).await;
+        attempt.turn.finish();
+        if attempt.outlived.load(Relaxed) {
+            return None;
+        }
+        means.account.absorb(&attempt.account);
+        Some(output)
     }
 
     fn decide_in_background(&self, intent: Intent) {
@@ -202,6 +240,23 @@ impl Drop for ClosesPin {
 }
 
 impl Reader {
+    /// What the read's memory is charged to. Documents and the results of searches are charged as they arrive.
+    pub fn account(&self) -> &Account {
+        &self.attempt.account
+    }
+
+    /// When the read is given up. Whoever computes for long inside it must look, since no timer can interrupt that.
+    pub fn deadline(&self) -> Deadline {
+        self.attempt.deadline
+    }
+
+    /// Lets others go first, after about so many milliseconds of computing. Enough of that makes the read a long one.
+    pub async fn give_way(&self, millis: u32) -> Result<(), Error> {
+        self.attempt.turn.step(millis).await?;
+        tokio::task::yield_now().await;
+        Ok(())
+    }
+
     /// The one index that has that name or alias.
     pub fn index(&self, name: &str) -> Result<Arc<Index>, Error> {
         self.catalog.index_at(name, self.epoch).map(|index| self.as_it_was(index)).map_err(|error| match self.kind {
@@ -241,32 +296,39 @@ impl Reader {
 
     /// The best matches, without their documents.
     pub async fn search(&self, index: &Index, search: &Search) -> Result<Found, Error> {
-        let groups = IndexAtEpoch { reader: self, index };
-        epochal_search::search(&groups, &self.gateway.estimates, index, search).await
+        let groups = IndexAtEpoch::new(self, index);
+        self.keep(epochal_search::search(&groups, &self.gateway.estimates, index, search).await?)
     }
 
     /// The same, adding what it cost to a profile.
     pub async fn profile(&self, index: &Index, search: &Search, profile: &Mutex<Profile>) -> Result<Found, Error> {
-        let groups = Watched { groups: IndexAtEpoch { reader: self, index }, index, profile };
-        epochal_search::search(&groups, &self.gateway.estimates, index, search).await
+        let groups = Watched { groups: IndexAtEpoch::new(self, index), index, profile };
+        self.keep(epochal_search::search(&groups, &self.gateway.estimates, index, search).await?)
+    }
+
+    fn keep(&self, found: Found) -> Result<Found, Error> {
+        self.account().charge(metering::bytes_of(&found)).map(|()| found)
     }
 
     pub(crate) async fn holders(&self, index: &Index, term: &Term, below: Seq, most: usize) -> Result<Vec<Hit>, Error> {
-        epochal_search::holders(
-            &IndexAtEpoch { reader: self, index },
-            &self.gateway.estimates,
-            index,
-            term,
-            below,
-            most,
-        )
-        .await
+        epochal_search::holders(&IndexAtEpoch::new(self, index), &self.gateway.estimates, index, term, below, most)
+            .await
     }
 
     /// The documents of some hits, in order.
     pub async fn fetch(&self, index: &Index, hits: &[Hit], filter: &SourceFilter) -> Result<Vec<Document>, Error> {
+        self.fetch_for(self.account(), index, hits, filter).await
+    }
+
+    async fn fetch_for(
+        &self,
+        account: &Account,
+        index: &Index,
+        hits: &[Hit],
+        filter: &SourceFilter,
+    ) -> Result<Vec<Document>, Error> {
         let documents =
-            self.documents(index, hits.iter().map(|hit| (hit.slot, Wanted::Seq(hit.seq))).collect(), filter);
+            self.documents(account, index, hits.iter().map(|hit| (hit.slot, Wanted::Seq(hit.seq))).collect(), filter);
         let lost = || ErrorKind::Unavailable.because(format!("a hit at epoch {} has no document", self.epoch));
         documents.await?.into_iter().map(|document| document.ok_or_else(lost)).collect()
     }
@@ -278,11 +340,18 @@ impl Reader {
         ids: &[String],
         filter: &SourceFilter,
     ) -> Result<Vec<Option<Document>>, Error> {
-        self.documents(index, ids.iter().map(|id| (Slot::of(id), Wanted::Id(id.clone()))).collect(), filter).await
+        self.documents(
+            self.account(),
+            index,
+            ids.iter().map(|id| (Slot::of(id), Wanted::Id(id.clone()))).collect(),
+            filter,
+        )
+        .await
     }
 
     async fn documents(
         &self,
+        account: &Account,
         index: &Index,
         wanted: Vec<(Slot, Wanted)>,
         filter: &SourceFilter,
@@ -301,9 +370,9 @@ impl Reader {
                 let wanted = rest.drain(rest.len().saturating_sub(MOST_DOCUMENTS_IN_A_FETCH)..).rev().collect();
                 let mut request =
                     Fetch { partition, index: index.id, epoch: self.epoch, wanted, filter: filter.clone() };
-                let _step = self.turn.step(1).await?;
+                let _step = self.attempt.turn.step(1).await?;
                 let some = self.ask(ReplicaSet::Partition(partition), &request, Hedge::Soon).await?;
-                self.turn.hold(some.iter().flatten().map(Document::bytes).sum())?;
+                account.charge(some.iter().flatten().map(Document::bytes).sum())?;
                 rest.extend(request.wanted.drain(..).skip(some.len()).rev());
                 found.extend(some);
             }
@@ -320,7 +389,7 @@ impl Reader {
         R: epochal_platform::rpc::Request<Reply = Result<T, Refusal>>,
     {
         self.gateway.routes.ask(set, request, hedge).await.ok_or_else(|| {
-            self.outlived.store(true, Relaxed);
+            self.attempt.outlived.store(true, Relaxed);
             collected()
         })
     }
@@ -329,24 +398,31 @@ impl Reader {
 struct IndexAtEpoch<'a> {
     reader: &'a Reader,
     index: &'a Index,
+    replies: Replies,
+}
+
+impl<'a> IndexAtEpoch<'a> {
+    fn new(reader: &'a Reader, index: &'a Index) -> IndexAtEpoch<'a> {
+        IndexAtEpoch { reader, index, replies: Replies::new(reader.account()) }
+    }
 }
 
 impl Groups for IndexAtEpoch<'_> {
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
-        let long_step = self.reader.turn.step(step.effort()).await?;
-        let request =
-            RunStep { group, index: self.index.id, epoch: self.reader.epoch, step, aside: long_step.is_some() };
-        let hedge = if request.aside { Hedge::IfSilent } else { Hedge::Soon };
-        self.reader.ask(ReplicaSet::Group(group), &request, hedge).await?
+        let long_step = self.reader.attempt.turn.step(step.effort()).await?;
+        let aside_within = long_step.as_ref().map(|_| self.reader.deadline().left());
+        let request = RunStep { group, index: self.index.id, epoch: self.reader.epoch, step, aside_within };
+        let hedge = if aside_within.is_some() { Hedge::IfSilent } else { Hedge::Soon };
+        self.replies.admit(self.reader.ask(ReplicaSet::Group(group), &request, hedge).await??)
     }
 
     async fn send(&self, journey: Journey) -> Result<Log, Error> {
-        let Reader { gateway, epoch, turn, .. } = self.reader;
+        let Reader { gateway, epoch, attempt, .. } = self.reader;
         // The steps of a long read take turns one by one.
-        if !turn.spend_if_short(journey.effort()) {
+        if !attempt.turn.spend_if_short(journey.effort()) {
             return escort(self, journey).await;
         }
-        gateway.courier.send(self.index.id, *epoch, journey, |journey| escort(self, journey)).await
+        self.replies.admit(gateway.courier.send(self.index.id, *epoch, journey, |journey| escort(self, journey)).await?)
     }
 
     fn most_to_escort(&self) -> u64 {
@@ -359,7 +435,9 @@ impl Groups for IndexAtEpoch<'_> {
 
     async fn sources(&self, hits: &[Hit], path: &str) -> Result<Vec<Bytes>, Error> {
         let filter = SourceFilter::Paths { includes: vec![path.into()], excludes: Vec::new() };
-        let documents = self.reader.fetch(self.index, hits, &filter).await?;
+        // They are checked and dropped as soon as they are all here.
+        let part = self.reader.account().part();
+        let documents = self.reader.fetch_for(&part, self.index, hits, &filter).await?;
         Ok(documents.into_iter().map(|document| document.source.unwrap_or_default()).collect())
     }
 }

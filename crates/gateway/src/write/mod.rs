@@ -11,12 +11,13 @@ use crate::admission::Work;
 use crate::write::batch::Batch;
 use crate::write::targets::Targets;
 use crate::{Gateway, Shared, deadline, punctual};
-use epochal_model::{Action, Error, ErrorKind, IdempotencyKey, Quota, Write, WriteOutcome};
+use epochal_model::{Account, Error, ErrorKind, IdempotencyKey, Quota, Write, WriteOutcome};
+use epochal_platform::in_proportion_to;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::{collections::VecDeque, pin::pin, time::Duration};
+use std::{collections::VecDeque, future::poll_fn, pin::pin, time::Duration};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_128;
@@ -26,6 +27,8 @@ const FULL_BATCH_BYTES: usize = 512 << 10;
 /// While this many smaller batches are on their way to being sealed, the next one grows.
 const SMALL_BATCHES_AT_ONCE: usize = 1;
 const BYTES_FOR_EACH_WRITE: usize = 128;
+/// A write as an item of a slice, and later its result as that is read, sorted and handed back.
+const MEMORY_FOR_EACH_WRITE: usize = 512;
 
 pub(crate) struct Queue {
     requests: Mutex<VecDeque<Request>>,
@@ -49,6 +52,7 @@ pub(crate) struct Request {
     pub claim: Arc<Claim>,
     pub reply: oneshot::Sender<Result<Vec<WriteOutcome>, Error>>,
     size: Admitted,
+    _account: Account,
 }
 
 /// Settles the race between a request's timeout, which wants to say "never applied", and its batch, which wants to
@@ -74,24 +78,43 @@ impl Drop for Admitted {
 }
 
 impl Gateway {
-    /// Applies writes in one epoch, and returns once they are durable and visible.
+    /// Like [`Gateway::write_for`], on an account of its own.
     pub async fn write(
         &self,
+        writes: Vec<Write>,
+        key: Option<IdempotencyKey>,
+        timeout: Duration,
+    ) -> Result<Vec<WriteOutcome>, Error> {
+        self.write_for(&self.0.pool.open(), writes, key, timeout).await
+    }
+
+    /// Applies writes in one epoch, and returns once they are durable and visible. All the memory that this takes is
+    /// charged first, since a write cannot be refused once it is proposed.
+    pub async fn write_for(
+        &self,
+        account: &Account,
         mut writes: Vec<Write>,
         key: Option<IdempotencyKey>,
         timeout: Duration,
     ) -> Result<Vec<WriteOutcome>, Error> {
         let (Shared { queue, .. }, deadline) = (&*self.0, deadline(timeout));
         let size = queue.admit(writes.iter().map(size).sum())?;
+        // Its batch may go on after the client has been answered.
+        let account = account.part();
+        let memory = writes.iter().map(|write| memory_to_carry(write, self.copies())).sum();
         let window =
             if size.bytes >= FULL_BATCH_BYTES { Some(queue.enter_window(size.bytes, timeout).await?) } else { None };
+        account.charge(memory)?;
         let ticket = self.0.admission.enter(Work::Write)?;
         self.make_up_ids(&mut writes, key);
         let targets = self.0.aim(&writes, false, deadline).await?;
         let (claim, (reply, replied)) = (Arc::new(Claim::default()), oneshot::channel());
-        let request = Request { writes, targets, key, deadline, claim: claim.clone(), reply, size };
+        let request = Request { writes, targets, key, deadline, claim: claim.clone(), reply, size, _account: account };
         if let Some(window) = window {
-            let batch = Batch::run(self.0.clone(), vec![request], None);
+            // Slicing it, sending it and sorting its results are each like scanning half of it.
+            let work = request.size.bytes / 2;
+            let mut batch = Box::pin(Batch::run(self.0.clone(), vec![request], None));
+            let batch = poll_fn(move |cx| in_proportion_to(work, || batch.poll_unpin(cx)));
             self.0.host.spawn(batch.map(|()| drop(window))).detach();
         } else {
             queue.requests.lock().push_back(request);
@@ -180,10 +203,10 @@ pub(crate) async fn gather_batches(gateway: Arc<Shared>) {
 }
 
 fn size(write: &Write) -> usize {
-    BYTES_FOR_EACH_WRITE
-        + match &write.action {
-            Action::Index(source) | Action::Create(source) => source.len(),
-            Action::Update(update) => update.patch.len() + update.upsert.as_ref().map_or(0, |upsert| upsert.len()),
-            Action::Delete | Action::Refuse(_) | Action::Reissue => 0,
-        }
+    BYTES_FOR_EACH_WRITE + write.source_bytes()
+}
+
+/// A write is copied into its slice, and the slice into a frame for each replica.
+fn memory_to_carry(write: &Write, copies: usize) -> usize {
+    MEMORY_FOR_EACH_WRITE + (1 + copies) * (write.source_bytes() + write.option_bytes())
 }

@@ -7,13 +7,17 @@
 use crate::{Shared, no_majority};
 use epochal_coordinator::{Catalog, Intent, Target};
 use epochal_model::{Action, Error, ErrorKind, Expect, Index, Schema, Sharding, Write, check_index_name};
+use epochal_platform::{Deadline, in_proportion_to};
 use epochal_source::Discovery;
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::{Instant, timeout_at};
 
-/// A large request lets other tasks run after this many writes.
-const WRITES_AT_A_STRETCH: usize = 1024;
+/// A large request lets other tasks run, and looks at its deadline, after so much work, in bytes scanned.
+const WORK_AT_A_STRETCH: usize = 512 << 10;
+const WORK_FOR_EACH_WRITE: usize = 256;
+/// Each key of a source is compared with every field, and so many of them double the time that it takes.
+const FIELDS_FOR_A_SCAN: usize = 16;
 
 /// Where one request's writes go.
 #[derive(Default)]
@@ -30,7 +34,7 @@ impl Shared {
             let view =
                 async { if fresh { self.watermarks.fresh().await } else { self.watermarks.good_enough().await } };
             let view = timeout_at(deadline, view).await.map_err(|_| no_majority())??;
-            let (targets, needs) = survey(&view.catalog, writes).await;
+            let (targets, needs) = survey(&view.catalog, writes, Deadline::at(deadline)).await?;
             if needs.is_empty() && (fresh || targets.refusals.is_empty()) {
                 return Ok(targets);
             }
@@ -58,20 +62,23 @@ impl Shared {
 }
 
 /// The targets, which are complete only if nothing is needed first.
-async fn survey(catalog: &Catalog, writes: &[Write]) -> (Targets, Vec<Intent>) {
+async fn survey(catalog: &Catalog, writes: &[Write], deadline: Deadline) -> Result<(Targets, Vec<Intent>), Error> {
     let (mut found, mut missing) = (BTreeMap::new(), BTreeSet::new());
     let mut refusals = BTreeMap::new();
+    let mut work_done = 0;
     for (write, position) in writes.iter().zip(0..) {
-        if position as usize % WRITES_AT_A_STRETCH == WRITES_AT_A_STRETCH - 1 {
-            tokio::task::yield_now().await;
-        }
+        work_done += WORK_FOR_EACH_WRITE;
         let name = write.index.as_str();
         let lookup = found.entry(name).or_insert_with(|| {
             catalog.target(name).map(|(target, index)| (target, &**index, Discovery::new(&index.schema)))
         });
         let outcome = match (&write.action, lookup) {
             (Action::Refuse(error), _) => Err(error.clone()),
-            (_, Ok((_, index, discovery))) => admit(write, index, discovery),
+            (_, Ok((_, index, discovery))) => {
+                let work = write.source_bytes() * (1 + index.schema.fields.len() / FIELDS_FOR_A_SCAN);
+                work_done += work;
+                in_proportion_to(work, || admit(write, index, discovery, deadline))
+            }
             (_, Err(error)) => match (error.kind, write.expect) {
                 (ErrorKind::IndexNotFound, Expect::Nothing) => {
                     check_index_name(name).map(|()| _ = missing.insert(name))
@@ -80,7 +87,17 @@ async fn survey(catalog: &Catalog, writes: &[Write]) -> (Targets, Vec<Intent>) {
                 _ => Err(error.clone()),
             },
         };
+        if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable) && deadline.has_passed() {
+            return Err(out_of_time());
+        }
         refusals.extend(outcome.err().map(|error| (position, error)));
+        if work_done > WORK_AT_A_STRETCH {
+            work_done = 0;
+            tokio::task::yield_now().await;
+            if deadline.has_passed() {
+                return Err(out_of_time());
+            }
+        }
     }
 
     let create = |name: &str| Intent::CreateIndex(name.into(), Sharding::default(), Schema::default(), Vec::new());
@@ -91,17 +108,22 @@ async fn survey(catalog: &Catalog, writes: &[Write]) -> (Targets, Vec<Intent>) {
         let aliased = (index.name != target.name).then(|| index.name.clone());
         by_name.insert(target.name.clone(), (target, aliased));
     }
-    (Targets { by_name, refusals }, needs)
+    Ok((Targets { by_name, refusals }, needs))
 }
 
-fn admit(write: &Write, index: &Index, discovery: &mut Discovery) -> Result<(), Error> {
+fn admit(write: &Write, index: &Index, discovery: &mut Discovery, deadline: Deadline) -> Result<(), Error> {
+    let mut read = |source: &[u8]| discovery.read_until(source, &|| deadline.has_passed());
     match &write.action {
         _ if write.expect == Expect::Alias && index.name == write.index => Err(not_an_alias(&write.index)),
-        Action::Index(source) | Action::Create(source) => discovery.read(source),
+        Action::Index(source) | Action::Create(source) => read(source),
         // Nobody knows yet which of the two will be stored.
-        Action::Update(update) => update.upsert.iter().chain([&update.patch]).try_for_each(|it| discovery.read(it)),
+        Action::Update(update) => update.upsert.iter().chain([&update.patch]).try_for_each(|it| read(it)),
         Action::Delete | Action::Refuse(_) | Action::Reissue => Ok(()),
     }
+}
+
+fn out_of_time() -> Error {
+    ErrorKind::Unavailable.because("not applied: its [timeout] ran out while its documents were being read")
 }
 
 fn not_an_alias(name: &str) -> Error {

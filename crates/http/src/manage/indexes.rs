@@ -80,7 +80,7 @@ pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
 
 /// Adds fields to a mapping, or changes what becomes of unknown ones.
 pub async fn remap(mut request: Request<'_>, name: &str) -> Result<Reply> {
-    let mappings = &json::parse(&request.required_body()?)?;
+    let mappings = &json::parse(&request.required_body()?, request.meter())?;
     request.params.ignore(&["cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
     let change = |schema: &Schema| {

@@ -3,9 +3,9 @@
 use super::aggregations::{self, Aggregation};
 use super::body::SearchBody;
 use super::sort::Order;
-use crate::reply::{Quoted, emit, separated};
-use crate::{PRIMARY_TERM, get, in_proportion_to, pins};
-use epochal_model::{Document, Found, Hit, Index, Total};
+use crate::reply::{Quoted, emit, escaped_len, separated};
+use crate::{PRIMARY_TERM, get, pins};
+use epochal_model::{Document, Found, Hit, Index, Total, Value};
 use serde_json::{Map, Value as Json};
 use std::sync::Arc;
 
@@ -27,9 +27,19 @@ pub struct Answer {
 }
 
 impl Answer {
+    /// About how much of the response it takes, apart from buckets and highlights, which are charged as they are made.
+    pub fn room_for_hits(&self) -> usize {
+        const SORT_VALUE_BYTES: usize = 24;
+        let of_value = |value: &Option<Value>| match value {
+            Some(Value::Keyword(keyword)) => SORT_VALUE_BYTES + escaped_len(keyword),
+            _ => SORT_VALUE_BYTES,
+        };
+        let sort_values: usize = self.found.hits.iter().flat_map(|hit| &hit.sort).map(of_value).sum();
+        ENVELOPE_BYTES + get::room_for(&self.documents) + sort_values
+    }
+
     pub fn write_members(&self, out: &mut Vec<u8>, body: &SearchBody, took_ms: u64, typed_keys: bool) {
-        let bytes = ENVELOPE_BYTES + get::room_for(&self.documents);
-        out.reserve(bytes);
+        out.reserve(ENVELOPE_BYTES + get::room_for(&self.documents));
         if let Some(pit) = body.pit() {
             emit!(out, r#""pit_id":"#, Quoted(pins::encode(pit.pin)), ",");
         }
@@ -49,16 +59,14 @@ impl Answer {
             opening
         };
         let (openings, mut origins) = (Vec::from_iter(self.indexes.iter().map(opening)), self.origins.iter());
-        in_proportion_to(bytes, || {
-            let mut highlights = self.highlights.iter();
-            separated(out, self.found.hits.iter().zip(&self.documents), |out, (hit, document)| {
-                emit!(out, &openings[*origins.next().unwrap_or(&0)][..], Quoted(&document.id));
-                self.write_hit(out, body, hit, document);
-                if let Some(highlights) = highlights.next().filter(|fields| !fields.is_empty()) {
-                    emit!(out, r#","highlight":"#, Quoted(highlights));
-                }
-                out.push(b'}');
-            });
+        let mut highlights = self.highlights.iter();
+        separated(out, self.found.hits.iter().zip(&self.documents), |out, (hit, document)| {
+            emit!(out, &openings[*origins.next().unwrap_or(&0)][..], Quoted(&document.id));
+            self.write_hit(out, body, hit, document);
+            if let Some(highlights) = highlights.next().filter(|fields| !fields.is_empty()) {
+                emit!(out, r#","highlight":"#, Quoted(highlights));
+            }
+            out.push(b'}');
         });
         emit!(out, "]}");
         aggregations::write(out, &self.aggregations, typed_keys);

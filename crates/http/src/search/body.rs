@@ -5,8 +5,9 @@ use super::sort::Order;
 use super::{Target, query};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use crate::meter::Meter;
 use crate::params::{Params, parse_duration};
-use crate::{pins, source_filter};
+use crate::{in_proportion_to, pins, source_filter};
 use epochal_gateway::PinUse;
 use epochal_model::{Query, Schema, Search, SourceFilter};
 use serde_json::{Value as Json, json};
@@ -16,10 +17,15 @@ const DEFAULT_SIZE: u64 = 10;
 const MAX_WINDOW: u64 = 10_000;
 const DEFAULT_COUNT_UP_TO: u64 = 10_000;
 const COUNT_ALL: u64 = i64::MAX as u64;
+/// A running search holds its query again, compiled and in its steps. These are far denser than a tree of JSON, but a
+/// text is as long in each.
+const COPIES_OF_A_BODY: usize = 2;
 
 /// A search whose field names have not been looked up yet.
 #[derive(Clone)]
 pub struct SearchBody {
+    /// What its JSON was charged.
+    pub bytes: usize,
     pub target: Target,
     pub timeout: Option<Duration>,
     pub source: SourceFilter,
@@ -96,6 +102,7 @@ impl SearchBody {
         }
         let given_limit = body.read("track_total_hits", count_up_to)?;
         let search = SearchBody {
+            bytes: 0,
             target,
             total_as_number: false,
             has_count_limit: given_limit.flatten().is_some_and(|limit| limit != COUNT_ALL),
@@ -151,8 +158,13 @@ impl SearchBody {
     }
 
     /// Leaves the body whole, as a read that is tried again may meet another mapping.
-    pub fn plan(&self, schema: &Schema) -> Result<Plan> {
-        let query = self.query.clone().map_or(Ok(Query::All), |query| query::compile(schema, query))?;
+    pub fn plan(&self, schema: &Schema, meter: Meter) -> Result<Plan> {
+        meter.spend(COPIES_OF_A_BODY * self.bytes)?;
+        in_proportion_to(self.bytes, || self.compile(schema, meter))
+    }
+
+    fn compile(&self, schema: &Schema, meter: Meter) -> Result<Plan> {
+        let query = self.query.clone().map_or(Ok(Query::All), |query| query::compile(schema, query, meter))?;
         let order = Order::parse(schema, self.sort.clone(), self.track_scores)?;
         if self.search_after.is_some() && self.pit().is_none() && order.needs_pit_to_page() {
             return Err(Failure::invalid("paging by [_shard_doc] needs a point in time, as it changes between epochs"));
@@ -168,7 +180,7 @@ impl SearchBody {
             count_up_to: self.count_up_to.unwrap_or(0),
             aggregations: aggregations.iter().filter_map(Aggregation::request).collect(),
         };
-        let post_filter = self.post_filter.clone().map(|filter| query::compile(schema, filter)).transpose()?;
+        let post_filter = self.post_filter.clone().map(|filter| query::compile(schema, filter, meter)).transpose()?;
         Ok(Plan { search, post_filter, order, aggregations })
     }
 }

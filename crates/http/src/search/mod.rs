@@ -17,6 +17,7 @@ mod sort;
 
 use crate::failure::{Failure, Result, own_fault};
 use crate::json::{self, Object};
+use crate::meter::Meter;
 use crate::reply::{Reply, emit, separated};
 use crate::request::Request;
 use crate::{in_proportion_to, manage::indexes};
@@ -27,7 +28,6 @@ use epochal_model::{Bool, Document, Error, ErrorKind, Found, Index, Query, Searc
 use futures::{StreamExt, TryStreamExt, stream};
 use highlight::Highlighter;
 use profile::Searcher;
-use serde_json::{Map, Value as Json};
 use std::sync::Arc;
 
 const MAX_SEARCHES: usize = 1024;
@@ -35,18 +35,23 @@ const MAX_SEARCHES: usize = 1024;
 const CONCURRENT_SEARCHES: usize = 8;
 
 pub async fn search(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
+    let before = request.account.charged();
     let mut body = SearchBody::parse(request.object("search")?, index, &mut request.params)?;
+    body.bytes = request.account.charged() - before;
     let typed_keys = take_common_params(&mut request, std::slice::from_mut(&mut body))?;
     Ok(Reply::of_read(read_one(&mut request, &body).await?, |answer, snapshot| {
         let mut out = vec![b'{'];
-        answer.write_members(&mut out, &body, request.deadline.took_ms(), typed_keys);
+        let took_ms = request.deadline.took_ms();
+        in_proportion_to(request.account.total(), || answer.write_members(&mut out, &body, took_ms, typed_keys));
         emit!(&mut out, snapshot, "}");
         Reply::new(200, out)
     }))
 }
 
 pub async fn count(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
-    let body = SearchBody::parse_count(request.object("count")?, index)?;
+    let before = request.account.charged();
+    let mut body = SearchBody::parse_count(request.object("count")?, index)?;
+    body.bytes = request.account.charged() - before;
     Ok(Reply::of_read(read_one(&mut request, &body).await?, |answer, snapshot| {
         let mut out = vec![b'{'];
         answer.write_count(&mut out);
@@ -67,12 +72,13 @@ async fn read_one(request: &mut Request<'_>, body: &SearchBody) -> Result<Read<R
     }
     let options = request.read_options(body.pit())?;
     request.params.finish()?;
-    Ok(request.gateway.read(options, |reader| async move { own_fault(run(&reader, body).await) }).await?)
+    Ok(request.read(options, |reader| async move { own_fault(run(&reader, body).await) }).await?)
 }
 
 pub async fn multi_search(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
     json::check_size(&request.body)?;
-    let mut bodies = in_proportion_to(request.body.len() * 10, || parse_searches(&request.body, index))?;
+    let mut bodies =
+        in_proportion_to(request.body.len() * 10, || parse_searches(&request.body, index, request.meter()))?;
     let typed_keys = take_common_params(&mut request, &mut bodies)?;
     let bodies = &bodies;
     request.params.ignore(&["max_concurrent_searches"]);
@@ -83,22 +89,28 @@ pub async fn multi_search(mut request: Request<'_>, index: Option<&str>) -> Resu
     request.params.finish()?;
 
     let run_all = |reader: Reader| async move {
-        let searches: Vec<_> = bodies.iter().map(|body| async { own_fault(run(&reader, body).await) }).collect();
+        let reader = &reader;
+        // Boxed when its turn comes, since a search's future is large.
+        let start = |place: usize| Box::pin(async move { own_fault(run(reader, &bodies[place]).await) });
+        let searches = (0..bodies.len()).map(start);
         Ok::<_, Error>(Ok(stream::iter(searches).buffered(CONCURRENT_SEARCHES).try_collect::<Vec<_>>().await?))
     };
-    Ok(Reply::of_read(request.gateway.read(options, run_all).await?, |answers, snapshot| {
+    Ok(Reply::of_read(request.read(options, run_all).await?, |answers, snapshot| {
         let (mut out, took_ms) = (Vec::new(), request.deadline.took_ms());
         emit!(&mut out, r#"{"took":"#, took_ms, r#","responses":["#);
-        separated(&mut out, answers.iter().zip(bodies), |out, (answer, body)| {
+        let meter = request.meter();
+        let in_time = answers.iter().zip(bodies).take_while(|_| meter.check_time().is_ok());
+        let write = |out: &mut Vec<u8>, (answer, body): (&Result<Answer>, &SearchBody)| {
             out.push(b'{');
             match answer {
                 Ok(answer) => answer.write_members(out, body, took_ms, typed_keys),
                 Err(failure) => failure.write_error(out),
             }
             emit!(out, snapshot, r#","status":"#, answer.as_ref().map_or_else(|failure| failure.status, |_| 200), "}");
-        });
+        };
+        in_proportion_to(request.account.total(), || separated(&mut out, in_time, write));
         emit!(&mut out, "]", snapshot, "}");
-        Reply::new(200, out)
+        meter.check_time().map_or_else(Reply::from, |()| Reply::new(200, out))
     }))
 }
 
@@ -124,10 +136,10 @@ fn take_common_params(request: &mut Request<'_>, bodies: &mut [SearchBody]) -> R
 }
 
 /// At least one, and all under the same point in time or under none.
-fn parse_searches(text: &[u8], default_index: Option<&str>) -> Result<Vec<SearchBody>> {
+fn parse_searches(text: &[u8], default_index: Option<&str>, meter: Meter) -> Result<Vec<SearchBody>> {
     let object = |name, line: &[u8]| match line {
         [] => Ok(Object::empty(name)),
-        line => Object::new(name, json::parse(line)?),
+        line => Object::new(name, json::parse(line, meter)?),
     };
     let mut bodies = Vec::new();
     let mut lines = json::lines("msearch", text)?;
@@ -145,7 +157,11 @@ fn parse_searches(text: &[u8], default_index: Option<&str>) -> Result<Vec<Search
         header.ignore(HARMLESS_OPTIONS);
         header.finish()?;
         let index = index.as_deref().or(default_index);
-        bodies.push(SearchBody::parse_without_url(object("search", line)?, index)?);
+        meter.spend(size_of::<SearchBody>() + index.map_or(0, str::len))?;
+        let before = meter.account.charged();
+        let mut body = SearchBody::parse_without_url(object("search", line)?, index)?;
+        body.bytes = meter.account.charged() - before;
+        bodies.push(body);
     }
     let pin = |body: &SearchBody| body.pit().map(|pit| pit.pin);
     let first = pin(bodies.first().ok_or_else(|| Failure::invalid("no requests added"))?);
@@ -186,8 +202,12 @@ async fn run(reader: &Reader, body: &SearchBody) -> Result<Answer> {
 }
 
 async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result<Answer> {
-    let Plan { search, post_filter, order, mut aggregations } = body.plan(&index.schema)?;
-    let highlighter = body.highlight.clone().map(|options| Highlighter::parse(&index.schema, &search.query, options));
+    let meter = Meter::of(reader);
+    let plan_account = meter.account.part();
+    let for_plan = meter.on(&plan_account);
+    let Plan { search, post_filter, order, mut aggregations } = body.plan(&index.schema, for_plan)?;
+    let highlighter =
+        body.highlight.clone().map(|options| Highlighter::parse(&index.schema, &search.query, options, for_plan));
     let highlighter = highlighter.transpose()?;
     let searcher = Searcher { reader, index: &index, profile: body.profile.then(Default::default) };
 
@@ -201,7 +221,7 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
         let counts = Search { size: 0, count_up_to: 0, ..search.clone() };
         found.aggregations = searcher.search(&counts).await?.aggregations;
     }
-    aggregations::finish(&mut aggregations, std::mem::take(&mut found.aggregations))?;
+    aggregations::finish(&mut aggregations, std::mem::take(&mut found.aggregations), meter)?;
     if body.track_scores && found.max_score.is_none() && !found.hits.is_empty() {
         // The best match need not be on a page that is sorted by something else.
         let (query, sort, aggregations) = (for_hits.query.clone(), vec![sort::BEST_FIRST], Vec::new());
@@ -211,11 +231,27 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
     let documents = fetch(&searcher, &found, &body.source).await?;
     let highlights = match highlighter {
         None => Vec::new(),
-        Some(highlighter) if body.source == SourceFilter::All => highlight(&highlighter, &documents)?,
-        Some(highlighter) => highlight(&highlighter, &fetch(&searcher, &found, &highlighter.source()).await?)?,
+        Some(highlighter) if body.source == SourceFilter::All => {
+            Box::pin(highlighter.apply_to_all(reader, &documents)).await?
+        }
+        Some(highlighter) => {
+            let texts = fetch(&searcher, &found, &highlighter.source()).await?;
+            Box::pin(highlighter.apply_to_all(reader, &texts)).await?
+        }
     };
     let profile = searcher.into_profile();
-    Ok(Answer { indexes: vec![index], origins: Vec::new(), order, aggregations, found, documents, highlights, profile })
+    let answer = Answer {
+        indexes: vec![index],
+        origins: Vec::new(),
+        order,
+        aggregations,
+        found,
+        documents,
+        highlights,
+        profile,
+    };
+    meter.account.charge(answer.room_for_hits())?;
+    Ok(answer)
 }
 
 async fn fetch(searcher: &Searcher<'_>, found: &Found, filter: &SourceFilter) -> Result<Vec<Document>> {
@@ -223,14 +259,6 @@ async fn fetch(searcher: &Searcher<'_>, found: &Found, filter: &SourceFilter) ->
         Vec::new()
     } else {
         searcher.reader.fetch(searcher.index, &found.hits, filter).await?
-    })
-}
-
-fn highlight(highlighter: &Highlighter, documents: &[Document]) -> Result<Vec<Map<String, Json>>> {
-    let sources = || documents.iter().map(|document| document.source.as_deref().unwrap_or_default());
-    // Analyzing costs about twenty times as much as copying.
-    in_proportion_to(sources().map(<[u8]>::len).sum::<usize>() * 20, || {
-        sources().map(|it| highlighter.apply(it)).collect()
     })
 }
 
@@ -243,7 +271,7 @@ mod tests {
             Target::Index(name) => name,
             Target::Pit(_) => "pit".into(),
         };
-        Ok(parse_searches(text.as_bytes(), Some("a"))?.into_iter().map(name).collect())
+        Ok(parse_searches(text.as_bytes(), Some("a"), Meter::unlimited())?.into_iter().map(name).collect())
     }
 
     #[test]

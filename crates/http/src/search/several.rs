@@ -4,6 +4,7 @@ use super::answer::Answer;
 use super::body::SearchBody;
 use super::run_on;
 use crate::failure::{Failure, Result};
+use crate::meter::Meter;
 use epochal_gateway::Reader;
 use epochal_model::{Found, Index, Schema, Total};
 use std::sync::Arc;
@@ -13,7 +14,7 @@ const MAX_HITS: usize = 50_000;
 
 pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -> Result<Answer> {
     let (from, of_each) = body.for_each_index()?;
-    let plan = of_each.plan(&Schema::default())?;
+    let plan = of_each.plan(&Schema::default(), Meter::of(reader))?;
     if plan.search.size * indexes.len() > MAX_HITS {
         return Err(Failure::illegal(format!(
             "[from] + [size], times the number of indexes, is limited to {MAX_HITS}"

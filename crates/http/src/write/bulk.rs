@@ -2,6 +2,7 @@
 
 use super::item::{Item, Shared, Verb, VersionType};
 use crate::failure::{Failure, Result};
+use crate::meter::Meter;
 use crate::{json, source_filter};
 use bytes::Bytes;
 use epochal_model::Write;
@@ -64,7 +65,12 @@ impl Labels {
 }
 
 /// As in OpenSearch, a fault in an action or in an update's wrapper fails the whole request.
-pub fn parse(body: &Bytes, default_index: Option<&str>, defaults: &Shared) -> Result<(Vec<Write>, Labels)> {
+pub fn parse(
+    body: &Bytes,
+    default_index: Option<&str>,
+    defaults: &Shared,
+    meter: Meter,
+) -> Result<(Vec<Write>, Labels)> {
     let (mut writes, mut labels) = (Vec::new(), Labels::default());
     let mut lines = json::lines("bulk", body)?;
     while let Some((number, line)) = lines.find(|(_, line)| !line.is_empty()) {
@@ -79,11 +85,18 @@ pub fn parse(body: &Bytes, default_index: Option<&str>, defaults: &Shared) -> Re
                 Verb::Delete => &[],
                 _ => lines.next().ok_or_else(|| Failure::illegal("the action has no document after it"))?.1,
             };
-            item.into_write(body.slice_ref(source))
+            item.into_write(body.slice_ref(source), meter)
         });
-        writes.push(write.map_err(|it| Failure::bad_request(it.name, format!("line [{number}]: {}", it.reason)))?);
+        writes.push(write.map_err(|failure| on_line(number, failure))?);
     }
     Ok((writes, labels))
+}
+
+fn on_line(number: usize, failure: Failure) -> Failure {
+    if failure.is_of_whole_request() {
+        return failure;
+    }
+    Failure::bad_request(failure.name, format!("line [{number}]: {}", failure.reason))
 }
 
 fn parse_action(line: &[u8], default_index: Option<&str>, defaults: &Shared) -> Result<Item> {
@@ -141,7 +154,7 @@ mod tests {
             "",
         ];
         let body = lines.join("\n") + "\n";
-        let (writes, labels) = parse(&body.into(), Some("a"), &Shared::default()).unwrap();
+        let (writes, labels) = parse(&body.into(), Some("a"), &Shared::default(), Meter::unlimited()).unwrap();
         let seen: Vec<_> = writes.iter().map(|write| (write.id.as_deref(), write.action.clone())).collect();
         let expected = [
             (None, Action::Index("not json".into())),
@@ -162,7 +175,8 @@ mod tests {
             (r#"{"delete":{"_id":"1"},"index":{}}"#, "Malformed"),
         ] {
             let body = format!("{{\"index\":{{}}}}\n{{}}\n{action}\n");
-            let reason = parse(&body.into(), Some("a"), &Shared::default()).err().expect(action).reason;
+            let reason =
+                parse(&body.into(), Some("a"), &Shared::default(), Meter::unlimited()).err().expect(action).reason;
             assert!(reason.starts_with("line [3]") && reason.contains(fault), "{reason}");
         }
     }

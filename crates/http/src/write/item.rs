@@ -1,7 +1,9 @@
 //! One write, whether a URL or a line of a `_bulk` describes it.
 
+use super::RESULT_BYTES;
 use crate::PRIMARY_TERM;
 use crate::failure::{Failure, Result};
+use crate::meter::Meter;
 use crate::params::Params;
 use crate::{json, source_filter};
 use bytes::Bytes;
@@ -76,14 +78,15 @@ impl VersionType {
 }
 
 impl Item {
-    pub fn into_write(self, body: Bytes) -> Result<Write> {
+    /// Charges for the write, and for its place in the response, which cannot be refused later.
+    pub fn into_write(self, body: Bytes, meter: Meter) -> Result<Write> {
         let Shared { routing, require_alias, pipeline, source } = self.shared;
         let mut show = None;
         let action = match self.verb {
             Verb::Index => Action::Index(body),
             Verb::Create => Action::Create(body),
             Verb::Update => {
-                let (update, own_source) = parse_update(&body)?;
+                let (update, own_source) = parse_update(&body, meter)?;
                 show = own_source.or(source).filter(|filter| *filter != SourceFilter::Nothing);
                 Action::Update(update)
             }
@@ -129,7 +132,9 @@ impl Item {
         };
         let extras = Extras { version, routing: routing.filter(|routing| !routing.is_empty()), show };
         let extras = (extras != Extras::default()).then(|| extras.into());
-        Ok(Write { index: self.index, expect, id: self.id, action, if_seq, extras })
+        let write = Write { index: self.index, expect, id: self.id, action, if_seq, extras };
+        meter.spend(size_of::<Write>() + RESULT_BYTES + 2 * write.option_bytes())?;
+        Ok(write)
     }
 }
 
@@ -164,7 +169,7 @@ struct UpdateBody<'a> {
 }
 
 /// Also gives its `_source`.
-fn parse_update(body: &Bytes) -> Result<(Update, Option<SourceFilter>)> {
+fn parse_update(body: &Bytes, meter: Meter) -> Result<(Update, Option<SourceFilter>)> {
     let malformed = |reason: &dyn std::fmt::Display| {
         Failure::bad_request("x_content_parse_exception", format!("the update is malformed: {reason}"))
     };
@@ -177,7 +182,10 @@ fn parse_update(body: &Bytes) -> Result<(Update, Option<SourceFilter>)> {
     if update.script.is_some() {
         return Err(Failure::illegal("[script] is not supported in an update; send the changed fields as [doc]"));
     }
-    let source = update.source.map(|raw| source_filter::from_json("_source", json::parse(raw.get().as_bytes())?));
+    let source = update.source.map(|raw| {
+        let tree = meter.account.part();
+        source_filter::from_json("_source", json::parse(raw.get().as_bytes(), meter.on(&tree))?)
+    });
     let object = |name, raw: &RawValue| match raw.get().as_bytes() {
         object @ [b'{', ..] => Ok(body.slice_ref(object)),
         _ => Err(malformed(&format_args!("[{name}] must be an object"))),
@@ -192,6 +200,9 @@ fn parse_update(body: &Bytes) -> Result<(Update, Option<SourceFilter>)> {
 
 fn misspelling(update: &[u8]) -> Option<Failure> {
     const KEYS: [&str; 5] = ["doc", "upsert", "_source", "doc_as_upsert", "detect_noop"];
+    // Its members are not charged for, and a huge update has more wrong with it than a spelling.
+    const MAX_BYTES: usize = 64 << 10;
+    let update = Some(update).filter(|update| update.len() <= MAX_BYTES)?;
     let members: BTreeMap<&str, &RawValue> = serde_json::from_slice(update).ok()?;
     let is_near = |given: &str, key: &str| given.len().abs_diff(key.len()) < 2 && strsim::osa_distance(given, key) == 1;
     members.keys().find_map(|given| {
@@ -206,7 +217,7 @@ mod tests {
     use super::*;
 
     fn update(body: &'static str) -> Result<Update> {
-        parse_update(&body.into()).map(|(update, _)| update)
+        parse_update(&body.into(), Meter::unlimited()).map(|(update, _)| update)
     }
 
     #[test]
@@ -244,7 +255,7 @@ mod tests {
                 version_type: None,
                 shared: Shared::default(),
             };
-            item.into_write(Bytes::new()).map(|write| write.if_seq)
+            item.into_write(Bytes::new(), Meter::unlimited()).map(|write| write.if_seq)
         };
         assert_eq!(condition(Some(7), Some(1)).unwrap(), Some(7));
         assert_eq!(condition(Some(7), Some(2)).unwrap(), Some(NO_SUCH_SEQ));

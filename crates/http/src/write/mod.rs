@@ -48,9 +48,12 @@ pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: O
         let condition = [if_seq_no, if_primary_term, version, version_type.map(|kind| kind as u64)]
             .map(|number| number.unwrap_or(u64::MAX).to_le_bytes());
         let [verb, index, id] = [verb.name(), index, id.unwrap_or_default()].map(str::as_bytes);
-        (request.idempotency_key(&[verb, index, id, condition.as_flattened(), &rest, &body]), item.into_write(body))
+        (
+            request.idempotency_key(&[verb, index, id, condition.as_flattened(), &rest, &body]),
+            item.into_write(body, request.meter()),
+        )
     });
-    let outcomes = request.gateway.write(vec![write?], key?, request.deadline.left()).await?;
+    let outcomes = request.gateway.write_for(request.account, vec![write?], key?, request.deadline.left()).await?;
     let WriteOutcome { id, epoch, result, aliased, shown } =
         outcomes.into_iter().next().expect("each write has an outcome");
     let index = aliased.as_deref().unwrap_or(index);
@@ -80,11 +83,12 @@ pub async fn bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Reply
             &meaning_of(&shared),
             &request.body,
         ]);
-        (key, bulk::parse(&request.body, index, &shared))
+        (key, bulk::parse(&request.body, index, &shared, request.meter()))
     });
     let (writes, labels) = parsed?;
-    let outcomes = request.gateway.write(writes, key?, request.deadline.left()).await?;
+    let outcomes = request.gateway.write_for(request.account, writes, key?, request.deadline.left()).await?;
 
+    request.account.overdraw(outcomes.iter().map(unforeseen_bytes).sum());
     let (copies, bytes) = (request.gateway.copies(), (outcomes.len() + 1) * RESULT_BYTES);
     let mut out = Vec::with_capacity(bytes);
     let errors = outcomes.iter().any(|outcome| outcome.result.is_err());
@@ -96,6 +100,12 @@ pub async fn bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Reply
     });
     emit!(&mut out, "]}");
     Ok(Reply::new(200, out))
+}
+
+/// What an outcome and its result take beyond what was charged before the write. Applying an epoch bounds that.
+fn unforeseen_bytes(outcome: &WriteOutcome) -> usize {
+    let reason = outcome.result.as_ref().map_or_else(|error| error.reason.len(), |_| 0);
+    2 * (reason + outcome.shown.as_ref().map_or(0, Bytes::len))
 }
 
 /// Also tells whether a refresh is demanded, which the result confirms. Every write waits until it is durable on a

@@ -3,6 +3,7 @@
 //! One task does both the reading and the writing of a connection. What it queues itself, such as the replies to the
 //! requests it has just read, therefore goes out without waking anyone.
 
+use std::collections::VecDeque;
 use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker, ready};
@@ -11,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 
 use super::frame::{self, Header, KEPT_BUFFER_BYTES, Parsed};
+use crate::copying;
 use crate::system::Stream;
 
 /// Bounds what a peer that has stopped reading can cost us: this much waiting, and as much again being written.
@@ -18,6 +20,11 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 const MIN_READ_BYTES: usize = 1 << 10;
 /// A frame's length is only the peer's word, so memory is reserved at most this far ahead of the bytes.
 const MAX_RESERVE_BYTES: usize = 1 << 20;
+
+/// A larger frame is queued as it is. To copy it would keep the queue locked, and its task's worker waiting.
+const MAX_COPIED_BYTES: usize = 1 << 20;
+/// After moving so much in one direction, a connection lets other tasks run.
+const MAX_BYTES_AT_A_STRETCH: usize = 4 << 20;
 
 /// A larger buffer for sending is kept only while large writes are a habit. The few rosters that are sent to each of a
 /// thousand peers would otherwise stay with every connection.
@@ -32,15 +39,42 @@ pub struct Outbox(Mutex<Queue>);
 
 #[derive(Default)]
 struct Queue {
+    /// Large frames, and the small ones between them. These go first.
+    earlier: VecDeque<Vec<u8>>,
     frames: Vec<u8>,
     /// Present only while the task is asleep with nothing to write.
     task: Option<Waker>,
 }
 
+impl Queue {
+    fn is_empty(&self) -> bool {
+        self.frames.is_empty() && self.earlier.is_empty()
+    }
+
+    fn len(&self) -> usize {
+        self.frames.len() + self.earlier.iter().map(Vec::len).sum::<usize>()
+    }
+}
+
 impl Outbox {
     pub fn push(&self, frame: &[u8]) {
+        self.add(|queue| queue.frames.extend_from_slice(frame));
+    }
+
+    /// Like [`Outbox::push`], but it takes the buffer of a large frame.
+    pub fn push_or_take(&self, frame: &mut Vec<u8>) {
+        if frame.len() <= MAX_COPIED_BYTES {
+            return self.push(frame);
+        }
+        self.add(|queue| {
+            let buffers = [&mut queue.frames, frame].map(std::mem::take);
+            queue.earlier.extend(buffers.into_iter().filter(|buffer| !buffer.is_empty()));
+        });
+    }
+
+    fn add(&self, frame: impl FnOnce(&mut Queue)) {
         let mut queue = self.0.lock();
-        queue.frames.extend_from_slice(frame);
+        frame(&mut queue);
         let task = queue.task.take();
         drop(queue);
         if let Some(task) = task {
@@ -49,19 +83,19 @@ impl Outbox {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.lock().frames.is_empty()
+        self.0.lock().is_empty()
     }
 
     /// Whether a frame of `len` bytes fits. Any frame fits if none is waiting.
     pub fn has_room(&self, len: usize) -> bool {
         let queue = self.0.lock();
-        queue.frames.is_empty() || queue.frames.len() + len <= MAX_QUEUED_BYTES
+        queue.is_empty() || queue.len() + len <= MAX_QUEUED_BYTES
     }
 
     /// Resolves once there is something to write.
     pub fn poll_filled(&self, cx: &Context) -> Poll<()> {
         let mut queue = self.0.lock();
-        if queue.frames.is_empty() {
+        if queue.is_empty() {
             queue.task = Some(cx.waker().clone());
             return Poll::Pending;
         }
@@ -85,6 +119,8 @@ pub struct Connection {
     parsed: usize,
     /// How much to read next. It follows the traffic, so that quiet connections stay small.
     appetite: usize,
+    /// How much has been read since the task last waited.
+    stretch: usize,
     sending: Vec<u8>,
     /// How much of `sending` the stream has accepted.
     sent: usize,
@@ -99,6 +135,7 @@ impl Connection {
             received: Vec::new(),
             parsed: 0,
             appetite: MIN_READ_BYTES,
+            stretch: 0,
             sending: Vec::new(),
             sent: 0,
             habit: 0,
@@ -131,18 +168,27 @@ impl Connection {
             self.received = Vec::new();
             self.appetite = self.appetite.min(KEPT_BUFFER_BYTES);
         }
-        self.received.reserve(self.appetite);
+        let stretch = std::mem::take(&mut self.stretch);
+        if stretch > MAX_BYTES_AT_A_STRETCH {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        if self.received.spare_capacity_mut().len() < self.appetite {
+            copying(self.received.len(), || self.received.reserve(self.appetite));
+        }
         let read = ready!(pin!(self.stream.read_buf(&mut self.received)).poll(cx))?;
         if read == 0 {
             return Poll::Ready(Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the connection")));
         }
+        self.stretch = stretch + read;
         self.appetite = (2 * read).clamp(MIN_READ_BYTES, KEPT_BUFFER_BYTES);
         Poll::Ready(Ok(()))
     }
 
     /// Writes all that the stream will take, and has the task woken when there is more to do.
     pub fn flush(&mut self, cx: &mut Context, outbox: &Outbox) -> io::Result<()> {
-        loop {
+        let mut stretch = 0;
+        while stretch <= MAX_BYTES_AT_A_STRETCH {
             if self.sent == self.sending.len() {
                 self.habit = match std::mem::take(&mut self.sent) {
                     0 => self.habit,
@@ -155,21 +201,29 @@ impl Connection {
                     self.sending = Vec::new();
                 }
                 let mut queue = outbox.0.lock();
-                if queue.frames.is_empty() {
+                if queue.is_empty() {
                     queue.task = Some(cx.waker().clone());
                     drop(queue);
                     // TLS accepts bytes that the socket has no room for, and passes them on only when it is asked to.
                     let _ = Pin::new(&mut self.stream).poll_flush(cx)?;
                     return Ok(());
                 }
-                std::mem::swap(&mut self.sending, &mut queue.frames);
+                match queue.earlier.pop_front() {
+                    Some(frames) => self.sending = frames,
+                    None => std::mem::swap(&mut self.sending, &mut queue.frames),
+                }
             }
             match Pin::new(&mut self.stream).poll_write(cx, &self.sending[self.sent..])? {
                 Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
-                Poll::Ready(written) => self.sent += written,
+                Poll::Ready(written) => {
+                    self.sent += written;
+                    stretch += written;
+                }
                 Poll::Pending => return Ok(()),
             }
         }
+        cx.waker().wake_by_ref();
+        Ok(())
     }
 }
 

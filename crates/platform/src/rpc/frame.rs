@@ -12,10 +12,12 @@ use std::cell::Cell;
 use std::io;
 
 use bytes::{Buf, BufMut};
+use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::copying;
 use crate::dir::damage;
 use crate::system::Stream;
 
@@ -90,25 +92,53 @@ impl Header {
 }
 
 fn checksum(bytes: &[u8]) -> u32 {
-    xxh3_64(bytes) as u32
+    copying(bytes.len(), || xxh3_64(bytes) as u32)
 }
 
-/// Encodes a frame and lends it to `send`. This keeps the work of encoding outside any queue's lock.
-pub fn encode<T>(header: Header, body: &impl Serialize, send: impl FnOnce(&[u8]) -> T) -> Result<T, String> {
+/// Encodes a frame and lends it to `send`, which may keep it. This keeps the work of encoding outside any queue's lock.
+pub fn encode<T>(header: Header, body: &impl Serialize, send: impl FnOnce(&mut Vec<u8>) -> T) -> Result<T, String> {
     thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
     let mut frame = SCRATCH.take();
     frame.resize(HEADER_BYTES, 0);
-    let mut frame = postcard::to_extend(body, frame).map_err(|error| format!("it cannot be encoded: {error}"))?;
+    let mut frame =
+        postcard::serialize_with_flavor(body, Sink(frame)).map_err(|error| format!("it cannot be encoded: {error}"))?;
     let (head, body) = frame.split_at_mut(HEADER_BYTES);
     if body.len() > MAX_BODY_BYTES {
         return Err(format!("its {} bytes are over the limit of {MAX_BODY_BYTES}", body.len()));
     }
     head.copy_from_slice(&header.encode(body));
-    let sent = send(&frame);
+    let sent = send(&mut frame);
     if frame.capacity() <= 16 * KEPT_BUFFER_BYTES {
         SCRATCH.set(frame);
     }
     Ok(sent)
+}
+
+/// Copies the long runs of a large frame off the workers.
+struct Sink(Vec<u8>);
+
+impl Flavor for Sink {
+    type Output = Vec<u8>;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if bytes.len() > KEPT_BUFFER_BYTES {
+            copying(self.0.len() + bytes.len(), || self.0.extend_from_slice(bytes));
+        } else {
+            self.0.extend_from_slice(bytes);
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<Vec<u8>> {
+        Ok(self.0)
+    }
 }
 
 /// A frame that has no body.
@@ -157,7 +187,7 @@ mod tests {
 
     #[test]
     fn a_frame_is_read_only_when_whole_and_intact() {
-        let frame = encode(HEADER, &"body", <[u8]>::to_vec).unwrap();
+        let frame = encode(HEADER, &"body", |frame| frame.clone()).unwrap();
         let Ok(Parsed::Frame { header, body, len }) = parse(&frame) else { panic!("not a frame") };
         assert_eq!((header, body, len), (HEADER, &b"\x04body"[..], frame.len()));
         for at in 0..frame.len() {

@@ -18,6 +18,7 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout, timeout_at};
 use super::connection::{Connection, Outbox};
 use super::frame::{self, Header, Kind};
 use super::{Address, Error, Request, Rpc, body, server};
+use crate::copying;
 use crate::dir::damage;
 use crate::system::Stream;
 
@@ -78,7 +79,7 @@ impl Link {
             }
             calls.waiting.extend(sender.take().map(|sender| (id, sender)));
             calls.owed += 1;
-            self.outbox.push(frame);
+            self.outbox.push_or_take(frame);
             Ok(())
         });
         if let (Err(cause), Some(sender)) = (queued.unwrap_or_else(|cause| Err(self.blame(cause))), sender) {
@@ -94,7 +95,7 @@ impl Link {
             let can_go = calls.down.is_none() && self.outbox.has_room(frame.len());
             if can_go {
                 calls.has_told = true;
-                self.outbox.push(frame);
+                self.outbox.push_or_take(frame);
             }
             can_go
         });
@@ -215,7 +216,7 @@ impl Link {
     fn deliver(&self, header: Header, body: &[u8]) -> io::Result<()> {
         let cause = || self.blame(body::decode::<String>(body).unwrap_or_else(|undecodable| undecodable));
         let answer = match header.kind {
-            Kind::Reply => Some(Ok(body.to_vec())),
+            Kind::Reply => Some(Ok(copying(body.len(), || body.to_vec()))),
             Kind::Refused => Some(Err(Error::Refused(cause()))),
             Kind::Failed => Some(Err(Error::Lost(cause()))),
             Kind::Pong => None,
@@ -299,7 +300,7 @@ impl<R: Request> Future for Call<R> {
         let answer = ready!(Pin::new(&mut self.answer).poll(cx));
         self.answered = true;
         let body = answer.expect("a waiting call is answered or failed")?;
-        Poll::Ready(body::decode(&body).map_err(|cause| {
+        Poll::Ready(copying(body.len(), || body::decode(&body)).map_err(|cause| {
             tracing::warn!(peer = %self.link.peer, cause, "a reply is unreadable");
             Error::Lost(self.link.blame(cause))
         }))

@@ -15,9 +15,9 @@ use serde::Serialize;
 use super::connection::{Connection, Outbox};
 use super::frame::{self, Header, Kind};
 use super::{Request, Rpc, body};
-use crate::Host;
 use crate::dir::damage;
 use crate::system::{Listener, Stream};
+use crate::{Host, copying};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this long in handlers, a connection sends the replies that it has and lets other tasks run.
@@ -49,7 +49,7 @@ pub struct Caller {
 impl Caller {
     fn answer(&self, kind: Kind, body: &impl Serialize) {
         let Some(outbox) = &self.outbox else { return };
-        let send = |frame: &[u8]| outbox.push(frame);
+        let send = |frame: &mut Vec<u8>| outbox.push_or_take(frame);
         if let Err(cause) = frame::encode(Header::new(kind, self.call), body, send) {
             tracing::error!(cause, "a reply cannot be sent");
             let _ = frame::encode(Header::new(Kind::Failed, self.call), &format!("no reply, as {cause}"), send);
@@ -116,7 +116,7 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
             }
             match connection.next_frame()? {
                 Some((header, body)) => match header.kind {
-                    Kind::Request | Kind::Notice => dispatch(rpc, peer, header, body, &outbox),
+                    Kind::Request | Kind::Notice => copying(body.len(), || dispatch(rpc, peer, header, body, &outbox)),
                     Kind::Ping => outbox.push(&frame::signal(Kind::Pong)),
                     kind => return Poll::Ready(Err(damage(format!("the peer sent a {kind:?} unasked")))),
                 },

@@ -20,6 +20,7 @@ use epochal_model::{Epoch, Error, GroupId, IndexId, ReplicaSet, Term};
 use epochal_search::Answer;
 use epochal_store::{Snapshot, Store};
 use std::{io, sync::atomic::Ordering::Relaxed};
+use tokio::time::timeout;
 
 pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
     let GroupRecord { head, changes } = decode(record)?;
@@ -31,11 +32,10 @@ pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
 pub(crate) async fn run_step(replica: &Replica, request: RunStep) -> Result<Result<Answer, Error>, Refusal> {
     let snapshot = snapshot_for_step(replica, request.index, request.epoch).await?;
     let answer = move |store: &Store| store.read(|| epochal_search::answer(&snapshot, &request.step));
-    if !request.aside {
-        return Ok(answer(&replica.store)?);
-    }
+    let Some(time_left) = request.aside_within else { return Ok(answer(&replica.store)?) };
     let store = replica.store.clone();
-    let turn = replica.steps_aside.clone().acquire_owned().await;
+    // By the time of this refusal, its gateway has given up too.
+    let turn = timeout(time_left, replica.steps_aside.clone().acquire_owned()).await.map_err(|_| Refusal::Behind)?;
     Ok(replica.host.background(move || (answer(&store), turn).0).await?)
 }
 

@@ -6,9 +6,10 @@
 use crate::messages::{Page, Wanted};
 use bytes::Bytes;
 use epochal_model::{Change, ColumnId, Document, Epoch, LogTime, Seq, SourceFilter, Written};
+use epochal_platform::in_proportion_to;
 use epochal_source::Projection;
 use epochal_store::{ChangeWriter, Row, Snapshot};
-use std::{borrow::Cow, time::Duration};
+use std::{borrow::Cow, cell::Cell, time::Duration};
 
 const VERSION: ColumnId = ColumnId(0);
 const EPOCH: ColumnId = ColumnId(1);
@@ -22,6 +23,10 @@ const WRITTEN_SEQ: ColumnId = ColumnId(5);
 /// The ten minutes promised, and some slack.
 const TOMBSTONE_LIFE: Duration = Duration::from_secs(11 * 60);
 const FULL_FETCH_BYTES: usize = 1 << 20;
+/// In bytes scanned: a few milliseconds. So a fetch ends soon after its read has, since the gateway asks for no more.
+const FULL_FETCH_WORK: usize = 2 << 20;
+/// To try so many more bytes of patterns on a source costs about as much as to scan it again.
+const PATTERN_BYTES_FOR_A_SCAN: usize = 512;
 
 /// The latest state of an id.
 pub(super) struct Version<'a> {
@@ -104,9 +109,11 @@ pub(super) fn written_source<'a>(row: &Row, blob: &'a mut Vec<u8>) -> Option<&'a
     })
 }
 
-/// Each document, if it exists in the snapshot. Stops short once it has [`FULL_FETCH_BYTES`].
+/// Each document, if it exists in the snapshot. Stops short once it has [`FULL_FETCH_BYTES`], or has done
+/// [`FULL_FETCH_WORK`].
 pub(super) fn fetch(snapshot: &Snapshot, wanted: &[Wanted], filter: &SourceFilter) -> Vec<Option<Document>> {
-    let mut read = reader(filter);
+    let work = Cell::new(0);
+    let mut read = reader(filter, &work);
     let ids = wanted.iter().filter_map(|it| if let Wanted::Id(id) = it { Some(id.as_bytes()) } else { None });
     let seqs = wanted.iter().filter_map(|it| if let Wanted::Seq(seq) = it { Some(*seq) } else { None });
     let (mut by_id, mut by_seq) = (snapshot.find_all(ids).into_iter(), snapshot.rows(seqs).into_iter());
@@ -114,19 +121,24 @@ pub(super) fn fetch(snapshot: &Snapshot, wanted: &[Wanted], filter: &SourceFilte
         Wanted::Id(_) => by_id.next()?,
         Wanted::Seq(_) => by_seq.next()?,
     };
+    let mut documents = Vec::with_capacity(wanted.len());
     let mut bytes = 0;
-    let has_room = |document: &Option<Document>| {
-        let before = bytes;
+    for wanted in wanted {
+        let document = find(wanted).and_then(&mut read);
         bytes += document.as_ref().map_or(0, Document::bytes);
-        before < FULL_FETCH_BYTES
-    };
-    wanted.iter().map(|wanted| read(find(wanted)?)).take_while(has_room).collect()
+        documents.push(document);
+        if bytes >= FULL_FETCH_BYTES || work.get() >= FULL_FETCH_WORK {
+            break;
+        }
+    }
+    documents
 }
 
 /// The documents from a version on, until they take about so many bytes.
 pub(super) fn scan(snapshot: &Snapshot, from: Seq, most_bytes: usize) -> Page {
     let whole = SourceFilter::default();
-    let (mut read, mut documents, mut bytes) = (reader(&whole), Vec::new(), 0);
+    let work = Cell::new(0);
+    let (mut read, mut documents, mut bytes) = (reader(&whole, &work), Vec::new(), 0);
     for row in snapshot.rows_from(from) {
         if bytes > most_bytes {
             return Page { documents, next: Some(row.seq()) };
@@ -139,9 +151,10 @@ pub(super) fn scan(snapshot: &Snapshot, from: Seq, most_bytes: usize) -> Page {
     Page { documents, next: None }
 }
 
-/// Gives a row's document, unless it is a tombstone.
-fn reader(filter: &SourceFilter) -> impl FnMut(Row) -> Option<Document> {
+/// Gives a row's document, unless it is a tombstone, and adds to `work` what that took.
+fn reader(filter: &SourceFilter, work: &Cell<usize>) -> impl FnMut(Row) -> Option<Document> {
     let (projection, mut blob) = (Projection::new(filter), Vec::new());
+    let scans = 1 + filter.bytes() / PATTERN_BYTES_FOR_A_SCAN;
     move |row| {
         if row.number(DELETED_UNTIL).is_some() {
             return None;
@@ -151,7 +164,9 @@ fn reader(filter: &SourceFilter) -> impl FnMut(Row) -> Option<Document> {
         let (id, rest) = blob.split_at(number(&row, ID_LENGTH) as usize);
         let (routing, whole) = split(&row, rest);
         let routing = routing.map(|routing| String::from_utf8_lossy(routing).into());
-        let source = (*filter != SourceFilter::Nothing).then(|| project(whole, &projection));
+        let cost = whole.len() * scans;
+        work.set(work.get() + cost);
+        let source = (*filter != SourceFilter::Nothing).then(|| in_proportion_to(cost, || project(whole, &projection)));
         let Stamp { number: version, seq, epoch } = Stamp::of(&row);
         Some(Document { id: String::from_utf8_lossy(id).into(), version, seq, epoch, routing, source })
     }

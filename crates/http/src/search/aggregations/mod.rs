@@ -5,14 +5,17 @@ mod terms;
 
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
-use crate::reply::{Quoted, emit, separated};
-use epochal_model::{Aggregated, Field, FieldId, Schema};
+use crate::meter::Meter;
+use crate::reply::{Quoted, emit, escaped_len, separated};
+use epochal_model::{Aggregated, Field, FieldId, Schema, Value};
 use numbers::Numbers;
 use serde_json::Value as Json;
 use terms::Terms;
 
 const MAX_AGGREGATIONS: usize = 64;
 const MAX_BUCKETS: usize = 65_535;
+/// A bucket without its keyword, in a result and in the response.
+const BUCKET_BYTES: usize = 160;
 
 pub struct Aggregation {
     name: String,
@@ -69,8 +72,9 @@ fn look_up<'a>(schema: &'a Schema, field: &str) -> Result<Option<(FieldId, &'a F
     Ok(schema.find(field))
 }
 
-/// Takes the engine's results, one for each request, and checks that they are not too large together.
-pub fn finish(aggregations: &mut [Aggregation], results: Vec<Aggregated>) -> Result<()> {
+/// Takes the engine's results, one for each request, and checks that they are not too large together. It charges for
+/// their place in the response.
+pub fn finish(aggregations: &mut [Aggregation], results: Vec<Aggregated>, meter: Meter) -> Result<()> {
     let (mut results, mut buckets) = (results.into_iter(), 0);
     for aggregation in aggregations {
         aggregation.result = aggregation.request().and_then(|_| results.next());
@@ -82,8 +86,18 @@ pub fn finish(aggregations: &mut [Aggregation], results: Vec<Aggregated>) -> Res
             let reason = format!("a search is limited to {MAX_BUCKETS} buckets; lower a [size] or widen an [interval]");
             return Err(Failure::bad_request("too_many_buckets_exception", reason).in_search_phase());
         }
+        meter.account.charge(aggregation.result.as_ref().map_or(0, room_for))?;
     }
     Ok(())
+}
+
+fn room_for(result: &Aggregated) -> usize {
+    let of_key = |key: &Value| if let Value::Keyword(keyword) = key { escaped_len(keyword) } else { 0 };
+    match result {
+        Aggregated::Terms(terms) => terms.buckets.iter().map(|bucket| BUCKET_BYTES + of_key(&bucket.value)).sum(),
+        Aggregated::Counts(counts) => BUCKET_BYTES * counts.len(),
+        Aggregated::Stats(_) => BUCKET_BYTES,
+    }
 }
 
 /// Writes `,"aggregations":{…}`, if there are any.
@@ -100,7 +114,7 @@ pub fn write(out: &mut Vec<u8>, aggregations: &[Aggregation], typed_keys: bool) 
         }
         match kind {
             Kind::Terms(terms) => terms.write(out, result),
-            Kind::Numbers(numbers) => emit!(out, Quoted(numbers.render(result))),
+            Kind::Numbers(numbers) => numbers.write(out, result),
         }
     });
     out.push(b'}');
@@ -130,7 +144,8 @@ mod tests {
     #[test]
     fn a_histogram_is_not_filled_beyond_the_limit_on_buckets() {
         let mut all = parse(&schema(), json!({"a": {"histogram": {"field": "price", "interval": 1}}})).unwrap();
-        let failure = finish(&mut all, vec![Aggregated::Counts(vec![(0.0, 1), (1e18, 1)])]).unwrap_err();
+        let failure =
+            finish(&mut all, vec![Aggregated::Counts(vec![(0.0, 1), (1e18, 1)])], Meter::unlimited()).unwrap_err();
         assert_eq!(failure.name, "too_many_buckets_exception");
     }
 

@@ -3,10 +3,11 @@
 use super::MAX_BUCKETS;
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use crate::reply::{Quoted, emit, separated};
 use crate::search::sort::kind_with_doc_values;
 use epochal_model::{Aggregated, Aggregation, Arithmetic, Field, FieldId, FieldKind, Stats};
 use epochal_source::{key_as_string, parse_number};
-use serde_json::{Map, Value as Json, json};
+use serde_json::{Map, Value as Json};
 
 pub const TYPES: &[&str] = &["range", "histogram", "stats", "min", "max", "sum", "avg"];
 /// Every match is tested against each.
@@ -91,13 +92,14 @@ impl Numbers {
         buckets
     }
 
-    pub fn render(&self, result: &Option<Aggregated>) -> Json {
+    pub fn write(&self, out: &mut Vec<u8>, result: &Option<Aggregated>) {
         let counts = match result {
             Some(Aggregated::Counts(counts)) => counts,
-            Some(Aggregated::Stats(stats)) => return self.render_stats(*stats),
-            _ => return self.render_stats(None),
+            Some(Aggregated::Stats(stats)) => return emit!(out, Quoted(self.render_stats(*stats))),
+            _ => return emit!(out, Quoted(self.render_stats(None))),
         };
-        let buckets = counts.iter().map(|&(key, count)| {
+        emit!(out, r#"{"buckets":"#, if self.keyed { "{" } else { "[" });
+        separated(out, counts, |out, &(key, count)| {
             let mut bucket = Map::new();
             let name = match self.shape {
                 Shape::Ranges(ref ranges) => self.describe_range(&mut bucket, &ranges[key as usize]),
@@ -108,10 +110,12 @@ impl Numbers {
                 Shape::Stats => String::new(),
             };
             bucket.insert("doc_count".into(), count.into());
-            (name, Json::Object(bucket))
+            if self.keyed {
+                emit!(out, Quoted(name), ":");
+            }
+            emit!(out, Quoted(bucket));
         });
-        let buckets: Json = if self.keyed { buckets.collect() } else { buckets.map(|(_, bucket)| bucket).collect() };
-        json!({"buckets": buckets})
+        emit!(out, if self.keyed { "}}" } else { "]}" });
     }
 
     /// Returns its name.

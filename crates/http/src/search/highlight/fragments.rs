@@ -3,6 +3,8 @@
 
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use crate::meter::Meter;
+use crate::reply::escaped_len;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use unicode_segmentation::UnicodeSegmentation;
@@ -80,7 +82,7 @@ impl Style {
         options.finish().map(|()| style)
     }
 
-    pub fn fragments(&self, values: &[Text], is_keyword: bool) -> Vec<String> {
+    pub fn fragments(&self, values: &[Text], is_keyword: bool, meter: Meter) -> Result<Vec<String>> {
         let (mut fragments, mut length) = (Vec::new(), 0);
         for Text { text, marks } in values {
             let spans = match marks[..] {
@@ -102,7 +104,16 @@ impl Style {
         if !self.best_first {
             ranked.sort_by_key(|(_, fragment)| fragment.offset);
         }
-        ranked.into_iter().map(|(_, fragment)| self.render(fragment)).collect()
+        meter.spend(ranked.iter().map(|(_, fragment)| self.room_for(fragment)).sum())?;
+        Ok(ranked.into_iter().map(|(_, fragment)| self.render(fragment)).collect())
+    }
+
+    /// What a fragment takes as it is rendered and kept, and again in the response.
+    fn room_for(&self, Fragment { text, span, marks, .. }: &Fragment) -> usize {
+        const LONGEST_ENTITY: usize = 6;
+        let text = if self.escapes_html { LONGEST_ENTITY * span.len() } else { escaped_len(&text[span.clone()]) };
+        let tags = marks.len() * self.tags.iter().map(|tag| escaped_len(tag)).sum::<usize>();
+        size_of::<serde_json::Value>() + 3 * (text + tags)
     }
 
     /// Stretches that hold all the marks, in order and apart.

@@ -1,6 +1,6 @@
 //! The queries that look at a field. One that is not mapped matches nothing.
 
-use super::{Compiler, NO_CHOICE, flat};
+use super::{COPIES_OF_A_KEYWORD, Compiler, NO_CHOICE, flat};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use epochal_model::{Bool, Error, Field, FieldId, FieldKind, Query};
@@ -40,7 +40,11 @@ impl Compiler<'_> {
             _ if values.is_empty() => Query::None,
             Searched::Unmapped => Query::None,
             Searched::Id => Query::Ids(strings),
-            Searched::Flat(key) => Query::Terms(key.field(), strings.iter().map(|value| key.term(value)).collect()),
+            Searched::Flat(key) => {
+                // Each of these keywords repeats the key.
+                self.meter.spend(COPIES_OF_A_KEYWORD * strings.len() * name.len())?;
+                Query::Terms(key.field(), strings.iter().map(|value| key.term(value)).collect())
+            }
             Searched::Text(field) | Searched::Keyword(field) => Query::Terms(field, strings),
             Searched::Number(field, kind) => {
                 let ranges = values.iter().filter_map(|value| parse_term(kind, value).transpose());

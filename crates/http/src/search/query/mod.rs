@@ -10,6 +10,7 @@ mod text;
 use super::minimum_should_match;
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use crate::meter::Meter;
 use epochal_model::{Bool, Query, Schema};
 use serde_json::Value as Json;
 use text::Manner;
@@ -18,15 +19,19 @@ const MAX_DEPTH: usize = 30;
 const MAX_CLAUSES: usize = 1024;
 /// Each word that a fuzzy one stands for is a list to probe.
 const MAX_EXPANSIONS: usize = 4096;
+/// A keyword is held by the query, by the search's plan, and by the steps that are under way.
+const COPIES_OF_A_KEYWORD: usize = 4;
 /// Matches nothing, where OpenSearch finds that out too late to treat it as `match_none`.
 const NO_CHOICE: Query = Query::Best(Vec::new(), 0.0);
 
-pub fn compile(schema: &Schema, query: Json) -> Result<Query> {
-    Compiler { schema, depth: 0, clauses: 0, expansions: 0, scoring: true }.query(query)
+pub fn compile(schema: &Schema, query: Json, meter: Meter) -> Result<Query> {
+    Compiler { schema, meter, depth: 0, clauses: 0, expansions: 0, scoring: true }.query(query)
 }
 
 struct Compiler<'a> {
     schema: &'a Schema,
+    /// For the queries that compile to much more than their JSON.
+    meter: Meter<'a>,
     depth: usize,
     /// The leaves so far.
     clauses: usize,

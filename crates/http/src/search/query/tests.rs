@@ -4,7 +4,7 @@ use serde_json::json;
 use std::ops::Bound;
 
 fn compiled(query: Json) -> Query {
-    compile(&schema(), query).unwrap()
+    compile(&schema(), query, Meter::unlimited()).unwrap()
 }
 
 fn word(word: &str) -> Query {
@@ -148,7 +148,7 @@ fn a_bad_query_names_its_fault() {
         (json!({"bool": {"should": vec![json!({"bool": {}}); MAX_CLAUSES + 1]}}), "too many clauses"),
         (nested, "nested too deeply"),
     ] {
-        let reason = compile(&schema(), query).expect_err(fault).reason;
+        let reason = compile(&schema(), query, Meter::unlimited()).expect_err(fault).reason;
         assert!(reason.contains(fault), "{reason}");
     }
     compiled(json!({"bool": {"must": {"match": {"title": "a ".repeat(MAX_CLAUSES)}}}}));

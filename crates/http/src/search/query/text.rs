@@ -1,7 +1,7 @@
 //! The queries whose text is analyzed, and those for words that are unfinished or misspelled.
 
 use super::leaves::{Searched, text};
-use super::{Compiler, MAX_CLAUSES, NO_CHOICE, boost, fraction, require_optional};
+use super::{COPIES_OF_A_KEYWORD, Compiler, MAX_CLAUSES, NO_CHOICE, boost, fraction, require_optional};
 use crate::failure::{Failure, Result};
 use crate::in_proportion_to;
 use crate::json::{self, Object};
@@ -71,6 +71,7 @@ impl Compiler<'_> {
         }
         let mut queries = Vec::new();
         for (name, factor) in boosts {
+            self.meter.spend(COPIES_OF_A_KEYWORD * wanted.value.as_str().map_or(0, str::len))?;
             let query = self.in_field(name, &wanted)?;
             self.add_clauses(1)?;
             queries.extend((query != NO_CHOICE).then(|| self.boosted(query, factor)));

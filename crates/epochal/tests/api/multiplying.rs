@@ -1,0 +1,110 @@
+//! Small requests that make much: each is held to its account and to its timeout.
+
+use crate::overload::cramped_shop;
+use crate::*;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::{Duration, Instant};
+
+#[track_caller]
+fn never_fits(reply: Reply) {
+    refused(reply, 400, "illegal_argument_exception", "--memory");
+}
+
+fn empty_histograms(searches: usize) -> impl Iterator<Item = Value> {
+    let histogram = json!({"field": "price", "interval": 1, "extended_bounds": {"min": 0, "max": 65_000}});
+    let search = [json!({}), json!({"size": 0, "aggs": {"a": {"histogram": histogram}}})];
+    std::iter::repeat_n(search, searches).flatten()
+}
+
+#[test]
+fn a_request_whose_parts_could_never_fit_together_is_refused_whole() {
+    let (_cluster, client) = cramped_shop();
+    client.put("/shop/_doc/long?timeout=30s", json!({"title": "a ".repeat(30_000)})).ok();
+
+    let tree = format!(r#"{{"query":{{"terms":{{"price":[{}0]}}}}}}"#, r#"{"":0},"#.repeat(200_000));
+    never_fits(client.send("POST", "/shop/_search?timeout=30s", tree));
+
+    client.post_lines("/shop/_msearch?timeout=30s", empty_histograms(1)).ok();
+    never_fits(client.post_lines("/shop/_msearch?timeout=30s", empty_histograms(20)));
+
+    let highlighted = |tag: String| {
+        let highlight = json!({"fields": {"title": {}}, "number_of_fragments": 0, "pre_tags": tag, "post_tags": tag});
+        client.post("/shop/_search?timeout=30s", json!({"query": {"match": {"title": "a"}}, "highlight": highlight}))
+    };
+    highlighted("*".into()).ok();
+    never_fits(highlighted("\u{1}".repeat(256)));
+
+    never_fits(client.post("/shop/_mget?timeout=30s", json!({"ids": vec!["long"; 2000]})));
+    never_fits(client.post(&format!("/{}/_mget?timeout=30s", "x".repeat(20_000)), json!({"ids": vec!["1"; 10_000]})));
+
+    never_fits(client.send("POST", "/shop/_bulk?timeout=30s", "{\"index\":{}}\n{}\n".repeat(400_000)));
+    let piped = format!("/shop/_bulk?timeout=30s&pipeline={}", "p".repeat(20_000));
+    never_fits(client.send("POST", &piped, "{\"index\":{}}\n{}\n".repeat(10_000)));
+
+    assert_eq!(count(&client), 1);
+    assert_still_serves(&client);
+}
+
+#[test]
+fn an_unread_answer_holds_its_memory_so_that_large_requests_wait_and_small_ones_pass() {
+    let (_cluster, client) = cramped_shop();
+    client.send("PUT", "/shop/_doc/1?timeout=30s", format!("{{{}}}", " ".repeat(500_000))).ok();
+    let mget = json!({"ids": vec!["1"; 20]}).to_string();
+    let head = "POST /shop/_mget?timeout=30s HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json";
+    let mut unread = Vec::new();
+    loop {
+        assert!(unread.len() < 20, "200 MB of answers are waiting");
+        let mut stream = TcpStream::connect(client.url.trim_start_matches("http://")).unwrap();
+        write!(stream, "{head}\r\nContent-Length: {}\r\n\r\n{mget}", mget.len()).unwrap();
+        let mut status = [0; 12];
+        stream.read_exact(&mut status).unwrap();
+        if status.ends_with(b"429") {
+            break;
+        }
+        assert!(status.ends_with(b"200"));
+        unread.push(stream);
+    }
+
+    let bulk = "{\"index\":{}}\n{}\n".repeat(25_000);
+    refused(client.send("POST", "/shop/_bulk?timeout=30s", &bulk), 429, "rejected_execution_exception", "MB");
+    assert_still_serves(&client);
+    assert_eq!(count(&client), 2);
+
+    drop(unread);
+    harness::wait_until("there is room again", || client.send("POST", "/shop/_bulk?timeout=30s", &bulk).status != 429);
+    assert_eq!(count(&client), 25_002);
+}
+
+#[test]
+fn a_write_is_answered_though_its_answer_cannot_be_laid_out() {
+    let (_cluster, client) = cramped_shop();
+    client.put("/deep", json!({"mappings": {"dynamic": false}})).ok();
+    let source = format!(r#"{{"a":{}{}0{}}}"#, "[".repeat(90), "0,".repeat(300_000), "]".repeat(90));
+    client.send("PUT", "/deep/_doc/1?timeout=30s", source).ok();
+    let reply = client.post("/deep/_update/1?timeout=30s&pretty&_source=true", json!({"doc": {"b": 1}}));
+    assert!(reply.text.len() < 1 << 20);
+    assert_eq!(reply.ok()["_version"], 2);
+}
+
+#[test]
+fn highlighting_ends_at_the_timeout_and_holds_nobody_up() {
+    let (_server, client) = shop();
+    let lines = (0..200).flat_map(|_| [json!({"index": {}}), json!({"title": "oak tables ".repeat(1000)})]);
+    client.post_lines("/shop/_bulk?timeout=30s", lines).ok();
+    // This would compare 400,000 words with each of 1,000 others, which takes minutes.
+    let near = |n| json!({"fuzzy": {"title": {"value": format!("table{n}"), "fuzziness": 2, "max_expansions": 1}}});
+    let should: Vec<_> = (0..1000).map(near).chain([json!({"match": {"title": "oak"}})]).collect();
+    let search = json!({"size": 200, "query": {"bool": {"should": should}}, "highlight": {"fields": {"title": {}}}});
+    std::thread::scope(|scope| {
+        let slow = scope.spawn(|| {
+            let began = Instant::now();
+            (client.post("/shop/_search?timeout=2s", search).status, began.elapsed())
+        });
+        while !slow.is_finished() {
+            assert_still_serves(&client);
+        }
+        let (status, time) = slow.join().unwrap();
+        assert!(status == 503 && time < Duration::from_secs(5), "{status} after {time:?}");
+    });
+}
