@@ -212,6 +212,18 @@ None gave a wrong answer in any run.
 **One search could stop the cluster.** A `terms` of 20,000 tags ran on the connections' own tasks, and other searches and
 writes got 503s until it ended. Such steps now [run aside](overload.md).
 
+## By losing and filling disks
+
+**With two disks wiped and the third behind, the cluster turned green without 100 acknowledged writes,** and handed their epochs out
+again. Empty members adopted the best log without counting how many were empty. The tests missed it because each keeps within the
+assumptions: the simulation even asserts that no two disks of a set are lost together, so nothing asked what happens just beyond.
+[Now it stops and says so.](two-lost-disks.md) Tests: `two_empty_disks_never_adopt_the_log_of_a_third_that_may_be_behind`,
+`two_lost_disks_stop_the_cluster_until_the_loss_is_accepted_and_epochs_still_grow`. Its sibling was a set of replicas in the same plight, which
+stopped, but passed for catching up: `a_set_that_has_lost_an_epoch_says_so_though_the_coordinator_is_whole`.
+
+**A member that was restarted while a zone was down logged that it waited for a majority,** when it waited for one absent peer. The test of that
+case asserted that it waits, and never read what it said. Test: `a_member_that_restarts_while_a_zone_is_down_says_what_it_waits_for`.
+
 ## Checks that were changed
 
 A test that is wrong may be replaced only by one as strict. Each of these was changed after a failing run, and then

@@ -11,8 +11,8 @@
 //! ```
 //!
 //! Nothing acknowledged is lost as long as one disk at a time goes bad, and its replica recovers before the next does.
-//! The price is that a replica cannot start while a peer is down. Membership is fixed, and this crate neither looks
-//! inside commands nor forwards them to the leader.
+//! The price is that a replica cannot start while a peer is down. If two disks are found empty, none goes on: the third
+//! may have been behind. Membership is fixed, and this crate neither looks inside commands nor forwards them to the leader.
 
 mod applier;
 mod disk;
@@ -27,13 +27,15 @@ mod wire;
 use std::io;
 use std::sync::Arc;
 
-use epochal_platform::Host;
 use epochal_platform::rpc::{Address, Rpc};
+use epochal_platform::{Host, is_damage};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::applier::Applier;
+use crate::disk::Disk;
+use crate::image::Image;
 use crate::inbox::{Event, Inbox};
 use crate::life::Context;
 
@@ -82,6 +84,22 @@ pub enum Standing {
     Leading,
 }
 
+/// What keeps a replica [recovering](Standing::Recovering). Replicas are named by their positions in [`Config::peers`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// These peers have not answered for a while.
+    Silent {
+        /// Which.
+        peers: Vec<usize>,
+        /// Whether this replica's own disk holds anything, without which [`Config::absent`] is of no help.
+        has_state: bool,
+    },
+    /// No replica has any state, and this one may not found a cluster.
+    NotFounded,
+    /// Two replicas have lost their disks, and with them whatever they had committed without this one.
+    SoleSurvivor(usize),
+}
+
 /// Why a proposal has no output.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProposeError {
@@ -97,6 +115,7 @@ pub enum ProposeError {
 pub struct Consensus<S: StateMachine> {
     events: mpsc::UnboundedSender<Event<S>>,
     standing: watch::Receiver<Standing>,
+    obstacle: watch::Receiver<Option<Obstacle>>,
 }
 
 impl<S: StateMachine> Consensus<S> {
@@ -104,9 +123,11 @@ impl<S: StateMachine> Consensus<S> {
     pub fn start(host: &Host, rpc: &Rpc, config: Config, machine: Arc<S>) -> Self {
         let (events, inbox) = Inbox::serve(rpc, config.peers.clone());
         let (publisher, standing) = watch::channel(Standing::Recovering);
-        let context = Context { host: host.clone(), rpc: rpc.clone(), config, standing: publisher };
+        let context =
+            Context { host: host.clone(), rpc: rpc.clone(), config, standing: publisher, obstacle: Default::default() };
+        let obstacle = context.obstacle.subscribe();
         host.spawn(life::run(context, inbox, Applier::new(machine))).detach();
-        Self { events, standing }
+        Self { events, standing, obstacle }
     }
 
     /// Queues a command at once, in the order of the calls. Resolves when this replica has applied it.
@@ -123,10 +144,30 @@ impl<S: StateMachine> Consensus<S> {
     pub fn standing(&self) -> watch::Receiver<Standing> {
         self.standing.clone()
     }
+
+    /// What recovery is waiting for, if it is not just a matter of a moment.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        self.obstacle.borrow().clone()
+    }
+}
+
+/// Gives a machine the whole of the best log on some stopped replicas' disks, whether or not its end was committed.
+/// Damaged disks are passed over.
+pub async fn salvage<S: StateMachine>(hosts: &[Host], machine: Arc<S>) -> io::Result<()> {
+    let mut best = Image::default();
+    for host in hosts {
+        match Disk::open(host).await {
+            Ok((_, image)) if image.last() > best.last() => best = image,
+            Ok(_) => {}
+            Err(error) if is_damage(&error) => tracing::warn!("passing over a damaged log: {error}"),
+            Err(error) => return Err(error),
+        }
+    }
+    Applier::new(machine).catch_up(&best, best.last().index)
 }
 
 impl<S: StateMachine> Clone for Consensus<S> {
     fn clone(&self) -> Self {
-        Self { events: self.events.clone(), standing: self.standing.clone() }
+        Self { events: self.events.clone(), standing: self.standing.clone(), obstacle: self.obstacle.clone() }
     }
 }

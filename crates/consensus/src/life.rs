@@ -8,7 +8,7 @@ use epochal_platform::rpc::Rpc;
 use futures::future::join;
 use tokio::sync::watch;
 use tokio::time::sleep;
-use tracing::{error, info, warn};
+use tracing::{error, info};
 
 use crate::applier::Applier;
 use crate::disk::Disk;
@@ -16,7 +16,7 @@ use crate::image::Image;
 use crate::inbox::Inbox;
 use crate::recovery::recover;
 use crate::replica::Replica;
-use crate::{Config, Standing, StateMachine};
+use crate::{Config, Obstacle, Standing, StateMachine};
 
 const PAUSE_BETWEEN_LIVES: Duration = Duration::from_secs(1);
 
@@ -26,6 +26,7 @@ pub struct Context {
     pub rpc: Rpc,
     pub config: Config,
     pub standing: watch::Sender<Standing>,
+    pub obstacle: watch::Sender<Option<Obstacle>>,
 }
 
 impl Context {
@@ -90,12 +91,8 @@ async fn live<S: StateMachine>(
     let (disk, own) = inbox.abstain(known.as_ref(), open).await?;
     let own = known.insert(own);
 
-    if own.ballot.term == 0 && !context.config.may_found {
-        warn!(
-            "this coordinator replica has no state: it waits for a peer that has some (only a new cluster takes --found)"
-        );
-    }
     let image = inbox.abstain(Some(own), recover(context, own)).await;
+    context.obstacle.send_replace(None);
     applier.check_within(&image)?;
     inbox.abstain(Some(own), disk.begin(image.clone())).await?;
 

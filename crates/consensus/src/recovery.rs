@@ -13,32 +13,46 @@
 //!
 //! One round would not do. A leader can commit on its followers' word before its own sync ends. We could then hear
 //! from the other follower before it has the entry, and from the leader after a power cut has taken it.
+//!
+//! All this assumes that only one disk has forgotten. An older copy cannot be recognised, but an empty disk can, and
+//! if two are empty then nobody goes on.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use epochal_platform::rpc::Request;
-use futures::future::join_all;
-use tokio::time::sleep;
+use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::time::{sleep, timeout};
 use tracing::{debug, info};
 
+use crate::Obstacle;
 use crate::image::{Ballot, Image};
 use crate::life::Context;
-use crate::wire::{Fence, Survey, raft_id};
+use crate::wire::{Fence, Report, Survey, raft_id};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// A survey carries the survivor's whole image, so it is not repeated eagerly.
+const PAUSE_AFTER_LOSS: Duration = Duration::from_secs(1);
+/// Replicas that are started together hear from each other sooner than this.
+const SILENCE: Duration = Duration::from_secs(1);
 
-/// Returns the image to take part with, given the one on our disk. Waits for as long as a peer is out of reach.
+/// Returns the image to take part with, given the one on our disk. Waits for as long as there is an [`Obstacle`].
 pub async fn recover(context: &Context, own: &Image) -> Image {
     let config = &context.config;
-    // Whatever the operator says, an empty disk is known to have forgotten.
-    let absent = config.absent.filter(|_| own.ballot.term > 0);
-    let peers: Vec<usize> = context.others().filter(|&peer| Some(peer) != absent).collect();
-    ask(context, &peers, &Fence { from: config.me, address: context.rpc.address().to_string() }).await;
+    ask(context, own, &Fence { from: config.me, address: context.rpc.address().to_string() }).await;
     loop {
-        let reports = ask(context, &peers, &Survey { last: own.last() }).await;
-        let highest_term = reports.iter().map(|report| report.term).fold(own.ballot.term, u64::max);
+        let survey = Survey { last: own.last() };
+        let mut reports = ask(context, own, &survey).await;
+        reports.insert(config.me, survey.answer(own));
+        if let Some(survivor) = sole_survivor(&reports) {
+            context.obstacle.send_replace(Some(Obstacle::SoleSurvivor(survivor)));
+            sleep(PAUSE_AFTER_LOSS).await;
+            continue;
+        }
+        let highest_term = reports.values().map(|report| report.term).fold(0, u64::max);
         if highest_term == 0 {
             if !config.may_found {
+                context.obstacle.send_replace(Some(Obstacle::NotFounded));
                 sleep(RETRY_PAUSE).await;
                 continue;
             }
@@ -46,24 +60,49 @@ pub async fn recover(context: &Context, own: &Image) -> Image {
             // So it has either happened or not, and two replicas that both do it agree.
             info!("no coordinator replica has any state: founding a cluster");
         }
-        let better = reports.into_iter().filter_map(|report| report.better).max_by_key(Image::last);
+        let better = reports.into_values().filter_map(|report| report.better).max_by_key(Image::last);
         let mut image = better.unwrap_or_else(|| own.clone());
         image.ballot = Ballot { term: highest_term.max(1), vote: raft_id(config.me) };
         return image;
     }
 }
 
-async fn ask<R: Request<Reply = Option<T>>, T>(context: &Context, peers: &[usize], request: &R) -> Vec<T> {
+/// A founder is alone with its state too, but its log is empty: the first entry takes a leader, and so a second disk.
+fn sole_survivor(reports: &BTreeMap<usize, Report>) -> Option<usize> {
+    let empty_disks = reports.values().filter(|report| report.term == 0).count();
+    let (&survivor, _) = reports.iter().find(|(_, report)| report.last.index > 0)?;
+    (empty_disks > 1).then_some(survivor)
+}
+
+/// Each peer's answer, however long that takes.
+async fn ask<R: Request<Reply = Option<T>>, T>(context: &Context, own: &Image, request: &R) -> BTreeMap<usize, T> {
+    let has_state = own.ballot.term > 0;
+    // Whatever the operator says, an empty disk is known to have forgotten.
+    let absent = context.config.absent.filter(|_| has_state);
+    let mut silent: Vec<usize> = context.others().filter(|&peer| Some(peer) != absent).collect();
     let ask = |peer: usize| async move {
         let address = &context.config.peers[peer];
         loop {
             match context.rpc.call_bulk(address, request).await {
-                Ok(Some(answer)) => return answer,
+                Ok(Some(answer)) => return (peer, answer),
                 Ok(None) => debug!(%address, "recovery waits for a peer to read its disk"),
                 Err(error) => debug!(%address, %error, "recovery waits for a peer"),
             }
             sleep(RETRY_PAUSE).await;
         }
     };
-    join_all(peers.iter().copied().map(ask)).await
+    let mut calls: FuturesUnordered<_> = silent.iter().copied().map(ask).collect();
+    let mut answers = BTreeMap::new();
+    loop {
+        match timeout(SILENCE, calls.next()).await {
+            Ok(Some((peer, answer))) => {
+                silent.retain(|&other| other != peer);
+                answers.insert(peer, answer);
+            }
+            Ok(None) => return answers,
+            Err(_) => {
+                context.obstacle.send_replace(Some(Obstacle::Silent { peers: silent.clone(), has_state }));
+            }
+        }
+    }
 }

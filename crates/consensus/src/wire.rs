@@ -55,13 +55,16 @@ impl Request for Survey {
 #[derive(Serialize, Deserialize)]
 pub struct Report {
     pub term: RaftTerm,
+    /// Where its log ends.
+    pub last: Position,
     /// Present if its log is better than the caller's.
     pub better: Option<Image>,
 }
 
 impl Survey {
     pub fn answer(&self, image: &Image) -> Report {
-        Report { term: image.ballot.term, better: (image.last() > self.last).then(|| image.clone()) }
+        let last = image.last();
+        Report { term: image.ballot.term, last, better: (last > self.last).then(|| image.clone()) }
     }
 }
 

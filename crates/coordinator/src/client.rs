@@ -107,8 +107,19 @@ impl Client {
                 Ok((Answer::Admission(Admission::Replace(life)), _)) => replaces = life,
                 Ok((Answer::Admission(Admission::Refused(reason)), _)) => return Err(reason),
                 Ok(_) => sleep(CALM_RETRY).await,
-                Err(_) => tracing::warn!("still waiting for a majority of the coordinator at {:?}", self.members),
+                Err(_) => tracing::warn!("cannot register yet: {}", self.why_unanswered().await),
             }
+        }
+    }
+
+    async fn why_unanswered(&self) -> String {
+        let overviews = self.overviews(CALM_RETRY).await;
+        let silent = self.members.iter().zip(&overviews).filter(|(_, overview)| overview.is_none());
+        let silent = Vec::from_iter(silent.map(|(member, _)| self.rpc.resolve(member).to_string()));
+        match overviews.into_iter().flatten().find_map(|overview| overview.obstacle) {
+            Some(obstacle) => obstacle,
+            None if silent.is_empty() => "the coordinator has no leader".into(),
+            None => format!("the coordinator has no leader in reach, and nothing answers at {}", silent.join(" or ")),
         }
     }
 

@@ -15,6 +15,7 @@ mod client;
 mod messages;
 mod proposal;
 mod roster;
+mod salvage;
 mod server;
 mod state;
 
@@ -27,6 +28,7 @@ pub use proposal::{
     RESULTS, Repeat, Sealed, SealedBatch, Share, Verdict,
 };
 pub use roster::{Move, Roster};
+pub use salvage::Remains;
 pub use server::Coordinator;
 pub use state::{KEY_LIFE, PIN_GRACE, PIN_REFUSAL};
 

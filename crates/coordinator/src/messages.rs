@@ -149,5 +149,7 @@ pub struct Overview {
     pub progress: Progress,
     /// Whether it takes itself for the leader.
     pub leading: bool,
+    /// Why it takes no part and what cures that, if it has been waiting for a while.
+    pub obstacle: Option<String>,
     pub(crate) roster: Option<Arc<Roster>>,
 }

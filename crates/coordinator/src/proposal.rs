@@ -229,6 +229,8 @@ pub(crate) enum Admission {
 pub struct Joined {
     /// The cluster's name.
     pub cluster: u64,
+    /// The epoch that an empty replica is at.
+    pub origin: Epoch,
     /// This life.
     pub incarnation: Incarnation,
     /// The last epoch sealed before it began. Earlier lives promised nothing beyond this, so once the node holds

@@ -1,7 +1,7 @@
 //! The `epochal` command: runs a node, or a whole cluster of them on this machine.
 //!
-//! Only [`node`] links to the engine. The other commands are its clients: they start processes and speak HTTP, as an
-//! operator would.
+//! Only [`node`] links to the engine, and `salvage`, which reads stopped nodes' files. The other commands are its
+//! clients: they start processes and speak HTTP, as an operator would.
 
 mod allocator;
 mod backup;
@@ -57,6 +57,8 @@ enum Command {
     Backup(backup::Options),
     /// Load a backup into a cluster of any size
     Restore(backup::restore::Options),
+    /// After two disks of a set are lost: accept the loss, and make a backup of what stopped nodes still hold
+    Salvage(backup::salvage::Options),
 }
 
 fn main() -> ExitCode {
@@ -81,5 +83,6 @@ fn run(command: Command) -> Result<()> {
         Command::Import(options) => import::run(&options),
         Command::Backup(options) => backup::run(&options),
         Command::Restore(options) => backup::restore::run(&options),
+        Command::Salvage(options) => backup::salvage::run(&options),
     }
 }

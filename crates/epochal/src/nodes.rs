@@ -103,6 +103,7 @@ fn show_progress(urls: &[String], awaited: impl Fn(&Status) -> Result<Vec<String
         answered = Instant::now();
         let mut open = awaited(&status)?;
         open.extend(status.leader.is_none().then(|| "the coordinator has no leader".into()));
+        open.extend(status.obstacles.iter().cloned());
         open.extend(status.moves.iter().map(ToString::to_string));
         if open.is_empty() {
             eprintln!("{:4}s  done", began.elapsed().as_secs());

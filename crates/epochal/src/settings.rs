@@ -3,11 +3,14 @@
 use crate::memory::Memory;
 use crate::security::Security;
 use anyhow::{Context, Result, ensure};
-use epochal_model::{Member, Roles, Size};
+use epochal_model::{Epoch, Member, Roles, Size};
 use serde::{Deserialize, Serialize};
 use std::net::{IpAddr, SocketAddr};
 use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::{Path, PathBuf};
+
+/// Many readers of JSON round numbers beyond 2^53, and this leaves as many epochs again.
+const MAX_ORIGIN: u64 = 1 << 52;
 
 /// Everything that a node needs, complete and consistent.
 pub struct Settled {
@@ -40,7 +43,7 @@ pub struct Options {
     without_seed: Option<String>,
 }
 
-/// What a new cluster's data is cut into, for good.
+/// What a new cluster's data is cut into, for good, and where its epochs begin.
 #[derive(Clone, Copy, Default, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct Sets {
     /// A new cluster's partitions: the most document nodes that a zone can ever use [default: enough for the first nodes, and at least 4]
@@ -49,14 +52,17 @@ pub struct Sets {
     /// A new cluster's groups: the most term nodes that a zone can ever use [default: enough for the first nodes, and at least 4]
     #[arg(long, value_name = "N")]
     pub groups: Option<NonZeroU16>,
+    /// Begin a new cluster's epochs above this one, because clients have seen those of its predecessor [default: 0]
+    #[arg(long, value_name = "EPOCH", value_parser = clap::value_parser!(u64).range(..=MAX_ORIGIN))]
+    pub after_epoch: Option<u64>,
 }
 
 impl Sets {
     /// The cheapest, for a cluster that is not meant to grow.
-    pub const ONE: Sets = Sets { partitions: Some(NonZeroU16::MIN), groups: Some(NonZeroU16::MIN) };
+    pub const ONE: Sets = Sets { partitions: Some(NonZeroU16::MIN), groups: Some(NonZeroU16::MIN), after_epoch: None };
 
     fn for_nodes(self, nodes: usize) -> Size {
-        Size { nodes, partitions: self.partitions, groups: self.groups }
+        Size { nodes, partitions: self.partitions, groups: self.groups, origin: Epoch(self.after_epoch.unwrap_or(0)) }
     }
 }
 
@@ -124,7 +130,10 @@ pub enum Role {
 impl Options {
     pub fn settle(self) -> Result<Settled> {
         let file = self.config.as_deref().map(Settings::read).transpose()?.unwrap_or_default();
-        ensure!(self.found.is_some() || self.sets == Sets::default(), "--partitions and --groups go with --found");
+        ensure!(
+            self.found.is_some() || self.sets == Sets::default(),
+            "--partitions, --groups and --after-epoch go with --found"
+        );
         let mut settled = self.settings.or(file).settle(self.found.map(|nodes| self.sets.for_nodes(nodes.get())))?;
         settled.config.without = self.without_seed;
         Ok(settled)

@@ -17,8 +17,11 @@ pub fn run(target: &Target) -> Result<()> {
 
 #[derive(Deserialize)]
 pub struct Status {
-    watermark: u64,
+    pub watermark: u64,
     pub leader: Option<String>,
+    /// A cluster of an older version names none.
+    #[serde(default)]
+    pub obstacles: Vec<String>,
     pub nodes: Vec<Node>,
     pub moves: Vec<Move>,
     pub policy: Policy,
@@ -40,7 +43,7 @@ pub struct Node {
     pub zone: String,
     roles: Vec<String>,
     pub state: String,
-    reason: Option<String>,
+    pub reason: Option<String>,
     durable_epoch: u64,
     pub holds: Vec<String>,
     leaving: bool,
@@ -50,7 +53,12 @@ pub struct Node {
 impl Node {
     /// Whether it is part of any majority.
     pub fn is_needed(&self) -> bool {
-        !self.holds.is_empty() || self.roles.iter().any(|role| role == "coordinator")
+        !self.holds.is_empty() || self.is_member()
+    }
+
+    /// Whether it is one of the coordinator's three.
+    pub fn is_member(&self) -> bool {
+        self.roles.iter().any(|role| role == "coordinator")
     }
 }
 
@@ -117,6 +125,7 @@ impl Status {
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "watermark {}, leader {}", self.watermark, self.leader.as_deref().unwrap_or("unknown"))?;
+        self.obstacles.iter().try_for_each(|obstacle| writeln!(f, "{obstacle}"))?;
         let mut nodes: Vec<&Node> = self.nodes.iter().collect();
         nodes.sort_by_key(|node| (&node.zone, node.name.len(), &node.name)); // So a9 comes before a10.
         let nodes =

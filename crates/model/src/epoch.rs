@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::{fmt, ops::Add, time::Duration};
 
 /// One step of the cluster's single history. The collection at epoch E is the result of all writes up to E.
-/// Epoch 0 is the empty collection.
+/// The first, which is usually 0, is the empty collection.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Epoch(pub u64);
 

@@ -1,10 +1,11 @@
 //! What an operator can say about the cluster's size and how it changes.
 
+use crate::Epoch;
 use serde::{Deserialize, Serialize};
 use std::num::{NonZeroU16, NonZeroU32};
 use std::time::Duration;
 
-/// How large a new cluster is.
+/// How large a new cluster is, and where its epochs begin.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Size {
     /// The layout is made once this many nodes have registered.
@@ -13,6 +14,8 @@ pub struct Size {
     pub partitions: Option<NonZeroU16>,
     /// Likewise for groups and term nodes.
     pub groups: Option<NonZeroU16>,
+    /// Its *origin*, the epoch at which it is empty. That is 0, unless clients have seen the epochs of a predecessor.
+    pub origin: Epoch,
 }
 
 /// When and how fast replicas are moved.

@@ -13,6 +13,8 @@ pub struct Status {
     pub leader: Option<String>,
     /// Whether the coordinator, every partition and every group each have a majority serving.
     pub available: bool,
+    /// What members of the coordinator are waiting for before they take part, each with its cure.
+    pub obstacles: Vec<String>,
     /// As the best informed member of the coordinator has it, if any answers.
     pub progress: Option<Progress>,
     /// Every node that has registered, and has not been removed.

@@ -199,17 +199,28 @@ fn place_of_absent(absent: &str, seeds: &[String]) -> io::Result<usize> {
     seeds.iter().position(|seed| seed == absent).ok_or_else(unknown)
 }
 
+/// The cluster that a data directory has been in, if it says. One that this build cannot read is an error.
+pub async fn cluster_of(host: &Host) -> io::Result<Option<u64>> {
+    Ok(load_identity(host).await?.map(|identity| identity.cluster))
+}
+
 async fn read_identity(host: &Host, name: &str) -> io::Result<Option<Identity>> {
+    match load_identity(host).await? {
+        Some(identity) if identity.name != name => {
+            let problem =
+                format!("the data directory belongs to {}, not to {name}; empty it to rebuild", identity.name);
+            Err(io::Error::new(io::ErrorKind::InvalidInput, problem))
+        }
+        identity => Ok(identity),
+    }
+}
+
+async fn load_identity(host: &Host) -> io::Result<Option<Identity>> {
     let dir = host.dir();
     match host.blocking(move || dir.load::<Identity>(IDENTITY_FILE)).await {
         Ok(Some(Identity { format, .. })) if format != DATA_FORMAT => {
             let problem = format!("the data directory has format {format}, and this build reads format {DATA_FORMAT}");
             Err(io::Error::new(io::ErrorKind::Unsupported, problem))
-        }
-        Ok(Some(identity)) if identity.name != name => {
-            let problem =
-                format!("the data directory belongs to {}, not to {name}; empty it to rebuild", identity.name);
-            Err(io::Error::new(io::ErrorKind::InvalidInput, problem))
         }
         Err(error) if is_damage(&error) => {
             tracing::warn!("the identity will be written anew: {error}");

@@ -33,6 +33,7 @@ requests! {
     330 => SampleWrites -> Result<(Sample, Seq), Refusal>,
     311 => ReadDigests -> Result<ByEpoch, Refusal>,
     370 => ReadLogged -> Result<Epoch, Refusal>,
+    375 => Lacks -> Result<bool, Refusal>,
     390 => ReadUsage -> Vec<(ReplicaSet, Usage)>,
     391 => Scan -> Result<Page, Refusal>,
 }
@@ -338,6 +339,13 @@ pub(crate) struct ReadDigests {
 /// Asks a peer how far its own disk could bring it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadLogged(pub ReplicaSet);
+
+/// Asks a peer whether it is certain that it cannot supply an epoch, from its log or in a checkpoint.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Lacks {
+    pub set: ReplicaSet,
+    pub epoch: Epoch,
+}
 
 /// Asks a peer to hold its checkpoint, and its log from there on, for copying.
 #[derive(Serialize, Deserialize)]

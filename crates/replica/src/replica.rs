@@ -10,6 +10,7 @@ use bytes::Bytes;
 use epochal_model::{Epoch, IndexId, ReplicaSet};
 use epochal_platform::{Dir, Host, Log};
 use epochal_store::{Damage, Options, Snapshot, Store, Unreadable};
+use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
 use tokio::sync::{Semaphore, watch};
@@ -35,6 +36,8 @@ pub(crate) struct Replica {
     /// Set while records are applied in idle time. That thread may go a long time without a core while it holds the
     /// store's locks, so requests are sent elsewhere and do not wait for them.
     pub is_straggling: AtomicBool,
+    /// Set while no replica of the set can get the next epoch. It says so in words for an operator.
+    pub gap: Mutex<Option<String>>,
     pub digests: Digests,
     pub steps_aside: Arc<Semaphore>,
     /// The last epoch sealed before this life of the node began.
@@ -69,6 +72,7 @@ impl Replica {
         host: &Host,
         home: &Home,
         set: ReplicaSet,
+        origin: Epoch,
         joined_at: Epoch,
         memtable_bytes: usize,
     ) -> io::Result<Replica> {
@@ -81,7 +85,7 @@ impl Replica {
             memtable_bytes: host.limit((memtable_bytes as f64 * scale) as usize),
             memtable_age: MEMTABLE_AGE.mul_f64(scale),
         };
-        let store = Store::open(host, home.store.clone(), options).await?;
+        let store = Store::open_with_origin(host, home.store.clone(), options, origin).await?;
         let (checkpoint, dir) = (store.checkpoint(), home.log.clone());
         let log = host.background(move || open_log(dir, checkpoint)).await?;
         let logged = log.range().next_back().map_or(checkpoint, Epoch);
@@ -95,6 +99,7 @@ impl Replica {
             joined_at,
             jobs: Jobs::new(host),
             pause: Pause::default(),
+            gap: Mutex::default(),
             is_straggling: AtomicBool::new(false),
             digests: Digests::default(),
             steps_aside: Arc::new(Semaphore::new(MOST_STEPS_ASIDE)),
@@ -219,7 +224,8 @@ fn open_log(dir: Dir, checkpoint: Epoch) -> io::Result<Log> {
 fn a_replica_refuses_even_what_it_holds_while_it_works_in_idle_time() {
     epochal_platform::sim::World::run(0, |world| async move {
         let (host, set) = (world.machine("a").boot(), ReplicaSet::Group(epochal_model::GroupId(0)));
-        let replica = Replica::open(&host, &Home::make(&host, set).unwrap(), set, Epoch(0), 1 << 20).await.unwrap();
+        let replica =
+            Replica::open(&host, &Home::make(&host, set).unwrap(), set, Epoch(0), Epoch(0), 1 << 20).await.unwrap();
         let read = async || replica.snapshot(IndexId(1), Epoch(0)).await.map(drop);
         let ((), meanwhile) = futures::future::join(replica.straggle(|| ()), read()).await;
         assert_eq!((meanwhile, read().await), (Err(Refusal::Behind), Ok(())));

@@ -1,7 +1,7 @@
 //! Which nodes a cluster has.
 
 use crate::dice::Dice;
-use epochal_model::{Member, Roles, Size};
+use epochal_model::{Epoch, Member, Roles, Size};
 use std::num::NonZeroU16;
 
 const ZONES: [char; 3] = ['a', 'b', 'c'];
@@ -83,7 +83,7 @@ impl Shape {
     pub(crate) fn size(&self) -> Size {
         let [partitions, groups] = [self.partitions(), self.sets(|roles| roles.terms)];
         let [partitions, groups] = [partitions, groups].map(|sets| NonZeroU16::new(sets as u16));
-        Size { nodes: self.members.len() - self.spares.len(), partitions, groups }
+        Size { nodes: self.members.len() - self.spares.len(), partitions, groups, origin: Epoch(0) }
     }
 
     pub(crate) fn partitions(&self) -> usize {

@@ -119,11 +119,19 @@ impl Store {
     /// Opens the store in a directory at its last checkpoint, or at epoch 0 if it has none. Every file is checked, and
     /// those that no checkpoint names are removed.
     pub async fn open(host: &Host, dir: Dir, options: Options) -> io::Result<Store> {
+        Store::open_with_origin(host, dir, options, Epoch(0)).await
+    }
+
+    /// Like [`Store::open`], for a history that is empty at `origin`.
+    pub async fn open_with_origin(host: &Host, dir: Dir, options: Options, origin: Epoch) -> io::Result<Store> {
         let loaded = host.background({
             let dir = dir.clone();
             move || Damage::catch(|| checkpoint::load(&dir))?
         });
-        let checkpoint::Loaded { checkpoint, pins, pasts, export, next_segment } = loaded.await?;
+        let checkpoint::Loaded { mut checkpoint, pins, pasts, export, next_segment } = loaded.await?;
+        if export.files().is_empty() {
+            checkpoint = Arc::new(Checkpoint { epoch: origin, ..Checkpoint::default() });
+        }
         let (mut tables, mut next_seqs) = (BTreeMap::new(), BTreeMap::new());
         for (&index, segments) in &checkpoint.tables {
             next_seqs.insert(index, segments.last().map_or(0, |last| last.segment.rows.seqs().end));

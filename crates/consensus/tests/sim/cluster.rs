@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochal_consensus::{Config, Consensus, ProposeError, Standing, StateMachine};
+use epochal_consensus::{Config, Consensus, Obstacle, ProposeError, Standing, StateMachine};
 use epochal_platform::Host;
 use epochal_platform::rpc::{Address, Rpc};
 use epochal_platform::sim::{Machine, World};
@@ -129,6 +129,10 @@ impl Cluster {
     /// `None` if it is not running.
     pub fn standing(&self, replica: usize) -> Option<Standing> {
         self.machines[replica].is_running().then(|| self.process(replica).consensus.standing().borrow().clone())
+    }
+
+    pub fn obstacle(&self, replica: usize) -> Option<Obstacle> {
+        self.process(replica).consensus.obstacle()
     }
 
     pub fn leads(&self, replica: usize) -> bool {

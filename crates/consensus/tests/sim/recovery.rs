@@ -1,6 +1,6 @@
 //! Disks that come back old, empty or corrupt, disks that fail, and founding.
 
-use epochal_consensus::{ProposeError, Standing};
+use epochal_consensus::{Obstacle, ProposeError, Standing};
 use epochal_platform::sim::{Machine, World};
 use tokio::time::sleep;
 
@@ -205,5 +205,28 @@ fn a_lone_replica_resumes_once_there_is_room() {
         assert_eq!(cluster.propose(0).await.1, Err(ProposeError::NotLeader));
         cluster.machines[0].set_disk_full(false);
         cluster.commit(1).await;
+    });
+}
+
+#[test]
+fn two_empty_disks_never_adopt_the_log_of_a_third_that_may_be_behind() {
+    check(3, async |cluster| {
+        let [leader, behind, other] = cluster.line().await;
+        cluster.machines[behind].kill();
+        cluster.commit(3).await;
+        cluster.machines.iter().for_each(Machine::power_cut);
+        let mislaid = cluster.machines[leader].copy_disk();
+        for replica in [leader, other] {
+            cluster.machines[replica].wipe();
+            cluster.start_with(replica, cluster.world.below(2) == 0).await;
+        }
+        cluster.start(behind).await;
+        cluster.holds(10 * SECOND, "nobody goes on", || !(0..3).any(|replica| cluster.takes_part(replica))).await;
+        assert!((0..3).all(|replica| cluster.obstacle(replica) == Some(Obstacle::SoleSurvivor(behind))));
+
+        cluster.machines[leader].restore_disk(&mislaid);
+        cluster.start(leader).await;
+        cluster.converge().await;
+        assert!((0..3).all(|replica| cluster.obstacle(replica).is_none()));
     });
 }

@@ -2,9 +2,10 @@
 //!
 //! Every member applies the log to its [`ledger`], and adds the replicas' reports up to a watermark ([`tally`]). The
 //! leader also seals epochs ([`sealer`]), and acts on nodes that have fallen silent ([`vigil`]). The [`watchdog`] only
-//! tells operators of a stall.
+//! tells operators of a stall, or of an [`obstacle`] to taking part.
 
-mod ledger;
+pub(crate) mod ledger;
+mod obstacle;
 mod sealer;
 pub(crate) mod tally;
 mod vigil;
@@ -103,7 +104,7 @@ impl Coordinator {
         });
         match &*self.standing.borrow() {
             Standing::Failed(reason) => NodeState::Failed(reason.clone()),
-            Standing::Recovering => NodeState::CatchingUp,
+            Standing::Recovering => self.loss().map_or(NodeState::CatchingUp, NodeState::Failed),
             _ if !has_log || !self.ledger.progress.borrow().remembers_all() => NodeState::CatchingUp,
             _ => NodeState::Serving,
         }
@@ -217,7 +218,12 @@ impl Coordinator {
 
     async fn read_overview(self: Arc<Self>, ReadOverview(roster): ReadOverview) -> Overview {
         let roster = newer_roster(&self.ledger.state.lock(), roster);
-        Overview { progress: self.progress(), leading: self.leader() == Some(self.me), roster }
+        Overview {
+            progress: self.progress(),
+            leading: self.leader() == Some(self.me),
+            obstacle: self.obstacle(),
+            roster,
+        }
     }
 }
 

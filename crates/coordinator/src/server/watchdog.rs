@@ -16,10 +16,19 @@ const STALL: Duration = Duration::from_secs(3);
 pub(crate) struct Watchdog(Mutex<(Epoch, Duration)>);
 
 impl Watchdog {
-    /// Logs the beginning and the end of each stall.
+    /// Logs the beginning and the end of each stall, and each new obstacle.
     pub async fn run(member: Arc<Coordinator>) {
         let mut stalled = false;
+        let mut last_obstacle = None;
         loop {
+            let obstacle = member.obstacle();
+            match &obstacle {
+                Some(loss) if obstacle != last_obstacle && member.loss().is_some() => tracing::error!("{loss}"),
+                Some(wait) if obstacle != last_obstacle => tracing::warn!("{wait}"),
+                _ => {}
+            }
+            last_obstacle = obstacle;
+
             let watermark = member.watermark();
             let age = member.watchdog.age(watermark, member.host.now());
             let stalls = age > STALL;

@@ -48,10 +48,10 @@ pub(crate) struct State {
     /// The present life of each node.
     pub lives: Vec<u64>,
     clock: Duration,
-    founding: Option<Founding>,
+    pub founding: Option<Founding>,
     /// The epochs above the horizon. Whoever needs an older one finds it on a majority of its own peers.
     history: VecDeque<Arc<Sealed>>,
-    last_index: u32,
+    pub last_index: u32,
     next_seqs: BTreeMap<IndexId, Seq>,
     decisions: BTreeMap<(LogTime, ProposalId), Decision>,
     keys: BTreeMap<u128, KeyUse>,
@@ -83,7 +83,11 @@ impl State {
     }
 
     pub fn register(&mut self, Registration { member, seat, new, replaces, founding }: Registration) -> Admission {
-        self.founding = self.founding.or(founding);
+        if let (None, Some(Founding { size, .. })) = (self.founding, founding) {
+            self.founding = founding;
+            self.sealed = size.origin;
+            self.horizon = size.origin;
+        }
         let Some(founding) = self.founding else { return Admission::NotFounded };
         let known = self.roster.find(&member.name);
         let life = known.map_or(0, |node| self.lives[usize::from(node.0)]);
@@ -101,7 +105,13 @@ impl State {
         }
         let incarnation = Incarnation { node, number: life + 1 };
         let roster = self.roster.version;
-        Admission::Joined(Joined { cluster: founding.cluster, incarnation, sealed: self.sealed, roster })
+        Admission::Joined(Joined {
+            cluster: founding.cluster,
+            origin: founding.size.origin,
+            incarnation,
+            sealed: self.sealed,
+            roster,
+        })
     }
 
     /// Changes the roster, and gives the new one.

@@ -13,7 +13,7 @@ const INDEX: IndexId = IndexId(1);
 fn registration(node: u16, replaces: u64) -> Registration {
     let roles = Roles { documents: true, terms: true, ..Roles::default() };
     let member = Member { name: format!("n{node}"), zone: format!("z{node}"), roles, address: format!("n{node}:1") };
-    let size = Size { nodes: 3, partitions: NonZeroU16::new(1), groups: NonZeroU16::new(1) };
+    let size = Size { nodes: 3, partitions: NonZeroU16::new(1), groups: NonZeroU16::new(1), origin: Epoch(0) };
     Registration { member, seat: None, new: false, replaces, founding: Some(Founding { cluster: 7, size, copies: 3 }) }
 }
 

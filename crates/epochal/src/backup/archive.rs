@@ -25,6 +25,9 @@ const SUMS: &str = "SHA256SUMS";
 pub struct Manifest {
     pub format: u32,
     pub epoch: u64,
+    /// Only in a salvage: clients may have seen any epoch below this, so it is restored only above.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after_epoch: Option<u64>,
     pub indexes: BTreeMap<String, SavedIndex>,
 }
 

@@ -1,10 +1,11 @@
-//! `epochal backup` and `epochal restore`.
+//! `epochal backup`, `epochal restore` and `epochal salvage`.
 //!
 //! A backup pins an epoch and reads every partition's documents at it, while writes go on. It holds documents, not
 //! postings, so it fits a cluster of any size and any later format of the store.
 
 mod archive;
 pub mod restore;
+pub mod salvage;
 
 use crate::client::{Gateways, Target, segment};
 use anyhow::{Context, Result, ensure};
@@ -85,7 +86,8 @@ fn save(gateways: &mut Gateways, pin: &str, epoch: u64, archive: &Archive) -> Re
     let progress = ProgressBar::new(indexes.values().map(|index| index.documents).sum()).with_style(style);
     let saved = in_parallel(gateways, shares, |gateways, share| {
         let mut copied = Default::default();
-        let sum = archive.write(&share.file, |file| copy(gateways, &share, file, &progress).map(|it| copied = it))?;
+        let page = |from| gateways.insist("GET", &format!("{}?from={from}", share.path), None, &[]);
+        let sum = archive.write(&share.file, |file| copy(page, file, &progress).map(|it| copied = it))?;
         Ok((share, copied, sum))
     })?;
     progress.finish_and_clear();
@@ -100,22 +102,21 @@ fn save(gateways: &mut Gateways, pin: &str, epoch: u64, archive: &Archive) -> Re
         let copied = counts[name];
         ensure!(copied == *documents, "{name} has {documents} documents at epoch {epoch}, but {copied} were read");
     }
-    let manifest = Manifest { format: FORMAT, epoch, indexes };
+    let manifest = Manifest { format: FORMAT, epoch, after_epoch: None, indexes };
     archive.commit(&manifest, sums)?;
     Ok(manifest)
 }
 
 /// Returns the number of documents, and the earlier mappings that they name.
 fn copy(
-    gateways: &mut Gateways,
-    share: &Share,
+    mut page_from: impl FnMut(u64) -> Result<Vec<u8>>,
     file: &mut dyn Write,
     progress: &ProgressBar,
 ) -> Result<(u64, Mappings)> {
     let mut mappings = Mappings::new();
     let (mut file, mut documents, mut next) = (GzEncoder::new(file, Compression::fast()), 0, Some(0));
     while let Some(from) = next {
-        let page = gateways.insist("GET", &format!("{}?from={from}", share.path), None, &[])?;
+        let page = page_from(from)?;
         let last_line = memchr::memrchr(b'\n', page.trim_ascii_end()).map_or(0, |at| at + 1);
         let (lines, end) = page.split_at(last_line);
         let end: PageEnd = serde_json::from_slice(end).context("a page is cut short")?;

@@ -3,6 +3,7 @@
 use super::archive::{Archive, Manifest, SavedIndex};
 use crate::client::{Gateways, Refused, Target, segment};
 use crate::import::{Loader, Reading, lines_of, progress_bar};
+use crate::status::Status;
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use serde_json::{Value, json};
@@ -36,12 +37,25 @@ pub fn run(Options { from, check, target }: &Options) -> Result<()> {
     }
 
     let mut gateways = target.connect()?;
+    ensure_epochs_grow(&mut gateways, &manifest)?;
     ensure_names_are_free(&mut gateways, &manifest)?;
     let progress = progress_bar("Restoring", Some(bytes))?;
     let restored = restore(&mut gateways, &archive, &manifest, &progress);
     progress.finish_and_clear();
     restored.context("the restore is unfinished; delete its indexes before trying again")?;
     Ok(writeln!(stdout(), "Restored {}.", manifest.summary())?)
+}
+
+/// The clients of a cluster that was salvaged carry on, and must never see an epoch a second time.
+fn ensure_epochs_grow(gateways: &mut Gateways, manifest: &Manifest) -> Result<()> {
+    let Some(least) = manifest.after_epoch else { return Ok(()) };
+    let Status { watermark, .. } = gateways.ask("GET", "/_epochal/status", "")?;
+    ensure!(
+        watermark >= least,
+        "this cluster is at epoch {watermark}, which clients of the salvaged one may have seen. \
+         Found one with `--after-epoch {least}`; nothing was restored"
+    );
+    Ok(())
 }
 
 /// A restore never mixes with what is there.

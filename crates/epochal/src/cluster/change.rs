@@ -4,7 +4,7 @@ use super::directory::Entry;
 use super::{Cluster, EXIT_TIMEOUT, wait_until};
 use crate::nodes;
 use crate::settings::{Role, Settings};
-use crate::status::Status;
+use crate::status::{Node, Status};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 use std::collections::BTreeSet;
@@ -67,9 +67,14 @@ impl Cluster {
         self.start_and_wait(&[name.into()])
     }
 
-    pub(super) fn restart(&self) -> Result<()> {
-        for node in &self.nodes {
-            self.ensure_dispensable(node).with_context(|| format!("restarting {} would fail requests", node.name))?;
+    /// Without names, all nodes.
+    pub(super) fn restart(&self, names: &[String], force: bool) -> Result<()> {
+        let named = names.iter().map(|name| self.node(name)).collect::<Result<Vec<_>>>()?;
+        for node in if names.is_empty() { self.nodes.iter().collect() } else { named } {
+            if !force {
+                let refusal = || format!("restarting {} would fail requests, so it takes --force", node.name);
+                self.ensure_dispensable(node).with_context(refusal)?;
+            }
             eprintln!("restarting {}", node.name);
             self.stop(node)?;
             self.start_and_wait(std::slice::from_ref(&node.name))?;
@@ -81,6 +86,16 @@ impl Cluster {
     fn ensure_dispensable(&self, node: &Entry) -> Result<()> {
         let check = || {
             let status = Status::from_any(&self.urls())?;
+            let is_out = |other: &&Node| other.is_member() && other.name != node.name && other.state != "serving";
+            if node.roles.contains(&Role::Coordinator)
+                && let Some(Node { name, zone, state, .. }) = status.nodes.iter().find(is_out)
+            {
+                bail!(
+                    "{name} in zone {zone} is {state}, and a member of the coordinator that starts must hear from both \
+                     of its peers. Every read and write would stop until {name} is back. Bring it back first; if its \
+                     disk is gone, `cluster replace {name}` starts it on an empty disk"
+                );
+            }
             ensure!(status.leader.is_some(), "the coordinator has no leader");
             let mut others = status.nodes.iter().filter(|other| other.zone != node.zone && other.is_needed());
             match others.find(|other| other.state != "serving") {

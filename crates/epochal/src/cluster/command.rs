@@ -54,6 +54,11 @@ pub enum Command {
     },
     /// Restart the nodes one by one, each once the last serves again
     Restart {
+        /// Their names in cluster.json [default: all]
+        names: Vec<String>,
+        /// Go on although another zone is not whole, so that requests will fail
+        #[arg(long)]
+        force: bool,
         /// The cluster's directory
         #[arg(long)]
         dir: PathBuf,
@@ -83,7 +88,7 @@ pub fn run(command: Command) -> Result<()> {
         }
         Command::Remove { names, dir } => Cluster::open(&dir)?.remove(&names),
         Command::Replace { name, dir } => Cluster::open(&dir)?.replace(&name),
-        Command::Restart { dir } => Cluster::open(&dir)?.restart(),
+        Command::Restart { names, force, dir } => Cluster::open(&dir)?.restart(&names, force),
         Command::Down { dir } => Cluster::open(&dir)?.down(),
     }
 }

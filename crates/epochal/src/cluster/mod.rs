@@ -63,7 +63,10 @@ impl Cluster {
             dir.lay_out(&plan, shape.sets, &security, &lock)?;
         } else {
             let is_fine = shape.sets == Sets::default() || dir.sets_to_found().is_ok_and(|sets| sets == shape.sets);
-            ensure!(is_fine, "a cluster keeps its partitions and groups; leave out --partitions and --groups");
+            ensure!(
+                is_fine,
+                "a cluster keeps its sets and epochs; leave out --partitions and --groups, and --after-epoch"
+            );
             ensure!(shape.memory.is_none(), "to change a cluster's --memory, set `memory` in its config/*.toml");
         }
         let cluster = Cluster::open(path)?;

@@ -63,6 +63,9 @@ impl Cluster {
     }
 
     fn ensure_serving(&self, status: &Status) -> Result<()> {
+        if let Some(obstacle) = status.obstacles.first() {
+            bail!("{obstacle}");
+        }
         let state = |name| status.node(name).map_or("not joined", |node| &node.state);
         // A new cluster needs every machine. Later on, one must be able to come back while another is down.
         let awaited = if self.dir.is_founding() { self.names().count() } else { self.nodes.len() };
@@ -71,7 +74,10 @@ impl Cluster {
         if let Some((name, state)) = behind.first() {
             let may_be_removed = status.leader.is_some() && status.node(name).is_none() && !self.dir.is_founding();
             let cure = if may_be_removed { ". If it was being removed, run `cluster remove` again" } else { "" };
-            bail!("{} of {awaited} nodes do not serve yet, such as {name} ({state}){cure}", behind.len());
+            let failure =
+                status.nodes.iter().find_map(|node| Some(format!(". {}: {}", node.name, node.reason.as_ref()?)));
+            let failure = failure.unwrap_or_default();
+            bail!("{} of {awaited} nodes do not serve yet, such as {name} ({state}){cure}{failure}", behind.len());
         }
         ensure!(status.leader.is_some(), "the coordinator has no leader");
         Ok(())
@@ -115,9 +121,10 @@ impl Cluster {
         }
         if self.dir.is_founding() && node.roles.contains(&Role::Coordinator) {
             command.arg("--found").arg(self.names().count().to_string());
-            let Sets { partitions, groups } = self.dir.sets_to_found()?;
+            let Sets { partitions, groups, after_epoch } = self.dir.sets_to_found()?;
             command.args(partitions.map(|count| format!("--partitions={count}")));
             command.args(groups.map(|count| format!("--groups={count}")));
+            command.args(after_epoch.map(|epoch| format!("--after-epoch={epoch}")));
         }
         process.spawn(command, File::options().create(true).append(true).open(self.dir.log(&node.name))?)
     }

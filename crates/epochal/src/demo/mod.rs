@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 /// Hot terms are split only if there are several groups to share them.
-const SETS: Sets = Sets { partitions: NonZeroU16::new(1), groups: NonZeroU16::new(3) };
+const SETS: Sets = Sets { partitions: NonZeroU16::new(1), groups: NonZeroU16::new(3), after_epoch: None };
 const LISTINGS: u64 = 5000;
 const LISTINGS_PER_REQUEST: u64 = 100;
 const EDITS_PER_REQUEST: u64 = 10;

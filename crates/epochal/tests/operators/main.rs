@@ -5,6 +5,7 @@ mod harness;
 
 mod backup;
 mod import;
+mod lost_disks;
 mod observe;
 mod proxy;
 

@@ -13,7 +13,8 @@ use epochal_model::{Epoch, Layout, MoveStatus, NodeId, NodeState, NodeStatus, Pr
 use epochal_platform::{requests, rpc};
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 use tokio::time::timeout;
 
 const PATIENCE: Duration = Duration::from_millis(300);
@@ -81,10 +82,12 @@ impl Gateway {
             let copied = healths.get(&it.to).and_then(|health| health.copied).filter(|_| !handed_over);
             MoveStatus { set: it.set, from: name(it.from), to: name(it.to), handed_over, copied }
         });
+        let obstacles: BTreeSet<String> = overviews.iter().flatten().filter_map(|it| it.obstacle.clone()).collect();
         Status {
             watermark,
             leader: leader.and_then(|seat| Some(name(*roster.seats.get(&seat)?))),
             available: leader.is_some() && has_majorities(&roster, &healths),
+            obstacles: obstacles.into_iter().collect(),
             nodes: nodes.collect(),
             moves: moves.collect(),
             policy: roster.policy,

@@ -6,7 +6,7 @@ use crate::json::{self, Object};
 use crate::reply::Reply;
 use crate::request::Request;
 use epochal_gateway::Reader;
-use epochal_model::{Alias, AliasChange, ErrorKind, Index, fits};
+use epochal_model::{Alias, AliasChange, ErrorKind, Index, IndexId, fits};
 use serde_json::{Map, Value as Json, json};
 
 /// The coordinator makes them all in one step.
@@ -43,7 +43,8 @@ pub async fn list(mut request: Request<'_>, expression: Option<&str>, names: Opt
     request.finish_without_body()?;
     let look_up = |reader: Reader| {
         let listed = indexes::select(&reader, expression.unwrap_or("*"), false).and_then(|indexes| {
-            let described = indexes.iter().map(|index| (index, describe(&reader, index, names.unwrap_or("*"))));
+            let described =
+                indexes.iter().map(|index| (index, describe(reader.aliases(), index, names.unwrap_or("*"))));
             let described = described.filter(|(_, aliases)| names.is_none() || !aliases.is_empty());
             let all =
                 Map::from_iter(described.map(|(index, aliases)| (index.name.clone(), json!({"aliases": aliases}))));
@@ -58,9 +59,13 @@ pub async fn list(mut request: Request<'_>, expression: Option<&str>, names: Opt
 }
 
 /// Those of an index's aliases that fit any of some patterns.
-pub fn describe(reader: &Reader, index: &Index, names: &str) -> Map<String, Json> {
+pub fn describe<'a>(
+    aliases: impl Iterator<Item = (&'a Alias, IndexId)>,
+    index: &Index,
+    names: &str,
+) -> Map<String, Json> {
     let is_wanted = |alias: &Alias| indexes::patterns(names).any(|pattern| fits(pattern, &alias.name));
-    let aliases = reader.aliases().filter(|&(alias, id)| id == index.id && is_wanted(alias));
+    let aliases = aliases.filter(|&(alias, id)| id == index.id && is_wanted(alias));
     let definition = |alias: &Alias| alias.takes_writes.map_or(json!({}), |it| json!({"is_write_index": it}));
     aliases.map(|(alias, _)| (alias.name.clone(), definition(alias))).collect()
 }

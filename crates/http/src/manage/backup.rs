@@ -6,7 +6,7 @@ use crate::reply::{Quoted, Reply, emit};
 use crate::request::Request;
 use crate::{in_proportion_to, pins, search};
 use epochal_gateway::{PinUse, Reader};
-use epochal_model::{Document, Error, PartitionId, Schema, UnknownFields};
+use epochal_model::{Alias, Document, Error, Index, IndexId, PartitionId, Schema, Seq, UnknownFields};
 use serde_json::{Map, Value as Json, json};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -33,7 +33,7 @@ pub async fn describe(mut request: Request<'_>, id: &str) -> Result<Reply> {
     let describe_all = async |reader: &Reader| {
         let mut all = Map::new();
         for index in reader.indexes() {
-            let definition = indexes::description(reader, &index, copies, Part::All);
+            let definition = definition(&index, reader.aliases(), copies);
             let documents = search::count_documents(reader, &index.name).await?;
             all.insert(index.name.clone(), json!({"definition": definition, "documents": documents}));
         }
@@ -43,7 +43,7 @@ pub async fn describe(mut request: Request<'_>, id: &str) -> Result<Reply> {
     Ok(Reply::of_read(read, |body, _| Reply::ok(&body)))
 }
 
-/// A line for each document, and a last one that says where to go on from, and has the earlier mappings that they name.
+/// Some documents of one partition.
 pub async fn page(mut request: Request<'_>, id: &str, index: &str, partition: &str) -> Result<Reply> {
     let from = request.params.number("from")?.unwrap_or(0);
     let options = request.read_options(Some(PinUse { pin: pins::decode(id)?, keep_alive: None }))?;
@@ -57,15 +57,25 @@ pub async fn page(mut request: Request<'_>, id: &str, index: &str, partition: &s
         Ok::<_, Error>(Ok((reader.scan(&index, PartitionId(number), from).await?, index)))
     };
     Ok(Reply::of_read(request.gateway.read(options, scan).await?, |(page, index), _| {
-        let bytes = page.documents.iter().flat_map(|document| &document.source).map(|source| source.len() + 64).sum();
-        let mut out = Vec::with_capacity(bytes);
-        let mut earlier = EarlierMappings::new(&index.schema);
-        in_proportion_to(bytes, || {
-            page.documents.iter().for_each(|document| write_line(&mut out, document, earlier.needed_by(document)));
-        });
-        emit!(&mut out, r#"{"next":"#, Quoted(page.next), r#","mappings":"#, Quoted(earlier.needed), "}\n");
-        Reply::typed("application/x-ndjson", out)
+        Reply::typed("application/x-ndjson", render_page(&index, &page.documents, page.next))
     }))
+}
+
+/// An index as a backup's manifest describes it, given the aliases of all indexes.
+pub fn definition<'a>(index: &Index, aliases: impl Iterator<Item = (&'a Alias, IndexId)>, copies: usize) -> Json {
+    indexes::description(aliases, index, copies, Part::All)
+}
+
+/// A line for each document, and a last one that says where to go on from, and has the earlier mappings that they name.
+pub fn render_page(index: &Index, documents: &[Document], next: Option<Seq>) -> Vec<u8> {
+    let bytes = documents.iter().flat_map(|document| &document.source).map(|source| source.len() + 64).sum();
+    let mut out = Vec::with_capacity(bytes);
+    let mut earlier = EarlierMappings::new(&index.schema);
+    in_proportion_to(bytes, || {
+        documents.iter().for_each(|document| write_line(&mut out, document, earlier.needed_by(document)));
+    });
+    emit!(&mut out, r#"{"next":"#, Quoted(next), r#","mappings":"#, Quoted(earlier.needed), "}\n");
+    out
 }
 
 /// A field that was ignored when a document was written is not searchable in it, and may not even suit the type that

@@ -6,7 +6,7 @@ use crate::json::{self, Object};
 use crate::reply::Reply;
 use crate::request::Request;
 use epochal_gateway::{Read, Reader};
-use epochal_model::{Alias, ErrorKind, Index, Schema, Sharding, check_index_name, fits};
+use epochal_model::{Alias, ErrorKind, Index, IndexId, Schema, Sharding, check_index_name, fits};
 use serde_json::{Map, Value as Json, json};
 use std::sync::Arc;
 
@@ -105,7 +105,8 @@ pub async fn delete(mut request: Request<'_>, name: &str) -> Result<Reply> {
 pub async fn describe(mut request: Request<'_>, name: Option<&str>, part: Part) -> Result<Reply> {
     request.params.ignore(&["local", "cluster_manager_timeout", "master_timeout"]);
     let copies = request.gateway.copies();
-    let describe = |reader: &Reader, index: &Index| (index.name.clone(), description(reader, index, copies, part));
+    let describe =
+        |reader: &Reader, index: &Index| (index.name.clone(), description(reader.aliases(), index, copies, part));
     Ok(Reply::of_read(read(request, name, describe).await?, |all, _| Reply::ok(&all.into_iter().collect())))
 }
 
@@ -137,7 +138,12 @@ where
     Ok(request.gateway.read(options, look_up).await?)
 }
 
-pub fn description(reader: &Reader, index: &Index, copies: usize, part: Part) -> Json {
+pub fn description<'a>(
+    aliases: impl Iterator<Item = (&'a Alias, IndexId)>,
+    index: &Index,
+    copies: usize,
+    part: Part,
+) -> Json {
     let mappings = epochal_source::render_mapping(&index.schema);
     let mut settings = json!({"index": {
         "number_of_shards": index.shards.to_string(),
@@ -153,7 +159,7 @@ pub fn description(reader: &Reader, index: &Index, copies: usize, part: Part) ->
     }
     match part {
         Part::All => {
-            json!({"aliases": aliases::describe(reader, index, "*"), "mappings": mappings, "settings": settings})
+            json!({"aliases": aliases::describe(aliases, index, "*"), "mappings": mappings, "settings": settings})
         }
         Part::Mappings => json!({"mappings": mappings}),
         Part::Settings => json!({"settings": settings}),

@@ -42,6 +42,7 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
         "watermark": status.watermark,
         "leader": status.leader,
         "available": status.available,
+        "obstacles": status.obstacles,
         "progress": status.progress.as_ref().map(describe_progress),
         "nodes": status.nodes.iter().map(describe_node).collect::<Json>(),
         "moves": status.moves.iter().map(describe_move).collect::<Json>(),

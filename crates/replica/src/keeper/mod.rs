@@ -6,12 +6,14 @@
 
 pub mod copy;
 pub mod digests;
+mod gap;
 mod space;
 pub mod stragglers;
 
 use crate::context::Context;
 use crate::group::pause::PAUSING_BYTES;
 use crate::group::relay::relay_of;
+use crate::keeper::gap::GAP_PATIENCE;
 use crate::messages::{PassOn, ReadLog, Refusal};
 use crate::replica::Replica;
 use crate::routes::Hedge;
@@ -109,6 +111,7 @@ impl Keeper<'_> {
         loop {
             let first = self.next_epoch();
             let records = self.fetch(&mut upstream, first).await?;
+            *self.replica.gap.lock() = None;
             // Records are derived from sealed epochs alone, so they are as true before their sync as after it.
             let _ = to_log.send((first, records.clone())).await;
             tokio::task::yield_now().await; // Lets the sync start, and run beside the work below.
@@ -117,6 +120,7 @@ impl Keeper<'_> {
     }
 
     async fn fetch(&self, upstream: &mut impl Upstream, first: Epoch) -> Result<Vec<Bytes>, Halt> {
+        let mut next_look_for_gap = None;
         loop {
             let from_peers_if_overdue = async {
                 self.context.is_sealed(first).await;
@@ -134,7 +138,13 @@ impl Keeper<'_> {
             }
             match self.fetch_from_peers(first).await? {
                 Some(records) => return Ok(records),
+                None if self.replica.gap.lock().is_some() => sleep(UPSTREAM_PATIENCE).await,
                 None => sleep(RETRY).await,
+            }
+            let now = self.context.host.now();
+            if now >= *next_look_for_gap.get_or_insert(now + GAP_PATIENCE) {
+                self.look_for_gap(first).await;
+                next_look_for_gap = None;
             }
         }
     }

@@ -10,10 +10,11 @@ use crate::partition::staging::Staging;
 use crate::partition::{Partition, SealedEpochs};
 use crate::replica::{Home, Replica};
 use epochal_coordinator::Joined;
-use epochal_model::{NodeState, Quota, ReplicaSet};
+use epochal_model::{Epoch, NodeState, Quota, ReplicaSet};
 use epochal_platform::is_damage;
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fmt::Display, io, mem::discriminant, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::timeout};
 
@@ -77,6 +78,8 @@ pub(crate) struct Life {
     pub dismissed: watch::Sender<bool>,
     /// The bytes of its last copy that have arrived, and those in all.
     pub copied: Mutex<Option<(u64, u64)>>,
+    /// Set while its own files are of no use.
+    needs_copy: AtomicBool,
     pub slot: RwLock<Slot>,
     /// A partition's slices. They are promised for the whole life, so they stay, and are lent to peers, even while the
     /// rest is being copied: the only peer that could be copied may be waiting for one of them.
@@ -86,13 +89,31 @@ pub(crate) struct Life {
 impl Life {
     pub fn new(context: &Arc<Context>, set: ReplicaSet, joined: Joined, ending: &Ending) -> Life {
         let slot = RwLock::new(Slot::Closed(NodeState::CatchingUp));
-        let (dismissed, copied, staging) = Default::default();
-        Life { context: context.clone(), set, joined, ending: ending.clone(), dismissed, copied, slot, staging }
+        let (dismissed, copied, needs_copy, staging) = Default::default();
+        Life {
+            context: context.clone(),
+            set,
+            joined,
+            ending: ending.clone(),
+            dismissed,
+            copied,
+            needs_copy,
+            slot,
+            staging,
+        }
     }
 
     /// Whether the replica is being moved here, and does not count yet.
     pub fn is_arriving(&self) -> bool {
         self.context.coordinator.roster().arriving_at(self.joined.incarnation.node).is_some_and(|it| it.set == self.set)
+    }
+
+    /// Whether it is certain that the replica cannot supply an epoch. One that is still opening its files may.
+    pub fn lacks(&self, epoch: Epoch) -> bool {
+        match self.slot.read().replica() {
+            Some(replica) => replica.progress.borrow().logged < epoch,
+            None => self.needs_copy.load(Relaxed),
+        }
     }
 
     async fn ended(&self) {
@@ -148,9 +169,16 @@ impl Life {
         let set = self.set;
         let memtables = if matches!(set, ReplicaSet::Group(_)) { Quota::Postings } else { Quota::Documents };
         loop {
-            match Replica::open(&self.context.host, home, set, self.joined.sealed, self.share_of(memtables))
-                .await
-                .map(Arc::new)
+            match Replica::open(
+                &self.context.host,
+                home,
+                set,
+                self.joined.origin,
+                self.joined.sealed,
+                self.share_of(memtables),
+            )
+            .await
+            .map(Arc::new)
             {
                 Ok(replica) => {
                     let halt = tokio::select! {
@@ -194,11 +222,13 @@ impl Life {
 
     /// False if the life ended first.
     async fn copy_until_done(&self, home: &Home) -> io::Result<bool> {
+        self.needs_copy.store(true, Relaxed);
         while !self.copy_from_a_peer(home).await? {
             if timeout(COPY_RETRY, self.ended()).await.is_ok() {
                 return Ok(false);
             }
         }
+        self.needs_copy.store(false, Relaxed);
         Ok(true)
     }
 

@@ -68,6 +68,7 @@ impl Replicas {
         });
         rpc.serve_with(&this, |this, r: ReadLog| async move { this.replica(r.set)?.read_log(r).await });
         rpc.serve_with(&this, |this, r: ReadLogged| async move { Ok(this.replica(r.0)?.progress.borrow().logged) });
+        rpc.serve_with(&this, |this, r: Lacks| async move { this.find(r.set, |life| Some(life.lacks(r.epoch))) });
         rpc.serve_with(&this, |this, r: BeginCopy| async move { this.replica(r.0)?.begin_copy(r) });
         rpc.serve_with(&this, |this, r: ReadCopy| async move { this.replica(r.set)?.read_copy(r) });
         rpc.serve_with(&this, |this, r: ReadDigests| async move { Ok(this.replica(r.set)?.digests.since(r.first)) });
@@ -121,7 +122,8 @@ impl Replicas {
             _ => NodeState::CatchingUp,
         };
         let logged = |slot: &Slot| slot.replica().map_or(Epoch(0), |replica| replica.progress.borrow().logged);
-        (slots.iter().map(state).max().unwrap_or(NodeState::Serving), slots.iter().map(logged).min())
+        let gaps = slots.iter().filter_map(|slot| slot.replica()?.gap.lock().clone()).map(NodeState::Failed);
+        (slots.iter().map(state).chain(gaps).max().unwrap_or(NodeState::Serving), slots.iter().map(logged).min())
     }
 
     /// The bytes that have arrived of a replica that is being moved here, and those in all.

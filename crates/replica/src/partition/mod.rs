@@ -9,11 +9,13 @@ mod edit;
 mod kept;
 mod pace;
 mod records;
+mod salvage;
 mod sampling;
 pub mod staging;
 
 pub use edit::{Edited, Editor};
 pub(crate) use records::SealedEpochs;
+pub use salvage::Survivor;
 
 use crate::decode;
 use crate::messages::*;

@@ -61,6 +61,12 @@ impl Staging {
         })
     }
 
+    /// One that holds nothing, and takes nothing.
+    pub fn closed() -> Staging {
+        let (to_sync, _) = mpsc::channel(1);
+        Staging { held: Mutex::default(), to_sync, arrived: Notify::new(), pace: Pace::new(usize::MAX), most_bytes: 0 }
+    }
+
     fn load(dir: &Dir, most_bytes: usize) -> io::Result<(Staging, StagingLog)> {
         let log = Log::open(dir.clone(), LOG_FILE_BYTES)?;
         let (mut held, mut records) = (Held::default(), VecDeque::new());

@@ -1,0 +1,45 @@
+//! Tells operators why a member takes no part, and what cures that.
+
+use super::Coordinator;
+use epochal_consensus::Obstacle;
+
+impl Coordinator {
+    /// In words that stand alone, for the log of any node and for the status.
+    pub(super) fn obstacle(&self) -> Option<String> {
+        let address = |seat: usize| self.rpc.resolve(&self.members[seat]).to_string();
+        let me = address(self.me);
+        Some(match self.consensus.obstacle()? {
+            Obstacle::Silent { peers, has_state } => {
+                let silent = Vec::from_iter(peers.iter().copied().map(address)).join(" and ");
+                let waiting = format!(
+                    "the coordinator's member at {me} takes no part until it has heard from both of its peers, \
+                     as its own disk could be an older copy. It waits for {silent}"
+                );
+                match peers[..] {
+                    [_] if has_state => format!(
+                        "{waiting}. Start that one, with its disk or with an empty one; or, if the disk at {me} is \
+                         certainly not an older copy, start {me} once with `--without-seed {silent}`"
+                    ),
+                    [_] => format!("{waiting}. Start that one with its disk, since the disk at {me} is empty"),
+                    _ => format!("{waiting}. Start them, with their disks"),
+                }
+            }
+            Obstacle::NotFounded => "no member of the coordinator has any state. A new cluster takes --found; \
+                                     otherwise put the disks back, or restore a backup into a new cluster"
+                .into(),
+            Obstacle::SoleSurvivor(seat) => {
+                let survivor = address(seat);
+                format!(
+                    "two members of the coordinator have lost their disks. The one at {survivor} may have been behind, \
+                     so writes that were acknowledged without it may be lost, and nothing goes on. Put either disk \
+                     back, or accept the loss with `epochal salvage`"
+                )
+            }
+        })
+    }
+
+    /// The obstacle, if it is the loss of two disks.
+    pub(super) fn loss(&self) -> Option<String> {
+        self.obstacle().filter(|_| matches!(self.consensus.obstacle(), Some(Obstacle::SoleSurvivor(_))))
+    }
+}
