@@ -14,7 +14,7 @@ use crate::request::{Deadline, Request};
 use crate::route::{route, work};
 use bytes::Bytes;
 use epochal_gateway::{Gateway, Work};
-use epochal_model::{Account, ErrorKind};
+use epochal_model::{Account, ErrorKind, Holder};
 use epochal_platform::since_arrival;
 use epochal_platform::tls::{Ticket, Tls};
 use futures::FutureExt;
@@ -59,6 +59,8 @@ struct Server {
     budget: Budget,
     traffic: Traffic,
     aside: Aside,
+    /// One for each key, if there are several.
+    holders: Vec<Holder>,
 }
 
 /// Answers HTTP/1.1 clients for as long as it is polled.
@@ -69,6 +71,7 @@ pub async fn serve(listener: TcpListener, gateway: Gateway, node_name: String, a
     };
     let connections = Connections::new(gateway.memory(), keys);
     let budget = Budget::new(gateway.memory(), keys);
+    let holders = if keys > 1 { Vec::from_iter((0..keys).map(|_| Holder::default())) } else { Vec::new() };
     let server = Arc::new(Server {
         gateway,
         node_name,
@@ -77,6 +80,7 @@ pub async fn serve(listener: TcpListener, gateway: Gateway, node_name: String, a
         budget,
         traffic: Traffic::default(),
         aside: Aside::default(),
+        holders,
     });
     loop {
         let room = server.connections.room().await;
@@ -183,6 +187,9 @@ impl Server {
             return Err(ErrorKind::Unavailable.because(reason).into());
         }
         let (body, _charge) = upload.receive(&head.headers, &self.budget, key, deadline).await?;
+        if let Some(holder) = self.holders.get(key.0) {
+            account.assign_to(holder);
+        }
         account.charge(head.uri.query().map_or(0, str::len) * URL_EXPANSION + body.len())?;
         let request = Request { gateway: &self.gateway, headers: &head.headers, params, body, account, deadline };
         let endpoint = pin!(route(&head.method, head.uri.path(), request, &self.node_name, &self.traffic));

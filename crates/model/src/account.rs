@@ -4,8 +4,8 @@
 //! something for a request charges its [`Account`] first, and all accounts of a node draw on one [`Pool`].
 
 use crate::{Error, ErrorKind, Quota};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 /// [`Quota::Requests`] pays for this much of each request, so most never touch the pool.
 const FREE_BYTES: usize = 32 << 10;
@@ -13,6 +13,8 @@ const FREE_BYTES: usize = 32 << 10;
 const CHUNK_BYTES: usize = 64 << 10;
 /// A request with more than this is large. The last eighth of the pool is kept for the others.
 const SMALL_BYTES: usize = 1 << 20;
+/// One of several [`Holder`]s may have so many times what is still free, so that it always leaves some.
+const MAX_HELD_FOR_EACH_FREE: usize = 3;
 
 /// The memory that all of a node's requests share.
 #[derive(Debug)]
@@ -20,8 +22,7 @@ pub struct Pool {
     /// The budget of the whole process.
     budget: usize,
     capacity: usize,
-    /// Signed, since one thread may give a chunk back a moment before another has drawn it.
-    drawn: AtomicIsize,
+    drawn: Drawn,
     /// How far large requests may fill it just now.
     ceiling: AtomicUsize,
 }
@@ -30,20 +31,20 @@ impl Pool {
     /// For a node with a budget of so many bytes.
     pub fn new(budget: usize) -> Arc<Pool> {
         let capacity = Quota::Accounts.of(budget);
-        let pool = Pool { budget, capacity, drawn: AtomicIsize::new(0), ceiling: AtomicUsize::new(0) };
+        let pool = Pool { budget, capacity, drawn: Drawn::default(), ceiling: AtomicUsize::new(0) };
         pool.ceiling.store(pool.max_for_one(), Relaxed);
         Arc::new(pool)
     }
 
     /// An account for one request.
     pub fn open(self: &Arc<Pool>) -> Account {
-        let request = Arc::new(Balance { pool: self.clone(), bytes: AtomicUsize::new(0) });
+        let request = Arc::new(Balance { pool: self.clone(), holder: OnceLock::new(), bytes: AtomicUsize::new(0) });
         Account { request, charged: AtomicUsize::new(0) }
     }
 
     /// How many bytes accounts have drawn.
     pub fn drawn(&self) -> usize {
-        self.drawn.load(Relaxed).max(0) as usize
+        self.drawn.get()
     }
 
     /// Takes note of how much memory the process really has. Charges are estimates, and requests are not all that a
@@ -59,11 +60,51 @@ impl Pool {
     }
 }
 
+/// One of several clients that share a pool, such as those with the same API key.
+#[derive(Clone, Debug, Default)]
+pub struct Holder(Arc<Drawn>);
+
+/// Bytes. They are signed, since one thread may give a chunk back a moment before another has drawn it.
+#[derive(Debug, Default)]
+struct Drawn(AtomicIsize);
+
+impl Drawn {
+    fn get(&self) -> usize {
+        self.0.load(Relaxed).max(0) as usize
+    }
+}
+
 /// What all the parts of one request have been charged.
 #[derive(Debug)]
 struct Balance {
     pool: Arc<Pool>,
+    holder: OnceLock<Holder>,
     bytes: AtomicUsize,
+}
+
+impl Balance {
+    /// Draws on the pool, or gives back to it, as a change of the balance requires. Tells whether it drew.
+    fn settle(&self, before: usize, after: usize) -> bool {
+        let change = drawn_for(after) as isize - drawn_for(before) as isize;
+        if change != 0 {
+            self.pool.drawn.0.fetch_add(change, Relaxed);
+            if let Some(Holder(drawn)) = self.holder.get() {
+                drawn.0.fetch_add(change, Relaxed);
+            }
+        }
+        change > 0
+    }
+
+    /// The most that it could draw from an empty pool.
+    fn limit(&self) -> usize {
+        let alone = self.pool.max_for_one();
+        if self.holder.get().is_some() { alone / (MAX_HELD_FOR_EACH_FREE + 1) * MAX_HELD_FOR_EACH_FREE } else { alone }
+    }
+
+    fn fits_under(&self, ceiling: usize) -> bool {
+        let Some(free) = ceiling.checked_sub(self.pool.drawn()) else { return false };
+        self.holder.get().is_none_or(|Holder(drawn)| drawn.get() <= MAX_HELD_FOR_EACH_FREE * free)
+    }
 }
 
 /// What a request that has been charged so much has drawn from the pool.
@@ -84,6 +125,12 @@ impl Account {
         Pool::new(usize::MAX / 4).open()
     }
 
+    /// Says whose request it is, if others share the pool. This comes before any charge.
+    pub fn assign_to(&self, holder: &Holder) {
+        assert_eq!(self.total(), 0, "a holder must get back only what it has drawn");
+        self.request.holder.get_or_init(|| holder.clone());
+    }
+
     /// An account for something that is freed earlier or later than the rest of the request. They share one limit.
     pub fn part(&self) -> Account {
         Account { request: self.request.clone(), charged: AtomicUsize::new(0) }
@@ -93,18 +140,23 @@ impl Account {
     /// request would not fit even alone, and otherwise [`ErrorKind::Overloaded`].
     pub fn charge(&self, bytes: usize) -> Result<(), Error> {
         let pool = &self.request.pool;
-        if drawn_for(self.total().saturating_add(bytes).min(pool.capacity)) > pool.max_for_one() {
+        if drawn_for(self.total().saturating_add(bytes).min(pool.capacity)) > self.request.limit() {
             return Err(ErrorKind::OverBudget.because(format!(
                 "this request needs more than the {} MB that the node's --memory allows for one; ask for less at a \
                  time, or send smaller bulks",
-                pool.max_for_one() >> 20
+                self.request.limit() >> 20
             )));
         }
-        let Some(drawn) = self.add(bytes) else { return Ok(()) };
+        if !self.add(bytes) {
+            return Ok(());
+        }
         let ceiling = if self.is_large() { pool.ceiling.load(Relaxed) } else { pool.capacity };
-        if drawn > ceiling {
+        if !self.request.fits_under(ceiling) {
             self.refund(bytes);
-            let reason = format!("this gateway has {} MB for such requests, and others are using it", ceiling >> 20);
+            let reason = format!(
+                "other requests are using this client's share of the {} MB that this gateway has for them",
+                ceiling >> 20
+            );
             return Err(ErrorKind::Overloaded.because(reason));
         }
         Ok(())
@@ -121,10 +173,7 @@ impl Account {
         let charged = self.charged.fetch_sub(bytes, Relaxed);
         assert!(bytes <= charged, "an account gives back no more than it was charged");
         let before = self.request.bytes.fetch_sub(bytes, Relaxed);
-        let surplus = drawn_for(before) - drawn_for(before - bytes);
-        if surplus > 0 {
-            self.request.pool.drawn.fetch_sub(surplus as isize, Relaxed);
-        }
+        self.request.settle(before, before - bytes);
     }
 
     /// Takes over all that another part of the same request has been charged.
@@ -148,12 +197,11 @@ impl Account {
         self.total() > SMALL_BYTES
     }
 
-    /// If that drew on the pool, returns how much of it is now drawn.
-    fn add(&self, bytes: usize) -> Option<usize> {
+    /// Tells whether that drew on the pool.
+    fn add(&self, bytes: usize) -> bool {
         self.charged.fetch_add(bytes, Relaxed);
         let before = self.request.bytes.fetch_add(bytes, Relaxed);
-        let due = drawn_for(before + bytes) - drawn_for(before);
-        (due > 0).then(|| self.request.pool.drawn.fetch_add(due as isize, Relaxed).max(0) as usize + due)
+        self.request.settle(before, before + bytes)
     }
 }
 
@@ -201,6 +249,24 @@ mod tests {
         assert_eq!(refusal(&pool.open(), FREE_BYTES), None);
         drop(hog);
         assert_eq!(refusal(&pool.open(), 2 * SMALL_BYTES), None);
+    }
+
+    #[test]
+    fn a_greedy_holder_leaves_room_for_the_next() {
+        let pool = Pool::new(BUDGET);
+        let take_all = |holder: &Holder, bytes| {
+            let one_more = || {
+                let account = pool.open();
+                account.assign_to(holder);
+                account.charge(bytes).ok().map(|()| account)
+            };
+            Vec::from_iter(std::iter::from_fn(one_more))
+        };
+        let greedy = Holder::default();
+        let _large = take_all(&greedy, 8 << 20);
+        assert!(take_all(&Holder::default(), 8 << 20).len() >= 8);
+        let _small = take_all(&greedy, SMALL_BYTES);
+        assert!(take_all(&Holder::default(), 8 << 20).len() >= 4);
     }
 
     #[test]

@@ -22,7 +22,7 @@ mod status;
 mod term;
 mod write;
 
-pub use account::{Account, Pool};
+pub use account::{Account, Holder, Pool};
 pub use aggregation::{Aggregated, Aggregation, Arithmetic, Stats};
 pub use analyzer::{Analyzers, Reading, Stretch, WordFilter};
 pub use epoch::{Epoch, EpochHead, LogTime, Seq};
