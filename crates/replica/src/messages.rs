@@ -21,7 +21,7 @@ requests! {
     352 => ReadRelayed -> Result<Vec<Bytes>, Refusal>,
     353 => PassOn -> Result<PassedOn, Refusal>,
     303 => ReadResults -> Result<Vec<ItemResult>, Refusal>,
-    304 => ReadKeptResults -> Result<Vec<ItemResult>, Refusal>,
+    304 => ReadKeptResults -> Result<Option<Kept>, Refusal>,
     305 => Fetch -> Result<Vec<Option<Document>>, Refusal>,
     306 => RunStep -> Result<Result<Answer, Error>, Refusal>,
     312 => Forward -> (),
@@ -68,10 +68,28 @@ pub struct Slice<I = Item> {
 pub struct SliceRequest<I = Item> {
     /// The request's place in the batch.
     pub number: u32,
-    /// Its idempotency key, under which the results are to be kept.
-    pub key: Option<u128>,
+    /// For a request that has an idempotency key.
+    pub keep: Option<Keep>,
     /// In order.
     pub items: Vec<I>,
+}
+
+/// Has a partition keep a request's results for its retries.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Keep {
+    /// The idempotency key, under which they are kept.
+    pub key: u128,
+    /// What the gateway made the missing ids from.
+    pub id_seed: u128,
+}
+
+/// What a partition keeps of a request, so that a retry is given the same answer.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Kept<R = Vec<ItemResult>> {
+    /// As in [`Keep`].
+    pub id_seed: u128,
+    /// Those of the request's items in this partition.
+    pub results: R,
 }
 
 /// One write, with its names resolved.

@@ -49,6 +49,7 @@ landmarks! {
     UnknownApplied => "checked an unanswered write that was applied",
     UnknownDropped => "checked an unanswered write that was not applied",
     KeyRepeated => "checked a repeated key",
+    KeyReused => "reused an expired key",
     FreshRead => "checked a fresh read",
     StaleRead => "checked a stale read",
     PinnedRead => "checked a pinned read",

@@ -44,6 +44,11 @@ pub(crate) async fn recover(simulation: &Simulation) -> Vec<Document> {
     if simulation.dice.one_in(4) {
         await_collection(simulation).await;
     }
+    // Waiting for keys to expire takes several times as long.
+    let has_keys = simulation.history.lock().requests.iter().any(|request| request.key.is_some());
+    if has_keys && simulation.dice.one_in(16) {
+        simulation.reuse_expired_keys().await;
+    }
 
     let mut documents = Vec::new();
     for &gateway in &gateways {

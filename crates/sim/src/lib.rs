@@ -20,6 +20,7 @@ mod client;
 mod cluster;
 mod coverage;
 mod dice;
+mod expired_keys;
 mod faults;
 mod healing;
 mod history;

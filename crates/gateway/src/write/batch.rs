@@ -1,7 +1,7 @@
 //! The life of a batch of write requests: slice, stage, propose, wait for the watermark, answer.
 
 use crate::admin::{not_sealed, outcome_unknown};
-use crate::write::Request;
+use crate::write::{Request, ids};
 use crate::{Shared, no_majority, proposal_deadline};
 use bytes::Bytes;
 use epochal_coordinator::{
@@ -12,7 +12,9 @@ use epochal_model::{
     Action, Epoch, Error, IndexId, LogTime, NodeId, PartitionId, ReplicaSet, Slot, Write, WriteOutcome,
 };
 use epochal_replica::Hedge;
-use epochal_replica::messages::{Item, ItemResult, ReadKeptResults, ReadResults, Slice, SliceRequest, Stage, Unstage};
+use epochal_replica::messages::{
+    Item, ItemResult, Keep, Kept, ReadKeptResults, ReadResults, Slice, SliceRequest, Stage, Unstage,
+};
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{
@@ -117,7 +119,7 @@ impl Batch {
         let mut slices = BTreeMap::<PartitionId, Slice>::new();
         let mut counts = BTreeMap::<(IndexId, PartitionId), u32>::new();
         for (request, number) in self.requests.iter().zip(0..) {
-            let key = request.key.map(|key| key.key);
+            let keep = request.key.map(|key| Keep { key: key.key, id_seed: request.id_seed });
             let mut items = BTreeMap::<PartitionId, Vec<Item>>::new();
             for (write, position) in request.writes.iter().zip(0..) {
                 let item = request.item(write, position);
@@ -126,8 +128,8 @@ impl Batch {
                 items.entry(partition).or_default().push(item);
             }
             for (partition, items) in items {
-                slices.entry(partition).or_default().requests.push(SliceRequest { number, key, items });
-                if key.is_some() {
+                slices.entry(partition).or_default().requests.push(SliceRequest { number, keep, items });
+                if keep.is_some() {
                     *counts.entry((RESULTS, partition)).or_default() += 1;
                 }
             }
@@ -226,12 +228,12 @@ impl Batch {
         let replies = self.requests.into_iter().zip(by_request).zip(0..).map(|((request, results), number)| {
             let repeat = repeats.remove(&number);
             async move {
-                let (epoch, results) = match repeat {
-                    None => (epoch, results),
+                let (epoch, Kept { id_seed, results }) = match repeat {
+                    None => (epoch, Kept { id_seed: request.id_seed, results }),
                     Some(Repeat::Of(first)) => (first, kept_results(gateway, request.key?.key, first).await?),
                     Some(Repeat::Refused(error)) => return request.reply.send(Err(error)).ok(),
                 };
-                request.answer(epoch, results)
+                request.answer(epoch, id_seed, results)
             }
         });
         join_all(replies.collect::<Vec<_>>()).await;
@@ -240,13 +242,20 @@ impl Batch {
 }
 
 /// Every partition is asked, which saves working out where the request had writes.
-async fn kept_results(gateway: &Shared, key: u128, epoch: Epoch) -> Option<Vec<ItemResult>> {
+async fn kept_results(gateway: &Shared, key: u128, epoch: Epoch) -> Option<Kept> {
     let partitions = gateway.coordinator.roster().layout.as_ref()?.partition_ids();
     let results = partitions.map(|partition| async move {
         let request = ReadKeptResults { partition, epoch, key };
         gateway.routes.ask(ReplicaSet::Partition(partition), &request, Hedge::Late).await
     });
-    Some(join_all(results.collect::<Vec<_>>()).await.into_iter().collect::<Option<Vec<_>>>()?.concat())
+    let mut all: Kept = Kept::default();
+    for answer in join_all(results.collect::<Vec<_>>()).await {
+        if let Some(kept) = answer? {
+            all.id_seed = kept.id_seed;
+            all.results.extend(kept.results);
+        }
+    }
+    Some(all)
 }
 
 impl Request {
@@ -258,19 +267,26 @@ impl Request {
                 (target.index, aliased.clone(), write.action.clone())
             }
         };
-        let id = write.id.clone().unwrap_or_default();
+        let action = match action {
+            // However its id should come to be taken, a write that named none replaces nothing.
+            Action::Index(source) if write.id.is_none() => Action::Create(source),
+            action => action,
+        };
+        let id = write.id.clone().unwrap_or_else(|| ids::make_up(self.id_seed, position));
         Item { position, index, id, action, if_seq: write.if_seq, extras: write.extras.clone(), aliased }
     }
 
-    fn answer(self, epoch: Epoch, results: Vec<ItemResult>) -> Option<()> {
+    /// `id_seed` is that of the attempt that was applied.
+    fn answer(self, epoch: Epoch, id_seed: u128, results: Vec<ItemResult>) -> Option<()> {
         let mut by_position = vec![None; self.writes.len()];
         for result in results {
             let position = result.position as usize;
             *by_position.get_mut(position)? = Some(result);
         }
         let outcomes = self.writes.into_iter().zip(by_position).map(|(write, result)| {
-            let ItemResult { result, aliased, shown, .. } = result?;
-            Some(WriteOutcome { id: write.id.unwrap_or_default(), epoch, result, aliased, shown })
+            let ItemResult { position, result, aliased, shown, .. } = result?;
+            let id = write.id.unwrap_or_else(|| ids::make_up(id_seed, position));
+            Some(WriteOutcome { id, epoch, result, aliased, shown })
         });
         self.reply.send(Ok(outcomes.collect::<Option<_>>()?)).ok()
     }

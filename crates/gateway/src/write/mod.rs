@@ -4,6 +4,7 @@
 //! which shares one sync on each partition and one proposal among them.
 
 mod batch;
+mod ids;
 mod targets;
 
 use crate::admin::outcome_unknown;
@@ -20,7 +21,6 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::{collections::VecDeque, future::poll_fn, pin::pin, time::Duration};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, timeout_at};
-use xxhash_rust::xxh3::xxh3_128;
 
 /// A batch this large gains nothing by growing, and small requests should not wait behind it.
 const FULL_BATCH_BYTES: usize = 512 << 10;
@@ -44,8 +44,9 @@ pub(crate) struct Queue {
 
 /// One client's writes. They are applied in one epoch or not at all.
 pub(crate) struct Request {
-    /// Each has an id by now.
     pub writes: Vec<Write>,
+    /// What the ids that the client left out are made from.
+    pub id_seed: u128,
     pub targets: Targets,
     pub key: Option<IdempotencyKey>,
     pub deadline: Instant,
@@ -93,7 +94,7 @@ impl Gateway {
     pub async fn write_for(
         &self,
         account: &Account,
-        mut writes: Vec<Write>,
+        writes: Vec<Write>,
         key: Option<IdempotencyKey>,
         timeout: Duration,
     ) -> Result<Vec<WriteOutcome>, Error> {
@@ -106,10 +107,11 @@ impl Gateway {
             if size.bytes >= FULL_BATCH_BYTES { Some(queue.enter_window(size.bytes, timeout).await?) } else { None };
         account.charge(memory)?;
         let ticket = self.0.admission.enter(Work::Write)?;
-        self.make_up_ids(&mut writes, key);
+        let id_seed = ids::seed(self.0.new_id());
         let targets = self.0.aim(&writes, false, deadline).await?;
         let (claim, (reply, replied)) = (Arc::new(Claim::default()), oneshot::channel());
-        let request = Request { writes, targets, key, deadline, claim: claim.clone(), reply, size, _account: account };
+        let request =
+            Request { writes, id_seed, targets, key, deadline, claim: claim.clone(), reply, size, _account: account };
         if let Some(window) = window {
             // Slicing it, sending it and sorting its results are each like scanning half of it.
             let work = request.size.bytes / 2;
@@ -126,17 +128,6 @@ impl Gateway {
                 "not applied: no majority of the coordinator or of a partition answered within {timeout:?}"
             ))),
             _ => Err(outcome_unknown()),
-        }
-    }
-
-    /// A retry must name the same documents, so with a key the ids are derived from it.
-    fn make_up_ids(&self, writes: &mut [Write], key: Option<IdempotencyKey>) {
-        let unique = self.0.new_id();
-        let seed = key.map_or(u128::from(unique.gateway) << 64 | u128::from(unique.number), |key| key.key);
-        for (write, position) in writes.iter_mut().zip(0u64..).filter(|(write, _)| write.id.is_none()) {
-            const DIGITS: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
-            let hash = xxh3_128(&[&seed.to_le_bytes()[..], &position.to_le_bytes()].concat());
-            write.id = Some((0..20).map(|digit| char::from(DIGITS[(hash >> (6 * digit)) as usize % 64])).collect());
         }
     }
 }

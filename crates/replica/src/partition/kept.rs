@@ -4,7 +4,7 @@
 //! like any others.
 
 use crate::encode;
-use crate::messages::ItemResult;
+use crate::messages::{ItemResult, Keep, Kept};
 use epochal_coordinator::KEY_LIFE;
 use epochal_model::{Epoch, EpochHead, Seq};
 use epochal_store::ChangeWriter;
@@ -21,10 +21,10 @@ impl KeptResults {
         [&epoch.0.to_be_bytes()[..], &key.to_be_bytes()].concat()
     }
 
-    pub fn add(&mut self, key: u128, head: &EpochHead, results: &[ItemResult]) {
+    pub fn add(&mut self, Keep { key, id_seed }: Keep, head: &EpochHead, results: &[ItemResult]) {
         self.rows.row(self.next_seq);
         self.rows.term(&Self::term(key, head.epoch), 1);
-        self.rows.blob(&encode(&results));
+        self.rows.blob(&encode(&Kept { id_seed, results }));
         // Well after the coordinator forgets the key, so that a retry that it recognises always finds its results.
         self.rows.expires(head.time + 2 * KEY_LIFE);
         self.next_seq += 1;

@@ -118,8 +118,8 @@ impl Partition {
                     let (position, aliased) = (item.position, item.aliased.map(str::to_owned));
                     of_batch.push(ItemResult { request: request.number, position, result, aliased, shown });
                 }
-                if let Some(key) = request.key {
-                    kept.add(key, head, &of_batch[start..]);
+                if let Some(keep) = request.keep {
+                    kept.add(keep, head, &of_batch[start..]);
                 }
             }
             results.push((*batch, of_batch));
@@ -185,15 +185,15 @@ impl Partition {
         results?.ok_or(Refusal::Collected)
     }
 
-    /// Empty if the request had nothing for this partition.
-    pub async fn read_kept_results(&self, request: ReadKeptResults) -> Result<Vec<ItemResult>, Refusal> {
+    /// `None` if the request had nothing for this partition.
+    pub async fn read_kept_results(&self, request: ReadKeptResults) -> Result<Option<Kept>, Refusal> {
         self.replica.reach(request.epoch, RESULTS_WAIT).await?;
         let term = KeptResults::term(request.key, request.epoch);
         let mut blob = Vec::new();
         if self.replica.read_latest(RESULTS, |kept| kept.find(&term).map(|row| row.blob(&mut blob)))?.is_none() {
-            return Ok(Vec::new());
+            return Ok(None);
         }
-        decode(&blob).map_err(|_| Refusal::Behind)
+        decode(&blob).map(Some).map_err(|_| Refusal::Behind)
     }
 
     pub async fn sample_writes(&self, request: SampleWrites) -> Result<(Sample, Seq), Refusal> {
