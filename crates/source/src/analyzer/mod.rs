@@ -2,6 +2,7 @@
 //!
 //! Postings keep neither. A phrase or a highlight gets them by analyzing the document again.
 
+mod folding;
 mod porter;
 mod settings;
 
@@ -135,7 +136,7 @@ fn apply(filter: &WordFilter, word: &mut String, spare: &mut String) -> bool {
         WordFilter::FoldToAscii => {
             spare.clear();
             for character in word.chars() {
-                match folded(character) {
+                match folding::folded(character) {
                     Some(ascii) => spare.push_str(ascii),
                     None => spare.push(character),
                 }
@@ -151,23 +152,6 @@ fn apply(filter: &WordFilter, word: &mut String, spare: &mut String) -> bool {
         WordFilter::Synonyms(_) => {}
     }
     true
-}
-
-/// Only the Latin script is folded. Other scripts would need transliterating, which is another matter.
-fn folded(character: char) -> Option<&'static str> {
-    match character {
-        'Þ' => Some("TH"),
-        'ĸ' => Some("q"),
-        'Ŋ' => Some("N"),
-        'ŉ' | 'ŋ' => Some("n"),
-        'Ə' => Some("A"),
-        'ə' => Some("a"),
-        'ẞ' => Some("SS"),
-        'À'..='ɏ' | 'Ḁ'..='ỿ' | '‘' | '’' | 'ﬀ'..='ﬆ' | '！'..='～' => {
-            deunicode::deunicode_char(character).filter(|ascii| !ascii.is_empty())
-        }
-        _ => None,
-    }
 }
 
 type Rules = std::collections::BTreeMap<Vec<String>, std::collections::BTreeSet<Vec<String>>>;

@@ -1,8 +1,13 @@
 //! The analyzer, which follows Lucene's standard one: the words of Unicode's annex 29, lower-cased.
+//!
+//! An edit analyzes the old source again to remove its postings. So a change to what any text gives needs a new data
+//! format, and `tests/code_points.rs` notices every such change.
 
+mod alphabet;
+mod grammar;
+
+use grammar::unicode_words;
 use std::ops::Range;
-use unicode_properties::{GeneralCategory, GeneralCategoryGroup, UnicodeEmoji, UnicodeGeneralCategory};
-use unicode_segmentation::UnicodeSegmentation;
 
 /// A longer word is cut into several. Lucene counts UTF-16 code units.
 const MAX_WORD_UNITS: usize = 255;
@@ -14,85 +19,40 @@ pub fn words(text: &str, each: impl FnMut(&str)) {
 
 /// As [`words`], with a buffer for those that have to be lower-cased.
 pub(crate) fn words_in(text: &str, scratch: &mut String, mut each: impl FnMut(&str)) {
-    if text.is_ascii() {
-        ascii_words(text, |word, has_capitals| match has_capitals || word.len() > MAX_WORD_UNITS {
-            true => lower_case(word, scratch, &mut each),
-            false => each(word),
-        });
-    } else {
-        unicode_words(text, |word| lower_case(word, scratch, &mut each));
-    }
+    cut(text, |word, may_have_capitals| match may_have_capitals {
+        true => {
+            lower_case_into(word, scratch);
+            each(scratch);
+        }
+        false => each(word),
+    });
 }
 
 /// Where the words are, as they are written.
 pub(crate) fn spans(text: &str, mut each: impl FnMut(Range<usize>)) {
-    let mut cut = |word: &str| {
-        let (offset, mut start, mut units) = (word.as_ptr().addr() - text.as_ptr().addr(), 0, 0);
-        for (at, character) in word.char_indices() {
-            if units + character.len_utf16() > MAX_WORD_UNITS {
-                each(offset + start..offset + at);
-                (start, units) = (at, 0);
-            }
-            units += character.len_utf16();
-        }
-        each(offset + start..offset + word.len());
-    };
-    if text.is_ascii() { ascii_words(text, |word, _| cut(word)) } else { unicode_words(text, cut) }
+    cut(text, |word, _| {
+        let start = word.as_ptr().addr() - text.as_ptr().addr();
+        each(start..start + word.len());
+    });
 }
 
-/// As [`lower_case`], for a word that is short enough.
-pub(crate) fn lower_case_into(word: &str, out: &mut String) {
-    lower_case(word, out, &mut |_| ());
+/// Each word comes with whether it may have capitals.
+fn cut(text: &str, mut each: impl FnMut(&str, bool)) {
+    if !text.is_ascii() {
+        return unicode_words(text, |word| each(word, true));
+    }
+    ascii_words(text, |word, has_capitals| match word.len() > MAX_WORD_UNITS {
+        true => unicode_words(word, |word| each(word, has_capitals)),
+        false => each(word, has_capitals),
+    });
 }
 
 /// Lower-cases one character at a time, as Java does: there is no final sigma, and `İ` loses its dot.
-fn lower_case(word: &str, scratch: &mut String, each: &mut impl FnMut(&str)) {
-    scratch.clear();
-    let mut units = 0;
+pub(crate) fn lower_case_into(word: &str, out: &mut String) {
+    out.clear();
     for character in word.chars() {
-        if units + character.len_utf16() > MAX_WORD_UNITS {
-            each(scratch);
-            scratch.clear();
-            units = 0;
-        }
-        units += character.len_utf16();
-        scratch.extend(character.to_lowercase().next());
+        out.extend(character.to_lowercase().next());
     }
-    each(scratch);
-}
-
-fn unicode_words(text: &str, mut each: impl FnMut(&str)) {
-    let mut segments = text.split_word_bound_indices().peekable();
-    while let Some((start, segment)) = segments.next() {
-        let mut end = start + segment.len();
-        if segment.starts_with(is_unspaced) {
-            while let Some((_, more)) = segments.next_if(|(_, next)| next.starts_with(is_unspaced)) {
-                end += more.len();
-            }
-        }
-        if segment.contains(makes_a_word) {
-            each(&text[start..end]);
-        }
-    }
-}
-
-/// Letters, digits and emoji make a segment a word. The others are space, punctuation and symbols.
-fn makes_a_word(character: char) -> bool {
-    const KEYCAP: char = '\u{20e3}';
-    if character.is_ascii() {
-        return character.is_ascii_alphanumeric();
-    }
-    character.general_category_group() == GeneralCategoryGroup::Letter
-        || matches!(character.general_category(), GeneralCategory::DecimalNumber | GeneralCategory::LetterNumber)
-        || character.is_emoji_char()
-        || character == KEYCAP
-}
-
-/// Thai, Lao, Myanmar and Khmer put no space between words. The annex breaks them after every letter, and leaves
-/// better to a dictionary. Lucene keeps each run whole instead.
-fn is_unspaced(character: char) -> bool {
-    matches!(character, '\u{e00}'..='\u{eff}' | '\u{1000}'..='\u{109f}' | '\u{1780}'..='\u{17ff}')
-        && character.general_category_group() == GeneralCategoryGroup::Letter
 }
 
 const LOWER: u8 = 1;
@@ -117,7 +77,7 @@ const CLASSES: [u8; 256] = {
     classes
 };
 
-/// What the annex's rules come to for ASCII. Each word comes with whether it has capitals.
+/// What the grammar comes to for ASCII. Each word comes with whether it has capitals.
 fn ascii_words(text: &str, mut each: impl FnMut(&str, bool)) {
     let bytes = text.as_bytes();
     let mut at = 0;
@@ -169,6 +129,7 @@ mod tests {
             ("ΟΔΟΣ İstanbul Straße", "οδοσ istanbul straße"),
             ("東京タワー です 한국어", "東 京 タワー で す 한국어"),
             ("ภาษาไทย ง่าย", "ภาษาไทย ง่าย"),
+            ("★★★☆☆ ♪ ☞a♡ →", "★ ★ ★ ♪ ☞ a ♡"),
             ("½ m² 5€ ok👍🏽 🇫🇷", "m 5 ok 👍🏽 🇫🇷"),
         ] {
             assert_eq!(cut(text).join(" "), expected);
@@ -188,10 +149,10 @@ mod tests {
 
         #[test]
         fn the_ascii_path_agrees_with_the_general_one(
-            text in "[aB1_.':,;\" \r\n-]{0,24}|[\\x00-\\x7f]{0,40}|[ab]{250,260}[.aB ]{0,4}",
+            text in "[aB1_.':,;\" \r\n-]{0,24}|[\\x00-\\x7f]{0,40}|[a_]{250,260}[.aB_ ]{0,4}|_{250,520}a",
         ) {
             let mut expected = Vec::new();
-            unicode_words(&text, |word| lower_case(word, &mut String::new(), &mut |word| expected.push(word.to_owned())));
+            unicode_words(&text, |word| expected.push(word.to_ascii_lowercase()));
             prop_assert_eq!(cut(&text), expected);
         }
     }
