@@ -27,8 +27,7 @@ A serde visitor was only reasoned about. It would need no tree either, but it do
 
 **Where we differ, knowingly.** We refuse comments in JSON, half a surrogate pair, a field name that ends in a dot,
 named time zones other than `UTC`, years of five digits written as a date, and nesting beyond 100 levels. We accept
-spaces around a quoted `long`. A lone regional indicator counts as a word and `ⓐ` does not; Lucene has it the other way.
+spaces around a quoted `long`.
 
-**Left open.** A field is found by scanning the schema, which suits tens of fields better than a thousand. Word
-boundaries come from pinned tables, but lower-casing comes from the compiler's, so a newer compiler may differ on letters
-that Unicode has only just added.
+**Left open.** A field is found by scanning the schema, which suits tens of fields better than a thousand.
+The tokenizer was later [rewritten](every-code-point.md).
