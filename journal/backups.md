@@ -49,6 +49,23 @@ waits for the checkpoint to pass the pin; it also drops every fourth page. The r
 what the writers' own acknowledgements say the collection was at that epoch. With a planted bug, a scan of the newest epoch
 instead of the pinned one, the backup refused to finish: it had read 14,708 documents of 10,537.
 
+## Whatever was accepted must restore
+
+A restore uses the same requests as any client. So wherever the cluster can reach a state that no one request may ask for, a backup
+was whole and yet useless. A review found two such states, and reading for their like found three more.
+
+| The state | The cure | Not chosen |
+| --- | --- | --- |
+| A version of 2^63, by an ordinary write after the highest external one | Versions stay at the highest, and a restore lowers those of older backups to it. | Refusing the write: the document could not be edited or deleted in the usual way. Taking larger versions: clients read them as signed. |
+| A template that names a `dynamic`, which is taken only if it is the index's | Documents are loaded without templates. These are then set under whichever value they need, and the index's own value last. | Not checking templates, which would move a clear error from the mapping to some later write. |
+| More than 1,000 aliases | They are added by the thousand. | One step for all 10,000, which would hold up the coordinator. |
+| A template or a filter nested some 120 deep, so that no description of the cluster could be parsed, and no backup made | Definitions are limited to 64 levels. | |
+| A document that fits a gateway's limit alone, but not behind half a megabyte of others | It goes alone. | |
+
+`whatever_was_accepted_is_restored` sends random mappings, templates, sources, versions and aliases, with names chosen to collide, and
+compares every definition, document and searchable field after a restore. It found the template at once on the old code. On the new,
+80 cases of up to 12 indexes passed. One state is left: a document that updates have grown beyond what a small gateway takes in one request needs a larger one to restore it.
+
 ## Importing each line once
 
 Batches go in eight lanes, chosen by a hash of the id, and a lane has one batch in flight. Dealing batches to whichever

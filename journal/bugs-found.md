@@ -1,5 +1,19 @@
 # Bugs found, and what found them
 
+## By a hostile review: keys, backups and words
+
+**A reused `Idempotency-Key` destroyed acknowledged documents, with no fault at all.** Made-up ids were a hash of the key and the position,
+so a request under an expired key [replaced what the first had written](made-up-ids.md). No test of real processes waits 11 minutes, the simulation
+never used a key twice but to see it refused, and the model of keys has no ids. Test:
+`a_key_that_is_used_again_after_it_has_expired_replaces_no_document`, and one random run in 16.
+
+**Backups that passed `--check` could not be restored,** for [five reasons](backups.md#whatever-was-accepted-must-restore). The tests tried many
+faults on a few ordinary indexes, and no odd contents. Tests: `whatever_was_accepted_is_restored`, and those beside it.
+
+**The tokenizer dropped ★, ♪ and 3,235 other code points that Lucene indexes,** kept 27,479 that it drops, and folded 600 letters differently.
+The comparison with OpenSearch used English prose and common Latin letters. [Now](every-code-point.md) it uses all of Unicode. Test:
+`every_code_point_is_analyzed_as_opensearch_does`.
+
 ## By fuzzing
 
 **A segment's footer was followed before the manifest had vouched for the file** (after 6,338 inputs). A file with a bad

@@ -25,6 +25,11 @@ pub enum AliasChange {
     DeleteIndex(String),
 }
 
+impl AliasChange {
+    /// In one request. The coordinator makes them all in one step.
+    pub const MAX_AT_ONCE: usize = 1000;
+}
+
 /// Whether a name fits a pattern, in which `*` stands for any characters.
 pub fn fits(pattern: &str, name: &str) -> bool {
     let Some((first, rest)) = pattern.split_once('*') else { return pattern == name };

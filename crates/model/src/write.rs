@@ -74,6 +74,11 @@ pub struct ExternalVersion {
     pub may_repeat: bool,
 }
 
+impl ExternalVersion {
+    /// The highest number of any version, since clients read it as a signed one. Later writes stay at it.
+    pub const MAX: u64 = i64::MAX as u64;
+}
+
 /// What a [`Write`] does. Sources are JSON that nobody has checked yet: a bad one becomes its item's error.
 ///
 /// It can be decoded with `B = &[u8]`, which copies nothing.

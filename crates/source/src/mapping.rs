@@ -9,6 +9,7 @@ type Object = Map<String, Json>;
 
 /// The most parts that a dotted name may have.
 const MAX_DEPTH: usize = 20;
+const MAX_NESTING: usize = 64;
 
 const KINDS: [(&str, FieldKind); 8] = [
     ("text", FieldKind::Text),
@@ -270,6 +271,21 @@ fn render_field(schema: &Schema, field: &Field) -> Json {
 /// The last part of a name that lies directly under `prefix`.
 fn child(prefix: &str, name: &str) -> Option<String> {
     name.strip_prefix(prefix).filter(|rest| !rest.contains('.')).map(str::to_owned)
+}
+
+/// For JSON that is kept as it was given. Descriptions and backups wrap it in more, and must stay within what parsers take.
+pub(crate) fn check_nesting(value: &Json, name: &str) -> Result<(), Error> {
+    fn depth(value: &Json) -> usize {
+        match value {
+            Json::Array(items) => 1 + items.iter().map(depth).max().unwrap_or(0),
+            Json::Object(members) => 1 + members.values().map(depth).max().unwrap_or(0),
+            _ => 0,
+        }
+    }
+    if depth(value) > MAX_NESTING {
+        return Err(invalid(format!("[{name}] is limited to {MAX_NESTING} levels of nesting")));
+    }
+    Ok(())
 }
 
 pub(crate) fn as_object<'a>(value: &'a Json, name: &str) -> Result<&'a Object, Error> {

@@ -1,6 +1,6 @@
 //! Dynamic templates: an index's own rules for mapping new fields.
 
-use crate::mapping::{add_properties, as_object, invalid, show};
+use crate::mapping::{add_properties, as_object, check_nesting, invalid, show};
 use epochal_model::{Error, Schema, fits};
 use serde_json::{Value as Json, json};
 
@@ -13,6 +13,7 @@ pub struct Templates(Vec<Json>);
 impl Templates {
     /// Checks a mapping's `dynamic_templates`, and gives them as [`Schema::templates`] holds them.
     pub fn parse(schema: &Schema, list: &Json) -> Result<Vec<String>, Error> {
+        check_nesting(list, "dynamic_templates")?;
         let list = list.as_array().ok_or_else(|| invalid("[dynamic_templates] must be an array".into()))?;
         let texts = Vec::from_iter(list.iter().map(Json::to_string));
         if texts.iter().map(String::len).sum::<usize>() > MAX_BYTES {

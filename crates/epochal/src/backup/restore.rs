@@ -5,6 +5,7 @@ use crate::client::{Gateways, Refused, Target, segment};
 use crate::import::{Loader, Reading, lines_of, progress_bar};
 use crate::status::Status;
 use anyhow::{Context, Result, bail, ensure};
+use epochal_model::AliasChange;
 use indicatif::ProgressBar;
 use serde_json::{Value, json};
 use std::io::{self, Write, stdout};
@@ -12,6 +13,7 @@ use std::path::PathBuf;
 
 /// They describe the cluster that was backed up, and the new one has its own.
 const SETTINGS_LEFT_BEHIND: [&str; 5] = ["creation_date", "number_of_replicas", "provided_name", "uuid", "version"];
+const DYNAMIC_VALUES: [&str; 5] = ["false", "true", "strict", "false_allow_templates", "strict_allow_templates"];
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -87,21 +89,39 @@ fn restore(gateways: &mut Gateways, archive: &Archive, manifest: &Manifest, prog
                 archive.read(file, |file| loader.load(lines_of(progress.wrap_read(file))?))?;
             }
         }
-        let dynamic = definition["mappings"].get("dynamic").unwrap_or(&Value::Bool(true));
-        gateways.ask::<Value>("PUT", &path, &json!({"dynamic": dynamic}).to_string())?;
+        set_rules(gateways, &path, &definition["mappings"])?;
         let count = &gateways.ask::<Value>("GET", &format!("/{}/_count", segment(name)), "")?["count"];
         ensure!(count == documents, "{name} has {count} documents, where the backup has {documents}");
     }
-    // Last, and all at once, so that clients who go by an alias never see part of an index.
+    add_aliases(gateways, manifest)
+}
+
+/// Puts back the rules for unknown fields, which [`mappings`] leaves out.
+fn set_rules(gateways: &mut Gateways, path: &str, mappings: &Value) -> Result<()> {
+    let mut put = |body: Value| gateways.ask::<Value>("PUT", path, &body.to_string()).map(drop);
+    if let Some(templates) = mappings.get("dynamic_templates") {
+        // A template may name the `dynamic` that the index had when it was set, and is taken only with that one.
+        let mut attempts = DYNAMIC_VALUES.iter().map(|it| put(json!({"dynamic": it, "dynamic_templates": templates})));
+        let first = attempts.next().expect("there are values");
+        if first.is_err() && !attempts.any(|attempt| attempt.is_ok()) {
+            return first;
+        }
+    }
+    put(json!({"dynamic": mappings.get("dynamic").unwrap_or(&Value::Bool(true))}))
+}
+
+/// Last, and in as few steps as can be, so that clients who go by an alias never see part of an index.
+fn add_aliases(gateways: &mut Gateways, manifest: &Manifest) -> Result<()> {
     let mut actions = Vec::new();
     for (name, index) in &manifest.indexes {
         for (alias, options) in aliases(index) {
             let mut action = options.clone();
-            (action["index"], action["alias"]) = (json!(name), json!(alias));
+            action["index"] = json!(name);
+            action["alias"] = json!(alias);
             actions.push(json!({"add": action}));
         }
     }
-    if !actions.is_empty() {
+    for actions in actions.chunks(AliasChange::MAX_AT_ONCE) {
         gateways.ask::<Value>("POST", "/_aliases", &json!({"actions": actions}).to_string())?;
     }
     Ok(())
@@ -127,6 +147,7 @@ fn mappings(index: &SavedIndex) -> impl Iterator<Item = (Option<u64>, Value)> {
         // nor change the mapping.
         let mut mapping = mapping.clone();
         mapping["dynamic"] = false.into();
+        mapping["dynamic_templates"] = json!([]);
         (number, mapping)
     })
 }

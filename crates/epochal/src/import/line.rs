@@ -1,5 +1,6 @@
 //! Finds the id and the document in one line. Whatever would make a gateway refuse a whole `_bulk` is caught here.
 
+use epochal_model::ExternalVersion;
 use serde::Serialize;
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;
@@ -67,7 +68,7 @@ pub fn parse<'a>(line: &'a [u8], reading: Reading<'_>) -> Result<Line<'a>, Strin
     let action = Action {
         id: id.map(read_id).transpose()?,
         routing: beside("_routing").map(|routing| read_text("routing", routing)).transpose()?,
-        version: version.map(|it| it.get().parse().map_err(|_| "its version is not a number")).transpose()?,
+        version: version.map(read_version).transpose()?,
         version_type: version.map(|_| "external"),
     };
     Ok(Line::Document { action, source: wrapped.unwrap_or(line) })
@@ -93,6 +94,12 @@ fn read_text(what: &str, json: &RawValue) -> Result<String, String> {
         [b'-' | b'0'..=b'9', ..] => Ok(json.get().to_owned()),
         _ => serde_json::from_str(json.get()).map_err(|_| format!("its {what} is neither a string nor a number")),
     }
+}
+
+/// Earlier releases let a version grow beyond the highest that can be written.
+fn read_version(json: &RawValue) -> Result<u64, String> {
+    let number: u64 = json.get().parse().map_err(|_| "its version is not a number")?;
+    Ok(number.min(ExternalVersion::MAX))
 }
 
 fn read_id(json: &RawValue) -> Result<String, String> {

@@ -102,10 +102,11 @@ impl<'a> Loader<'a> {
             match parsed {
                 Ok(Line::Document { action, source }) => {
                     let lane = (action.id.as_ref().map_or(number, |id| hasher.hash_one(id)) % LANES as u64) as usize;
-                    batches[lane].push(number, &action, source)?;
-                    if batches[lane].body.len() >= BATCH_BYTES {
+                    // A large document goes alone, since with others it could be more than a gateway takes.
+                    if !batches[lane].lines.is_empty() && batches[lane].body.len() + source.len() > BATCH_BYTES {
                         lanes[lane].send(take(&mut batches[lane]))?;
                     }
+                    batches[lane].push(number, &action, source)?;
                 }
                 Ok(Line::BulkAction) => bail!("line {number} is an action of `_bulk`; post such a file to /_bulk"),
                 Ok(Line::Skipped) => {}

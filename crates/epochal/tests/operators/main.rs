@@ -8,6 +8,7 @@ mod import;
 mod lost_disks;
 mod observe;
 mod proxy;
+mod restorable;
 
 use std::process::Output;
 

@@ -9,8 +9,7 @@ use epochal_gateway::Reader;
 use epochal_model::{Alias, AliasChange, ErrorKind, Index, IndexId, fits};
 use serde_json::{Map, Value as Json, json};
 
-/// The coordinator makes them all in one step.
-const MAX_CHANGES: usize = 1000;
+const MAX_CHANGES: usize = AliasChange::MAX_AT_ONCE;
 
 /// `POST /_aliases`: all of the actions happen in one epoch.
 pub async fn change(request: Request<'_>) -> Result<Reply> {

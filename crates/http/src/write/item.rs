@@ -145,7 +145,7 @@ fn external_version(verb: Verb, number: Option<u64>, kind: Option<VersionType>) 
         (Verb::Update, ..) | (_, _, None) => {
             "internal versioning can not be used as a condition. use if_seq_no instead"
         }
-        (_, Some(number), Some(kind)) if i64::try_from(number).is_ok() => {
+        (_, Some(number), Some(kind)) if number <= ExternalVersion::MAX => {
             return Ok(Some(ExternalVersion { number, may_repeat: kind == VersionType::ExternalGte }));
         }
         _ => "an external version must be given, and be below 2^63",

@@ -206,7 +206,7 @@ fn next_number(id: &str, old: Option<&Version>, given: Option<ExternalVersion>) 
             )))
         }
         (_, Some(given)) => Ok(given.number),
-        (old, None) => Ok(old.map_or(1, |old| old.saturating_add(1))),
+        (old, None) => Ok(old.map_or(1, |old| ExternalVersion::MAX.min(old + 1))),
     }
 }
 

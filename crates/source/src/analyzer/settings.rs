@@ -1,7 +1,7 @@
 //! The `analysis` settings of an index.
 
 use super::{Analyzer, ENGLISH, Rules, english_stop_words};
-use crate::mapping::{as_object, invalid, show};
+use crate::mapping::{as_object, check_nesting, invalid, show};
 use crate::{excerpt, parse_keyword};
 use epochal_model::{Analyzers, Error, WordFilter};
 use serde_json::{Map, Value as Json};
@@ -16,6 +16,7 @@ const MAX_FILTERS: usize = 16;
 
 /// Reads an index's `analysis` settings. Whatever is not supported is an error that names it.
 pub fn parse_analyzers(settings: &Json) -> Result<Analyzers, Error> {
+    check_nesting(settings, "analysis")?;
     let definition = settings.to_string();
     if definition.len() > MAX_DEFINITION_BYTES {
         return Err(invalid(format!("[analysis] is limited to {} KB", MAX_DEFINITION_BYTES >> 10)));

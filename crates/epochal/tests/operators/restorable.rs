@@ -1,0 +1,268 @@
+//! Whatever a cluster has accepted can be backed up and restored, and is then the same.
+
+use crate::harness::{Client, Server, epochal, stdout};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::select;
+use proptest::test_runner::TestRunner;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use std::path::Path;
+
+const HIGHEST_VERSION: u64 = i64::MAX as u64;
+const INDEXES: &[&str] = &["shop", "metrics", "é+%25&a=b", "...", ".a", "b", "c", "d", "e", "f", "g", "h"];
+const IDS: &[&str] = &["1", "2", "a/b\n\"\0\\", " ", "_doc", "😀"];
+/// Few, so that they meet: as a field and an object, or as a mapping's own words.
+const KEYS: &[&str] =
+    &["a", "b", "a.b", "b.a.a", "dynamic", "properties", "type", "é \\\"", "_source", "\\ud83d\\ude00"];
+const SCALARS: &[&str] = &[
+    "1",
+    "-0",
+    "1.10",
+    "1e999",
+    "99999999999999999999",
+    "true",
+    "null",
+    "[]",
+    "{}",
+    r#""""#,
+    r#""7""#,
+    r#""Oak ★""#,
+    r#""2024-03-05""#,
+    r#""\u0000\n""#,
+    r#""\ud800""#,
+];
+const DYNAMIC: &[&str] = &["true", "false", "strict", "false_allow_templates", "strict_allow_templates"];
+const TYPES: &[&str] = &["text", "keyword", "integer", "long", "float", "date", "boolean", "flat_object", "object"];
+
+/// Its method, its path below the index, and its body. Many are refused, which does not matter.
+type Request = (&'static str, String, String);
+
+fn encoded(name: &str) -> String {
+    utf8_percent_encode(name, NON_ALPHANUMERIC).to_string()
+}
+
+fn object_of(values: impl Strategy<Value = String>) -> impl Strategy<Value = String> {
+    let space = select(&["", "", " ", "\r\n"][..]);
+    let member = (select(KEYS), space, values).prop_map(|(key, space, value)| format!("\"{key}\":{space}{value}"));
+    vec(member, 0..3).prop_map(|members| format!("{{{}}}", members.join(",")))
+}
+
+fn source() -> impl Strategy<Value = String> {
+    object_of(select(SCALARS).prop_map(String::from).prop_recursive(2, 6, 2, |inner| {
+        prop_oneof![object_of(inner.clone()), vec(inner, 1..3).prop_map(|items| format!("[{}]", items.join(",")))]
+    }))
+}
+
+fn field() -> impl Strategy<Value = String> {
+    let parameters = prop_oneof![
+        6 => Just(String::new()),
+        2 => select(DYNAMIC).prop_map(|dynamic| format!(r#","dynamic":"{dynamic}""#)),
+        1 => select(TYPES).prop_map(|kind| format!(r#","fields":{{"b":{{"type":"{kind}"}}}}"#)),
+        1 => select(&[r#","index":false"#, r#","doc_values":false"#, r#","store":true"#][..]).prop_map(String::from),
+    ];
+    (select(TYPES), parameters).prop_map(|(kind, parameters)| format!(r#"{{"type":"{kind}"{parameters}}}"#))
+}
+
+fn mapping() -> impl Strategy<Value = String> {
+    let template = |dynamic: &str, kind: &str, mapping: &str| {
+        let template = format!(r#"{{"t":{{"match_mapping_type":"{kind}","mapping":{mapping}}}}}"#);
+        format!(r#"{{"dynamic":"{dynamic}","dynamic_templates":[{template}]}}"#)
+    };
+    prop_oneof![
+        4 => object_of(field()).prop_map(|properties| format!(r#"{{"properties":{properties}}}"#)),
+        2 => select(DYNAMIC).prop_map(|dynamic| format!(r#"{{"dynamic":"{dynamic}"}}"#)),
+        1 => (select(DYNAMIC), select(&["*", "string", "long", "object"][..]), field())
+            .prop_map(move |(dynamic, kind, mapping)| template(dynamic, kind, &mapping)),
+        1 => select(DYNAMIC)
+            .prop_map(move |it| template(it, "object", &format!(r#"{{"type":"object","dynamic":"{it}"}}"#))),
+    ]
+}
+
+fn creation() -> impl Strategy<Value = Request> {
+    let settings = select(vec![
+        json!({}),
+        json!({"number_of_shards": 7, "split_hot_terms": false}),
+        json!({"analysis.analyzer.default.type": "english"}),
+        json!({"analysis": {"filter": {"same": {"type": "synonym", "synonyms": ["oak, ★"], "updateable": [{}]}}}}),
+    ]);
+    let mappings = prop_oneof![mapping(), Just(r#"{"dynamic":false}"#.to_owned())];
+    (settings, mappings).prop_map(|(a, b)| ("PUT", String::new(), format!(r#"{{"settings":{a},"mappings":{b}}}"#)))
+}
+
+fn request() -> impl Strategy<Value = Request> {
+    let id = || select(IDS).prop_map(encoded);
+    let options = prop_oneof![
+        4 => Just(String::new()),
+        1 => id().prop_map(|routing| format!("routing={routing}")),
+        2 => select(vec![0, 41, HIGHEST_VERSION]).prop_map(|it| format!("version={it}&version_type=external")),
+    ];
+    let alias = select(&["{}", r#"{"is_write_index":true}"#, r#"{"is_write_index":false}"#][..]);
+    prop_oneof![
+        8 => (id(), options, source()).prop_map(|(id, options, body)| ("PUT", format!("/_doc/{id}?{options}"), body)),
+        2 => source().prop_map(|body| ("POST", "/_doc".into(), body)),
+        3 => (id(), source()).prop_map(|(id, doc)| ("POST", format!("/_update/{id}"), format!(r#"{{"doc":{doc}}}"#))),
+        1 => id().prop_map(|id| ("DELETE", format!("/_doc/{id}"), String::new())),
+        5 => mapping().prop_map(|body| ("PUT", "/_mapping".into(), body)),
+        1 => (select(&["live", "É%"][..]), alias)
+            .prop_map(|(name, body)| ("PUT", format!("/_alias/{}", encoded(name)), body.into())),
+    ]
+}
+
+/// All that a restore must keep of every index: its definition, its documents, and by which fields each is found.
+fn contents(client: &Client) -> BTreeMap<String, Value> {
+    let Value::Object(definitions) = client.get("/_all").ok() else { panic!("indexes are listed in an object") };
+    let describe = |(name, mut index): (String, Value)| {
+        index["settings"]["index"]["uuid"].take();
+        let path = format!("/{}/_search", encoded(&name));
+        let mut fields = Vec::new();
+        list_fields("", &index["mappings"], &mut fields);
+        for field in fields {
+            let reply =
+                client.post(&path, json!({"query": {"exists": {"field": field}}, "_source": false, "size": 99}));
+            index["found"][field] = if reply.status == 200 { json!(hits(&reply.text)) } else { json!(reply.status) };
+        }
+        index["documents"] = json!(hits(&client.post(&path, json!({"version": true, "size": 99})).text));
+        (name, index)
+    };
+    definitions.into_iter().map(describe).collect()
+}
+
+fn list_fields(prefix: &str, definition: &Value, fields: &mut Vec<String>) {
+    for (name, inner) in ["properties", "fields"].iter().filter_map(|key| definition[key].as_object()).flatten() {
+        fields.push(format!("{prefix}{name}"));
+        list_fields(&format!("{prefix}{name}."), inner, fields);
+    }
+}
+
+/// As sorted text, since sources may hold what no parser of values takes. A restore turns line breaks into spaces.
+fn hits(answer: &str) -> Vec<String> {
+    let member = |json: &str, name: &str| {
+        serde_json::from_str::<BTreeMap<&str, &RawValue>>(json).expect(answer)[name].get().to_owned()
+    };
+    let hits: Vec<Box<RawValue>> = serde_json::from_str(&member(&member(answer, "hits"), "hits")).unwrap();
+    let mut hits = Vec::from_iter(hits.iter().map(|hit| hit.get().replace(['\r', '\n'], " ")));
+    hits.sort();
+    hits
+}
+
+fn run(command: &str, dir: &Path, client: &Client) {
+    stdout(epochal().arg(command).arg(dir).args(["--url", &client.url]).output().unwrap());
+}
+
+fn delete_all(client: &Client) {
+    for name in client.get("/_alias").ok().as_object().unwrap().keys() {
+        client.delete(&format!("/{}", encoded(name))).ok();
+    }
+}
+
+#[track_caller]
+fn assert_restorable(client: &Client) {
+    let dir = tempfile::tempdir().unwrap();
+    let before = contents(client);
+    run("backup", dir.path(), client);
+    delete_all(client);
+    run("restore", dir.path(), client);
+    let after = contents(client);
+    assert!(after.keys().eq(before.keys()));
+    before.iter().for_each(|(name, index)| assert_eq!(after[name], *index, "{name}"));
+}
+
+/// `PROPTEST_CASES` makes it longer.
+#[test]
+fn whatever_was_accepted_is_restored() {
+    let server = Server::start();
+    let client = server.client();
+    let cases = std::env::var("PROPTEST_CASES").map_or(10, |cases| cases.parse().unwrap());
+    let config = ProptestConfig { cases, max_shrink_time: 60_000, failure_persistence: None, ..Default::default() };
+    let histories = vec((creation(), vec(request(), 0..40)), 1..=INDEXES.len());
+    let outcome = TestRunner::new(config).run(&histories, |histories| {
+        delete_all(&client);
+        std::thread::scope(|scope| {
+            for (name, (creation, requests)) in INDEXES.iter().zip(&histories) {
+                let client = &client;
+                scope.spawn(move || {
+                    for (method, path, body) in std::iter::once(creation).chain(requests) {
+                        let reply = client.send(method, &format!("/{}{path}", encoded(name)), body);
+                        assert!(reply.status < 500, "{reply:?}");
+                    }
+                });
+            }
+        });
+        assert_restorable(&client);
+        Ok(())
+    });
+    outcome.unwrap();
+}
+
+#[test]
+fn a_version_stays_at_the_highest_that_can_be_restored() {
+    let server = Server::start();
+    let client = server.client();
+    client.put(&format!("/shop/_doc/1?version={HIGHEST_VERSION}&version_type=external"), json!({})).ok();
+    assert_eq!(client.put("/shop/_doc/1", json!({"n": 1})).ok()["_version"], HIGHEST_VERSION);
+    assert_restorable(&client);
+}
+
+#[test]
+fn templates_are_restored_whatever_dynamic_they_name() {
+    let server = Server::start();
+    let client = server.client();
+    let templates = json!([{"objects": {"mapping": {"type": "object", "dynamic": "strict"}}}]);
+    for index in ["/kept", "/changed"] {
+        client.put(index, json!({"mappings": {"dynamic": "strict", "dynamic_templates": templates}})).ok();
+    }
+    client.put("/changed/_mapping", json!({"dynamic": true})).ok();
+    assert_restorable(&client);
+}
+
+#[test]
+fn more_aliases_are_restored_than_one_request_may_add() {
+    let server = Server::start();
+    let client = server.client();
+    for index in ["a", "b"] {
+        let aliases = Value::from_iter((0..600).map(|number| (format!("{index}{number}"), json!({}))));
+        client.put(&format!("/{index}"), json!({"aliases": aliases})).ok();
+    }
+    assert_restorable(&client);
+}
+
+#[test]
+fn a_definition_of_any_depth_is_refused_or_restored() {
+    let server = Server::start();
+    let client = server.client();
+    for depth in [50, 121, 122, 123] {
+        let deep = (0..depth).fold(json!(1), |inner, _| json!([inner]));
+        let filter = json!({"type": "synonym", "synonyms": [], "updateable": deep});
+        let templates = json!([{"deep": {"mapping": {"a": deep}}}]);
+        let settings = client.put(&format!("/s{depth}"), json!({"settings": {"analysis.filter.deep": filter}}));
+        let mappings = client.put(&format!("/m{depth}"), json!({"mappings": {"dynamic_templates": templates}}));
+        assert!(depth > 50 || (settings.status, mappings.status) == (200, 200));
+    }
+    assert_restorable(&client);
+}
+
+/// The first release made it, with a version beyond the highest, and before `★` was a word.
+#[test]
+fn a_backup_of_format_1_is_restored() {
+    let server = Server::start();
+    let client = server.client();
+    let dir = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/operators/backup-format-1");
+    run("restore", &dir, &client);
+
+    let manifest: Value = std::fs::read_to_string(dir.join("manifest.json")).unwrap().parse().unwrap();
+    for (name, index) in contents(&client) {
+        let mut saved = manifest["indexes"][&name]["definition"].clone();
+        saved["settings"]["index"]["uuid"].take();
+        assert!(["aliases", "mappings", "settings"].iter().all(|part| index[part] == saved[part]), "{index}");
+    }
+    let count = |query: Value| client.post("/live/_count", json!({"query": query})).ok()["count"].take();
+    assert_eq!(count(json!({"match": {"title": {"query": "cafe ★", "operator": "and"}}})), 1);
+    assert_eq!(count(json!({"exists": {"field": "size"}})), 2);
+    assert_eq!(client.get("/shop/_doc/early").ok()["_source"]["size"], "large");
+    assert_eq!(client.get("/shop/_doc/routed?routing=r").ok()["_version"], 41);
+    assert_eq!(client.get("/shop/_doc/highest").ok()["_version"], HIGHEST_VERSION);
+    assert_eq!(client.get("/makers/_source/1").ok(), json!({"address": {}}));
+}
