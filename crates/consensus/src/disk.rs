@@ -9,12 +9,14 @@
 //! the log as a whole, such as recovery, saves a new image, so that a crash leaves the old log or the new one.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::Bytes;
 use epochal_platform::{Dir, Host, Log};
-use futures::future::join;
+use futures::future::{BoxFuture, join};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard, mpsc};
+use tokio::time::sleep;
 
 use crate::image::{Ballot, Entry, Image};
 use crate::wire::encode;
@@ -23,6 +25,7 @@ const DIR: &str = "coordinator";
 const LOG_DIR: &str = "log";
 const IMAGE_FILE: &str = "image";
 const LOG_FILE_BYTES: u64 = 1 << 20;
+const VERIFY_IMAGE_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 struct Saved {
@@ -42,6 +45,8 @@ pub enum Write {
     Replace(Image),
     /// The image that the records so far lead to, which lets them go. Later writes do not wait for it.
     Compact(Image),
+    /// The same image, to take the place of every file, since one is damaged.
+    Mend(Image),
 }
 
 /// The replica's end of a running [`Disk`]. Writes are numbered from 1, and become durable in that order.
@@ -115,6 +120,29 @@ impl Disk {
         self.replace(image).await
     }
 
+    /// Reads the files over and over, and returns once one is damaged or cannot be read. Nothing else reads them before
+    /// the next start, when the peers that this replica would recover from may be down or damaged too.
+    pub fn scrub(&self) -> BoxFuture<'static, io::Error> {
+        let disk = self.clone();
+        Box::pin(async move {
+            tokio::select! {
+                biased;
+                error = disk.log.scrub(&disk.host) => error,
+                error = disk.scrub_image() => error,
+            }
+        })
+    }
+
+    async fn scrub_image(&self) -> io::Error {
+        loop {
+            sleep(VERIFY_IMAGE_EVERY).await;
+            let dir = self.dir.clone();
+            if let Err(error) = self.host.background(move || dir.verify_saved(IMAGE_FILE)).await {
+                return error;
+            }
+        }
+    }
+
     /// Returns a queue of writes, and the work of carrying them out, which ends once the queue has been dropped.
     pub fn writer(self) -> (Writes, impl Future<Output = ()>) {
         let (queue, writes) = mpsc::unbounded_channel();
@@ -159,6 +187,13 @@ impl Disk {
                     Write::Replace(image) => {
                         self.append(std::mem::take(&mut records)).await?;
                         let _turn = saving.lock().await;
+                        self.replace(image).await?;
+                    }
+                    Write::Mend(image) => {
+                        self.append(std::mem::take(&mut records)).await?;
+                        let _turn = saving.lock().await;
+                        let log = self.log.clone();
+                        self.host.blocking(move || log.roll()).await?;
                         self.replace(image).await?;
                     }
                     // If the last compaction is still being saved, skipping this one only leaves the log longer.

@@ -96,11 +96,11 @@ async fn live<S: StateMachine>(
     applier.check_within(&image)?;
     inbox.abstain(Some(own), disk.begin(image.clone())).await?;
 
-    let (writes, writer) = disk.writer();
+    let (writes, writer) = disk.clone().writer();
     let replica = Replica::new(context, image, writes, applier)?;
     // The next life must not open the files while this one's writes are still under way.
     let take_part = async {
-        let (error, image) = replica.run(inbox).await;
+        let (error, image) = replica.run(inbox, &disk).await;
         context.publish(Standing::Failed(error.to_string()));
         *known = Some(image);
         error

@@ -16,7 +16,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use tracing::warn;
 
 use crate::applier::Applier;
-use crate::disk::{Record, Write, Writes};
+use crate::disk::{Disk, Record, Write, Writes};
 use crate::image::{Ballot, COMMAND_MARK, Entry, Image, Position, Snapshot, Storage};
 use crate::inbox::{Event, Inbox, Proposer};
 use crate::life::Context;
@@ -103,23 +103,30 @@ impl<'a, S: StateMachine> Replica<'a, S> {
     }
 
     /// Takes part until something fails. Returns the cause, and all that the replica knew.
-    pub async fn run(mut self, inbox: &mut Inbox<S>) -> (io::Error, Image) {
-        let Err(error) = self.serve(inbox).await;
+    pub async fn run(mut self, inbox: &mut Inbox<S>, disk: &Disk) -> (io::Error, Image) {
+        let Err(error) = self.serve(inbox, disk).await;
         self.applier.abandon_proposers();
         (error, std::mem::take(&mut self.node.mut_store().image))
     }
 
-    async fn serve(&mut self, inbox: &mut Inbox<S>) -> io::Result<Infallible> {
+    async fn serve(&mut self, inbox: &mut Inbox<S>, disk: &Disk) -> io::Result<Infallible> {
         // Ticks missed while this process was not running are dropped: they say nothing about the leader.
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut events = Vec::new();
+        let mut scrub = disk.scrub();
         loop {
             self.act()?;
             tokio::select! {
                 biased;
                 _ = ticks.tick() => self.tick(),
                 progress = self.writes.advance() => progress?,
+                error = &mut scrub => {
+                    tracing::error!(%error, "the coordinator's files will be written anew from memory");
+                    self.context.host.count_damage();
+                    self.writes.push(Write::Mend(self.node.store().image.clone()));
+                    scrub = disk.scrub();
+                }
                 Some((peer, status)) = self.links.transferred() => self.node.report_snapshot(raft_id(peer), status),
                 1.. = inbox.events.recv_many(&mut events, MAX_EVENTS_AT_ONCE) => {
                     events.drain(..).try_for_each(|event| self.handle(event))?;

@@ -104,6 +104,8 @@ pub struct NodeStatus {
     pub durable_epoch: Epoch,
     /// The calls that it has taken since it started, if it answers.
     pub calls_served: Option<u64>,
+    /// How often it has found one of its files damaged since it started, if it answers.
+    pub damage_found: Option<u64>,
     /// The sets in whose majorities it counts.
     pub holds: Vec<ReplicaSet>,
     /// Whether it is to be removed once it holds nothing.

@@ -12,7 +12,7 @@ use epochal_platform::{Host, is_damage};
 use epochal_replica::{Replicas, Routes, Stopped};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{io, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 const IDENTITY_FILE: &str = "identity";
@@ -21,6 +21,7 @@ const DATA_FORMAT: u32 = 5;
 const BETWEEN_LIVES: Duration = Duration::from_secs(1);
 /// Then a life is tried anyway, as it may free some room, or have something to lend.
 const MOST_DISK_PROBES: usize = 10;
+const VERIFY_IDENTITY_EVERY: Duration = Duration::from_secs(10);
 const TRACK_PEERS: Duration = Duration::from_millis(500);
 
 /// How to run a node.
@@ -116,6 +117,7 @@ impl Node {
             state: [coordinator, gateway, failure].into_iter().flatten().fold(replicas, Ord::max),
             durable,
             calls_served: self.rpc.calls_served(),
+            damage_found: self.host.damage_found(),
             copied: self.replicas.copied(),
         }
     }
@@ -135,7 +137,11 @@ impl Node {
             let saved = if has_identity { Ok(()) } else { self.save_identity(cluster).await };
             has_identity = saved.is_ok();
             let stopped = match saved {
-                Ok(()) => self.replicas.live(joined).await,
+                Ok(()) => tokio::select! {
+                    biased;
+                    stopped = self.replicas.live(joined) => stopped,
+                    never = self.scrub_identity(cluster) => match never {},
+                },
                 Err(error) => Stopped::Disk(error.to_string()),
             };
             match stopped {
@@ -150,6 +156,19 @@ impl Node {
     async fn save_identity(&self, cluster: u64) -> io::Result<()> {
         let (dir, name) = (self.host.dir(), self.member.name.clone());
         self.host.blocking(move || dir.save(IDENTITY_FILE, &Identity { format: DATA_FORMAT, cluster, name })).await
+    }
+
+    async fn scrub_identity(&self, cluster: u64) -> Infallible {
+        loop {
+            sleep(VERIFY_IDENTITY_EVERY).await;
+            let dir = self.host.dir();
+            if let Err(error) = self.host.blocking(move || dir.verify_saved(IDENTITY_FILE)).await {
+                tracing::error!("the identity will be written anew: {error}");
+                self.host.count_damage();
+                // If this fails, the next round tries again.
+                let _ = self.save_identity(cluster).await;
+            }
+        }
     }
 
     /// A life begins by checking every file, which is in vain while the disk takes not even a small write.

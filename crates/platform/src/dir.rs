@@ -164,6 +164,12 @@ impl Dir {
         })
     }
 
+    /// Checks that a value which has been saved is still there, and intact.
+    pub fn verify_saved(&self, name: &str) -> io::Result<()> {
+        let bytes = self.read(name)?;
+        self.at(name, |_| SAVED.open(&bytes).map(drop))
+    }
+
     /// Writes a whole file atomically and durably.
     pub(crate) fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let draft = format!("{name}.new");

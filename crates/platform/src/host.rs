@@ -5,6 +5,7 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ pub struct Host {
     pub(crate) has_own_cores: bool,
     /// Each job of [`Host::background`] holds a receiver.
     pub(crate) in_background: watch::Sender<()>,
+    pub(crate) damage_found: Arc<AtomicU64>,
 }
 
 impl Host {
@@ -41,7 +43,14 @@ impl Host {
         let disk = RealDisk::lock(data_dir)
             .map_err(|error| io::Error::new(error.kind(), format!("data directory {}: {error}", data_dir.display())))?;
         let (process, dir) = (Arc::new(RealProcess::new(tls)), Dir::new(Arc::new(disk), data_dir));
-        Ok(Host { process, dir, memory: Host::USUAL_MEMORY, has_own_cores: false, in_background: Default::default() })
+        Ok(Host {
+            process,
+            dir,
+            memory: Host::USUAL_MEMORY,
+            has_own_cores: false,
+            in_background: Default::default(),
+            damage_found: Arc::default(),
+        })
     }
 
     /// The same host, with a memory budget of so many bytes.
@@ -143,6 +152,16 @@ impl Host {
     /// shrunk it so that a small workload gets there.
     pub fn limit(&self, usual: usize) -> usize {
         self.dir.limit(usual)
+    }
+
+    /// Takes note that some file was found damaged.
+    pub fn count_damage(&self) {
+        self.damage_found.fetch_add(1, Relaxed);
+    }
+
+    /// How often that has happened in this process. Damage is soon mended, but a disk that keeps causing it must go.
+    pub fn damage_found(&self) -> u64 {
+        self.damage_found.load(Relaxed)
     }
 
     /// The data directory.

@@ -56,7 +56,10 @@ impl Shared {
     pub fn read<T>(&self, work: impl FnOnce() -> T) -> Result<T, Damage> {
         match self.damage.get() {
             Some(damage) => Err(damage.clone()),
-            None => Damage::catch(work).inspect_err(|damage| self.note(damage)),
+            None => Damage::catch(work).inspect_err(|damage| {
+                tracing::debug!("a read has met damage: {damage}");
+                self.note(damage);
+            }),
         }
     }
 

@@ -36,6 +36,8 @@ pub struct Health {
     pub durable: Option<Epoch>,
     /// The calls that it has taken since it started.
     pub calls_served: u64,
+    /// How often it has found one of its files damaged since it started.
+    pub damage_found: u64,
     /// The bytes that have arrived of a replica that is being moved to it, and those in all.
     pub copied: Option<(u64, u64)>,
 }
@@ -75,7 +77,17 @@ impl Gateway {
             let holds = holdings.remove(&node).unwrap_or_default();
             let (leaving, lost) = (roster.is_leaving(node), roster.is_lost(node));
             let calls_served = healths.get(&node).map(|health| health.calls_served);
-            NodeStatus { member: member.clone(), state, durable_epoch, calls_served, holds, leaving, lost }
+            let damage_found = healths.get(&node).map(|health| health.damage_found);
+            NodeStatus {
+                member: member.clone(),
+                state,
+                durable_epoch,
+                calls_served,
+                damage_found,
+                holds,
+                leaving,
+                lost,
+            }
         });
         let moves = roster.moves.iter().map(|it| {
             let handed_over = it.handed_over.is_some();

@@ -72,13 +72,16 @@ fn describe_move(MoveStatus { set, from, to, handed_over, copied }: &MoveStatus)
     })
 }
 
-fn describe_node(NodeStatus { member, state, durable_epoch, holds, leaving, lost, .. }: &NodeStatus) -> Json {
+fn describe_node(
+    NodeStatus { member, state, durable_epoch, damage_found, holds, leaving, lost, .. }: &NodeStatus,
+) -> Json {
     let mut node = json!({
         "name": member.name,
         "zone": member.zone,
         "roles": role_names(member.roles),
         "state": state_name(state),
         "durable_epoch": durable_epoch,
+        "damage_found": damage_found,
         "holds": holds.iter().map(ToString::to_string).collect::<Json>(),
         "leaving": leaving,
         "lost": lost,

@@ -59,8 +59,11 @@ impl Gauges {
         let leader = self.family("node_is_leader", "1 for the member that leads the coordinator.", ["node"]);
         let calls =
             self.family("node_calls_served", "Calls between nodes that it has taken since it started.", ["node"]);
-        for NodeStatus { member, state: its_state, calls_served, .. } in &status.nodes {
+        let help = "How often it has found one of its files damaged since it started.";
+        let damage = self.family("node_damage_found", help, ["node"]);
+        for NodeStatus { member, state: its_state, calls_served, damage_found, .. } in &status.nodes {
             calls_served.inspect(|&served| calls([&member.name], served as f64));
+            damage_found.inspect(|&found| damage([&member.name], found as f64));
             let roles = role_names(member.roles).join(",");
             for name in states.iter().map(state_name) {
                 state([&member.name, &member.zone, &roles, name], (name == state_name(its_state)).into());

@@ -1,6 +1,7 @@
 //! A write-ahead log: records are appended and synced at one end, and trimmed a file at a time from the other.
 
 mod format;
+mod scrub;
 
 use std::collections::VecDeque;
 use std::io;
@@ -126,11 +127,32 @@ impl Log {
                 dir.at(&format.name(), |_| file.sync())?;
             }
         }
+        self.begin_file(next)
+    }
+
+    /// Begins a new file, so that all that has been written so far can be trimmed. It is how an owner that has the
+    /// records' contents in memory gets rid of a damaged file.
+    pub fn roll(&self) -> io::Result<()> {
+        let mut failure = self.0.appending.lock();
+        if let Some(error) = &*failure {
+            return Err(io::Error::new(error.kind(), format!("an earlier append failed: {error}")));
+        }
+        let last = self.0.files.lock().back().map(|last| (last.format, last.file.clone(), last.end()));
+        let Some((format, file, end)) = last else { return Ok(()) };
+        let rolled = self.0.dir.at(&format.name(), |_| file.sync()).and_then(|()| self.begin_file(end));
+        rolled.map(drop).inspect_err(|error| *failure = Some(io::Error::new(error.kind(), error.to_string())))
+    }
+
+    /// It takes the place of a last file that has no records.
+    fn begin_file(&self, next: u64) -> io::Result<(Format, Arc<dyn File>, u64)> {
+        let Shared { dir, files, .. } = &*self.0;
         let format = Format { first: next };
         dir.replace(&format.name(), &format.header())?;
         let file: Arc<dyn File> = dir.open(&format.name())?.into();
         let len = HEADER_BYTES as u64;
-        files.lock().push_back(LogFile { format, file: file.clone(), len, records: Vec::new() });
+        let mut files = files.lock();
+        files.retain(|file| file.format.first != next);
+        files.push_back(LogFile { format, file: file.clone(), len, records: Vec::new() });
         Ok((format, file, len))
     }
 
@@ -219,6 +241,8 @@ impl LogFile {
                 let cause = format!("it ends before record {}, but the next file starts at {}", this.end(), next.first);
                 return Err(damage(cause));
             }
+            // Its last seal was synced before the next file began, so the scrub is to find nothing else after its records.
+            this.len = bytes.len() as u64;
             return Ok(this);
         }
         if scan.intact < bytes.len() {

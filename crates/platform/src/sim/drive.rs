@@ -1,6 +1,6 @@
 //! A machine's storage, which knows what has been synced and so what a power cut may take.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU8;
@@ -92,14 +92,21 @@ impl Drive {
     }
 
     pub fn flip_bit(&mut self, fate: &Fate, among: impl Fn(&str) -> bool) -> Option<String> {
-        let mut files = Vec::new();
-        for (path, dir) in &self.dirs {
-            files.extend(dir.files.iter().map(|(name, file)| (path.join(name).display().to_string(), file)));
-        }
+        let mut files = Vec::from_iter(self.files());
         files.retain(|(path, file)| among(path) && !file.lock().bytes.is_empty());
         let (path, file) = files.get(fate.below(files.len().max(1)))?;
         file.lock().flip_bit(fate);
         Some(path.clone())
+    }
+
+    pub fn rotten_files(&self) -> Vec<String> {
+        self.files().filter(|(_, file)| !file.lock().flipped.is_empty()).map(|(path, _)| path).collect()
+    }
+
+    fn files(&self) -> impl Iterator<Item = (String, &Inode)> {
+        self.dirs
+            .iter()
+            .flat_map(|(path, dir)| dir.files.iter().map(|(name, file)| (path.join(name).display().to_string(), file)))
     }
 }
 
@@ -167,11 +174,13 @@ pub struct Content {
     clean: usize,
     replaced: Vec<u8>,
     maps: Vec<Weak<[AtomicU8]>>,
+    /// Each bit that is flipped, as its byte's offset and a mask.
+    flipped: BTreeSet<(usize, u8)>,
 }
 
 impl Content {
     fn synced(bytes: Arc<Vec<u8>>) -> Content {
-        Content { clean: bytes.len(), bytes, replaced: Vec::new(), maps: Vec::new() }
+        Content { clean: bytes.len(), bytes, ..Content::default() }
     }
 
     pub fn share(&self) -> Arc<Vec<u8>> {
@@ -189,11 +198,15 @@ impl Content {
         let at = fate.below(self.bytes.len());
         let mask = 1 << fate.below(8);
         Arc::make_mut(&mut self.bytes)[at] ^= mask;
+        if !self.flipped.remove(&(at, mask)) {
+            self.flipped.insert((at, mask));
+        }
         self.maps.iter().filter_map(Weak::upgrade).for_each(|map| Map(map).flip(at, mask));
     }
 
     /// The bytes, for changing from `offset` on.
     pub fn dirty_from(&mut self, offset: usize) -> &mut Vec<u8> {
+        self.flipped.retain(|&(at, _)| at < offset);
         if offset < self.clean {
             self.replaced.splice(..0, self.bytes[offset..self.clean].iter().copied());
             self.clean = offset;

@@ -63,7 +63,14 @@ impl Machine {
         let process = SimProcess::new(self.hardware.clone());
         *self.process.lock() = Some(process.clone());
         let dir = Dir::new(Arc::new(SimDisk(process.clone())), Path::new(ROOT));
-        Host { process, dir, memory: Host::USUAL_MEMORY, has_own_cores: false, in_background: Default::default() }
+        Host {
+            process,
+            dir,
+            memory: Host::USUAL_MEMORY,
+            has_own_cores: false,
+            in_background: Default::default(),
+            damage_found: Arc::default(),
+        }
     }
 
     /// Whether there is a process, frozen or not.
@@ -143,6 +150,11 @@ impl Machine {
     /// process that has the file mapped sees the change at once.
     pub fn flip_bit(&self, among: impl Fn(&str) -> bool) -> Option<String> {
         self.hardware.drive.lock().flip_bit(&self.hardware.fate, among)
+    }
+
+    /// The files that still have a bit which [`Machine::flip_bit`] flipped. A power cut may make it forget some.
+    pub fn rotten_files(&self) -> Vec<String> {
+        self.hardware.drive.lock().rotten_files()
     }
 
     /// While set, creating a file fails, and a write fails part of the way through.

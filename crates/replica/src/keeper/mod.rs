@@ -91,6 +91,7 @@ impl Keeper<'_> {
                 Halt::Outvoted(epoch)
             }
             error = self.replica.store.maintain() => error.into(),
+            error = self.replica.log.scrub(&self.replica.host) => error.into(),
             Err(error) = self.trim_log() => error.into(),
             Err(error) = self.guard_space() => error.into(),
         }

@@ -157,7 +157,7 @@ impl Life {
             tokio::select! {
                 biased;
                 () = self.ended() => {}
-                Err(error) = staging_log.run(&jobs, &staging) => self.fail(error),
+                Err(error) = staging_log.run(&self.context.host, &jobs, &staging) => self.fail(error),
             }
             jobs.finish().await;
         };
@@ -217,6 +217,7 @@ impl Life {
     fn condemn(&self, cause: impl Display) {
         let reason = format!("{} is damaged, and must be copied from a peer: {cause}", self.set);
         tracing::error!("{reason}");
+        self.context.host.count_damage();
         *self.slot.write() = Slot::Closed(NodeState::Failed(reason));
     }
 

@@ -10,7 +10,7 @@ use crate::{decode, encode};
 use bytes::Bytes;
 use epochal_coordinator::ProposalId;
 use epochal_model::LogTime;
-use epochal_platform::{Dir, Log, is_damage};
+use epochal_platform::{Dir, Host, Log, is_damage};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
 use std::{io, time::Duration};
@@ -33,7 +33,7 @@ pub(crate) struct Staging {
 
 #[derive(Default)]
 struct Held {
-    slices: BTreeMap<ProposalId, (LogTime, Bytes)>,
+    slices: BTreeMap<ProposalId, Stage>,
     bytes: usize,
     /// The time of some epoch that the watermark covers. A slice with an earlier deadline will never be sealed, or
     /// else is in the epoch logs of a majority.
@@ -117,7 +117,7 @@ impl Staging {
     }
 
     pub fn slice(&self, batch: ProposalId) -> Option<Bytes> {
-        self.held.lock().slices.get(&batch).map(|(_, slice)| slice.clone())
+        self.held.lock().slices.get(&batch).map(|stage| stage.slice.clone())
     }
 
     /// Frees the memory of these batches, of an epoch that the horizon has passed and that was sealed at `settled`,
@@ -129,12 +129,12 @@ impl Staging {
         if settled.0 >= held.settled.0 + 1000 {
             held.settled = settled;
             let before = held.slices.len();
-            held.slices.retain(|_, (deadline, _)| *deadline >= settled);
+            held.slices.retain(|_, stage| stage.deadline >= settled);
             let count = before - held.slices.len();
             if count > 0 {
                 tracing::debug!(count, "dropped staged slices that are past their deadline");
             }
-            held.bytes = held.slices.values().map(|(_, slice)| slice.len()).sum();
+            held.bytes = held.slices.values().map(|stage| stage.slice.len()).sum();
         }
     }
 }
@@ -143,25 +143,37 @@ impl Held {
     fn insert(&mut self, stage: &Stage) {
         self.remove(stage.batch);
         self.bytes += stage.slice.len();
-        self.slices.insert(stage.batch, (stage.deadline, stage.slice.clone()));
+        self.slices.insert(stage.batch, stage.clone());
     }
 
     fn remove(&mut self, batch: ProposalId) {
-        self.bytes -= self.slices.remove(&batch).map_or(0, |(_, slice)| slice.len());
+        self.bytes -= self.slices.remove(&batch).map_or(0, |stage| stage.slice.len());
     }
 }
 
 impl StagingLog {
     /// Syncs slices as they come, until the disk fails.
-    pub async fn run(mut self, jobs: &Jobs, staging: &Staging) -> io::Result<()> {
+    pub async fn run(mut self, host: &Host, jobs: &Jobs, staging: &Staging) -> io::Result<()> {
+        let log = self.log.clone();
+        let mut scrub = Box::pin(log.scrub(host));
         let mut gathered = Vec::new();
-        while timeout(IDLE_TRIM, self.unsynced.recv_many(&mut gathered, MOST_UNSYNCED)).await != Ok(0) {
-            let (stages, waiters): (Vec<Stage>, Vec<_>) = gathered.drain(..).unzip();
-            if !stages.is_empty() {
-                let (log, first) = (self.log.clone(), self.log.range().end);
-                self.records.extend((first + 1..).zip(stages.iter().map(|stage| stage.batch)));
-                jobs.run(move || log.append(first, &stages.iter().map(encode).collect::<Vec<_>>())).await?;
+        loop {
+            tokio::select! {
+                biased;
+                error = &mut scrub => {
+                    tracing::error!("the staged slices will be written anew: {error}");
+                    host.count_damage();
+                    self.rewrite(jobs, staging).await?;
+                    scrub.set(log.scrub(host));
+                }
+                count = timeout(IDLE_TRIM, self.unsynced.recv_many(&mut gathered, MOST_UNSYNCED)) => {
+                    if count == Ok(0) {
+                        return Ok(());
+                    }
+                }
             }
+            let (stages, waiters): (Vec<Stage>, Vec<_>) = gathered.drain(..).unzip();
+            self.append(jobs, stages).await?;
             for waiter in waiters {
                 let _ = waiter.send(());
             }
@@ -172,6 +184,26 @@ impl StagingLog {
                 jobs.run(move || log.trim(before)).await?;
             }
         }
-        Ok(())
+    }
+
+    async fn append(&mut self, jobs: &Jobs, stages: Vec<Stage>) -> io::Result<()> {
+        if stages.is_empty() {
+            return Ok(());
+        }
+        let (log, first) = (self.log.clone(), self.log.range().end);
+        self.records.extend((first + 1..).zip(stages.iter().map(|stage| stage.batch)));
+        jobs.run(move || log.append(first, &stages.iter().map(encode).collect::<Vec<_>>())).await
+    }
+
+    /// Replaces all of the log's files. Every slice that still matters is in memory.
+    async fn rewrite(&mut self, jobs: &Jobs, staging: &Staging) -> io::Result<()> {
+        let first = self.log.range().end;
+        let log = self.log.clone();
+        jobs.run(move || log.roll()).await?;
+        self.records.clear();
+        let stages = staging.held.lock().slices.values().cloned().collect();
+        self.append(jobs, stages).await?;
+        let log = self.log.clone();
+        jobs.run(move || log.trim(first)).await
     }
 }
