@@ -197,7 +197,7 @@ impl Cluster {
     }
 
     fn does_its_part(&self, node: usize) -> bool {
-        self.is_off(node) || self.state_of(node) == NodeState::Serving
+        self.is_off(node) || self.state_of(node) == NodeState::Serving && self.machines[node].rotten_files().is_empty()
     }
 
     /// Puts each of some nodes in some conditions.
@@ -307,7 +307,8 @@ impl Cluster {
         self.state.lock().forgetful.iter().all(|other| zone.contains(other))
     }
 
-    /// Like [`Cluster::strike`], in order to wipe, roll back or corrupt the disk. The process must be killed as well.
+    /// Like [`Cluster::strike`], in order to wipe, roll back or corrupt the disk. The process must be killed as well,
+    /// unless bits are flipped under it: then it counts as well again only once they are all gone.
     pub fn tamper(&self, node: usize) -> &Machine {
         assert!(self.may_forget(node), "two replicas of one thing would have lost their disks");
         tracing::info!("node {node} loses what was on its disk");
@@ -343,8 +344,13 @@ impl Cluster {
 
     /// Waits until every node has got over its faults. Panics if one does not.
     pub async fn await_serving(&self) {
-        let states =
-            || Vec::from_iter(self.shape.nodes().map(|node| (self.machines[node].name(), self.state_of(node))));
+        let states = || {
+            Vec::from_iter(
+                self.shape
+                    .nodes()
+                    .map(|node| (self.machines[node].name(), self.state_of(node), self.machines[node].rotten_files())),
+            )
+        };
         assert!(self.recovers().await, "no recovery within {RECOVERY:?}: {:?}", states());
     }
 

@@ -32,13 +32,14 @@ enum Fault {
     Noise,
     LoseDisk,
     Rot,
+    RotInUse,
     LoseDisksInTurn,
     FailingDisk,
     TwoZonesDown,
     LongAbsence,
 }
 
-const FAULTS: [Fault; 17] = {
+const FAULTS: [Fault; 18] = {
     use Fault::*;
     [
         Kill,
@@ -54,6 +55,7 @@ const FAULTS: [Fault; 17] = {
         Noise,
         LoseDisk,
         Rot,
+        RotInUse,
         LoseDisksInTurn,
         FailingDisk,
         TwoZonesDown,
@@ -138,6 +140,7 @@ impl Nemesis<'_> {
             Fault::Noise => self.make_noise().await,
             Fault::LoseDisk => self.lose_disk(node),
             Fault::Rot => self.rot(node).await,
+            Fault::RotInUse => self.rot_in_use(node).await,
             Fault::LoseDisksInTurn => self.lose_disks_in_turn().await,
             Fault::FailingDisk => {
                 self.hold(&victims, self.some_of(&[Condition::DiskFull, Condition::SyncsFailing])).await
@@ -286,6 +289,27 @@ impl Nemesis<'_> {
         self.dice.pause(0..15_000).await;
         self.cluster.strike(node).kill();
         self.cluster.lift(doomed);
+    }
+
+    /// Bits flip under a process that goes on running, also in what it has mapped. It must answer nothing from them, and
+    /// mend itself. Most are aimed at segments, which are read most and would otherwise be few among the files.
+    async fn rot_in_use(&self, node: usize) {
+        let Nemesis { cluster, dice, .. } = self;
+        if !cluster.may_forget(node) {
+            return;
+        }
+        let doomed = cluster.impose(&[node], &[Condition::Doomed]);
+        for _ in 0..dice.within(1..4) {
+            let kind = *dice.pick(&["", "", ".rows", ".terms"]);
+            for _ in 0..*dice.pick(&[1, 4, 30]) {
+                let file = cluster.tamper(node).flip_bit(|path| path.ends_with(kind));
+                tracing::info!("flipped a bit of {file:?}");
+            }
+            self.catch_clients_at_work().await;
+            dice.pause(0..2000).await;
+        }
+        // Until its last flipped bit is gone, the node still does not count as well.
+        cluster.lift(doomed);
     }
 
     /// Each zone loses its disks as soon as the one before serves again, while a gateway is held up in mid-write.
