@@ -51,6 +51,7 @@ pub struct NodeStatus {
     name: String,
     pub state: String,
     pub reason: Option<String>,
+    pub damage_found: Option<u64>,
 }
 
 impl Status {

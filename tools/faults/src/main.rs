@@ -8,6 +8,7 @@ mod cluster;
 mod disk;
 mod probes;
 mod relay;
+mod rot;
 mod script;
 mod table;
 mod trial;
@@ -41,9 +42,12 @@ struct Cli {
     /// At least 6, so that some do not coordinate [default: 12, or with --short 6]
     #[arg(long, value_parser = clap::value_parser!(u16).range(6..=72))]
     nodes: Option<u16>,
-    /// The seed of the referee's listings and traffic
+    /// The seed of the referee's listings and traffic, and of the bits that are flipped
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// How many bits each `rot` row flips [default: 250, or with --short 50]
+    #[arg(long)]
+    bits: Option<usize>,
     /// The first of three ports for each node
     #[arg(long, default_value_t = 19200, value_parser = clap::value_parser!(u16).range(1..65000))]
     port: u16,
@@ -61,6 +65,7 @@ pub struct Setup {
     listings: u64,
     nodes: usize,
     seed: u64,
+    bits: usize,
     port: u16,
     out: PathBuf,
     epochal: PathBuf,
@@ -120,6 +125,7 @@ impl Setup {
             listings: cli.listings.unwrap_or(listings),
             nodes: cli.nodes.unwrap_or(nodes).into(),
             seed: cli.seed,
+            bits: cli.bits.unwrap_or(if cli.short { 50 } else { 250 }),
             port: cli.port,
             out: std::path::absolute(cli.out.unwrap_or_else(|| target.join("faults")))?,
             epochal: cli.epochal.unwrap_or_else(|| this.with_file_name("epochal")),

@@ -5,6 +5,7 @@ use crate::cluster::{Cluster, Rigging};
 use crate::disk::{self, Corruption};
 use crate::probes::{KeyedWrites, Pinned};
 use crate::relay::{Cut, Direction};
+use crate::rot;
 use crate::table::{Damage, Fault, Row, Victims};
 use anyhow::{Context, Result, anyhow, ensure};
 use faults::judge::{Promise, Span};
@@ -47,6 +48,11 @@ impl<'a> Script<'a> {
         Ok(Script { setup, row, victims, pinned })
     }
 
+    /// Whether few of the wrong answers that it might cause would show in a sample of the searches.
+    pub fn needs_every_search_checked(&self) -> bool {
+        matches!(self.row.fault, Fault::Rot)
+    }
+
     /// When the victims are certainly on the minority side, if they ever are.
     pub fn isolation(&self) -> Option<Range<Duration>> {
         let from = self.setup.calm + MARGIN;
@@ -68,6 +74,13 @@ impl<'a> Script<'a> {
             },
             Fault::Cut(direction) => self.cut(stage, direction),
             Fault::Disk(damage) => self.damage(stage, victim, damage),
+            Fault::Rot => {
+                // It is not named as a victim, since its own gateway must not fail a request either.
+                let Setup { bits, seed, .. } = *self.setup;
+                let what = format!("{bits} bits flipped on {}", name(victim));
+                stage.fault(&what, &[], Promise::CarryOn, |cluster| rot::inflict(cluster, victim, bits, seed))?;
+                self.rely_on(stage, victim)
+            }
             Fault::FullDisk => {
                 stage.fault("disk full", &victims, Promise::CarryOn, |cluster| fill_disk(cluster, victim, length))?;
                 self.rely_on(stage, victim)

@@ -3,12 +3,12 @@
 use crate::cluster::Cluster;
 use crate::relay::Direction::{self, Both, Inbound, Outbound};
 use Damage::{Corrupt, Empty, Older};
-use Fault::{Clocks, Cut, Disk, Freeze, FullDisk, Kill, KillInMidWrite, Slow};
+use Fault::{Clocks, Cut, Disk, Freeze, FullDisk, Kill, KillInMidWrite, Rot, Slow};
 use Victims::{All, Leader, LeadersZone, Node, TwoReplicas, Zone};
 use anyhow::Result;
 use faults::layout::{COORDINATORS, zone_of};
 
-pub const ROWS: [Row; 26] = [
+pub const ROWS: [Row; 28] = [
     row("freeze", Freeze, Node),
     row("freeze-leader", Freeze, Leader),
     row("kill", Kill, Node),
@@ -23,6 +23,8 @@ pub const ROWS: [Row; 26] = [
     row("older-disk-leader", Disk(Older), Leader),
     row("corrupt-disk", Disk(Corrupt), Node),
     row("corrupt-disk-leader", Disk(Corrupt), Leader),
+    row("rot", Rot, Node),
+    row("rot-leader", Rot, Leader),
     row("full-disk", FullDisk, Node),
     row("full-disk-leader", FullDisk, Leader),
     row("kill-all", Kill, All),
@@ -38,11 +40,12 @@ pub const ROWS: [Row; 26] = [
 ];
 
 /// The rows of the short form.
-pub const SHORT: [&str; 9] = [
+pub const SHORT: [&str; 10] = [
     "freeze-leader",
     "empty-disk",
     "older-disk-leader",
     "corrupt-disk",
+    "rot-leader",
     "full-disk",
     "kill-all",
     "kill-in-mid-write",
@@ -69,6 +72,8 @@ pub enum Fault {
     Cut(Direction),
     /// The node is killed, and comes back to this.
     Disk(Damage),
+    /// Bits flip in its files while it runs.
+    Rot,
     FullDisk,
     KillInMidWrite,
     Clocks,

@@ -111,6 +111,9 @@ impl<'a> Bench<'a> {
             format!("--seconds={LONGEST_RUN_SECONDS}"),
             format!("--pin-seconds={}", (self.setup.fault + 2 * self.setup.calm).as_secs()),
         ];
+        if script.needs_every_search_checked() {
+            options.push(format!("--check={}", self.setup.rate as u64 * u64::from(LONGEST_RUN_SECONDS)));
+        }
         if let Some(span) = script.isolation() {
             let (from, to) = (span.start.as_secs_f64(), span.end.as_secs_f64());
             options.extend(
