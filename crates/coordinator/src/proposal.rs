@@ -77,6 +77,8 @@ pub struct Batch {
     pub targets: Vec<Target>,
     /// How many writes each partition holds for each index.
     pub shares: Vec<Share>,
+    /// What its requests may [spend](epochal_model::cost) at all partitions together.
+    pub allowance: u64,
     /// The replicas whose word it is that the slices are on disk.
     pub stagers: Vec<Incarnation>,
     /// The version of the roster by which they were chosen.

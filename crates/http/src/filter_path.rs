@@ -3,7 +3,7 @@
 use crate::failure::{Failure, Result};
 use crate::meter::Meter;
 use crate::reply::{Quoted, emit};
-use epochal_model::fits;
+use epochal_model::Pattern;
 use serde::de::{Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;
@@ -16,8 +16,8 @@ const METERED_BYTES: usize = 4 << 10;
 
 /// Dotted paths, in which `*` stands for any characters of one key. Arrays are looked through.
 pub struct FilterPath {
-    includes: Vec<Vec<String>>,
-    excludes: Vec<Vec<String>>,
+    includes: Vec<Vec<Pattern>>,
+    excludes: Vec<Vec<Pattern>>,
 }
 
 impl FilterPath {
@@ -26,7 +26,7 @@ impl FilterPath {
             return Err(Failure::illegal(format!("[filter_path] supports no [**], and at most {MAX_PARTS} keys")));
         }
         let (excludes, includes) = list.split_terminator(',').map(str::trim).partition(|path| path.starts_with('-'));
-        let keys = |path: &str| path.trim_start_matches('-').split('.').map(String::from).collect();
+        let keys = |path: &str| path.trim_start_matches('-').split('.').map(Pattern::new).collect();
         let [includes, excludes] = [includes, excludes].map(|paths: Vec<&str>| paths.into_iter().map(keys).collect());
         Ok(FilterPath { includes, excludes })
     }
@@ -49,8 +49,8 @@ impl FilterPath {
 /// If it returns false, there is nothing to show, and the caller takes back what was written.
 fn copy(
     json: &RawValue,
-    includes: Option<&[&[String]]>,
-    excludes: &[&[String]],
+    includes: Option<&[&[Pattern]]>,
+    excludes: &[&[Pattern]],
     out: &mut Vec<u8>,
     meter: Meter,
 ) -> Result<bool> {
@@ -117,9 +117,9 @@ fn count_members(text: &str) -> usize {
 }
 
 /// The rests of the paths that lead into a member or an element. `None` if one of them ends there.
-fn follow<'a>(paths: &[&'a [String]], key: Option<&str>) -> Option<Vec<&'a [String]>> {
+fn follow<'a>(paths: &[&'a [Pattern]], key: Option<&str>) -> Option<Vec<&'a [Pattern]>> {
     let Some(key) = key else { return Some(paths.to_vec()) };
-    let rests = paths.iter().filter(|path| fits(&path[0], key)).map(|path| &path[1..]);
+    let rests = paths.iter().filter(|path| path[0].fits(key)).map(|path| &path[1..]);
     rests.map(|rest| (!rest.is_empty()).then_some(rest)).collect()
 }
 

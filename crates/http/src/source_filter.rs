@@ -6,8 +6,11 @@ use crate::params::Params;
 use epochal_model::SourceFilter;
 use serde_json::Value as Json;
 
-/// Each pattern is tried on each field of each hit.
+/// A filter is sent to every partition, and prepared anew for each fetch.
 const MAX_PATTERNS: usize = 1024;
+const MAX_BYTES: usize = 64 << 10;
+/// Of the patterns that have a star. Each byte of a key takes a step for every 64 of these.
+const MAX_STARRED_BYTES: usize = 2048;
 
 pub fn from_json(name: &str, json: Json) -> Result<SourceFilter> {
     match json {
@@ -39,6 +42,13 @@ pub fn from_params(params: &mut Params<'_>) -> Result<Option<SourceFilter>> {
 }
 
 fn paths(includes: Vec<String>, excludes: Vec<String>) -> Result<SourceFilter> {
+    let all = || includes.iter().chain(&excludes);
+    let starred_bytes: usize = all().filter(|pattern| pattern.contains('*')).map(String::len).sum();
+    if starred_bytes > MAX_STARRED_BYTES || all().map(String::len).sum::<usize>() > MAX_BYTES {
+        return Err(Failure::illegal(format!(
+            "[_source] is limited to {MAX_BYTES} bytes of patterns, and to {MAX_STARRED_BYTES} of those with a [*]"
+        )));
+    }
     match includes.len() + excludes.len() {
         0 => Ok(SourceFilter::All),
         1..=MAX_PATTERNS => Ok(SourceFilter::Paths { includes, excludes }),

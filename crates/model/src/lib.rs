@@ -6,6 +6,7 @@
 mod account;
 mod aggregation;
 mod analyzer;
+pub mod cost;
 mod epoch;
 mod error;
 mod growth;
@@ -15,6 +16,7 @@ pub mod length;
 mod memory;
 mod names;
 mod orders;
+mod pattern;
 mod query;
 mod schema;
 mod split;
@@ -31,8 +33,9 @@ pub use growth::{Extent, MappingChange};
 pub use head::Head;
 pub use layout::{GroupId, Layout, Member, NodeId, PartitionId, ReplicaSet, Roles, Slot};
 pub use memory::Quota;
-pub use names::{Alias, AliasChange, check_alias_name, check_index_name, fits};
+pub use names::{Alias, AliasChange, check_alias_name, check_index_name};
 pub use orders::{Order, Policy, Size};
+pub use pattern::Pattern;
 pub use query::{
     Bool, Bucket, BucketOrder, Effect, Factor, Found, Fuzzy, Hit, Modifier, Query, Search, SortBy, SortKey, SortMode,
     SourceFilter, TermsAggregation, TermsResult, Total, Value, Weight,

@@ -30,14 +30,6 @@ impl AliasChange {
     pub const MAX_AT_ONCE: usize = 1000;
 }
 
-/// Whether a name fits a pattern, in which `*` stands for any characters.
-pub fn fits(pattern: &str, name: &str) -> bool {
-    let Some((first, rest)) = pattern.split_once('*') else { return pattern == name };
-    let (middle, last) = rest.rsplit_once('*').unwrap_or(("", rest));
-    let inner = name.strip_prefix(first).and_then(|name| name.strip_suffix(last));
-    inner.and_then(|inner| middle.split('*').try_fold(inner, |rest, part| Some(rest.split_once(part)?.1))).is_some()
-}
-
 /// Holds the name of a new index to OpenSearch's rules.
 pub fn check_index_name(name: &str) -> Result<(), Error> {
     let rule = broken_rule(name).or_else(|| (name.to_lowercase() != name).then(|| "must be lowercase".into()));
@@ -75,11 +67,5 @@ mod tests {
         let long = "a".repeat(256);
         assert!(["Shop", "a b", "a/b", "-a", "..", "a\0", "", &long].iter().all(|it| check_index_name(it).is_err()));
         assert!(check_alias_name("Shop").is_ok());
-    }
-
-    #[test]
-    fn a_star_stands_for_anything() {
-        assert!(["abab", "*", "ab*", "*ab", "a*b*b", "**", "ab*ab"].iter().all(|pattern| fits(pattern, "abab")));
-        assert!(["aba", "b*", "*a", "aba*bab", "*c*", "a*a*a*"].iter().all(|pattern| !fits(pattern, "abab")));
     }
 }

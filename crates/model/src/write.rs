@@ -1,6 +1,6 @@
 //! Writes, their results, and the documents that they leave.
 
-use crate::{Epoch, Error, Seq, SourceFilter};
+use crate::{Epoch, Error, Seq};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
@@ -23,21 +23,12 @@ pub struct Write {
 }
 
 impl Write {
-    /// The bytes of its documents, which share the memory of the request's body.
-    pub fn source_bytes(&self) -> usize {
-        match &self.action {
-            Action::Index(source) | Action::Create(source) => source.len(),
-            Action::Update(update) => update.patch.len() + update.upsert.as_ref().map_or(0, |upsert| upsert.len()),
-            Action::Delete | Action::Refuse(_) | Action::Reissue => 0,
-        }
-    }
-
     /// About how much memory its names and options take, beyond the `Write` itself.
     pub fn option_bytes(&self) -> usize {
         let refusal = if let Action::Refuse(error) = &self.action { error.reason.len() } else { 0 };
         let extras = self.extras.as_ref().map_or(0, |extras| {
             let routing = extras.routing.as_ref().map_or(0, String::len);
-            size_of::<Extras>() + routing + extras.show.as_ref().map_or(0, SourceFilter::bytes)
+            size_of::<Extras>() + routing
         });
         self.index.len() + self.id.as_ref().map_or(0, String::len) + refusal + extras
     }
@@ -61,8 +52,8 @@ pub struct Extras {
     pub version: Option<ExternalVersion>,
     /// It has no say in where the document lives, but is kept with it, and whoever wants the document must repeat it.
     pub routing: Option<String>,
-    /// What to send back of the document.
-    pub show: Option<SourceFilter>,
+    /// Whether to send the source back. It comes whole, since filtering it is no part of applying an epoch.
+    pub show: bool,
 }
 
 /// A version's number, which must be above the present one.
@@ -97,6 +88,18 @@ pub enum Action<B = Bytes> {
     /// Stores the document again under a new [`Seq`], so that its postings go where [splits](crate::Split) now want
     /// them. Clients can neither ask for this nor see it.
     Reissue,
+}
+
+impl<B: AsRef<[u8]>> Action<B> {
+    /// The size of its JSON.
+    pub fn bytes(&self) -> usize {
+        let len = |json: &B| json.as_ref().len();
+        match self {
+            Action::Index(source) | Action::Create(source) => len(source),
+            Action::Update(update) => len(&update.patch) + update.upsert.as_ref().map_or(0, len),
+            Action::Delete | Action::Refuse(_) | Action::Reissue => 0,
+        }
+    }
 }
 
 /// A partial update.
@@ -185,7 +188,7 @@ pub struct Document {
     pub epoch: Epoch,
     /// Its [`Extras::routing`].
     pub routing: Option<String>,
-    /// Its JSON, as far as the [`SourceFilter`] let it through.
+    /// Its JSON, as far as the [`SourceFilter`](crate::SourceFilter) let it through.
     pub source: Option<Bytes>,
 }
 

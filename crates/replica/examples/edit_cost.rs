@@ -6,10 +6,10 @@
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use epochal_model::{Action, Epoch, EpochHead, Index, IndexId, LogTime, Quota, Seq, Slot, Update};
+use epochal_model::{Action, Epoch, EpochHead, Index, IndexId, LogTime, Quota, Seq, Slot, Update, cost};
 use epochal_platform::Host;
 use epochal_replica::{
-    Editor,
+    Budget, Editor,
     messages::{Item, ItemRef},
 };
 use epochal_source::parse_mapping;
@@ -136,7 +136,10 @@ impl Zone {
             timed(&meter.partitions, || {
                 let (items, before) =
                     (postcard::from_bytes::<Vec<ItemRef>>(&slice)?, store.snapshot(index.id, store.applied().0)?);
-                let edited = editor.edit(index, head, &before, first_seq, &items.iter().collect::<Vec<_>>());
+                let mut budget = Budget::new(cost::reserve(NODES), u64::MAX);
+                let payer = budget.admit(cost::allowance(items.len(), slice.len()));
+                let items = Vec::from_iter(items.iter().map(|item| (item, payer)));
+                let edited = editor.edit(index, head, &before, first_seq, &items, &mut budget);
                 edited.outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?;
                 store.apply(head, &[(index.id, edited.documents)])?;
                 Ok(edited.feeds)

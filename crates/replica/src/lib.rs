@@ -28,7 +28,7 @@ mod routes;
 
 pub use courier::Courier;
 pub use node::{Replicas, Stopped};
-pub use partition::{Edited, Editor, Survivor};
+pub use partition::{Budget, Edited, Editor, Payer, Survivor};
 pub use routes::{Hedge, Routes};
 
 use bytes::Bytes;

@@ -70,6 +70,8 @@ pub struct SliceRequest<I = Item> {
     pub number: u32,
     /// For a request that has an idempotency key.
     pub keep: Option<Keep>,
+    /// What it may [spend](epochal_model::cost) here before it draws on the epoch's reserve.
+    pub allowance: u64,
     /// In order.
     pub items: Vec<I>,
 }
@@ -138,7 +140,7 @@ pub struct ItemResult {
     pub result: Result<Written, Error>,
     /// As in the item.
     pub aliased: Option<String>,
-    /// What the item asked to see of its document.
+    /// Its document's source, if it asked for that.
     pub shown: Option<Bytes>,
 }
 

@@ -5,6 +5,7 @@ use crate::document::{self, Buffers, Known};
 use crate::terms::Terms;
 use crate::value::coerce;
 use crate::words::words_in;
+use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
 use epochal_model::{ColumnId, Error, ErrorKind, Extent, Field, FieldId, FieldKind, Schema, length};
 use std::ops::Range;
 
@@ -13,6 +14,17 @@ const MAX_KEYWORD_BYTES: usize = 32_766;
 
 /// Buffers that a larger source has stretched are given up, lest they stay large, and slow to clear, for ever.
 const MAX_RETAINED_BYTES: usize = 64 * 1024;
+
+/// What things cost, in the unit of [`epochal_model::cost`]. A term's includes all that is done for its posting.
+const SCHEMA_FIELD_COST: usize = 3;
+const VALUE_COST: usize = 40;
+const VALUE_BYTE_COST: usize = 4;
+const FILTERED_BYTE_COST: usize = 2;
+const TERM_COST: usize = 100;
+const LONG_TERM_BYTE_COST: usize = 16;
+/// Beyond so many terms, a document's are mostly rare ones, each of which misses every cache on its way.
+const COMMON_TERMS: usize = 1000;
+const RARE_TERM_COST: usize = 200;
 
 /// The terms and covered values of a source. Reading another reuses the buffers.
 #[derive(Default)]
@@ -34,7 +46,12 @@ pub enum Covered<'a> {
 impl Analysis {
     /// Replaces the contents with those of a source, if it is valid and fits the schema, and otherwise with nothing.
     pub fn read(&mut self, schema: &Schema, source: &[u8]) -> Result<(), Error> {
-        self.read_beside(schema, None, source, Known::default())
+        self.read_metered(schema, source, &CostMeter::new(MAX_DOCUMENT_COST))
+    }
+
+    /// The same, charging for the work and for the terms that it finds.
+    pub fn read_metered(&mut self, schema: &Schema, source: &[u8], meter: &CostMeter) -> Result<(), Error> {
+        self.read_beside(schema, None, source, Known::default(), meter)
     }
 
     /// Reads a stored source again, exactly as it was read when the schema had this extent.
@@ -49,7 +66,7 @@ impl Analysis {
         next: Option<(&[u8], &Analysis)>,
     ) -> Result<(), Error> {
         let known = next.map(|(source, analysis)| Known { source, spans: &analysis.buffers.spans });
-        self.read_beside(schema, Some(extent), source, known.unwrap_or_default())
+        self.read_beside(schema, Some(extent), source, known.unwrap_or_default(), &CostMeter::unlimited())
     }
 
     /// Whether a field was left out, because the next source has the same values.
@@ -64,7 +81,9 @@ impl Analysis {
         accepted: Option<Extent>,
         source: &[u8],
         known: Known<'_>,
+        meter: &CostMeter,
     ) -> Result<(), Error> {
+        meter.charge(SCHEMA_FIELD_COST * schema.fields.len())?;
         if self.source_bytes > MAX_RETAINED_BYTES {
             *self = Analysis::default();
         }
@@ -73,8 +92,11 @@ impl Analysis {
         let findings = &mut self.findings;
         findings.clear();
         findings.lengths.resize(schema.fields.len(), None);
-        let outcome = document::walk(schema, accepted, source, known, &mut self.buffers, |id, field, text| {
-            findings.add(schema, id, field, text)
+        let mut charged = 0;
+        let outcome = document::walk(schema, accepted, source, known, &mut self.buffers, meter, |id, field, text| {
+            findings.add(schema, id, field, text)?;
+            let before = std::mem::replace(&mut charged, findings.cost());
+            meter.charge(VALUE_COST + VALUE_BYTE_COST * text.len() + charged - before)
         });
         match outcome {
             Ok(()) => findings.finish(schema),
@@ -89,7 +111,12 @@ impl Analysis {
         self.fields_terms().map(|(_, term, frequency)| (term, frequency))
     }
 
-    /// The same, each after its field.
+    /// How many there are.
+    pub fn term_count(&self) -> usize {
+        self.findings.terms.len()
+    }
+
+    /// The terms, each after its field.
     pub fn fields_terms(&self) -> impl Iterator<Item = (FieldId, &[u8], u32)> {
         self.findings.terms.iter()
     }
@@ -115,6 +142,8 @@ struct Findings {
     /// The bytes of the keywords in `cells`.
     keywords: Vec<u8>,
     lower_cased: String,
+    /// The bytes of text, once for each filter of an analyzer other than the standard one.
+    filtered_bytes: usize,
 }
 
 /// A [`Covered`] that borrows nothing.
@@ -129,6 +158,15 @@ impl Findings {
         self.lengths.clear();
         self.cells.clear();
         self.keywords.clear();
+        self.filtered_bytes = 0;
+    }
+
+    #[inline]
+    fn cost(&self) -> usize {
+        TERM_COST * self.terms.len()
+            + RARE_TERM_COST * self.terms.len().saturating_sub(COMMON_TERMS)
+            + LONG_TERM_BYTE_COST * self.terms.long_bytes()
+            + FILTERED_BYTE_COST * self.filtered_bytes
     }
 
     #[inline]
@@ -152,6 +190,7 @@ impl Findings {
     fn add_text(&mut self, id: FieldId, analyzer: Analyzer, text: &str) {
         let length = self.lengths[usize::from(id.0)].get_or_insert(0);
         if !analyzer.is_standard() {
+            self.filtered_bytes += analyzer.filter_count() * text.len();
             return analyzer.tokens(text, |token| {
                 *self.terms.frequency(id, token.word) += 1;
                 *length += 1;

@@ -4,12 +4,18 @@ use crate::excerpt;
 use crate::json::{Cursor, Scalar, Shape};
 use crate::mapping::{dynamic_name, is_metadata, type_name};
 use crate::value::{coerce, key_as_string, render_sort_value};
-use epochal_model::{Error, ErrorKind, Extent, Field, FieldId, FieldKind, Schema, UnknownFields};
+use epochal_model::cost::CostMeter;
+use epochal_model::{Error, ErrorKind, Extent, Field, FieldId, FieldKind, Pattern, Schema, UnknownFields};
 use serde_json::Value as Json;
 use std::ops::Range;
 
 /// Each value inside a `flat_object` repeats its key, so a long one would multiply the size of a document.
 const MAX_FLAT_KEY_BYTES: usize = 255;
+
+/// The cost of a member of an object, beside that of comparing its path with all of the schema's.
+const MEMBER_COST: usize = 40;
+/// The cost of parsing a byte once more, for a multi-field.
+const REREAD_BYTE_COST: usize = 2;
 
 /// The buffers of a walk, kept for the next.
 #[derive(Default)]
@@ -43,6 +49,7 @@ pub fn walk(
     source: &[u8],
     known: Known<'_>,
     buffers: &mut Buffers,
+    meter: &CostMeter,
     visit: impl FnMut(FieldId, &Field, &str) -> Result<(), Error>,
 ) -> Result<(), Error> {
     let mut cursor = Cursor::at_object(source)?;
@@ -54,13 +61,23 @@ pub fn walk(
     let extent = accepted.unwrap_or(schema.extent());
     let (fields, objects) = (&schema.fields[..extent.fields], &schema.objects[..extent.objects]);
     let unknown_fields = accepted.is_none().then_some(schema.unknown_fields);
-    Walk { fields, objects, unknown_fields, known, buffers, visit }.members(&mut cursor)?;
+    Walk { fields, objects, unknown_fields, known, buffers, meter, visit }.members(&mut cursor)?;
     cursor.finish()
+}
+
+/// A [`walk`] of a source that has been paid for, with nothing to keep for the next.
+fn walk_once(
+    schema: &Schema,
+    accepted: Option<Extent>,
+    source: &[u8],
+    visit: impl FnMut(FieldId, &Field, &str) -> Result<(), Error>,
+) -> Result<(), Error> {
+    walk(schema, accepted, source, Known::default(), &mut Buffers::default(), &CostMeter::unlimited(), visit)
 }
 
 /// Visits the values that a stored source, or a part of one, has for a field.
 pub fn texts(schema: &Schema, source: &[u8], field: FieldId, mut each: impl FnMut(&str)) -> Result<(), Error> {
-    walk(schema, Some(schema.extent()), source, Known::default(), &mut Buffers::default(), |id, mapped, text| {
+    walk_once(schema, Some(schema.extent()), source, |id, mapped, text| {
         if id == field && !mapped.flat {
             each(text);
         }
@@ -71,7 +88,7 @@ pub fn texts(schema: &Schema, source: &[u8], field: FieldId, mut each: impl FnMu
 /// Whether the whole schema would accept a source, and find nothing in it that a part of the schema does not.
 pub fn lies_within(schema: &Schema, extent: Extent, source: &[u8]) -> bool {
     let mut is_within = true;
-    let walked = walk(schema, None, source, Known::default(), &mut Buffers::default(), |FieldId(place), _, _| {
+    let walked = walk_once(schema, None, source, |FieldId(place), _, _| {
         is_within &= usize::from(place) < extent.fields;
         Ok(())
     });
@@ -86,10 +103,13 @@ pub fn flat_term(key: &str, value: &str) -> String {
 
 /// The values of those of these fields that are `stored` and that a valid source has, as OpenSearch shows them.
 pub fn stored_values(schema: &Schema, source: &[u8], names: &[String]) -> Json {
+    let names = Vec::from_iter(names.iter().map(|name| Pattern::new(name)));
+    let is_named = |field: &Field| field.stored && names.iter().any(|name| name.fits(&field.name));
+    let is_wanted = Vec::from_iter(schema.fields.iter().map(is_named));
     let mut found = serde_json::Map::new();
-    let collect = |_, field: &Field, text: &str| {
+    let collect = |FieldId(place), field: &Field, text: &str| {
         let value = match field.kind {
-            _ if !field.stored || !names.iter().any(|name| epochal_model::fits(name, &field.name)) => None,
+            _ if !is_wanted[usize::from(place)] => None,
             FieldKind::Text | FieldKind::Keyword => Some(text.into()),
             FieldKind::Boolean => coerce(field.kind, text).ok().flatten().map(|number| (number != 0).into()),
             kind => coerce(kind, text)
@@ -104,8 +124,7 @@ pub fn stored_values(schema: &Schema, source: &[u8], names: &[String]) -> Json {
         }
         Ok(())
     };
-    walk(schema, Some(schema.extent()), source, Known::default(), &mut Buffers::default(), collect)
-        .map_or(Json::Null, |()| found.into())
+    walk_once(schema, Some(schema.extent()), source, collect).map_or(Json::Null, |()| found.into())
 }
 
 struct Walk<'a, V> {
@@ -115,6 +134,7 @@ struct Walk<'a, V> {
     unknown_fields: Option<UnknownFields>,
     known: Known<'a>,
     buffers: &'a mut Buffers,
+    meter: &'a CostMeter,
     visit: V,
 }
 
@@ -139,6 +159,7 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
     }
 
     fn member(&mut self, cursor: &mut Cursor) -> Result<(), Error> {
+        self.meter.charge(MEMBER_COST + self.fields.len())?;
         let path = &self.buffers.path;
         // The last byte rules out most paths of the same length without a call.
         let is_here = |field: &Field| field.path.as_bytes().last() == path.as_bytes().last() && field.path == *path;
@@ -161,8 +182,13 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
             if is_only {
                 self.buffers.spans[usize::from(place)] = cursor.closed_span(&start);
             }
-            others.into_iter().try_for_each(|other| self.values(&mut start.clone(), other))
-        } else if self.objects.contains(path) {
+            return others.into_iter().try_for_each(|other| {
+                self.meter.charge(REREAD_BYTE_COST * cursor.distance_from(&start))?;
+                self.values(&mut start.clone(), other)
+            });
+        }
+        self.meter.charge(2 * (self.fields.len() + self.objects.len()))?;
+        if self.objects.contains(path) {
             self.objects(cursor)
         } else {
             if let Some(unknown_fields) = self.unknown_fields {

@@ -43,7 +43,7 @@ pub use analyzer::{Analyzer, Token, parse_analyzers};
 pub use document::{flat_term, lies_within, stored_values, texts};
 pub use dynamic::Discovery;
 pub use mapping::{parse_mapping, parse_mapping_change, parse_mapping_with, render_mapping};
-pub use merge::merge;
+pub use merge::{merge, merge_metered};
 pub use projection::Projection;
 pub use value::{
     key_as_string, parse_keyword, parse_number, parse_range, parse_term, render_number, render_sort_value,

@@ -1,14 +1,21 @@
 //! Dynamic templates: an index's own rules for mapping new fields.
 
 use crate::mapping::{add_properties, as_object, check_nesting, invalid, show};
-use epochal_model::{Error, Schema, fits};
+use epochal_model::{Error, Pattern, Schema};
 use serde_json::{Value as Json, json};
 
 const MAX_BYTES: usize = 64 << 10;
 const DETECTED_TYPES: [&str; 7] = ["*", "string", "long", "double", "boolean", "date", "object"];
+const CONDITIONS: [&str; 5] = ["match", "path_match", "match_mapping_type", "unmatch", "path_unmatch"];
 
 /// The templates without their names, in order.
-pub struct Templates(Vec<Json>);
+pub struct Templates(Vec<Template>);
+
+struct Template {
+    /// By its key in [`CONDITIONS`].
+    patterns: [Option<Pattern>; 5],
+    mapping: Json,
+}
 
 impl Templates {
     /// Checks a mapping's `dynamic_templates`, and gives them as [`Schema::templates`] holds them.
@@ -28,19 +35,29 @@ impl Templates {
 
     pub fn of(schema: &Schema) -> Result<Templates, Error> {
         let named = Templates::render(schema);
-        named.as_array().into_iter().flatten().map(|it| unnamed(it).cloned()).collect::<Result<_, _>>().map(Templates)
+        let prepare = |template: &Json| Template {
+            patterns: CONDITIONS.map(|key| template[key].as_str().map(Pattern::new)),
+            mapping: template["mapping"].clone(),
+        };
+        named
+            .as_array()
+            .into_iter()
+            .flatten()
+            .map(|it| unnamed(it).map(prepare))
+            .collect::<Result<_, _>>()
+            .map(Templates)
     }
 
     /// How the first template that fits would map a field.
     pub fn definition(&self, path: &str, detected: &str, usual_type: &Json) -> Option<Json> {
         let name = path.rsplit('.').next().unwrap_or(path);
         let template = self.0.iter().find(|template| {
-            let test = |key: &str, text| template[key].as_str().map(|pattern| fits(pattern, text));
-            let required = [test("match", name), test("path_match", path), test("match_mapping_type", detected)];
-            !required.contains(&Some(false))
-                && ![test("unmatch", name), test("path_unmatch", path)].contains(&Some(true))
+            let test = |pattern: &Option<Pattern>, text| pattern.as_ref().map(|pattern| pattern.fits(text));
+            let [by_name, by_path, by_type, not_name, not_path] = &template.patterns;
+            let required = [test(by_name, name), test(by_path, path), test(by_type, detected)];
+            !required.contains(&Some(false)) && ![test(not_name, name), test(not_path, path)].contains(&Some(true))
         })?;
-        Some(with_type(&template["mapping"], usual_type))
+        Some(with_type(&template.mapping, usual_type))
     }
 }
 

@@ -46,6 +46,15 @@ impl Terms {
         self.long.clear();
     }
 
+    pub fn len(&self) -> usize {
+        self.found.len()
+    }
+
+    /// The bytes of the terms that are too long for a head.
+    pub fn long_bytes(&self) -> usize {
+        self.long.len()
+    }
+
     /// Each term with its field and frequency.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = (FieldId, &[u8], u32)> {

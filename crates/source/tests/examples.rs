@@ -199,3 +199,28 @@ fn a_replaced_source_keeps_only_fields_that_are_certainly_unchanged() {
         assert_eq!((&*names.join(" "), before.terms().count()), (kept, terms_read), "{old} replaced by {new}");
     }
 }
+
+#[test]
+fn filtering_takes_time_in_proportion_to_the_source_whatever_its_keys_and_the_patterns_are() {
+    let members = Vec::from_iter((0..100_000).map(|n| format!(r#""k{n}":0"#))).join(",");
+    let long = "a.".repeat(500_000) + "a";
+    let source = format!(r#"{{"{long}":{{{members},"z":1}}}}"#);
+    // The last crosses several words of states.
+    for pattern in ["*".repeat(1_000_000) + "z", "*.z".into(), "*a".repeat(100) + "*z"] {
+        let filter = epochal_model::SourceFilter::Paths { includes: vec![pattern], excludes: vec!["*y".into()] };
+        let mut out = Vec::new();
+        epochal_source::Projection::new(&filter).apply(source.as_bytes(), &mut out);
+        assert!(out == format!(r#"{{"{long}":{{"z":1}}}}"#).as_bytes());
+    }
+}
+
+#[test]
+fn a_patch_pays_for_each_level_at_which_its_values_are_passed_over() {
+    let cost = |depth| {
+        let nested = format!(r#"{}"{}"{}"#, r#"{"a":"#.repeat(depth), "x".repeat(10_000), "}".repeat(depth));
+        let meter = epochal_model::cost::CostMeter::unlimited();
+        assert_eq!(epochal_source::merge_metered(nested.as_bytes(), nested.as_bytes(), &meter), Ok(None));
+        meter.spent()
+    };
+    assert!(cost(90) - cost(1) >= 89 * 10_000);
+}

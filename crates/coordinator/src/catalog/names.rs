@@ -1,7 +1,7 @@
 //! What a name stands for at an epoch: an index, or through an alias any number of them.
 
 use super::{Catalog, Entry};
-use epochal_model::{Alias, AliasChange, Epoch, Error, ErrorKind, Index, IndexId, check_alias_name, fits};
+use epochal_model::{Alias, AliasChange, Epoch, Error, ErrorKind, Index, IndexId, Pattern, check_alias_name};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -101,7 +101,8 @@ impl Catalog {
                 AliasChange::Add(indexes, alias) => self.add_alias(&indexes, alias, epoch)?,
                 AliasChange::Remove(indexes, aliases) => {
                     let ids = self.ids_fitting(&indexes)?;
-                    if self.unlink(epoch, |link| ids.contains(&link.index) && fits(&aliases, &link.alias.name)) == 0 {
+                    let pattern = Pattern::new(&aliases);
+                    if self.unlink(epoch, |link| ids.contains(&link.index) && pattern.fits(&link.alias.name)) == 0 {
                         return Err(ErrorKind::AliasMissing.because(format!("aliases [{aliases}] missing")));
                     }
                 }
@@ -147,7 +148,8 @@ impl Catalog {
 
     /// At least one.
     fn ids_fitting(&self, pattern: &str) -> Result<Vec<IndexId>, Error> {
-        let ids = Vec::from_iter(self.current().filter(|index| fits(pattern, &index.name)).map(|index| index.id));
+        let prepared = Pattern::new(pattern);
+        let ids = Vec::from_iter(self.current().filter(|index| prepared.fits(&index.name)).map(|index| index.id));
         if ids.is_empty() { Err(Error::no_such_index(pattern)) } else { Ok(ids) }
     }
 

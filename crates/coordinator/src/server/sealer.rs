@@ -5,7 +5,7 @@ use crate::messages::Answer;
 use crate::state::{Command, Seal};
 use crate::{Intent, Proposal};
 use epochal_consensus::{Consensus, ProposeError, Standing};
-use epochal_model::Epoch;
+use epochal_model::{Epoch, cost::MAX_EPOCH_ALLOWANCE};
 use epochal_platform::Host;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -96,7 +96,7 @@ impl Sealer {
             let now = self.host.now();
             let elapsed = (now - last_seal).min(2 * LONGEST_EPOCH);
             last_seal = now;
-            let waiting = std::mem::take(&mut *self.queue.lock());
+            let waiting = take_one_epoch(&mut self.queue.lock());
             let (proposals, answers): (Vec<_>, Vec<_>) = waiting.into_iter().map(|w| (w.proposal, w.answer)).unzip();
             load.observe(elapsed, &proposals);
             let committed = consensus.propose(Command::Seal(Seal { elapsed, horizon: horizon.epoch, proposals }));
@@ -122,6 +122,26 @@ impl Sealer {
             let _ = waiting.answer.send(Answer::NotTaken);
         }
     }
+}
+
+/// Bounds an epoch however many gateways feed it. Smaller proposals pass a batch that has to wait, which is then
+/// nearer the front, and the first is always taken.
+fn take_one_epoch(queue: &mut VecDeque<Waiting>) -> Vec<Waiting> {
+    let mut taken = Vec::from_iter(queue.pop_front());
+    let mut room = MAX_EPOCH_ALLOWANCE;
+    for waiting in std::mem::take(queue) {
+        let allowance = match &waiting.proposal.intent {
+            Intent::Write(batch) => batch.allowance,
+            _ => 0,
+        };
+        if allowance <= room {
+            room -= allowance;
+            taken.push(waiting);
+        } else {
+            queue.push_back(waiting);
+        }
+    }
+    taken
 }
 
 fn tell(answers: Vec<oneshot::Sender<Answer>>, committed: Result<Applied, ProposeError>) {
@@ -173,6 +193,19 @@ impl Horizon {
             self.samples.pop_front();
         }
     }
+}
+
+#[test]
+fn costly_batches_go_in_epochs_of_their_own_and_cheap_ones_pass_them() {
+    let waiting = |(allowance, number)| {
+        let intent = Intent::Write(crate::Batch { allowance, ..Default::default() });
+        let proposal = Proposal { id: crate::ProposalId { gateway: 0, number }, deadline: Default::default(), intent };
+        Waiting { proposal, since: Duration::ZERO, answer: oneshot::channel().0 }
+    };
+    let half = MAX_EPOCH_ALLOWANCE / 2;
+    let mut queue = VecDeque::from_iter([1, 4 * half, half, half + 1, 1, 4 * half].into_iter().zip(0..).map(waiting));
+    let mut next = || Vec::from_iter(take_one_epoch(&mut queue).iter().map(|waiting| waiting.proposal.id.number));
+    assert_eq!([next(), next(), next()], [vec![0, 2, 4], vec![1, 3], vec![5]]);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod aliases;
 mod bad_input;
 mod browsers;
+mod costly_writes;
 mod epochs;
 #[path = "../harness/mod.rs"]
 mod harness;

@@ -194,10 +194,10 @@ pub(crate) async fn gather_batches(gateway: Arc<Shared>) {
 }
 
 fn size(write: &Write) -> usize {
-    BYTES_FOR_EACH_WRITE + write.source_bytes()
+    BYTES_FOR_EACH_WRITE + write.action.bytes()
 }
 
 /// A write is copied into its slice, and the slice into a frame for each replica.
 fn memory_to_carry(write: &Write, copies: usize) -> usize {
-    MEMORY_FOR_EACH_WRITE + (1 + copies) * (write.source_bytes() + write.option_bytes())
+    MEMORY_FOR_EACH_WRITE + (1 + copies) * (write.action.bytes() + write.option_bytes())
 }

@@ -18,6 +18,8 @@ const WORK_AT_A_STRETCH: usize = 512 << 10;
 const WORK_FOR_EACH_WRITE: usize = 256;
 /// Each key of a source is compared with every field, and so many of them double the time that it takes.
 const FIELDS_FOR_A_SCAN: usize = 16;
+/// Each may have to be created or remapped, and has its mapping in the epoch and a memtable in every store.
+const MAX_INDEXES: usize = 256;
 
 /// Where one request's writes go.
 #[derive(Default)]
@@ -69,13 +71,18 @@ async fn survey(catalog: &Catalog, writes: &[Write], deadline: Deadline) -> Resu
     for (write, position) in writes.iter().zip(0..) {
         work_done += WORK_FOR_EACH_WRITE;
         let name = write.index.as_str();
+        if found.len() >= MAX_INDEXES && !found.contains_key(name) {
+            let reason = format!("not applied: a request writes to at most {MAX_INDEXES} indexes; send smaller bulks");
+            refusals.insert(position, ErrorKind::OverBudget.because(reason));
+            continue;
+        }
         let lookup = found.entry(name).or_insert_with(|| {
             catalog.target(name).map(|(target, index)| (target, &**index, Discovery::new(&index.schema)))
         });
         let outcome = match (&write.action, lookup) {
             (Action::Refuse(error), _) => Err(error.clone()),
             (_, Ok((_, index, discovery))) => {
-                let work = write.source_bytes() * (1 + index.schema.fields.len() / FIELDS_FOR_A_SCAN);
+                let work = write.action.bytes() * (1 + index.schema.fields.len() / FIELDS_FOR_A_SCAN);
                 work_done += work;
                 in_proportion_to(work, || admit(write, index, discovery, deadline))
             }

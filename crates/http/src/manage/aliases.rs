@@ -6,7 +6,7 @@ use crate::json::{self, Object};
 use crate::reply::Reply;
 use crate::request::Request;
 use epochal_gateway::Reader;
-use epochal_model::{Alias, AliasChange, ErrorKind, Index, IndexId, fits};
+use epochal_model::{Alias, AliasChange, ErrorKind, Index, IndexId, Pattern};
 use serde_json::{Map, Value as Json, json};
 
 const MAX_CHANGES: usize = AliasChange::MAX_AT_ONCE;
@@ -63,7 +63,8 @@ pub fn describe<'a>(
     index: &Index,
     names: &str,
 ) -> Map<String, Json> {
-    let is_wanted = |alias: &Alias| indexes::patterns(names).any(|pattern| fits(pattern, &alias.name));
+    let patterns = Vec::from_iter(indexes::patterns(names).map(Pattern::new));
+    let is_wanted = |alias: &Alias| patterns.iter().any(|pattern| pattern.fits(&alias.name));
     let aliases = aliases.filter(|&(alias, id)| id == index.id && is_wanted(alias));
     let definition = |alias: &Alias| alias.takes_writes.map_or(json!({}), |it| json!({"is_write_index": it}));
     aliases.map(|(alias, _)| (alias.name.clone(), definition(alias))).collect()

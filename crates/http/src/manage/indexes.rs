@@ -6,7 +6,7 @@ use crate::json::{self, Object};
 use crate::reply::Reply;
 use crate::request::Request;
 use epochal_gateway::{Read, Reader};
-use epochal_model::{Alias, ErrorKind, Index, IndexId, Schema, Sharding, check_index_name, fits};
+use epochal_model::{Alias, ErrorKind, Index, IndexId, Pattern, Schema, Sharding, check_index_name};
 use serde_json::{Map, Value as Json, json};
 use std::sync::Arc;
 
@@ -63,7 +63,8 @@ pub fn select(reader: &Reader, expression: &str, may_be_missing: bool) -> Result
             find(reader, name)?;
         }
     }
-    let is_named = |name: &str| patterns(expression).any(|pattern| fits(pattern, name));
+    let prepared = Vec::from_iter(patterns(expression).map(Pattern::new));
+    let is_named = |name: &str| prepared.iter().any(|pattern| pattern.fits(name));
     let aliased = Vec::from_iter(reader.aliases().filter(|(alias, _)| is_named(&alias.name)).map(|(_, id)| id));
     Ok(reader.indexes().into_iter().filter(|index| is_named(&index.name) || aliased.contains(&index.id)).collect())
 }

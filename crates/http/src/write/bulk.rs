@@ -1,6 +1,7 @@
 //! Cuts a `_bulk` body into writes. Documents stay slices of the body: the partitions parse them.
 
 use super::item::{Item, Shared, Verb, VersionType};
+use super::shown::Filters;
 use crate::failure::{Failure, Result};
 use crate::meter::Meter;
 use crate::{json, source_filter};
@@ -70,8 +71,9 @@ pub fn parse(
     default_index: Option<&str>,
     defaults: &Shared,
     meter: Meter,
-) -> Result<(Vec<Write>, Labels)> {
+) -> Result<(Vec<Write>, Labels, Filters)> {
     let (mut writes, mut labels) = (Vec::new(), Labels::default());
+    let mut filters = Filters::default();
     let mut lines = json::lines("bulk", body)?;
     while let Some((number, line)) = lines.find(|(_, line)| !line.is_empty()) {
         if matches!(line, [b'{', inside @ .., b'}'] if inside.iter().all(u8::is_ascii_whitespace)) {
@@ -87,9 +89,11 @@ pub fn parse(
             };
             item.into_write(body.slice_ref(source), meter)
         });
-        writes.push(write.map_err(|failure| on_line(number, failure))?);
+        let (write, filter) = write.map_err(|failure| on_line(number, failure))?;
+        filters.add(writes.len(), filter);
+        writes.push(write);
     }
-    Ok((writes, labels))
+    Ok((writes, labels, filters))
 }
 
 fn on_line(number: usize, failure: Failure) -> Failure {
@@ -122,7 +126,7 @@ fn parse_action(line: &[u8], default_index: Option<&str>, defaults: &Shared) -> 
         routing: routing.or_else(|| defaults.routing.clone()),
         require_alias: metadata.require_alias.unwrap_or(defaults.require_alias),
         pipeline: metadata.pipeline.or_else(|| defaults.pipeline.clone()),
-        source: source.or_else(|| defaults.source.clone()),
+        source: source.map(Into::into).or_else(|| defaults.source.clone()),
     };
     let index =
         index.or_else(|| default_index.map(str::to_owned)).ok_or_else(|| Failure::invalid("index is missing"))?;
@@ -154,7 +158,7 @@ mod tests {
             "",
         ];
         let body = lines.join("\n") + "\n";
-        let (writes, labels) = parse(&body.into(), Some("a"), &Shared::default(), Meter::unlimited()).unwrap();
+        let (writes, labels, _) = parse(&body.into(), Some("a"), &Shared::default(), Meter::unlimited()).unwrap();
         let seen: Vec<_> = writes.iter().map(|write| (write.id.as_deref(), write.action.clone())).collect();
         let expected = [
             (None, Action::Index("not json".into())),

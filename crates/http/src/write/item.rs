@@ -10,7 +10,7 @@ use bytes::Bytes;
 use epochal_model::{Action, ErrorKind, Expect, ExternalVersion, Extras, Seq, SourceFilter, Update, Write};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 const MAX_ID_BYTES: usize = 512;
 const MAX_ROUTING_BYTES: usize = 512;
@@ -58,7 +58,7 @@ pub struct Shared {
     pub routing: Option<String>,
     pub require_alias: bool,
     pub pipeline: Option<String>,
-    pub source: Option<SourceFilter>,
+    pub source: Option<Arc<SourceFilter>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
@@ -78,8 +78,9 @@ impl VersionType {
 }
 
 impl Item {
-    /// Charges for the write, and for its place in the response, which cannot be refused later.
-    pub fn into_write(self, body: Bytes, meter: Meter) -> Result<Write> {
+    /// Charges for the write, and for its place in the response, which cannot be refused later. Also gives the filter
+    /// for the source that it is to show.
+    pub fn into_write(self, body: Bytes, meter: Meter) -> Result<(Write, Option<Arc<SourceFilter>>)> {
         let Shared { routing, require_alias, pipeline, source } = self.shared;
         let mut show = None;
         let action = match self.verb {
@@ -87,7 +88,7 @@ impl Item {
             Verb::Create => Action::Create(body),
             Verb::Update => {
                 let (update, own_source) = parse_update(&body, meter)?;
-                show = own_source.or(source).filter(|filter| *filter != SourceFilter::Nothing);
+                show = own_source.map(Arc::new).or(source).filter(|filter| **filter != SourceFilter::Nothing);
                 Action::Update(update)
             }
             Verb::Delete => Action::Delete,
@@ -130,11 +131,12 @@ impl Item {
             _ if require_alias => Expect::Alias,
             _ => Expect::Nothing,
         };
-        let extras = Extras { version, routing: routing.filter(|routing| !routing.is_empty()), show };
+        let extras = Extras { version, routing: routing.filter(|routing| !routing.is_empty()), show: show.is_some() };
         let extras = (extras != Extras::default()).then(|| extras.into());
         let write = Write { index: self.index, expect, id: self.id, action, if_seq, extras };
-        meter.spend(size_of::<Write>() + RESULT_BYTES + 2 * write.option_bytes())?;
-        Ok(write)
+        let own_filter = show.as_ref().filter(|filter| Arc::strong_count(filter) == 1).map_or(0, |it| it.bytes());
+        meter.spend(size_of::<Write>() + RESULT_BYTES + 2 * write.option_bytes() + own_filter)?;
+        Ok((write, show))
     }
 }
 
@@ -255,7 +257,7 @@ mod tests {
                 version_type: None,
                 shared: Shared::default(),
             };
-            item.into_write(Bytes::new(), Meter::unlimited()).map(|write| write.if_seq)
+            item.into_write(Bytes::new(), Meter::unlimited()).map(|(write, _)| write.if_seq)
         };
         assert_eq!(condition(Some(7), Some(1)).unwrap(), Some(7));
         assert_eq!(condition(Some(7), Some(2)).unwrap(), Some(NO_SUCH_SEQ));

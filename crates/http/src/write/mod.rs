@@ -2,6 +2,7 @@
 
 mod bulk;
 mod item;
+mod shown;
 
 pub use item::{Verb, VersionType};
 
@@ -12,6 +13,7 @@ use crate::{PRIMARY_TERM, in_proportion_to, source_filter};
 use bytes::Bytes;
 use epochal_model::{Change, WriteOutcome, Written};
 use item::{Item, Shared};
+use shown::Filters;
 
 /// About the length of one item's result.
 const RESULT_BYTES: usize = 200;
@@ -53,7 +55,11 @@ pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: O
             item.into_write(body, request.meter()),
         )
     });
-    let outcomes = request.gateway.write_for(request.account, vec![write?], key?, request.deadline.left()).await?;
+    let (write, filter) = write?;
+    let mut filters = Filters::default();
+    filters.add(0, filter);
+    let mut outcomes = request.gateway.write_for(request.account, vec![write], key?, request.deadline.left()).await?;
+    filters.apply(&mut outcomes);
     let WriteOutcome { id, epoch, result, aliased, shown } =
         outcomes.into_iter().next().expect("each write has an outcome");
     let index = aliased.as_deref().unwrap_or(index);
@@ -85,10 +91,11 @@ pub async fn bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Reply
         ]);
         (key, bulk::parse(&request.body, index, &shared, request.meter()))
     });
-    let (writes, labels) = parsed?;
-    let outcomes = request.gateway.write_for(request.account, writes, key?, request.deadline.left()).await?;
+    let (writes, labels, filters) = parsed?;
+    let mut outcomes = request.gateway.write_for(request.account, writes, key?, request.deadline.left()).await?;
 
     request.account.overdraw(outcomes.iter().map(unforeseen_bytes).sum());
+    filters.apply(&mut outcomes);
     let (copies, bytes) = (request.gateway.copies(), (outcomes.len() + 1) * RESULT_BYTES);
     let mut out = Vec::with_capacity(bytes);
     let errors = outcomes.iter().any(|outcome| outcome.result.is_err());
@@ -122,7 +129,7 @@ fn take_common_params(request: &mut Request<'_>) -> Result<(Shared, bool)> {
         routing: params.take("routing").map(String::from),
         require_alias: params.flag("require_alias")?.unwrap_or(false),
         pipeline: params.take("pipeline").map(String::from),
-        source: source_filter::from_params(params)?,
+        source: source_filter::from_params(params)?.map(Into::into),
     };
     // Retries may differ in `refresh`, and must not in their results.
     Ok((shared, is_forced? == Some(true) && !request.headers.contains_key("idempotency-key")))

@@ -30,6 +30,10 @@ use tokio::time::{sleep, timeout};
 const UNLOGGED_FETCHES: usize = 16;
 /// Larger records are applied on a thread of their own, so that searches need not wait.
 const INLINE_BYTES: usize = 24 << 10;
+/// So are those that turn out to cost more than this, which is a few milliseconds.
+const INLINE_COST: u64 = 8_000_000;
+/// A costlier record is not left to idle time.
+const IDLE_COST: u64 = 64_000_000;
 /// A partition stops giving way once so many more epochs are waiting, lest whatever else runs on the machine starve it.
 const LATE: u64 = 2;
 /// How long an epoch that is known to exist may fail to come from upstream, before the peers' logs are tried.
@@ -46,8 +50,9 @@ pub(crate) trait Upstream: Send {
     fn fetch(&mut self, first: Epoch) -> impl Future<Output = Option<Vec<Bytes>>> + Send;
 }
 
-/// Applies one record to a replica's store.
-pub(crate) type Apply = Arc<dyn Fn(&[u8]) -> io::Result<()> + Send + Sync>;
+/// Applies one record to a replica's store. A small record may [cost](epochal_model::cost) much, so this is told how
+/// much the caller has the patience for, and beyond that may give up and return false.
+pub(crate) type Apply = Arc<dyn Fn(&[u8], u64) -> io::Result<bool> + Send + Sync>;
 
 /// Why a replica cannot be kept up any longer.
 pub(crate) enum Halt {
@@ -167,12 +172,13 @@ impl Keeper<'_> {
                 && let piece @ [_, ..] = stragglers::piece_of(rest)
                 && let Some(turn) = self.context.stragglers.turn(sealed, self.context.host.now()).await
             {
-                self.apply_when_idle(piece.to_vec()).await?;
+                let count = self.apply_when_idle(piece.to_vec()).await?;
                 turn.end(self.context.host.now());
-                piece.len()
+                count
             } else {
-                self.apply_one(record.clone(), sealed).await.map(|()| 1)?
+                0
             };
+            let count = if count > 0 { count } else { self.apply_one(record.clone(), sealed).await.map(|()| 1)? };
             rest = &rest[count..];
             self.replica.progress.send_modify(|progress| progress.applied.0 += count as u64);
             tokio::task::yield_now().await;
@@ -180,22 +186,33 @@ impl Keeper<'_> {
         Ok(())
     }
 
-    async fn apply_when_idle(&self, piece: Vec<Bytes>) -> io::Result<()> {
+    /// Tells how many it got through before one that is too costly.
+    async fn apply_when_idle(&self, piece: Vec<Bytes>) -> io::Result<usize> {
         let apply = self.apply.clone();
-        self.replica.straggle(move || piece.iter().try_for_each(|record| apply(record))).await
+        let apply_all = move || {
+            for (count, record) in piece.iter().enumerate() {
+                if !apply(record, IDLE_COST)? {
+                    return Ok(count);
+                }
+            }
+            Ok(piece.len())
+        };
+        self.replica.straggle(apply_all).await
     }
 
     async fn apply_one(&self, record: Bytes, sealed: Epoch) -> io::Result<()> {
-        let fits = |bytes| record.len() <= self.context.host.limit(bytes);
+        let is_partition = matches!(self.set, ReplicaSet::Partition(_));
+        let inline_bytes = if is_partition { INLINE_BYTES } else { PAUSING_BYTES };
+        if record.len() <= self.context.host.limit(inline_bytes) && (self.apply)(&record, INLINE_COST)? {
+            return Ok(());
+        }
         let apply = self.apply.clone();
-        match self.set {
-            ReplicaSet::Group(_) if fits(PAUSING_BYTES) => apply(&record),
-            ReplicaSet::Partition(_) if fits(INLINE_BYTES) => apply(&record),
-            ReplicaSet::Partition(_) if sealed.0 < self.next_epoch().0 + LATE => {
-                self.replica.jobs.run_behind_reads(move || apply(&record)).await
-            }
+        let job = move || apply(&record, u64::MAX).map(|is_applied| assert!(is_applied, "patience was unlimited"));
+        if is_partition && sealed.0 < self.next_epoch().0 + LATE {
+            self.replica.jobs.run_behind_reads(job).await
+        } else {
             // A group holds the memtable's lock most of the time, so to give way to searches would only hold them up.
-            _ => self.replica.jobs.run(move || apply(&record)).await,
+            self.replica.jobs.run(job).await
         }
     }
 

@@ -261,7 +261,7 @@ impl Life {
             ReplicaSet::Group(id) => {
                 *self.slot.write() = Slot::Group(replica.clone());
                 let owned = replica.clone();
-                let apply = Arc::new(move |record: &[u8]| group::apply(&owned, record));
+                let apply = Arc::new(move |record: &[u8], _| group::apply(&owned, record).map(|()| true));
                 Keeper { context, incarnation, set, replica, apply }.run(Records::new(context, id)).await
             }
             ReplicaSet::Partition(id) => {
@@ -269,7 +269,7 @@ impl Life {
                 let partition = &Arc::new(Partition::new(id, replica.clone(), staging, incarnation));
                 *self.slot.write() = Slot::Partition(partition.clone());
                 let owned = partition.clone();
-                let apply = Arc::new(move |record: &[u8]| owned.apply(record));
+                let apply = Arc::new(move |record: &[u8], patience| owned.apply(record, patience));
                 let epochs = SealedEpochs { context, partition, in_hand: Vec::new() };
                 Keeper { context, incarnation, set, replica, apply }.run(epochs).await
             }

@@ -19,9 +19,13 @@ const DELETED_UNTIL: ColumnId = ColumnId(3);
 const ROUTING_LENGTH: ColumnId = ColumnId(4);
 /// Only a reissued document has this: the seq that its write gave it, which is the one that clients know.
 const WRITTEN_SEQ: ColumnId = ColumnId(5);
+/// What it [cost](epochal_model::cost) to make the version, which tells what an edit will cost before the blob is read.
+const COST: ColumnId = ColumnId(6);
 
 /// The ten minutes promised, and some slack.
 const TOMBSTONE_LIFE: Duration = Duration::from_secs(11 * 60);
+/// Costs are kept as multiples of this, so that the column takes few bits.
+const COST_STEP: u64 = 1024;
 const FULL_FETCH_BYTES: usize = 1 << 20;
 /// In bytes scanned: a few milliseconds. So a fetch ends soon after its read has, since the gateway asks for no more.
 const FULL_FETCH_WORK: usize = 2 << 20;
@@ -32,6 +36,7 @@ const PATTERN_BYTES_FOR_A_SCAN: usize = 512;
 pub(super) struct Version<'a> {
     pub seq: Seq,
     pub stamp: Stamp,
+    pub cost: u64,
     pub routing: Option<Cow<'a, [u8]>>,
     /// `None` if it is deleted.
     pub source: Option<Cow<'a, [u8]>>,
@@ -69,6 +74,7 @@ pub(super) fn store(rows: &mut ChangeWriter, id: &str, version: &Version, now: L
     rows.number(ID_LENGTH, id.len() as i64);
     match &version.source {
         Some(source) => {
+            rows.number(COST, (version.cost / COST_STEP) as i64);
             rows.blob(id.as_bytes());
             if let Some(routing) = &version.routing {
                 rows.number(ROUTING_LENGTH, routing.len() as i64);
@@ -97,7 +103,17 @@ pub(super) fn stored<'a>(row: &Row, id: &str, now: LogTime, blob: &'a mut Vec<u8
             (routing, Some(Cow::Borrowed(source)))
         }
     };
-    Some(Version { seq: row.seq(), stamp: Stamp::of(row), routing: routing.map(Cow::Borrowed), source })
+    Some(Version {
+        seq: row.seq(),
+        stamp: Stamp::of(row),
+        cost: cost(row),
+        routing: routing.map(Cow::Borrowed),
+        source,
+    })
+}
+
+pub(super) fn cost(row: &Row) -> u64 {
+    row.number(COST).map_or(0, |steps| steps as u64 * COST_STEP)
 }
 
 /// The source of a row that a client's write made. Tombstones and reissued documents have none to give.
@@ -178,7 +194,7 @@ fn split<'a>(row: &Row, rest: &'a [u8]) -> (Option<&'a [u8]>, &'a [u8]) {
     ((!routing.is_empty()).then_some(routing), source)
 }
 
-pub(super) fn project(whole: &[u8], projection: &Projection) -> Bytes {
+fn project(whole: &[u8], projection: &Projection) -> Bytes {
     let mut source = Vec::with_capacity(whole.len());
     projection.apply(whole, &mut source);
     source.into()

@@ -2,20 +2,22 @@
 //!
 //! All of this runs on every replica of a partition. It must give the same result on each, and must not fail on any
 //! input, since a write that stops one replica would stop them all. Whatever is wrong becomes that item's error.
+//! Nor may any input make it take long: each item is metered, and changes nothing until its request has paid in full.
 
-use super::documents::{Stamp, Version, project, store, stored};
+use super::budget::{Budget, Payer};
+use super::documents::{self, Stamp, Version, store, stored};
+use super::prices::{self, GroupRows};
 use crate::messages::ItemRef;
 use bytes::Bytes;
+use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
 use epochal_model::{Action, Change, EpochHead, Error, ErrorKind, ExternalVersion, Index, Seq, Update, Written};
 use epochal_search::Indexer;
-use epochal_source::{Analysis, Projection, merge};
+use epochal_source::{Analysis, merge_metered};
 use epochal_store::{ChangeWriter, Row, Snapshot};
 use hashbrown::HashMap;
 use std::borrow::Cow;
 
 const MOST_SOURCE_BYTES: usize = 16 << 20;
-/// In one epoch. A gateway cannot tell how large a reissue is, so none of its limits on writes apply.
-const MOST_REISSUED_BYTES: usize = 1 << 20;
 
 /// How many documents are looked up together, so that their cache misses overlap.
 const LOOKUPS: usize = 64;
@@ -32,7 +34,7 @@ pub struct Editor {
 
 /// What came of one epoch's writes to one index.
 pub struct Edited {
-    /// By item, with what it asked to see of its document.
+    /// By item, with its document's source if it asked for that.
     pub outcomes: Vec<Result<(Written, Option<Bytes>), Error>>,
     /// The changes to the partition's own store.
     pub documents: Bytes,
@@ -46,7 +48,8 @@ struct Edit<'a> {
     head: &'a EpochHead,
     written: HashMap<&'a str, Version<'a>>,
     next_seq: Seq,
-    reissued_bytes: usize,
+    budget: &'a mut Budget,
+    group_rows: GroupRows,
     documents: ChangeWriter,
     postings: Indexer,
 }
@@ -65,15 +68,24 @@ impl Editor {
         head: &EpochHead,
         before: &Snapshot,
         next_seq: Seq,
-        items: &[&ItemRef],
+        items: &[(&ItemRef, Payer)],
+        budget: &mut Budget,
     ) -> Edited {
         let (written, documents) = (HashMap::with_capacity(items.len()), ChangeWriter::default());
-        let mut edit =
-            Edit { index, head, written, next_seq, reissued_bytes: 0, documents, postings: Indexer::new(index) };
+        let mut edit = Edit {
+            index,
+            head,
+            written,
+            next_seq,
+            budget,
+            group_rows: GroupRows::new(index),
+            documents,
+            postings: Indexer::new(index),
+        };
         let mut outcomes = Vec::with_capacity(items.len());
         for items in items.chunks(LOOKUPS) {
-            let rows = before.find_all(items.iter().map(|item| item.id.as_bytes()));
-            outcomes.extend(items.iter().zip(rows).map(|(item, row)| edit.write(item, row, self)));
+            let rows = before.find_all(items.iter().map(|(item, _)| item.id.as_bytes()));
+            outcomes.extend(items.iter().zip(rows).map(|(&(item, payer), row)| edit.pay_for(item, payer, row, self)));
         }
         self.blob.clear();
         self.blob.shrink_to(MOST_RETAINED_BYTES);
@@ -82,16 +94,41 @@ impl Editor {
 }
 
 impl<'a> Edit<'a> {
-    /// `row` is what the store had for this id before the epoch.
+    /// Makes a write if its request can afford it. `row` is what the store had for this id before the epoch.
+    fn pay_for(
+        &mut self,
+        item: &'a ItemRef<'a>,
+        payer: Payer,
+        row: Option<Row>,
+        buffers: &mut Editor,
+    ) -> Result<(Written, Option<Bytes>), Error> {
+        let old_cost = match self.written.get(item.id) {
+            Some(old) => old.cost,
+            None => row.as_ref().map_or(0, documents::cost),
+        };
+        // Reading the old version and removing its postings is about half the work of making it.
+        let first_cost = prices::ITEM as u64 + old_cost / 2;
+        let available = self.budget.available(payer);
+        if self.budget.has_given_up() || first_cost > available {
+            return Err(self.budget.refuse(payer));
+        }
+        if item.action == Action::Reissue {
+            self.budget.admit_reissue(old_cost)?;
+        }
+        let meter = CostMeter::new(available - first_cost);
+        let outcome = self.write(item, row, buffers, &meter);
+        let outcome = if meter.is_over() { Err(self.budget.refuse(payer)) } else { outcome };
+        self.budget.spend(payer, first_cost + meter.spent());
+        outcome
+    }
+
     fn write(
         &mut self,
         item: &'a ItemRef<'a>,
         row: Option<Row>,
         buffers: &mut Editor,
+        meter: &CostMeter,
     ) -> Result<(Written, Option<Bytes>), Error> {
-        if item.action == Action::Reissue && self.reissued_bytes >= MOST_REISSUED_BYTES {
-            return Err(ErrorKind::Overloaded.because("this epoch has reissued enough"));
-        }
         let (id, schema) = (item.id, &self.index.schema);
         let old = match self.written.get(id) {
             Some(old) => Some(Version {
@@ -104,31 +141,38 @@ impl<'a> Edit<'a> {
         let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
         let extras = item.extras.as_deref();
         let number = next_number(id, old.as_ref(), extras.and_then(|extras| extras.version))?;
-        let show = |source: Option<&[u8]>| Some(project(source?, &Projection::new(extras?.show.as_ref()?)));
-        let source = match decide(item, live)? {
+        let show = |source: Option<&[u8]>| match source.filter(|_| extras.is_some_and(|extras| extras.show)) {
+            Some(source) => {
+                meter.charge(prices::SHOWN_BYTE * source.len()).map(|()| Some(Bytes::copy_from_slice(source)))
+            }
+            None => Ok(None),
+        };
+        let source = match decide(item, live, meter)? {
             Effect::Store(source) => Some(source),
             Effect::Delete => None,
             Effect::Leave(written) => {
-                return Ok((written, show(live.filter(|_| written.change == Change::Noop).map(|(_, source)| source))));
+                return Ok((written, show(live.filter(|_| written.change == Change::Noop).map(|(_, source)| source))?));
             }
         };
+        let shown = show(source.as_deref())?;
         // Postings are removed by making them again, so fields that were mapped since must stay out of it.
         let extent = |old: &Version| schema.extent_at(old.stamp.epoch).unwrap_or(schema.extent());
         let seq = self.next_seq;
-        let (stamp, routing) = match (live.filter(|_| item.action == Action::Reissue), &source) {
+        let (stamp, routing, cost) = match (live.filter(|_| item.action == Action::Reissue), &source) {
             (Some((old, source)), _) => {
+                meter.charge(old.cost as usize)?;
                 buffers.new.read_again(schema, extent(old), source, None)?;
-                self.reissued_bytes += source.len();
+                let quote = self.group_rows.quote(&buffers.new);
+                meter.charge(quote.places)?;
+                self.group_rows.add(&buffers.new, &quote);
                 // No client is told of this, so the simulator learns of it here.
                 tracing::trace!(index = self.index.name, epoch = self.head.epoch.0, seq, id, "reissued a document");
-                (old.stamp, old.routing.as_deref().map(|routing| routing.to_vec().into()))
+                (old.stamp, old.routing.as_deref().map(|routing| routing.to_vec().into()), old.cost)
             }
             (None, source) => {
-                if let Some(source) = source {
-                    check_size(source)?;
-                    buffers.new.read(schema, source)?;
-                }
-                (Stamp { number, seq, epoch: self.head.epoch }, routing(item).map(Cow::Borrowed))
+                let analyse = |source| analyse(self.index, source, &mut buffers.new, &mut self.group_rows, meter);
+                let cost = source.as_deref().map_or(Ok(0), analyse)?;
+                (Stamp { number, seq, epoch: self.head.epoch }, routing(item).map(Cow::Borrowed), cost)
             }
         };
         let change = match (live, &source) {
@@ -152,8 +196,7 @@ impl<'a> Edit<'a> {
         if let Some(old) = old {
             self.documents.kill(old.seq);
         }
-        let shown = show(source.as_deref());
-        let version = Version { seq, stamp, routing, source };
+        let version = Version { seq, stamp, cost, routing, source };
         store(&mut self.documents, id, &version, self.head.time);
         self.written.insert(id, version);
         self.next_seq += 1;
@@ -161,7 +204,30 @@ impl<'a> Edit<'a> {
     }
 }
 
-fn decide<'a>(item: &ItemRef<'a>, live: Option<(&Version, &[u8])>) -> Result<Effect<'a>, Error> {
+/// Reads a new source and charges for the version that it will make. Gives the part of that cost which is its own.
+fn analyse(
+    index: &Index,
+    source: &[u8],
+    analysis: &mut Analysis,
+    group_rows: &mut GroupRows,
+    meter: &CostMeter,
+) -> Result<u64, Error> {
+    check_size(source)?;
+    let own = CostMeter::new(MAX_DOCUMENT_COST.min(meter.left()));
+    let quote = own.charge(prices::SOURCE_BYTE * source.len()).and_then(|()| {
+        analysis.read_metered(&index.schema, source, &own)?;
+        let quote = group_rows.quote(analysis);
+        own.charge(quote.values).map(|()| quote)
+    });
+    // What no smaller bulk would cure has its own error, and costs its request no more than the limit.
+    meter.charge(own.spent().min(MAX_DOCUMENT_COST) as usize)?;
+    let quote = quote?;
+    meter.charge(quote.places)?;
+    group_rows.add(analysis, &quote);
+    Ok(own.spent())
+}
+
+fn decide<'a>(item: &ItemRef<'a>, live: Option<(&Version, &[u8])>, meter: &CostMeter) -> Result<Effect<'a>, Error> {
     let id = item.id;
     let conflict =
         |reason: String| Err(ErrorKind::VersionConflict.because(format!("[{id}]: version conflict, {reason}")));
@@ -188,7 +254,7 @@ fn decide<'a>(item: &ItemRef<'a>, live: Option<(&Version, &[u8])>) -> Result<Eff
         | (Action::Update(Update { upsert: Some(source), .. }), _, None) => Ok(Effect::Store(source.into())),
         (Action::Update(update), _, Some((old, source))) => {
             check_size(update.patch)?;
-            Ok(match merge(source, update.patch)? {
+            Ok(match merge_metered(source, update.patch, meter)? {
                 Some(merged) => Effect::Store(merged.into()),
                 None if !update.detect_noop => Effect::Store(source.to_vec().into()),
                 None => Effect::Leave(old.stamp.written(Change::Noop)),

@@ -1,18 +1,21 @@
 //! A replica of a document partition.
 //!
 //! Gateways first send it slices, which wait in [`staging`]. Once their epoch is sealed, [`records`] joins them with it,
-//! and [`Partition::apply`] runs each write through [`edit`]. That stores the new [`documents`], and leaves in memory what
-//! others come to ask for: the groups their feeds, and the gateways their results.
+//! and [`Partition::apply`] runs each write through [`edit`], within a [`budget`]. That stores the new [`documents`], and
+//! leaves in memory what others come to ask for: the groups their feeds, and the gateways their results.
 
+mod budget;
 mod documents;
 mod edit;
 mod kept;
 mod pace;
+mod prices;
 mod records;
 mod salvage;
 mod sampling;
 pub mod staging;
 
+pub use budget::{Budget, Payer};
 pub use edit::{Edited, Editor};
 pub(crate) use records::SealedEpochs;
 pub use salvage::Survivor;
@@ -23,13 +26,13 @@ use crate::replica::Replica;
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, ProposalId, RESULTS, Sealed, SealedBatch};
 use epochal_heat::Sample;
-use epochal_model::{Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, PartitionId, Seq};
+use epochal_model::{Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, PartitionId, Seq, cost};
 use epochal_store::{ChangeWriter, Snapshot};
 use kept::KeptResults;
 use parking_lot::Mutex;
 use records::Record;
 use staging::Staging;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{io, sync::Arc, time::Duration};
 
 const FEED_WAIT: Duration = Duration::from_secs(2);
@@ -74,28 +77,35 @@ impl Partition {
         sealed.batches.iter().filter(move |batch| batch.partitions.contains(&id))
     }
 
-    pub fn apply(&self, record: &[u8]) -> io::Result<()> {
+    /// False, with nothing changed, if that would cost more than `patience`.
+    pub fn apply(&self, record: &[u8], patience: u64) -> io::Result<bool> {
         let Record { sealed, slices } = decode::<Record<&[u8]>>(record)?;
         let (head, largest_slice) = (&sealed.head, slices.iter().map(|slice| slice.len()).max().unwrap_or(0));
         let first_seq = |index| {
             let allotment = sealed.allotments.iter().find(|at| (at.index, at.partition) == (index, self.id));
             allotment.map(|allotment| allotment.first)
         };
-        let (mut batches, mut items) = (Vec::new(), BTreeMap::<IndexId, Vec<&ItemRef>>::new());
+        let (mut batches, mut items) = (Vec::new(), BTreeMap::<IndexId, Vec<(&ItemRef, Payer)>>::new());
         for (batch, slice) in self.batches(&sealed).zip(slices) {
             let Slice::<ItemRef> { mut requests } = decode(slice)?;
             requests.retain(|request| !batch.skipped.contains(&request.number));
             batches.push((batch.id, requests));
         }
-        for item in batches.iter().flat_map(|(_, requests)| requests).flat_map(|request| &request.items) {
-            items.entry(item.index).or_default().push(item);
+        let written_to = BTreeSet::from_iter(sealed.allotments.iter().map(|allotment| allotment.partition));
+        let mut budget = Budget::new(cost::reserve(written_to.len()), patience);
+        for request in batches.iter().flat_map(|(_, requests)| requests) {
+            let payer = budget.admit(request.allowance);
+            request.items.iter().for_each(|item| items.entry(item.index).or_default().push((item, payer)));
         }
 
         let (mut changes, mut feeds, mut outcomes) = (Vec::new(), Vec::new(), BTreeMap::new());
         for index in &sealed.indexes {
             let Some((first_seq, items)) = first_seq(index.id).zip(items.get(&index.id)) else { continue };
-            let edit = |snapshot: &Snapshot| self.editor.lock().edit(index, head, snapshot, first_seq, items);
+            let edit = |before: &Snapshot| self.editor.lock().edit(index, head, before, first_seq, items, &mut budget);
             let edited = self.replica.read_latest(index.id, edit)?;
+            if budget.has_given_up() {
+                return Ok(false);
+            }
             changes.push((index.id, edited.documents));
             feeds.push((index.id, edited.feeds));
             outcomes.insert(index.id, edited.outcomes.into_iter());
@@ -132,7 +142,8 @@ impl Partition {
         let made = changes.iter().map(|(_, documents)| documents).chain(postings);
         // What is replayed at a start is soon passed by the horizon, and must not keep new slices waiting.
         if self.replica.durable().is_some() {
-            self.staging.pace.charge(made.clone().map(Bytes::len).sum(), largest_slice);
+            let shown = results.iter().flat_map(|(_, results)| results).flat_map(|result| &result.shown);
+            self.staging.pace.charge(made.clone().chain(shown).map(Bytes::len).sum(), largest_slice);
         }
         self.replica.digests.record(head.epoch, made);
 
@@ -142,7 +153,7 @@ impl Partition {
             self.staging.release(old.results.iter().map(|(batch, _)| *batch), old.head.time);
         }
         recent.push_back(Output { head: head.clone(), feeds, results });
-        Ok(())
+        Ok(true)
     }
 
     /// Looks at the outputs from an applied epoch on.

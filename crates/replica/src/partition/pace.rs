@@ -61,8 +61,9 @@ impl Pace {
         let time = HELD_FOR.mul_f64(bytes as f64 / self.most_bytes as f64);
         let after = |paid_until: Instant, time| (paid_until.max(now) + time).min(now + HELD_FOR);
         paid_until.large = after(paid_until.large, time);
-        paid_until.small =
-            after(paid_until.small, if slice_bytes < LARGE_BYTES { time } else { time.min(MOST_AGAINST_SMALL) });
+        // No one request, however much it makes, is to keep other clients' small writes waiting.
+        let longest = if slice_bytes < LARGE_BYTES { LEAD_OF_SMALL } else { MOST_AGAINST_SMALL };
+        paid_until.small = after(paid_until.small, time.min(longest));
     }
 }
 
@@ -77,6 +78,8 @@ fn a_bulk_load_gets_its_rate_and_small_writes_do_not_wait() {
             assert!(pace.admit(100).await && asked.elapsed().is_zero());
         }
         assert!((138..=145).contains(&slices), "{slices}");
+        pace.charge(100 << 20, 100);
+        assert!(pace.admit(100).await);
         pace.charge(100 << 20, 100);
         assert!(!pace.admit(100).await);
     });

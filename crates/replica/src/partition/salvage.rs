@@ -44,7 +44,8 @@ impl Survivor {
 
     /// Applies the log, in memory.
     pub async fn replay(&self) -> io::Result<()> {
-        self.for_each_record(self.0.replica.store.applied().0.next(), |record| self.0.apply(record)).await
+        self.for_each_record(self.0.replica.store.applied().0.next(), |record| self.0.apply(record, u64::MAX).map(drop))
+            .await
     }
 
     /// The indexes of which its checkpoint has anything.

@@ -67,6 +67,10 @@ impl<'a> Analyzer<'a> {
         matches!(self.0, [WordFilter::Lowercase])
     }
 
+    pub(crate) fn filter_count(self) -> usize {
+        self.0.len()
+    }
+
     /// Whether it can be used for searches only.
     pub fn has_synonyms(self) -> bool {
         self.0.iter().any(|filter| matches!(filter, WordFilter::Synonyms(_)))

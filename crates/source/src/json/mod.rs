@@ -57,6 +57,11 @@ impl<'a> Cursor<'a> {
         if self.at == self.text.len() { Ok(()) } else { Err(malformed("content after the document's end", self.at)) }
     }
 
+    /// How many bytes lie between an earlier cursor and this one.
+    pub fn distance_from(&self, earlier: &Cursor) -> usize {
+        self.at - earlier.at
+    }
+
     /// The sort of the next value.
     #[inline]
     pub fn shape(&self) -> Shape {

@@ -1,0 +1,73 @@
+//! What the partition's own part of a write costs, and the rows that it makes in the groups. Reading and merging a
+//! source are charged where they are done. The unit is that of [`epochal_model::cost`].
+
+use epochal_model::{ColumnId, Index};
+use epochal_source::{Analysis, Covered};
+
+/// Finding the id, storing a row, and keeping the result.
+pub(super) const ITEM: usize = 500;
+/// A source is copied several times on its way into the store, and is held until the horizon has passed it.
+pub(super) const SOURCE_BYTE: usize = 8;
+/// The same for one that is sent back to the client.
+pub(super) const SHOWN_BYTE: usize = 8;
+const COVERED_VALUE: usize = 24;
+const COVERED_BYTE: usize = 4;
+/// A group's changes have a place in every column for every row, with or without a value.
+const COLUMN_PLACE: usize = 10;
+
+/// Prices the rows of one epoch and index.
+pub(super) struct GroupRows {
+    groups: usize,
+    rows: usize,
+    /// By [`ColumnId`], whether some row has a value there.
+    is_used: Vec<bool>,
+    columns: usize,
+}
+
+/// The price of one version's rows.
+pub(super) struct Quote {
+    /// The part that depends on the version alone.
+    pub values: usize,
+    /// The part that depends on the epoch's other rows.
+    pub places: usize,
+    rows: usize,
+    new_columns: usize,
+}
+
+impl GroupRows {
+    pub fn new(index: &Index) -> GroupRows {
+        GroupRows { groups: index.groups.into(), rows: 0, is_used: Vec::new(), columns: 0 }
+    }
+
+    /// A version has a row, with all of its covered values, in each group that has its id or one of its terms.
+    pub fn quote(&self, analysis: &Analysis) -> Quote {
+        let rows = self.groups.min(1 + analysis.term_count());
+        let mut row_cost = 0;
+        let mut new_columns = 0;
+        let mut last = None;
+        for (column, value) in analysis.covered() {
+            row_cost += match value {
+                Covered::Number(_) => COVERED_VALUE,
+                Covered::Keyword(keyword) => COVERED_VALUE + COVERED_BYTE * keyword.len(),
+            };
+            if self.is_used.get(usize::from(column.0)) != Some(&true) && last.replace(column) != Some(column) {
+                new_columns += 1;
+            }
+        }
+        let places = rows * self.columns + (self.rows + rows) * new_columns;
+        Quote { values: rows * row_cost, places: COLUMN_PLACE * places, rows, new_columns }
+    }
+
+    /// Takes note of a version that has been paid for.
+    pub fn add(&mut self, analysis: &Analysis, quote: &Quote) {
+        self.rows += quote.rows;
+        if quote.new_columns == 0 {
+            return;
+        }
+        self.columns += quote.new_columns;
+        for (ColumnId(column), _) in analysis.covered() {
+            self.is_used.resize(self.is_used.len().max(usize::from(column) + 1), false);
+            self.is_used[usize::from(column)] = true;
+        }
+    }
+}
