@@ -1,8 +1,8 @@
 //! A segment's terms, in order for merges and ranges, and hashed for lookups.
 //!
 //! ```text
-//! body  = (list* page)* (start and end of a page)* slot*
-//! page  = (bytes of the lists before it) count entry*          16 entries, but for the last page
+//! body  = (list* zero* page)* (start and end of a page)* slot*
+//! page  = (bytes since its first list) count entry*            16 entries, but for the last page
 //! entry = front-coded-bytes shape (bytes of its list)?         see `codec`
 //! ```
 //!
@@ -20,6 +20,7 @@ use std::{cmp::Ordering, io, ops::Range};
 /// A lookup reads a slot, then the position of a page, then the page.
 pub const LOOKUP_STEPS: usize = 3;
 const PAGE_ENTRIES: usize = 16;
+const USUAL_PAGE_HEADER_BYTES: usize = 3;
 const SLOT_BYTES_PER_TERM: usize = 5;
 
 #[derive(Serialize, Deserialize)]
@@ -270,6 +271,7 @@ impl<'a> DictionaryWriter<'a> {
     }
 
     fn end_page(&mut self) {
+        self.out.align(USUAL_PAGE_HEADER_BYTES + self.entries.len());
         let start = self.out.position();
         put_varint(&mut self.out.buffer, (start - self.lists_start) as u64);
         self.out.buffer.push((self.hashes.len() - self.pages.len() * PAGE_ENTRIES) as u8);

@@ -159,6 +159,13 @@ impl<'a> Output<'a> {
         Ok(array)
     }
 
+    /// Goes on to the next line, if so many bytes would then touch one line fewer.
+    pub fn align(&mut self, len: usize) {
+        if (self.position() % CONTENT_BYTES + len).div_ceil(CONTENT_BYTES) > len.div_ceil(CONTENT_BYTES) {
+            self.pad_to(CONTENT_BYTES, 0);
+        }
+    }
+
     /// Completes the file and syncs it.
     pub fn finish(mut self, footer: &impl Serialize) -> io::Result<()> {
         let position = self.position() as u64;
