@@ -1,5 +1,6 @@
 //! Directories and files. All of a node's disk access goes through a [`Dir`], so that it can be simulated.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
@@ -125,6 +126,11 @@ impl Dir {
         self.at(from, |path| self.disk.rename(path, &self.path.join(to)))
     }
 
+    /// Moves a file to another directory. Whenever the power fails, it is in one of the two.
+    pub fn move_to(&self, name: &str, other: &Dir) -> io::Result<()> {
+        self.at(name, |path| self.disk.rename(path, &other.path.join(name)))
+    }
+
     /// Removes a file.
     pub fn remove(&self, name: &str) -> io::Result<()> {
         self.at(name, |path| self.disk.remove(path))
@@ -132,8 +138,13 @@ impl Dir {
 
     /// Durably removes every file. A crash on the way may leave any of them.
     pub fn clear(&self) -> io::Result<()> {
-        for name in self.list()? {
-            self.remove(&name)?;
+        self.clear_except(&BTreeSet::new())
+    }
+
+    /// Like [`Dir::clear`], but keeps some files.
+    pub fn clear_except(&self, kept: &BTreeSet<String>) -> io::Result<()> {
+        for name in self.list()?.iter().filter(|&name| !kept.contains(name)) {
+            self.remove(name)?;
         }
         self.sync()
     }

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::sync::{oneshot, watch};
 use tokio::task::AbortHandle;
 
@@ -162,6 +163,11 @@ impl Host {
     /// How often that has happened in this process. Damage is soon mended, but a disk that keeps causing it must go.
     pub fn damage_found(&self) -> u64 {
         self.damage_found.load(Relaxed)
+    }
+
+    /// Gives the bytes back as they are, unless a simulation has this machine's memory spoil them.
+    pub fn expose(&self, bytes: Bytes) -> Bytes {
+        self.process.expose(bytes)
     }
 
     /// The data directory.

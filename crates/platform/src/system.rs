@@ -23,6 +23,10 @@ pub(crate) trait Process: Send + Sync {
     fn caught_panic(&self, panic: Box<dyn Any + Send>);
     fn now(&self) -> Duration;
     fn random(&self) -> u64;
+    /// See [`Host::expose`](crate::Host::expose).
+    fn expose(&self, bytes: Bytes) -> Bytes {
+        bytes
+    }
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>>;
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>>;
 }

@@ -18,6 +18,7 @@
 mod context;
 mod courier;
 mod group;
+mod home;
 mod jobs;
 mod keeper;
 pub mod messages;

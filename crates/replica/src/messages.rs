@@ -1,6 +1,7 @@
 //! The requests that replicas answer.
 
-use crate::keeper::digests::ByEpoch;
+use crate::keeper::lineage::Lineage;
+use crate::partition::digests::Testimony;
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, ProposalId, Report, Roster};
 use epochal_heat::Sample;
@@ -31,7 +32,8 @@ requests! {
     309 => BeginCopy -> Result<CopyOffer, Refusal>,
     310 => ReadCopy -> Result<Bytes, Refusal>,
     330 => SampleWrites -> Result<(Sample, Seq), Refusal>,
-    311 => ReadDigests -> Result<ByEpoch, Refusal>,
+    311 => ReadDigests -> Result<Testimony, Refusal>,
+    314 => VerifyStore -> Result<(), Refusal>,
     370 => ReadLogged -> Result<Epoch, Refusal>,
     375 => Lacks -> Result<bool, Refusal>,
     390 => ReadUsage -> Vec<(ReplicaSet, Usage)>,
@@ -313,14 +315,22 @@ pub(crate) struct ReadFeed {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Feed {
     pub head: EpochHead,
-    pub by_group: Vec<Vec<(IndexId, Bytes)>>,
+    pub by_group: Vec<GroupChanges>,
+}
+
+/// Some changes to one group.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct GroupChanges<B = Bytes> {
+    pub by_index: Vec<(IndexId, B)>,
+    /// The sum of their hashes. It is what partitions confirm to each other, and goes with the changes all the way.
+    pub checksum: u64,
 }
 
 /// What an epoch changes in one group: the changes of all partitions, in their order.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GroupRecord {
+pub(crate) struct GroupRecord<B = Bytes> {
     pub head: EpochHead,
-    pub changes: Vec<(IndexId, Bytes)>,
+    pub changes: GroupChanges<B>,
 }
 
 /// Asks a relay for a group's records from an epoch on, and waits a while for the first.
@@ -349,10 +359,10 @@ pub(crate) struct ReadLog {
     pub first: Epoch,
 }
 
-/// Asks a peer what came of its latest epochs, from one on.
+/// Asks a peer what came of its epochs from one on, and waits a while for the first.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadDigests {
-    pub set: ReplicaSet,
+    pub partition: PartitionId,
     pub first: Epoch,
 }
 
@@ -369,15 +379,37 @@ pub(crate) struct Lacks {
 
 /// Asks a peer to hold its checkpoint, and its log from there on, for copying.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct BeginCopy(pub ReplicaSet);
+pub(crate) struct BeginCopy {
+    pub set: ReplicaSet,
+    /// The peer refuses unless the two reach this epoch.
+    pub through: Epoch,
+}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CopyOffer {
     pub id: u64,
     pub epoch: Epoch,
-    /// Names and lengths, in the order in which to write them.
-    pub files: Vec<(String, usize)>,
+    pub lineage: Lineage,
+    pub files: Vec<OfferedFile>,
 }
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct OfferedFile {
+    pub name: String,
+    pub length: usize,
+    /// Every file of a store ends with its checksum.
+    checksum: Option<[u8; 8]>,
+}
+
+impl OfferedFile {
+    pub fn of(name: &str, bytes: &[u8]) -> OfferedFile {
+        OfferedFile { name: name.to_owned(), length: bytes.len(), checksum: bytes.last_chunk().copied() }
+    }
+}
+
+/// Asks a peer to check every byte of its store. If it finds damage, it refuses, and mends itself.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct VerifyStore(pub ReplicaSet);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadCopy {

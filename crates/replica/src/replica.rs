@@ -1,9 +1,10 @@
 //! What every replica has: a store, a log, and the rule for which epochs it may answer at.
 
 use crate::group::pause::Pause;
+use crate::home::Home;
 use crate::jobs::Jobs;
-use crate::keeper::copy::Loans;
-use crate::keeper::digests::Digests;
+use crate::keeper::lineage::Lineage;
+use crate::keeper::loans::Loans;
 use crate::keeper::stragglers::FAR;
 use crate::messages::{BeginCopy, CopyOffer, ReadCopy, ReadLog, Refusal};
 use bytes::Bytes;
@@ -17,11 +18,13 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
 const MEMTABLE_AGE: Duration = Duration::from_secs(20);
-const LOG_FILE_BYTES: u64 = 16 << 20;
+pub(crate) const LOG_FILE_BYTES: u64 = 16 << 20;
 /// A reply is put together between searches, so it must not take long.
-const LOG_READ_BYTES: usize = 1 << 20;
+pub(crate) const LOG_READ_BYTES: usize = 1 << 20;
 /// The watermark moves when two replicas of three hold an epoch, so the third is often asked a moment too early.
 const BRIEF_WAIT: Duration = Duration::from_millis(12);
+/// A borrower has often heard of an epoch just before its lender has it on disk.
+const LENDING_WAIT: Duration = Duration::from_millis(250);
 /// How many threads may run steps of expensive searches.
 const MOST_STEPS_ASIDE: usize = 2;
 
@@ -38,9 +41,9 @@ pub(crate) struct Replica {
     pub is_straggling: AtomicBool,
     /// Set while no replica of the set can get the next epoch. It says so in words for an operator.
     pub gap: Mutex<Option<String>>,
-    pub digests: Digests,
+    pub lineage: Lineage,
     pub steps_aside: Arc<Semaphore>,
-    /// The last epoch sealed before this life of the node began.
+    /// No earlier life, and no store that this one replaces, has promised a later epoch.
     pub joined_at: Epoch,
 }
 
@@ -51,27 +54,13 @@ pub(crate) struct Progress {
     pub logged: Epoch,
 }
 
-/// Where one replica's files are.
-#[derive(Clone)]
-pub(crate) struct Home {
-    pub store: Dir,
-    pub log: Dir,
-    pub staging: Dir,
-}
-
-impl Home {
-    pub fn make(host: &Host, set: ReplicaSet) -> io::Result<Home> {
-        let dir = host.dir().subdir(&set.to_string())?;
-        Ok(Home { store: dir.subdir("store")?, log: dir.subdir("log")?, staging: dir.subdir("staging")? })
-    }
-}
-
 impl Replica {
     /// Opens the last checkpoint. The log's records after it are still to be applied.
     pub async fn open(
         host: &Host,
         home: &Home,
         set: ReplicaSet,
+        lineage: Lineage,
         origin: Epoch,
         joined_at: Epoch,
         memtable_bytes: usize,
@@ -101,7 +90,7 @@ impl Replica {
             pause: Pause::default(),
             gap: Mutex::default(),
             is_straggling: AtomicBool::new(false),
-            digests: Digests::default(),
+            lineage,
             steps_aside: Arc::new(Semaphore::new(MOST_STEPS_ASIDE)),
         })
     }
@@ -187,9 +176,12 @@ impl Replica {
         Err(if first <= self.store.checkpoint() { Refusal::Collected } else { Refusal::Behind })
     }
 
-    pub fn begin_copy(&self, _: BeginCopy) -> Result<CopyOffer, Refusal> {
+    pub async fn begin_copy(&self, BeginCopy { through, .. }: BeginCopy) -> Result<CopyOffer, Refusal> {
         self.durable().filter(|_| self.store.damage().is_none()).ok_or(Refusal::Behind)?;
-        Ok(self.loans.lend_checkpoint(self.host.random(), self.store.export(), self.host.now()))
+        let mut progress = self.progress.subscribe();
+        let holds_enough = progress.wait_for(|at| at.applied.min(at.logged) >= through);
+        timeout(LENDING_WAIT, holds_enough).await.map(drop).map_err(|_| Refusal::Behind)?;
+        Ok(self.loans.lend_checkpoint(self.host.random(), self.store.export(), self.lineage.clone(), self.host.now()))
     }
 
     pub fn read_copy(&self, request: ReadCopy) -> Result<Bytes, Refusal> {
@@ -224,8 +216,17 @@ fn open_log(dir: Dir, checkpoint: Epoch) -> io::Result<Log> {
 fn a_replica_refuses_even_what_it_holds_while_it_works_in_idle_time() {
     epochal_platform::sim::World::run(0, |world| async move {
         let (host, set) = (world.machine("a").boot(), ReplicaSet::Group(epochal_model::GroupId(0)));
-        let replica =
-            Replica::open(&host, &Home::make(&host, set).unwrap(), set, Epoch(0), Epoch(0), 1 << 20).await.unwrap();
+        let replica = Replica::open(
+            &host,
+            &Home::make(&host, set).unwrap(),
+            set,
+            Lineage::default(),
+            Epoch(0),
+            Epoch(0),
+            1 << 20,
+        )
+        .await
+        .unwrap();
         let read = async || replica.snapshot(IndexId(1), Epoch(0)).await.map(drop);
         let ((), meanwhile) = futures::future::join(replica.straggle(|| ()), read()).await;
         assert_eq!((meanwhile, read().await), (Err(Refusal::Behind), Ok(())));

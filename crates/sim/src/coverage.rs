@@ -41,6 +41,8 @@ landmarks! {
     StagingMended => "the staged slices will be written anew",
     CoordinatorMended => "will be written anew from memory",
     CheckpointCopied => "copied a checkpoint",
+    AppliedAgain => "so it applies that again",
+    RecordSpoilt => "has been spoilt on its way",
     PinCopied => "copied pin-",
     DiskFailed => "no longer counts as a replica",
     Resubmitted => "was decided before",

@@ -33,13 +33,14 @@ enum Fault {
     LoseDisk,
     Rot,
     RotInUse,
+    FlipInMemory,
     LoseDisksInTurn,
     FailingDisk,
     TwoZonesDown,
     LongAbsence,
 }
 
-const FAULTS: [Fault; 18] = {
+const FAULTS: [Fault; 19] = {
     use Fault::*;
     [
         Kill,
@@ -56,6 +57,7 @@ const FAULTS: [Fault; 18] = {
         LoseDisk,
         Rot,
         RotInUse,
+        FlipInMemory,
         LoseDisksInTurn,
         FailingDisk,
         TwoZonesDown,
@@ -141,6 +143,7 @@ impl Nemesis<'_> {
             Fault::LoseDisk => self.lose_disk(node),
             Fault::Rot => self.rot(node).await,
             Fault::RotInUse => self.rot_in_use(node).await,
+            Fault::FlipInMemory => self.flip_in_memory(node).await,
             Fault::LoseDisksInTurn => self.lose_disks_in_turn().await,
             Fault::FailingDisk => {
                 self.hold(&victims, self.some_of(&[Condition::DiskFull, Condition::SyncsFailing])).await
@@ -310,6 +313,13 @@ impl Nemesis<'_> {
         }
         // Until its last flipped bit is gone, the node still does not count as well.
         cluster.lift(doomed);
+    }
+
+    /// One bit of some postings flips where no checksum of a disk or a connection covers it.
+    async fn flip_in_memory(&self, node: usize) {
+        self.cluster.strike(node).spoil_memory(1);
+        self.hold(&[node], &[Condition::Doomed]).await;
+        self.cluster.strike(node).spoil_memory(0);
     }
 
     /// Each zone loses its disks as soon as the one before serves again, while a gateway is held up in mid-write.

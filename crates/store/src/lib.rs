@@ -76,7 +76,7 @@ pub use mask::Mask;
 pub use read::{
     Block, BlockBounds, Detail, Inline, Keywords, Numbering, Numbers, Part, Postings, Renumbering, Row, Snapshot,
 };
-pub use segment::Fates;
+pub use segment::{Fates, check_file};
 pub use store::{Options, Store, Unreadable};
 
 /// A row's place in its [`Part`]. It ascends with the row's seq.

@@ -84,6 +84,20 @@ impl Disk for SimDisk {
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         self.begin(to.as_os_str().as_encoded_bytes())?;
+        if from.parent() != to.parent() {
+            // Both directories change in one step of the file system's journal.
+            let file = self.in_parent(from, |dir, name| dir.file(&name))?;
+            self.in_parent(to, |dir, name| {
+                dir.change(Change { link: Some((name, file)), unlink: None });
+                dir.sync();
+                Ok(())
+            })?;
+            return self.in_parent(from, |dir, name| {
+                dir.change(Change { link: None, unlink: Some(name) });
+                dir.sync();
+                Ok(())
+            });
+        }
         self.in_parent(from, |dir, name| {
             dir.change(Change { link: Some((file_name(to), dir.file(&name)?)), unlink: Some(name) });
             Ok(())

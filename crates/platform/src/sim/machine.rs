@@ -31,6 +31,15 @@ pub(super) struct Hardware {
     pub fate: Arc<Fate>,
     pub network: Arc<Network>,
     pub drive: Mutex<Drive>,
+    pub bad_bit: Mutex<BadBit>,
+}
+
+/// A bit that is flipped in the next buffers that are [exposed](Host::expose).
+#[derive(Default)]
+pub(super) struct BadBit {
+    pub buffers_left: u32,
+    /// Modulo the buffer's size.
+    pub place: usize,
 }
 
 impl Machine {
@@ -38,7 +47,15 @@ impl Machine {
         let (id, drive) = (network.add_machine(name), Mutex::new(Drive::new()));
         let span = tracing::info_span!(parent: None, "on", machine = name);
         Machine {
-            hardware: Arc::new(Hardware { id, name: name.into(), span, fate, network, drive }),
+            hardware: Arc::new(Hardware {
+                id,
+                name: name.into(),
+                span,
+                fate,
+                network,
+                drive,
+                bad_bit: Mutex::default(),
+            }),
             process: Arc::default(),
         }
     }
@@ -155,6 +172,11 @@ impl Machine {
     /// The files that still have a bit which [`Machine::flip_bit`] flipped. A power cut may make it forget some.
     pub fn rotten_files(&self) -> Vec<String> {
         self.hardware.drive.lock().rotten_files()
+    }
+
+    /// Has the memory flip one and the same bit in each of the next buffers that are [exposed](Host::expose) to it.
+    pub fn spoil_memory(&self, buffers: u32) {
+        *self.hardware.bad_bit.lock() = BadBit { buffers_left: buffers, place: self.hardware.fate.random() as usize };
     }
 
     /// While set, creating a file fails, and a write fails part of the way through.

@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -177,6 +178,17 @@ impl Process for SimProcess {
 
     fn random(&self) -> u64 {
         self.hardware.fate.random()
+    }
+
+    fn expose(&self, bytes: Bytes) -> Bytes {
+        let mut bad_bit = self.hardware.bad_bit.lock();
+        if bad_bit.buffers_left == 0 || bytes.is_empty() {
+            return bytes;
+        }
+        bad_bit.buffers_left -= 1;
+        let mut spoilt = bytes.to_vec();
+        spoilt[bad_bit.place / 8 % bytes.len()] ^= 1 << (bad_bit.place % 8);
+        spoilt.into()
     }
 
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>> {

@@ -48,10 +48,13 @@ impl Feeds {
         let complete = self.unmatched.iter().map(VecDeque::len).min()?;
         let join = |_| {
             let parts = self.unmatched.iter_mut().filter_map(VecDeque::pop_front);
-            let Feed { head, by_group } = parts.reduce(|mut whole, part| {
-                whole.by_group.iter_mut().zip(part.by_group).for_each(|(whole, part)| whole.extend(part));
+            let Feed { head, mut by_group } = parts.reduce(|mut whole, part| {
+                whole.by_group.iter_mut().zip(part.by_group).for_each(|(whole, part)| whole.append(part));
                 whole
             })?;
+            for (_, changes) in by_group.iter_mut().flat_map(|of_group| &mut of_group.by_index) {
+                *changes = context.host.expose(std::mem::take(changes));
+            }
             let records =
                 by_group.into_iter().map(|changes| encode(&GroupRecord { head: head.clone(), changes })).collect();
             Some(Gathered { head, records })

@@ -3,6 +3,7 @@
 //! Its record of an epoch is made of every partition's feed ([`feeds`]), which in a large cluster a [`relay`] gathers for
 //! it. It stores the postings, and answers the steps of searches.
 
+mod changes;
 mod feeds;
 pub mod pause;
 pub mod relay;
@@ -23,10 +24,13 @@ use std::{io, sync::atomic::Ordering::Relaxed};
 use tokio::time::timeout;
 
 pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
-    let GroupRecord { head, changes } = decode(record)?;
-    replica.digests.record(head.epoch, changes.iter().map(|(_, changes)| changes));
+    let GroupRecord::<Bytes> { head, changes } = decode(record)?;
+    if !changes.is_intact() {
+        let cause = format!("the changes of epoch {} do not match their checksum", head.epoch);
+        return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+    }
     let pauses = record.len() <= replica.host.limit(pause::PAUSING_BYTES) && !replica.is_straggling.load(Relaxed);
-    replica.store.apply_with(&head, &changes, || pauses.then(|| replica.pause.begin()))
+    replica.store.apply_with(&head, &changes.by_index, || pauses.then(|| replica.pause.begin()))
 }
 
 pub(crate) async fn run_step(replica: &Replica, request: RunStep) -> Result<Result<Answer, Error>, Refusal> {
@@ -63,10 +67,8 @@ impl<'a> Records<'a> {
     pub fn new(context: &'a Context, group: GroupId) -> Records<'a> {
         Records { context, group, feeds: Feeds::new(context, vec![group]) }
     }
-}
 
-impl Upstream for Records<'_> {
-    async fn fetch(&mut self, first: Epoch) -> Option<Vec<Bytes>> {
+    async fn fetch_unchecked(&mut self, first: Epoch) -> Option<Vec<Bytes>> {
         let (context, group) = (self.context, self.group);
         if let Some(relay) = relay_of(&context.coordinator.roster(), group) {
             let (set, request) = (ReplicaSet::Partition(relay), ReadRelayed { group, first });
@@ -76,5 +78,18 @@ impl Upstream for Records<'_> {
             }
         }
         Some(self.feeds.gather(context, first).await?.into_iter().flat_map(|gathered| gathered.records).collect())
+    }
+}
+
+impl Upstream for Records<'_> {
+    /// A spoilt record must not reach the log, or it would cost a whole copy. A peer has it right.
+    async fn fetch(&mut self, first: Epoch) -> Option<Vec<Bytes>> {
+        let records = self.fetch_unchecked(first).await?;
+        let is_intact = |record: &Bytes| decode::<GroupRecord<&[u8]>>(record).is_ok_and(|it| it.changes.is_intact());
+        if records.iter().all(is_intact) {
+            return Some(records);
+        }
+        tracing::warn!("{}: a record has been spoilt on its way, and is fetched again", ReplicaSet::Group(self.group));
+        None
     }
 }

@@ -1,20 +1,24 @@
 //! Rebuilding a replica from a peer's checkpoint, pins included.
+//!
+//! The files arrive in a directory of their own, and each is checked there. The replica's store and log stay as they
+//! are until all have passed, since they may turn out to be the best that is left. Files that it has already, from an
+//! interrupted copy or in its own store, are checked and not fetched again.
 
 use crate::context::Context;
-use crate::messages::{BeginCopy, CopyOffer, ReadCopy};
-use crate::replica::Home;
-use bytes::Bytes;
-use epochal_model::{Epoch, ReplicaSet};
-use epochal_platform::rpc::Address;
-use epochal_store::{Export, Store};
-use parking_lot::Mutex;
-use std::{collections::BTreeMap, io, io::Write, time::Duration};
-use tokio::time::timeout;
+use crate::home::Home;
+use crate::messages::{BeginCopy, CopyOffer, OfferedFile, ReadCopy, VerifyStore};
+use epochal_model::{Epoch, NodeId, ReplicaSet};
+use epochal_platform::{Dir, is_damage, rpc::Address};
+use epochal_store::check_file;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cmp::Reverse, convert::Infallible, io, io::Write, time::Duration};
+use tokio::time::{sleep, timeout};
 
-const CHUNK_BYTES: usize = 1 << 20;
-/// A loan ends this long after its last use. That covers the borrower's checking of what it has copied.
-const LOAN: Duration = Duration::from_secs(30);
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A lender reads its whole store in order to verify it.
+const VERIFY_PATIENCE: Duration = Duration::from_secs(1800);
+/// The name of a file until it is whole and synced.
+const PARTIAL: &str = "partial";
 
 /// One step of a copy.
 pub(crate) struct Chunk {
@@ -24,84 +28,206 @@ pub(crate) struct Chunk {
     pub progress: (u64, u64),
 }
 
-/// What a replica is holding on to for its peers.
-#[derive(Default)]
-pub(crate) struct Loans {
-    checkpoints: Mutex<BTreeMap<u64, (Export, Duration)>>,
-    /// Where peers were reading the log, and when.
-    log: Mutex<Vec<(Epoch, Duration)>>,
+/// What came of one attempt.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Attempt {
+    /// [`Home::recover`] will put the copy in place.
+    Adopted,
+    Interrupted,
+    NothingOffered,
 }
 
-impl Loans {
-    pub fn lend_checkpoint(&self, id: u64, export: Export, now: Duration) -> CopyOffer {
-        let files = export.files().iter().map(|(name, bytes)| (name.clone(), bytes.len())).collect();
-        let offer = CopyOffer { id, epoch: export.epoch(), files };
-        self.checkpoints.lock().insert(id, (export, now));
-        offer
-    }
-
-    pub fn read(&self, store: &Store, request: &ReadCopy, now: Duration) -> Option<Bytes> {
-        let mut checkpoints = self.checkpoints.lock();
-        let (export, last_used) = checkpoints.get_mut(&request.id)?;
-        *last_used = now;
-        let (name, bytes) = export.files().get(request.file)?;
-        let rest = bytes.len().checked_sub(request.offset)?;
-        store.lend(name, bytes, request.offset..request.offset + rest.min(CHUNK_BYTES)).ok()
-    }
-
-    pub fn lend_log(&self, first: Epoch, now: Duration) {
-        self.log.lock().push((first, now));
-    }
-
-    /// Ends the loans that have run out, and gives the first record that any other still needs.
-    pub fn oldest_epoch(&self, now: Duration) -> Option<Epoch> {
-        let (mut checkpoints, mut log) = (self.checkpoints.lock(), self.log.lock());
-        checkpoints.retain(|_, (_, last_used)| now < *last_used + LOAN);
-        log.retain(|&(_, read)| now < read + PATIENCE);
-        let copying = checkpoints.values().map(|(export, _)| export.epoch().next());
-        copying.chain(log.iter().map(|&(first, _)| first)).min()
-    }
-}
-
-/// Replaces a replica's store and log by a peer's checkpoint, and tells whether the peer saw it through.
-///
-/// Nothing is removed until a peer that has caught up offers its own, so the last copy of anything is never wiped.
-/// `pace` is told of each chunk, and says whether to go on.
-pub(crate) async fn copy<Paced: Future<Output = bool>>(
-    context: &Context,
+/// Gets one replica a copy, in as many attempts as it takes.
+pub(crate) struct Copier<'a> {
+    context: &'a Context,
     set: ReplicaSet,
-    home: &Home,
-    peer: &Address,
-    pace: impl Fn(Chunk) -> Paced,
-) -> io::Result<bool> {
-    let Context { host, rpc, .. } = context;
-    let Ok(Ok(Ok(offer))) = timeout(PATIENCE, rpc.call(peer, &BeginCopy(set))).await else { return Ok(false) };
-    let bytes: usize = offer.files.iter().map(|(_, length)| length).sum();
-    tracing::info!("{set}: copying {bytes} bytes, at epoch {}, from {peer}", offer.epoch);
+    me: NodeId,
+    home: &'a Home,
+    /// The replica holds nothing later. A lender must hold this epoch, so that nothing is lost with the old log.
+    through: Epoch,
+    /// How often each lender has sent damage, or no file at all.
+    failures: BTreeMap<Address, u32>,
+}
 
-    let (old, mut copied) = (home.clone(), 0);
-    host.blocking(move || old.log.clear().and_then(|()| old.store.clear())).await?;
-    for (file, (name, length)) in offer.files.into_iter().enumerate() {
-        // A file gets its name only when it is whole, since the last one commits the copy just by being there.
-        let dir = home.store.clone();
-        let mut writer = host.blocking(move || dir.create("partial")).await?;
-        let mut offset = 0;
-        while offset < length {
-            let began = host.now();
-            let call = rpc.call_bulk(peer, &ReadCopy { set, id: offer.id, file, offset });
-            let Ok(Ok(Ok(chunk))) = timeout(PATIENCE, call).await else { return Ok(false) };
-            let size = chunk.len();
-            (offset, copied) = (offset + size, copied + size);
-            writer = host.blocking(move || writer.write_all(&chunk).map(|()| writer)).await?;
-            if !pace(Chunk { bytes: size, took: host.now() - began, progress: (copied as u64, bytes as u64) }).await {
-                return Ok(false);
-            }
-        }
-        let dir = home.store.clone();
-        tracing::debug!("{set}: copied {name}");
-        let finish = move || writer.sync().and_then(|()| dir.rename("partial", &name)).and_then(|()| dir.sync());
-        host.blocking(finish).await?;
+/// Why an attempt ends early.
+enum Setback {
+    /// The lender is silent, or this side has to stop.
+    Interrupted,
+    DamagedLender,
+    Disk(io::Error),
+}
+
+impl From<io::Error> for Setback {
+    fn from(error: io::Error) -> Setback {
+        Setback::Disk(error)
     }
-    tracing::info!("{set}: copied a checkpoint");
-    Ok(true)
+}
+
+impl<'a> Copier<'a> {
+    pub fn new(context: &'a Context, set: ReplicaSet, me: NodeId, home: &'a Home, through: Epoch) -> Copier<'a> {
+        Copier { context, set, me, home, through, failures: BTreeMap::new() }
+    }
+
+    /// `pace` is told of each chunk, and says whether to go on.
+    pub async fn attempt<Paced: Future<Output = bool>>(
+        &mut self,
+        pace: impl Fn(Chunk) -> Paced,
+    ) -> io::Result<Attempt> {
+        let Some((peer, offer)) = self.best_offer().await else { return Ok(Attempt::NothingOffered) };
+        let loan = Loan { context: self.context, set: self.set, home: self.home, peer: &peer, offer: &offer };
+        let mut files_fetched = 0;
+        let outcome = tokio::select! {
+            biased;
+            outcome = loan.copy(pace, &mut files_fetched) => outcome,
+            never = loan.renew() => match never {},
+        };
+        match outcome {
+            Ok(()) => return Ok(Attempt::Adopted),
+            Err(Setback::Disk(error)) => return Err(error),
+            Err(Setback::Interrupted) if files_fetched > 0 => {}
+            Err(Setback::Interrupted | Setback::DamagedLender) => *self.failures.entry(peer).or_default() += 1,
+        }
+        Ok(Attempt::Interrupted)
+    }
+
+    /// Lenders that have failed come last. Of the others, one whose files are here in part is the best.
+    async fn best_offer(&self) -> Option<(Address, CopyOffer)> {
+        let Context { host, rpc, .. } = self.context;
+        let failures = |peer: &Address| self.failures.get(peer).copied().unwrap_or(0);
+        let request = BeginCopy { set: self.set, through: self.through };
+        let mut offers = Vec::new();
+        for peer in self.context.lenders(self.set, self.me) {
+            // A silent peer is worth waiting for only as a last resort.
+            if !offers.is_empty() && !rpc.is_responsive(&peer) {
+                continue;
+            }
+            let Ok(Ok(Ok(offer))) = timeout(PATIENCE, rpc.call(&peer, &request)).await else { continue };
+            let (home, files) = (self.home.clone(), offer.files.clone());
+            let is_here = move |file: &&OfferedFile| holds(&home.copy, file) || holds(&home.store, file);
+            let held = host.blocking(move || files.iter().filter(is_here).map(|file| file.length).sum::<usize>()).await;
+            offers.push((peer, offer, held));
+        }
+        let best = offers.into_iter().min_by_key(|(peer, _, held)| (failures(peer), Reverse(*held)));
+        best.map(|(peer, offer, _)| (peer, offer))
+    }
+}
+
+/// One peer's offer, as the borrower sees it.
+struct Loan<'a> {
+    context: &'a Context,
+    set: ReplicaSet,
+    home: &'a Home,
+    peer: &'a Address,
+    offer: &'a CopyOffer,
+}
+
+impl Loan<'_> {
+    async fn copy<Paced: Future<Output = bool>>(
+        &self,
+        pace: impl Fn(Chunk) -> Paced,
+        files_fetched: &mut usize,
+    ) -> Result<(), Setback> {
+        let Loan { context: Context { host, .. }, set, peer, offer, .. } = self;
+        let (home, files) = (self.home.clone(), offer.files.clone());
+        let (arrived, kept) = host.background(move || take_stock(&home, &files)).await?;
+        let is_missing = |file: &OfferedFile| !arrived.contains(&file.name) && !kept.contains(&file.name);
+        let total: u64 = offer.files.iter().map(|file| file.length as u64).sum();
+        let missing: u64 = offer.files.iter().filter(|file| is_missing(file)).map(|file| file.length as u64).sum();
+        self.make_room(missing, &kept).await?;
+        tracing::info!("{set}: copying {missing} bytes, at epoch {}, from {peer}", offer.epoch);
+        if missing < total {
+            tracing::info!("{set}: {} bytes of the copy are here already", total - missing);
+        }
+
+        let mut copied = total - missing;
+        for (place, file) in offer.files.iter().enumerate().filter(|(_, file)| is_missing(file)) {
+            let (dir, mut offset) = (self.home.copy.clone(), 0);
+            let mut writer = host.blocking(move || dir.create(PARTIAL)).await?;
+            while offset < file.length {
+                let began = host.now();
+                let call = self.context.rpc.call_bulk(peer, &ReadCopy { set: *set, id: offer.id, file: place, offset });
+                let Ok(Ok(Ok(chunk))) = timeout(PATIENCE, call).await else { return Err(Setback::Interrupted) };
+                let bytes = chunk.len();
+                offset += bytes;
+                copied += bytes as u64;
+                writer = host.blocking(move || writer.write_all(&chunk).map(|()| writer)).await?;
+                if !pace(Chunk { bytes, took: host.now() - began, progress: (copied, total) }).await {
+                    return Err(Setback::Interrupted);
+                }
+            }
+            let (dir, name) = (self.home.copy.clone(), file.name.clone());
+            host.blocking(move || writer.sync().and_then(|()| dir.rename(PARTIAL, &name))).await?;
+            self.check_arrival(&file.name).await?;
+            *files_fetched += 1;
+        }
+
+        let (home, lineage) = (self.home.clone(), offer.lineage.clone());
+        host.blocking(move || home.adopt_copy(lineage, kept)).await?;
+        tracing::info!("{set}: copied a checkpoint");
+        Ok(())
+    }
+
+    /// The damage may be this node's own doing, so the lender is not condemned but asked to look for itself.
+    async fn check_arrival(&self, name: &str) -> Result<(), Setback> {
+        let (dir, owned) = (self.home.copy.clone(), name.to_owned());
+        match self.context.host.blocking(move || check_file(&dir, &owned)).await {
+            Err(error) if is_damage(&error) => {
+                tracing::warn!("{}: {} has lent a damaged file, and is told so: {error}", self.set, self.peer);
+                let told = timeout(VERIFY_PATIENCE, self.context.rpc.call(self.peer, &VerifyStore(self.set)));
+                self.context.host.spawn(async move { drop(told.await) }).detach();
+                Err(Setback::DamagedLender)
+            }
+            checked => Ok(checked.inspect(|()| tracing::debug!("{}: copied {name}", self.set))?),
+        }
+    }
+
+    /// Gives up the old store if only that makes room for the new one, and the lender has found that to be sound.
+    async fn make_room(&self, missing: u64, kept: &BTreeSet<String>) -> Result<(), Setback> {
+        let (host, set) = (&self.context.host, self.set);
+        let (store, spared) = (self.home.store.clone(), kept.clone());
+        let measure = move || {
+            let old = store.list()?.into_iter().filter(|name| !spared.contains(name)).map(|name| store.len(&name));
+            io::Result::Ok((store.free_bytes()?, old.sum::<io::Result<u64>>()?))
+        };
+        let (free, old) = host.blocking(measure).await?;
+        if missing <= free {
+            return Ok(());
+        }
+        if missing > free + old {
+            tracing::warn!("{set}: a copy needs {missing} bytes, and the disk has room for only {}", free + old);
+            return Err(Setback::Interrupted);
+        }
+        let verified = timeout(VERIFY_PATIENCE, self.context.rpc.call(self.peer, &VerifyStore(set))).await;
+        let Ok(Ok(Ok(()))) = verified else { return Err(Setback::Interrupted) };
+        tracing::warn!("{set}: the disk has no room for two stores, so the old one goes first");
+        let (store, kept) = (self.home.store.clone(), kept.clone());
+        Ok(host.blocking(move || store.clear_except(&kept)).await?)
+    }
+
+    /// Keeps the loan from running out while files are being checked.
+    async fn renew(&self) -> Infallible {
+        let offset = self.offer.files.first().map_or(0, |file| file.length);
+        let nothing = ReadCopy { set: self.set, id: self.offer.id, file: 0, offset };
+        loop {
+            sleep(PATIENCE).await;
+            let _ = timeout(PATIENCE, self.context.rpc.call(self.peer, &nothing)).await;
+        }
+    }
+}
+
+/// The offered files that are sound in the copy's directory, and those that are in the store. Clears the former of all
+/// else.
+fn take_stock(home: &Home, files: &[OfferedFile]) -> io::Result<(BTreeSet<String>, BTreeSet<String>)> {
+    let sound_in = |dir: &Dir| -> BTreeSet<String> {
+        let sound = files.iter().filter(|file| holds(dir, file) && check_file(dir, &file.name).is_ok());
+        sound.map(|file| file.name.clone()).collect()
+    };
+    let arrived = sound_in(&home.copy);
+    home.copy.clear_except(&arrived)?;
+    Ok((arrived, sound_in(&home.store)))
+}
+
+/// Whether a directory has what claims to be this very file. Replicas use the same names for different files.
+fn holds(dir: &Dir, file: &OfferedFile) -> bool {
+    dir.map(&file.name).is_ok_and(|bytes| OfferedFile::of(&file.name, &bytes) == *file)
 }

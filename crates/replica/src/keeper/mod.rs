@@ -2,19 +2,22 @@
 //!
 //! For each epoch the keeper fetches a record, logs and applies it side by side, and reports to the coordinator once
 //! both are done. A replica that cannot go on this way is replaced by a [`copy`] of a peer's: one that has been left too
-//! far behind, or whose [`digests`] show that it differs from both peers.
+//! far behind, is damaged, or has been outvoted by peers that are independent, as their [`lineage`] shows.
 
 pub mod copy;
-pub mod digests;
 mod gap;
+pub mod lineage;
+pub mod loans;
 mod space;
 pub mod stragglers;
 
 use crate::context::Context;
 use crate::group::pause::PAUSING_BYTES;
 use crate::group::relay::relay_of;
+use crate::home::Verdict;
 use crate::keeper::gap::GAP_PATIENCE;
 use crate::messages::{PassOn, ReadLog, Refusal};
+use crate::partition::digests::Doubt;
 use crate::replica::Replica;
 use crate::routes::Hedge;
 use bytes::Bytes;
@@ -58,8 +61,9 @@ pub(crate) type Apply = Arc<dyn Fn(&[u8], u64) -> io::Result<bool> + Send + Sync
 pub(crate) enum Halt {
     /// Nobody has the next record any more.
     LeftBehind,
-    /// Both peers got something else out of this epoch.
-    Outvoted(Epoch),
+    /// A peer got something else out of an epoch, and none got the same.
+    Doubted(Doubt),
+    Judged(Verdict),
     Superseded,
     Disk(io::Error),
 }
@@ -92,9 +96,6 @@ impl Keeper<'_> {
             Err(error) = self.write_log(unlogged) => error.into(),
             _ = reporters.next() => Halt::Superseded,
             never = self.report_to_relay() => match never {},
-            epoch = self.replica.digests.until_outvoted(self.context, self.set, self.incarnation.node) => {
-                Halt::Outvoted(epoch)
-            }
             error = self.replica.store.maintain() => error.into(),
             error = self.replica.log.scrub(&self.replica.host) => error.into(),
             Err(error) = self.trim_log() => error.into(),

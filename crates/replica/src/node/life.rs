@@ -3,22 +3,28 @@
 
 use crate::context::Context;
 use crate::group::{self, Records};
+use crate::home::{Home, Standing, Verdict};
 use crate::jobs::Jobs;
-use crate::keeper::copy::{Chunk, copy};
+use crate::keeper::copy::{Attempt, Chunk, Copier};
 use crate::keeper::{Halt, Keeper};
+use crate::messages::{ReadLog, Refusal};
+use crate::partition::digests::{Digests, Doubt};
 use crate::partition::staging::Staging;
 use crate::partition::{Partition, SealedEpochs};
-use crate::replica::{Home, Replica};
+use crate::replica::{LOG_FILE_BYTES, LOG_READ_BYTES, Replica};
+use bytes::Bytes;
 use epochal_coordinator::Joined;
 use epochal_model::{Epoch, NodeState, Quota, ReplicaSet};
-use epochal_platform::is_damage;
-use futures::FutureExt;
+use epochal_platform::{Log, is_damage};
 use parking_lot::{Mutex, RwLock};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fmt::Display, io, mem::discriminant, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::timeout};
 
 const COPY_RETRY: Duration = Duration::from_millis(500);
+/// When no peer has had anything to offer for this long, a replica tries its own files again. The damage may have been
+/// in memory only, and the peers may be waiting for this one.
+const REOPEN_AFTER: Duration = Duration::from_secs(20);
 
 /// Why a life of the node's replicas has ended.
 #[derive(Clone, Debug)]
@@ -84,12 +90,14 @@ pub(crate) struct Life {
     /// A partition's slices. They are promised for the whole life, so they stay, and are lent to peers, even while the
     /// rest is being copied: the only peer that could be copied may be waiting for one of them.
     pub staging: RwLock<Option<Arc<Staging>>>,
+    /// The log of a store that is being replaced. It is lent for the same reason.
+    old_log: RwLock<Option<Log>>,
 }
 
 impl Life {
     pub fn new(context: &Arc<Context>, set: ReplicaSet, joined: Joined, ending: &Ending) -> Life {
         let slot = RwLock::new(Slot::Closed(NodeState::CatchingUp));
-        let (dismissed, copied, needs_copy, staging) = Default::default();
+        let (dismissed, copied, needs_copy, staging, old_log) = Default::default();
         Life {
             context: context.clone(),
             set,
@@ -100,6 +108,7 @@ impl Life {
             needs_copy,
             slot,
             staging,
+            old_log,
         }
     }
 
@@ -112,6 +121,7 @@ impl Life {
     pub fn lacks(&self, epoch: Epoch) -> bool {
         match self.slot.read().replica() {
             Some(replica) => replica.progress.borrow().logged < epoch,
+            None if self.old_log.read().as_ref().is_some_and(|log| log.range().contains(&epoch.0)) => false,
             None => self.needs_copy.load(Relaxed),
         }
     }
@@ -166,83 +176,144 @@ impl Life {
     }
 
     async fn keep_repaired(&self, home: &Home) -> io::Result<()> {
-        let set = self.set;
-        let memtables = if matches!(set, ReplicaSet::Group(_)) { Quota::Postings } else { Quota::Documents };
+        // Whatever takes the place of a store must make good its promises before it counts.
+        let mut promised = self.joined.sealed;
+        let mut doubt = None;
         loop {
-            match Replica::open(
-                &self.context.host,
-                home,
-                set,
-                self.joined.origin,
-                self.joined.sealed,
-                self.share_of(memtables),
-            )
-            .await
-            .map(Arc::new)
-            {
-                Ok(replica) => {
-                    let halt = tokio::select! {
-                        biased;
-                        () = self.ended() => None,
-                        halt = self.keep(&replica) => Some(halt),
-                    };
-                    *self.slot.write() = Slot::Closed(NodeState::CatchingUp);
-                    replica.close().await;
-                    match halt {
-                        Some(Halt::LeftBehind) => {}
-                        Some(Halt::Outvoted(epoch)) => {
-                            let reason = format!("its result for epoch {epoch} differs from that of both peers");
-                            self.condemn(&reason);
-                            self.copy_until_done(home).await?;
-                            // The copy may end before what this life has reported.
-                            return Err(io::Error::other(reason));
-                        }
-                        Some(Halt::Disk(error)) => return Err(error),
-                        None => return Ok(()),
-                        Some(Halt::Superseded) => {
-                            self.ending.end(Stopped::Superseded);
-                            return Ok(());
-                        }
-                    }
+            let Some(halt) = self.open_and_keep(home, &mut promised, doubt).await else { return Ok(()) };
+            let may_be_sound = match halt {
+                Halt::Superseded => {
+                    self.ending.end(Stopped::Superseded);
+                    return Ok(());
                 }
-                Err(error) if is_damage(&error) => self.condemn(&error),
-                Err(error) => return Err(error),
+                Halt::Disk(error) if !is_damage(&error) => return Err(error),
+                Halt::Doubted(new) => {
+                    tracing::warn!(
+                        "{}: no peer has its result for epoch {}, so it applies that again",
+                        self.set,
+                        new.epoch
+                    );
+                    doubt = Some(new);
+                    continue;
+                }
+                Halt::Judged(Verdict::Disputed(epoch)) => {
+                    self.stand_aside(epoch);
+                    self.ended().await;
+                    return Ok(());
+                }
+                Halt::Judged(Verdict::Outvoted(epoch)) => {
+                    self.condemn(format!("its result for epoch {epoch} differs from that of both peers"));
+                    false
+                }
+                Halt::Disk(damage) => {
+                    self.condemn(damage);
+                    true
+                }
+                Halt::LeftBehind => true,
+            };
+            if may_be_sound {
+                let dir = home.log.clone();
+                *self.old_log.write() = self.context.host.background(move || Log::open(dir, LOG_FILE_BYTES).ok()).await;
             }
-            if !self.copy_until_done(home).await? {
+            self.needs_copy.store(true, Relaxed);
+            let goes_on = self.copy(home, promised, may_be_sound).await;
+            self.needs_copy.store(false, Relaxed);
+            *self.old_log.write() = None;
+            if !goes_on? {
                 return Ok(());
             }
         }
     }
 
+    /// Returns once the replica is closed again, with the reason, or with none if the life has ended.
+    async fn open_and_keep(&self, home: &Home, promised: &mut Epoch, doubt: Option<Doubt>) -> Option<Halt> {
+        let (host, set) = (&self.context.host, self.set);
+        let owned = home.clone();
+        let copied = match host.blocking(move || owned.recover()).await {
+            Ok(Standing { verdict: Some(verdict), .. }) => return Some(Halt::Judged(verdict)),
+            Ok(Standing { lineage, .. }) => lineage,
+            Err(error) => return Some(error.into()),
+        };
+        let lineage = copied.clone().continued_by(self.joined.incarnation.node);
+        let memtables = if matches!(set, ReplicaSet::Group(_)) { Quota::Postings } else { Quota::Documents };
+        let replica = match Replica::open(
+            host,
+            home,
+            set,
+            lineage,
+            self.joined.origin,
+            *promised,
+            self.share_of(memtables),
+        )
+        .await
+        {
+            Ok(replica) => Arc::new(replica),
+            Err(error) => return Some(error.into()),
+        };
+        let halt = tokio::select! {
+            biased;
+            () = self.ended() => None,
+            halt = self.keep(&replica, doubt) => Some(halt),
+            Err(error) = discard_unfinished_copy(&replica, home) => Some(error.into()),
+        };
+        *self.slot.write() = Slot::Closed(NodeState::CatchingUp);
+        replica.close().await;
+        *promised = replica.durable().unwrap_or(*promised);
+        if let Some(Halt::Judged(verdict)) = halt {
+            let home = home.clone();
+            if let Err(error) = host.blocking(move || home.save_verdict(copied, verdict)).await {
+                return Some(error.into());
+            }
+        }
+        halt
+    }
+
     fn condemn(&self, cause: impl Display) {
-        let reason = format!("{} is damaged, and must be copied from a peer: {cause}", self.set);
+        self.context.host.count_damage();
+        self.close_as_failed(format!("{} is damaged, and must be copied from a peer: {cause}", self.set));
+    }
+
+    fn stand_aside(&self, epoch: Epoch) {
+        self.close_as_failed(format!(
+            "{} differs from its peers about epoch {epoch}, but one of them may have its result from the other, so it \
+             keeps its files and waits for an operator: see \"A disputed replica\" in the operations manual",
+            self.set
+        ));
+    }
+
+    fn close_as_failed(&self, reason: String) {
         tracing::error!("{reason}");
         self.context.host.count_damage();
         *self.slot.write() = Slot::Closed(NodeState::Failed(reason));
     }
 
-    /// False if the life ended first.
-    async fn copy_until_done(&self, home: &Home) -> io::Result<bool> {
-        self.needs_copy.store(true, Relaxed);
-        while !self.copy_from_a_peer(home).await? {
+    /// Returns true when the replica is to be opened again, and false if the life has ended.
+    async fn copy(&self, home: &Home, through: Epoch, may_be_sound: bool) -> io::Result<bool> {
+        let host = &self.context.host;
+        let mut copier = Copier::new(&self.context, self.set, self.joined.incarnation.node, home, through);
+        let mut last_offer = host.now();
+        loop {
+            match copier.attempt(|chunk| self.pace(chunk)).await? {
+                Attempt::Adopted => return Ok(true),
+                Attempt::Interrupted => last_offer = host.now(),
+                Attempt::NothingOffered if may_be_sound && host.now() > last_offer + REOPEN_AFTER => return Ok(true),
+                Attempt::NothingOffered => {}
+            }
             if timeout(COPY_RETRY, self.ended()).await.is_ok() {
                 return Ok(false);
             }
         }
-        self.needs_copy.store(false, Relaxed);
-        Ok(true)
     }
 
-    async fn copy_from_a_peer(&self, home: &Home) -> io::Result<bool> {
-        for peer in self.context.lenders(self.set, self.joined.incarnation.node) {
-            if copy(&self.context, self.set, home, &peer, |chunk| self.pace(chunk)).await? {
-                return Ok(true);
-            }
-            if self.ended().now_or_never().is_some() {
-                break;
-            }
+    pub async fn read_log(&self, request: ReadLog) -> Result<Vec<Bytes>, Refusal> {
+        let replica = self.slot.read().replica().cloned();
+        if let Some(replica) = replica {
+            return replica.read_log(request).await;
         }
-        Ok(false)
+        let log = self.old_log.read().clone().ok_or(Refusal::Behind)?;
+        let max_bytes = self.context.host.limit(LOG_READ_BYTES);
+        let records = self.context.host.blocking(move || log.read(request.first.0, max_bytes)).await;
+        records.ok().filter(|records| !records.is_empty()).ok_or(Refusal::Behind)
     }
 
     /// Throttles a move. A replica that counts is repaired at full speed, since its set is short of one until then.
@@ -255,7 +326,7 @@ impl Life {
         timeout(due.saturating_sub(took), self.ended()).await.is_err()
     }
 
-    async fn keep(&self, replica: &Arc<Replica>) -> Halt {
+    async fn keep(&self, replica: &Arc<Replica>, doubt: Option<Doubt>) -> Halt {
         let (context, set, incarnation) = (&*self.context, self.set, self.joined.incarnation);
         match set {
             ReplicaSet::Group(id) => {
@@ -266,13 +337,27 @@ impl Life {
             }
             ReplicaSet::Partition(id) => {
                 let staging = self.staging.read().clone().expect("a partition opens its staging first");
-                let partition = &Arc::new(Partition::new(id, replica.clone(), staging, incarnation));
+                let has_peers = context.coordinator.roster().replicas(set).len() > 1;
+                let digests = Digests::new(replica.store.checkpoint(), replica.lineage.clone(), has_peers, doubt);
+                let partition = &Arc::new(Partition::new(id, replica.clone(), digests, staging, incarnation));
                 *self.slot.write() = Slot::Partition(partition.clone());
                 let owned = partition.clone();
                 let apply = Arc::new(move |record: &[u8], patience| owned.apply(record, patience));
                 let epochs = SealedEpochs { context, partition, in_hand: Vec::new() };
-                Keeper { context, incarnation, set, replica, apply }.run(epochs).await
+                let keeper = Keeper { context, incarnation, set, replica, apply };
+                tokio::select! {
+                    biased;
+                    halt = partition.digests.compare(context, id, incarnation.node, replica) => halt,
+                    halt = keeper.run(epochs) => halt,
+                }
             }
         }
     }
+}
+
+/// What has arrived of a copy is of no more use once the replica has caught up without it.
+async fn discard_unfinished_copy(replica: &Replica, home: &Home) -> io::Result<()> {
+    let _ = replica.progress.subscribe().wait_for(|at| at.applied > replica.joined_at).await;
+    let dir = home.copy.clone();
+    replica.jobs.run(move || if dir.list()?.is_empty() { Ok(()) } else { dir.clear() }).await
 }

@@ -66,19 +66,25 @@ impl Replicas {
         rpc.serve_with(&this, |this, r: CountWritten| async move {
             group::count_written(&*this.replica(ReplicaSet::Group(r.group))?, r)
         });
-        rpc.serve_with(&this, |this, r: ReadLog| async move { this.replica(r.set)?.read_log(r).await });
+        rpc.serve_with(&this, |this, r: ReadLog| async move {
+            this.find(r.set, |life| Some(life.clone()))?.read_log(r).await
+        });
         rpc.serve_with(&this, |this, r: ReadLogged| async move { Ok(this.replica(r.0)?.progress.borrow().logged) });
         rpc.serve_with(&this, |this, r: Lacks| async move { this.find(r.set, |life| Some(life.lacks(r.epoch))) });
-        rpc.serve_with(&this, |this, r: BeginCopy| async move { this.replica(r.0)?.begin_copy(r) });
+        rpc.serve_with(&this, |this, r: BeginCopy| async move { this.replica(r.set)?.begin_copy(r).await });
+        rpc.serve_with(&this, |this, r: VerifyStore| async move { Ok(this.replica(r.0)?.store.verify().await?) });
         rpc.serve_with(&this, |this, r: ReadCopy| async move { this.replica(r.set)?.read_copy(r) });
-        rpc.serve_with(&this, |this, r: ReadDigests| async move { Ok(this.replica(r.set)?.digests.since(r.first)) });
+        rpc.serve_with(
+            &this,
+            |this, r: ReadDigests| async move { this.partition(r.partition)?.digests.testify(r).await },
+        );
         let relay = Relay::start(&this.context);
         rpc.serve_with(&relay, Relay::read);
         rpc.serve_with(&relay, Relay::pass_on);
         this
     }
 
-    fn find<T>(&self, set: ReplicaSet, take: impl FnOnce(&Life) -> Option<T>) -> Result<T, Refusal> {
+    fn find<T>(&self, set: ReplicaSet, take: impl FnOnce(&Arc<Life>) -> Option<T>) -> Result<T, Refusal> {
         self.lives.read().as_ref().and_then(|lives| take(lives.get(&set)?)).ok_or(Refusal::Behind)
     }
 

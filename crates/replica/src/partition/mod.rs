@@ -2,9 +2,11 @@
 //!
 //! Gateways first send it slices, which wait in [`staging`]. Once their epoch is sealed, [`records`] joins them with it,
 //! and [`Partition::apply`] runs each write through [`edit`], within a [`budget`]. That stores the new [`documents`], and
-//! leaves in memory what others come to ask for: the groups their feeds, and the gateways their results.
+//! leaves in memory what others come to ask for: the groups their feeds, and the gateways their results. Both wait until
+//! [`digests`] show that a peer has come to the same.
 
 mod budget;
+pub mod digests;
 mod documents;
 mod edit;
 mod kept;
@@ -24,6 +26,7 @@ use crate::decode;
 use crate::messages::*;
 use crate::replica::Replica;
 use bytes::Bytes;
+use digests::Digests;
 use epochal_coordinator::{Incarnation, ProposalId, RESULTS, Sealed, SealedBatch};
 use epochal_heat::Sample;
 use epochal_model::{Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, PartitionId, Seq, cost};
@@ -34,6 +37,7 @@ use records::Record;
 use staging::Staging;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{io, sync::Arc, time::Duration};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const FEED_WAIT: Duration = Duration::from_secs(2);
 const FEED_BYTES: usize = 1 << 20;
@@ -43,6 +47,7 @@ const RESULTS_WAIT: Duration = Duration::from_millis(500);
 pub(crate) struct Partition {
     pub id: PartitionId,
     pub replica: Arc<Replica>,
+    pub digests: Digests,
     staging: Arc<Staging>,
     incarnation: Incarnation,
     /// What came of the epochs above the horizon. A restart makes it again, by replaying the log.
@@ -53,23 +58,26 @@ pub(crate) struct Partition {
 /// What applying one epoch made for others: feeds for the groups, and results for the gateways.
 struct Output {
     head: EpochHead,
-    /// For each index, its changes by group.
-    feeds: Vec<(IndexId, Vec<Bytes>)>,
+    /// By group. Those at the end that have no changes may be left out.
+    feeds: Vec<GroupChanges>,
     results: Vec<(ProposalId, Vec<ItemResult>)>,
 }
 
 impl Output {
-    fn changes_of(&self, GroupId(group): GroupId) -> Vec<(IndexId, Bytes)> {
-        let of_group = self.feeds.iter().filter_map(|(index, by_group)| {
-            Some((*index, by_group.get(usize::from(group)).filter(|changes| !changes.is_empty())?.clone()))
-        });
-        of_group.collect()
+    fn changes_of(&self, GroupId(group): GroupId) -> GroupChanges {
+        self.feeds.get(usize::from(group)).cloned().unwrap_or_default()
     }
 }
 
 impl Partition {
-    pub fn new(id: PartitionId, replica: Arc<Replica>, staging: Arc<Staging>, incarnation: Incarnation) -> Partition {
-        Partition { id, replica, staging, incarnation, recent: Mutex::default(), editor: Mutex::default() }
+    pub fn new(
+        id: PartitionId,
+        replica: Arc<Replica>,
+        digests: Digests,
+        staging: Arc<Staging>,
+        incarnation: Incarnation,
+    ) -> Partition {
+        Partition { id, replica, digests, staging, incarnation, recent: Mutex::default(), editor: Mutex::default() }
     }
 
     fn batches<'a>(&self, sealed: &'a Sealed) -> impl Iterator<Item = &'a SealedBatch> + use<'a> {
@@ -137,15 +145,17 @@ impl Partition {
         if !kept.rows.is_empty() {
             changes.push((RESULTS, kept.rows.finish()));
         }
-        self.replica.store.apply(head, &changes)?;
+        let horizon = self.digests.hold_back(head.horizon);
+        self.replica.store.apply(&EpochHead { horizon, ..head.clone() }, &changes)?;
         let postings = feeds.iter().flat_map(|(_, by_group)| by_group);
         let made = changes.iter().map(|(_, documents)| documents).chain(postings);
         // What is replayed at a start is soon passed by the horizon, and must not keep new slices waiting.
         if self.replica.durable().is_some() {
             let shown = results.iter().flat_map(|(_, results)| results).flat_map(|result| &result.shown);
-            self.staging.pace.charge(made.clone().chain(shown).map(Bytes::len).sum(), largest_slice);
+            self.staging.pace.charge(made.chain(shown).map(Bytes::len).sum(), largest_slice);
         }
-        self.replica.digests.record(head.epoch, made);
+        let feeds = self.sort_by_group(feeds);
+        let output = digest_of(&changes, &feeds);
 
         let mut recent = self.recent.lock();
         let passed = recent.iter().take_while(|old| old.head.epoch <= head.horizon).count();
@@ -153,7 +163,21 @@ impl Partition {
             self.staging.release(old.results.iter().map(|(batch, _)| *batch), old.head.time);
         }
         recent.push_back(Output { head: head.clone(), feeds, results });
+        drop(recent);
+        self.digests.record(head.epoch, xxh3_64(record), output);
         Ok(true)
+    }
+
+    /// Takes each index's changes by group, and gives each group's.
+    fn sort_by_group(&self, by_index: Vec<(IndexId, Vec<Bytes>)>) -> Vec<GroupChanges> {
+        let groups = by_index.iter().map(|(_, by_group)| by_group.len()).max().unwrap_or(0);
+        let mut feeds = vec![GroupChanges::default(); groups];
+        for (index, by_group) in by_index {
+            for (feed, changes) in feeds.iter_mut().zip(by_group).filter(|(_, changes)| !changes.is_empty()) {
+                feed.push(index, self.replica.host.expose(changes));
+            }
+        }
+        feeds
     }
 
     /// Looks at the outputs from an applied epoch on.
@@ -172,13 +196,15 @@ impl Partition {
 
     pub async fn read_feed(&self, ReadFeed { groups, first, .. }: ReadFeed) -> Result<Vec<Feed>, Refusal> {
         self.replica.reach(first, FEED_WAIT).await?;
+        let unconfirmed = self.digests.await_confirmed(first, FEED_WAIT).await?;
         self.recall(first, |outputs| {
             let mut bytes = 0;
-            let feeds = outputs.map_while(|output| {
+            let feeds = outputs.take_while(|output| output.head.epoch < unconfirmed).map_while(|output| {
                 let by_group = || groups.iter().map(|&group| output.changes_of(group)).collect();
                 let feed = (bytes < self.replica.host.limit(FEED_BYTES))
                     .then(|| Feed { head: output.head.clone(), by_group: by_group() })?;
-                bytes += feed.by_group.iter().flatten().map(|(_, changes)| changes.len()).sum::<usize>();
+                let changes = feed.by_group.iter().flat_map(|of_group| &of_group.by_index);
+                bytes += changes.map(|(_, changes)| changes.len()).sum::<usize>();
                 Some(feed)
             });
             feeds.collect()
@@ -190,6 +216,7 @@ impl Partition {
         ReadResults { epoch, batch, .. }: ReadResults,
     ) -> Result<Vec<ItemResult>, Refusal> {
         self.replica.reach(epoch, RESULTS_WAIT).await?;
+        self.digests.await_confirmed(epoch, RESULTS_WAIT).await?;
         let results = self.recall(epoch, |outputs| {
             outputs.next()?.results.iter().find(|(id, _)| *id == batch).map(|(_, results)| results.clone())
         });
@@ -199,6 +226,7 @@ impl Partition {
     /// `None` if the request had nothing for this partition.
     pub async fn read_kept_results(&self, request: ReadKeptResults) -> Result<Option<Kept>, Refusal> {
         self.replica.reach(request.epoch, RESULTS_WAIT).await?;
+        self.digests.check_undisputed(request.epoch)?;
         let term = KeptResults::term(request.key, request.epoch);
         let mut blob = Vec::new();
         if self.replica.read_latest(RESULTS, |kept| kept.find(&term).map(|row| row.blob(&mut blob)))?.is_none() {
@@ -214,16 +242,27 @@ impl Partition {
         Ok(self.replica.host.blocking(sample).await?)
     }
 
+    async fn snapshot(&self, index: IndexId, epoch: Epoch) -> Result<Snapshot, Refusal> {
+        let snapshot = self.replica.snapshot(index, epoch).await?;
+        self.digests.check_undisputed(epoch)?;
+        Ok(snapshot)
+    }
+
     pub async fn fetch(&self, request: Fetch) -> Result<Vec<Option<Document>>, Refusal> {
-        let snapshot = self.replica.snapshot(request.index, request.epoch).await?;
+        let snapshot = self.snapshot(request.index, request.epoch).await?;
         Ok(self.replica.store.read(|| documents::fetch(&snapshot, &request.wanted, &request.filter))?)
     }
 
     pub async fn scan(&self, Scan { index, epoch, from, .. }: Scan) -> Result<Page, Refusal> {
-        let (snapshot, host) = (self.replica.snapshot(index, epoch).await?, &self.replica.host);
+        let (snapshot, host) = (self.snapshot(index, epoch).await?, &self.replica.host);
         // A whole index is not likely to be in memory.
         let most_bytes = host.limit(PAGE_BYTES);
         let store = self.replica.store.clone();
         Ok(host.blocking(move || store.read(|| documents::scan(&snapshot, from, most_bytes))).await?)
     }
+}
+
+fn digest_of(documents: &[(IndexId, Bytes)], feeds: &[GroupChanges]) -> u64 {
+    let digest = documents.iter().fold(0, |digest, (_, changes)| xxh3_64_with_seed(changes, digest));
+    feeds.iter().fold(digest, |digest, feed| xxh3_64_with_seed(&feed.checksum.to_le_bytes(), digest))
 }

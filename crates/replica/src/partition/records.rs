@@ -50,6 +50,9 @@ impl Upstream for SealedEpochs<'_> {
                 }
                 None => break,
             };
+            if batches().all(|batch| self.partition.staging.slice(batch.id).is_some()) {
+                self.partition.digests.note_first_hand(sealed.head.epoch);
+            }
             records.push(encode(&Record { sealed: Sealed::clone(sealed), slices }));
         }
         Some(records)

@@ -54,6 +54,12 @@ pub fn open<Footer: DeserializeOwned>(dir: &Dir, name: &str) -> io::Result<Opene
     Ok(Opened { file, checksum, footer: footer.ok_or_else(|| damaged(format!("{name} has a malformed footer")))? })
 }
 
+/// Checks every byte of one of an [`Export`](crate::Export)'s files, as it is in a directory.
+pub fn check_file(dir: &Dir, name: &str) -> io::Result<()> {
+    verify(name, &dir.map(name)?)?;
+    Ok(())
+}
+
 /// Checks all of a file of any kind that a store has, and gives its checksum.
 fn verify(name: &str, bytes: &[u8]) -> Result<u64, Damage> {
     if bytes.len() < HEADER + TRAILER {

@@ -23,7 +23,7 @@ pub use block::{Decoded, Finder};
 pub use build::{Input, Source, SourceColumn, SourceTerms, build};
 pub use census::Fates;
 pub use dictionary::Entry as Located;
-pub use file::copy_stored;
+pub use file::{check_file, copy_stored};
 pub use list::{List, ListBounds, ListWriter};
 pub use rewinds::Rewinds;
 pub use rows::Cells;

@@ -1,0 +1,127 @@
+//! Where one replica's files are, and how a finished copy takes the place of its store.
+//!
+//! Putting a copy in place takes many steps, so the `standing` file says beforehand that it is to be done. Whoever
+//! finds that file after a crash finishes the job. At every moment the disk thus holds all of the old store or all of
+//! the new one.
+
+use crate::keeper::lineage::Lineage;
+use epochal_model::{Epoch, ReplicaSet};
+use epochal_platform::{Dir, Host};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, io};
+
+const STANDING: &str = "standing";
+
+#[derive(Clone)]
+pub(crate) struct Home {
+    root: Dir,
+    pub store: Dir,
+    pub log: Dir,
+    pub staging: Dir,
+    /// The files that have arrived of a peer's checkpoint.
+    pub copy: Dir,
+}
+
+/// Both peers agree on another result for this epoch. No checksum would show that after a restart, so it is saved.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Verdict {
+    /// They came to it independently, so this replica is wrong.
+    Outvoted(Epoch),
+    /// One may have it from the other, so nobody can tell who is wrong.
+    Disputed(Epoch),
+}
+
+/// What is known of a replica beyond its store and log. One that was never copied or judged has no such file.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub lineage: Lineage,
+    pub verdict: Option<Verdict>,
+    step: Option<Step>,
+}
+
+/// What is next in putting a copy in place.
+#[derive(Serialize, Deserialize)]
+enum Step {
+    RemoveAllBut(BTreeSet<String>),
+    MoveIn,
+}
+
+impl Home {
+    pub fn make(host: &Host, set: ReplicaSet) -> io::Result<Home> {
+        let root = host.dir().subdir(&set.to_string())?;
+        Ok(Home {
+            store: root.subdir("store")?,
+            log: root.subdir("log")?,
+            staging: root.subdir("staging")?,
+            copy: root.subdir("copy")?,
+            root,
+        })
+    }
+
+    /// Finishes putting a copy in place, if that was begun. It must come before the store or the log is opened.
+    pub fn recover(&self) -> io::Result<Standing> {
+        let mut standing: Standing = self.root.load(STANDING)?.unwrap_or_default();
+        while let Some(step) = standing.step.take() {
+            match step {
+                Step::RemoveAllBut(kept) => {
+                    self.log.clear()?;
+                    self.store.clear_except(&kept)?;
+                    standing.step = Some(Step::MoveIn);
+                }
+                Step::MoveIn => {
+                    self.copy.list()?.iter().try_for_each(|name| self.copy.move_to(name, &self.store))?;
+                    self.store.sync()?;
+                    self.copy.sync()?;
+                }
+            }
+            self.root.save(STANDING, &standing)?;
+        }
+        Ok(standing)
+    }
+
+    /// Commits to the store that is made of the files in `copy`, and of those in `store` that are to be `kept`.
+    pub fn adopt_copy(&self, lineage: Lineage, kept: BTreeSet<String>) -> io::Result<()> {
+        self.copy.sync()?;
+        self.root.save(STANDING, &Standing { lineage, verdict: None, step: Some(Step::RemoveAllBut(kept)) })
+    }
+
+    pub fn save_verdict(&self, lineage: Lineage, verdict: Verdict) -> io::Result<()> {
+        self.root.save(STANDING, &Standing { lineage, verdict: Some(verdict), step: None })
+    }
+}
+
+#[test]
+fn wherever_the_power_fails_the_old_store_is_whole_or_the_new_one_is() {
+    use std::io::Write;
+
+    fn write(dir: &Dir, names: &[&str], contents: &str) {
+        for name in names {
+            let mut file = dir.create(name).unwrap();
+            file.write_all(contents.as_bytes()).and_then(|()| file.sync()).and_then(|()| dir.sync()).unwrap();
+        }
+    }
+
+    let mut outcomes = BTreeSet::new();
+    for seed in 0..400 {
+        outcomes.insert(epochal_platform::sim::World::run(seed, |world| async move {
+            let (machine, set) = (world.machine("a"), ReplicaSet::Group(epochal_model::GroupId(0)));
+            let home = Home::make(&machine.boot(), set).unwrap();
+            write(&home.store, &["both", "kept", "old"], "old");
+            write(&home.log, &["log"], "old");
+            write(&home.copy, &["both", "new"], "new");
+            machine.crash_after(seed % 40);
+            let _ = home.adopt_copy(Lineage::default(), ["kept".to_owned()].into()).and_then(|()| home.recover());
+            machine.power_cut();
+
+            let home = Home::make(&machine.boot(), set).unwrap();
+            home.recover().unwrap();
+            let mut files = Vec::new();
+            for dir in [home.store, home.log] {
+                let describe = |name: String| format!("{name}={}", dir.read(&name).unwrap().escape_ascii());
+                files.extend(dir.list().unwrap().into_iter().map(describe));
+            }
+            files.join(" ")
+        }));
+    }
+    assert_eq!(Vec::from_iter(outcomes), ["both=new kept=old new=new", "both=old kept=old old=old log=old"]);
+}

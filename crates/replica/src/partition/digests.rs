@@ -1,0 +1,342 @@
+//! Keeps a partition's replica from passing on a result that it alone has come to.
+//!
+//! Applying an epoch is meant to be deterministic. Bad memory, or a build that cuts words differently, would break
+//! that without failing any checksum. So each replica tells its peers a hash of each epoch's output, its *digest*, and
+//! an epoch is *confirmed* once one peer has the same. Until then its feeds and results go to nobody, and it stays out
+//! of the checkpoint. That adds no wait for a third replica: the watermark needs two in any case.
+//!
+//! A replica that finds no peer on its side first applies the epoch again, from its checkpoint and its log. Only if it
+//! gets the same once more does it accept a [`Verdict`].
+
+use crate::context::Context;
+use crate::home::Verdict;
+use crate::keeper::Halt;
+use crate::keeper::lineage::Lineage;
+use crate::messages::{ReadDigests, Refusal};
+use crate::replica::Replica;
+use epochal_model::{Epoch, NodeId, PartitionId, ReplicaSet};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{future::pending, time::Duration};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+/// Far more epochs than there are above the horizon.
+const KEPT: usize = 8192;
+const MAX_DIGESTS_IN_REPLY: usize = 256;
+/// A replica that hears from no peer must still flush, once it has this many epochs too many in memory.
+const MAX_EPOCHS_HELD_BACK: u64 = 1024;
+/// How long a request waits for a digest that is still to come.
+const DIGEST_WAIT: Duration = Duration::from_secs(1);
+const RETRY: Duration = Duration::from_millis(20);
+/// How long two replicas that differ wait for the third. They take turns, so that one of them goes on serving.
+const TIE_PATIENCE: Duration = Duration::from_secs(1);
+
+/// What one replica made of one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Digest {
+    /// Of the record.
+    input: u64,
+    /// Of the documents and the feeds.
+    output: u64,
+    /// Whether it is known to have put the record together itself, with nothing borrowed from a peer.
+    is_first_hand: bool,
+}
+
+/// One replica's digests of some consecutive epochs.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    lineage: Lineage,
+    /// If this is later than what was asked for, the replica has forgotten the epochs between.
+    first: Epoch,
+    digests: VecDeque<Digest>,
+}
+
+impl Testimony {
+    fn of(&self, epoch: Epoch) -> Option<Digest> {
+        self.digests.get(epoch.0.checked_sub(self.first.0)? as usize).copied()
+    }
+
+    fn end(&self) -> Epoch {
+        Epoch(self.first.0 + self.digests.len() as u64)
+    }
+}
+
+/// An output that no peer confirmed, to be compared with what comes of applying the epoch again.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct Doubt {
+    pub epoch: Epoch,
+    output: u64,
+}
+
+/// A replica's own digests, and what it has heard of its peers'.
+pub(crate) struct Digests(watch::Sender<State>);
+
+struct State {
+    own: Testimony,
+    /// By the peer's place in the replica set.
+    heard: BTreeMap<usize, Testimony>,
+    has_peers: bool,
+    /// The epochs from `first_confirmed` up to this one are confirmed.
+    unconfirmed: Epoch,
+    /// Of earlier epochs some were passed over, since a peer had forgotten them. The horizon is past those.
+    first_confirmed: Epoch,
+    /// Epochs that are still to be applied, and whose records are first-hand.
+    first_hand: BTreeSet<Epoch>,
+    earlier_doubt: Option<Doubt>,
+}
+
+impl Digests {
+    pub fn new(checkpoint: Epoch, lineage: Lineage, has_peers: bool, earlier_doubt: Option<Doubt>) -> Digests {
+        let first = checkpoint.next();
+        Digests(watch::Sender::new(State {
+            own: Testimony { lineage, first, digests: VecDeque::new() },
+            heard: BTreeMap::new(),
+            has_peers,
+            unconfirmed: first,
+            first_confirmed: first,
+            first_hand: BTreeSet::new(),
+            earlier_doubt,
+        }))
+    }
+
+    pub fn note_first_hand(&self, epoch: Epoch) {
+        self.0.send_if_modified(|state| {
+            state.first_hand.insert(epoch);
+            false
+        });
+    }
+
+    pub fn record(&self, epoch: Epoch, input: u64, output: u64) {
+        self.0.send_modify(|state| {
+            assert_eq!(epoch, state.own.end(), "epochs are applied in order");
+            let is_first_hand = state.first_hand.remove(&epoch);
+            state.own.digests.push_back(Digest { input, output, is_first_hand });
+            if state.own.digests.len() > KEPT {
+                state.own.digests.pop_front();
+                state.own.first = state.own.first.next();
+            }
+            state.confirm();
+        });
+    }
+
+    fn hear(&self, place: usize, testimony: Testimony) {
+        self.0.send_modify(|state| {
+            state.heard.insert(place, testimony);
+            state.confirm();
+        });
+    }
+
+    /// Waits until an epoch is confirmed, and gives the first that is not.
+    pub async fn await_confirmed(&self, epoch: Epoch, patience: Duration) -> Result<Epoch, Refusal> {
+        timeout(patience, self.until(|state| state.unconfirmed > epoch)).await.map_err(|_| Refusal::Behind)?;
+        let state = self.0.borrow();
+        if epoch < state.first_confirmed { Err(Refusal::Collected) } else { Ok(state.unconfirmed) }
+    }
+
+    /// Refuses an epoch if a peer is known to differ about it or an earlier one, and none to agree. Reads do not wait
+    /// to be confirmed, because they must go on when both peers are down.
+    pub fn check_undisputed(&self, epoch: Epoch) -> Result<(), Refusal> {
+        let doubt = self.0.borrow().doubt();
+        if doubt.is_some_and(|doubt| doubt.epoch <= epoch) { Err(Refusal::Behind) } else { Ok(()) }
+    }
+
+    /// The horizon to give the store, so that it checkpoints only what is confirmed.
+    pub fn hold_back(&self, horizon: Epoch) -> Epoch {
+        let confirmed = self.0.borrow().unconfirmed.0 - 1;
+        Epoch(confirmed.clamp(horizon.0.saturating_sub(MAX_EPOCHS_HELD_BACK), horizon.0))
+    }
+
+    pub async fn testify(&self, ReadDigests { first, .. }: ReadDigests) -> Result<Testimony, Refusal> {
+        timeout(DIGEST_WAIT, self.until(|state| state.own.end() > first)).await.map_err(|_| Refusal::Behind)?;
+        let own = &self.0.borrow().own;
+        let first = first.max(own.first);
+        let digests = own.digests.range((first.0 - own.first.0) as usize..).take(MAX_DIGESTS_IN_REPLY);
+        Ok(Testimony { lineage: own.lineage.clone(), first, digests: digests.copied().collect() })
+    }
+
+    async fn until(&self, condition: impl Fn(&State) -> bool) {
+        let _ = self.0.subscribe().wait_for(condition).await;
+    }
+
+    /// Has epochs confirmed, until there is one about which this replica cannot go on as it is.
+    pub async fn compare(&self, context: &Context, partition: PartitionId, me: NodeId, replica: &Replica) -> Halt {
+        let replicas = context.coordinator.roster().replicas(ReplicaSet::Partition(partition)).to_vec();
+        let listeners = (0..replicas.len()).map(|place| self.listen(context, partition, me, place));
+        let turn = replicas.iter().position(|&node| node == me).unwrap_or(0) as u32;
+        tokio::select! {
+            biased;
+            _ = join_all(listeners.collect::<Vec<_>>()) => pending().await,
+            halt = self.judge(replica, TIE_PATIENCE * (1 + turn)) => halt,
+        }
+    }
+
+    /// Keeps a request waiting at one peer, so that its digest is on the way as soon as it has one.
+    async fn listen(&self, context: &Context, partition: PartitionId, me: NodeId, place: usize) {
+        loop {
+            let roster = context.coordinator.roster();
+            let node = roster.replicas(ReplicaSet::Partition(partition))[place];
+            if node == me {
+                sleep(DIGEST_WAIT).await;
+                continue;
+            }
+            let request = ReadDigests { partition, first: self.0.borrow().unconfirmed };
+            let Ok(Ok(Ok(testimony))) =
+                timeout(2 * DIGEST_WAIT, context.rpc.call(roster.address(node), &request)).await
+            else {
+                sleep(RETRY).await;
+                continue;
+            };
+            let end = testimony.end();
+            self.hear(place, testimony);
+            self.until(|state| state.unconfirmed >= end || state.doubt().is_some()).await;
+            // A peer that differs may think better of it.
+            if self.0.borrow().doubt().is_some() {
+                sleep(RETRY).await;
+            }
+        }
+    }
+
+    async fn judge(&self, replica: &Replica, tie_patience: Duration) -> Halt {
+        loop {
+            self.until(|state| state.doubt().is_some()).await;
+            let Some(doubt) = self.0.borrow().doubt() else { continue };
+            let is_settled = |state: &State| state.doubt() != Some(doubt);
+            let is_alone = |state: &State| state.dissenters(doubt.epoch).count() > 1;
+            let _ = timeout(tie_patience, self.until(|state| is_settled(state) || is_alone(state))).await;
+            if is_settled(&self.0.borrow()) {
+                continue;
+            }
+            if self.0.borrow().earlier_doubt != Some(doubt) && replica.store.checkpoint() < doubt.epoch {
+                return Halt::Doubted(doubt);
+            }
+            if let Some(verdict) = self.0.borrow().verdict(doubt.epoch) {
+                return Halt::Judged(verdict);
+            }
+            tracing::warn!(
+                "a peer has another result for epoch {}, and only the third replica can decide",
+                doubt.epoch
+            );
+            sleep(tie_patience).await;
+        }
+    }
+}
+
+impl State {
+    fn confirm(&mut self) {
+        while self.unconfirmed < self.own.end() {
+            let epoch = self.unconfirmed;
+            let own = self.own.of(epoch).map(|digest| digest.output);
+            let agrees = |peer: &Testimony| peer.of(epoch).is_some_and(|theirs| Some(theirs.output) == own);
+            if self.has_peers && !self.heard.values().any(agrees) {
+                let is_forgotten = own.is_none() || self.heard.values().any(|peer| peer.first > epoch);
+                let is_worth_applying_again = self.doubt().is_some_and(|doubt| Some(doubt) != self.earlier_doubt);
+                if !is_forgotten || is_worth_applying_again {
+                    return;
+                }
+                self.first_confirmed = epoch.next();
+            }
+            self.unconfirmed = epoch.next();
+        }
+    }
+
+    /// The peers that have another output for an epoch, with their digests.
+    fn dissenters(&self, epoch: Epoch) -> impl Iterator<Item = (&Lineage, Digest)> {
+        let own = self.own.of(epoch);
+        let digests = self.heard.values().filter_map(move |peer| Some((&peer.lineage, peer.of(epoch)?)));
+        digests.filter(move |(_, theirs)| own.is_some_and(|own| own.output != theirs.output))
+    }
+
+    /// The first epoch that is not confirmed, if a peer differs about it.
+    fn doubt(&self) -> Option<Doubt> {
+        let epoch = self.unconfirmed;
+        self.dissenters(epoch).next()?;
+        Some(Doubt { epoch, output: self.own.of(epoch)?.output })
+    }
+
+    /// There is one if two peers agree against this replica. They outvote it only if they are two witnesses: if one did
+    /// not get from the other a part of its store, or a record, that this replica has from elsewhere.
+    fn verdict(&self, epoch: Epoch) -> Option<Verdict> {
+        let own = self.own.of(epoch)?;
+        let mut dissenters = self.dissenters(epoch);
+        let (one_lineage, one) = dissenters.next()?;
+        let (other_lineage, other) = dissenters.find(|(_, other)| other.output == one.output)?;
+        let may_share_a_record = one.input != own.input && !(one.is_first_hand && other.is_first_hand);
+        let is_one_witness = may_share_a_record || self.own.lineage.lacks_what_is_shared_by(one_lineage, other_lineage);
+        Some(if is_one_witness { Verdict::Disputed(epoch) } else { Verdict::Outvoted(epoch) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A replica that was opened at a checkpoint, and has applied epochs with these inputs and outputs since.
+    fn replica(lineage: Lineage, checkpoint: u64, epochs: &[(u64, u64)]) -> Digests {
+        let digests = Digests::new(Epoch(checkpoint), lineage, true, None);
+        for (&(input, output), epoch) in epochs.iter().zip(checkpoint + 1..) {
+            digests.record(Epoch(epoch), input, output);
+        }
+        digests
+    }
+
+    fn lineage(node: u16) -> Lineage {
+        Lineage::default().continued_by(NodeId(node))
+    }
+
+    fn after_hearing<'a>(own: &'a Digests, peers: &[&Digests]) -> watch::Ref<'a, State> {
+        peers.iter().enumerate().for_each(|(place, peer)| own.hear(place, peer.0.borrow().own.clone()));
+        own.0.borrow()
+    }
+
+    #[test]
+    fn one_peer_confirms_an_epoch_whatever_the_other_says() {
+        let own = replica(lineage(0), 0, &[(1, 1), (2, 2), (3, 3)]);
+        let wrong = replica(lineage(1), 0, &[(1, 1), (2, 9), (3, 3)]);
+        let behind = replica(lineage(2), 0, &[(1, 1), (2, 2)]);
+        assert_eq!(after_hearing(&own, &[&wrong]).unconfirmed, Epoch(2));
+        assert_eq!([1, 2].map(|epoch| own.check_undisputed(Epoch(epoch))), [Ok(()), Err(Refusal::Behind)]);
+        assert_eq!(own.hold_back(Epoch(3)), Epoch(1));
+        assert_eq!(after_hearing(&own, &[&wrong, &behind]).unconfirmed, Epoch(3));
+        assert_eq!(own.check_undisputed(Epoch(3)), Ok(()));
+    }
+
+    #[tokio::test]
+    async fn what_a_peer_has_forgotten_is_passed_over_and_given_to_nobody() {
+        let own = replica(lineage(0), 0, &[(1, 1), (2, 2)]);
+        drop(after_hearing(&own, &[&replica(lineage(1), 1, &[(2, 2)])]));
+        assert_eq!(own.await_confirmed(Epoch(1), Duration::ZERO).await, Err(Refusal::Collected));
+        assert_eq!(own.await_confirmed(Epoch(2), Duration::ZERO).await, Ok(Epoch(3)));
+    }
+
+    #[test]
+    fn only_two_independent_peers_outvote_a_replica() {
+        let verdict = |peers: &[&Digests]| after_hearing(&replica(lineage(0), 5, &[(1, 1)]), peers).verdict(Epoch(6));
+        let peer = |lineage, digest| replica(lineage, 5, &[digest]);
+        let one = peer(lineage(1), (1, 9));
+        assert_eq!(verdict(&[&one]), None);
+        assert_eq!(verdict(&[&one, &peer(lineage(2), (1, 8))]), None);
+        assert_eq!(verdict(&[&one, &peer(lineage(2), (1, 9))]), Some(Verdict::Outvoted(Epoch(6))));
+
+        let copied = lineage(1).through(Epoch(3)).continued_by(NodeId(2));
+        assert_eq!(verdict(&[&one, &peer(copied, (1, 9))]), Some(Verdict::Disputed(Epoch(6))));
+    }
+
+    #[test]
+    fn peers_with_another_record_are_two_witnesses_only_if_neither_borrowed_it() {
+        let verdict = |first_hand: [bool; 2]| {
+            let peers = [0, 1].map(|place| {
+                let peer = replica(lineage(1 + place as u16), 0, &[]);
+                if first_hand[place] {
+                    peer.note_first_hand(Epoch(1));
+                }
+                peer.record(Epoch(1), 9, 9);
+                peer
+            });
+            after_hearing(&replica(lineage(0), 0, &[(1, 1)]), &peers.each_ref()).verdict(Epoch(1))
+        };
+        assert_eq!(verdict([true, true]), Some(Verdict::Outvoted(Epoch(1))));
+        assert_eq!(verdict([true, false]), Some(Verdict::Disputed(Epoch(1))));
+    }
+}
