@@ -43,6 +43,7 @@ landmarks! {
     CheckpointCopied => "copied a checkpoint",
     AppliedAgain => "so it applies that again",
     RecordSpoilt => "has been spoilt on its way",
+    CopyResumed => "of the copy are here already",
     PinCopied => "copied pin-",
     DiskFailed => "no longer counts as a replica",
     Resubmitted => "was decided before",

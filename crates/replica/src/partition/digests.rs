@@ -293,7 +293,7 @@ mod tests {
     #[test]
     fn one_peer_confirms_an_epoch_whatever_the_other_says() {
         let own = replica(lineage(0), 0, &[(1, 1), (2, 2), (3, 3)]);
-        let wrong = replica(lineage(1), 0, &[(1, 1), (2, 9), (3, 3)]);
+        let wrong = replica(lineage(1), 0, &[(1, 1), (2, 9)]);
         let behind = replica(lineage(2), 0, &[(1, 1), (2, 2)]);
         assert_eq!(after_hearing(&own, &[&wrong]).unconfirmed, Epoch(2));
         assert_eq!([1, 2].map(|epoch| own.check_undisputed(Epoch(epoch))), [Ok(()), Err(Refusal::Behind)]);
