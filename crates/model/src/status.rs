@@ -46,8 +46,15 @@ pub struct Progress {
 
 impl Progress {
     /// The sets that the watermark is waiting for. There are none if it has reached all that is sealed.
+    ///
+    /// A partition that is short of a majority sends no feeds, so a group whose replicas all stand level is then only
+    /// waiting too.
     pub fn holding_back(&self) -> impl Iterator<Item = &SetProgress> {
-        self.sets.iter().filter(|set| set.durable <= self.watermark && self.watermark < self.sealed)
+        let is_partition = |set: &SetProgress| matches!(set.set, ReplicaSet::Partition(_));
+        let is_level = |set: &SetProgress| set.replicas.iter().all(|(_, reported)| *reported == Some(set.durable));
+        let behind = self.sets.iter().filter(|set| set.durable <= self.watermark && self.watermark < self.sealed);
+        let are_feeds_late = behind.clone().any(is_partition);
+        behind.filter(move |set| is_partition(set) || !(are_feeds_late && is_level(set)))
     }
 
     /// How many sealed epochs come after this one.

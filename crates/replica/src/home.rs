@@ -36,14 +36,8 @@ pub(crate) enum Verdict {
 pub(crate) struct Standing {
     pub lineage: Lineage,
     pub verdict: Option<Verdict>,
-    step: Option<Step>,
-}
-
-/// What is next in putting a copy in place.
-#[derive(Serialize, Deserialize)]
-enum Step {
-    RemoveAllBut(BTreeSet<String>),
-    MoveIn,
+    /// The names of the new store's files, while they are being put in place.
+    adopted: Option<BTreeSet<String>>,
 }
 
 impl Home {
@@ -61,32 +55,24 @@ impl Home {
     /// Finishes putting a copy in place, if that was begun. It must come before the store or the log is opened.
     pub fn recover(&self) -> io::Result<Standing> {
         let mut standing: Standing = self.root.load(STANDING)?.unwrap_or_default();
-        while let Some(step) = standing.step.take() {
-            match step {
-                Step::RemoveAllBut(kept) => {
-                    self.log.clear()?;
-                    self.store.clear_except(&kept)?;
-                    standing.step = Some(Step::MoveIn);
-                }
-                Step::MoveIn => {
-                    self.copy.list()?.iter().try_for_each(|name| self.copy.move_to(name, &self.store))?;
-                    self.store.sync()?;
-                    self.copy.sync()?;
-                }
-            }
+        if let Some(names) = standing.adopted.take() {
+            self.log.clear()?;
+            self.copy.list()?.iter().try_for_each(|name| self.copy.move_to(name, &self.store))?;
+            self.copy.sync()?;
+            self.store.clear_except(&names)?;
             self.root.save(STANDING, &standing)?;
         }
         Ok(standing)
     }
 
-    /// Commits to the store that is made of the files in `copy`, and of those in `store` that are to be `kept`.
-    pub fn adopt_copy(&self, lineage: Lineage, kept: BTreeSet<String>) -> io::Result<()> {
+    /// Commits to the store that is made of these files. Each is in `copy`, or else in `store` already.
+    pub fn adopt_copy(&self, lineage: Lineage, names: BTreeSet<String>) -> io::Result<()> {
         self.copy.sync()?;
-        self.root.save(STANDING, &Standing { lineage, verdict: None, step: Some(Step::RemoveAllBut(kept)) })
+        self.root.save(STANDING, &Standing { lineage, verdict: None, adopted: Some(names) })
     }
 
     pub fn save_verdict(&self, lineage: Lineage, verdict: Verdict) -> io::Result<()> {
-        self.root.save(STANDING, &Standing { lineage, verdict: Some(verdict), step: None })
+        self.root.save(STANDING, &Standing { lineage, verdict: Some(verdict), adopted: None })
     }
 }
 
@@ -110,7 +96,8 @@ fn wherever_the_power_fails_the_old_store_is_whole_or_the_new_one_is() {
             write(&home.log, &["log"], "old");
             write(&home.copy, &["both", "new"], "new");
             machine.crash_after(seed % 40);
-            let _ = home.adopt_copy(Lineage::default(), ["kept".to_owned()].into()).and_then(|()| home.recover());
+            let names = ["both", "kept", "new"].map(String::from).into();
+            let _ = home.adopt_copy(Lineage::default(), names).and_then(|()| home.recover());
             machine.power_cut();
 
             let home = Home::make(&machine.boot(), set).unwrap();

@@ -107,6 +107,12 @@ impl<'a> Copier<'a> {
             let held = host.blocking(move || files.iter().filter(is_here).map(|file| file.length).sum::<usize>()).await;
             offers.push((peer, offer, held));
         }
+        // In a set's first seconds, a peer may have nothing but its log. That is no store to give up one's own for, as
+        // long as two peers carry the set, and so are about to have a checkpoint.
+        let store = self.home.store.clone();
+        if offers.len() > 1 && host.blocking(move || store.list().is_ok_and(|names| names.len() > 1)).await {
+            offers.retain(|(_, offer, _)| !offer.files.is_empty());
+        }
         let best = offers.into_iter().min_by_key(|(peer, _, held)| (failures(peer), Reverse(*held)));
         best.map(|(peer, offer, _)| (peer, offer))
     }
@@ -162,7 +168,8 @@ impl Loan<'_> {
         }
 
         let (home, lineage) = (self.home.clone(), offer.lineage.clone());
-        host.blocking(move || home.adopt_copy(lineage, kept)).await?;
+        let names = offer.files.iter().map(|file| file.name.clone()).collect();
+        host.blocking(move || home.adopt_copy(lineage, names)).await?;
         tracing::info!("{set}: copied a checkpoint");
         Ok(())
     }
