@@ -6,7 +6,7 @@
 
 use crate::keeper::lineage::Lineage;
 use epochal_model::{Epoch, ReplicaSet};
-use epochal_platform::{Dir, Host};
+use epochal_platform::{Dir, Host, is_damage};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, io};
 
@@ -69,6 +69,16 @@ impl Home {
     pub fn adopt_copy(&self, lineage: Lineage, names: BTreeSet<String>) -> io::Result<()> {
         self.copy.sync()?;
         self.root.save(STANDING, &Standing { lineage, verdict: None, adopted: Some(names) })
+    }
+
+    /// Writes the `standing` of an open replica again if it has gone bad, and tells whether it had.
+    pub fn scrub_standing(&self, lineage: Lineage) -> io::Result<bool> {
+        match self.root.load::<Standing>(STANDING) {
+            Err(error) if is_damage(&error) => {
+                self.root.save(STANDING, &Standing { lineage, ..Standing::default() }).map(|()| true)
+            }
+            loaded => loaded.map(|_| false),
+        }
     }
 
     pub fn save_verdict(&self, lineage: Lineage, verdict: Verdict) -> io::Result<()> {

@@ -172,7 +172,7 @@ fn with_both_peers_damaged_nobody_deletes_anything() {
             sleep(SECOND).await;
             assert_eq!(manifests(), [true; 3]);
         }
-        assert_eq!(files(simulation, C, "store"), own);
+        assert!(files(simulation, C, "store").is_superset(&own), "it may only have flushed what its log had");
 
         // One good disk is enough for all three.
         cluster.strike(B).restore_disk(&sound);

@@ -6,6 +6,7 @@ use crate::group::{self, Records};
 use crate::home::{Home, Standing, Verdict};
 use crate::jobs::Jobs;
 use crate::keeper::copy::{Attempt, Chunk, Copier};
+use crate::keeper::lineage::Lineage;
 use crate::keeper::{Halt, Keeper};
 use crate::messages::{ReadLog, Refusal};
 use crate::partition::digests::{Digests, Doubt};
@@ -19,12 +20,16 @@ use epochal_platform::{Log, is_damage};
 use parking_lot::{Mutex, RwLock};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fmt::Display, io, mem::discriminant, sync::Arc, time::Duration};
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
 const COPY_RETRY: Duration = Duration::from_millis(500);
 /// When no peer has had anything to offer for this long, a replica tries its own files again. The damage may have been
 /// in memory only, and the peers may be waiting for this one.
 const REOPEN_AFTER: Duration = Duration::from_secs(20);
+const SCRUB_STANDING_EVERY: Duration = Duration::from_secs(5);
 
 /// Why a life of the node's replicas has ended.
 #[derive(Clone, Debug)]
@@ -254,6 +259,7 @@ impl Life {
             biased;
             () = self.ended() => None,
             halt = self.keep(&replica, doubt) => Some(halt),
+            Err(error) = scrub_standing(&replica, home, &copied) => Some(error.into()),
             Err(error) = discard_unfinished_copy(&replica, home) => Some(error.into()),
         };
         *self.slot.write() = Slot::Closed(NodeState::CatchingUp);
@@ -360,4 +366,17 @@ async fn discard_unfinished_copy(replica: &Replica, home: &Home) -> io::Result<(
     let _ = replica.progress.subscribe().wait_for(|at| at.applied > replica.joined_at).await;
     let dir = home.copy.clone();
     replica.jobs.run(move || if dir.list()?.is_empty() { Ok(()) } else { dir.clear() }).await
+}
+
+async fn scrub_standing(replica: &Replica, home: &Home, lineage: &Lineage) -> io::Result<()> {
+    // Only a replica that has been copied has that file.
+    while *lineage != Lineage::default() {
+        sleep(SCRUB_STANDING_EVERY).await;
+        let (home, lineage) = (home.clone(), lineage.clone());
+        if replica.jobs.run(move || home.scrub_standing(lineage)).await? {
+            tracing::error!("the record of where a replica was copied from was damaged, and has been written again");
+            replica.host.count_damage();
+        }
+    }
+    Ok(())
 }

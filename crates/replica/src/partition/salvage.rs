@@ -1,11 +1,13 @@
 //! Reads the documents of a partition from a stopped node's disk, however far that had got.
 
+use super::digests::Digests;
 use super::records::Record;
 use super::staging::Staging;
 use super::{Partition, documents};
 use crate::decode;
+use crate::home::Home;
 use crate::messages::Page;
-use crate::replica::{Home, Replica};
+use crate::replica::Replica;
 use epochal_coordinator::Incarnation;
 use epochal_model::{Epoch, Index, IndexId, NodeId, PartitionId, Quota, ReplicaSet, Seq};
 use epochal_platform::Host;
@@ -19,9 +21,12 @@ impl Survivor {
     pub async fn open(host: &Host, id: PartitionId, origin: Epoch) -> io::Result<Survivor> {
         let set = ReplicaSet::Partition(id);
         let home = Home::make(host, set)?;
-        let replica = Replica::open(host, &home, set, origin, origin, Quota::Documents.of(host.memory())).await?;
+        let lineage = home.recover()?.lineage;
+        let memtable_bytes = Quota::Documents.of(host.memory());
+        let replica = Replica::open(host, &home, set, lineage.clone(), origin, origin, memtable_bytes).await?;
+        let digests = Digests::new(replica.store.checkpoint(), lineage, false, None);
         let nobody = Incarnation { node: NodeId(0), number: 0 };
-        Ok(Survivor(Partition::new(id, Arc::new(replica), Arc::new(Staging::closed()), nobody)))
+        Ok(Survivor(Partition::new(id, Arc::new(replica), digests, Arc::new(Staging::closed()), nobody)))
     }
 
     /// The last epoch that it has.
