@@ -341,3 +341,16 @@ drawn, and the 17 faults come in the same order. Somebody else has read that cha
 from just after a cut had healed [passed for the minority side's](../docs/fault-results.md#failures). The same record was judged again with both ends of
 every fault moved alike, and nothing was run again. Somebody else has read the script's correction, which only takes the slow command first, but did not see
 the record. Up to `fbeebcf`, the only further change to a check is one more landmark in the simulation.
+
+### Tests that depended on the machine
+
+`cargo test` failed on a fast machine with 32 cores, where the test of a flood waited in vain for a refusal. The harness meant to give
+its server two workers, through a variable that the server does not read. So it had 32, and 200 clients could not build a backlog of 75 ms.
+
+| Change | Why it is as strict |
+| --- | --- |
+| `serve` takes `--threads`, and the harness's single server has two | It is what these tests already met on two cores. |
+| `in_a_flood_some_of_each_kind_are_refused...` doubles its stock until the server does at most 400 searches a second, and its search has two facets, so that its cost grows with the stock | The clients, the waits and every assertion are unchanged. The rate only chooses the load, and is no limit to pass. |
+| The harness raises the limit on open files | With many cores, tests that hold 400 and 600 connections run at once, in one process. |
+| `readers_see_exact_snapshots_while_everything_moves` waits for a check every ten epochs | A fast writer could finish before any reader ran. It now needs 40 checks, where one was enough. |
+| `garbage_closes_only_its_own_connection` takes the greeting from the server | It had version 3 written in, so with any other its garbage never reached the frames. |

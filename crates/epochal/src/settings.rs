@@ -208,6 +208,9 @@ pub struct Standalone {
     /// The port for clients. The next one is taken too, on loopback
     #[arg(long, default_value_t = crate::DEFAULT_PORT, value_parser = clap::value_parser!(u16).range(1..65535))]
     port: u16,
+    /// Worker threads [default: one for each core]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
     /// The memory to keep to, besides the page cache, such as 768M or 8G [default: 8G]
     #[arg(long, value_name = "SIZE")]
     memory: Option<Memory>,
@@ -233,7 +236,7 @@ impl Standalone {
             config,
             dir: self.dir,
             http,
-            threads: None,
+            threads: self.threads,
             memory: self.memory,
             log_format: LogFormat::Text,
             security: self.security,

@@ -17,7 +17,7 @@ use std::time::Duration;
 use tempfile::TempDir;
 
 const HOSTS: [&str; 3] = ["127.0.0.1", "127.0.0.2", "127.0.0.3"];
-const HELLO: &[u8; 12] = b"EPOCHRPC\x03\0\0\0";
+const HELLO: &[u8; 12] = b"EPOCHRPC\x04\0\0\0";
 
 /// What `epochal secrets` makes.
 struct Secrets(TempDir);

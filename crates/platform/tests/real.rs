@@ -85,7 +85,9 @@ async fn a_panicking_handler_fails_only_its_call() {
 async fn garbage_closes_only_its_own_connection() {
     let (host, _dir) = host();
     let (a, b) = (echo_server(&host).await, echo_server(&host).await);
-    let garbage_after_hello = [&b"EPOCHRPC\x03\0\0\0"[..], &[0xff; 32]].concat();
+    let mut hello = [0; 12];
+    TcpStream::connect(&**b.address()).await.unwrap().read_exact(&mut hello).await.unwrap();
+    let garbage_after_hello = [&hello[..], &[0xff; 32]].concat();
     for garbage in [&b"GET / HTTP/1"[..], b"EPOCHRPC\x01\0\0\0", &garbage_after_hello] {
         let mut stream = TcpStream::connect(&**b.address()).await.unwrap();
         stream.write_all(garbage).await.unwrap();

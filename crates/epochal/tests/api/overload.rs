@@ -6,7 +6,7 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const OVERLOADED: &str = "rejected_execution_exception";
 
@@ -24,6 +24,34 @@ fn stock(client: &Client, count: u64) {
     assert_eq!(client.post_lines("/shop/_bulk?timeout=30s", lines).ok()["errors"], false);
 }
 
+/// Its cost grows with the stock, and its answer does not.
+fn browse(client: &Client) -> Reply {
+    let facets = json!({"tags": {"terms": {"field": "tags"}}, "prices": {"stats": {"field": "price"}}});
+    client.post("/shop/_search?timeout=30s", json!({"size": 500, "sort": "price", "aggs": facets}))
+}
+
+/// Doubles the stock until the server does at most 400 searches a second, however fast the machine is. Each of 200 shoppers
+/// then waits half a second, which is over six times what a gateway puts up with. Eight are too few to be refused.
+fn stock_until_searches_are_slow(client: &Client) {
+    const MAX_RATE: f64 = 400.0;
+    const SHOPPERS: u32 = 8;
+    const SEARCHES_OF_EACH: u32 = 20;
+    let rate = || {
+        let began = Instant::now();
+        std::thread::scope(|scope| {
+            for _ in 0..SHOPPERS {
+                scope.spawn(|| (0..SEARCHES_OF_EACH).for_each(|_| assert_eq!(browse(client).status, 200)));
+            }
+        });
+        f64::from(SHOPPERS * SEARCHES_OF_EACH) / began.elapsed().as_secs_f64()
+    };
+    wait_until("searches are slow", || {
+        stock(client, count(client).max(1500));
+        // Thrice, so that a moment in which the machine is busy does not pass for that.
+        (0..3).all(|_| rate() <= MAX_RATE)
+    });
+}
+
 /// Ends the clients' loops even if the test panics.
 struct Stop<'a>(&'a AtomicBool);
 
@@ -36,7 +64,7 @@ impl Drop for Stop<'_> {
 #[test]
 fn in_a_flood_some_of_each_kind_are_refused_some_are_done_and_no_refused_write_appears() {
     let (_server, client) = shop();
-    stock(&client, 1500);
+    stock_until_searches_are_slow(&client);
     let (stop, written, refused_writes) = (AtomicBool::new(false), Mutex::new(Vec::new()), Mutex::new(Vec::new()));
     let [searched, refused_searches] = [0, 0].map(AtomicUsize::new);
     let was_refused = |reply: Reply| {
@@ -53,8 +81,7 @@ fn in_a_flood_some_of_each_kind_are_refused_some_are_done_and_no_refused_write_a
     let shopper = || {
         let client = Client::new(&client.url);
         while !stop.load(Relaxed) {
-            let reply = client.post("/shop/_search?timeout=30s", json!({"size": 500, "sort": "price"}));
-            if was_refused(reply) { &refused_searches } else { &searched }.fetch_add(1, Relaxed);
+            if was_refused(browse(&client)) { &refused_searches } else { &searched }.fetch_add(1, Relaxed);
         }
     };
     let seller = |seller: usize| {

@@ -68,7 +68,7 @@ pub fn assert_refused(output: Output, cause: &str) {
     assert!(!output.status.success() && message.contains(cause), "{}: {message}", output.status);
 }
 
-/// One process with every role.
+/// One process with every role. It has two workers, whatever the machine has.
 pub struct Server {
     process: Child,
     ports: Ports,
@@ -99,7 +99,7 @@ impl Server {
         let log = File::options().create(true).append(true).open(dir.join("log")).unwrap();
         let mut command = epochal();
         command.args(["serve", "--port", &ports.first.to_string(), "--dir"]).arg(dir.join("data"));
-        command.env("TOKIO_WORKER_THREADS", "2").stderr(log).spawn().unwrap()
+        command.args(["--threads", "2"]).stderr(log).spawn().unwrap()
     }
 
     fn wait_serving(&mut self) {

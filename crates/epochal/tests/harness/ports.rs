@@ -1,5 +1,6 @@
 //! Ports that no other test will take, in this process or another, even while their node is down.
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::net::TcpListener;
 
 const BLOCK: u16 = 32;
@@ -15,6 +16,10 @@ pub struct Ports {
 
 impl Ports {
     pub fn claim() -> Ports {
+        // The more cores, the more tests hold their hundreds of connections at once, and the usual limit is 1,024.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+
         let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
         let claim = |first| {
             let claim = bind(first + BLOCK - 1)?;

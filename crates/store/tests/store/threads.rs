@@ -20,7 +20,7 @@ fn readers_see_exact_snapshots_while_everything_moves() {
 
     let checks = AtomicU32::new(0);
     std::thread::scope(|scope| {
-        for lag in [0, 0, 5] {
+        let readers = [0, 0, 5].map(|lag| {
             let (store, history, checks) = (&store, &history, &checks);
             scope.spawn(move || {
                 while store.applied().0 < history.last().epoch {
@@ -30,9 +30,13 @@ fn readers_see_exact_snapshots_while_everything_moves() {
                     }
                     checks.fetch_add(1, Relaxed);
                 }
-            });
-        }
+            })
+        });
         for (head, changes) in &history.epochs {
+            // A fast writer could be done before any reader had begun.
+            while u64::from(checks.load(Relaxed)) < head.epoch.0 / 10 && !readers.iter().any(|it| it.is_finished()) {
+                std::thread::yield_now();
+            }
             runtime.block_on(store.room());
             store.apply(head, changes).unwrap();
         }
