@@ -5,10 +5,10 @@
 
 use crate::request::Deadline;
 use epochal_model::Account;
-use epochal_platform::off_the_workers;
+use epochal_platform::{copying, off_the_workers};
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::task::Poll;
+use std::task::{Context, Poll};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -26,23 +26,42 @@ impl Default for Aside {
 
 impl Aside {
     /// Drives a request. While its account is large, each stretch between two waits takes a turn on another thread.
-    pub async fn run<F: Future>(&self, account: &Account, deadline: &Deadline, mut work: Pin<&mut F>) -> F::Output {
+    pub async fn run<F: Future>(&self, account: &Account, deadline: &Deadline, work: Pin<&mut Option<F>>) -> F::Output {
+        let mut request = Running { account, work };
         loop {
             let while_small =
-                poll_fn(|cx| if account.is_large() { Poll::Ready(None) } else { work.as_mut().poll(cx).map(Some) });
+                poll_fn(|cx| if account.is_large() { Poll::Ready(None) } else { request.poll(cx).map(Some) });
             if let Some(output) = while_small.await {
                 return output;
             }
-            // A request that is out of time needs no turn to say so. The semaphore's future is boxed, as it is seldom needed.
+            // A request that is out of time needs no turn to say so. The box keeps every other request's future small.
             let mut turn = Some(Box::pin(timeout(deadline.left(), self.0.acquire())).await);
             let one_stretch = poll_fn(|cx| match turn.take() {
-                Some(_turn) => off_the_workers(|| work.as_mut().poll(cx).map(Some)),
+                Some(_turn) => off_the_workers(|| request.poll(cx).map(Some)),
                 None => Poll::Ready(None),
             });
             if let Some(output) = one_stretch.await {
                 return output;
             }
         }
+    }
+}
+
+/// If its client goes, it is dropped off the workers too, since freeing a tree takes nearly as long as building it.
+struct Running<'a, F> {
+    account: &'a Account,
+    work: Pin<&'a mut Option<F>>,
+}
+
+impl<F: Future> Running<'_, F> {
+    fn poll(&mut self, cx: &mut Context) -> Poll<F::Output> {
+        self.work.as_mut().as_pin_mut().expect("it is there until this is dropped").poll(cx)
+    }
+}
+
+impl<F> Drop for Running<'_, F> {
+    fn drop(&mut self) {
+        copying(self.account.total(), || self.work.set(None));
     }
 }
 
@@ -59,7 +78,7 @@ fn a_large_request_leaves_the_only_worker_to_others() {
             tokio::spawn(async move { heartbeat.send(()) });
             heard.recv_timeout(Duration::from_secs(30))
         };
-        Aside::default().run(&account, &Deadline::start(Duration::ZERO), pin!(work)).await
+        Aside::default().run(&account, &Deadline::start(Duration::ZERO), pin!(Some(work))).await
     });
     assert_eq!(runtime.block_on(request).unwrap(), Ok(()));
 }

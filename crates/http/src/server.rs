@@ -192,7 +192,7 @@ impl Server {
         }
         account.charge(head.uri.query().map_or(0, str::len) * URL_EXPANSION + body.len())?;
         let request = Request { gateway: &self.gateway, headers: &head.headers, params, body, account, deadline };
-        let endpoint = pin!(route(&head.method, head.uri.path(), request, &self.node_name, &self.traffic));
+        let endpoint = pin!(Some(route(&head.method, head.uri.path(), request, &self.node_name, &self.traffic)));
         let mut reply = self.aside.run(account, deadline, endpoint).await?;
         match filter.map(|filter| reply.filter(&filter, deadline.meter(account))) {
             // Anything else has taken effect, and its client must be told so.

@@ -47,6 +47,11 @@ impl Gauges {
         self.one("reads_long", "Very expensive reads, which take turns among themselves.", queues.long_reads as f64);
         self.one("writes_waiting", "Write requests that have no answer yet.", queues.writes as f64);
         self.one("writes_waiting_bytes", "Their size.", queues.write_bytes as f64);
+        self.one(
+            "request_memory_bytes",
+            "What requests have drawn from the memory that they share.",
+            gateway.pool().drawn() as f64,
+        );
     }
 
     fn of_nodes(&self, status: &Status) {

@@ -14,9 +14,12 @@ use bytes::Bytes;
 use epochal_model::{Change, WriteOutcome, Written};
 use item::{Item, Shared};
 use shown::Filters;
+use std::time::Duration;
 
 /// About the length of one item's result.
 const RESULT_BYTES: usize = 200;
+/// So much of the timeout is kept back for writing each.
+const TIME_FOR_A_RESULT: Duration = Duration::from_micros(1);
 
 pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: Option<&str>) -> Result<Reply> {
     let (shared, is_forced) = take_common_params(&mut request)?;
@@ -92,7 +95,9 @@ pub async fn bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Reply
         (key, bulk::parse(&request.body, index, &shared, request.meter()))
     });
     let (writes, labels, filters) = parsed?;
-    let mut outcomes = request.gateway.write_for(request.account, writes, key?, request.deadline.left()).await?;
+    let time_left = request.deadline.left();
+    let time_to_reply = TIME_FOR_A_RESULT.saturating_mul(writes.len() as u32).min(time_left / 10);
+    let mut outcomes = request.gateway.write_for(request.account, writes, key?, time_left - time_to_reply).await?;
 
     request.account.overdraw(outcomes.iter().map(unforeseen_bytes).sum());
     filters.apply(&mut outcomes);

@@ -228,6 +228,23 @@ impl Connection {
 }
 
 #[tokio::test]
+async fn large_and_small_frames_leave_in_the_order_in_which_they_were_queued() {
+    let (near, mut far) = tokio::io::duplex(64 << 20);
+    let mut connection = Connection::new(Box::new(near));
+    let outbox = Outbox::default();
+    let frames =
+        [(1, 10), (2, 5 << 20), (3, 2 << 20), (4, 10), (5, 2 << 20), (6, 10)].map(|(byte, len)| vec![byte; len]);
+    frames.iter().for_each(|frame| outbox.push_or_take(&mut frame.clone()));
+    while !outbox.is_empty() || !connection.sending.is_empty() {
+        connection.flush(&mut Context::from_waker(Waker::noop()), &outbox).unwrap();
+    }
+    drop(connection);
+    let mut sent = Vec::new();
+    far.read_to_end(&mut sent).await.unwrap();
+    assert!(sent == frames.concat());
+}
+
+#[tokio::test]
 async fn a_stream_that_buffers_is_left_holding_nothing() {
     use futures::FutureExt;
     let (near, mut far) = tokio::io::duplex(64);
