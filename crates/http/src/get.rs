@@ -40,7 +40,7 @@ struct Found {
     index: Arc<Index>,
     /// One for each id.
     documents: Vec<Option<Document>>,
-    /// Likewise, as JSON, or none if no stored fields were asked for.
+    /// Likewise, as JSON, or none if no stored fields were asked for or there are none.
     fields: Vec<Vec<u8>>,
 }
 
@@ -64,7 +64,7 @@ impl Lookup {
             return Err(ErrorKind::VersionConflict.because(reason).into());
         }
         let mut fields = Vec::new();
-        if let Some(names) = stored_fields {
+        if let Some(names) = stored_fields.as_ref().filter(|_| index.schema.iter().any(|(_, field)| field.stored)) {
             for whole in reader.get(&index, &self.ids, &SourceFilter::All).await? {
                 let source = whole.and_then(|whole| whole.source).unwrap_or_default();
                 fields.push(stored_values(&index, &source, names, meter)?);

@@ -302,4 +302,10 @@ impl SourceFilter {
         let SourceFilter::Paths { includes, excludes } = self else { return 0 };
         includes.iter().chain(excludes).map(|pattern| 2 * size_of::<String>() + pattern.len()).sum()
     }
+
+    /// Applying it to a source is about as much work as so many scans of that.
+    pub fn scans(&self) -> usize {
+        const PATTERN_BYTES_FOR_A_SCAN: usize = 512;
+        1 + self.bytes() / PATTERN_BYTES_FOR_A_SCAN
+    }
 }

@@ -8,11 +8,19 @@ use crate::json::{Cursor, Scalar, Shape};
 use crate::mapping::add_properties;
 use crate::templates::Templates;
 use crate::{Analysis, date};
-use epochal_model::{Error, ErrorKind, MappingChange, Schema, UnknownFields};
+use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
+use epochal_model::{Error, MappingChange, Schema, UnknownFields};
 use serde_json::{Value as Json, json};
 
-/// So many keys or values are read between two questions whether it is too late.
+/// So many keys or values are read between two requests for leave.
 const ITEMS_AT_A_STRETCH: u32 = 1024;
+/// The cost that a source is first allowed, which is plenty for a listing.
+const FIRST_COST: u64 = MAX_DOCUMENT_COST >> 12;
+/// Work is counted too, so the most that has been measured is a byte for 2.7 units.
+const COST_OF_A_BYTE: u64 = 2;
+
+/// Allows work to go on with so many bytes of memory in all, or says why not.
+pub type Leave<'a> = &'a dyn Fn(usize) -> Result<(), Error>;
 
 /// Collects what some documents add to a schema.
 pub struct Discovery<'a> {
@@ -31,26 +39,26 @@ impl<'a> Discovery<'a> {
     /// Adds the new fields of a source, or of a patch. If it would not fit the mapping that they make, it adds none
     /// and must not be written. Any other fault of a document is left for its partition to find.
     pub fn read(&mut self, source: &[u8]) -> Result<(), Error> {
-        self.read_until(source, &|| false)
+        self.read_with_leave(source, &|_| Ok(()))
     }
 
-    /// The same, but once it is too late it may stop, with [`ErrorKind::Unavailable`].
-    pub fn read_until(&mut self, source: &[u8], is_too_late: &dyn Fn() -> bool) -> Result<(), Error> {
+    /// The same, but it asks for leave now and then, and stops with the error of a refusal.
+    pub fn read_with_leave(&mut self, source: &[u8], leave: Leave) -> Result<(), Error> {
         if matches!(self.known.unknown_fields, UnknownFields::Refuse | UnknownFields::Ignore) {
             return Ok(());
         }
         let Ok(start) = Cursor::at_object(source) else { return Ok(()) };
         self.path.clear();
         let mut all_known = true;
-        let mut clock = Clock { is_too_late, items: 0 };
+        let mut pacer = Pacer { leave, items: 0, is_refused: false };
         let glance = glance(
             self.grown.as_ref().unwrap_or(self.known),
             &mut self.path,
             &mut start.clone(),
             &mut all_known,
-            &mut clock,
+            &mut pacer,
         );
-        if glance.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable) {
+        if pacer.is_refused {
             return glance;
         }
         if (glance.is_ok() && all_known) || start.clone().check().is_err() {
@@ -59,9 +67,9 @@ impl<'a> Discovery<'a> {
 
         let schema = self.grown.get_or_insert_with(|| self.known.clone());
         let (before, templates) = (schema.extent(), Templates::of(schema)?);
-        let outcome = Growth { schema, templates: &templates, clock }.members("", &mut start.clone());
+        let outcome = Growth { schema, templates: &templates, pacer }.members("", &mut start.clone());
         let is_grown = schema.extent() != before;
-        let outcome = outcome.and_then(|()| if is_grown { Analysis::default().read(schema, source) } else { Ok(()) });
+        let outcome = outcome.and_then(|()| if is_grown { check_fit(schema, source, leave) } else { Ok(()) });
         outcome.inspect_err(|_| schema.truncate(before))
     }
 
@@ -74,17 +82,32 @@ impl<'a> Discovery<'a> {
     }
 }
 
-/// Each key is compared with every field, so one source can take seconds.
-struct Clock<'a> {
-    is_too_late: &'a dyn Fn() -> bool,
-    items: u32,
+/// Nobody knows beforehand how many terms a source makes, so it is read again with four times the room until that is enough.
+fn check_fit(schema: &Schema, source: &[u8], leave: Leave) -> Result<(), Error> {
+    let mut max_cost = FIRST_COST;
+    loop {
+        leave((max_cost / COST_OF_A_BYTE) as usize)?;
+        let meter = CostMeter::new(max_cost);
+        let outcome = Analysis::default().read_metered(schema, source, &meter);
+        if !meter.is_over() || max_cost == MAX_DOCUMENT_COST {
+            return outcome;
+        }
+        max_cost = (4 * max_cost).min(MAX_DOCUMENT_COST);
+    }
 }
 
-impl Clock<'_> {
+/// Each key is compared with every field, so one source can take seconds.
+struct Pacer<'a> {
+    leave: Leave<'a>,
+    items: u32,
+    is_refused: bool,
+}
+
+impl Pacer<'_> {
     fn tick(&mut self) -> Result<(), Error> {
         self.items += 1;
-        if self.items.is_multiple_of(ITEMS_AT_A_STRETCH) && (self.is_too_late)() {
-            return Err(ErrorKind::Unavailable.because("there was no time to read the document"));
+        if self.items.is_multiple_of(ITEMS_AT_A_STRETCH) {
+            (self.leave)(0).inspect_err(|_| self.is_refused = true)?;
         }
         Ok(())
     }
@@ -96,20 +119,20 @@ fn glance(
     path: &mut String,
     cursor: &mut Cursor,
     all_known: &mut bool,
-    clock: &mut Clock,
+    pacer: &mut Pacer,
 ) -> Result<(), Error> {
     let parent = path.len();
     match cursor.shape() {
         Shape::Scalar => cursor.skip().map(drop),
-        Shape::Array => cursor.array(|cursor| glance(schema, path, cursor, all_known, clock)),
+        Shape::Array => cursor.array(|cursor| glance(schema, path, cursor, all_known, pacer)),
         Shape::Object => cursor.object(|cursor, key| {
-            clock.tick()?;
+            pacer.tick()?;
             path.push_str(&key.decode());
             if schema.fields.iter().any(|field| field.path == *path) {
                 cursor.skip()?;
             } else if schema.objects.contains(path) {
                 path.push('.');
-                glance(schema, path, cursor, all_known, clock)?;
+                glance(schema, path, cursor, all_known, pacer)?;
             } else {
                 // Some clients send every optional field, and those that are always empty are never mapped.
                 *all_known &= matches!(cursor.skip()?, "null" | "[]");
@@ -124,7 +147,7 @@ fn glance(
 struct Growth<'a> {
     schema: &'a mut Schema,
     templates: &'a Templates,
-    clock: Clock<'a>,
+    pacer: Pacer<'a>,
 }
 
 impl Growth<'_> {
@@ -136,7 +159,7 @@ impl Growth<'_> {
         if cursor.shape() == Shape::Array {
             return cursor.array(|cursor| self.value(path, cursor));
         }
-        self.clock.tick()?;
+        self.pacer.tick()?;
         let is_field = |schema: &Schema| schema.fields.iter().any(|field| field.path == path);
         let is_object = |schema: &Schema| schema.objects.iter().any(|object| object == path);
         if !is_field(self.schema) && !is_object(self.schema) {

@@ -42,6 +42,12 @@ fn a_request_whose_parts_could_never_fit_together_is_refused_whole() {
     let piped = format!("/shop/_bulk?timeout=30s&pipeline={}", "p".repeat(20_000));
     never_fits(client.send("POST", &piped, "{\"index\":{}}\n{}\n".repeat(10_000)));
 
+    // A document that adds a field is analyzed on the gateway, here once for each of 500 fields.
+    let copies = Value::from_iter((0..500).map(|n| (format!("f{n}"), json!({"type": "text"}))));
+    client.put("/wide", json!({"mappings": {"properties": {"title": {"type": "text", "fields": copies}}}})).ok();
+    let title: String = (0..30_000).map(|n| format!("w{n} ")).collect();
+    never_fits(client.put("/wide/_doc/1?timeout=30s", json!({"new": 1, "title": title})));
+
     assert_eq!(count(&client), 1);
     assert_still_serves(&client);
 }

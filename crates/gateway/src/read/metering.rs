@@ -20,12 +20,16 @@ impl Replies {
     }
 
     pub fn admit<T: Serialize>(&self, reply: T) -> Result<T, Error> {
-        let bytes = postcard::experimental::serialized_size(&reply).expect("it came over the wire");
+        self.make_room(postcard::experimental::serialized_size(&reply).expect("it came over the wire")).map(|()| reply)
+    }
+
+    /// For unpacking something of so many bytes.
+    pub fn make_room(&self, bytes: usize) -> Result<(), Error> {
         let growth = bytes.saturating_sub(self.largest.fetch_max(bytes, Relaxed));
         if growth > 0 {
             self.account.charge(growth * MEMORY_FOR_EACH_BYTE_OF_A_REPLY)?;
         }
-        Ok(reply)
+        Ok(())
     }
 }
 

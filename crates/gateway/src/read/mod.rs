@@ -438,6 +438,11 @@ impl Groups for IndexAtEpoch<'_> {
         // They are checked and dropped as soon as they are all here.
         let part = self.reader.account().part();
         let documents = self.reader.fetch_for(&part, self.index, hits, &filter).await?;
+        self.replies.make_room(documents.iter().map(Document::bytes).max().unwrap_or(0))?;
+        if part.is_large() {
+            // A large request leaves the workers when it next waits, and that must be before they are analyzed.
+            tokio::task::yield_now().await;
+        }
         Ok(documents.into_iter().map(|document| document.source.unwrap_or_default()).collect())
     }
 }

@@ -109,7 +109,10 @@ impl Batch {
     async fn aim_again(&mut self) -> Result<(), Error> {
         let (gateway, deadline) = (&*self.gateway, self.deadline);
         let aims = self.requests.iter_mut().map(|request| async move {
-            gateway.aim(&request.writes, true, deadline).await.map(|targets| request.targets = targets)
+            gateway
+                .aim(&request.writes, &request.account, true, deadline)
+                .await
+                .map(|targets| request.targets = targets)
         });
         join_all(aims.collect::<Vec<_>>()).await.into_iter().collect()
     }

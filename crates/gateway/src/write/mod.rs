@@ -53,7 +53,7 @@ pub(crate) struct Request {
     pub claim: Arc<Claim>,
     pub reply: oneshot::Sender<Result<Vec<WriteOutcome>, Error>>,
     size: Admitted,
-    _account: Account,
+    pub account: Account,
 }
 
 /// Settles the race between a request's timeout, which wants to say "never applied", and its batch, which wants to
@@ -108,10 +108,9 @@ impl Gateway {
         account.charge(memory)?;
         let ticket = self.0.admission.enter(Work::Write)?;
         let id_seed = ids::seed(self.0.new_id());
-        let targets = self.0.aim(&writes, false, deadline).await?;
+        let targets = self.0.aim(&writes, &account, false, deadline).await?;
         let (claim, (reply, replied)) = (Arc::new(Claim::default()), oneshot::channel());
-        let request =
-            Request { writes, id_seed, targets, key, deadline, claim: claim.clone(), reply, size, _account: account };
+        let request = Request { writes, id_seed, targets, key, deadline, claim: claim.clone(), reply, size, account };
         if let Some(window) = window {
             // Slicing it, sending it and sorting its results are each like scanning half of it.
             let work = request.size.bytes / 2;

@@ -6,11 +6,12 @@
 
 use crate::{Shared, no_majority};
 use epochal_coordinator::{Catalog, Intent, Target};
-use epochal_model::{Action, Error, ErrorKind, Expect, Index, Schema, Sharding, Write, check_index_name};
+use epochal_model::{Account, Action, Error, ErrorKind, Expect, Index, Schema, Sharding, Write, check_index_name};
 use epochal_platform::{Deadline, in_proportion_to};
-use epochal_source::Discovery;
+use epochal_source::{Discovery, Leave};
 use futures::future::join_all;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tokio::time::{Instant, timeout_at};
 
 /// A large request lets other tasks run, and looks at its deadline, after so much work, in bytes scanned.
@@ -31,12 +32,18 @@ pub(crate) struct Targets {
 }
 
 impl Shared {
-    pub(crate) async fn aim(&self, writes: &[Write], mut fresh: bool, deadline: Instant) -> Result<Targets, Error> {
+    pub(crate) async fn aim(
+        &self,
+        writes: &[Write],
+        account: &Account,
+        mut fresh: bool,
+        deadline: Instant,
+    ) -> Result<Targets, Error> {
         loop {
             let view =
                 async { if fresh { self.watermarks.fresh().await } else { self.watermarks.good_enough().await } };
             let view = timeout_at(deadline, view).await.map_err(|_| no_majority())??;
-            let (targets, needs) = survey(&view.catalog, writes, Deadline::at(deadline)).await?;
+            let (targets, needs) = survey(&view.catalog, writes, &account.part(), Deadline::at(deadline)).await?;
             if needs.is_empty() && (fresh || targets.refusals.is_empty()) {
                 return Ok(targets);
             }
@@ -64,10 +71,24 @@ impl Shared {
 }
 
 /// The targets, which are complete only if nothing is needed first.
-async fn survey(catalog: &Catalog, writes: &[Write], deadline: Deadline) -> Result<(Targets, Vec<Intent>), Error> {
+async fn survey(
+    catalog: &Catalog,
+    writes: &[Write],
+    scratch: &Account,
+    deadline: Deadline,
+) -> Result<(Targets, Vec<Intent>), Error> {
     let (mut found, mut missing) = (BTreeMap::new(), BTreeSet::new());
     let mut refusals = BTreeMap::new();
     let mut work_done = 0;
+    let is_refused = AtomicBool::new(false);
+    let leave = |bytes: usize| {
+        let outcome = if deadline.has_passed() {
+            Err(out_of_time())
+        } else {
+            scratch.charge(bytes.saturating_sub(scratch.charged()))
+        };
+        outcome.inspect_err(|_| is_refused.store(true, Relaxed))
+    };
     for (write, position) in writes.iter().zip(0..) {
         work_done += WORK_FOR_EACH_WRITE;
         let name = write.index.as_str();
@@ -84,7 +105,7 @@ async fn survey(catalog: &Catalog, writes: &[Write], deadline: Deadline) -> Resu
             (_, Ok((_, index, discovery))) => {
                 let work = write.action.bytes() * (1 + index.schema.fields.len() / FIELDS_FOR_A_SCAN);
                 work_done += work;
-                in_proportion_to(work, || admit(write, index, discovery, deadline))
+                in_proportion_to(work, || admit(write, index, discovery, &leave))
             }
             (_, Err(error)) => match (error.kind, write.expect) {
                 (ErrorKind::IndexNotFound, Expect::Nothing) => {
@@ -94,16 +115,15 @@ async fn survey(catalog: &Catalog, writes: &[Write], deadline: Deadline) -> Resu
                 _ => Err(error.clone()),
             },
         };
-        if outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable) && deadline.has_passed() {
-            return Err(out_of_time());
+        match outcome {
+            Ok(()) => {}
+            Err(error) if is_refused.load(Relaxed) => return Err(error),
+            Err(error) => drop(refusals.insert(position, error)),
         }
-        refusals.extend(outcome.err().map(|error| (position, error)));
         if work_done > WORK_AT_A_STRETCH {
             work_done = 0;
             tokio::task::yield_now().await;
-            if deadline.has_passed() {
-                return Err(out_of_time());
-            }
+            leave(0)?;
         }
     }
 
@@ -118,8 +138,8 @@ async fn survey(catalog: &Catalog, writes: &[Write], deadline: Deadline) -> Resu
     Ok((Targets { by_name, refusals }, needs))
 }
 
-fn admit(write: &Write, index: &Index, discovery: &mut Discovery, deadline: Deadline) -> Result<(), Error> {
-    let mut read = |source: &[u8]| discovery.read_until(source, &|| deadline.has_passed());
+fn admit(write: &Write, index: &Index, discovery: &mut Discovery, leave: Leave) -> Result<(), Error> {
+    let mut read = |source: &[u8]| discovery.read_with_leave(source, leave);
     match &write.action {
         _ if write.expect == Expect::Alias && index.name == write.index => Err(not_an_alias(&write.index)),
         Action::Index(source) | Action::Create(source) => read(source),

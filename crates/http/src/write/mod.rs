@@ -62,7 +62,7 @@ pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: O
     let mut filters = Filters::default();
     filters.add(0, filter);
     let mut outcomes = request.gateway.write_for(request.account, vec![write], key?, request.deadline.left()).await?;
-    filters.apply(&mut outcomes);
+    filters.apply(&mut outcomes, request.meter().deadline)?;
     let WriteOutcome { id, epoch, result, aliased, shown } =
         outcomes.into_iter().next().expect("each write has an outcome");
     let index = aliased.as_deref().unwrap_or(index);
@@ -100,7 +100,7 @@ pub async fn bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Reply
     let mut outcomes = request.gateway.write_for(request.account, writes, key?, time_left - time_to_reply).await?;
 
     request.account.overdraw(outcomes.iter().map(unforeseen_bytes).sum());
-    filters.apply(&mut outcomes);
+    filters.apply(&mut outcomes, request.meter().deadline)?;
     let (copies, bytes) = (request.gateway.copies(), (outcomes.len() + 1) * RESULT_BYTES);
     let mut out = Vec::with_capacity(bytes);
     let errors = outcomes.iter().any(|outcome| outcome.result.is_err());

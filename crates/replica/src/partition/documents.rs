@@ -29,8 +29,6 @@ const COST_STEP: u64 = 1024;
 const FULL_FETCH_BYTES: usize = 1 << 20;
 /// In bytes scanned: a few milliseconds. So a fetch ends soon after its read has, since the gateway asks for no more.
 const FULL_FETCH_WORK: usize = 2 << 20;
-/// To try so many more bytes of patterns on a source costs about as much as to scan it again.
-const PATTERN_BYTES_FOR_A_SCAN: usize = 512;
 
 /// The latest state of an id.
 pub(super) struct Version<'a> {
@@ -170,7 +168,7 @@ pub(super) fn scan(snapshot: &Snapshot, from: Seq, most_bytes: usize) -> Page {
 /// Gives a row's document, unless it is a tombstone, and adds to `work` what that took.
 fn reader(filter: &SourceFilter, work: &Cell<usize>) -> impl FnMut(Row) -> Option<Document> {
     let (projection, mut blob) = (Projection::new(filter), Vec::new());
-    let scans = 1 + filter.bytes() / PATTERN_BYTES_FOR_A_SCAN;
+    let scans = filter.scans();
     move |row| {
         if row.number(DELETED_UNTIL).is_some() {
             return None;
