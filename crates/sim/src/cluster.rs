@@ -279,7 +279,7 @@ impl Cluster {
         }
     }
 
-    fn conditions_of(&self, node: usize) -> Vec<Condition> {
+    pub(crate) fn conditions_of(&self, node: usize) -> Vec<Condition> {
         let state = self.state.lock();
         state.conditions.values().flatten().filter(|(of, _)| *of == node).map(|(_, it)| it.clone()).collect()
     }

@@ -44,6 +44,7 @@ landmarks! {
     AppliedAgain => "so it applies that again",
     RecordSpoilt => "has been spoilt on its way",
     CopyResumed => "of the copy are here already",
+    LogFetchedAgain => "fetches its log again",
     PinCopied => "copied pin-",
     DiskFailed => "no longer counts as a replica",
     Resubmitted => "was decided before",

@@ -8,9 +8,11 @@ use crate::dice::Dice;
 use crate::operator::change_something;
 use crate::workload::Workload;
 use crate::{Cluster, Condition, Simulation};
+use epochal_model::NodeState;
 use epochal_platform::sim::DiskCopy;
 use futures::future::{join, join_all};
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -33,6 +35,7 @@ enum Fault {
     LoseDisk,
     Rot,
     RotInUse,
+    RotWhileLending,
     FlipInMemory,
     LoseDisksInTurn,
     FailingDisk,
@@ -40,7 +43,7 @@ enum Fault {
     LongAbsence,
 }
 
-const FAULTS: [Fault; 19] = {
+const FAULTS: [Fault; 20] = {
     use Fault::*;
     [
         Kill,
@@ -57,6 +60,7 @@ const FAULTS: [Fault; 19] = {
         LoseDisk,
         Rot,
         RotInUse,
+        RotWhileLending,
         FlipInMemory,
         LoseDisksInTurn,
         FailingDisk,
@@ -143,6 +147,7 @@ impl Nemesis<'_> {
             Fault::LoseDisk => self.lose_disk(node),
             Fault::Rot => self.rot(node).await,
             Fault::RotInUse => self.rot_in_use(node).await,
+            Fault::RotWhileLending => self.rot_while_lending(node).await,
             Fault::FlipInMemory => self.flip_in_memory(node).await,
             Fault::LoseDisksInTurn => self.lose_disks_in_turn().await,
             Fault::FailingDisk => {
@@ -313,6 +318,41 @@ impl Nemesis<'_> {
         }
         // Until its last flipped bit is gone, the node still does not count as well.
         cluster.lift(doomed);
+    }
+
+    /// A node returns from a long absence just as segments go bad in another zone. Its own stores are sound, so it must
+    /// never be without one, and never come to have a damaged one.
+    async fn rot_while_lending(&self, node: usize) {
+        let (Nemesis { cluster, dice, .. }, shape) = (self, &self.cluster.shape);
+        let away = cluster.impose(&[node], &[Condition::Down]);
+        dice.pause(35_000..55_000).await;
+        let zone = shape.zone_of(*dice.pick(&shape.except(&shape.zone_of(node))));
+        // Replicas that move away are deleted with good reason.
+        if !cluster.may_forget(zone[0]) || !shape.spares.is_empty() {
+            return cluster.lift(away);
+        }
+        let stores = || {
+            let dirs = cluster.disk(node).names().into_iter();
+            let stores = dirs.filter(|(dir, files)| dir.ends_with("store") && files.contains(&"manifest".into()));
+            BTreeSet::from_iter(stores.map(|(dir, _)| dir))
+        };
+        let before = stores();
+        let slow = cluster.impose(&[node], &[Condition::SlowNetwork(dice.millis(5..30))]);
+        let doomed = cluster.impose(&zone, &[Condition::Doomed]);
+        cluster.lift(away);
+        for &lender in &zone {
+            let file = cluster.tamper(lender).flip_bit(|path| path.contains("/store/0"));
+            tracing::info!("flipped a bit of {file:?}");
+        }
+        // While the other zone is doomed, no fault tampers with this one. One may still take the room on its disk.
+        for _ in (0..200).take_while(|_| cluster.conditions_of(node).len() == 1) {
+            let is_damaged = matches!(cluster.state_of(node), NodeState::Failed(why) if why.contains("is damaged"));
+            assert!(!is_damaged, "node {node} has taken over a peer's damage");
+            assert!(stores().is_superset(&before), "node {node} has deleted a store before it had another");
+            sleep(Duration::from_millis(25)).await;
+        }
+        cluster.lift(doomed);
+        cluster.lift(slow);
     }
 
     /// One bit of some postings flips where no checksum of a disk or a connection covers it.

@@ -68,6 +68,14 @@ async fn leave_c_behind(simulation: &Simulation, client: &mut Client<'_>) -> Imp
     away
 }
 
+async fn copy_a_to_c(Simulation { cluster, .. }: &Simulation, away: Imposed) {
+    let only_a_lends = cluster.impose(&[B], &[Down]);
+    cluster.lift(away);
+    assert!(cluster.comes_to_serve(C).await);
+    cluster.lift(only_a_lends);
+    cluster.await_serving().await;
+}
+
 /// Flips a bit in each of the partition's files with this ending, so that no merge is likely to do away with them all.
 fn damage(simulation: &Simulation, node: usize, ending: &str) {
     for name in files(simulation, node, "store").into_iter().filter(|name| name.ends_with(ending)) {
@@ -120,8 +128,8 @@ fn a_replica_that_keeps_differing_from_two_independent_peers_is_replaced() {
 #[test]
 fn a_copy_and_its_original_do_not_outvote_the_third_replica() {
     play(async |simulation @ Simulation { cluster, .. }, client| {
-        cluster.lift(leave_c_behind(simulation, client).await);
-        cluster.await_serving().await;
+        let away = leave_c_behind(simulation, client).await;
+        copy_a_to_c(simulation, away).await;
         let copies = count(simulation, CheckpointCopied);
         let is_disputed = || matches!(cluster.state_of(B), NodeState::Failed(why) if why.contains("keeps its files"));
 
@@ -216,14 +224,29 @@ fn a_replica_that_is_mended_from_its_original_fetches_only_what_it_lacks() {
     play(async |simulation @ Simulation { cluster, .. }, client| {
         let away = leave_c_behind(simulation, client).await;
         sleep(40 * SECOND).await;
-        cluster.lift(away);
-        cluster.await_serving().await;
+        copy_a_to_c(simulation, away).await;
         let down = cluster.impose(&[C], &[Down]);
         damage(simulation, C, ".terms");
-        assert_eq!(count(simulation, CopyResumed), 0);
+        let before = count(simulation, CopyResumed);
         cluster.lift(down);
         cluster.await_serving().await;
-        assert_eq!(count(simulation, CopyResumed), 1);
+        assert_eq!(count(simulation, CopyResumed), before + 1);
         read_everywhere(client).await;
+    });
+}
+
+#[test]
+fn a_damaged_log_costs_no_copy_while_the_peers_logs_reach_back() {
+    play(async |simulation @ Simulation { cluster, .. }, client| {
+        // With B away, A keeps its log.
+        let away = cluster.impose(&[B], &[Down]);
+        keep_writing(client, 10 * SECOND).await;
+        let down = cluster.impose(&[C], &[Down]);
+        let oldest = files(simulation, C, "log").pop_first().unwrap();
+        cluster.tamper(C).flip_bit(|path| path == format!("data/partition-0/log/{oldest}"));
+        cluster.lift(down);
+        assert!(cluster.comes_to_serve(C).await);
+        assert_eq!([LogFetchedAgain, CheckpointCopied].map(|landmark| count(simulation, landmark)), [1, 0]);
+        cluster.lift(away);
     });
 }

@@ -31,8 +31,8 @@ pub(crate) struct Chunk {
 /// What came of one attempt.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Attempt {
-    /// [`Home::recover`] will put the copy in place.
-    Adopted,
+    /// The replica is to be opened again. [`Home::recover`] puts a copy in place.
+    Done,
     Interrupted,
     NothingOffered,
 }
@@ -82,12 +82,23 @@ impl<'a> Copier<'a> {
             never = loan.renew() => match never {},
         };
         match outcome {
-            Ok(()) => return Ok(Attempt::Adopted),
+            Ok(()) => return Ok(Attempt::Done),
             Err(Setback::Disk(error)) => return Err(error),
             Err(Setback::Interrupted) if files_fetched > 0 => {}
             Err(Setback::Interrupted | Setback::DamagedLender) => *self.failures.entry(peer).or_default() += 1,
         }
         Ok(Attempt::Interrupted)
+    }
+
+    /// Drops a damaged log once a peer holds all that it may have had. If the store is sound and a peer's log reaches
+    /// back to its checkpoint, no copy is needed.
+    pub async fn drop_log(&self) -> io::Result<Attempt> {
+        if self.best_offer().await.is_none() {
+            return Ok(Attempt::NothingOffered);
+        }
+        tracing::info!("{}: keeps its store, and fetches its log again", self.set);
+        let log = self.home.log.clone();
+        self.context.host.blocking(move || log.clear()).await.map(|()| Attempt::Done)
     }
 
     /// Lenders that have failed come last. Of the others, one whose files are here in part is the best.

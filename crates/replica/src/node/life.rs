@@ -216,11 +216,6 @@ impl Life {
                 }
                 Halt::LeftBehind => true,
             };
-            if may_be_sound {
-                let dir = home.log.clone();
-                *self.old_log.write() = self.context.host.background(move || Log::open(dir, LOG_FILE_BYTES).ok()).await;
-            }
-            self.needs_copy.store(true, Relaxed);
             let goes_on = self.copy(home, promised, may_be_sound).await;
             self.needs_copy.store(false, Relaxed);
             *self.old_log.write() = None;
@@ -297,10 +292,22 @@ impl Life {
     async fn copy(&self, home: &Home, through: Epoch, may_be_sound: bool) -> io::Result<bool> {
         let host = &self.context.host;
         let mut copier = Copier::new(&self.context, self.set, self.joined.incarnation.node, home, through);
+        let mut is_log_damaged = false;
+        if may_be_sound {
+            let dir = home.log.clone();
+            match host.background(move || Log::open(dir, LOG_FILE_BYTES)).await {
+                Ok(log) => *self.old_log.write() = Some(log),
+                Err(error) if is_damage(&error) => is_log_damaged = true,
+                Err(error) => return Err(error),
+            }
+        }
+        self.needs_copy.store(true, Relaxed);
         let mut last_offer = host.now();
         loop {
-            match copier.attempt(|chunk| self.pace(chunk)).await? {
-                Attempt::Adopted => return Ok(true),
+            let attempt =
+                if is_log_damaged { copier.drop_log().await } else { copier.attempt(|chunk| self.pace(chunk)).await };
+            match attempt? {
+                Attempt::Done => return Ok(true),
                 Attempt::Interrupted => last_offer = host.now(),
                 Attempt::NothingOffered if may_be_sound && host.now() > last_offer + REOPEN_AFTER => return Ok(true),
                 Attempt::NothingOffered => {}
