@@ -3,7 +3,7 @@
 use epochal_sim::Condition::Down;
 use epochal_sim::Landmark::{CoordinatorDamaged, CoordinatorMended, DamageRead, DiskFailed, StagingMended};
 use epochal_sim::{Client, Shape, Simulation};
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 use tokio::time::{Instant, sleep};
 
 const GATEWAY: usize = 0;
@@ -57,7 +57,9 @@ fn a_log_that_nobody_reads_is_mended_too() {
 #[test]
 fn staged_slices_and_the_identity_are_written_anew_from_memory() {
     play(async |simulation @ Simulation { cluster, .. }, _| {
-        for kind in ["/staging/", "identity"] {
+        // Any file of slices but the last may be trimmed before it is scrubbed.
+        let staged = cluster.disk(REPLICA).names().remove(Path::new("data/partition-0/staging")).unwrap();
+        for kind in [&format!("/staging/{}", staged.last().unwrap()), "identity"] {
             cluster.tamper(REPLICA).flip_bit(|path| path.contains(kind)).unwrap();
             assert!(cluster.comes_to_serve(REPLICA).await);
         }

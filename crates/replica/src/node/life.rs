@@ -185,7 +185,7 @@ impl Life {
         let mut promised = self.joined.sealed;
         let mut doubt = None;
         loop {
-            let Some(halt) = self.open_and_keep(home, &mut promised, doubt).await else { return Ok(()) };
+            let Some(halt) = self.open_and_keep(home, &mut promised, doubt.take()).await else { return Ok(()) };
             let may_be_sound = match halt {
                 Halt::Superseded => {
                     self.ending.end(Stopped::Superseded);

@@ -63,11 +63,10 @@ impl Testimony {
     }
 }
 
-/// An output that no peer confirmed, to be compared with what comes of applying the epoch again.
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// An epoch about which a peer differs, and all that the replica had worked out, to compare with its next try.
 pub(crate) struct Doubt {
     pub epoch: Epoch,
-    output: u64,
+    own: Testimony,
 }
 
 /// A replica's own digests, and what it has heard of its peers'.
@@ -77,6 +76,8 @@ struct State {
     own: Testimony,
     /// By the peer's place in the replica set.
     heard: BTreeMap<usize, Testimony>,
+    /// The places of the peers that have yet to reply, or that had more to tell than fitted.
+    awaited: BTreeSet<usize>,
     has_peers: bool,
     /// The epochs from `first_confirmed` up to this one are confirmed.
     unconfirmed: Epoch,
@@ -84,7 +85,8 @@ struct State {
     first_confirmed: Epoch,
     /// Epochs that are still to be applied, and whose records are first-hand.
     first_hand: BTreeSet<Epoch>,
-    earlier_doubt: Option<Doubt>,
+    /// Its digests from before it last began again over a doubt.
+    earlier: Option<Testimony>,
 }
 
 impl Digests {
@@ -93,11 +95,12 @@ impl Digests {
         Digests(watch::Sender::new(State {
             own: Testimony { lineage, first, digests: VecDeque::new() },
             heard: BTreeMap::new(),
+            awaited: BTreeSet::new(),
             has_peers,
             unconfirmed: first,
             first_confirmed: first,
             first_hand: BTreeSet::new(),
-            earlier_doubt,
+            earlier: earlier_doubt.map(|doubt| doubt.own),
         }))
     }
 
@@ -123,8 +126,21 @@ impl Digests {
 
     fn hear(&self, place: usize, testimony: Testimony) {
         self.0.send_modify(|state| {
+            if testimony.digests.len() < MAX_DIGESTS_IN_REPLY {
+                state.awaited.remove(&place);
+            } else {
+                state.awaited.insert(place);
+            }
             state.heard.insert(place, testimony);
             state.confirm();
+        });
+    }
+
+    fn stop_awaiting(&self, place: usize) {
+        self.0.send_if_modified(|state| {
+            let was_awaited = state.awaited.remove(&place);
+            state.confirm();
+            was_awaited
         });
     }
 
@@ -139,7 +155,7 @@ impl Digests {
     /// to be confirmed, because they must go on when both peers are down.
     pub fn check_undisputed(&self, epoch: Epoch) -> Result<(), Refusal> {
         let doubt = self.0.borrow().doubt();
-        if doubt.is_some_and(|doubt| doubt.epoch <= epoch) { Err(Refusal::Behind) } else { Ok(()) }
+        if doubt.is_some_and(|doubted| doubted <= epoch) { Err(Refusal::Behind) } else { Ok(()) }
     }
 
     /// The horizon to give the store, so that it checkpoints only what is confirmed.
@@ -163,6 +179,7 @@ impl Digests {
     /// Has epochs confirmed, until there is one about which this replica cannot go on as it is.
     pub async fn compare(&self, context: &Context, partition: PartitionId, me: NodeId, replica: &Replica) -> Halt {
         let replicas = context.coordinator.roster().replicas(ReplicaSet::Partition(partition)).to_vec();
+        self.0.send_modify(|state| state.awaited.extend(0..replicas.len()));
         let listeners = (0..replicas.len()).map(|place| self.listen(context, partition, me, place));
         let turn = replicas.iter().position(|&node| node == me).unwrap_or(0) as u32;
         tokio::select! {
@@ -178,6 +195,7 @@ impl Digests {
             let roster = context.coordinator.roster();
             let node = roster.replicas(ReplicaSet::Partition(partition))[place];
             if node == me {
+                self.stop_awaiting(place);
                 sleep(DIGEST_WAIT).await;
                 continue;
             }
@@ -185,6 +203,7 @@ impl Digests {
             let Ok(Ok(Ok(testimony))) =
                 timeout(2 * DIGEST_WAIT, context.rpc.call(roster.address(node), &request)).await
             else {
+                self.stop_awaiting(place);
                 sleep(RETRY).await;
                 continue;
             };
@@ -201,23 +220,20 @@ impl Digests {
     async fn judge(&self, replica: &Replica, tie_patience: Duration) -> Halt {
         loop {
             self.until(|state| state.doubt().is_some()).await;
-            let Some(doubt) = self.0.borrow().doubt() else { continue };
-            let is_settled = |state: &State| state.doubt() != Some(doubt);
-            let is_alone = |state: &State| state.dissenters(doubt.epoch).count() > 1;
+            let Some(epoch) = self.0.borrow().doubt() else { continue };
+            let is_settled = |state: &State| state.doubt() != Some(epoch);
+            let is_alone = |state: &State| state.dissenters(epoch).count() > 1;
             let _ = timeout(tie_patience, self.until(|state| is_settled(state) || is_alone(state))).await;
             if is_settled(&self.0.borrow()) {
                 continue;
             }
-            if self.0.borrow().earlier_doubt != Some(doubt) && replica.store.checkpoint() < doubt.epoch {
-                return Halt::Doubted(doubt);
+            if !self.0.borrow().is_reproduced(epoch) && replica.store.checkpoint() < epoch {
+                return Halt::Doubted(Doubt { epoch, own: self.0.borrow().own.clone() });
             }
-            if let Some(verdict) = self.0.borrow().verdict(doubt.epoch) {
+            if let Some(verdict) = self.0.borrow().verdict(epoch) {
                 return Halt::Judged(verdict);
             }
-            tracing::warn!(
-                "a peer has another result for epoch {}, and only the third replica can decide",
-                doubt.epoch
-            );
+            tracing::warn!("a peer has another result for epoch {}, and only the third replica can decide", epoch);
             sleep(tie_patience).await;
         }
     }
@@ -230,15 +246,26 @@ impl State {
             let own = self.own.of(epoch).map(|digest| digest.output);
             let agrees = |peer: &Testimony| peer.of(epoch).is_some_and(|theirs| Some(theirs.output) == own);
             if self.has_peers && !self.heard.values().any(agrees) {
-                let is_forgotten = own.is_none() || self.heard.values().any(|peer| peer.first > epoch);
-                let is_worth_applying_again = self.doubt().is_some_and(|doubt| Some(doubt) != self.earlier_doubt);
-                if !is_forgotten || is_worth_applying_again {
+                if !self.may_pass_over(epoch) {
                     return;
                 }
                 self.first_confirmed = epoch.next();
             }
             self.unconfirmed = epoch.next();
         }
+    }
+
+    /// Whether a peer has forgotten an epoch that none has confirmed, and there is no more to be learnt about it.
+    fn may_pass_over(&self, epoch: Epoch) -> bool {
+        let is_forgotten = self.own.first > epoch || self.heard.values().any(|peer| peer.first > epoch);
+        let has_yet_to_tell = |place| self.heard.get(place).is_none_or(|peer| peer.end() <= epoch);
+        let is_worth_applying_again = self.doubt().is_some() && !self.is_reproduced(epoch);
+        is_forgotten && !self.awaited.iter().any(has_yet_to_tell) && !is_worth_applying_again
+    }
+
+    fn is_reproduced(&self, epoch: Epoch) -> bool {
+        let output = |testimony: &Testimony| Some(testimony.of(epoch)?.output);
+        self.earlier.as_ref().and_then(output) == output(&self.own)
     }
 
     /// The peers that have another output for an epoch, with their digests.
@@ -249,10 +276,8 @@ impl State {
     }
 
     /// The first epoch that is not confirmed, if a peer differs about it.
-    fn doubt(&self) -> Option<Doubt> {
-        let epoch = self.unconfirmed;
-        self.dissenters(epoch).next()?;
-        Some(Doubt { epoch, output: self.own.of(epoch)?.output })
+    fn doubt(&self) -> Option<Epoch> {
+        self.dissenters(self.unconfirmed).next().map(|_| self.unconfirmed)
     }
 
     /// There is one if two peers agree against this replica. They outvote it only if they are two witnesses: if one did
@@ -308,6 +333,16 @@ mod tests {
         drop(after_hearing(&own, &[&replica(lineage(1), 1, &[(2, 2)])]));
         assert_eq!(own.await_confirmed(Epoch(1), Duration::ZERO).await, Err(Refusal::Collected));
         assert_eq!(own.await_confirmed(Epoch(2), Duration::ZERO).await, Ok(Epoch(3)));
+    }
+
+    #[test]
+    fn what_one_peer_has_forgotten_is_still_compared_with_the_other() {
+        let own = replica(lineage(0), 0, &[(1, 1), (2, 2)]);
+        own.0.send_modify(|state| state.awaited.extend([0, 1]));
+        let forgetful = replica(lineage(1), 2, &[]);
+        assert_eq!(after_hearing(&own, &[&forgetful]).unconfirmed, Epoch(1));
+        let other = replica(lineage(2), 0, &[(1, 1), (2, 9)]);
+        assert_eq!(after_hearing(&own, &[&forgetful, &other]).doubt(), Some(Epoch(2)));
     }
 
     #[test]
