@@ -69,6 +69,7 @@ landmarks! {
     SplitRead => "checked a search among split terms",
     PinnedSplitRead => "checked a pinned search among unsettled terms",
     TermsSettled => "checked that every placement settles",
+    ConnectionDropped => "dropped a connection",
     JourneySentOn => "sent a journey on",
     JourneySetBack => "a journey met with a setback",
     JourneyOverdue => "a journey is overdue",

@@ -1,7 +1,7 @@
 //! Searches whose candidates go from group to group, while something is wrong on the way.
 
 use epochal_sim::Condition::{self, Frozen};
-use epochal_sim::Landmark::{JourneyOverdue, JourneySentOn};
+use epochal_sim::Landmark::{ConnectionDropped, JourneyOverdue, JourneySentOn};
 use epochal_sim::{Client, Shape, Simulation};
 use std::time::Duration;
 
@@ -60,7 +60,15 @@ fn groups_that_cannot_reach_each_other_soon_hand_their_candidates_back() {
             search(simulation, client).await;
             tokio::time::sleep(Duration::from_secs(4)).await;
         }
-        assert_eq!(search(simulation, client).await, 0);
+        // An idle connection is found dead only by using it, and some may not have been used yet. Each is good for one
+        // more round with late journeys, and nothing else is.
+        let dropped = || simulation.coverage().of(ConnectionDropped);
+        while search(simulation, client).await > 0 {
+            let before = dropped();
+            tokio::time::sleep(Duration::from_secs(4)).await;
+            assert!(dropped() > before, "a journey was sent where there is known to be no connection");
+            assert!(dropped() <= 6, "there are only six connections among three nodes");
+        }
     });
     assert!(overdue > 0);
 }
