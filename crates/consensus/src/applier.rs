@@ -86,10 +86,10 @@ impl<S: StateMachine> Applier<S> {
     }
 
     pub fn snapshot_if_due(&mut self, host: &Host, previous: &Snapshot) -> Option<Snapshot> {
-        (self.tail_bytes > host.limit(LEAST_TAIL_BYTES).max(previous.state.len())).then(|| {
+        (self.tail_bytes > host.limit(LEAST_TAIL_BYTES).max(previous.bytes())).then(|| {
             self.tail_bytes = 0;
             tracing::debug!(index = self.applied.index, "took a snapshot");
-            Snapshot { last: self.applied, state: self.machine.snapshot().into() }
+            Snapshot { last: self.applied, state: self.machine.snapshot() }
         })
     }
 }

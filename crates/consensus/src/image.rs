@@ -7,6 +7,8 @@ use bytes::Bytes;
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use serde::{Deserialize, Serialize};
 
+use crate::wire::encode;
+
 /// A Raft term, which has nothing to do with the terms that are searched for.
 pub type RaftTerm = u64;
 
@@ -37,7 +39,13 @@ pub struct Entry {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Snapshot {
     pub last: Position,
-    pub state: Bytes,
+    pub state: Vec<Bytes>,
+}
+
+impl Snapshot {
+    pub fn bytes(&self) -> usize {
+        self.state.iter().map(Bytes::len).sum()
+    }
 }
 
 /// A ballot, a snapshot, and a log that begins no later than the snapshot ends.
@@ -171,11 +179,13 @@ impl Entry {
 impl Snapshot {
     pub fn from_raft(snapshot: &eraftpb::Snapshot) -> Self {
         let metadata = snapshot.get_metadata();
-        Self { last: Position { term: metadata.term, index: metadata.index }, state: snapshot.data.clone() }
+        let parts: Vec<&[u8]> = postcard::from_bytes(&snapshot.data).expect("the library has it from `to_raft`");
+        let state = parts.into_iter().map(|part| snapshot.data.slice_ref(part)).collect();
+        Self { last: Position { term: metadata.term, index: metadata.index }, state }
     }
 
     pub fn to_raft(&self, voters: &eraftpb::ConfState) -> eraftpb::Snapshot {
-        let mut snapshot = eraftpb::Snapshot { data: self.state.clone(), ..Default::default() };
+        let mut snapshot = eraftpb::Snapshot { data: encode(&self.state), ..Default::default() };
         let metadata = snapshot.mut_metadata();
         (metadata.term, metadata.index) = (self.last.term, self.last.index);
         metadata.set_conf_state(voters.clone());

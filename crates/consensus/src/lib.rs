@@ -27,6 +27,7 @@ mod wire;
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use epochal_platform::rpc::{Address, Rpc};
 use epochal_platform::{Host, is_damage};
 use serde::Serialize;
@@ -51,11 +52,11 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Applies the next committed command. No command is applied twice in one process.
     fn apply(&self, command: Self::Command) -> Self::Output;
 
-    /// Encodes the effect of everything applied.
-    fn snapshot(&self) -> Vec<u8>;
+    /// Encodes the effect of everything applied, in any number of parts. A part that the machine holds anyway is not copied.
+    fn snapshot(&self) -> Vec<Bytes>;
 
     /// Replaces the state with a later one.
-    fn restore(&self, snapshot: &[u8]) -> io::Result<()>;
+    fn restore(&self, snapshot: &[Bytes]) -> io::Result<()>;
 }
 
 /// Who the replicas are.

@@ -47,12 +47,12 @@ impl StateMachine for Ledger {
         (id, place)
     }
 
-    fn snapshot(&self) -> Vec<u8> {
-        postcard::to_stdvec(&*self.applied.lock()).unwrap()
+    fn snapshot(&self) -> Vec<Bytes> {
+        postcard::to_stdvec(&*self.applied.lock()).unwrap().chunks(64).map(Bytes::copy_from_slice).collect()
     }
 
-    fn restore(&self, snapshot: &[u8]) -> io::Result<()> {
-        let ids: Vec<u64> = postcard::from_bytes(snapshot).unwrap();
+    fn restore(&self, snapshot: &[Bytes]) -> io::Result<()> {
+        let ids: Vec<u64> = postcard::from_bytes(&snapshot.concat()).unwrap();
         assert!(self.history.lock().starts_with(&ids), "a snapshot is not a part of the history");
         assert!(ids.starts_with(&self.applied.lock()), "a snapshot moved the machine backwards");
         *self.applied.lock() = ids;

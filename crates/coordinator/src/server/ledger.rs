@@ -4,6 +4,7 @@ use super::LONGEST_WAIT;
 use crate::Verdict;
 use crate::messages::Answer;
 use crate::state::{Command, State};
+use bytes::Bytes;
 use epochal_consensus::StateMachine;
 use epochal_model::Epoch;
 use parking_lot::Mutex;
@@ -93,12 +94,13 @@ impl StateMachine for Ledger {
         applied
     }
 
-    fn snapshot(&self) -> Vec<u8> {
-        postcard::to_stdvec(&*self.state.lock()).expect("the state is plain data")
+    fn snapshot(&self) -> Vec<Bytes> {
+        self.state.lock().snapshot()
     }
 
-    fn restore(&self, snapshot: &[u8]) -> io::Result<()> {
-        let restored = postcard::from_bytes(snapshot).map_err(|e| io::Error::new(io::ErrorKind::InvalidData, e))?;
+    fn restore(&self, snapshot: &[Bytes]) -> io::Result<()> {
+        let restored = State::restore(snapshot)
+            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "the snapshot cannot be decoded"))?;
         let mut state = self.state.lock();
         *state = restored;
         self.advance(state.sealed, state.horizon);

@@ -4,20 +4,22 @@
 //! [`pins`].
 
 mod indexes;
+mod keys;
 mod pins;
 mod writes;
 
+pub use keys::KEY_LIFE;
 pub use pins::{PIN_GRACE, PIN_REFUSAL};
-pub use writes::KEY_LIFE;
 
 use crate::catalog::{Catalog, Pin};
 use crate::proposal::*;
 use crate::roster::{Change, Roster};
+use bytes::Bytes;
 use epochal_model::{AliasChange, Epoch, EpochHead, Index, IndexId, LogTime, ReplicaSet, Seq};
+use keys::Keys;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::{sync::Arc, time::Duration};
-use writes::KeyUse;
 
 /// One entry of the log.
 #[derive(Debug, Serialize, Deserialize)]
@@ -54,8 +56,7 @@ pub(crate) struct State {
     pub last_index: u32,
     next_seqs: BTreeMap<IndexId, Seq>,
     decisions: BTreeMap<(LogTime, ProposalId), Decision>,
-    keys: BTreeMap<u128, KeyUse>,
-    keys_by_age: VecDeque<(LogTime, u128)>,
+    keys: Keys,
     pin_deadlines: BTreeMap<Pin, LogTime>,
     /// They count from the next seal, since only a seal tells the time.
     renewals: BTreeMap<Pin, Duration>,
@@ -74,6 +75,19 @@ struct Draft {
 impl State {
     pub fn time(&self) -> LogTime {
         LogTime(0) + self.clock
+    }
+
+    /// The first part is all but the records of the keys, which can be a thousand times as large, and are not copied.
+    pub fn snapshot(&self) -> Vec<Bytes> {
+        let encoded = postcard::to_stdvec(self).expect("the state is plain data");
+        std::iter::once(encoded.into()).chain(self.keys.records()).collect()
+    }
+
+    pub fn restore(snapshot: &[Bytes]) -> Option<State> {
+        let (encoded, records) = snapshot.split_first()?;
+        let mut state: State = postcard::from_bytes(encoded).ok()?;
+        state.keys.restore(records)?;
+        Some(state)
     }
 
     /// The sealed epochs from `first` on, or `None` if that one is no longer kept.
@@ -200,7 +214,7 @@ impl State {
         while self.decisions.first_key_value().is_some_and(|((deadline, _), _)| *deadline < now) {
             self.decisions.pop_first();
         }
-        self.forget_expired_keys();
+        self.keys.forget_expired(now);
         self.close_expired_pins();
     }
 

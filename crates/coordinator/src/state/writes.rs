@@ -2,20 +2,8 @@
 
 use super::{Draft, State};
 use crate::proposal::{Allotment, Batch, Outcome, ProposalId, Repeat, SealedBatch, Share, Verdict};
-use epochal_model::{Epoch, ErrorKind, IdempotencyKey, Seq};
-use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, time::Duration};
-
-/// How long an idempotency key is remembered: the ten minutes promised, and some slack.
-pub const KEY_LIFE: Duration = Duration::from_secs(11 * 60);
-const MOST_KEYS: usize = 1_000_000;
-
-/// The request that first used an idempotency key: a hash of its body, and the epoch that it was sealed in.
-#[derive(Serialize, Deserialize)]
-pub(super) struct KeyUse {
-    body: u64,
-    epoch: Epoch,
-}
+use epochal_model::Seq;
+use std::collections::BTreeSet;
 
 impl State {
     pub(super) fn write(&mut self, id: ProposalId, batch: Batch, draft: &mut Draft) -> Result<Outcome, Verdict> {
@@ -35,7 +23,9 @@ impl State {
         let written = self.catalog.current().filter(|index| batch.targets.iter().any(|it| it.index == index.id));
         draft.indexes.extend(written.map(|index| (index.id, index.clone())));
 
-        let repeats = batch.keys.iter().filter_map(|&(request, key)| Some((request, self.use_key(key)?)));
+        let now = self.time();
+        let repeats =
+            batch.keys.iter().filter_map(|&(request, key)| Some((request, self.keys.claim(key, self.sealed, now)?)));
         let repeats: Vec<(u32, Repeat)> = repeats.collect();
         let mut skipped = batch.withdrawn;
         skipped.extend(repeats.iter().map(|(request, _)| request));
@@ -43,32 +33,6 @@ impl State {
         draft.batches.push(SealedBatch { id, partitions: partitions.into_iter().collect(), skipped });
         draft.shares.extend(batch.shares);
         Ok(Outcome::Written(repeats))
-    }
-
-    /// Claims a key for the present epoch, unless it is taken.
-    fn use_key(&mut self, IdempotencyKey { key, body }: IdempotencyKey) -> Option<Repeat> {
-        match self.keys.get(&key) {
-            Some(used) if used.body == body => Some(Repeat::Of(used.epoch)),
-            Some(_) => Some(Repeat::Refused(
-                ErrorKind::KeyReused.because("this Idempotency-Key was used for another request; choose a new key"),
-            )),
-            None if self.keys.len() >= MOST_KEYS => Some(Repeat::Refused(
-                ErrorKind::Overloaded.because(format!("{MOST_KEYS} idempotency keys are in use; send larger bulks")),
-            )),
-            None => {
-                self.keys.insert(key, KeyUse { body, epoch: self.sealed });
-                self.keys_by_age.push_back((self.time() + KEY_LIFE, key));
-                None
-            }
-        }
-    }
-
-    pub(super) fn forget_expired_keys(&mut self) {
-        let now = self.time();
-        while let Some(&(_, key)) = self.keys_by_age.front().filter(|(deadline, _)| *deadline < now) {
-            self.keys.remove(&key);
-            self.keys_by_age.pop_front();
-        }
     }
 
     /// Gives each partition a range of seqs in each index, as long as the number of its writes in this epoch.
