@@ -9,7 +9,7 @@ mod trial;
 mod watch;
 
 use anyhow::{Result, ensure};
-use clap::Parser;
+use clap::{Parser, builder::PossibleValuesParser};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -37,6 +37,9 @@ struct Cli {
     /// Stop after so many cases
     #[arg(long)]
     cases: Option<u64>,
+    /// Leave out these kinds of request, separated by commas. The others stay as they were
+    #[arg(long, value_delimiter = ',', value_parser = PossibleValuesParser::new(generate::kinds()))]
+    skip: Vec<String>,
     /// Each of the three nodes' budget, in megabytes. All are killed as soon as one passes it
     #[arg(long, default_value_t = 1024)]
     memory: u64,

@@ -65,7 +65,8 @@ impl Trial<'_> {
     fn run_case(&self, number: u64, tally: &mut Tally) -> Option<String> {
         tally.cases += 1;
         let mut story = String::new();
-        for shot in generate::case(self.cli.seed, number, self.gateways.len()) {
+        let shots = generate::case(self.cli.seed, number, self.gateways.len());
+        for shot in shots.filter(|shot| !self.cli.skip.iter().any(|kind| kind == shot.kind.name)) {
             let outcome = self.fire(&shot, tally);
             self.watch.wait_for_bystander();
             let peaks = self.watch.take_peaks();

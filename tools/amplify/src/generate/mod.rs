@@ -58,13 +58,13 @@ const fn write(name: &'static str, weight: usize, draw: fn(&mut Dice, &Index) ->
     Kind { name, only_reads: false, weight, draw }
 }
 
-static CREATE: Kind = write("create an index", 0, |dice, index| {
+static CREATE: Kind = write("create-index", 0, |dice, index| {
     Draft::new("PUT", format!("/{}", index.name), String::new(), index.definition(dice))
 });
 static STOCK: Kind = write("stock", 0, writes::stock);
 static KINDS: [Kind; 18] = [
     read("search", 14, reads::search),
-    read("search of several", 1, reads::search_of_several),
+    read("search-several", 1, reads::search_of_several),
     read("count", 2, reads::count),
     read("msearch", 5, reads::multi_search),
     read("get", 1, reads::get),
@@ -72,16 +72,21 @@ static KINDS: [Kind; 18] = [
     write("put", 3, writes::put),
     write("delete", 1, writes::delete),
     write("update", 3, writes::update),
-    write("bulk of updates", 5, writes::bulk_of_updates),
-    write("bulk of trifles", 2, writes::bulk_of_trifles),
-    write("bulk of novelties", 1, writes::bulk_of_novelties),
+    write("bulk-updates", 5, writes::bulk_of_updates),
+    write("bulk-trifles", 2, writes::bulk_of_trifles),
+    write("bulk-novelties", 1, writes::bulk_of_novelties),
     write("remap", 1, management::remap),
-    write("add aliases", 1, management::add_aliases),
-    write("remove aliases", 1, management::remove_aliases),
+    write("add-aliases", 1, management::add_aliases),
+    write("remove-aliases", 1, management::remove_aliases),
     read("describe", 2, management::describe),
     read("observe", 1, management::observe),
     write("pin", 1, management::pin),
 ];
+
+/// The names of the kinds of request that follow a case's setup.
+pub fn kinds() -> impl Iterator<Item = &'static str> {
+    KINDS.iter().map(|kind| kind.name)
+}
 
 /// A request that has no timeout yet.
 struct Draft {
