@@ -142,9 +142,16 @@ impl Thrift {
         Thrift { budget, never_huge: !huge_pages::are_allowed() }
     }
 
+    /// Past this, threads give up what they keep for themselves. That is as much in a small node as in a large one, and
+    /// a thread gives it up only when it next runs, so a small node has to ask early.
+    fn tidying_mark(&self) -> usize {
+        const KEPT_BY_THREADS_BYTES: usize = 512 << 20;
+        self.budget - KEPT_BY_THREADS_BYTES.clamp(self.budget / 6, self.budget / 2)
+    }
+
     fn meet(&self, bytes: usize) {
         // This slows down the threads that do the work, so it comes last.
-        if bytes > self.budget / 6 * 5 {
+        if bytes > self.tidying_mark() {
             crate::allocator::ask_threads_to_tidy();
         }
         if bytes > self.budget / 2 {

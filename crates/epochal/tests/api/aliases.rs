@@ -100,3 +100,12 @@ fn a_search_of_several_indexes_merges_their_hits_by_score() {
     refused(client.get("/shop,nothing/_count"), 404, "index_not_found_exception", "nothing");
     refused(client.get("/shop/_search?sort=price"), 400, "illegal_argument_exception", "several indexes");
 }
+
+#[test]
+fn a_huge_name_is_refused_before_it_is_paired_with_every_index() {
+    let (_server, client) = shop();
+    let action = json!({"remove": {"indices": vec!["shop"; 1000], "alias": "*".repeat(1025)}});
+    refused(client.post("/_aliases", json!({"actions": [action]})), 400, "illegal_argument_exception", "1024 bytes");
+    let path = format!("/shop/_alias/{}", "*".repeat(1025));
+    refused(client.delete(&path), 400, "illegal_argument_exception", "1024 bytes");
+}

@@ -10,6 +10,8 @@ use epochal_model::{Alias, AliasChange, ErrorKind, Index, IndexId, Pattern};
 use serde_json::{Map, Value as Json, json};
 
 const MAX_CHANGES: usize = AliasChange::MAX_AT_ONCE;
+/// Several times the longest name. Each is copied into every change that it is part of, and so into the coordinator's log.
+const MAX_PATTERN_BYTES: usize = 1024;
 
 /// `POST /_aliases`: all of the actions happen in one epoch.
 pub async fn change(request: Request<'_>) -> Result<Reply> {
@@ -22,13 +24,15 @@ pub async fn change(request: Request<'_>) -> Result<Reply> {
 }
 
 pub async fn add(request: Request<'_>, indexes: &str, name: &str) -> Result<Reply> {
+    check_lengths(indexes::patterns(indexes).chain([name]))?;
     let alias = parse_alias(name.to_owned(), request.object("alias")?)?;
-    let changes = indexes::patterns(indexes).map(|index| AliasChange::Add(index.into(), alias.clone())).collect();
-    submit(request, changes).await
+    let changes = indexes::patterns(indexes).map(|index| AliasChange::Add(index.into(), alias.clone()));
+    submit(request, changes.take(MAX_CHANGES + 1).collect()).await
 }
 
 pub async fn remove(request: Request<'_>, indexes: &str, names: &str) -> Result<Reply> {
     request.object("alias")?.finish()?;
+    check_lengths(indexes::patterns(indexes).chain(indexes::patterns(names)))?;
     let remove = |index: &str, name: &str| AliasChange::Remove(index.into(), name.into());
     let changes =
         indexes::patterns(indexes).flat_map(|index| indexes::patterns(names).map(move |name| remove(index, name)));
@@ -108,7 +112,16 @@ fn parse_action(action: Json, changes: &mut Vec<AliasChange>) -> Result<()> {
 }
 
 fn take_names(action: &mut Object, singular: &str, plural: &str) -> Result<Vec<String>> {
-    json::strings(singular, action.take(plural).map_or_else(|| action.require(singular), Ok)?)
+    let names = json::strings(singular, action.take(plural).map_or_else(|| action.require(singular), Ok)?)?;
+    check_lengths(names.iter().map(String::as_str))?;
+    Ok(names)
+}
+
+fn check_lengths<'a>(mut names: impl Iterator<Item = &'a str>) -> Result<()> {
+    if names.any(|name| name.len() > MAX_PATTERN_BYTES) {
+        return Err(Failure::illegal(format!("a name or a pattern is limited to {MAX_PATTERN_BYTES} bytes")));
+    }
+    Ok(())
 }
 
 fn check_count(changes: usize) -> Result<()> {
