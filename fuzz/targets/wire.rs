@@ -21,7 +21,7 @@ mod system {
 }
 
 use epochal_coordinator::{Catalog, Decision, Joined, Proposal, ReadWatermark, Report, Roster, Sealed};
-use epochal_platform::rpc::Request;
+use epochal_platform::{copying, rpc::Request};
 use epochal_replica::messages::*;
 use frame::Parsed;
 use serde::{Serialize, de::DeserializeOwned};
