@@ -24,6 +24,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is not serving. One more fault outside zone {{ $labels.zone }} may stop writes."
 
+      - alert: EpochalDamageFound
+        expr: max by (node) (increase(epochal_node_damage_found[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has found a damaged file. It mends itself, but its disk may be failing."
+
       - alert: EpochalGatewayCutOff
         expr: epochal_gateway_ready == 0
         for: 1m

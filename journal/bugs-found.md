@@ -14,6 +14,17 @@ faults on a few ordinary indexes, and no odd contents. Tests: `whatever_was_acce
 The comparison with OpenSearch used English prose and common Latin letters. [Now](every-code-point.md) it uses all of Unicode. Test:
 `every_code_point_is_analyzed_as_opensearch_does`.
 
+## By a hostile review: damaged bytes
+
+**A bit that flipped in a running node's segment was served as a fresh 200,** and went into a backup that checked as whole. Segments were
+verified only when opened or merged, and digests cover what is applied, not what is read. The fault table damaged only stopped nodes. The
+simulation did damage running ones, but its maps kept the old bytes, unlike real ones, so the process never saw it.
+[Now](verifying-reads.md) every read is verified. Tests: `a_read_is_right_or_refused_even_if_the_bytes_were_sound_a_moment_ago`,
+`segments_that_go_bad_in_use_cost_no_request_and_are_replaced`, the simulation's `RotInUse`, and the rows `rot` and `rot-leader`.
+
+It had two siblings. A merge checked its sources only before it began, so later damage got a fresh checksum. And damage to logs, staged slices or
+the coordinator's files lay unseen until the next start.
+
 ## By fuzzing
 
 **A segment's footer was followed before the manifest had vouched for the file** (after 6,338 inputs). A file with a bad

@@ -73,7 +73,8 @@ fn a_member_of_the_coordinator_mends_its_files_without_dropping_out() {
     play(async |simulation @ Simulation { cluster, .. }, client| {
         let [damaged, absent, _] = MEMBERS;
         let down = cluster.impose(&[absent], &[Down]);
-        for kind in ["coordinator/image", "coordinator/log/"] {
+        // A snapshot may replace a file before the scrub comes to it.
+        for kind in ["coordinator/image", "coordinator/log/"].repeat(5) {
             cluster.tamper(damaged).flip_bit(|path| path.contains(kind)).unwrap();
             assert!(cluster.comes_to_serve(damaged).await);
             keep_busy(client, Duration::from_secs(1)).await;
