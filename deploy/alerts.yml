@@ -17,6 +17,19 @@ groups:
         annotations:
           summary: The coordinator or a replica set has no majority serving, or no gateway answers.
 
+      - alert: EpochalWritesBlocked
+        expr: max(epochal_writes_blocked) == 1
+        labels: {severity: page}
+        annotations:
+          summary: Writes are refused for want of disk space. Delete something, or add space or nodes.
+
+      - alert: EpochalDiskFilling
+        expr: min by (node) (epochal_disk_free_bytes / epochal_disk_reserve_bytes) < 1.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} is nearing its disk's reserve, at which writes will be refused."
+
       - alert: EpochalNodeNotServing
         expr: max by (node, zone) (epochal_node_state{state="serving"}) == 0
         for: 2m

@@ -246,6 +246,14 @@ assumptions: the simulation even asserts that no two disks of a set are lost tog
 `two_lost_disks_stop_the_cluster_until_the_loss_is_accepted_and_epochs_still_grow`. Its sibling was a set of replicas in the same plight, which
 stopped, but passed for catching up: `a_set_that_has_lost_an_epoch_says_so_though_the_coordinator_is_whole`.
 
+**Equal disks filled together, and then not even an index could be deleted,** since a delete takes an epoch and an epoch takes a write.
+Nothing refused writes first. The tests missed it because a simulated disk was full by a switch, in one zone, and the test itself
+switched it off again: no disk ever filled from the cluster's own writes. [Now there is a reserve,](full-disks.md) and simulated disks have a size. Test:
+`disks_that_fill_together_refuse_writes_in_time_and_resume_once_an_index_is_deleted`.
+
+**A single disk that was full of the node's own files stayed full,** even after the cluster had deleted them, because no life lasted long enough to
+copy a peer. It was missed for the same reason. Test: `one_disk_that_fills_refuses_no_write_and_comes_back_once_an_index_is_deleted`.
+
 **A member that was restarted while a zone was down logged that it waited for a majority,** when it waited for one absent peer. The test of that
 case asserted that it waits, and never read what it said. Test: `a_member_that_restarts_while_a_zone_is_down_says_what_it_waits_for`.
 

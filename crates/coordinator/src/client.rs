@@ -171,6 +171,11 @@ impl Client {
         let _ = self.change(Change::TakeOver(it, by.number), deadline).await;
     }
 
+    /// Has it recorded whether a node is short of space. The roster shows whether that was done.
+    pub async fn tell_of_space(&self, node: NodeId, is_short: bool, deadline: Instant) {
+        let _ = self.change(Change::ShortOfSpace(node, is_short), deadline).await;
+    }
+
     async fn change(&self, change: Change, deadline: Instant) -> Result<Result<(), String>, Unanswered> {
         match self.petition(Matter::Change(change), deadline).await? {
             (Answer::Changed(outcome), _) => Ok(outcome.map(|roster| self.learn_roster(Some(roster)))),

@@ -22,6 +22,7 @@ pub struct Status {
     /// A cluster of an older version names none.
     #[serde(default)]
     pub obstacles: Vec<String>,
+    write_block: Option<String>,
     pub nodes: Vec<Node>,
     pub moves: Vec<Move>,
     pub policy: Policy,
@@ -48,6 +49,8 @@ pub struct Node {
     pub holds: Vec<String>,
     leaving: bool,
     lost: bool,
+    #[serde(default)]
+    short_of_space: bool,
 }
 
 impl Node {
@@ -125,15 +128,17 @@ impl Status {
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "watermark {}, leader {}", self.watermark, self.leader.as_deref().unwrap_or("unknown"))?;
-        self.obstacles.iter().try_for_each(|obstacle| writeln!(f, "{obstacle}"))?;
+        self.obstacles.iter().chain(&self.write_block).try_for_each(|trouble| writeln!(f, "{trouble}"))?;
         let mut nodes: Vec<&Node> = self.nodes.iter().collect();
         nodes.sort_by_key(|node| (&node.zone, node.name.len(), &node.name)); // So a9 comes before a10.
-        let nodes =
-            nodes.into_iter().map(|Node { name, zone, roles, state, reason, durable_epoch, holds, leaving, lost }| {
+        let nodes = nodes.into_iter().map(
+            |Node { name, zone, roles, state, reason, durable_epoch, holds, leaving, lost, short_of_space }| {
                 let state = reason.as_ref().map_or(state.clone(), |reason| format!("{state}: {reason}"));
                 let state = state + if *lost { ", lost" } else { "" } + if *leaving { ", leaving" } else { "" };
+                let state = state + if *short_of_space { ", short of space" } else { "" };
                 [name.clone(), zone.clone(), roles.join(","), holds.len().to_string(), durable_epoch.to_string(), state]
-            });
+            },
+        );
         table(f, ["NODE", "ZONE", "ROLES", "REPLICAS", "DURABLE EPOCH", "STATE"], nodes.collect())?;
         table(f, ["MOVING"], self.moves.iter().map(|it| [it.to_string()]).collect())?;
 

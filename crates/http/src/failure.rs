@@ -130,6 +130,7 @@ impl From<Error> for Failure {
             ErrorKind::KeyReused => (422, "idempotency_key_reused_exception"),
             ErrorKind::PinMissing => (404, "search_context_missing_exception"),
             ErrorKind::Overloaded => (429, "rejected_execution_exception"),
+            ErrorKind::DisksFull => (429, "cluster_block_exception"),
             ErrorKind::Unavailable => (503, "unavailable_exception"),
             ErrorKind::OutcomeUnknown => (504, "outcome_unknown_exception"),
         };

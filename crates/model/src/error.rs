@@ -41,6 +41,8 @@ pub enum ErrorKind {
     PinMissing,
     /// There is too much work waiting. Try again later.
     Overloaded,
+    /// Too many disks are short of space. Only deletes are taken until there is more.
+    DisksFull,
     /// No majority is in reach, or no replica in reach holds the snapshot.
     Unavailable,
     /// The write may or may not take effect, whole or not at all.

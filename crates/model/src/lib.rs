@@ -43,7 +43,8 @@ pub use query::{
 pub use schema::{ColumnId, Field, FieldId, FieldKind, Index, IndexId, Schema, Sharding, UnknownFields, number};
 pub use split::{Mark, Placement, Split};
 pub use status::{
-    MoveStatus, NodeState, NodeStatus, Progress, SetProgress, ShardStatus, SplitStatus, Status, TableUsage, Usage,
+    DiskSpace, MoveStatus, NodeState, NodeStatus, Progress, SetProgress, ShardStatus, SplitStatus, Status, TableUsage,
+    Usage,
 };
 pub use term::Term;
 pub use write::{

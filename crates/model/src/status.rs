@@ -15,6 +15,8 @@ pub struct Status {
     pub available: bool,
     /// What members of the coordinator are waiting for before they take part, each with its cure.
     pub obstacles: Vec<String>,
+    /// Why writes are refused, while too many disks are short of space.
+    pub write_block: Option<String>,
     /// As the best informed member of the coordinator has it, if any answers.
     pub progress: Option<Progress>,
     /// Every node that has registered, and has not been removed.
@@ -119,6 +121,19 @@ pub struct NodeStatus {
     pub leaving: bool,
     /// Whether it has been silent for so long that its replicas are wanted elsewhere.
     pub lost: bool,
+    /// Whether the coordinator has it on record as short of space.
+    pub short_of_space: bool,
+    /// Its disk, if it answers and keeps anything there.
+    pub disk: Option<DiskSpace>,
+}
+
+/// A node's disk. It is short of space once less than the reserve is free.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DiskSpace {
+    /// What is free.
+    pub free_bytes: u64,
+    /// What flushes, merges and deletes may yet need.
+    pub reserve_bytes: u64,
 }
 
 /// One replica that is being moved.

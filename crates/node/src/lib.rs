@@ -3,10 +3,13 @@
 //! A process goes through one or more *lives*. Each begins by registering with the coordinator, which from then on
 //! disregards whatever earlier lives promised. The node then catches up, and only then counts or answers. A life ends
 //! when the disk fails, and the next begins a moment later, so a node recovers by itself once there is room.
+//! Before it comes to that, [`space`] has the cluster refuse writes.
+
+mod space;
 
 use epochal_coordinator::{Client, Coordinator, Founding, Seat};
 use epochal_gateway::{Gateway, Health, ReadHealth};
-use epochal_model::{Member, NodeState, Size};
+use epochal_model::{DiskSpace, Member, NodeState, Roles, Size};
 use epochal_platform::rpc::Rpc;
 use epochal_platform::{Host, is_damage};
 use epochal_replica::{Replicas, Routes, Stopped};
@@ -51,6 +54,8 @@ pub struct Node {
     gateway: Option<Gateway>,
     /// Why the last life ended, and until when that explains the node's state.
     failure: Mutex<Option<(String, Duration)>>,
+    /// As it was last measured.
+    disk: Mutex<Option<DiskSpace>>,
 }
 
 /// Whose data directory this is, so that it is never mistaken for another node's or another cluster's.
@@ -88,6 +93,7 @@ impl Node {
             replicas: Replicas::new(host, &rpc, &client, &routes),
             gateway: member.roles.gateway.then(|| Gateway::start(host, &rpc, &client, &routes)),
             failure: Mutex::default(),
+            disk: Mutex::default(),
             host: host.clone(),
             rpc: rpc.clone(),
             member,
@@ -119,10 +125,13 @@ impl Node {
             calls_served: self.rpc.calls_served(),
             damage_found: self.host.damage_found(),
             copied: self.replicas.copied(),
+            disk: *self.disk.lock(),
         }
     }
 
     async fn live_on(self: Arc<Self>, seat: Option<usize>, founding: Option<Founding>, mut has_identity: bool) {
+        let Roles { coordinator, documents, terms, .. } = self.member.roles;
+        let mut watching_space = None;
         let reason = loop {
             let joined = match self.client.register(&self.member, seat, !has_identity, founding).await {
                 Ok(joined) => joined,
@@ -132,6 +141,10 @@ impl Node {
             self.rpc.set_cluster(joined.cluster);
             if let Some(coordinator) = &self.coordinator {
                 coordinator.rejoined(&joined);
+            }
+            if coordinator || documents || terms {
+                watching_space
+                    .get_or_insert_with(|| self.host.spawn(self.clone().watch_space(joined.incarnation.node)));
             }
             let cluster = joined.cluster;
             let saved = if has_identity { Ok(()) } else { self.save_identity(cluster).await };

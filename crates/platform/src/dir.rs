@@ -116,6 +116,11 @@ impl Dir {
         naming(&self.path, || self.disk.free_bytes(&self.path))
     }
 
+    /// The size of the disk that it is on.
+    pub fn total_bytes(&self) -> io::Result<u64> {
+        naming(&self.path, || self.disk.total_bytes(&self.path))
+    }
+
     /// Maps a finished file into memory. The bytes stay valid after the file is removed or replaced.
     pub fn map(&self, name: &str) -> io::Result<Bytes> {
         self.at(name, |path| self.disk.open(path)?.map())

@@ -65,6 +65,7 @@ pub(crate) trait Disk: Send + Sync {
     fn remove_dir(&self, path: &Path) -> io::Result<()>;
     /// The room that is left for files in a directory.
     fn free_bytes(&self, path: &Path) -> io::Result<u64>;
+    fn total_bytes(&self, path: &Path) -> io::Result<u64>;
     /// See [`Host::limit`](crate::Host::limit).
     fn limit(&self, usual: usize) -> usize {
         usual

@@ -61,6 +61,11 @@ impl<'a> Client<'a> {
         }
     }
 
+    /// Ends a pin.
+    pub async fn close_pin(&mut self, gateway: usize, pin: Pin) -> Result<(), Error> {
+        self.ask(gateway, Question::ClosePin(pin)).await.map(drop)
+    }
+
     /// Asks for a pin, and closes it at once. The history's checks know of no refusal, so it is left out of that.
     pub async fn try_pin(&mut self, gateway: usize) -> Result<(), Error> {
         let timeout = self.timeout;

@@ -36,6 +36,8 @@ pub enum Condition {
     DiskFull,
     /// The disk has little room left.
     DiskNearlyFull,
+    /// The disk has only this many more bytes for the node's files, and those that it frees.
+    DiskRoom(u64),
     /// Syncs fail.
     SyncsFailing,
     /// Nothing that it sends reaches these nodes.
@@ -81,6 +83,8 @@ struct State {
     off: BTreeSet<usize>,
     /// Nodes that the operator has at some time asked to have removed. No other may leave.
     dismissed: BTreeSet<usize>,
+    /// Nodes whose disks have at some time had little room.
+    cramped: BTreeSet<usize>,
 }
 
 #[derive(Clone)]
@@ -208,6 +212,9 @@ impl Cluster {
         tracing::info!("fault {number} begins: nodes {nodes:?} are {conditions:?}");
         let pairs = nodes.iter().flat_map(|&node| conditions.iter().map(move |condition| (node, condition.clone())));
         state.conditions.insert(number, pairs.collect());
+        if conditions.iter().any(|it| matches!(it, Condition::DiskRoom(_) | Condition::DiskNearlyFull)) {
+            state.cramped.extend(nodes);
+        }
         drop(state);
         nodes.iter().for_each(|&node| self.harm(node));
         self.enforce();
@@ -238,11 +245,12 @@ impl Cluster {
     fn enforce(&self) {
         let mut cuts = BTreeSet::new();
         for (node, machine) in self.machines.iter().enumerate() {
-            let (mut disk_delay, mut network_delay) = Default::default();
+            let (mut disk_delay, mut network_delay, mut disk_room) = Default::default();
             for condition in self.conditions_of(node) {
                 match condition {
                     Condition::SlowDisk(delay) => disk_delay = delay,
                     Condition::SlowNetwork(delay) => network_delay = delay,
+                    Condition::DiskRoom(bytes) => disk_room = Some(bytes),
                     Condition::Mute(others) => cuts.extend(others.into_iter().map(|other| (node, other))),
                     Condition::Deaf(others) => cuts.extend(others.into_iter().map(|other| (other, node))),
                     _ => {}
@@ -252,6 +260,7 @@ impl Cluster {
             machine.set_network_delay(network_delay);
             machine.set_disk_full(self.has(node, &Condition::DiskFull));
             machine.set_disk_nearly_full(self.has(node, &Condition::DiskNearlyFull));
+            machine.set_disk_room(disk_room);
             machine.set_syncs_failing(self.has(node, &Condition::SyncsFailing));
             if self.is_kept_down(node) {
                 machine.kill();
@@ -316,6 +325,11 @@ impl Cluster {
         self.strike(node)
     }
 
+    /// In how many zones some disk has at some time had little room.
+    pub(crate) fn zones_short_of_room(&self) -> usize {
+        BTreeSet::from_iter(self.state.lock().cramped.iter().map(|&node| &self.shape.members[node].zone)).len()
+    }
+
     /// What is on a node's disk.
     pub fn disk(&self, node: usize) -> DiskCopy {
         self.machines[node].copy_disk()
@@ -361,7 +375,7 @@ impl Cluster {
     }
 
     /// Starts a call as a task of a gateway's process, so that it freezes and dies with it. `None` if it is not up.
-    pub(crate) fn run_on<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    pub fn run_on<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         &self,
         node: usize,
         call: impl FnOnce(Gateway) -> F,

@@ -47,6 +47,8 @@ landmarks! {
     LogFetchedAgain => "fetches its log again",
     PinCopied => "copied pin-",
     DiskFailed => "no longer counts as a replica",
+    DisksFull => "checked a write that found the disks full",
+    MergePutOff => "put off for want of room",
     Resubmitted => "was decided before",
     StagerRestarted => "a stager has restarted",
     TargetsChanged => "its targets have changed",

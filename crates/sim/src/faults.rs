@@ -39,11 +39,12 @@ enum Fault {
     FlipInMemory,
     LoseDisksInTurn,
     FailingDisk,
+    FillingDisks,
     TwoZonesDown,
     LongAbsence,
 }
 
-const FAULTS: [Fault; 20] = {
+const FAULTS: [Fault; 21] = {
     use Fault::*;
     [
         Kill,
@@ -64,6 +65,7 @@ const FAULTS: [Fault; 20] = {
         FlipInMemory,
         LoseDisksInTurn,
         FailingDisk,
+        FillingDisks,
         TwoZonesDown,
         LongAbsence,
     ]
@@ -153,6 +155,7 @@ impl Nemesis<'_> {
             Fault::FailingDisk => {
                 self.hold(&victims, self.some_of(&[Condition::DiskFull, Condition::SyncsFailing])).await
             }
+            Fault::FillingDisks => self.fill_disks(victims).await,
             Fault::TwoZonesDown => {
                 let mut down = shape.except(&shape.zone_of(node));
                 let spare_coordinators = dice.one_in(2);
@@ -266,6 +269,15 @@ impl Nemesis<'_> {
             }
             self.dice.pause(0..10).await;
         }
+    }
+
+    /// One zone's or everybody's. A node keeps 2 MiB and more in reserve, so the clients' writes may take it into that,
+    /// or it is there at once, or so deep that merges have to wait and logs fail.
+    async fn fill_disks(&self, victims: Vec<usize>) {
+        let nodes = if self.dice.one_in(3) { victims } else { self.cluster.shape.except(&[]) };
+        let bytes = self.dice.pick(&[2_100_000..2_400_000, 100_000..2_000_000, 0..50_000]).clone();
+        let room = Condition::DiskRoom(self.dice.within(bytes) as u64);
+        self.hold(&nodes, &[if self.dice.one_in(4) { Condition::DiskNearlyFull } else { room }]).await;
     }
 
     fn lose_disk(&self, node: usize) {

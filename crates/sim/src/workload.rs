@@ -186,7 +186,11 @@ impl<'a> Workload<'a> {
 /// Sets apart the errors that faults can explain.
 pub(crate) fn unless_unreachable<T>(result: Result<T, Error>) -> Result<Result<T, ErrorKind>, Error> {
     match result {
-        Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown) => Err(error),
+        Err(error)
+            if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown | ErrorKind::DisksFull) =>
+        {
+            Err(error)
+        }
         result => Ok(result.map_err(|error| error.kind)),
     }
 }

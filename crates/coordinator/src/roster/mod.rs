@@ -1,6 +1,7 @@
 //! Who is in the cluster, and who holds what.
 
 mod moves;
+mod space;
 
 pub use moves::Move;
 pub(crate) use moves::{Change, TALLY_AHEAD};
@@ -32,6 +33,8 @@ pub struct Roster {
     /// The members of the coordinator, by their place among the seeds.
     pub seats: BTreeMap<usize, NodeId>,
     nodes: Vec<Entry>,
+    /// The nodes that are short of space in some set which has no majority without them. Mostly there are none.
+    blocking_writes: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +44,8 @@ struct Entry {
     tenure: Tenure,
     /// It has been silent for so long that its replicas are wanted elsewhere.
     lost: bool,
+    /// By its own account.
+    short_of_space: bool,
     /// Where the machines were that this one has replaced.
     replaced: Vec<Address>,
 }
@@ -152,7 +157,14 @@ impl Roster {
     pub(crate) fn enter(&mut self, member: Member, seat: Option<usize>, new: bool) -> NodeId {
         let node = self.find(&member.name).unwrap_or(NodeId(self.nodes.len() as u16));
         let address: Address = member.address.as_str().into();
-        let mut entry = Entry { member, address, tenure: Tenure::Staying, lost: false, replaced: Vec::new() };
+        let mut entry = Entry {
+            member,
+            address,
+            tenure: Tenure::Staying,
+            lost: false,
+            short_of_space: false,
+            replaced: Vec::new(),
+        };
         match self.nodes.get_mut(usize::from(node.0)) {
             Some(old) if old.tenure == Tenure::Removed => *old = entry,
             Some(old) => {

@@ -59,6 +59,8 @@ pub(crate) enum Change {
     Order(Order),
     /// Whether a node is lost, or has been heard from again.
     Lost(NodeId, bool),
+    /// Whether a node is short of space, or no longer.
+    ShortOfSpace(NodeId, bool),
     /// The new node, in the life of this number, has caught up.
     TakeOver(Move, u64),
 }
@@ -88,6 +90,9 @@ impl Roster {
                 };
             }
             Change::Lost(node, lost) => self.nodes.get_mut(usize::from(node.0)).ok_or("no such node")?.lost = lost,
+            Change::ShortOfSpace(node, short) => {
+                self.nodes.get_mut(usize::from(node.0)).ok_or("no such node")?.short_of_space = short;
+            }
             Change::TakeOver(it, life) => {
                 // A later life may have lost what this one had copied.
                 let is_alive = lives.get(usize::from(it.to.0)) == Some(&life);
@@ -152,6 +157,7 @@ impl Roster {
     pub(super) fn revise(&mut self) {
         self.version += 1;
         let Some(layout) = self.layout.clone() else { return };
+        self.blocking_writes = self.find_blocking_writes(&layout);
         // Nothing has relied on a new node before the hand-over, so its copy can be given up.
         let wanted = |it: &&Move| it.handed_over.is_some() || self.is_fit(it.to);
         self.moves = self.moves.iter().filter(wanted).copied().collect();

@@ -16,10 +16,11 @@ const STALL: Duration = Duration::from_secs(3);
 pub(crate) struct Watchdog(Mutex<(Epoch, Duration)>);
 
 impl Watchdog {
-    /// Logs the beginning and the end of each stall, and each new obstacle.
+    /// Logs each new obstacle, and the beginning and the end of each stall and of each block on writes.
     pub async fn run(member: Arc<Coordinator>) {
         let mut stalled = false;
         let mut last_obstacle = None;
+        let mut was_blocked = false;
         loop {
             let obstacle = member.obstacle();
             match &obstacle {
@@ -28,6 +29,14 @@ impl Watchdog {
                 _ => {}
             }
             last_obstacle = obstacle;
+
+            let block = member.ledger.state.lock().roster.write_block();
+            match &block {
+                Some(block) if !was_blocked => tracing::error!("{block}"),
+                None if was_blocked => tracing::info!("the disks have space, and writes are taken again"),
+                _ => {}
+            }
+            was_blocked = block.is_some();
 
             let watermark = member.watermark();
             let age = member.watchdog.age(watermark, member.host.now());

@@ -9,7 +9,9 @@ pub use usage::{Queues, ReplicaUsage};
 
 use crate::Gateway;
 use epochal_coordinator::{Overview, Roster, majority};
-use epochal_model::{Epoch, Layout, MoveStatus, NodeId, NodeState, NodeStatus, Progress, ReplicaSet, Status};
+use epochal_model::{
+    DiskSpace, Epoch, Layout, MoveStatus, NodeId, NodeState, NodeStatus, Progress, ReplicaSet, Status,
+};
 use epochal_platform::{requests, rpc};
 use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
@@ -40,6 +42,8 @@ pub struct Health {
     pub damage_found: u64,
     /// The bytes that have arrived of a replica that is being moved to it, and those in all.
     pub copied: Option<(u64, u64)>,
+    /// Its disk, if it keeps anything there.
+    pub disk: Option<DiskSpace>,
 }
 
 impl Gateway {
@@ -87,6 +91,8 @@ impl Gateway {
                 holds,
                 leaving,
                 lost,
+                short_of_space: roster.is_short_of_space(node),
+                disk: healths.get(&node).and_then(|health| health.disk),
             }
         });
         let moves = roster.moves.iter().map(|it| {
@@ -99,6 +105,7 @@ impl Gateway {
             watermark,
             leader: leader.and_then(|seat| Some(name(*roster.seats.get(&seat)?))),
             available: leader.is_some() && has_majorities(&roster, &healths),
+            write_block: roster.write_block().map(|block| block.reason),
             obstacles: obstacles.into_iter().collect(),
             nodes: nodes.collect(),
             moves: moves.collect(),

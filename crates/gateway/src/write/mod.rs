@@ -12,7 +12,7 @@ use crate::admission::Work;
 use crate::write::batch::Batch;
 use crate::write::targets::Targets;
 use crate::{Gateway, Shared, deadline, punctual};
-use epochal_model::{Account, Error, ErrorKind, IdempotencyKey, Quota, Write, WriteOutcome};
+use epochal_model::{Account, Action, Error, ErrorKind, IdempotencyKey, Quota, Write, WriteOutcome};
 use epochal_platform::in_proportion_to;
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -99,6 +99,12 @@ impl Gateway {
         timeout: Duration,
     ) -> Result<Vec<WriteOutcome>, Error> {
         let (Shared { queue, .. }, deadline) = (&*self.0, deadline(timeout));
+        // Before anything is staged, as that takes space too.
+        if let Some(block) = self.0.coordinator.roster().write_block()
+            && !writes.iter().all(|write| matches!(write.action, Action::Delete | Action::Refuse(_)))
+        {
+            return Err(block);
+        }
         let size = queue.admit(writes.iter().map(size).sum())?;
         // Its batch may go on after the client has been answered.
         let account = account.part();

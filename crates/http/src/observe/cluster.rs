@@ -43,6 +43,7 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
         "leader": status.leader,
         "available": status.available,
         "obstacles": status.obstacles,
+        "write_block": status.write_block,
         "progress": status.progress.as_ref().map(describe_progress),
         "nodes": status.nodes.iter().map(describe_node).collect::<Json>(),
         "moves": status.moves.iter().map(describe_move).collect::<Json>(),
@@ -73,7 +74,7 @@ fn describe_move(MoveStatus { set, from, to, handed_over, copied }: &MoveStatus)
 }
 
 fn describe_node(
-    NodeStatus { member, state, durable_epoch, damage_found, holds, leaving, lost, .. }: &NodeStatus,
+    NodeStatus { member, state, durable_epoch, damage_found, holds, leaving, lost, short_of_space, disk, .. }: &NodeStatus,
 ) -> Json {
     let mut node = json!({
         "name": member.name,
@@ -85,6 +86,8 @@ fn describe_node(
         "holds": holds.iter().map(ToString::to_string).collect::<Json>(),
         "leaving": leaving,
         "lost": lost,
+        "short_of_space": short_of_space,
+        "disk": disk.map(|disk| json!({"free_bytes": disk.free_bytes, "reserve_bytes": disk.reserve_bytes})),
     });
     if let NodeState::Failed(reason) = state {
         node["reason"] = json!(reason);
@@ -96,7 +99,7 @@ fn describe_node(
 pub enum Health {
     /// Something lacks a majority.
     Red,
-    /// Requests succeed, but some node is not serving.
+    /// Everything has a majority, but some node is not serving, or writes are refused for want of space.
     Yellow,
     Green,
 }
@@ -105,7 +108,7 @@ impl Health {
     pub fn of(status: &Status, index: Option<&str>) -> Health {
         if !status.available || (index.is_some() && shards(status, index) == 0) {
             Health::Red
-        } else if status.nodes.iter().all(|node| node.state == NodeState::Serving) {
+        } else if status.write_block.is_none() && status.nodes.iter().all(|node| node.state == NodeState::Serving) {
             Health::Green
         } else {
             Health::Yellow

@@ -25,6 +25,7 @@ pub async fn scrape(request: Request<'_>, traffic: &Traffic, scope: Scope) -> Re
     if scope == Scope::Cluster {
         let (status, usage) = join(request.gateway.status(), request.gateway.usage()).await;
         gauges.of_nodes(&status);
+        gauges.of_disks(&status);
         status.progress.iter().for_each(|progress| gauges.of_progress(progress, &status.nodes));
         gauges.of_stores(&usage);
     }
@@ -75,6 +76,21 @@ impl Gauges {
             }
             if member.roles.coordinator {
                 leader([&member.name], (status.leader.as_ref() == Some(&member.name)).into());
+            }
+        }
+    }
+
+    fn of_disks(&self, status: &Status) {
+        let help = "1 while writes are refused, because two disks of a set are short of space.";
+        self.one("writes_blocked", help, status.write_block.is_some().into());
+        let short = self.family("disk_short_of_space", "1 for a node that has less than its reserve free.", ["node"]);
+        let free = self.family("disk_free_bytes", "What is free on a node's disk.", ["node"]);
+        let reserve = self.family("disk_reserve_bytes", "What flushes, merges and deletes may need of that.", ["node"]);
+        for NodeStatus { member, short_of_space, disk, .. } in &status.nodes {
+            short([&member.name], (*short_of_space).into());
+            if let Some(disk) = disk {
+                free([&member.name], disk.free_bytes as f64);
+                reserve([&member.name], disk.reserve_bytes as f64);
             }
         }
     }

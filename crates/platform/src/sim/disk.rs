@@ -26,8 +26,9 @@ impl SimDisk {
         if self.0.hardware.drive.lock().syncs_failing { Err(io::Error::other("input/output error")) } else { Ok(()) }
     }
 
-    fn check_space(&self) -> io::Result<()> {
-        if self.0.hardware.drive.lock().full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    fn check_space(&self, bytes: usize) -> io::Result<()> {
+        let drive = self.0.hardware.drive.lock();
+        if drive.full || drive.room() < bytes as u64 { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     /// Runs `work` on the directory that holds `path`, with the name that it has there.
@@ -69,7 +70,7 @@ impl Disk for SimDisk {
 
     fn create(&self, path: &Path) -> io::Result<Box<dyn File>> {
         self.begin(path.as_os_str().as_encoded_bytes())?;
-        self.check_space()?;
+        self.check_space(0)?;
         self.in_parent(path, |dir, name| {
             dir.change(Change { unlink: Some(name.clone()), link: None });
             dir.change(Change { unlink: None, link: Some((name, Inode::default())) });
@@ -114,7 +115,12 @@ impl Disk for SimDisk {
     }
 
     fn free_bytes(&self, _: &Path) -> io::Result<u64> {
-        Ok(if self.0.hardware.drive.lock().nearly_full { 0 } else { u64::MAX })
+        let drive = self.0.hardware.drive.lock();
+        Ok(if drive.nearly_full { 0 } else { drive.room() })
+    }
+
+    fn total_bytes(&self, _: &Path) -> io::Result<u64> {
+        Ok(self.0.hardware.drive.lock().total_bytes())
     }
 
     fn limit(&self, usual: usize) -> usize {
@@ -151,7 +157,7 @@ impl File for SimFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.disk.begin(bytes)?;
-        let space = self.disk.check_space();
+        let space = self.disk.check_space(bytes.len());
         let fitting = if space.is_ok() { bytes.len() } else { self.disk.0.hardware.fate.below(bytes.len().max(1)) };
         let (start, end) = (offset as usize, offset as usize + fitting);
         let mut content = self.inode.lock();

@@ -15,6 +15,9 @@ use super::map::Map;
 /// The data directory's path.
 pub const ROOT: &str = "data";
 
+/// The size of a disk whose room is limited. Any other is as large as can be.
+const LIMITED_BYTES: u64 = 16 << 20;
+
 pub type Inode = Arc<Mutex<Content>>;
 
 #[derive(Default)]
@@ -22,6 +25,8 @@ pub struct Drive {
     dirs: BTreeMap<PathBuf, Directory>,
     pub full: bool,
     pub nearly_full: bool,
+    /// What the files may take together, if other things have filled the rest of the disk.
+    ceiling: Option<u64>,
     pub syncs_failing: bool,
     pub delay: Duration,
 }
@@ -42,6 +47,23 @@ impl Drive {
         let mut drive = Drive::default();
         drive.create_dir(Path::new(ROOT));
         drive
+    }
+
+    /// Leaves so much room beyond what the files take now, unless there is a limit already. `None` lifts it.
+    pub fn limit_room(&mut self, room: Option<u64>) {
+        self.ceiling = room.map(|room| self.ceiling.unwrap_or_else(|| self.used_bytes() + room));
+    }
+
+    pub fn room(&self) -> u64 {
+        self.ceiling.map_or(u64::MAX, |ceiling| ceiling.saturating_sub(self.used_bytes()))
+    }
+
+    pub fn total_bytes(&self) -> u64 {
+        self.ceiling.map_or(u64::MAX, |ceiling| ceiling.max(LIMITED_BYTES))
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.dirs.values().flat_map(|dir| dir.files.values()).map(|file| file.lock().bytes.len() as u64).sum()
     }
 
     /// Directories are durable at once, as `Dir::subdir` always syncs them.

@@ -189,6 +189,12 @@ impl Machine {
         self.hardware.drive.lock().nearly_full = nearly_full;
     }
 
+    /// While set, the disk has 16 MiB, and others have filled all but this much of it. It fills further as files grow,
+    /// and empties as they go. A limit that is in force stays as it is until it is lifted.
+    pub fn set_disk_room(&self, bytes: Option<u64>) {
+        self.hardware.drive.lock().limit_room(bytes);
+    }
+
     /// While set, syncs fail and make nothing durable.
     pub fn set_syncs_failing(&self, failing: bool) {
         self.hardware.drive.lock().syncs_failing = failing;

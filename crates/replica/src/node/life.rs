@@ -25,6 +25,8 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+/// A disk is taken for full once less than its size divided by this is free.
+const FULL_DISK_DIVISOR: u64 = 100;
 const COPY_RETRY: Duration = Duration::from_millis(500);
 /// When no peer has had anything to offer for this long, a replica tries its own files again. The damage may have been
 /// in memory only, and the peers may be waiting for this one.
@@ -180,7 +182,29 @@ impl Life {
         Ok(())
     }
 
+    /// A full disk ends each life within moments, before any replica finds that it has been left behind. But a copy may
+    /// be all that makes room, if the peers have deleted something since. So that is tried first, and is seen through
+    /// even if another replica ends the life.
+    async fn copy_first_if_full(&self, home: &Home) -> io::Result<()> {
+        let owned = home.clone();
+        let next_if_full = move || {
+            let is_full = owned.log.free_bytes()? < owned.log.total_bytes()? / FULL_DISK_DIVISOR;
+            if !is_full || owned.recover()?.verdict.is_some() {
+                return Ok(None);
+            }
+            io::Result::Ok(Some(Epoch(Log::open(owned.log, LOG_FILE_BYTES)?.range().end)))
+        };
+        // Whatever is wrong with the files, opening them will find it too.
+        let Ok(Some(first)) = self.context.host.blocking(next_if_full).await else { return Ok(()) };
+        let (set, me) = (self.set, self.joined.incarnation.node);
+        if let Err(Refusal::Collected) = self.context.ask_peers(set, me, &ReadLog { set, first }).await {
+            Copier::new(&self.context, set, me, home, self.joined.sealed).attempt(|chunk| self.pace(chunk)).await?;
+        }
+        Ok(())
+    }
+
     async fn keep_repaired(&self, home: &Home) -> io::Result<()> {
+        self.copy_first_if_full(home).await?;
         // Whatever takes the place of a store must make good its promises before it counts.
         let mut promised = self.joined.sealed;
         let mut doubt = None;

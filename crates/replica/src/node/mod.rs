@@ -109,7 +109,8 @@ impl Replicas {
         self.find(ReplicaSet::Partition(partition), |life| life.staging.read().as_ref()?.slice(batch))
     }
 
-    fn usage(&self) -> Vec<(ReplicaSet, Usage)> {
+    /// What the open replicas take up.
+    pub fn usage(&self) -> Vec<(ReplicaSet, Usage)> {
         let sets: Vec<ReplicaSet> = self.lives.read().iter().flat_map(|lives| lives.keys()).copied().collect();
         let open = |set| self.replica(set).ok().filter(|replica| !replica.is_straggling.load(Relaxed));
         sets.into_iter().filter_map(|set| Some((set, open(set)?.store.usage()))).collect()

@@ -28,6 +28,10 @@ pub(super) fn check(history: &History, cluster: &Cluster) {
 
         let is_stale = matches!(result, Ok(Answer::Read(read)) if read.stale);
         let failed = result.as_ref().is_err_and(is_failure);
+        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::DisksFull) {
+            promise!(cluster.zones_short_of_room() > 1, number, call, "a write was refused, though disks had room");
+            tracing::debug!("checked a write that found the disks full");
+        }
         // Cuts that take turns can let the gateway reach one member now and another later, which is a majority.
         let is_beyond_reach = |&member: &usize| !timeline.allows_exchange(call.gateway, member, &span);
         if cluster.shape.coordinators().into_iter().filter(is_beyond_reach).count() >= 2 {
@@ -49,6 +53,7 @@ pub(super) fn check(history: &History, cluster: &Cluster) {
         match result {
             Ok(answer) => check_epoch(history, number, call, answer, *finished),
             Err(error) if history.is_overload && error.kind == ErrorKind::Overloaded && may_be_shed(call) => {}
+            Err(error) if error.kind == ErrorKind::Overloaded && is_pin(call) && cluster.zones_short_of_room() > 0 => {}
             Err(error) => {
                 promise!(failed || is_expected(history, call, error), number, call, "an error makes no sense")
             }
@@ -63,7 +68,12 @@ fn is_spared(cluster: &Cluster, gateway: usize, out: &BTreeSet<usize>) -> bool {
 }
 
 fn is_failure(error: &Error) -> bool {
-    matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown)
+    matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown | ErrorKind::DisksFull)
+}
+
+/// New pins are refused while the open ones press on any one replica's space.
+fn is_pin(call: &Call) -> bool {
+    matches!(call.question, Question::OpenPin(..))
 }
 
 /// Pins and changes to indexes are never refused for overload.

@@ -34,6 +34,15 @@ impl Claim {
             Some(Claim { store: store.clone(), index, sources })
         })
     }
+
+    /// Whether the disk has room for the result, and a quarter more. A merge can wait, but a log that finds no room
+    /// takes the node out of action.
+    pub(super) fn fits(&self) -> io::Result<bool> {
+        let live_bytes = |Settled { segment, dead }: &Settled| {
+            segment.bytes() as f64 * (1.0 - f64::from(dead.len()) / f64::from(segment.rows.len().max(1)))
+        };
+        Ok(self.store.dir.free_bytes()? as f64 >= 1.25 * self.sources.iter().map(live_bytes).sum::<f64>())
+    }
 }
 
 impl Drop for Claim {

@@ -28,6 +28,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 const LONGEST_USUAL_READ: Duration = Duration::from_millis(200);
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
 
 /// A job carries its lane's guard, so a lane is free only when nothing of it runs, even if its task was dropped.
 type Lane = Arc<tokio::sync::Mutex<()>>;
@@ -91,18 +92,23 @@ impl Store {
 
     async fn merge_in(&self, lane: &Lane) -> io::Result<Infallible> {
         loop {
-            self.run(lane, || Claim::next(&self.0), Shared::merge, Shared::commit_merge).await?;
+            let write = |store: &Shared, claim: Claim| claim.fits()?.then(|| store.merge(claim)).transpose();
+            let commit = |store: &Shared, merged: Option<_>| merged.map(|it| store.commit_merge(it)).transpose();
+            if self.run(lane, || Claim::next(&self.0), write, commit).await?.is_none() {
+                tracing::debug!("a merge is put off for want of room");
+                tokio::time::sleep(WAIT_FOR_ROOM).await;
+            }
         }
     }
 
     /// Waits for one job, and does both of its steps.
-    async fn run<Job: Send + 'static, Written: Send + 'static>(
+    async fn run<Job: Send + 'static, Written: Send + 'static, Done: Send + 'static>(
         &self,
         lane: &Lane,
         next: impl FnMut() -> Option<Job>,
         write: fn(&Shared, Job) -> io::Result<Written>,
-        commit: fn(&Shared, Written) -> io::Result<()>,
-    ) -> io::Result<()> {
+        commit: fn(&Shared, Written) -> io::Result<Done>,
+    ) -> io::Result<Done> {
         let guard = lane.clone().lock_owned().await;
         let job = self.0.until(next).await;
         check_open(&self.0.maintenance.closed)?;
@@ -110,9 +116,9 @@ impl Store {
         let (written, store, guard) =
             self.0.host.background(move || (store.read(|| write(&store, job)), store, guard)).await;
         let written = written??;
-        self.0.host.blocking(move || (store.read(|| commit(&store, written)), guard)).await.0??;
+        let done = self.0.host.blocking(move || (store.read(|| commit(&store, written)), guard)).await.0??;
         self.0.changed.send_replace(());
-        Ok(())
+        Ok(done)
     }
 }
 

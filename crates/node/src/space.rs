@@ -1,0 +1,67 @@
+//! Watches the node's disk, and tells the coordinator while less than a reserve is free.
+
+use crate::Node;
+use epochal_model::{DiskSpace, NodeId, NodeState, ReplicaSet, Usage};
+use std::{io, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
+
+/// A table's two merges write at most this share of it before they free anything.
+const MERGING_SHARE: f64 = 0.65;
+/// For logs, deletes, and the writes that are under way when the news spreads: this share of the disk, up to a limit.
+const SLACK_SHARE: f64 = 0.125;
+const MAX_SLACK_BYTES: u64 = 2 << 30;
+/// The disk is looked at again before it could have come down to its reserve at this rate, in bytes a second.
+const FASTEST_FILLING: f64 = 1e9;
+const MIN_PAUSE: Duration = Duration::from_millis(200);
+const MAX_PAUSE: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(1);
+
+impl Node {
+    pub(crate) async fn watch_space(self: Arc<Self>, node: NodeId) {
+        let mut is_short = None;
+        loop {
+            let Ok((space, slack_bytes)) = self.measure_disk().await else {
+                sleep(MAX_PAUSE).await;
+                continue;
+            };
+            *self.disk.lock() = Some(space);
+            let DiskSpace { free_bytes, reserve_bytes } = space;
+            let roster = self.client.roster();
+            if roster.layout.is_some() && roster.members().any(|(member, _)| member == node) {
+                let on_record = roster.is_short_of_space(node);
+                let was_short = is_short.unwrap_or(on_record);
+                // Replicas that are closed count for nothing in the reserve. The margin keeps writes from flickering.
+                let has_recovered =
+                    || free_bytes >= reserve_bytes + slack_bytes / 4 && self.replicas.health().0 == NodeState::Serving;
+                let is_short = *is_short.insert(if was_short { !has_recovered() } else { free_bytes < reserve_bytes });
+                match (was_short, is_short) {
+                    (false, true) => tracing::warn!(free_bytes, reserve_bytes, "the disk is short of space"),
+                    (true, false) => tracing::info!(free_bytes, reserve_bytes, "the disk has space again"),
+                    _ => {}
+                }
+                if is_short != on_record {
+                    self.client.tell_of_space(node, is_short, Instant::now() + PATIENCE).await;
+                }
+            }
+            let seconds_left = free_bytes.saturating_sub(reserve_bytes) as f64 / FASTEST_FILLING;
+            sleep(Duration::from_secs_f64(seconds_left).clamp(MIN_PAUSE, MAX_PAUSE)).await;
+        }
+    }
+
+    /// Also gives the part of the reserve that does not depend on the data.
+    async fn measure_disk(&self) -> io::Result<(DiskSpace, u64)> {
+        let (dir, replicas) = (self.host.dir(), self.replicas.clone());
+        let measure = move || {
+            let slack_bytes = MAX_SLACK_BYTES.min((dir.total_bytes()? as f64 * SLACK_SHARE) as u64);
+            let reserve_bytes = slack_bytes + replicas.usage().iter().map(needs).sum::<u64>();
+            Ok((DiskSpace { free_bytes: dir.free_bytes()?, reserve_bytes }, slack_bytes))
+        };
+        self.host.blocking(measure).await
+    }
+}
+
+/// What a replica may write though no more documents come: its memtables, and merges.
+fn needs((_, usage): &(ReplicaSet, Usage)) -> u64 {
+    let segment_bytes: u64 = usage.tables.iter().map(|table| table.bytes).sum();
+    usage.memtable_bytes + (segment_bytes as f64 * MERGING_SHARE) as u64
+}

@@ -1,0 +1,118 @@
+//! Disks that fill up, on a whole cluster. What fills them is an index of its own, which the history's checks leave alone.
+
+use epochal_gateway::{Gateway, PinUse, ReadOptions, Reader};
+use epochal_model::ErrorKind::DisksFull;
+use epochal_model::{Action, Error, Expect, NodeState, NodeStatus, PartitionId, Schema, UnknownFields, Write};
+use epochal_sim::Condition::DiskRoom;
+use epochal_sim::{Cluster, Landmark, Shape, Simulation};
+use std::time::Duration;
+use tokio::time::sleep;
+
+const GATEWAY: usize = 0;
+const JUNK: &str = "junk";
+const TIMEOUT: Duration = Duration::from_secs(5);
+const ROOM: u64 = 4 << 20;
+const DOCUMENT_BYTES: u64 = 16 << 10;
+/// Enough to fill that room one and a half times.
+const DOCUMENTS: u64 = 3 * ROOM / DOCUMENT_BYTES / 2;
+
+async fn call<T: Send + 'static, F>(cluster: &Cluster, call: impl FnOnce(Gateway) -> F) -> T
+where
+    F: Future<Output = T> + Send + 'static,
+{
+    cluster.run_on(GATEWAY, call).expect("it serves").await.expect("it lives")
+}
+
+async fn write(cluster: &Cluster, id: u64, action: Action) -> Result<(), Error> {
+    let (index, id) = (JUNK.into(), Some(id.to_string()));
+    let write = Write { index, expect: Expect::Index, id, action, if_seq: None, extras: None };
+    let outcomes = call(cluster, |gateway| async move { gateway.write(vec![write], None, TIMEOUT).await }).await?;
+    outcomes[0].result.clone().map(drop)
+}
+
+/// Random characters take about as much on disk as they do here.
+fn junk(seed: u64) -> Action {
+    let mut random = fastrand::Rng::with_seed(seed);
+    let pad: String = (0..DOCUMENT_BYTES).map(|_| random.alphanumeric()).collect();
+    Action::Index(format!(r#"{{"pad":"{pad}"}}"#).into())
+}
+
+/// Gives the number of documents that were taken, and why the next was not.
+async fn fill(cluster: &Cluster) -> (u64, Option<Error>) {
+    let schema = Schema { unknown_fields: UnknownFields::Ignore, ..Schema::default() };
+    call(cluster, |gateway| async move { gateway.create_index(JUNK, 2, schema, TIMEOUT).await }).await.unwrap();
+    for id in 0..DOCUMENTS {
+        if let Err(error) = write(cluster, id, junk(id)).await {
+            return (id, Some(error));
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    (DOCUMENTS, None)
+}
+
+/// Reads the junk as a backup does, and counts it.
+async fn back_up(gateway: Gateway) -> Result<u64, Error> {
+    let pin = gateway.pin_everything(10 * TIMEOUT, TIMEOUT).await?;
+    let (mut documents, mut next) = (0, Some(0));
+    while let Some(from) = next {
+        let pin = Some(PinUse { pin, keep_alive: None });
+        let scan = |reader: Reader| async move { reader.scan(&*reader.index(JUNK)?, PartitionId(0), from).await };
+        let page = gateway.read(ReadOptions { min_epoch: None, pin, timeout: TIMEOUT }, scan).await?.value;
+        documents += page.documents.len() as u64;
+        next = page.next;
+    }
+    gateway.close_pins(vec![pin], TIMEOUT).await.map(|_| documents)
+}
+
+#[test]
+fn disks_that_fill_together_refuse_writes_in_time_and_resume_once_an_index_is_deleted() {
+    for (seed, zone) in (0..).zip(["gcdt", "gcdt", "g c dt", "gc d t"]) {
+        Simulation::run(seed, Shape::new([zone; 3]), async |simulation @ Simulation { cluster, .. }| {
+            let mut client = simulation.client();
+            let pin = client.open_pin(GATEWAY, 60 * TIMEOUT).await.unwrap();
+            let _limited = cluster.impose(&cluster.shape.except(&[]), &[DiskRoom(ROOM)]);
+            let (mut taken, refusal) = fill(cluster).await;
+            assert_eq!(refusal.map(|error| error.kind), Some(DisksFull), "after {taken} documents");
+            // Logs are trimmed, which makes some room, so it takes a few rounds until the segments alone fill it.
+            for _ in 0..120 {
+                match write(cluster, taken, junk(taken)).await {
+                    Ok(()) => taken += 1,
+                    Err(error) => assert_eq!(error.kind, DisksFull),
+                }
+                sleep(Duration::from_millis(500)).await;
+            }
+            assert!(taken * DOCUMENT_BYTES > ROOM / 8, "only {taken} documents fitted");
+            assert_eq!(client.write(GATEWAY).await.unwrap_err().kind, DisksFull);
+            let status = cluster.status(GATEWAY).await.unwrap();
+            assert!(status.write_block.is_some() && status.nodes.iter().all(|node| node.state == NodeState::Serving));
+
+            client.read(GATEWAY).await.unwrap();
+            client.read_pinned(GATEWAY, pin).await.unwrap();
+            assert_eq!(call(cluster, back_up).await, Ok(taken), "a refused write leaves nothing");
+            write(cluster, 0, Action::Delete).await.unwrap();
+            call(cluster, |gateway| async move { gateway.delete_index(JUNK, TIMEOUT).await }).await.unwrap();
+            client.close_pin(GATEWAY, pin).await.unwrap();
+
+            cluster.await_status(GATEWAY, |status| status.write_block.is_none()).await;
+            client.write(GATEWAY).await.unwrap();
+            assert_eq!(simulation.coverage().of(Landmark::DiskFailed), 0);
+        });
+    }
+}
+
+#[test]
+fn one_disk_that_fills_refuses_no_write_and_comes_back_once_an_index_is_deleted() {
+    for (seed, zone) in (0..).zip(["g c dt", "gcdt"].repeat(2)) {
+        Simulation::run(seed, Shape::new([zone; 3]), async |simulation @ Simulation { cluster, .. }| {
+            let _limited = cluster.impose(&cluster.shape.zone_of(cluster.shape.coordinators()[2]), &[DiskRoom(ROOM)]);
+            assert_eq!(fill(cluster).await, (DOCUMENTS, None));
+            let status = cluster.status(GATEWAY).await.unwrap();
+            assert!(status.write_block.is_none() && status.nodes.iter().any(|node| node.short_of_space));
+            assert!(simulation.coverage().of(Landmark::DiskFailed) > 0);
+
+            call(cluster, |gateway| async move { gateway.delete_index(JUNK, TIMEOUT).await }).await.unwrap();
+            let is_well = |node: &NodeStatus| node.state == NodeState::Serving && !node.short_of_space;
+            cluster.await_status(GATEWAY, |status| status.nodes.iter().all(is_well)).await;
+        });
+    }
+}
