@@ -34,7 +34,7 @@ impl Lane {
     /// Has enough clients for a server that takes `slow_latency_s` over every request.
     pub fn new(target: &Target, options: &Options, per_second: f64, slow_latency_s: f64) -> Self {
         let enough = ((per_second * slow_latency_s) as usize).clamp(64, 4096);
-        let random = Random::keyed(&[target.market.workload.seed, slow_latency_s.to_bits()]);
+        let random = Random::keyed(&[target.market.workload.seed, slow_latency_s.to_bits() + u64::from(options.part)]);
         Lane {
             clients: if per_second > 0.0 { options.clients.unwrap_or(enough) } else { 0 },
             per_second,

@@ -30,29 +30,48 @@ pub struct Options {
     /// Requests in flight.
     #[arg(long, default_value_t = 16)]
     clients: usize,
+    /// Share the load among this many referees. Each ends once all listings are in.
+    #[arg(long, default_value_t = 1, conflicts_with = "replace", value_parser = clap::value_parser!(u64).range(1..))]
+    parts: u64,
+    /// Which of them this is. Part 0 creates the index, and the others wait for it.
+    #[arg(long, default_value_t = 0)]
+    part: u64,
 }
 
 pub fn load(target: &Target, options: &Options) -> Result<bool> {
-    create_index(target, options)?;
+    ensure!(options.part < options.parts, "--part must be less than --parts");
+    if options.part == 0 {
+        create_index(target, options)?;
+    } else {
+        wait_for_index(target)?;
+    }
     State::mark_in_use(&target.options.state)?;
     let listings = target.market.workload.listings;
     let start = Instant::now();
-    let (next, loaded, reported_s) = (AtomicU64::new(0), AtomicU64::new(0), AtomicU64::new(0));
-    concurrently(options.clients, (0..listings.div_ceil(options.batch)).into_par_iter(), |_| {
-        let first = next.fetch_add(options.batch, Relaxed);
+    let next_batch = AtomicU64::new(options.part);
+    let loaded = AtomicU64::new(0);
+    let reported_s = AtomicU64::new(0);
+    let batches = listings.div_ceil(options.batch).saturating_sub(options.part).div_ceil(options.parts);
+    concurrently(options.clients, (0..batches).into_par_iter(), |_| {
+        let first = next_batch.fetch_add(options.parts, Relaxed) * options.batch;
         let ids = first..listings.min(first + options.batch);
         send(target, ids.clone().collect())?;
         let loaded = loaded.fetch_add(ids.end - first, Relaxed) + ids.end - first;
         let now_s = start.elapsed().as_secs() / 5 * 5;
         if reported_s.fetch_max(now_s, Relaxed) < now_s {
-            eprintln!("{now_s} s: {loaded} of {listings} listings");
+            eprintln!("{now_s} s: {loaded} of {} listings", listings / options.parts);
         }
         Ok(())
     })?;
     target.refresh()?;
+    let sent = Instant::now();
+    let mut count: Value = target.insist(&target.request("GET", "/_count", ""))?;
+    while options.parts > 1 && count["count"] != listings && sent.elapsed() < target.patience() {
+        std::thread::sleep(Duration::from_secs(1));
+        count = target.insist(&target.request("GET", "/_count", ""))?;
+    }
     let seconds = start.elapsed().as_secs_f64();
 
-    let count: Value = target.insist(&target.request("GET", "/_count", ""))?;
     if count["count"] != listings {
         println!("BROKEN: {listings} listings were acknowledged, but _count answers {count}");
         return Ok(false);
@@ -80,6 +99,17 @@ fn create_index(target: &Target, options: &Options) -> Result<()> {
         let path =
             format!("/_cluster/health/{}?wait_for_no_initializing_shards=true&timeout=50s", target.options.index);
         target.insist::<Value>(&Request::new("GET", path, ""))?;
+    }
+    Ok(())
+}
+
+/// A write that came first would create the index, with guessed mappings.
+fn wait_for_index(target: &Target) -> Result<()> {
+    let start = Instant::now();
+    let request = target.request("GET", "/_count", "");
+    while !target.next_node().call(&request, target.timeout()).is_ok_and(|response| response.status == 200) {
+        ensure!(start.elapsed() < target.patience(), "part 0 has not created the index, and --patience has run out");
+        std::thread::sleep(Duration::from_millis(250));
     }
     Ok(())
 }

@@ -50,6 +50,15 @@ pub struct Options {
     /// Write a CSV file with a row for each request, to tell one gateway's failures and gaps from another's.
     #[arg(long)]
     pub requests: Option<PathBuf>,
+    /// Write histograms of each second's latencies as the run goes on, in a form that adds up over several referees.
+    #[arg(long)]
+    pub histograms: Option<PathBuf>,
+    /// Begin the warm-up at this Unix time, or as soon after it as possible.
+    #[arg(long, value_name = "SECONDS")]
+    pub start_at: Option<u64>,
+    /// Which of several referees this is. Each has its own searches and due times. Only one may send edits.
+    #[arg(long, default_value_t = 0)]
+    pub part: u16,
     /// Send edits with refresh=wait_for, so that the peer too acknowledges only what is visible.
     #[arg(long)]
     pub wait_for_refresh: bool,

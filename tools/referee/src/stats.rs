@@ -34,8 +34,7 @@ impl Stats {
         }
         for batch in &history.batches {
             if let Some(place) = place(&batch.trip) {
-                let dropped = (0..batch.dropped).map(|_| Some(Failure::Backlog));
-                spans[place][1].add(&batch.trip, batch.writes.iter().map(Write::failure).chain(dropped));
+                spans[place][1].add(&batch.trip, batch.failures());
             }
         }
         for stats in spans.iter_mut().flatten() {

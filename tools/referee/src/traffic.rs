@@ -1,6 +1,7 @@
 //! Open-loop traffic: searches and edits fall due whatever the server does. Each client is a
 //! thread that takes the next due time from its lane, sleeps until then and sends.
 
+use crate::histograms::Histograms;
 use crate::history::{Ask, Batch, Failure, History, Outcome, Read, SECOND, Sample, Trip, Write};
 use crate::http::{Request, Response};
 use crate::lane::Lane;
@@ -13,7 +14,10 @@ use crate::target::Target;
 use crate::wire;
 use rayon::prelude::*;
 use serde_json::{Value, json};
+use std::fs::File;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -24,6 +28,8 @@ const TROUBLE: u64 = 2 * SECOND;
 const PROBE_GAP: u64 = SECOND / 20;
 const PINNED_SEARCHES: usize = 8;
 const PINNED_ROUNDS: u64 = 20;
+/// How far apart the parts of a run are in the workload's sequence of searches.
+const SEARCHES_PER_PART: u64 = 1 << 40;
 
 /// Given a session number, sends its share of the traffic and returns what it saw.
 type Client<'a> = Box<dyn FnOnce(u32) -> History + Send + 'a>;
@@ -46,6 +52,7 @@ pub fn drive(target: &Target, state: &State, options: &Options, script: Option<S
         end: options.end().into(),
         troubled_until: AtomicU64::new(0),
         kept: Default::default(),
+        histograms: options.histograms.is_some().then(Histograms::default),
     };
     let mut clients: Vec<Client> = Vec::new();
     for _ in 0..searches.clients {
@@ -73,9 +80,18 @@ pub fn drive(target: &Target, state: &State, options: &Options, script: Option<S
                 log
             }));
         }
+        let start_at = Duration::from_secs(options.start_at.unwrap_or(0));
+        std::thread::sleep(start_at.saturating_sub(UNIX_EPOCH.elapsed().unwrap_or_default()));
         let start = *traffic.start.get_or_init(Instant::now);
         let unix_time = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
         eprintln!("traffic started at {unix_time:.3}: {} searches/s, {edit_rate:.0} edits/s", options.rate);
+        let (clients_running, clients_ended) = mpsc::channel();
+        if let Some((histograms, path)) = traffic.histograms.as_ref().zip(options.histograms.as_ref()) {
+            scope.spawn(move || {
+                let written = traffic.write_histograms(histograms, path, unix_time as u64, &clients_ended);
+                written.unwrap_or_else(|e| eprintln!("--histograms: {e}"));
+            });
+        }
         if let Some(script) = script {
             script(start);
             traffic.end.fetch_min(traffic.now(), Relaxed);
@@ -86,6 +102,7 @@ pub fn drive(target: &Target, state: &State, options: &Options, script: Option<S
             history.batches.extend(part.batches);
             history.samples.extend(part.samples);
         }
+        drop(clients_running);
     });
     history.end = traffic.end.load(Relaxed);
     history.reads.par_sort_by_key(|read| read.trip.sent);
@@ -105,6 +122,7 @@ struct Traffic<'a> {
     troubled_until: AtomicU64,
     /// Answers that were stale, near trouble, and neither.
     kept: [Reservoir; 3],
+    histograms: Option<Histograms>,
 }
 
 impl Traffic<'_> {
@@ -126,6 +144,20 @@ impl Traffic<'_> {
         }
     }
 
+    fn write_histograms(
+        &self,
+        histograms: &Histograms,
+        path: &Path,
+        origin: u64,
+        ended: &Receiver<()>,
+    ) -> std::io::Result<()> {
+        let mut file = File::create(path)?;
+        while ended.recv_timeout(Duration::from_secs(1)) == Err(RecvTimeoutError::Timeout) {
+            histograms.write_until((self.now() / SECOND).saturating_sub(1), origin, &mut file)?;
+        }
+        histograms.write_until(u64::MAX, origin, &mut file)
+    }
+
     /// Waits until the lane's next operation is due. `Err` if it is too late to send it.
     fn next_trip(&self, lane: &Lane) -> Option<Result<Trip, Trip>> {
         let due = lane.wait_for_next(&self.end, |due| self.sleep_until(due))?;
@@ -138,14 +170,18 @@ impl Traffic<'_> {
         let mut log = History::default();
         let mut token = (session & 1 == 1 && !self.target.options.peer).then_some(self.state.header.epoch);
         while let Some(trip) = self.next_trip(lane) {
-            log.reads.push(match trip {
+            let read = match trip {
                 Err(trip) => Read { trip, session, ask: Ask::Fresh, result: Err(Failure::Backlog) },
                 Ok(trip) => {
                     let read = self.search(trip, session, &mut token);
                     lane.leave(&read.trip, read.result.is_err());
                     read
                 }
-            });
+            };
+            if let Some(histograms) = &self.histograms {
+                histograms.add("search", &read.trip, std::iter::once(read.result.err()));
+            }
+            log.reads.push(read);
         }
         log
     }
@@ -153,14 +189,18 @@ impl Traffic<'_> {
     fn seller(&self, lane: &Lane) -> History {
         let mut log = History::default();
         while let Some(trip) = self.next_trip(lane) {
-            log.batches.push(match trip {
+            let batch = match trip {
                 Err(trip) => Batch { trip, writes: Vec::new(), dropped: self.target.market.workload.edits.per_request },
                 Ok(trip) => {
                     let batch = self.edit(trip);
                     lane.leave(&batch.trip, batch.writes.iter().all(|write| write.failure().is_some()));
                     batch
                 }
-            });
+            };
+            if let Some(histograms) = &self.histograms {
+                histograms.add("edit", &batch.trip, batch.failures());
+            }
+            log.batches.push(batch);
         }
         log
     }
@@ -215,7 +255,7 @@ impl Traffic<'_> {
     }
 
     fn next_search(&self) -> Search {
-        let n = self.state.header.next_search.fetch_add(1, Relaxed);
+        let n = self.state.header.next_search.fetch_add(1, Relaxed) + u64::from(self.options.part) * SEARCHES_PER_PART;
         let mut search = self.target.market.search(n);
         search.tags.extend(self.open_sale().and_then(|sale| sale.filter(n)));
         search
