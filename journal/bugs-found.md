@@ -25,6 +25,18 @@ simulation did damage running ones, but its maps kept the old bytes, unlike real
 It had two siblings. A merge checked its sources only before it began, so later damage got a fresh checksum. And damage to logs, staged slices or
 the coordinator's files lay unseen until the next start.
 
+## By a hostile review: requests that multiply
+
+**One small request could take a gateway far past its `--memory`, or its timeout,** in seven ways, most of them with a read key. Limits bounded what a request
+is, and nothing counted what it makes. [Now](metering-requests.md) each has an account and a deadline. Tests: `tests/api/multiplying.rs`.
+
+**Documents that add a field were analyzed on the gateway outside any budget.** Thirty at once took 3.5 GB. It was found by comparing the new accounts with
+the process's real size. Test: `a_request_whose_parts_could_never_fit_together_is_refused_whole`.
+
+**A large bulk was copied several times on its gateway's workers,** once with a connection's queue locked, which held other requests up for as much as 250 ms.
+It is the likely cause of the late answers that the witness saw with `--bulks`. Tests: `a_large_request_leaves_the_only_worker_to_others`, and
+`large_and_small_frames_leave_in_the_order_in_which_they_were_queued`.
+
 ## By fuzzing
 
 **A segment's footer was followed before the manifest had vouched for the file** (after 6,338 inputs). A file with a bad
