@@ -37,6 +37,17 @@ the process's real size. Test: `a_request_whose_parts_could_never_fit_together_i
 It is the likely cause of the late answers that the witness saw with `--bulks`. Tests: `a_large_request_leaves_the_only_worker_to_others`, and
 `large_and_small_frames_leave_in_the_order_in_which_they_were_queued`.
 
+## By a hostile review: votes and copies
+
+**One flipped bit and one restart made all three replicas of a group wrong for good.** Two groups had their postings from the same damaged partition,
+and [outvoted the right one](mending.md). The vote's only test gave it three lists of hashes, and nothing in the simulation could make replicas differ:
+it is deterministic, and a running process never saw the bits that were flipped in its files. Tests:
+`what_one_partition_gets_wrong_while_another_is_away_reaches_no_group`, `a_copy_and_its_original_do_not_outvote_the_third_replica`, and the fault `FlipInMemory`.
+
+**A sound node deleted its store and copied a damaged peer for ever.** For the same reason a simulated lender always lent good bytes, and it was
+killed within 15 s of being damaged. No check asked whether a node still had a store. Tests: `a_damaged_lender_is_told_and_the_other_peer_is_copied`,
+`with_both_peers_damaged_nobody_deletes_anything`, and the fault `RotWhileLending`.
+
 ## By fuzzing
 
 **A segment's footer was followed before the manifest had vouched for the file** (after 6,338 inputs). A file with a bad
@@ -385,3 +396,11 @@ its server two workers, through a variable that the server does not read. So it 
 | The harness raises the limit on open files | With many cores, tests that hold 400 and 600 connections run at once, in one process. |
 | `readers_see_exact_snapshots_while_everything_moves` waits for a check every ten epochs | A fast writer could finish before any reader ran. It now needs 40 checks, where one was enough. |
 | `garbage_closes_only_its_own_connection` takes the greeting from the server | It had version 3 written in, so with any other its garbage never reached the frames. |
+
+### With the confirming of feeds
+
+Two stories passed or failed by the luck of their draws, and failed when other changes drew them anew.
+
+- **`groups_that_cannot_reach_each_other_soon_hand_their_candidates_back`** wanted no late journey in its fifth round. But an idle connection is found dead only by using it, and
+  one was first used then. It now goes on until a round has none, and each round with a late journey must cost one of the six connections. It fails if groups ignore what they know of a connection.
+- **`staged_slices_and_the_identity_are_written_anew_from_memory`** damaged any file of slices, and one was trimmed before it was scrubbed. It now damages the last, which stays.

@@ -3,7 +3,7 @@
 //! Besides what a story asserts, every call in it is checked as in a random run.
 
 use epochal_model::NodeState;
-use epochal_sim::Condition::{Doomed, Down, SlowNetwork};
+use epochal_sim::Condition::{DiskRoom, Doomed, Down, SlowNetwork};
 use epochal_sim::Landmark::{self, *};
 use epochal_sim::{Client, Imposed, Shape, Simulation};
 use futures::future::join;
@@ -248,5 +248,28 @@ fn a_damaged_log_costs_no_copy_while_the_peers_logs_reach_back() {
         assert!(cluster.comes_to_serve(C).await);
         assert_eq!([LogFetchedAgain, CheckpointCopied].map(|landmark| count(simulation, landmark)), [1, 0]);
         cluster.lift(away);
+    });
+}
+
+#[test]
+fn with_no_room_for_two_stores_the_old_one_goes_first() {
+    play(async |simulation @ Simulation { cluster, .. }, _| {
+        let down = cluster.impose(&[C], &[Down]);
+        damage(simulation, C, ".rows");
+        let slow = cluster.impose(&[C], &[SlowNetwork(Duration::from_millis(20))]);
+        // It gets a little more room each time, and takes the first that will do.
+        let mut room = 256;
+        let mut tight = cluster.impose(&[C], &[DiskRoom(room)]);
+        cluster.lift(down);
+        let store_goes = until("the old store goes", || !files(simulation, C, "store").contains("manifest"));
+        let mut store_goes = std::pin::pin!(store_goes);
+        while tokio::time::timeout(2 * SECOND, &mut store_goes).await.is_err() {
+            cluster.lift(tight);
+            room += room / 2;
+            tight = cluster.impose(&[C], &[DiskRoom(room)]);
+        }
+        assert_eq!(count(simulation, CheckpointCopied), 0);
+        cluster.lift(tight);
+        cluster.lift(slow);
     });
 }
