@@ -10,7 +10,9 @@ use super::{BULK_ROOM, Draft, JSON_ROOM};
 pub fn stock(dice: &mut Dice, index: &Index) -> Draft {
     let shape = Shape::draw(dice, index, BULK_ROOM / 2 / index.documents);
     let item = |id| format!("{{\"index\":{{\"_id\":\"{id}\"}}}}\n{}\n", shape.document(index, id));
-    Draft::new("POST", format!("/{}/_bulk", index.name), String::new(), joined(index.documents, "", item))
+    // Even the least of a shape may be too much for so many documents.
+    let count = index.documents.min(BULK_ROOM / item(index.documents).len()).max(1);
+    Draft::new("POST", format!("/{}/_bulk", index.name), String::new(), joined(count, "", item))
 }
 
 pub fn put(dice: &mut Dice, index: &Index) -> Draft {
