@@ -71,6 +71,15 @@ struct Heard {
     catalog: Arc<Catalog>,
 }
 
+/// Who asks the members for their watermarks.
+#[derive(Clone, Copy, PartialEq)]
+enum Asker {
+    /// There is one at a time, and it also fetches the catalog if that has changed.
+    Round,
+    /// A request that waits for its epoch. There may be thousands, so they do not each get a copy of the catalog.
+    Waiter,
+}
+
 /// A confirmed epoch, which was the newest visible one at some moment after `asked`.
 #[derive(Clone)]
 pub(crate) struct View {
@@ -163,7 +172,7 @@ impl Watermarks {
     /// Waits until an epoch is confirmed.
     pub async fn confirm(&self, epoch: Epoch) {
         if self.latest.borrow().view.as_ref().is_none_or(|view| view.epoch < epoch) {
-            self.ask_majority(epoch, HEDGE_WHEN_WAITING).await;
+            self.wait_for_majority(epoch, HEDGE_WHEN_WAITING, Asker::Waiter).await;
         }
     }
 
@@ -260,8 +269,12 @@ impl Watermarks {
         }
     }
 
+    async fn ask_majority(&self, least: Epoch, patience: Duration) -> Epoch {
+        self.wait_for_majority(least, patience, Asker::Round).await
+    }
+
     /// Gets answers of `least` or more from a majority, however long that takes, and gives the lowest.
-    async fn ask_majority(&self, least: Epoch, mut patience: Duration) -> Epoch {
+    async fn wait_for_majority(&self, least: Epoch, mut patience: Duration, asker: Asker) -> Epoch {
         let members = self.coordinator.members();
         let needed = majority(members.len());
         // Gateways start at different members, to share the work out.
@@ -271,9 +284,10 @@ impl Watermarks {
         silent.sort_by_key(|&member| (!self.rpc.is_responsive(&members[member]), shunned == Some(member)));
         let spare = silent.get(needed).copied();
         let (mut calls, mut lowest) = (FuturesUnordered::new(), Epoch(u64::MAX));
+        let mut highest = Epoch(0);
         let mut to_ask = needed;
         loop {
-            let request = self.request(least);
+            let request = self.request(highest, least, asker);
             for &member in silent.iter().take(to_ask) {
                 calls.push(self.rpc.call(&members[member], &request).map(move |reply| (member, reply)));
             }
@@ -286,7 +300,11 @@ impl Watermarks {
                 };
                 let Ok(Some(watermark)) = reply else { continue };
                 lowest = lowest.min(watermark.epoch);
-                self.hear(watermark);
+                highest = highest.max(watermark.epoch);
+                match asker {
+                    Asker::Round => self.hear(watermark),
+                    Asker::Waiter => self.coordinator.learn_roster(watermark.roster),
+                }
                 silent.retain(|&other| other != member);
                 if members.len() - silent.len() >= needed {
                     if let Some(&outrun) = silent.first().filter(|&&member| Some(member) != spare) {
@@ -300,10 +318,11 @@ impl Watermarks {
         }
     }
 
-    fn request(&self, wait_for: Epoch) -> ReadWatermark {
+    fn request(&self, known: Epoch, wait_for: Epoch, asker: Asker) -> ReadWatermark {
         let roster = self.coordinator.roster().version;
         let heard = self.heard.lock();
-        ReadWatermark { known: heard.epoch, wait_for, roster, catalog: heard.catalog.version }
+        let catalog = if asker == Asker::Round { heard.catalog.version } else { u64::MAX };
+        ReadWatermark { known: known.max(heard.epoch), wait_for, roster, catalog }
     }
 
     fn hear(&self, Watermark { epoch, sealed, time, roster, catalog }: Watermark) {

@@ -51,3 +51,20 @@ fn a_standing_backlog_is_refused_until_it_has_gone() {
         assert_eq!(offer(simulation, 600, 1).await, [0, 0]);
     });
 }
+
+/// Each pin makes the catalog longer, and each request waits for the epoch that has changed it.
+#[test]
+fn requests_that_wait_together_do_not_each_fetch_the_catalog() {
+    const MEMBERS: [usize; 3] = [1, 4, 7];
+    Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        let bytes_for_each = async |pins: usize| {
+            let before = cluster.bytes_sent(&MEMBERS);
+            let open = |_| async { simulation.client().open_pin(GATEWAY, SECOND).await.unwrap() };
+            join_all((0..pins).map(open)).await;
+            (cluster.bytes_sent(&MEMBERS) - before) / pins
+        };
+        let few = bytes_for_each(20).await;
+        let many = bytes_for_each(250).await;
+        assert!(many < 2 * few, "{few} bytes for each of a few, and {many} for each of many");
+    });
+}
