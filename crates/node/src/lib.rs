@@ -175,7 +175,12 @@ impl Node {
         loop {
             sleep(VERIFY_IDENTITY_EVERY).await;
             let dir = self.host.dir();
-            if let Err(error) = self.host.blocking(move || dir.verify_saved(IDENTITY_FILE)).await {
+            let verify = move || {
+                // It is saved so seldom that a draft would lie there for ever. If this fails, the next round tries again.
+                let _ = dir.remove_draft(IDENTITY_FILE);
+                dir.verify_saved(IDENTITY_FILE)
+            };
+            if let Err(error) = self.host.blocking(verify).await {
                 tracing::error!("the identity will be written anew: {error}");
                 self.host.count_damage();
                 // If this fails, the next round tries again.

@@ -186,15 +186,27 @@ impl Dir {
         self.at(name, |_| SAVED.open(&bytes).map(drop))
     }
 
+    /// Removes what an interrupted [`Dir::save`] has left behind, if anything. Nobody may be saving under that name.
+    pub fn remove_draft(&self, name: &str) -> io::Result<()> {
+        match self.remove(&draft_of(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
+    }
+
     /// Writes a whole file atomically and durably.
     pub(crate) fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
-        let draft = format!("{name}.new");
+        let draft = draft_of(name);
         let mut file = self.create(&draft)?;
         file.write_all(bytes)?;
         file.sync()?;
         self.rename(&draft, name)?;
         self.sync()
     }
+}
+
+fn draft_of(name: &str) -> String {
+    format!("{name}.new")
 }
 
 /// Appends to a new file, and sends it to the disk in steps instead of in one burst at the end. After an error, all
