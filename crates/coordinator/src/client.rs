@@ -273,11 +273,11 @@ impl Client {
         let _ = self.rpc.call(member, &Reports(reports)).await;
     }
 
-    /// Sends a report to one member, and tells whether the life that it is from has been superseded.
-    pub async fn report(&self, member: &Address, report: &Report) -> Result<bool, rpc::Error> {
-        let receipt = self.rpc.call(member, report).await?;
+    /// Sends a report to one member.
+    pub async fn report(&self, member: &Address, report: &Report) -> Result<Receipt, rpc::Error> {
+        let mut receipt = self.rpc.call(member, report).await?;
         self.learn_sealed(receipt.sealed);
-        self.learn_roster(receipt.roster);
-        Ok(receipt.superseded)
+        self.learn_roster(receipt.roster.take());
+        Ok(receipt)
     }
 }

@@ -22,7 +22,7 @@ mod state;
 pub use catalog::{Catalog, Pin, PinInfo, Target};
 pub use client::{Client, Unanswered};
 pub use epochal_consensus::Config as Seat;
-pub use messages::{Overview, ReadWatermark, Report, Watermark};
+pub use messages::{Overview, ReadWatermark, Receipt, Report, Watermark};
 pub use proposal::{
     Allotment, Batch, Decision, Founding, Incarnation, Intent, Joined, Outcome, PROPOSAL_LIFE, Proposal, ProposalId,
     RESULTS, Repeat, Sealed, SealedBatch, Share, Verdict,

@@ -81,6 +81,10 @@ pub struct Report {
     pub from: Incarnation,
     /// Every epoch up to this is on its disk. `None` until it has caught up.
     pub durable: Option<Epoch>,
+    /// By what its disk says, none of its lives has reported a later epoch.
+    pub max_reported: Epoch,
+    /// An epoch that it cannot apply.
+    pub poison: Option<Epoch>,
     /// The version of the roster that it has.
     pub roster: u64,
 }
@@ -89,13 +93,16 @@ pub struct Report {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Reports(pub Vec<Report>);
 
+/// The answer to a [`Report`].
 #[derive(Serialize, Deserialize)]
 pub struct Receipt {
-    pub sealed: Epoch,
+    pub(crate) sealed: Epoch,
     /// Whether the node has registered again since.
     pub superseded: bool,
+    /// The next epoch is poison, and the watermark has never been above this one. Holding it is catching up enough.
+    pub ceiling: Option<Epoch>,
     /// Only if it is newer.
-    pub roster: Option<Arc<Roster>>,
+    pub(crate) roster: Option<Arc<Roster>>,
 }
 
 /// A data node says that it is alive. It is told the last sealed epoch, and the roster if there is a newer one.

@@ -18,6 +18,7 @@ pub fn run(target: &Target) -> Result<()> {
 #[derive(Deserialize)]
 pub struct Status {
     pub watermark: u64,
+    progress: Option<Progress>,
     pub leader: Option<String>,
     /// A cluster of an older version names none.
     #[serde(default)]
@@ -28,6 +29,11 @@ pub struct Status {
     pub policy: Policy,
     shards: Vec<Shard>,
     split_terms: Vec<SplitTerm>,
+}
+
+#[derive(Deserialize)]
+struct Progress {
+    poison_epoch: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -106,6 +112,11 @@ struct Shard {
 }
 
 impl Status {
+    /// An epoch that the cluster cannot get past.
+    pub fn poison_epoch(&self) -> Option<u64> {
+        self.progress.as_ref()?.poison_epoch
+    }
+
     pub fn node(&self, name: &str) -> Option<&Node> {
         self.nodes.iter().find(|node| node.name == name)
     }

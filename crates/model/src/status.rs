@@ -40,6 +40,8 @@ pub struct Progress {
     pub watermark: Epoch,
     /// How long that has stood still.
     pub watermark_age: Duration,
+    /// An epoch that a majority of some set has tried to apply, and cannot.
+    pub poison_epoch: Option<Epoch>,
     /// The epoch of each open pin.
     pub pins: Vec<Epoch>,
     /// Every partition, then every group.

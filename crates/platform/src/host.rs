@@ -1,5 +1,6 @@
 //! A [`Host`] is how a process reads the clock, draws random numbers, starts tasks and reaches its data directory.
 
+use std::fmt::Display;
 use std::future::poll_fn;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -137,6 +138,21 @@ impl Host {
             // Only a process that is ending drops a job unrun.
             Err(_) => std::future::pending().await,
         }
+    }
+
+    /// Runs a job, and makes an error of its panic. A simulation still fails by that, unless it had asked for it.
+    pub fn catch_panic<T>(&self, job: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        catch_unwind(AssertUnwindSafe(job)).unwrap_or_else(|panic| {
+            let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+            let error = io::Error::other(format!("a panic: {}", message.unwrap_or("no message")));
+            self.process.caught_panic(panic);
+            Err(error)
+        })
+    }
+
+    /// Does nothing, unless a simulation has been told to fail at this place and number, in place of a bug.
+    pub fn fail_point(&self, place: &dyn Display, number: u64) -> io::Result<()> {
+        self.process.fail_point(place, number)
     }
 
     /// Monotonic time from an arbitrary origin. It runs on while the machine is suspended, as a lease needs.

@@ -3,6 +3,7 @@
 //! They are as close to system calls as they can be, so that the simulator runs nearly all of the production code.
 
 use std::any::Any;
+use std::fmt::Display;
 use std::io;
 use std::path::Path;
 use std::time::Duration;
@@ -21,6 +22,10 @@ pub(crate) trait Process: Send + Sync {
     fn rest(&self, time: Duration);
     /// Hears of a panic that was caught so that the process could carry on.
     fn caught_panic(&self, panic: Box<dyn Any + Send>);
+    /// See [`Host::fail_point`](crate::Host::fail_point).
+    fn fail_point(&self, _place: &dyn Display, _number: u64) -> io::Result<()> {
+        Ok(())
+    }
     fn now(&self) -> Duration;
     fn random(&self) -> u64;
     /// See [`Host::expose`](crate::Host::expose).

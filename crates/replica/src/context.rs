@@ -21,6 +21,8 @@ pub(crate) struct Context {
     pub coordinator: Arc<Client>,
     pub routes: Arc<Routes>,
     pub stragglers: Stragglers,
+    /// Held by a replica that would be blamed if the process died now.
+    pub counted_try: tokio::sync::Mutex<()>,
 }
 
 impl Context {

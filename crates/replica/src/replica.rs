@@ -45,6 +45,8 @@ pub(crate) struct Replica {
     pub steps_aside: Arc<Semaphore>,
     /// No earlier life, and no store that this one replaces, has promised a later epoch.
     pub joined_at: Epoch,
+    /// How far the disk went when it was opened.
+    pub logged_at_start: Epoch,
 }
 
 #[derive(Clone, Copy)]
@@ -52,6 +54,8 @@ pub(crate) struct Progress {
     pub applied: Epoch,
     /// Recoverable from this disk, through the checkpoint and the log.
     pub logged: Epoch,
+    /// It counts once it holds this: `joined_at`, or the epoch before a poison one that no client has seen.
+    pub owed: Epoch,
 }
 
 impl Replica {
@@ -78,7 +82,7 @@ impl Replica {
         let (checkpoint, dir) = (store.checkpoint(), home.log.clone());
         let log = host.background(move || open_log(dir, checkpoint)).await?;
         let logged = log.range().next_back().map_or(checkpoint, Epoch);
-        let progress = watch::Sender::new(Progress { applied: checkpoint, logged });
+        let progress = watch::Sender::new(Progress { applied: checkpoint, logged, owed: joined_at });
         Ok(Replica {
             host: host.clone(),
             store,
@@ -86,6 +90,7 @@ impl Replica {
             progress,
             loans: Loans::default(),
             joined_at,
+            logged_at_start: logged,
             jobs: Jobs::new(host),
             pause: Pause::default(),
             gap: Mutex::default(),
@@ -103,8 +108,8 @@ impl Replica {
 
     /// The epoch through which this replica counts towards a majority, once it has made up for its earlier lives.
     pub fn durable(&self) -> Option<Epoch> {
-        let Progress { applied, logged } = *self.progress.borrow();
-        Some(applied.min(logged)).filter(|&durable| durable >= self.joined_at)
+        let Progress { applied, logged, owed } = *self.progress.borrow();
+        Some(applied.min(logged)).filter(|&durable| durable >= owed)
     }
 
     pub fn is_far_behind(&self, epoch: Epoch) -> bool {

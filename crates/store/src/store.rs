@@ -113,6 +113,8 @@ pub(crate) struct Writer {
     active_since: LogTime,
     /// The lowest seq that each table's next row may have.
     next_seqs: BTreeMap<IndexId, Seq>,
+    /// Set while an epoch is partly applied.
+    is_torn: bool,
 }
 
 impl Store {
@@ -153,7 +155,12 @@ impl Store {
             host: host.clone(),
             dir,
             options,
-            writer: Mutex::new(Writer { active: Generation::default(), active_since: applied.1, next_seqs }),
+            writer: Mutex::new(Writer {
+                active: Generation::default(),
+                active_since: applied.1,
+                next_seqs,
+                is_torn: false,
+            }),
             state: RwLock::new(state),
             maintenance: Maintenance::new(next_segment),
             damage: OnceLock::new(),
@@ -189,6 +196,7 @@ impl Store {
         let decoded = decoded.collect::<io::Result<Vec<_>>>()?;
         let mut writer = self.0.writer.lock();
         self.check(&writer, head, &decoded)?;
+        writer.is_torn = true;
         self.make_room(&mut writer, &decoded);
         let _guard = guard();
         let bytes_before = writer.active.bytes;
@@ -201,7 +209,13 @@ impl Store {
         }
         let added = writer.active.bytes - bytes_before;
         self.publish(&mut writer, head, added);
+        writer.is_torn = false;
         Ok(())
+    }
+
+    /// Whether a panic has left an epoch partly applied. The store is then good only for closing.
+    pub fn is_torn(&self) -> bool {
+        self.0.writer.lock().is_torn
     }
 
     /// Waits until flushing has caught up enough for more epochs to be applied. It never waits for the horizon.

@@ -26,7 +26,7 @@ pub(crate) struct Reached {
     pub watermark: Epoch,
     /// What the replicas' reports add up to.
     tallied: Epoch,
-    /// The last epoch sealed before this process registered.
+    /// The last epoch sealed before this process registered, or a tighter bound on the watermark of that time.
     pub rejoined_at: Option<Epoch>,
 }
 
@@ -48,6 +48,11 @@ impl Ledger {
             progress.sealed = progress.sealed.max(sealed);
             progress.watermark = progress.watermark.max(watermark);
         });
+    }
+
+    /// Takes note that the watermark had never been above an epoch, at some time after this process registered.
+    pub fn learn_ceiling(&self, ceiling: Epoch) {
+        self.change_progress(|progress| progress.rejoined_at = progress.rejoined_at.min(Some(ceiling)));
     }
 
     pub fn raise_tally(&self, tallied: Epoch) {

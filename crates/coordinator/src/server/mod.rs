@@ -2,11 +2,13 @@
 //!
 //! Every member applies the log to its [`ledger`], and adds the replicas' reports up to a watermark ([`tally`]). The
 //! leader also seals epochs ([`sealer`]), and acts on nodes that have fallen silent ([`vigil`]). The [`watchdog`] only
-//! tells operators of a stall, or of an [`obstacle`] to taking part.
+//! tells operators of a stall, or of an [`obstacle`] to taking part. At a poison epoch, [`standstill`] keeps reads
+//! going.
 
 pub(crate) mod ledger;
 mod obstacle;
 mod sealer;
+mod standstill;
 pub(crate) mod tally;
 mod vigil;
 mod watchdog;
@@ -22,6 +24,7 @@ use epochal_platform::rpc::{self, Address, Rpc};
 use ledger::{Applied, Ledger};
 use parking_lot::Mutex;
 use sealer::Sealer;
+use standstill::Standstill;
 use std::{
     sync::{Arc, OnceLock},
     time::Duration,
@@ -46,6 +49,7 @@ pub struct Coordinator {
     standing: watch::Receiver<Standing>,
     sealer: Arc<Sealer>,
     tally: Mutex<Tally>,
+    standstill: Mutex<Standstill>,
     watchdog: Watchdog,
     vigil: Vigil,
     /// The first life of this process.
@@ -70,6 +74,7 @@ impl Coordinator {
             standing,
             sealer,
             tally,
+            standstill: Mutex::default(),
             vigil,
             watchdog,
             life,
@@ -99,9 +104,7 @@ impl Coordinator {
     /// How this member is doing.
     pub fn state(&self) -> NodeState {
         // The watermark can be learnt without the log, but until a member has the log no other may fail.
-        let has_log = self.life.get().is_some_and(|life| {
-            self.ledger.state.lock().lives.get(usize::from(life.node.0)).is_some_and(|&number| number >= life.number)
-        });
+        let has_log = self.life.get().is_some_and(|&life| self.ledger.state.lock().has_registered(life));
         match &*self.standing.borrow() {
             Standing::Failed(reason) => NodeState::Failed(reason.clone()),
             Standing::Recovering => self.loss().map_or(NodeState::CatchingUp, NodeState::Failed),
@@ -167,7 +170,17 @@ impl Coordinator {
         let state = self.ledger.state.lock();
         self.count(&state, &[report]);
         let superseded = state.lives.get(usize::from(from.node.0)).is_some_and(|&life| life > from.number);
-        Receipt { sealed: state.sealed, superseded, roster: newer_roster(&state, roster) }
+        let ceiling = self.weigh_standstill(&state, &report);
+        Receipt { sealed: state.sealed, superseded, ceiling, roster: newer_roster(&state, roster) }
+    }
+
+    /// Gives the ceiling, if there is one. A report that was passed on may be too old to be evidence, and the roster of
+    /// a member that is behind with the log may name the wrong witnesses.
+    fn weigh_standstill(&self, state: &State, report: &Report) -> Option<Epoch> {
+        self.life.get().filter(|&&life| state.has_registered(life))?;
+        let mut standstill = self.standstill.lock();
+        standstill.record(report);
+        standstill.ceiling(&state.roster, &state.lives).inspect(|&ceiling| self.ledger.learn_ceiling(ceiling))
     }
 
     async fn check_in(self: Arc<Self>, CheckIn { node, roster }: CheckIn) -> (Epoch, Option<Arc<Roster>>) {

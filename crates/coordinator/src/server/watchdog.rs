@@ -79,6 +79,7 @@ impl Coordinator {
             sealed: state.sealed.max(watermark),
             watermark,
             watermark_age: self.watchdog.age(watermark, self.host.now()),
+            poison_epoch: self.standstill.lock().poison_epoch(roster, &state.lives).filter(|&epoch| epoch > watermark),
             pins: state.catalog.pins.iter().map(|info| info.pin.epoch).collect(),
             sets: roster.layout.iter().flat_map(|layout| layout.sets()).map(of_set).collect(),
         }

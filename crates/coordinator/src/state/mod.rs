@@ -90,6 +90,11 @@ impl State {
         Some(state)
     }
 
+    /// Whether the log has got as far as the beginning of this life.
+    pub fn has_registered(&self, life: Incarnation) -> bool {
+        self.lives.get(usize::from(life.node.0)).is_some_and(|&number| number >= life.number)
+    }
+
     /// The sealed epochs from `first` on, or `None` if that one is no longer kept.
     pub fn history(&self, first: Epoch) -> Option<impl Iterator<Item = &Arc<Sealed>>> {
         let skipped = first.0.checked_sub(self.horizon.next().0)?;

@@ -46,12 +46,15 @@ impl Cluster {
             if !stopped.is_empty() {
                 self.start(&stopped)?;
             }
-            let Err(obstacle) = Status::from_any(&urls).and_then(|status| self.ensure_serving(&status)) else {
+            let status = Status::from_any(&urls);
+            let is_hopeless = status.as_ref().is_ok_and(|status| status.poison_epoch().is_some());
+            let Err(obstacle) = status.and_then(|status| self.ensure_serving(&status)) else {
                 return Ok(());
             };
             if is_distrust(&obstacle) {
                 return Err(obstacle);
             }
+            ensure!(!is_hopeless, "the nodes run, but can take no writes: {obstacle:#}");
             keep_waiting()?;
             ensure!(began.elapsed() < SERVE_TIMEOUT, "gave up after {SERVE_TIMEOUT:?}: {obstacle:#}");
             if began.elapsed() > next_report {

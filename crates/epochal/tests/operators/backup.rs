@@ -225,3 +225,27 @@ fn a_field_that_was_ignored_when_a_document_was_written_is_ignored_in_the_restor
     stdout(run("restore", dir.path(), &client.url));
     assert_eq!(answers(), before);
 }
+
+#[test]
+fn without_a_pin_a_backup_reads_only_while_the_watermark_stands() {
+    let cluster = Cluster::start(3);
+    let client = cluster.client(0);
+    client.put("/shop/_doc/1?timeout=20s", json!({"title": "oak"})).ok();
+    let read_at = |epoch: u64, rest: &str| client.get(&format!("/_epochal/backup/at-{epoch}{rest}"));
+    // An idle cluster's watermark stands for a second at a time.
+    let mut epoch = 0;
+    wait_until("a description and all pages are read at one epoch", || {
+        epoch = client.get("/shop/_count").ok()["epoch"].as_u64().unwrap();
+        let description = read_at(epoch, "");
+        if description.status != 200 {
+            return false;
+        }
+        let description = description.ok();
+        assert_eq!(description["indexes"]["shop"]["documents"], 1);
+        let mut partitions = 0..description["partitions"].as_u64().unwrap();
+        partitions.all(|partition| read_at(epoch, &format!("/shop/{partition}")).status == 200)
+    });
+    client.put("/shop/_doc/2?timeout=20s", json!({"title": "pine"})).ok();
+    assert_eq!([read_at(epoch, "").status, read_at(epoch, "/shop/0").status], [404, 404]);
+    client.delete(&format!("/_epochal/backup/at-{epoch}")).ok();
+}

@@ -2,12 +2,21 @@
 
 use crate::{Gateway, Pin, Reader, deadline, no_majority};
 use epochal_coordinator::Intent;
-use epochal_model::{Error, Index, PartitionId, ReplicaSet, Seq};
+use epochal_model::{Epoch, Error, Index, PartitionId, ReplicaSet, Seq};
 use epochal_replica::Hedge;
 use epochal_replica::messages::{Page, Scan};
 use std::time::Duration;
 
+const OVERVIEW_PATIENCE: Duration = Duration::from_millis(300);
+
 impl Gateway {
+    /// The watermark, if the epoch after it cannot be applied. No pin can then be opened, and none is needed.
+    pub async fn standstill(&self) -> Option<Epoch> {
+        let overviews = self.0.coordinator.overviews(OVERVIEW_PATIENCE).await;
+        let mut progresses = overviews.into_iter().flatten().map(|overview| overview.progress);
+        progresses.find(|it| it.poison_epoch == Some(it.watermark.next())).map(|it| it.watermark)
+    }
+
     /// Pins a fresh epoch of every index. The pin outlives the deletion of any of them.
     pub async fn pin_everything(&self, keep_alive: Duration, timeout: Duration) -> Result<Pin, Error> {
         self.0.open_pin(None, keep_alive, deadline(timeout)).await

@@ -240,6 +240,11 @@ impl Drop for ClosesPin {
 }
 
 impl Reader {
+    /// The epoch that it reads.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
+    }
+
     /// What the read's memory is charged to. Documents and the results of searches are charged as they arrive.
     pub fn account(&self) -> &Account {
         &self.attempt.account

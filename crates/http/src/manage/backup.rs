@@ -1,4 +1,6 @@
 //! What `epochal backup` reads: one pinned epoch of every index, in pages that any gateway can give.
+//!
+//! Opening a pin takes an epoch. While the watermark stands before a poison epoch, a backup reads that instead.
 
 use super::indexes::{self, Part};
 use crate::failure::{Failure, Result, own_fault};
@@ -6,31 +8,70 @@ use crate::reply::{Quoted, Reply, emit};
 use crate::request::Request;
 use crate::{in_proportion_to, pins, search};
 use epochal_gateway::{PinUse, Reader};
-use epochal_model::{Alias, Document, Error, Index, IndexId, PartitionId, Schema, Seq, UnknownFields};
+use epochal_model::{
+    Alias, Document, Epoch, Error, ErrorKind, Index, IndexId, PartitionId, Schema, Seq, UnknownFields,
+};
 use serde_json::{Map, Value as Json, json};
 use std::{collections::BTreeMap, time::Duration};
 
 /// Each page renews the pin. This outlasts a client's retries, and frees the space soon after a client has died.
 const KEEP_ALIVE: Duration = Duration::from_secs(5 * 60);
+const STANDSTILL_PREFIX: &str = "at-";
+
+/// What a backup's id stands for.
+#[derive(Clone, Copy)]
+enum Source {
+    Pinned(PinUse),
+    /// The watermark, for as long as it stays here.
+    Standstill(Epoch),
+}
+
+impl Source {
+    fn parse(id: &str) -> Result<Source> {
+        match id.strip_prefix(STANDSTILL_PREFIX).and_then(|epoch| epoch.parse().ok()) {
+            Some(epoch) => Ok(Source::Standstill(Epoch(epoch))),
+            None => Ok(Source::Pinned(PinUse { pin: pins::decode(id)?, keep_alive: None })),
+        }
+    }
+
+    fn pin(self) -> Option<PinUse> {
+        if let Source::Pinned(pin) = self { Some(pin) } else { None }
+    }
+
+    fn check(self, reader: &Reader) -> std::result::Result<(), Error> {
+        match self {
+            Source::Standstill(epoch) if reader.epoch() != epoch => Err(ErrorKind::PinMissing
+                .because(format!("the watermark no longer stands at epoch {epoch}; begin the backup again"))),
+            _ => Ok(()),
+        }
+    }
+}
 
 pub async fn open(request: Request<'_>) -> Result<Reply> {
     request.finish_without_body()?;
+    if let Some(epoch) = request.gateway.standstill().await {
+        return Ok(Reply::ok(&json!({"id": format!("{STANDSTILL_PREFIX}{epoch}"), "epoch": epoch})));
+    }
     let pin = request.gateway.pin_everything(KEEP_ALIVE, request.deadline.left()).await?;
     Ok(Reply::ok(&json!({"id": pins::encode(pin), "epoch": pin.epoch})))
 }
 
 pub async fn close(request: Request<'_>, id: &str) -> Result<Reply> {
     request.finish_without_body()?;
-    request.gateway.unpin_everything(pins::decode(id)?, request.deadline.left()).await?;
+    if let Source::Pinned(PinUse { pin, .. }) = Source::parse(id)? {
+        request.gateway.unpin_everything(pin, request.deadline.left()).await?;
+    }
     Ok(Reply::ok(&json!({"acknowledged": true})))
 }
 
 /// The indexes as they were. Their counts come from the groups, and so are a check on the partitions' pages.
 pub async fn describe(mut request: Request<'_>, id: &str) -> Result<Reply> {
-    let options = request.read_options(Some(PinUse { pin: pins::decode(id)?, keep_alive: None }))?;
+    let source = Source::parse(id)?;
+    let options = request.read_options(source.pin())?;
     request.finish_without_body()?;
     let copies = request.gateway.copies();
     let describe_all = async |reader: &Reader| {
+        source.check(reader)?;
         let mut all = Map::new();
         for index in reader.indexes() {
             let definition = definition(&index, reader.aliases(), copies);
@@ -46,9 +87,11 @@ pub async fn describe(mut request: Request<'_>, id: &str) -> Result<Reply> {
 /// Some documents of one partition.
 pub async fn page(mut request: Request<'_>, id: &str, index: &str, partition: &str) -> Result<Reply> {
     let from = request.params.number("from")?.unwrap_or(0);
-    let options = request.read_options(Some(PinUse { pin: pins::decode(id)?, keep_alive: None }))?;
+    let source = Source::parse(id)?;
+    let options = request.read_options(source.pin())?;
     request.finish_without_body()?;
     let scan = |reader: Reader| async move {
+        source.check(&reader)?;
         let partitions = reader.partitions()?;
         let Some(number) = partition.parse().ok().filter(|&number| usize::from(number) < partitions) else {
             return Ok(Err(Failure::illegal(format!("there is no partition [{partition}], of {partitions}"))));

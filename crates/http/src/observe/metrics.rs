@@ -96,7 +96,7 @@ impl Gauges {
     }
 
     fn of_progress(&self, progress: &Progress, nodes: &[NodeStatus]) {
-        let Progress { sealed, watermark, watermark_age, pins, sets } = progress;
+        let Progress { sealed, watermark, watermark_age, poison_epoch, pins, sets } = progress;
         self.one("sealed_epoch", "The newest sealed epoch.", sealed.0 as f64);
         self.one("watermark_epoch", "The newest visible epoch.", watermark.0 as f64);
         self.one(
@@ -106,6 +106,8 @@ impl Gauges {
         );
         let help = "How long the watermark has stood still. Up to a second is usual when nobody writes.";
         self.one("watermark_age_seconds", help, watermark_age.as_secs_f64());
+        let help = "An epoch that a majority of some replica set cannot apply, or 0.";
+        self.one("poison_epoch", help, poison_epoch.unwrap_or_default().0 as f64);
         let help = "1 for each replica set that the watermark is waiting for.";
         let held_by = self.family("watermark_held_by", help, ["set"]);
         sets.iter().for_each(|set| held_by([&set.set.to_string()], 0.0));

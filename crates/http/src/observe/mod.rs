@@ -46,6 +46,7 @@ pub fn describe_progress(progress: &Progress) -> Json {
         "sealed": progress.sealed,
         "watermark_age_ms": progress.watermark_age.as_millis() as u64,
         "held_by": progress.holding_back().map(|set| set.set.to_string()).collect::<Json>(),
+        "poison_epoch": progress.poison_epoch,
         "pins": progress.pins.len(),
         "replica_sets": sets.collect::<Json>(),
     })

@@ -36,6 +36,12 @@ pub struct Drive {
 pub struct DiskCopy(BTreeMap<PathBuf, BTreeMap<String, Arc<Vec<u8>>>>);
 
 impl DiskCopy {
+    /// The same, less the files whose names begin so.
+    pub fn without(mut self, prefix: &str) -> DiskCopy {
+        self.0.values_mut().for_each(|files| files.retain(|name, _| !name.starts_with(prefix)));
+        self
+    }
+
     /// The sorted names of each directory's files.
     pub fn names(&self) -> BTreeMap<PathBuf, Vec<String>> {
         self.0.iter().map(|(path, files)| (path.clone(), files.keys().cloned().collect())).collect()

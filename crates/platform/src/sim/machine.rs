@@ -32,6 +32,7 @@ pub(super) struct Hardware {
     pub network: Arc<Network>,
     pub drive: Mutex<Drive>,
     pub bad_bit: Mutex<BadBit>,
+    pub fail_point: Mutex<Option<FailPoint>>,
 }
 
 /// A bit that is flipped in the next buffers that are [exposed](Host::expose).
@@ -40,6 +41,28 @@ pub(super) struct BadBit {
     pub buffers_left: u32,
     /// Modulo the buffer's size.
     pub place: usize,
+}
+
+/// Where and how [`Host::fail_point`] fails.
+#[derive(Clone, Debug)]
+pub struct FailPoint {
+    /// Its name.
+    pub place: String,
+    /// The number at which it fails.
+    pub number: u64,
+    /// What happens then.
+    pub mishap: Mishap,
+}
+
+/// What happens at a [`FailPoint`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Mishap {
+    /// It returns an error.
+    Error,
+    /// It panics.
+    Panic,
+    /// The process is killed.
+    Death,
 }
 
 impl Machine {
@@ -55,6 +78,7 @@ impl Machine {
                 network,
                 drive,
                 bad_bit: Mutex::default(),
+                fail_point: Mutex::default(),
             }),
             process: Arc::default(),
         }
@@ -198,6 +222,11 @@ impl Machine {
     /// While set, syncs fail and make nothing durable.
     pub fn set_syncs_failing(&self, failing: bool) {
         self.hardware.drive.lock().syncs_failing = failing;
+    }
+
+    /// While set, its processes fail there each time.
+    pub fn set_fail_point(&self, fail_point: Option<FailPoint>) {
+        *self.hardware.fail_point.lock() = fail_point;
     }
 
     /// Adds between half of this and all of it to each blocking or background job.

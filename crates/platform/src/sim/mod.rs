@@ -33,7 +33,7 @@ use tokio::runtime::{Builder, Runtime};
 
 pub use self::drive::DiskCopy;
 use self::fate::Fate;
-pub use self::machine::Machine;
+pub use self::machine::{FailPoint, Machine, Mishap};
 use self::network::Network;
 
 /// Turns a run in which everything waits for ever into a failure, not a hang.

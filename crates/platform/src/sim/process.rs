@@ -2,9 +2,10 @@
 
 use std::any::Any;
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::future::poll_fn;
 use std::io;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -15,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
-use super::machine::Hardware;
+use super::machine::{FailPoint, Hardware, Mishap};
 use super::socket;
 use crate::system::{Listener, Priority, Process, Stream};
 
@@ -168,7 +169,22 @@ impl Process for SimProcess {
     fn rest(&self, _: Duration) {}
 
     fn caught_panic(&self, panic: Box<dyn Any + Send>) {
-        self.hardware.fate.fail(panic);
+        if !panic.is::<Mishap>() {
+            self.hardware.fate.fail(panic);
+        }
+    }
+
+    fn fail_point(&self, place: &dyn Display, number: u64) -> io::Result<()> {
+        let is_here = |at: &FailPoint| at.number == number && place.to_string() == at.place;
+        let Some(FailPoint { mishap, .. }) = self.hardware.fail_point.lock().clone().filter(is_here) else {
+            return Ok(());
+        };
+        match mishap {
+            Mishap::Error => {}
+            Mishap::Panic => resume_unwind(Box::new(mishap)),
+            Mishap::Death => self.kill(),
+        }
+        Err(io::Error::other("a fail point"))
     }
 
     fn now(&self) -> Duration {

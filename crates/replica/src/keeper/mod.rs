@@ -3,11 +3,13 @@
 //! For each epoch the keeper fetches a record, logs and applies it side by side, and reports to the coordinator once
 //! both are done. A replica that cannot go on this way is replaced by a [`copy`] of a peer's: one that has been left too
 //! far behind, is damaged, or has been outvoted by peers that are independent, as their [`lineage`] shows.
+//! An epoch that it cannot apply at all is [`poison`].
 
 pub mod copy;
 mod gap;
 pub mod lineage;
 pub mod loans;
+pub mod poison;
 mod space;
 pub mod stragglers;
 
@@ -16,12 +18,13 @@ use crate::group::pause::PAUSING_BYTES;
 use crate::group::relay::relay_of;
 use crate::home::Verdict;
 use crate::keeper::gap::GAP_PATIENCE;
+use crate::keeper::poison::Poison;
 use crate::messages::{PassOn, ReadLog, Refusal};
 use crate::partition::digests::Doubt;
-use crate::replica::Replica;
+use crate::replica::{Progress, Replica};
 use crate::routes::Hedge;
 use bytes::Bytes;
-use epochal_coordinator::{Incarnation, Report};
+use epochal_coordinator::{Incarnation, Receipt, Report};
 use epochal_model::{Epoch, ReplicaSet};
 use epochal_platform::rpc::Address;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -64,6 +67,8 @@ pub(crate) enum Halt {
     /// A peer got something else out of an epoch, and none got the same.
     Doubted(Doubt),
     Judged(Verdict),
+    /// A panic has left an epoch partly applied, which opening the files again will undo.
+    Torn,
     Superseded,
     Disk(io::Error),
 }
@@ -79,6 +84,7 @@ pub(crate) struct Keeper<'a> {
     pub incarnation: Incarnation,
     pub set: ReplicaSet,
     pub replica: &'a Replica,
+    pub poison: &'a Poison,
     pub apply: Apply,
 }
 
@@ -164,22 +170,27 @@ impl Keeper<'_> {
         }
     }
 
-    async fn apply_all(&self, records: Vec<Bytes>) -> io::Result<()> {
+    async fn apply_all(&self, records: Vec<Bytes>) -> Result<(), Halt> {
         let mut rest = &records[..];
         while let [record, ..] = rest {
             self.replica.store.room().await;
             let sealed = *self.context.coordinator.sealed().borrow();
             let count = if self.replica.is_far_behind(sealed)
+                && !self.poison.is_suspected()
                 && let piece @ [_, ..] = stragglers::piece_of(rest)
                 && let Some(turn) = self.context.stragglers.turn(sealed, self.context.host.now()).await
             {
-                let count = self.apply_when_idle(piece.to_vec()).await?;
+                let (count, failure) = self.apply_when_idle(piece.to_vec()).await;
                 turn.end(self.context.host.now());
+                if let Some(error) = failure {
+                    self.replica.progress.send_modify(|progress| progress.applied.0 += count as u64);
+                    return Err(self.fail_at(self.next_epoch(), error).await);
+                }
                 count
             } else {
                 0
             };
-            let count = if count > 0 { count } else { self.apply_one(record.clone(), sealed).await.map(|()| 1)? };
+            let count = if count > 0 { count } else { self.apply_guarded(record.clone(), sealed).await.map(|()| 1)? };
             rest = &rest[count..];
             self.replica.progress.send_modify(|progress| progress.applied.0 += count as u64);
             tokio::task::yield_now().await;
@@ -187,16 +198,26 @@ impl Keeper<'_> {
         Ok(())
     }
 
-    /// Tells how many it got through before one that is too costly.
-    async fn apply_when_idle(&self, piece: Vec<Bytes>) -> io::Result<usize> {
-        let apply = self.apply.clone();
+    /// Applies the record of this epoch, with an error in place of any panic.
+    fn applier(&self, epoch: Epoch) -> impl Fn(&[u8], u64) -> io::Result<bool> + Send + use<> {
+        let (host, set, apply) = (self.context.host.clone(), self.set, self.apply.clone());
+        move |record, patience| {
+            host.catch_panic(|| host.fail_point(&set, epoch.0).and_then(|()| apply(record, patience)))
+        }
+    }
+
+    /// Tells how many it got through before one that is too costly or fails, and the error if there is one.
+    async fn apply_when_idle(&self, piece: Vec<Bytes>) -> (usize, Option<io::Error>) {
+        let appliers = (self.next_epoch().0..).map(|epoch| self.applier(Epoch(epoch)));
+        let piece = Vec::from_iter(piece.into_iter().zip(appliers));
         let apply_all = move || {
-            for (count, record) in piece.iter().enumerate() {
-                if !apply(record, IDLE_COST)? {
-                    return Ok(count);
+            for (count, (record, apply)) in piece.iter().enumerate() {
+                match apply(record, IDLE_COST) {
+                    Ok(true) => {}
+                    stopped => return (count, stopped.err()),
                 }
             }
-            Ok(piece.len())
+            (piece.len(), None)
         };
         self.replica.straggle(apply_all).await
     }
@@ -204,10 +225,10 @@ impl Keeper<'_> {
     async fn apply_one(&self, record: Bytes, sealed: Epoch) -> io::Result<()> {
         let is_partition = matches!(self.set, ReplicaSet::Partition(_));
         let inline_bytes = if is_partition { INLINE_BYTES } else { PAUSING_BYTES };
-        if record.len() <= self.context.host.limit(inline_bytes) && (self.apply)(&record, INLINE_COST)? {
+        let apply = self.applier(self.next_epoch());
+        if record.len() <= self.context.host.limit(inline_bytes) && apply(&record, INLINE_COST)? {
             return Ok(());
         }
-        let apply = self.apply.clone();
         let job = move || apply(&record, u64::MAX).map(|is_applied| assert!(is_applied, "patience was unlimited"));
         if is_partition && sealed.0 < self.next_epoch().0 + LATE {
             self.replica.jobs.run_behind_reads(job).await
@@ -235,9 +256,12 @@ impl Keeper<'_> {
         loop {
             let report = self.report();
             match self.context.coordinator.report(member, &report).await {
-                Ok(true) => return,
+                Ok(Receipt { superseded: true, .. }) => return,
+                Ok(Receipt { ceiling: Some(ceiling), .. }) if ceiling < self.replica.progress.borrow().owed => {
+                    self.replica.progress.send_modify(|progress| progress.owed = ceiling);
+                }
                 _ if self.relay().is_some() => sleep(REPORT_PAST_RELAY).await,
-                Ok(false) => self.news_since(report).await,
+                Ok(_) => self.news_since(report).await,
                 Err(_) => sleep(10 * RETRY).await,
             }
         }
@@ -266,7 +290,15 @@ impl Keeper<'_> {
 
     fn report(&self) -> Report {
         let roster = self.context.coordinator.roster().version;
-        Report { set: self.set, from: self.incarnation, durable: self.replica.durable(), roster }
+        let Progress { applied, logged, .. } = *self.replica.progress.borrow();
+        Report {
+            set: self.set,
+            from: self.incarnation,
+            durable: self.replica.durable(),
+            max_reported: self.poison.max_reported(applied, logged),
+            poison: self.poison.epoch(),
+            roster,
+        }
     }
 
     /// Waits until there is more to report, or it is time to repeat the same.

@@ -7,6 +7,7 @@ use crate::home::{Home, Standing, Verdict};
 use crate::jobs::Jobs;
 use crate::keeper::copy::{Attempt, Chunk, Copier};
 use crate::keeper::lineage::Lineage;
+use crate::keeper::poison::Poison;
 use crate::keeper::{Halt, Keeper};
 use crate::messages::{ReadLog, Refusal};
 use crate::partition::digests::{Digests, Doubt};
@@ -18,6 +19,7 @@ use epochal_coordinator::Joined;
 use epochal_model::{Epoch, NodeState, Quota, ReplicaSet};
 use epochal_platform::{Log, is_damage};
 use parking_lot::{Mutex, RwLock};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fmt::Display, io, mem::discriminant, sync::Arc, time::Duration};
 use tokio::{
@@ -94,6 +96,8 @@ pub(crate) struct Life {
     /// Set while its own files are of no use.
     needs_copy: AtomicBool,
     pub slot: RwLock<Slot>,
+    /// Loaded before the replica is first opened.
+    pub poison: OnceLock<Poison>,
     /// A partition's slices. They are promised for the whole life, so they stay, and are lent to peers, even while the
     /// rest is being copied: the only peer that could be copied may be waiting for one of them.
     pub staging: RwLock<Option<Arc<Staging>>>,
@@ -114,6 +118,7 @@ impl Life {
             copied,
             needs_copy,
             slot,
+            poison: OnceLock::new(),
             staging,
             old_log,
         }
@@ -162,7 +167,9 @@ impl Life {
 
     async fn run_with_staging(&self) -> io::Result<()> {
         let (host, set, jobs) = (self.context.host.clone(), self.set, Jobs::new(&self.context.host));
-        let home = jobs.run(move || Home::make(&host, set)).await?;
+        let (home, poison) =
+            jobs.run(move || io::Result::Ok((Home::make(&host, set)?, Poison::load(&host, set)?))).await?;
+        self.poison.get_or_init(|| poison);
         if let ReplicaSet::Group(_) = set {
             return self.keep_repaired(&home).await;
         }
@@ -216,6 +223,7 @@ impl Life {
                     return Ok(());
                 }
                 Halt::Disk(error) if !is_damage(&error) => return Err(error),
+                Halt::Torn => continue,
                 Halt::Doubted(new) => {
                     tracing::warn!(
                         "{}: no peer has its result for epoch {}, so it applies that again",
@@ -365,12 +373,13 @@ impl Life {
 
     async fn keep(&self, replica: &Arc<Replica>, doubt: Option<Doubt>) -> Halt {
         let (context, set, incarnation) = (&*self.context, self.set, self.joined.incarnation);
+        let poison = self.poison.get().expect("a life loads that first");
         match set {
             ReplicaSet::Group(id) => {
                 *self.slot.write() = Slot::Group(replica.clone());
                 let owned = replica.clone();
                 let apply = Arc::new(move |record: &[u8], _| group::apply(&owned, record).map(|()| true));
-                Keeper { context, incarnation, set, replica, apply }.run(Records::new(context, id)).await
+                Keeper { context, incarnation, set, replica, poison, apply }.run(Records::new(context, id)).await
             }
             ReplicaSet::Partition(id) => {
                 let staging = self.staging.read().clone().expect("a partition opens its staging first");
@@ -381,7 +390,7 @@ impl Life {
                 let owned = partition.clone();
                 let apply = Arc::new(move |record: &[u8], patience| owned.apply(record, patience));
                 let epochs = SealedEpochs { context, partition, in_hand: Vec::new() };
-                let keeper = Keeper { context, incarnation, set, replica, apply };
+                let keeper = Keeper { context, incarnation, set, replica, poison, apply };
                 tokio::select! {
                     biased;
                     halt = partition.digests.compare(context, id, incarnation.node, replica) => halt,

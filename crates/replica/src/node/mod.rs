@@ -40,6 +40,7 @@ impl Replicas {
             coordinator: coordinator.clone(),
             routes: routes.clone(),
             stragglers: Default::default(),
+            counted_try: Default::default(),
         };
         let this = Arc::new(Replicas { context: Arc::new(context), lives: RwLock::default() });
         rpc.serve_with(&this, |this, r: Stage| async move { this.partition(r.partition)?.stage(r).await });
@@ -129,8 +130,13 @@ impl Replicas {
             _ => NodeState::CatchingUp,
         };
         let logged = |slot: &Slot| slot.replica().map_or(Epoch(0), |replica| replica.progress.borrow().logged);
+        let counted = lives.iter().filter(|(_, life)| !life.is_arriving());
+        let poisoned = counted.filter_map(|(&set, life)| life.poison.get()?.describe(set)).map(NodeState::Failed);
         let gaps = slots.iter().filter_map(|slot| slot.replica()?.gap.lock().clone()).map(NodeState::Failed);
-        (slots.iter().map(state).chain(gaps).max().unwrap_or(NodeState::Serving), slots.iter().map(logged).min())
+        (
+            slots.iter().map(state).chain(gaps).chain(poisoned).max().unwrap_or(NodeState::Serving),
+            slots.iter().map(logged).min(),
+        )
     }
 
     /// The bytes that have arrived of a replica that is being moved here, and those in all.

@@ -72,7 +72,11 @@ impl<'a> Highlighter<'a> {
 
     /// What it needs of a source.
     pub fn source(&self) -> SourceFilter {
-        let includes = self.fields.keys().map(|&id| self.schema.field(id).path.clone()).collect();
+        let includes: Vec<String> = self.fields.keys().map(|&id| self.schema.field(id).path.clone()).collect();
+        // A star in a field's name would be taken for a pattern, and many of those are slow to match.
+        if includes.iter().any(|path| path.contains('*')) {
+            return SourceFilter::All;
+        }
         SourceFilter::Paths { includes, excludes: Vec::new() }
     }
 

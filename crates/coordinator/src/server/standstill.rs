@@ -1,0 +1,50 @@
+//! Lets a cluster serve its watermark after a restart, though it cannot get past a poison epoch.
+//!
+//! What restarts has forgotten which epochs it vouched for, and so waits until all that was sealed has been applied. If
+//! some sealed epoch never can be, it needs another proof that it shows nothing too old. The watermark reaches an epoch
+//! only once two replicas of *every* set have reported it, and at most one of them may have lost its memory of that. So
+//! if all three of *any* set say that they never have, no client has seen the epoch.
+
+use crate::{Incarnation, Report, Roster, majority};
+use epochal_model::{Epoch, NodeId, ReplicaSet};
+use std::collections::BTreeMap;
+
+/// What replicas have told this member themselves, since it restarted.
+#[derive(Default)]
+pub(crate) struct Standstill {
+    max_reported: BTreeMap<(ReplicaSet, NodeId), Epoch>,
+    /// It is nearly always empty, which makes all of this free.
+    poison: BTreeMap<(ReplicaSet, NodeId), (Incarnation, Epoch)>,
+}
+
+impl Standstill {
+    pub fn record(&mut self, &Report { set, from, max_reported, poison, .. }: &Report) {
+        self.max_reported.insert((set, from.node), max_reported);
+        match poison {
+            Some(epoch) => self.poison.insert((set, from.node), (from, epoch)),
+            None => self.poison.remove(&(set, from.node)),
+        };
+    }
+
+    /// The first epoch that a majority of some set cannot get past, in their present lives.
+    pub fn poison_epoch(&self, roster: &Roster, lives: &[u64]) -> Option<Epoch> {
+        let of_set = |set: ReplicaSet| {
+            let replicas = roster.replicas(set);
+            let reports = replicas.iter().filter_map(|&node| self.poison.get(&(set, node)));
+            let present = reports.filter(|(from, _)| from.number >= lives[usize::from(from.node.0)]);
+            let mut epochs = Vec::from_iter(present.map(|&(_, epoch)| epoch));
+            epochs.sort();
+            epochs.get(majority(replicas.len()) - 1).copied()
+        };
+        roster.layout.as_ref()?;
+        self.poison.keys().filter_map(|&(set, _)| of_set(set)).min()
+    }
+
+    /// The epoch before that one, if it is certain that the watermark has never been any higher.
+    pub fn ceiling(&self, roster: &Roster, lives: &[u64]) -> Option<Epoch> {
+        let poison = self.poison_epoch(roster, lives)?;
+        let never_had = |set, node| self.max_reported.get(&(set, node)).is_some_and(|&epoch| epoch < poison);
+        let mut sets = roster.layout.as_ref()?.sets();
+        sets.any(|set| roster.replicas(set).iter().all(|&node| never_had(set, node))).then(|| Epoch(poison.0 - 1))
+    }
+}

@@ -1,0 +1,206 @@
+//! What a replica does about a *poison* epoch: one that it cannot apply, be it with an error, a panic, or the death of
+//! its process at every try.
+//!
+//! A sealed epoch cannot be skipped. So the replica stops before it, says why, and goes on answering for the epochs that
+//! it has. If a peer gets past the epoch, the fault was this node's, and it copies from there.
+//!
+//! Two kinds of file in the replica's directory carry what it knows over a restart:
+//!
+//! - `try-EPOCH-N` is there while one of the last epochs of a start is applied. Those that stay count the deaths. They
+//!   need only outlive the process, so they are not synced.
+//! - `unapplied` names an epoch that is in the log but was never reported, which the log alone cannot tell. With it the
+//!   coordinator can show that no client has seen that epoch, and so may serve the one before.
+
+use crate::keeper::stragglers::FAR;
+use crate::keeper::{Halt, Keeper, REPORT_AGAIN};
+use bytes::Bytes;
+use epochal_model::{Epoch, ReplicaSet};
+use epochal_platform::{Dir, Host, is_damage};
+use parking_lot::Mutex;
+use std::io;
+use tokio::time::sleep;
+
+const UNAPPLIED: &str = "unapplied";
+const TRY_PREFIX: &str = "try-";
+/// One death may be a coincidence. The first of all is not counted, since nothing is on the watch for it.
+const MAX_DEATHS: usize = 2;
+/// A record so large might exhaust a group's memory, so that is prepared for. Smaller ones are not worth two syncs.
+const LARGE_RECORD_BYTES: usize = 16 << 20;
+
+/// What one replica knows of poison, for one life.
+pub(crate) struct Poison {
+    dir: Dir,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    failure: Option<Failure>,
+    /// As in the file.
+    unapplied: Option<Epoch>,
+    /// The tries that earlier processes did not survive, each with its file.
+    deaths: Vec<(Epoch, String)>,
+}
+
+#[derive(Clone)]
+struct Failure {
+    epoch: Epoch,
+    cause: String,
+}
+
+impl Poison {
+    /// Blocks.
+    pub fn load(host: &Host, set: ReplicaSet) -> io::Result<Poison> {
+        let dir = host.dir().subdir(&set.to_string())?;
+        // Without the file, the replica only claims less.
+        let unapplied = dir.load(UNAPPLIED).or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })?;
+        let death = |name: String| Some((Epoch(name.strip_prefix(TRY_PREFIX)?.split_once('-')?.0.parse().ok()?), name));
+        let deaths = dir.list()?.into_iter().filter_map(death).collect();
+        Ok(Poison { dir, state: Mutex::new(State { failure: None, unapplied, deaths }) })
+    }
+
+    /// The epoch that the replica has given up on.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.state.lock().failure.as_ref().map(|failure| failure.epoch)
+    }
+
+    /// The same, in words for an operator.
+    pub fn describe(&self, set: ReplicaSet) -> Option<String> {
+        let Failure { epoch, cause } = self.state.lock().failure.clone()?;
+        Some(format!(
+            "{set} cannot apply epoch {epoch}: {cause}. See \"An epoch that cannot be applied\" in the operations manual"
+        ))
+    }
+
+    /// Whether epochs must be applied one by one, through [`Keeper::apply_guarded`].
+    pub fn is_suspected(&self) -> bool {
+        let state = self.state.lock();
+        state.failure.is_some() || state.unapplied.is_some() || !state.deaths.is_empty()
+    }
+
+    /// No life of the replica has reported a later epoch than this, unless its disk has lost something.
+    pub fn max_reported(&self, applied: Epoch, logged: Epoch) -> Epoch {
+        let unapplied = self.state.lock().unapplied.filter(|&epoch| epoch > applied);
+        unapplied.map_or(logged, |epoch| Epoch(epoch.0 - 1))
+    }
+
+    fn deaths_at(&self, epoch: Epoch) -> usize {
+        self.state.lock().deaths.iter().filter(|(at, _)| *at == epoch).count()
+    }
+}
+
+impl Keeper<'_> {
+    /// Applies the next epoch, unless that is poison.
+    pub(super) async fn apply_guarded(&self, record: Bytes, sealed: Epoch) -> Result<(), Halt> {
+        let epoch = self.next_epoch();
+        if self.poison.epoch() == Some(epoch) {
+            return Err(self.stand_before(epoch).await);
+        }
+        let deaths = self.poison.deaths_at(epoch);
+        if deaths >= MAX_DEATHS {
+            self.give_up(epoch, format!("the process died at each of {deaths} tries, perhaps for want of memory"));
+            return Err(self.stand_before(epoch).await);
+        }
+        if matches!(self.set, ReplicaSet::Group(_)) && record.len() >= self.context.host.limit(LARGE_RECORD_BYTES) {
+            self.note_unapplied(epoch).await?;
+        }
+        // Sealing stops soon after the watermark does, so an epoch that ended the last life is among the last.
+        let is_suspect = self.incarnation.number > 1 && (epoch.0..epoch.0 + FAR).contains(&self.replica.joined_at.0);
+        let outcome = if is_suspect {
+            self.apply_counting_deaths(record, epoch, deaths).await
+        } else {
+            self.apply_one(record, sealed).await
+        };
+        match outcome {
+            Ok(()) => Ok(self.clear_suspicion(epoch).await?),
+            Err(error) => Err(self.fail_at(epoch, error).await),
+        }
+    }
+
+    async fn apply_counting_deaths(&self, record: Bytes, epoch: Epoch, deaths: usize) -> io::Result<()> {
+        // The node's other replicas must not be blamed for this one's death.
+        let _alone = self.context.counted_try.lock().await;
+        let (dir, apply) = (self.poison.dir.clone(), self.applier(epoch));
+        let name = format!("{TRY_PREFIX}{epoch}-{deaths}");
+        let job = move || {
+            // A disk that is too full for the file is no reason not to try.
+            let is_marked = dir.create(&name).is_ok();
+            let outcome = apply(&record, u64::MAX);
+            if is_marked {
+                let _ = dir.remove(&name);
+            }
+            outcome.map(drop)
+        };
+        self.replica.jobs.run(job).await
+    }
+
+    /// Decides what follows from an error or a panic in applying an epoch.
+    pub(super) async fn fail_at(&self, epoch: Epoch, error: io::Error) -> Halt {
+        let store = &self.replica.store;
+        if store.damage().is_some() {
+            return error.into();
+        }
+        if let Err(error) = self.note_unapplied(epoch).await {
+            return error.into();
+        }
+        self.give_up(epoch, error.to_string());
+        if store.is_torn() || store.applied().0 >= epoch { Halt::Torn } else { self.stand_before(epoch).await }
+    }
+
+    fn give_up(&self, epoch: Epoch, cause: String) {
+        self.poison.state.lock().failure = Some(Failure { epoch, cause });
+        tracing::error!("{}", self.poison.describe(self.set).unwrap_or_default());
+    }
+
+    /// Waits until a peer has applied the epoch, which may be for ever, and then has the replica copied.
+    async fn stand_before(&self, epoch: Epoch) -> Halt {
+        loop {
+            let overviews = self.context.coordinator.overviews(REPORT_AGAIN).await;
+            let sets = overviews.iter().flatten().flat_map(|overview| &overview.progress.sets);
+            let mut reports = sets.filter(|of| of.set == self.set).flat_map(|of| &of.replicas);
+            if reports.any(|(_, durable)| *durable >= Some(epoch)) {
+                break;
+            }
+            sleep(REPORT_AGAIN).await;
+        }
+        // The copy may have to apply it after all. That is not hurried, in case it fails again.
+        sleep(REPORT_AGAIN).await;
+        let cause = self.poison.state.lock().failure.take().map(|failure| failure.cause).unwrap_or_default();
+        let reason = format!("a peer has applied epoch {epoch}, and this replica cannot: {cause}");
+        Halt::Disk(io::Error::new(io::ErrorKind::InvalidData, reason))
+    }
+
+    async fn note_unapplied(&self, epoch: Epoch) -> io::Result<()> {
+        // What was in the log at the start may have been reported by an earlier life.
+        if epoch <= self.replica.logged_at_start || self.poison.state.lock().unapplied == Some(epoch) {
+            return Ok(());
+        }
+        // It is true already, and must be removed later even if saving it only half succeeds.
+        self.poison.state.lock().unapplied = Some(epoch);
+        let dir = self.poison.dir.clone();
+        self.replica.jobs.run(move || dir.save(UNAPPLIED, &epoch)).await
+    }
+
+    /// Comes between applying an epoch and reporting it.
+    async fn clear_suspicion(&self, epoch: Epoch) -> io::Result<()> {
+        let is_past = |at: &Epoch| *at <= epoch;
+        let mut names = Vec::new();
+        {
+            let mut state = self.poison.state.lock();
+            state.failure.take_if(|failure| is_past(&failure.epoch));
+            names.extend(state.deaths.extract_if(.., |(at, _)| is_past(at)).map(|(_, name)| name));
+            names.extend(state.unapplied.filter(is_past).map(|_| UNAPPLIED.to_owned()));
+        }
+        if names.is_empty() {
+            return Ok(());
+        }
+        let dir = self.poison.dir.clone();
+        let remove = move || {
+            dir.list()?.iter().filter(|name| names.contains(name)).try_for_each(|name| dir.remove(name))?;
+            dir.sync()
+        };
+        self.replica.jobs.run(remove).await?;
+        self.poison.state.lock().unapplied.take_if(|at| is_past(at));
+        Ok(())
+    }
+}
