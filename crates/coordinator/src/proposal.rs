@@ -77,7 +77,7 @@ pub struct Batch {
     pub targets: Vec<Target>,
     /// How many writes each partition holds for each index.
     pub shares: Vec<Share>,
-    /// What its requests may [spend](epochal_model::cost) at all partitions together.
+    /// The sum of its requests' [allowances](epochal_model::cost), at all partitions.
     pub allowance: u64,
     /// The replicas whose word it is that the slices are on disk.
     pub stagers: Vec<Incarnation>,

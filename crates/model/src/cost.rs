@@ -5,9 +5,11 @@
 //! pay for. The count depends on the log alone, so every replica fails the same items.
 //!
 //! A unit of cost stands for about a nanosecond of one core, and for at most a byte of memory. A request first spends
-//! its own [`allowance`], which nobody else can touch, and then draws on the epoch's [`reserve`].
+//! its own allowance, which nobody else can touch, and then draws on the epoch's [`reserve`]. Its gateway sets the
+//! limits of both in a [`Grant`], which goes through the log with it.
 
 use crate::{Error, ErrorKind, Quota};
+use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 
 /// The most that one version of a document may cost. Replacing it costs half as much again.
@@ -22,20 +24,53 @@ const ALLOWANCE_PER_ITEM: u64 = 20_000;
 /// Enough to patch one of 10 KB.
 const ALLOWANCE_PER_REQUEST: u64 = 256_000;
 
-/// One request may draw two thirds, which is enough to replace the costliest document.
-const RESERVE: u64 = MAX_DOCUMENT_COST * 9 / 4;
+/// A few large documents need not spread evenly over more partitions than this.
+const MAX_PARALLEL_PARTITIONS: u64 = 4;
+
+/// Enough to replace the costliest document.
+const MAX_DRAW: u64 = MAX_DOCUMENT_COST * 3 / 2;
+/// No request may take more than two thirds of it.
+const RESERVE: u64 = MAX_DRAW * 3 / 2;
 /// A group takes the feeds of all partitions in one record, so their reserves together must be bounded too.
 const MAX_FULL_RESERVES: u64 = 4;
 
-/// What a request may spend at a partition that gets so many of its items, with sources and patches of so many bytes.
-pub fn allowance(items: usize, bytes: usize) -> u64 {
-    ALLOWANCE_PER_REQUEST + ALLOWANCE_PER_ITEM * items as u64 + ALLOWANCE_PER_BYTE * bytes as u64
+/// What one request may spend at one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    /// Its own.
+    pub allowance: u64,
+    /// The most that it may then take from the reserve.
+    pub max_draw: u64,
 }
 
-/// The most that a gateway with this memory budget allows one request, at all partitions together: what the largest
-/// body that it accepts would need.
-pub fn max_allowance(memory: usize) -> u64 {
-    ALLOWANCE_PER_BYTE * Quota::Body.of(memory) as u64
+/// The part of a request that goes to one partition.
+#[derive(Clone, Copy)]
+pub struct Portion {
+    /// How many writes.
+    pub items: usize,
+    /// The size of their sources and patches.
+    pub bytes: usize,
+}
+
+/// The grant for each portion of a request, in a cluster of so many partitions, from a gateway with this memory budget.
+pub fn grants(portions: &[Portion], partitions: usize, memory: usize) -> impl Iterator<Item = Grant> {
+    let among = |partitions: usize| (partitions as u64).clamp(1, MAX_PARALLEL_PARTITIONS);
+    // No request is allowed more than the largest body would need. Partitions work side by side and the epoch waits for
+    // the slowest, so one whose ids all fall in one partition does not get all of that there.
+    let max_total = ALLOWANCE_PER_BYTE * Quota::Body.of(memory) as u64;
+    let wanted = move |&Portion { items, bytes }: &Portion| {
+        let wanted = ALLOWANCE_PER_REQUEST + ALLOWANCE_PER_ITEM * items as u64 + ALLOWANCE_PER_BYTE * bytes as u64;
+        wanted.min(max_total / among(partitions))
+    };
+    let total = portions.iter().map(wanted).sum::<u64>();
+    let cut = move |share: u64| (u128::from(share) * u128::from(max_total) / u128::from(total)) as u64;
+    // A write that comes alone cannot be made smaller, so it must do for any document.
+    let max_draw = match portions {
+        [Portion { items: 1, .. }] => MAX_DRAW,
+        _ => MAX_DRAW.min(max_total / 4) / among(portions.len()),
+    };
+    let allowances = portions.iter().map(wanted).map(move |share| if total > max_total { cut(share) } else { share });
+    allowances.map(move |allowance| Grant { allowance, max_draw })
 }
 
 /// What the requests of an epoch share at each partition, if it writes to so many.
@@ -88,4 +123,19 @@ impl CostMeter {
 #[cold]
 fn too_costly() -> Error {
     ErrorKind::BadDocument.because("the document is too costly to index; give it fewer words, values or fields")
+}
+
+#[test]
+fn no_request_is_granted_much_more_than_the_largest_ordinary_bulk() {
+    for (partitions, memory) in [(1, 8 << 30), (4, 8 << 30), (4, 1 << 30), (256, 8 << 30)] {
+        let total = |portions: &[Portion]| -> u64 {
+            grants(portions, partitions, memory).map(|grant| grant.allowance + grant.max_draw).sum()
+        };
+        let bytes = Quota::Body.of(memory) / partitions;
+        let ordinary = total(&vec![Portion { items: bytes / 500, bytes }; partitions]);
+        assert!(ordinary >= 40 * Quota::Body.of(memory) as u64);
+        let patches = Portion { items: 10_000_000, bytes };
+        assert!(total(&vec![patches; partitions]) <= ordinary + 1000);
+        assert!(partitions == 1 || total(&[patches]) <= ordinary / 2);
+    }
 }

@@ -5,6 +5,7 @@ use crate::partition::digests::Testimony;
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, ProposalId, Report, Roster};
 use epochal_heat::Sample;
+use epochal_model::cost::Grant;
 use epochal_model::{
     Action, Document, Epoch, EpochHead, Error, Extras, GroupId, Index, IndexId, LogTime, PartitionId, ReplicaSet, Seq,
     SourceFilter, Usage, Written,
@@ -72,8 +73,8 @@ pub struct SliceRequest<I = Item> {
     pub number: u32,
     /// For a request that has an idempotency key.
     pub keep: Option<Keep>,
-    /// What it may [spend](epochal_model::cost) here before it draws on the epoch's reserve.
-    pub allowance: u64,
+    /// What it may spend here.
+    pub grant: Grant,
     /// In order.
     pub items: Vec<I>,
 }

@@ -1,6 +1,6 @@
 //! What one epoch may cost a partition, and which items fail when it would cost more.
 
-use epochal_model::cost::{self, MAX_DOCUMENT_COST};
+use epochal_model::cost::{self, MAX_DOCUMENT_COST, Portion};
 use epochal_model::{Action, EpochHead, ErrorKind, Extras, Index, IndexId, Update};
 use epochal_platform::Host;
 use epochal_replica::messages::{Item, ItemRef};
@@ -48,7 +48,8 @@ impl Partition {
         let mut budget = Budget::new(cost::reserve(1), patience);
         let mut items = Vec::new();
         for request in &requests {
-            let payer = budget.admit(cost::allowance(request.len(), request.iter().map(|it| it.action.bytes()).sum()));
+            let portion = Portion { items: request.len(), bytes: request.iter().map(|it| it.action.bytes()).sum() };
+            let payer = budget.admit(cost::grants(&[portion], 1, Host::USUAL_MEMORY).next().unwrap());
             items.extend(request.iter().map(|item| (item, payer)));
         }
         let before = self.store.snapshot(self.index.id, self.head.epoch).unwrap();

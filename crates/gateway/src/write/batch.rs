@@ -8,8 +8,9 @@ use epochal_coordinator::{
     Decision, Incarnation, Intent, Outcome, Proposal, ProposalId, RESULTS, Repeat, Roster, Share, Target, Unanswered,
     Verdict, majority,
 };
+use epochal_model::cost::{self, Portion};
 use epochal_model::{
-    Action, Epoch, Error, IndexId, LogTime, NodeId, PartitionId, ReplicaSet, Slot, Write, WriteOutcome, cost,
+    Action, Epoch, Error, IndexId, LogTime, NodeId, PartitionId, ReplicaSet, Slot, Write, WriteOutcome,
 };
 use epochal_replica::Hedge;
 use epochal_replica::messages::{
@@ -28,8 +29,6 @@ use tokio::time::{Instant, sleep, timeout_at};
 const STAGE_AGAIN: Duration = Duration::from_millis(25);
 /// A slice may wait this long at a replica before it is let in, and must not come in after the word to drop it.
 const UNSTAGE_AFTER: Duration = Duration::from_secs(1);
-/// A few large documents need not spread evenly over more partitions than this.
-const MAX_PARALLEL_PARTITIONS: u64 = 4;
 
 pub(crate) struct Batch {
     gateway: Arc<Shared>,
@@ -124,7 +123,6 @@ impl Batch {
         let layout = roster.layout.as_ref().ok_or_else(no_majority)?;
         let mut slices = BTreeMap::<PartitionId, Slice>::new();
         let mut counts = BTreeMap::<(IndexId, PartitionId), u32>::new();
-        let max_allowance = cost::max_allowance(self.gateway.host.memory());
         for (request, number) in self.requests.iter().zip(0..) {
             let keep = request.key.map(|key| Keep { key: key.key, id_seed: request.id_seed });
             let mut items = BTreeMap::<PartitionId, Vec<Item>>::new();
@@ -134,9 +132,14 @@ impl Batch {
                 *counts.entry((item.index, partition)).or_default() += 1;
                 items.entry(partition).or_default().push(item);
             }
-            let allowances = allowances(&items, max_allowance, layout.partitions.len());
-            for ((partition, items), allowance) in items.into_iter().zip(allowances) {
-                slices.entry(partition).or_default().requests.push(SliceRequest { number, keep, allowance, items });
+            let portion = |items: &Vec<Item>| Portion {
+                items: items.len(),
+                bytes: items.iter().map(|item| item.action.bytes()).sum(),
+            };
+            let portions = Vec::from_iter(items.values().map(portion));
+            let grants = cost::grants(&portions, layout.partitions.len(), self.gateway.host.memory());
+            for ((partition, items), grant) in items.into_iter().zip(grants) {
+                slices.entry(partition).or_default().requests.push(SliceRequest { number, keep, grant, items });
                 if keep.is_some() {
                     *counts.entry((RESULTS, partition)).or_default() += 1;
                 }
@@ -147,7 +150,7 @@ impl Batch {
         Ok(Sliced {
             targets: targets.into_iter().cloned().collect(),
             id: self.gateway.new_id(),
-            allowance: slices.values().flat_map(|slice| &slice.requests).map(|request| request.allowance).sum(),
+            allowance: slices.values().flat_map(|slice| &slice.requests).map(|request| request.grant.allowance).sum(),
             deadline: proposal_deadline(view.time),
             slices: slices.into_iter().map(|(partition, slice)| (partition, slice.encode())).collect(),
             shares: counts.into_iter().map(|((index, partition), writes)| Share { index, partition, writes }).collect(),
@@ -249,16 +252,6 @@ impl Batch {
         join_all(replies.collect::<Vec<_>>()).await;
         Some(())
     }
-}
-
-/// What one request may spend at each of its partitions. They work side by side, and the epoch waits for the slowest, so
-/// a request whose ids all fall in one does not get there what it would have in all.
-fn allowances(items: &BTreeMap<PartitionId, Vec<Item>>, max_total: u64, partitions: usize) -> Vec<u64> {
-    let max_share = max_total / (partitions as u64).min(MAX_PARALLEL_PARTITIONS);
-    let wanted = |items: &Vec<Item>| cost::allowance(items.len(), items.iter().map(|item| item.action.bytes()).sum());
-    let shares = Vec::from_iter(items.values().map(|items| wanted(items).min(max_share)));
-    let total = shares.iter().sum::<u64>().max(max_total);
-    shares.into_iter().map(|share| (u128::from(share) * u128::from(max_total) / u128::from(total)) as u64).collect()
 }
 
 /// Every partition is asked, which saves working out where the request had writes.

@@ -1,6 +1,6 @@
 //! Shares out what one epoch may cost at one partition. [`epochal_model::cost`] has the amounts.
 
-use epochal_model::{Error, ErrorKind};
+use epochal_model::{Error, ErrorKind, cost::Grant};
 
 /// Reissues are housekeeping, which clients' writes should hardly notice. One is let in whatever it costs.
 const MAX_REISSUE_COST: u64 = 24_000_000;
@@ -10,17 +10,12 @@ pub struct Budget {
     reserve: u64,
     /// The most that one request may take of the reserve, so that it leaves some for the others.
     max_draw: u64,
-    requests: Vec<Remainder>,
+    /// What each may still spend.
+    requests: Vec<Grant>,
     /// What the caller is willing to spend just now. Unlike the rest, it has no effect on any outcome.
     patience: u64,
     has_given_up: bool,
     reissue_cost: u64,
-}
-
-/// What one request may still spend.
-struct Remainder {
-    allowance: u64,
-    draw: u64,
 }
 
 /// Names a request to its epoch's [`Budget`].
@@ -35,8 +30,8 @@ impl Budget {
     }
 
     /// Adds a request.
-    pub fn admit(&mut self, allowance: u64) -> Payer {
-        self.requests.push(Remainder { allowance, draw: self.max_draw });
+    pub fn admit(&mut self, grant: Grant) -> Payer {
+        self.requests.push(Grant { max_draw: grant.max_draw.min(self.max_draw), ..grant });
         Payer(self.requests.len() - 1)
     }
 
@@ -51,8 +46,8 @@ impl Budget {
     }
 
     fn affordable(&self, Payer(place): Payer) -> u64 {
-        let Remainder { allowance, draw } = self.requests[place];
-        allowance.saturating_add(draw.min(self.reserve))
+        let Grant { allowance, max_draw } = self.requests[place];
+        allowance.saturating_add(max_draw.min(self.reserve))
     }
 
     /// Pays for work that has been done, whether or not its item succeeded.
@@ -60,7 +55,7 @@ impl Budget {
         let request = &mut self.requests[place];
         let drawn = cost.saturating_sub(request.allowance);
         request.allowance -= cost - drawn;
-        request.draw = request.draw.saturating_sub(drawn);
+        request.max_draw = request.max_draw.saturating_sub(drawn);
         self.reserve = self.reserve.saturating_sub(drawn);
         self.patience = self.patience.saturating_sub(cost);
     }
@@ -71,7 +66,7 @@ impl Budget {
         if self.patience < self.affordable(payer) {
             self.has_given_up = true;
         }
-        self.requests[payer.0] = Remainder { allowance: 0, draw: 0 };
+        self.requests[payer.0] = Grant { allowance: 0, max_draw: 0 };
         ErrorKind::OverBudget.because("not applied: too much work for one epoch; send smaller bulks")
     }
 

@@ -102,7 +102,7 @@ impl Partition {
         let written_to = BTreeSet::from_iter(sealed.allotments.iter().map(|allotment| allotment.partition));
         let mut budget = Budget::new(cost::reserve(written_to.len()), patience);
         for request in batches.iter().flat_map(|(_, requests)| requests) {
-            let payer = budget.admit(request.allowance);
+            let payer = budget.admit(request.grant);
             request.items.iter().for_each(|item| items.entry(item.index).or_default().push((item, payer)));
         }
 
