@@ -48,6 +48,18 @@ it is deterministic, and a running process never saw the bits that were flipped 
 killed within 15 s of being damaged. No check asked whether a node still had a store. Tests: `a_damaged_lender_is_told_and_the_other_peer_is_copied`,
 `with_both_peers_damaged_nobody_deletes_anything`, and the fault `RotWhileLending`.
 
+## By a hostile review: small writes that make much
+
+**A bulk of 139 KB stopped a cluster for good,** and it could not even be backed up. Its 3,000 patches of one document made a feed larger than a
+frame. Others like it ran all replicas out of memory at every start, as did updates that changed nothing but asked for `_source`. Every limit was on
+what a request is, and no test had both large documents and many edits. [Now](bounding-an-epoch.md) what a request makes is metered. Tests: `replica/tests/budget.rs`.
+
+**A `_source` pattern of a million stars held up every write,** because an update's filter ran while its epoch was applied, and cost keys times stars.
+A long key cost its length again for each member inside it. Test: `filtering_takes_time_in_proportion_to_the_source_whatever_its_keys_and_the_patterns_are`.
+
+**A panic while applying ended the replica's task in silence,** and after a restart nothing answered, since every node waited to hold all that was sealed.
+[Now](poison-epochs.md) it says why, and reads go on. Tests: `sim/tests/poison.rs`.
+
 ## By fuzzing
 
 **A segment's footer was followed before the manifest had vouched for the file** (after 6,338 inputs). A file with a bad

@@ -1,0 +1,1 @@
+# Bounding what an epoch costs
