@@ -25,7 +25,7 @@ use admission::turns::Turns;
 use epochal_coordinator::{Client, PROPOSAL_LIFE, ProposalId};
 use epochal_model::{Error, ErrorKind, LogTime, Pool};
 use epochal_platform::{Host, rpc::Rpc};
-use epochal_replica::{Courier, Routes};
+use epochal_replica::Routes;
 use epochal_search::Estimates;
 use parking_lot::Mutex;
 use read::renewal::Renewal;
@@ -44,7 +44,6 @@ struct Shared {
     rpc: Rpc,
     coordinator: Arc<Client>,
     routes: Arc<Routes>,
-    courier: Arc<Courier>,
     watermarks: Arc<Watermarks>,
     queue: write::Queue,
     estimates: Estimates,
@@ -66,7 +65,6 @@ impl Gateway {
             rpc: rpc.clone(),
             coordinator: coordinator.clone(),
             routes: routes.clone(),
-            courier: Courier::start(host, rpc, routes),
             watermarks: Watermarks::start(host, rpc, coordinator, routes.zone()),
             queue: write::Queue::new(host.memory()),
             estimates: Estimates::default(),

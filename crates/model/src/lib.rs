@@ -19,6 +19,7 @@ mod orders;
 mod pattern;
 mod query;
 mod schema;
+mod signature;
 mod split;
 mod status;
 mod term;
@@ -41,6 +42,7 @@ pub use query::{
     SourceFilter, TermsAggregation, TermsResult, Total, Value, Weight,
 };
 pub use schema::{ColumnId, Field, FieldId, FieldKind, Index, IndexId, Schema, Sharding, UnknownFields, number};
+pub use signature::Signature;
 pub use split::{Mark, Placement, Split};
 pub use status::{
     DiskSpace, MoveStatus, NodeState, NodeStatus, Progress, SetProgress, ShardStatus, SplitStatus, Status, TableUsage,

@@ -121,7 +121,8 @@ impl FieldId {
     ///
     /// A field with neither `indexed` nor `doc_values` is not covered.
     pub fn column(self) -> ColumnId {
-        ColumnId(self.0 + 1)
+        // No schema has the last field, but a garbled request may name it.
+        ColumnId(self.0.saturating_add(1))
     }
 }
 

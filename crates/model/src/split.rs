@@ -46,9 +46,9 @@ impl Mark {
         1i64.unbounded_shl(self.0.into())
     }
 
-    /// Which byte of that number has the bit, and that byte.
-    pub fn byte(self) -> (u8, u8) {
-        (self.0 / 8, 1 << (self.0 % 8))
+    /// Which bit that is, from the lowest.
+    pub fn place(self) -> usize {
+        self.0.into()
     }
 }
 
@@ -61,6 +61,15 @@ pub struct Placement {
     pub pieces: Vec<u32>,
 }
 
+impl Placement {
+    /// Which of so many pieces has a version's posting.
+    #[inline]
+    pub fn piece_of(seq: Seq, pieces: usize) -> usize {
+        // A hash, since a client's writes may well repeat a pattern.
+        (((seq.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * pieces as u64) >> 32) as usize
+    }
+}
+
 impl Split {
     /// A term that is still whole on its home shard.
     pub fn whole(term: Term, home: u32) -> Split {
@@ -71,8 +80,7 @@ impl Split {
     #[inline]
     pub fn shard_at(&self, seq: Seq) -> u32 {
         let pieces = self.pieces_at(seq);
-        // A hash, since a client's writes may well repeat a pattern.
-        pieces[(((seq.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * pieces.len() as u64) >> 32) as usize]
+        pieces[Placement::piece_of(seq, pieces.len())]
     }
 
     /// The mark that a version carries, if the version has the term.
@@ -94,6 +102,11 @@ impl Split {
     /// Every shard that may have a posting. Some may come twice.
     pub fn shards(&self) -> impl Iterator<Item = u32> {
         self.placements.iter().flat_map(|placement| placement.pieces.iter().copied())
+    }
+
+    /// Oldest first. The first is from seq 0.
+    pub fn placements(&self) -> &[Placement] {
+        &self.placements
     }
 
     /// The placement of new versions.

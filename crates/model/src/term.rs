@@ -17,7 +17,6 @@ const EVERY_DOCUMENT: u8 = 1;
 const FIELD_DOCUMENTS: u8 = 2;
 const FIELD_LENGTH: u8 = 3;
 const POSTINGS_WRITTEN: u8 = 4;
-const REPEATED: u8 = 5;
 const FIRST_FIELD: u8 = 8;
 /// Fields that one byte cannot number follow this byte with two more.
 const WIDE_FIELD: u8 = u8::MAX;
@@ -44,18 +43,24 @@ impl Term {
 
     /// Undoes [`Term::new`]. Other terms have no field.
     pub fn field_and_value(&self) -> Option<(FieldId, &[u8])> {
-        match *self.as_bytes() {
+        Term::split(self.as_bytes())
+    }
+
+    /// The field of a term that is given as [`Term::as_bytes`], if it has one.
+    #[inline]
+    pub fn field_of(term: &[u8]) -> Option<FieldId> {
+        Term::split(term).map(|(field, _)| field)
+    }
+
+    #[inline]
+    fn split(term: &[u8]) -> Option<(FieldId, &[u8])> {
+        match *term {
             [WIDE_FIELD, high, low, ref value @ ..] => Some((FieldId(u16::from_be_bytes([high, low])), value)),
             [tag, ref value @ ..] if (FIRST_FIELD..WIDE_FIELD).contains(&tag) => {
                 Some((FieldId((tag - FIRST_FIELD).into()), value))
             }
             _ => None,
         }
-    }
-
-    /// The term of the documents that have the word `term` more than once. It is kept beside the word's postings.
-    pub fn repeated(term: &[u8]) -> Term {
-        Term::tagged(REPEATED, term)
     }
 
     /// A document's id.

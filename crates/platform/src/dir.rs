@@ -50,7 +50,8 @@ impl Dir {
         naming(&path, || work(&path))
     }
 
-    pub(crate) fn limit(&self, usual: usize) -> usize {
+    /// See [`Host::limit`](crate::Host::limit).
+    pub fn limit(&self, usual: usize) -> usize {
         self.disk.limit(usual)
     }
 

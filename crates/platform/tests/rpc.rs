@@ -88,29 +88,6 @@ fn requests_arrive_in_order_even_if_nobody_waits_for_them() {
 }
 
 #[test]
-fn a_link_that_carries_only_notices_finds_out_that_they_are_lost() {
-    #[derive(Serialize, Deserialize)]
-    struct Notice;
-    impl Request for Notice {
-        const METHOD: u16 = 3;
-        type Reply = ();
-    }
-    with_pair(async |world, a, b| {
-        let heard = Arc::new(Mutex::new(0));
-        b.serve_with(&heard, |heard, Notice| async move { *heard.lock() += 1 });
-        assert!(a.tell(b.address(), &Notice));
-        sleep(10 * SECOND).await;
-        assert!(*heard.lock() == 1 && a.is_connected(b.address()));
-
-        world.cut("a", "b");
-        assert!(a.tell(b.address(), &Notice));
-        assert!(time_until(world, || !a.is_connected(b.address())).await < 4 * SECOND);
-        world.heal();
-        assert!(time_until(world, || a.is_connected(b.address())).await < 2 * SECOND);
-    });
-}
-
-#[test]
 fn what_cannot_be_served_is_refused() {
     #[derive(Serialize, Deserialize)]
     struct NotAnEcho;

@@ -12,11 +12,9 @@
 //! All replicas of a set get the same records, so one that has fallen behind reads a peer's log, and one that has
 //! fallen too far behind, or whose disk is damaged, copies a peer's checkpoint.
 //!
-//! [`Replicas`] runs those of one node. [`Routes`] sends the [`messages`] to the best replica of a set, and
-//! a [`Courier`] sends a search's candidates through several groups.
+//! [`Replicas`] runs those of one node. [`Routes`] sends the [`messages`] to the best replica of a set.
 
 mod context;
-mod courier;
 mod group;
 mod home;
 mod jobs;
@@ -27,7 +25,6 @@ mod partition;
 mod replica;
 mod routes;
 
-pub use courier::Courier;
 pub use node::{Replicas, Stopped};
 pub use partition::{Budget, Edited, Editor, Payer, Survivor};
 pub use routes::{Hedge, Routes};

@@ -7,11 +7,11 @@ use epochal_coordinator::{Incarnation, ProposalId, Report, Roster};
 use epochal_heat::Sample;
 use epochal_model::cost::Grant;
 use epochal_model::{
-    Action, Document, Epoch, EpochHead, Error, Extras, GroupId, Index, IndexId, LogTime, PartitionId, ReplicaSet, Seq,
-    SourceFilter, Usage, Written,
+    Action, Document, Epoch, EpochHead, Error, Extras, GroupId, Index, IndexId, LogTime, NodeId, PartitionId,
+    ReplicaSet, Seq, SourceFilter, Usage, Written,
 };
-use epochal_platform::{requests, rpc::Address};
-use epochal_search::{Answer, Journey, Log, Step};
+use epochal_platform::requests;
+use epochal_search::{Answer, Step};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 
@@ -26,8 +26,6 @@ requests! {
     304 => ReadKeptResults -> Result<Option<Kept>, Refusal>,
     305 => Fetch -> Result<Vec<Option<Document>>, Refusal>,
     306 => RunStep -> Result<Result<Answer, Error>, Refusal>,
-    312 => Forward -> (),
-    313 => Return -> (),
     307 => CountWritten -> Result<Vec<u64>, Refusal>,
     308 => ReadLog -> Result<Vec<Bytes>, Refusal>,
     309 => BeginCopy -> Result<CopyOffer, Refusal>,
@@ -243,38 +241,12 @@ pub struct RunStep {
     pub epoch: Epoch,
     /// The step.
     pub step: Step,
-    /// Set if it is part of an expensive search, and should give way to other requests. It is the time that the search
-    /// has left, after which the step is not worth taking. Other steps never queue.
-    pub aside_within: Option<Duration>,
-}
-
-/// Tells a group to take a journey's step, and to send it on.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Forward {
-    /// Where it began, and its number there.
-    pub gateway: Address,
-    pub number: u64,
-    pub index: IndexId,
-    pub epoch: Epoch,
-    /// The replica that the gateway chose of each later group.
-    pub addresses: Vec<(GroupId, Address)>,
-    pub journey: Journey,
-}
-
-/// Tells a gateway how a branch of its journey ended.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Return {
-    pub number: u64,
-    pub branch: Result<Log, Setback>,
-}
-
-/// Why a journey has no log.
-#[derive(Serialize, Deserialize)]
-pub(crate) enum Setback {
-    /// This group's replica is [behind](Refusal::Behind).
-    Behind(GroupId),
-    /// If it lasts, the gateway finds out what it is when it takes the steps itself.
-    Other,
+    /// How long its search has left, after which the step is given up.
+    pub time_left: Duration,
+    /// Whether it is part of an expensive search, and should give way to other requests.
+    pub is_long: bool,
+    /// Nodes that its gateway has found silent, and that a pass should ask last.
+    pub silent_nodes: Vec<NodeId>,
 }
 
 /// Asks how many postings have been written to each of some shards.

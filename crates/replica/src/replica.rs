@@ -13,7 +13,7 @@ use epochal_platform::{Dir, Host, Log};
 use epochal_store::{Damage, Options, Snapshot, Store, Unreadable};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::{io, sync::Arc, time::Duration};
+use std::{io, time::Duration};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
@@ -42,7 +42,7 @@ pub(crate) struct Replica {
     /// Set while no replica of the set can get the next epoch. It says so in words for an operator.
     pub gap: Mutex<Option<String>>,
     pub lineage: Lineage,
-    pub steps_aside: Arc<Semaphore>,
+    pub steps_aside: Semaphore,
     /// No earlier life, and no store that this one replaces, has promised a later epoch.
     pub joined_at: Epoch,
     /// How far the disk went when it was opened.
@@ -96,7 +96,7 @@ impl Replica {
             gap: Mutex::default(),
             is_straggling: AtomicBool::new(false),
             lineage,
-            steps_aside: Arc::new(Semaphore::new(MOST_STEPS_ASIDE)),
+            steps_aside: Semaphore::new(MOST_STEPS_ASIDE),
         })
     }
 

@@ -34,6 +34,8 @@ pub struct Routes {
     coordinator: Arc<Client>,
     zone: String,
     shunned_until: Mutex<BTreeMap<(ReplicaSet, NodeId), Duration>>,
+    /// The nodes that have let a request down, and have not been heard from since.
+    silent: Mutex<Replicas>,
     credits: AtomicU32,
 }
 
@@ -53,7 +55,7 @@ impl Routes {
     pub fn new(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>, zone: &str) -> Arc<Routes> {
         let (host, rpc, coordinator) = (host.clone(), rpc.clone(), coordinator.clone());
         let (shunned_until, credits) = (Mutex::default(), AtomicU32::new(MOST_CREDITS));
-        Arc::new(Routes { host, rpc, coordinator, zone: zone.into(), shunned_until, credits })
+        Arc::new(Routes { host, rpc, coordinator, zone: zone.into(), shunned_until, silent: Mutex::default(), credits })
     }
 
     /// The zone that is asked first.
@@ -106,9 +108,9 @@ impl Routes {
             }
             let overdue = async {
                 due().await;
-                self.lose_patience(&roster, &waiting, 1, patience, rounds_for_the_busy).await;
+                self.lose_patience(&roster, &waiting, patience, rounds_for_the_busy).await;
                 if is_rationed && !idle.is_empty() && !self.pay_for_hedge() {
-                    self.lose_patience(&roster, &waiting, 1, SHUN, rounds_for_the_busy).await;
+                    self.lose_patience(&roster, &waiting, SHUN, rounds_for_the_busy).await;
                 }
             };
             tokio::select! {
@@ -118,6 +120,10 @@ impl Routes {
                     match reply {
                         Ok(Ok(answer)) => {
                             waiting[..place].iter().for_each(|&outrun| self.shun(set, outrun));
+                            let is_silent = |&node: &NodeId| !self.rpc.is_responsive(roster.address(node));
+                            if matches!(set, ReplicaSet::Group(_)) && waiting[..place].iter().any(is_silent) {
+                                tracing::debug!("a silent replica held up a request to its group");
+                            }
                             self.earn(if is_rationed { place as u32 * HEDGE_COST } else { 0 });
                             return Some(answer);
                         }
@@ -141,6 +147,16 @@ impl Routes {
         }
     }
 
+    /// The nodes that are known to be silent. Another node that is told of them need not find out for itself.
+    pub fn silent_nodes(&self) -> Vec<NodeId> {
+        let mut silent = self.silent.lock();
+        if !silent.is_empty() {
+            let roster = self.coordinator.roster();
+            silent.retain(|&mut node| !self.rpc.is_responsive(roster.address(node)));
+        }
+        silent.to_vec()
+    }
+
     fn earn(&self, credits: u32) {
         if credits > 0 && self.credits.load(Relaxed) < MOST_CREDITS {
             self.credits.fetch_add(credits, Relaxed);
@@ -151,36 +167,20 @@ impl Routes {
         self.credits.fetch_update(Relaxed, Relaxed, |credits| credits.checked_sub(HEDGE_COST)).is_ok()
     }
 
-    /// Waits for one round of `patience` if fewer replicas than are `needed` answer a ping, and for `rounds` if they
+    /// Waits for one round of `patience` if no replica answers a ping, and for `rounds` if they
     /// are only busy. When all are busy, a second copy of each slow request would make them busier still.
-    async fn lose_patience(&self, roster: &Roster, waiting: &[NodeId], needed: usize, patience: Duration, rounds: u32) {
+    async fn lose_patience(&self, roster: &Roster, waiting: &[NodeId], patience: Duration, rounds: u32) {
         for _ in 0..rounds {
             tokio::time::sleep(patience / 2).await;
             waiting.iter().for_each(|&node| self.rpc.suspect(roster.address(node)));
             tokio::time::sleep(patience / 2).await;
-            if waiting.iter().filter(|&&node| self.rpc.is_responsive(roster.address(node))).count() < needed {
+            if !waiting.iter().any(|&node| self.rpc.is_responsive(roster.address(node))) {
+                let mut silent = self.silent.lock();
+                silent.retain(|node| !waiting.contains(node));
+                silent.extend_from_slice(waiting);
                 return;
             }
         }
-    }
-
-    /// The same for a small request that goes through all of these nodes, so that one silent node is enough. It returns
-    /// once a hedge is due and has been paid for.
-    pub(crate) async fn lose_patience_with_any(&self, roster: &Roster, nodes: &[NodeId]) {
-        self.earn(1);
-        self.lose_patience(roster, nodes, nodes.len(), PATIENCE, ROUNDS_FOR_THE_BUSY).await;
-        if !self.pay_for_hedge() {
-            self.lose_patience(roster, nodes, nodes.len(), SHUN, ROUNDS_FOR_THE_BUSY).await;
-        }
-    }
-
-    /// A hedge that wins is free.
-    pub(crate) fn refund_hedge(&self) {
-        self.earn(HEDGE_COST);
-    }
-
-    pub(crate) fn roster(&self) -> Arc<Roster> {
-        self.coordinator.roster()
     }
 
     /// The set's replicas, most promising first.

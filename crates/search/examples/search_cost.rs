@@ -1,25 +1,26 @@
-//! Measures the steps, bytes and time that the benchmark's searches take, on one thread and without a network.
+//! Counts what the benchmark's searches cost, for each class of search, in one process and without a network.
 //!
 //! `cargo run --release -p epochal-search --example search_cost -- <directory> <listings> <groups> <searches> [whole]`
 //!
 //! `WORKLOAD` may name others of the referee's, with commas between them; the first gives the listings. Hot terms are split
-//! as a cluster would split them, unless they are to stay `whole`. `ESCORT` may give another [`Groups::most_to_escort`].
-//! A directory that was loaded by an earlier run is used as it is.
+//! as a cluster would split them, unless they are to stay `whole`. A directory that was loaded by an earlier run is used
+//! as it is. `SLOWEST` may ask for the plans of so many of the dearest searches.
 //!
-//! The *wait*, in microseconds, is a model of an idle cluster of separate machines: each step takes the time that it took
-//! here, and each message what it would on the network of docs/sizing.md.
+//! Each cell is the mean, the p99 and the p99.9. The messages *in a row* include two for the watermark and two for fetching
+//! the page. The other figures leave those out. The CPU is that of searching and encoding, on the gateway and the groups.
 
 use anyhow::{Context, Result};
 use epochal_heat::{Counter, Heat};
+use epochal_indexer::Indexer;
 use epochal_model::{
     Aggregation, Bool, BucketOrder, Epoch, EpochHead, Error, GroupId, Hit, Index, IndexId, LogTime, Placement, Query,
     Search, SortBy, SortKey, SortMode, TermsAggregation,
 };
 use epochal_platform::Host;
-use epochal_search::{Answer, Estimates, FEW_POSTINGS, Groups, Indexer, Journey, Log, Next, Step, answer, search};
+use epochal_search::{Answer, Estimates, Groups, Peers, Plan, Step, answer, search};
 use epochal_source::{Analysis, parse_mapping};
 use epochal_store::{Options, Snapshot, Store};
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use referee::market::{self, Market, Sort, Word};
@@ -27,17 +28,17 @@ use referee::{wire, workload::Workload};
 use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 const WORKLOADS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/referee/workloads");
 /// So many other searches come before each one that is measured.
 const WARM_UP: u64 = 2;
+/// Of simulated time, in which work takes none.
 const ONE_WAY: Duration = Duration::from_millis(1);
-const MB_A_SECOND: u64 = 140;
-/// The paused clock counts whole milliseconds, so one of them stands for a microsecond.
-const SLOW_MOTION: u32 = 1000;
+const MESSAGES_AROUND_A_SEARCH: u64 = 4;
+/// About what the peak writes between two flushes.
+const MAX_UNFLUSHED_EDITS: u64 = 1_000_000;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -77,18 +78,24 @@ async fn main() -> Result<()> {
     if stores[0].applied().0 == Epoch(0) {
         load(&host, market, &index, &stores).await?;
     }
-    // At the peak, about one posting in ten is in a memtable, and searches read a little behind the last epoch.
-    let edits = (1..listings).step_by(10).map(|id| (id, 1)).zip(listings + listings.div_ceil(5)..);
+    let bytes: u64 = stores.iter().flat_map(|store| store.usage().tables).map(|table| table.bytes).sum();
+    println!(
+        "{} bytes of the groups' files for each listing, and {} split terms",
+        bytes / listings,
+        index.splits.len()
+    );
+
+    // Some postings are in memtables, and searches read a little behind the last epoch.
+    let step = (listings / MAX_UNFLUSHED_EDITS).max(10).next_multiple_of(5) as usize;
+    let edits = (1..listings).step_by(step).map(|id| (id, 1)).zip(listings + listings.div_ceil(5)..);
     write(market, &index, &stores, edits.collect(), false).await?;
     let epoch = Epoch(stores[0].applied().0.0.saturating_sub(4));
     let snapshots = stores.iter().map(|store| store.snapshot(index.id, epoch).ok()).collect::<Option<_>>();
-    let most_to_escort = std::env::var("ESCORT").map_or(Ok(FEW_POSTINGS), |most| most.parse())?;
-    let groups = Meter { snapshots: snapshots.context("the load was cut short")?, most_to_escort, ..Meter::default() };
+    let groups = Meter { snapshots: snapshots.context("the load was cut short")?, cost: Mutex::default() };
     let searches = argument(4)?.parse()?;
     let measure_all = async {
         for (name, market) in &markets {
-            println!("{name:<24} searches  steps messages    bytes  mean us  median    p99  top 1%    wait    p99");
-            measure(&groups, market, &index, searches).await?;
+            report(name, measure(&groups, market, &index, searches).await?)?;
         }
         Ok(())
     };
@@ -96,32 +103,73 @@ async fn main() -> Result<()> {
     std::thread::scope(|scope| scope.spawn(move || paused.block_on(measure_all)).join().expect("it does not panic"))
 }
 
-async fn measure(groups: &Meter, market: &Market, index: &Index, searches: u64) -> Result<()> {
+/// Of one search.
+#[derive(Default)]
+struct Cost {
+    class: &'static str,
+    plans: String,
+    cpu_micros: u64,
+    postings_scanned: u64,
+    candidates_moved: u64,
+    bytes: u64,
+    steps: u64,
+    messages_in_a_row: u64,
+}
+
+async fn measure(groups: &Meter, market: &Market, index: &Index, searches: u64) -> Result<Vec<Cost>> {
     let estimates = Estimates::default();
-    let mut costs: BTreeMap<&str, Vec<[usize; 5]>> = BTreeMap::new();
+    let mut costs = Vec::new();
     for number in (0..(1 + WARM_UP) * searches).rev() {
-        if number + 1 == searches {
-            costs.clear();
-        }
         let wanted = market.search(number);
-        let (request, began, sent) = (translate(market, index, &wanted), cpu_time(), Instant::now());
+        let request = translate(market, index, &wanted);
+        let sent = Instant::now();
+        let began = cpu_time();
         search(groups, &estimates, index, &request).await?;
-        let [time, wait] = [cpu_time() - began, sent.elapsed() / SLOW_MOTION].map(|it| it.as_micros() as usize);
-        let [steps, messages, bytes] = [&groups.steps, &groups.messages, &groups.bytes].map(|it| it.swap(0, Relaxed));
-        for kind in ["all", kind(&wanted)] {
-            costs.entry(kind).or_default().push([time, steps, messages, bytes, wait]);
-        }
+        let cost = Cost {
+            class: class(&wanted),
+            cpu_micros: (cpu_time() - began).as_micros() as u64,
+            messages_in_a_row: sent.elapsed().div_duration_f64(ONE_WAY).round() as u64 + MESSAGES_AROUND_A_SEARCH,
+            ..std::mem::take(&mut groups.cost.lock())
+        };
+        costs.extend((number < searches).then_some(cost));
     }
-    for (kind, mut costs) in costs {
-        costs.sort_unstable();
-        let [time, steps, messages, bytes, wait] =
-            [0, 1, 2, 3, 4].map(|n| costs.iter().map(|cost| cost[n] as f64).sum::<f64>() / costs.len() as f64);
-        let (count, [median, p99]) = (costs.len(), [50, 99].map(|percent| costs[costs.len() * percent / 100][0]));
-        let top = &costs[count * 99 / 100..];
-        let top = top.iter().map(|cost| cost[0]).sum::<usize>() / top.len();
-        let long_wait = costs.select_nth_unstable_by_key(count * 99 / 100, |cost| cost[4]).1[4];
-        print!("{kind:<24} {count:>8} {steps:>6.1} {messages:>8.1} {bytes:>8.0} ");
-        println!("{time:>8.0} {median:>7} {p99:>6} {top:>7} {wait:>7.0} {long_wait:>6}");
+    Ok(costs)
+}
+
+fn report(workload: &str, mut costs: Vec<Cost>) -> Result<()> {
+    type Figure = fn(&Cost) -> u64;
+    let figures: [(&str, Figure); 6] = [
+        ("CPU, us", |cost| cost.cpu_micros),
+        ("postings scanned", |cost| cost.postings_scanned),
+        ("candidates moved", |cost| cost.candidates_moved),
+        ("bytes", |cost| cost.bytes),
+        ("steps", |cost| cost.steps),
+        ("messages in a row", |cost| cost.messages_in_a_row),
+    ];
+    let mut classes: BTreeMap<&str, Vec<&Cost>> = BTreeMap::new();
+    costs
+        .iter()
+        .for_each(|cost| ["all", cost.class].into_iter().for_each(|it| classes.entry(it).or_default().push(cost)));
+
+    println!("| {workload} | searches | {} |", figures.map(|(name, _)| name).join(" | "));
+    println!("| --- | --: |{}", " --- |".repeat(figures.len()));
+    for (class, costs) in classes {
+        let cell = |(_, figure): (&str, Figure)| {
+            let mut values: Vec<u64> = costs.iter().map(|cost| figure(cost)).collect();
+            values.sort_unstable();
+            let mean = values.iter().sum::<u64>() as f64 / values.len() as f64;
+            let [p99, p999] = [990, 999].map(|permille| values[values.len() * permille / 1000]);
+            format!("{mean:.*}, {p99}, {p999}", usize::from(mean < 100.0))
+        };
+        println!("| {class} | {} | {} |", costs.len(), figures.map(cell).join(" | "));
+    }
+
+    costs.sort_by_key(|cost| std::cmp::Reverse(cost.cpu_micros));
+    for cost in costs.iter().take(std::env::var("SLOWEST").map_or(Ok(0), |count| count.parse())?) {
+        let Cost { class, plans, cpu_micros, postings_scanned, candidates_moved, messages_in_a_row, .. } = cost;
+        println!(
+            "{cpu_micros} us, {postings_scanned} scanned, {candidates_moved} moved, {messages_in_a_row} in a row; {class}{plans}"
+        );
     }
     Ok(())
 }
@@ -207,7 +255,7 @@ fn cpu_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().expect("it is not negative")
 }
 
-fn kind(search: &market::Search) -> &'static str {
+fn class(search: &market::Search) -> &'static str {
     match (search.words.len(), search.any_word, search.facet, search.sort) {
         (2.., true, true, _) => "any word, with a facet",
         (2.., true, _, Sort::Score) => "any word, scored",
@@ -258,68 +306,51 @@ fn translate(market: &Market, index: &Index, search: &market::Search) -> Search 
 }
 
 /// Answers steps on the spot, but encodes and decodes them as a network would, and has them take its time.
-#[derive(Default)]
 struct Meter {
     snapshots: Vec<Snapshot>,
-    most_to_escort: u64,
-    /// By sender, which is `None` for the gateway, and group.
-    connections: Mutex<BTreeMap<(Option<GroupId>, GroupId), Connection>>,
-    steps: AtomicUsize,
-    messages: AtomicUsize,
-    bytes: AtomicUsize,
+    cost: Mutex<Cost>,
 }
-
-/// The steps that come on one are taken one after another.
-type Connection = Arc<tokio::sync::Mutex<()>>;
 
 impl Meter {
     async fn cross<T: Serialize + DeserializeOwned>(&self, message: T) -> T {
         let bytes = postcard::to_stdvec(&message).expect("messages are plain data");
-        self.messages.fetch_add(1, Relaxed);
-        self.bytes.fetch_add(bytes.len(), Relaxed);
-        sleep(SLOW_MOTION * (ONE_WAY + Duration::from_micros(bytes.len() as u64 / MB_A_SECOND))).await;
+        self.cost.lock().bytes += bytes.len() as u64;
+        sleep(ONE_WAY).await;
         postcard::from_bytes(&bytes).expect("it was just encoded")
     }
 
-    async fn step(&self, from: Option<GroupId>, group: GroupId, step: &Step) -> Result<Answer, Error> {
-        self.steps.fetch_add(1, Relaxed);
-        let connection = self.connections.lock().entry((from, group)).or_default().clone();
-        let (_turn, began) = (connection.lock().await, cpu_time());
-        let answer = answer(&self.snapshots[usize::from(group.0)], step);
-        sleep(SLOW_MOTION * (cpu_time() - began)).await;
-        answer
-    }
-
-    fn forward(&self, from: Option<GroupId>, journey: Journey) -> BoxFuture<'_, Result<Log, Error>> {
+    fn call(&self, group: GroupId, step: Step) -> BoxFuture<'_, Result<Answer, Error>> {
         Box::pin(async move {
-            let journey = self.cross(journey).await;
-            let (group, answer) = (journey.group(), self.step(from, journey.group(), journey.step()).await?);
-            match journey.after(answer, |_| true)? {
-                Next::Back(log) => Ok(self.cross(log).await),
-                Next::Onward(branches) => {
-                    let logs = try_join_all(branches.into_iter().map(|branch| self.forward(Some(group), branch)));
-                    Ok(logs.await?.into_iter().reduce(Log::join).expect("there is a branch"))
-                }
-            }
+            self.cost.lock().steps += 1;
+            let step = self.cross(step).await;
+            let answer = answer(&self.snapshots[usize::from(group.0)], group, &step, self).await?;
+            Ok(self.cross(answer).await)
         })
     }
 }
 
+impl Peers for Meter {
+    fn ask(&self, group: GroupId, step: Step) -> impl Future<Output = Result<Answer, Error>> + Send {
+        self.call(group, step)
+    }
+
+    async fn pause(&self) {}
+}
+
 impl Groups for Meter {
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
-        let answer = self.step(None, group, &self.cross(step).await).await?;
-        Ok(self.cross(answer).await)
-    }
-
-    async fn send(&self, journey: Journey) -> Result<Log, Error> {
-        self.forward(None, journey).await
-    }
-
-    fn most_to_escort(&self) -> u64 {
-        self.most_to_escort
+        let answer = self.call(group, step).await?;
+        let mut cost = self.cost.lock();
+        cost.postings_scanned += answer.postings_scanned();
+        cost.candidates_moved += answer.candidates_moved();
+        Ok(answer)
     }
 
     async fn sources(&self, _: &[Hit], _: &str) -> Result<Vec<bytes::Bytes>, Error> {
         unreachable!("the main job has no phrases")
+    }
+
+    fn note_plan(&self, plan: &Plan) {
+        self.cost.lock().plans += &format!("; {plan}");
     }
 }

@@ -1,7 +1,7 @@
 //! Which documents match: a formula over lists and columns, kept in its simplest form.
 
 use crate::step::nested;
-use epochal_model::{ColumnId, Mark, Seq};
+use epochal_model::{ColumnId, Seq};
 use serde::{Deserialize, Serialize};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -40,7 +40,6 @@ pub enum Predicate {
     /// One of these, which ascend.
     Keywords(Vec<String>),
     KeywordRange(Bound<String>, Bound<String>),
-    Marked(Mark),
 }
 
 impl Condition {
@@ -49,10 +48,6 @@ impl Condition {
 
     pub fn column(column: ColumnId, predicate: Predicate, twins: Vec<ListId>) -> Condition {
         Condition::Column { column, predicate: Arc::new(predicate), twins }
-    }
-
-    pub fn marked(mark: Mark, twins: Vec<ListId>) -> Condition {
-        Condition::column(ColumnId::MARKS, Predicate::Marked(mark), twins)
     }
 
     pub fn among(seqs: Arc<[Seq]>) -> Condition {
@@ -186,12 +181,13 @@ impl Condition {
         }
     }
 
-    /// The number of tests in the formula, as a measure of the work for each candidate.
-    pub fn size(&self) -> usize {
+    /// Whether it takes a list to decide it, and not only a row.
+    pub fn names_lists(&self) -> bool {
         match self {
-            Condition::In(_) | Condition::Column { .. } | Condition::Among(_) => 1,
-            Condition::Not(inner) => inner.size(),
-            Condition::All(clauses) | Condition::AtLeast(_, clauses) => clauses.iter().map(Condition::size).sum(),
+            Condition::In(_) => true,
+            Condition::Column { .. } | Condition::Among(_) => false,
+            Condition::Not(inner) => inner.names_lists(),
+            Condition::All(clauses) | Condition::AtLeast(_, clauses) => clauses.iter().any(Condition::names_lists),
         }
     }
 }

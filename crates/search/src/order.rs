@@ -1,50 +1,63 @@
-//! The order of hits: exactly, and as one number that is cheap to compute and to bound.
+//! The order of hits: exactly, and by a normalized key that is cheap to compute and to bound.
 
 use epochal_model::{Hit, Seq, SortBy, SortKey, Value, number};
 use foldhash::{HashSet, HashSetExt};
 use std::cmp::Ordering;
 
-/// A document's first sort value, such that a higher merit always comes earlier. Equal merits mean equal values,
+/// A document's first sort value, as a number that is higher for those that come earlier. Equal keys mean equal values,
 /// except for keywords, of which only the first bytes count.
-pub type Merit = i128;
+pub type NormalizedKey = i128;
 
-pub fn number_merit(key: &SortKey, number: Option<i64>) -> Merit {
+#[inline]
+pub fn number_key(by: &SortKey, number: Option<i64>) -> NormalizedKey {
     match number {
-        Some(number) => directed(key, number.into()),
-        None if key.missing_first => Merit::MAX,
-        None => Merit::MIN,
+        Some(number) => directed(by, number.into()),
+        None if by.missing_first => NormalizedKey::MAX,
+        None => NormalizedKey::MIN,
     }
 }
 
-pub fn keyword_merit(key: &SortKey, keyword: &[u8]) -> Merit {
+#[inline]
+pub fn score_key(by: &SortKey, score: f64) -> NormalizedKey {
+    number_key(by, Some(score_number(score)))
+}
+
+#[inline]
+pub fn seq_key(by: &SortKey, seq: Seq) -> NormalizedKey {
+    number_key(by, Some(seq.try_into().unwrap_or(i64::MAX)))
+}
+
+pub fn keyword_key(by: &SortKey, keyword: &[u8]) -> NormalizedKey {
     let mut prefix = [0; 16];
     prefix[1..].iter_mut().zip(keyword).for_each(|(to, from)| *to = *from);
-    directed(key, Merit::from_be_bytes(prefix))
+    directed(by, NormalizedKey::from_be_bytes(prefix))
 }
 
-pub fn value_merit(key: &SortKey, value: &Option<Value>) -> Merit {
+pub fn value_key(by: &SortKey, value: &Option<Value>) -> NormalizedKey {
     match value {
-        Some(Value::Keyword(keyword)) => keyword_merit(key, keyword.as_bytes()),
-        Some(Value::Number(number)) => number_merit(key, Some(*number)),
-        None => number_merit(key, None),
+        Some(Value::Keyword(keyword)) => keyword_key(by, keyword.as_bytes()),
+        Some(Value::Number(number)) => number_key(by, Some(*number)),
+        None => number_key(by, None),
     }
 }
 
-fn directed(key: &SortKey, merit: Merit) -> Merit {
-    if key.descending { merit } else { -merit }
+#[inline]
+fn directed(by: &SortKey, key: NormalizedKey) -> NormalizedKey {
+    if by.descending { key } else { -key }
 }
 
 /// A score as a sort value.
+#[inline]
 pub fn score_number(score: f64) -> i64 {
     number::from_f64(f64::from(score as f32))
 }
 
-/// Whether the best scores come first, so that a bound on the score is a bound on the merit.
+/// Whether the best scores come first, so that a bound on the score is a bound on the key.
 pub fn is_led_by_score(sort: &[SortKey]) -> bool {
     matches!(sort, [SortKey { by: SortBy::Score, descending: true, .. }, ..])
 }
 
-/// Whether hits that tie on the first key go by seq, the newest first.
+/// Whether hits that tie on the first value go by seq, the newest first.
 pub fn ties_go_by_seq(sort: &[SortKey]) -> bool {
     matches!(sort, [_] | [_, SortKey { by: SortBy::Seq, descending: true, .. }, ..])
 }
@@ -65,68 +78,60 @@ pub fn compare_hits(sort: &[SortKey], a: &Hit, b: &Hit) -> Ordering {
     compare_values(sort, &a.sort, &b.sort).then(b.seq.cmp(&a.seq))
 }
 
-/// The least that a candidate needs to enter the page.
+/// The least that a match needs to be competitive, that is, to have a chance of a place in the top k.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Bar {
-    pub merit: Merit,
-    /// The oldest version that may enter with just that merit.
+pub struct Threshold {
+    pub key: NormalizedKey,
+    /// The oldest version that is competitive with just that key.
     pub seq: Seq,
 }
 
-impl Bar {
-    /// Lets everything pass.
-    pub const NONE: Bar = Bar { merit: Merit::MIN, seq: 0 };
+impl Threshold {
+    /// Admits everything.
+    pub const NONE: Threshold = Threshold { key: NormalizedKey::MIN, seq: 0 };
 
     /// What it takes to come before this hit.
-    pub fn of(sort: &[SortKey], hit: &Hit) -> Bar {
-        let (Some(key), Some(value)) = (sort.first(), hit.sort.first()) else { return Bar::NONE };
-        let settled_by_seq = ties_go_by_seq(sort) && !matches!(value, Some(Value::Keyword(_)));
-        Bar { merit: value_merit(key, value), seq: if settled_by_seq { hit.seq.saturating_add(1) } else { 0 } }
+    pub fn of(sort: &[SortKey], hit: &Hit) -> Threshold {
+        let (Some(by), Some(value)) = (sort.first(), hit.sort.first()) else { return Threshold::NONE };
+        let is_settled_by_seq = ties_go_by_seq(sort) && !matches!(value, Some(Value::Keyword(_)));
+        Threshold { key: value_key(by, value), seq: if is_settled_by_seq { hit.seq.saturating_add(1) } else { 0 } }
     }
 
-    pub fn admits(self, merit: Merit, seq: Seq) -> bool {
-        (merit, seq) >= (self.merit, self.seq)
+    #[inline]
+    pub fn admits(self, key: NormalizedKey, seq: Seq) -> bool {
+        (key, seq) >= (self.key, self.seq)
+    }
+
+    /// The lowest key that is competitive for some version up to `newest`.
+    #[inline]
+    pub fn least_key(self, newest: Seq) -> NormalizedKey {
+        self.key.saturating_add((newest < self.seq).into())
     }
 }
 
-/// The best hits so far.
-pub struct Page<'a> {
+/// The best hits so far. A document that comes again keeps the best of its sort values.
+pub struct TopHits<'a> {
     sort: &'a [SortKey],
     depth: usize,
     hits: Vec<Hit>,
-    /// How many of the first hits are in order. The others came later.
-    settled: usize,
-    /// Whether a document may come again with other sort values.
-    has_revisions: bool,
 }
 
-impl<'a> Page<'a> {
-    /// A page of up to this depth is sorted after every change.
-    const SHALLOW: usize = 128;
-
-    pub fn new(sort: &'a [SortKey], depth: usize) -> Page<'a> {
-        Page { sort, depth, hits: Vec::new(), settled: 0, has_revisions: false }
+impl<'a> TopHits<'a> {
+    pub fn new(sort: &'a [SortKey], depth: usize) -> TopHits<'a> {
+        TopHits { sort, depth, hits: Vec::new() }
     }
 
-    /// A page on which a document that comes with different sort values keeps the best of them.
-    pub fn with_revisions(sort: &'a [SortKey], depth: usize) -> Page<'a> {
-        Page { has_revisions: true, ..Page::new(sort, depth) }
-    }
-
-    /// Takes in more hits. One that is here already, as when two passes found it, is kept once.
-    pub fn merge(&mut self, hits: impl IntoIterator<Item = Hit>) {
+    pub fn add(&mut self, hits: impl IntoIterator<Item = Hit>) {
         self.hits.extend(hits);
-        // Sorting a deep page for every few hits would take quadratic time, and a bar that lags is merely lenient.
-        if self.hits.len() - self.settled > self.depth.saturating_sub(Page::SHALLOW) / 2
-            && self.hits.len() >= self.depth
-        {
+        if self.hits.len() / 4 > self.depth {
             self.settle();
         }
     }
 
-    /// A hit that is known to have a full page at or before it.
-    pub fn bar(&self) -> Option<&Hit> {
-        self.hits[..self.settled].get(self.depth.checked_sub(1)?)
+    /// The last of the top k, if there are so many.
+    pub fn last(&mut self) -> Option<&Hit> {
+        self.settle();
+        self.hits.get(self.depth.checked_sub(1)?)
     }
 
     /// In order.
@@ -137,13 +142,8 @@ impl<'a> Page<'a> {
 
     fn settle(&mut self) {
         self.hits.sort_by(|a, b| compare_hits(self.sort, a, b));
-        if self.has_revisions {
-            let mut seen = HashSet::with_capacity(self.hits.len());
-            self.hits.retain(|hit| seen.insert(hit.seq));
-        } else {
-            self.hits.dedup_by_key(|hit| hit.seq);
-        }
+        let mut seen = HashSet::with_capacity(self.hits.len());
+        self.hits.retain(|hit| seen.insert(hit.seq));
         self.hits.truncate(self.depth);
-        self.settled = self.hits.len();
     }
 }

@@ -4,8 +4,6 @@
 //! then the packed numbers. A block of seqs is two such blocks: the low halves of their gaps, then the high halves,
 //! which are nearly always zero and so take one byte.
 
-use crate::batch::{Batch, Values};
-use crate::condition::ListId;
 use bitpacking::{BitPacker, BitPacker4x};
 use bytes::Bytes;
 use epochal_model::{Error, ErrorKind, Seq};
@@ -13,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 const BLOCK: usize = BitPacker4x::BLOCK_LEN;
 
-/// Ascending seqs.
+/// Seqs, none of which is below the one before.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PackedSeqs {
     len: usize,
@@ -21,18 +19,9 @@ pub struct PackedSeqs {
     gaps: Bytes,
 }
 
-/// A [`Batch`], which the gateway hands on unread.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct PackedBatch {
-    seqs: PackedSeqs,
-    evidence: Vec<(ListId, PackedFrequencies)>,
-}
-
+/// A frequency for each candidate of a probe. Where only presence matters, that is a bit each.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-enum PackedFrequencies {
-    Same(u32),
-    Each(Bytes),
-}
+pub struct PackedFrequencies(Bytes);
 
 impl PackedSeqs {
     pub fn new(seqs: &[Seq]) -> PackedSeqs {
@@ -45,7 +34,7 @@ impl PackedSeqs {
                 halves
                     .iter_mut()
                     .zip(pairs)
-                    .for_each(|(half, (earlier, later))| *half = ((later - earlier - 1) >> shift) as u32);
+                    .for_each(|(half, (earlier, later))| *half = ((later - earlier) >> shift) as u32);
                 pack(&halves, &mut bytes);
             };
             pack_half(0);
@@ -66,14 +55,14 @@ impl PackedSeqs {
             if bytes.first() == Some(&0) && seq < Seq::MAX / 2 {
                 bytes = &bytes[1..];
                 seqs.extend(low[..len].iter().map(|&low| {
-                    seq += Seq::from(low) + 1;
+                    seq += Seq::from(low);
                     seq
                 }));
                 continue;
             }
             unpack(&mut bytes, &mut high)?;
             seqs.extend(low[..len].iter().zip(&high).map(|(&low, &high)| {
-                let next = seq.checked_add(Seq::from(high) << 32 | Seq::from(low)).and_then(|next| next.checked_add(1));
+                let next = seq.checked_add(Seq::from(high) << 32 | Seq::from(low));
                 (seq, wraps) = (next.unwrap_or(0), wraps || next.is_none());
                 seq
             }));
@@ -85,48 +74,25 @@ impl PackedSeqs {
     }
 }
 
-impl PackedBatch {
-    pub fn new(batch: &Batch) -> PackedBatch {
-        let evidence = batch.evidence.iter().map(|(list, frequencies)| (*list, PackedFrequencies::new(frequencies)));
-        PackedBatch { seqs: PackedSeqs::new(&batch.seqs), evidence: evidence.collect() }
-    }
-
-    pub fn len(&self) -> usize {
-        self.seqs.len
-    }
-
-    pub fn unpack(&self) -> Result<Batch, Error> {
-        let seqs = self.seqs.unpack()?;
-        let evidence = self.evidence.iter().map(|(list, frequencies)| match frequencies {
-            PackedFrequencies::Same(frequency) => Ok((*list, Values::Same(*frequency))),
-            PackedFrequencies::Each(bytes) => {
-                let (mut each, mut bytes) = (room(seqs.len(), bytes)?, &bytes[..]);
-                let mut block = [0; BLOCK];
-                while each.len() < seqs.len() {
-                    unpack(&mut bytes, &mut block)?;
-                    each.extend_from_slice(&block[..BLOCK.min(seqs.len() - each.len())]);
-                }
-                Ok((*list, Values::Each(each)))
-            }
-        });
-        Ok(Batch { evidence: evidence.collect::<Result<_, Error>>()?, seqs, ..Batch::default() })
-    }
-}
-
 impl PackedFrequencies {
-    fn new(frequencies: &Values<u32>) -> PackedFrequencies {
-        match frequencies {
-            Values::Same(frequency) => PackedFrequencies::Same(*frequency),
-            Values::Each(each) => {
-                let mut bytes = Vec::new();
-                for chunk in each.chunks(BLOCK) {
-                    let mut block = [0; BLOCK];
-                    block[..chunk.len()].copy_from_slice(chunk);
-                    pack(&block, &mut bytes);
-                }
-                PackedFrequencies::Each(bytes.into())
-            }
+    pub fn new(frequencies: &[u32]) -> PackedFrequencies {
+        let mut bytes = Vec::new();
+        for chunk in frequencies.chunks(BLOCK) {
+            let mut block = [0; BLOCK];
+            block[..chunk.len()].copy_from_slice(chunk);
+            pack(&block, &mut bytes);
         }
+        PackedFrequencies(bytes.into())
+    }
+
+    /// Those of so many candidates.
+    pub fn unpack(&self, len: usize) -> Result<Vec<u32>, Error> {
+        let mut bytes = &self.0[..];
+        let mut blocks = vec![[0; BLOCK]; len.div_ceil(BLOCK)];
+        blocks.iter_mut().try_for_each(|block| unpack(&mut bytes, block))?;
+        let mut frequencies = blocks.into_flattened();
+        frequencies.truncate(len);
+        Ok(frequencies)
     }
 }
 
@@ -162,11 +128,13 @@ mod tests {
 
     proptest! {
         #[test]
-        fn any_batch_survives_packing(seqs in prop::collection::btree_set(prop_oneof![0..999u64, any::<u64>()], 0..400)) {
-            let frequencies = Values::Each(seqs.iter().map(|&seq| seq as u32).collect());
-            let evidence = vec![(ListId(7), frequencies), (ListId(2), Values::Same(1))];
-            let batch = Batch { seqs: seqs.into_iter().collect(), evidence, ..Batch::default() };
-            prop_assert_eq!(PackedBatch::new(&batch).unpack(), Ok(batch));
+        fn seqs_and_frequencies_survive_packing(
+            mut seqs in prop::collection::vec(prop_oneof![0..999u64, any::<u64>()], 0..400),
+        ) {
+            seqs.sort_unstable();
+            let frequencies: Vec<u32> = seqs.iter().map(|&seq| seq as u32).collect();
+            prop_assert_eq!(PackedFrequencies::new(&frequencies).unpack(seqs.len()), Ok(frequencies));
+            prop_assert_eq!(PackedSeqs::new(&seqs).unpack(), Ok(seqs));
         }
     }
 

@@ -5,7 +5,7 @@
 //! Every operation is monotonic even after rounding, so bounds that are computed in the same way are safe.
 
 use crate::condition::{Condition, ListId};
-use crate::step::{List, nested};
+use crate::step::nested;
 use epochal_model::{ColumnId, Factor, FieldId, FieldKind, Seq, Weight, length};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -50,21 +50,17 @@ pub fn blend(highest: f64, sum: f64, others: f32) -> f64 {
     times(highest, 1.0 - f64::from(others)) + times(sum, others.into())
 }
 
-/// One term's share of a score, by Lucene's formula.
+/// One term's BM25 score, by Lucene's formula.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Bm25 {
     pub list: ListId,
     pub field: FieldId,
     /// Otherwise it is a keyword, whose frequency and length are both 1.
     pub is_text: bool,
-    /// The boost, until [`Score::weigh`] multiplies it by the term's rarity.
+    /// The boost, until [`Score::weigh`] multiplies it by the term's IDF.
     pub weight: f32,
     /// Set by [`Score::weigh`].
     pub mean_length: Option<f32>,
-    /// Likewise. No document that has the term has a lower length code.
-    pub shortest: u8,
-    /// Whether the documents that repeat the term are seen to elsewhere, so that bounds may leave them out.
-    pub is_clipped: bool,
 }
 
 /// A field's totals over the live documents that have it.
@@ -72,8 +68,6 @@ pub struct Bm25 {
 pub struct FieldStatistics {
     pub documents: u64,
     pub length: u64,
-    /// No row in the group that says this has a lower length code.
-    pub shortest: u8,
 }
 
 impl Score {
@@ -146,7 +140,6 @@ impl Score {
                 // The platform's own logarithm may round differently from one machine to the next.
                 term.weight *= libm::log(1.0 + (documents - holders + 0.5) / (holders + 0.5)) as f32;
                 term.mean_length = Some((field.length.max(1) as f64 / documents) as f32);
-                term.shortest = field.shortest;
             }
             Score::Term(_) | Score::Constant(_) | Score::Pooled(_) | Score::Listed(..) => {}
             Score::Sum(parts) | Score::Best(parts, _) => parts.iter_mut().for_each(|part| part.weigh(statistics)),
@@ -154,67 +147,43 @@ impl Score {
         }
     }
 
-    /// See [`Bm25::is_clipped`].
-    pub fn clip(&mut self, is_clipped: &impl Fn(ListId) -> bool) {
-        match self {
-            Score::Constant(_) | Score::Listed(..) => {}
-            Score::Term(term) => term.is_clipped = is_clipped(term.list),
-            Score::Pooled(terms) => terms.iter_mut().for_each(|term| term.is_clipped = is_clipped(term.list)),
-            Score::Sum(parts) | Score::Best(parts, _) => parts.iter_mut().for_each(|part| part.clip(is_clipped)),
-            Score::When(_, inner) | Score::Scaled(inner, _) => inner.clip(is_clipped),
-        }
+    /// Whether every term has its statistics.
+    pub fn is_weighed(&self) -> bool {
+        let mut is_weighed = true;
+        self.for_each_term(&mut |term| is_weighed &= term.mean_length.is_some());
+        is_weighed
     }
 
-    /// The fields whose totals it takes to weigh the terms of the lists that are being measured.
-    pub fn fields_to_measure(&self, lists: &[List]) -> Vec<FieldId> {
-        let mut fields = Vec::new();
-        self.for_each_term(&mut |term| {
-            if !fields.contains(&term.field) && lists.iter().any(|list| list.id == term.list && list.measure) {
-                fields.push(term.field);
-            }
-        });
-        fields
-    }
-
-    /// The highest possible score, given the highest share of each term.
-    pub fn bound(&self, share: &impl Fn(&Bm25) -> f32) -> f64 {
+    /// The highest possible score, given the highest of each term.
+    pub fn bound(&self, of_term: &impl Fn(&Bm25) -> f32) -> f64 {
         match self {
             Score::Constant(score) => f64::from(*score),
-            Score::Term(term) => f64::from(share(term)),
-            Score::Sum(parts) => parts.iter().fold(0.0, |sum, part| sum + part.bound(share)),
-            Score::When(_, inner) => inner.bound(share),
-            // Only a term that is absent has no share. Two that are present may have any frequency between them.
-            Score::Pooled(terms) => f64::from(terms.iter().fold(0.0, |sum, term| match share(term) {
+            Score::Term(term) => f64::from(of_term(term)),
+            Score::Sum(parts) => parts.iter().fold(0.0, |sum, part| sum + part.bound(of_term)),
+            Score::When(_, inner) => inner.bound(of_term),
+            // Only a term that is absent scores nothing. Two that are present may have any frequency between them.
+            Score::Pooled(terms) => f64::from(terms.iter().fold(0.0, |sum, term| match of_term(term) {
                 0.0 => sum,
                 alone if sum == 0.0 => alone,
                 _ => term.weight,
             })),
             Score::Best(parts, others) => {
-                let bounds = parts.iter().map(|part| part.bound(share));
+                let bounds = parts.iter().map(|part| part.bound(of_term));
                 let (highest, sum) = bounds.fold((0.0, 0.0), |(highest, sum), part| (part.max(highest), sum + part));
                 blend(highest, sum, *others)
             }
-            Score::Scaled(inner, scale) => times(inner.bound(share), scale.factor.most.into()),
+            Score::Scaled(inner, scale) => times(inner.bound(of_term), scale.factor.most.into()),
             Score::Listed(_, highest) => f64::from(*highest),
         }
     }
 
-    /// Whether it is never more than its constants and the shares of its terms come to.
+    /// Whether it is never more than its constants and the scores of its terms come to.
     pub fn is_bounded_by_sum(&self) -> bool {
         match self {
             Score::Constant(_) | Score::Term(_) | Score::Pooled(_) | Score::Listed(..) => true,
             Score::Sum(parts) | Score::Best(parts, _) => parts.iter().all(Score::is_bounded_by_sum),
             Score::When(_, inner) => inner.is_bounded_by_sum(),
             Score::Scaled(..) => false,
-        }
-    }
-
-    /// Whether part of the score depends on more than its terms.
-    pub fn is_conditional(&self) -> bool {
-        match self {
-            Score::Constant(_) | Score::Term(_) | Score::Pooled(_) => false,
-            Score::Sum(parts) | Score::Best(parts, _) => parts.iter().any(Score::is_conditional),
-            Score::When(..) | Score::Scaled(..) | Score::Listed(..) => true,
         }
     }
 
@@ -246,35 +215,33 @@ impl Score {
 
 impl Bm25 {
     /// The score of something that has no list, in a text whose length has this code.
-    pub fn score(Weight { rarity, mean_length }: Weight, frequency: u32, length_code: u8) -> f32 {
-        rarity - rarity / (1.0 + frequency as f32 * density(length::decode(length_code), mean_length))
+    pub fn of_weight(Weight { rarity, mean_length }: Weight, frequency: u32, length_code: u8) -> f32 {
+        rarity - rarity / (1.0 + frequency as f32 * norm(length::decode(length_code), mean_length))
     }
 
-    /// What each occurrence is worth in a field whose length has this one-byte code.
-    pub fn density(&self, length_code: i64) -> f32 {
+    /// The length normalization: what each occurrence is worth in a field whose length has this one-byte code.
+    #[inline]
+    pub fn norm(&self, length_code: i64) -> f32 {
         let length = if self.is_text { length::decode(length_code.clamp(0, 255) as u8) } else { 1 };
-        density(length, self.mean_length.unwrap_or(1.0))
+        norm(length, self.mean_length.unwrap_or(1.0))
     }
 
-    pub fn share(&self, frequency: u32, density: f32) -> f32 {
-        self.weight - self.weight / (1.0 + frequency as f32 * density)
+    #[inline]
+    pub fn score(&self, frequency: u32, norm: f32) -> f32 {
+        self.weight - self.weight / (1.0 + frequency as f32 * norm)
     }
 
-    /// The highest share that any document can have.
-    pub fn best_share(&self) -> f32 {
-        self.best_share_at(0)
-    }
-
-    /// The same, among documents whose length code is at least this.
-    pub fn best_share_at(&self, length_code: i64) -> f32 {
+    /// The highest score that any document can have.
+    pub fn max_score(&self) -> f32 {
         match self.mean_length {
             None => f32::INFINITY,
-            Some(_) if self.is_text && !self.is_clipped => self.weight,
-            Some(_) => self.share(1, self.density(length_code.max(self.shortest.into()))),
+            Some(_) if self.is_text => self.weight,
+            Some(_) => self.score(1, self.norm(1)),
         }
     }
 }
 
-fn density(length: u32, mean_length: f32) -> f32 {
+#[inline]
+fn norm(length: u32, mean_length: f32) -> f32 {
     1.0 / (K1 * (1.0 - B + B * length as f32 / mean_length))
 }

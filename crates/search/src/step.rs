@@ -1,11 +1,14 @@
 //! What gateways and groups say to each other.
 
+use crate::Limits;
 use crate::buckets::Buckets;
 use crate::condition::{Condition, ListId, Predicate};
-use crate::packing::{PackedBatch, PackedSeqs};
+use crate::packing::{PackedFrequencies, PackedSeqs};
+use crate::place::Place;
 use crate::score::{FieldStatistics, Score};
 use epochal_model::{
-    Aggregation, Arithmetic, ColumnId, FieldId, FieldKind, Fuzzy, Hit, Schema, Seq, SortKey, Term, Value,
+    Aggregation, Arithmetic, ColumnId, Error, ErrorKind, FieldId, FieldKind, Fuzzy, GroupId, Hit, Mark, Schema, Seq,
+    SortKey, Term, Value,
 };
 use serde::{Deserialize, Deserializer, Serialize, de};
 use smallvec::SmallVec;
@@ -17,37 +20,50 @@ use std::sync::Arc;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Step(pub(crate) Request);
 
-impl Step {
-    /// A rough guess at how many ordinary steps this one is worth. Its budget of postings does not cover the work for
-    /// each term and each hit, and the guess grows faster than they do, so as to tell an expensive search early.
-    pub fn effort(&self) -> u32 {
-        self.effort_with(self.0.lists())
-    }
-
-    /// The same, if it were to consult other lists.
-    pub(crate) fn effort_with(&self, lists: &[List]) -> u32 {
-        let (mut scored, mut depth) = (0, 0);
-        if let Request::Visit(visit) = &self.0 {
-            visit.task.score.for_each_term(&mut |_| scored += 1);
-            depth = visit.task.depth;
-        }
-        let terms: usize = lists.iter().map(|list| list.terms.len()).sum();
-        1 + [terms / 16, scored / 8, depth / 128].iter().map(|&size| size.min(1000).pow(2) as u32).sum::<u32>()
-    }
-}
-
 /// The reply to a [`Step`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Answer(pub(crate) Reply);
 
-/// The terms of a list: a document is in the list if it has any of them.
+impl Step {
+    /// A rough guess at how many milliseconds it takes. The guess grows faster than the work for each term and each hit
+    /// does, so as to tell an expensive search early.
+    pub fn effort(&self) -> u32 {
+        let mut scored = 0;
+        let mut depth = 0;
+        if let Request::Pass(pass) = &self.0 {
+            pass.score.for_each_term(&mut |_| scored += 1);
+            depth = pass.goal.depth;
+        }
+        let terms = self.0.terms().count();
+        1 + [terms / 16, scored / 8, depth / 128].iter().map(|&size| size.min(1000).pow(2) as u32).sum::<u32>()
+    }
+
+    /// Whether it may take long, and wait for steps of its own. Any other step is brief, and waits for nothing.
+    pub fn is_pass(&self) -> bool {
+        matches!(self.0, Request::Pass(_))
+    }
+}
+
+impl Answer {
+    /// How many candidates the step had other groups probe for.
+    pub fn candidates_moved(&self) -> u64 {
+        if let Reply::Passed(results) = &self.0 { results.cost.candidates_moved } else { 0 }
+    }
+
+    /// How many postings it could not skip by the bounds of their blocks.
+    pub fn postings_scanned(&self) -> u64 {
+        if let Reply::Passed(results) = &self.0 { results.cost.postings_scanned } else { 0 }
+    }
+}
+
+/// A document is in a list if it has any of the list's terms.
 pub type Terms = SmallVec<[Term; 1]>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// The statistics of these lists and fields.
+    /// The document frequencies of some lists, and the totals of some fields.
     Measure {
-        lists: Vec<List>,
+        lists: Vec<(ListId, Terms)>,
         fields: Vec<FieldId>,
     },
     /// The first terms between these bounds that some document has.
@@ -58,137 +74,131 @@ pub enum Request {
         near: Option<Fuzzy>,
         budget: u32,
     },
-    Visit(Visit),
-    /// The same as `Measure`, and the postings of short lists too.
-    Collect {
-        lists: Vec<List>,
-        fields: Vec<FieldId>,
-        allowance: Allowance,
-    },
-    /// The postings that each of these lists has among some seqs.
+    Pass(Box<Pass>),
+    /// Which of some versions each of these lists has, dead or alive.
     Probe {
-        lists: Vec<List>,
+        lists: Vec<ProbedList>,
         seqs: PackedSeqs,
     },
 }
 
 impl Request {
-    pub fn lists(&self) -> &[List] {
+    pub fn terms(&self) -> Box<dyn Iterator<Item = &Term> + '_> {
         match self {
-            Request::Measure { lists, .. } | Request::Collect { lists, .. } | Request::Probe { lists, .. } => lists,
-            Request::Visit(visit) => &visit.lists,
-            Request::Expand { .. } => &[],
+            Request::Measure { lists, .. } => Box::new(lists.iter().flat_map(|(_, terms)| terms)),
+            Request::Expand { .. } => Box::new([].into_iter()),
+            Request::Pass(pass) => Box::new(pass.lists.iter().flat_map(|list| &list.terms)),
+            Request::Probe { lists, .. } => Box::new(lists.iter().flat_map(|list| &list.terms)),
         }
     }
-}
-
-/// Which postings a group is to hand over. Dead ones count too.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Allowance {
-    pub range: Range<Seq>,
-    /// The lists that are wanted, and those whose repeaters are wanted failing that.
-    pub whole: Vec<ListId>,
-    pub repeaters: Vec<ListId>,
-    /// The most for one list, for the repeaters of one, and for all.
-    pub longest: u32,
-    pub most_repeaters: u32,
-    pub budget: u32,
-}
-
-/// All that one group has within the range: of a list's postings, or of those of the documents that repeat its word.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Handed {
-    pub list: ListId,
-    pub repeaters: bool,
-    pub postings: PackedBatch,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
-    Measured(Statistics),
+    Measured {
+        lists: Vec<ListStatistics>,
+        fields: Vec<(FieldId, FieldStatistics)>,
+    },
     Expanded {
         terms: Vec<Term>,
         resume_after: Option<Term>,
     },
-    Visited {
-        outcome: Outcome,
-        rest: Option<Rest>,
-        statistics: Statistics,
-        /// For each of the visit's lists, how many postings were read from it or looked for in it.
-        work: SmallVec<[u64; 4]>,
+    Passed(Box<PassResults>),
+    /// The driver is longer than [`Pass::max_postings`], so nothing was done but to measure the group's lists.
+    Declined(Vec<ListStatistics>),
+    Probed {
+        /// For each list, in order.
+        frequencies: Vec<PackedFrequencies>,
+        statistics: Vec<ListStatistics>,
     },
-    /// The driver is longer than [`Drive::longest`], so nothing was done.
-    Declined(Statistics),
-    Collected(Statistics, Vec<Handed>),
-    Probed(Vec<PackedBatch>),
 }
 
-impl Reply {
-    /// How many postings leave the group with it.
-    pub fn postings_moved(&self) -> usize {
-        match self {
-            Reply::Visited { outcome: Outcome::Onward(batch), .. } => batch.len(),
-            Reply::Collected(_, handed) => handed.iter().map(|handed| handed.postings.len()).sum(),
-            Reply::Probed(found) => found.iter().map(PackedBatch::len).sum(),
-            _ => 0,
-        }
-    }
+/// The error for a reply of another kind or shape than was asked for.
+pub fn unexpected(group: GroupId) -> Error {
+    ErrorKind::Unavailable.because(format!("group {} gave an answer that does not fit the search step", group.0))
 }
 
-/// The part of a drive's range that it did not get to.
+/// One group's share of a list's document frequencies. It is exact at the search's epoch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Rest {
-    pub range: Range<Seq>,
-    /// Ascending seqs that would cut it into about a step's work each.
-    pub cuts: Vec<Seq>,
+pub struct ListStatistics {
+    pub list: ListId,
+    pub group: GroupId,
+    /// For each of its terms.
+    pub documents: SmallVec<[u64; 1]>,
 }
 
-/// What a group says of the lists that it was asked to measure. It is exact at the search's epoch.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Statistics {
-    /// For each term of each list, how many documents have it.
-    pub lists: Vec<(ListId, SmallVec<[u64; 1]>)>,
-    /// The totals of the fields in which those lists are scored.
-    pub fields: Vec<(FieldId, FieldStatistics)>,
-}
-
-impl Statistics {
-    /// A list's live postings. A document counts once for each of the terms that it has.
-    pub fn length(&self, list: ListId) -> Option<u64> {
-        let (_, counts) = self.lists.iter().find(|(id, _)| *id == list)?;
-        Some(counts.iter().copied().fold(0, u64::saturating_add))
-    }
-
-    /// Completes the terms of a score that these statistics are about.
-    pub fn weigh(&self, score: &mut Score) {
-        let totals = |field| self.fields.iter().find(|(id, _)| *id == field).map(|(_, totals)| *totals);
-        score.weigh(&|term| self.length(term.list).zip(totals(term.field)));
+impl ListStatistics {
+    /// A document counts once for each of the terms that it has.
+    pub fn postings(&self) -> u64 {
+        self.documents.iter().copied().fold(0, u64::saturating_add)
     }
 }
 
-/// One stop on a trip.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Visit {
-    pub task: Arc<Task>,
-    pub progress: Progress,
-    pub source: Source,
-    /// The lists to consult here, in this order.
+pub struct ProbedList {
+    pub id: ListId,
+    pub terms: Terms,
+    /// Whether frequencies matter, and not only presence.
+    pub is_scored: bool,
+    /// Whether its statistics are wanted.
+    pub measure: bool,
+}
+
+/// Finds the matches among one group's postings of one list.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pass {
+    pub driver: ListId,
+    /// Those that the condition and the score name, and the driver. Their ids ascend.
     pub lists: Vec<List>,
-    /// Whether this is the last stop, which harvests the matches.
-    pub last: bool,
+    /// What is left to decide about a document that is in the driver.
+    pub condition: Condition,
+    /// The pass weighs the terms that have no weight yet.
+    pub score: Score,
+    /// The versions to look among.
+    pub seqs: Range<Seq>,
+    pub goal: Arc<Goal>,
+    /// The counting may end at so many matches.
+    pub count_limit: u64,
+    /// The hit to beat, if earlier passes have filled the page.
+    pub threshold: Option<Hit>,
+    /// If set, a longer driver is declined, since another list would be cheaper.
+    pub max_postings: Option<u64>,
+    /// Whether it may be cut into ranges.
+    pub is_divisible: bool,
+    pub limits: Limits,
 }
 
-/// What all the visits of a trip have in common. A scored term is weighed at the first that measures its list.
+/// What all the passes of a plan are to collect.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Task {
-    pub condition: Condition,
-    pub score: Score,
+pub struct Goal {
     pub sort: Vec<SortKey>,
     pub after: Option<Vec<Option<Value>>>,
-    /// How many of the best hits are wanted: the page and all before it.
+    /// The k of top k: the page, and all hits before it.
     pub depth: usize,
-    /// What is counted over all matches.
     pub aggregations: Vec<Counted>,
+    /// Whether a pass that does not reach its limit is to name its matches, since another may have them too.
+    pub names_matches: bool,
+}
+
+/// A list, as a pass needs to know it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct List {
+    pub probed: ProbedList,
+    pub place: Place,
+    /// Whether no document has two of its terms.
+    pub is_disjoint: bool,
+    /// Set if the rows that have this mark are just those in the list.
+    pub mark: Option<Mark>,
+    /// Whether its terms are words of the text whose signatures the driver's postings carry.
+    pub is_in_signature: bool,
+}
+
+impl std::ops::Deref for List {
+    type Target = ProbedList;
+
+    fn deref(&self) -> &ProbedList {
+        &self.probed
+    }
 }
 
 /// An aggregation, as a group needs to know it.
@@ -219,73 +229,53 @@ impl Counted {
     }
 }
 
-/// How far the search had come when the trip began.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Progress {
-    /// How many more matches must be counted. Past that, only the page matters.
-    pub uncounted: u64,
-    /// The hit to beat, once the page is full.
-    pub bar: Option<Hit>,
-    /// The harvest is to name its matches if there are fewer than this.
-    pub name_below: usize,
-}
-
-/// Where a visit's candidates come from.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Source {
-    Drive(Drive),
-    Carried(PackedBatch),
-}
-
-/// Takes candidates from one of the visit's lists, the newest first.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Drive {
-    /// The driver is the shortest of this many of the first lists. Any that is not measured counts as empty.
-    pub rivals: usize,
-    /// If set, a longer driver is declined, since another group may have a shorter one.
-    pub longest: Option<u64>,
-    pub range: Range<Seq>,
-    /// About how many postings to read.
-    pub budget: u32,
-    /// That of the steps which go on where this one stops.
-    pub later_budget: u32,
-    /// Matches of earlier passes, which are not candidates.
-    pub skip: PackedSeqs,
-}
-
-/// A list, as its group needs to know it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct List {
-    pub id: ListId,
-    pub terms: Terms,
-    /// Whether frequencies matter, and not only presence.
-    pub scored: bool,
-    /// Whether its [`Statistics`] are wanted.
-    pub measure: bool,
-    /// If set, the postings of this term are read in place of the list's, of which they are a part.
-    pub narrowed_to: Option<Term>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Outcome {
-    /// The candidates for the next stop.
-    Onward(PackedBatch),
-    Harvest(Harvest),
-}
-
-/// What one trip adds to the result.
+/// What one pass adds to the result.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Harvest {
-    /// The number of matches. It may fall short once it has reached [`Progress::uncounted`].
+pub struct PassResults {
+    /// The number of matches. It may fall short once it has reached [`Pass::count_limit`].
     pub count: u64,
-    /// The best matches that clear the bar, in order.
+    /// All of them. See [`Goal::names_matches`].
+    pub matches: Option<PackedSeqs>,
+    /// Among these are the best [`Goal::depth`] that beat the threshold.
     pub hits: Vec<Hit>,
     /// The best score that was seen, if scores lead the order.
     pub max_score: Option<f32>,
     /// For each aggregation, every value that a match has.
     pub buckets: Vec<Buckets>,
-    /// All the matches. See [`Progress::name_below`].
-    pub matches: Option<PackedSeqs>,
+    /// What was measured on the way.
+    pub statistics: Vec<ListStatistics>,
+    pub cost: Cost,
+}
+
+/// The work that a pass took.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Cost {
+    pub postings_scanned: u64,
+    /// A candidate counts once for each other group that it went to.
+    pub candidates_moved: u64,
+    /// The rounds of probes that it waited for, one after another.
+    pub rounds: u32,
+    /// The steps that it sent.
+    pub steps: u32,
+    /// For each list and group that was read, about how many rows could have been read in that time.
+    pub work: Vec<(ListId, GroupId, u64)>,
+}
+
+impl PassResults {
+    /// Adds the results of another range of the same pass.
+    pub fn merge(&mut self, other: PassResults) {
+        self.count = self.count.saturating_add(other.count);
+        self.hits.extend(other.hits);
+        self.max_score = self.max_score.into_iter().chain(other.max_score).reduce(f32::max);
+        self.buckets.resize_with(self.buckets.len().max(other.buckets.len()), Buckets::default);
+        self.buckets.iter_mut().zip(other.buckets).for_each(|(sum, buckets)| sum.merge(buckets));
+        self.statistics.extend(other.statistics);
+        self.cost.postings_scanned += other.cost.postings_scanned;
+        self.cost.candidates_moved += other.cost.candidates_moved;
+        self.cost.rounds = self.cost.rounds.max(other.cost.rounds);
+        self.cost.steps += other.cost.steps;
+        self.cost.work.extend(other.cost.work);
+    }
 }
 
 /// Decodes a field through which a type contains itself, so that evaluating it cannot overflow the stack.

@@ -1,5 +1,6 @@
 //! Terms that are split and moved while they are read. Every call is checked as in a random run.
 
+use epochal_model::ErrorKind;
 use epochal_sim::Condition::{Down, Frozen};
 use epochal_sim::Landmark::{PinnedSplitRead, Reissued, TermSettled};
 use epochal_sim::{Shape, Simulation};
@@ -81,8 +82,9 @@ fn a_placement_is_not_settled_while_writes_that_came_before_it_are_yet_to_be_vis
                 // Epochs are still sealed, but the watermark stays where the index is empty.
                 let stalled = cluster.impose(&[3, 5], &[Frozen]);
                 writer.timeout = Duration::from_millis(50);
+                // A slow disk may have a write refused before it is proposed, and the story needs two that were sealed.
                 for _ in 0..2 {
-                    writer.write(0).await.unwrap_err();
+                    while writer.write(0).await.unwrap_err().kind != ErrorKind::OutcomeUnknown {}
                 }
                 client.place_words(0, |home| vec![(home + 1) % shards]).await.unwrap_err();
                 assert_eq!(simulation.coverage().of(TermSettled), 0);

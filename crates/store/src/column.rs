@@ -12,6 +12,8 @@ pub enum ColumnKey {
     Keywords(ColumnId),
     /// The log time after which the row may be dropped.
     Expiry,
+    /// The signature that the row's postings in this column's field are to carry. A segment has it only in those.
+    Signatures(ColumnId),
 }
 
 /// What is known of the numbers that some rows have in a column.
@@ -28,8 +30,6 @@ pub struct Bounds {
 impl Bounds {
     /// Of no rows.
     pub(crate) const EMPTY: Bounds = Bounds { min: i64::MAX, max: i64::MIN, missing: false };
-    /// Of rows that lack the column.
-    pub(crate) const ABSENT: Bounds = Bounds { missing: true, ..Bounds::EMPTY };
 
     #[inline]
     pub(crate) fn include(&mut self, value: i64) {

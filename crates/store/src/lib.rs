@@ -58,7 +58,7 @@ mod damage;
 mod deaths;
 mod interner;
 mod maintain;
-pub mod mask;
+mod mask;
 mod memtable;
 mod past;
 mod rank;
@@ -72,11 +72,9 @@ pub use checkpoint::{Export, Space};
 pub use column::Bounds;
 pub use damage::Damage;
 pub use interner::Key;
-pub use mask::Mask;
-pub use read::{
-    Block, BlockBounds, Detail, Inline, Keywords, Numbering, Numbers, Part, Postings, Renumbering, Row, Snapshot,
-};
-pub use segment::{Fates, check_file};
+pub use mask::{Mask, Masks, Verdict};
+pub use read::{Interval, Keywords, Numbering, Numbers, Part, Postings, Renumbering, Row, Snapshot, Superblock};
+pub use segment::check_file;
 pub use store::{Options, Store, Unreadable};
 
 /// A row's place in its [`Part`]. It ascends with the row's seq.
@@ -84,3 +82,5 @@ pub type RowId = u32;
 
 /// The postings in each block of a list but the last.
 pub const BLOCK: usize = 128;
+/// The blocks in each [`Superblock`] of a list but the last.
+pub const SUPERBLOCK: usize = 32;

@@ -1,9 +1,132 @@
-//! Choosing among the postings of a block.
+//! Choosing among the postings of a block, or of a superblock.
 
-use crate::BLOCK;
+use crate::{BLOCK, SUPERBLOCK};
+use std::ops::{BitAnd, BitOr, Sub};
 
 /// A bit for each posting of a block.
 pub type Mask = u128;
+
+/// A bit for each posting of a [`Superblock`](crate::Superblock). Subtraction is that of sets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Masks(pub [Mask; SUPERBLOCK]);
+
+/// What a test could tell of some postings. Those that are `certain` to pass are `possible` too.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs)]
+pub struct Verdict {
+    pub certain: Masks,
+    pub possible: Masks,
+}
+
+impl Masks {
+    /// No posting.
+    pub const NONE: Masks = Masks([0; SUPERBLOCK]);
+
+    /// Whether no bit is set.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().fold(0, |any, mask| any | mask) == 0
+    }
+
+    /// How many bits are set.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|mask| mask.count_ones() as usize).sum()
+    }
+
+    /// The blocks that have a bit set, each with its place and its mask.
+    #[inline]
+    pub fn blocks(&self) -> impl DoubleEndedIterator<Item = (usize, Mask)> {
+        self.0.iter().copied().enumerate().filter(|&(_, mask)| mask != 0)
+    }
+
+    /// Appends, for each of the `wanted` postings in order, what `make` gives for whether its bit is set here.
+    #[inline]
+    pub fn append<T>(&self, wanted: &Masks, out: &mut Vec<T>, make: impl Fn(bool) -> T) {
+        for (block, wanted) in wanted.blocks() {
+            let halves = [self.0[block] as u64, (self.0[block] >> 64) as u64];
+            extend(out, wanted, |place| make(halves[place / 64 % 2] >> (place % 64) & 1 == 1));
+        }
+    }
+
+    /// Visits its postings, all of which are `wanted`, by their places among those.
+    #[inline]
+    pub fn each_among(&self, wanted: &Masks, mut each: impl FnMut(usize)) {
+        let mut before = 0;
+        for (&own, wanted) in self.0.iter().zip(wanted.0) {
+            let mut rest = own;
+            while rest != 0 {
+                each(before + (wanted & (rest - 1) & !rest).count_ones() as usize);
+                rest &= rest - 1;
+            }
+            before += wanted.count_ones() as usize;
+        }
+    }
+
+    /// Those of its postings that pass, given whether each does, in order.
+    pub(crate) fn filter(&self, mut passes: impl Iterator<Item = bool>) -> Masks {
+        let mut passing = Masks::NONE;
+        for (block, mask) in self.blocks() {
+            for (mut word, start) in [(mask as u64, 0), ((mask >> 64) as u64, 64)] {
+                let mut kept = 0;
+                while word != 0 {
+                    let lowest = word & word.wrapping_neg();
+                    kept |= lowest * u64::from(passes.next() == Some(true));
+                    word ^= lowest;
+                }
+                passing.0[block] |= Mask::from(kept) << start;
+            }
+        }
+        passing
+    }
+
+    #[inline]
+    fn combine(mut self, other: Masks, operation: impl Fn(Mask, Mask) -> Mask) -> Masks {
+        self.0.iter_mut().zip(other.0).for_each(|(ours, theirs)| *ours = operation(*ours, theirs));
+        self
+    }
+}
+
+impl BitAnd for Masks {
+    type Output = Masks;
+
+    #[inline]
+    fn bitand(self, other: Masks) -> Masks {
+        self.combine(other, |ours, theirs| ours & theirs)
+    }
+}
+
+impl BitOr for Masks {
+    type Output = Masks;
+
+    #[inline]
+    fn bitor(self, other: Masks) -> Masks {
+        self.combine(other, |ours, theirs| ours | theirs)
+    }
+}
+
+impl Sub for Masks {
+    type Output = Masks;
+
+    #[inline]
+    fn sub(self, other: Masks) -> Masks {
+        self.combine(other, |ours, theirs| ours & !theirs)
+    }
+}
+
+impl Verdict {
+    /// Just these pass.
+    #[inline]
+    pub fn exactly(passing: Masks) -> Verdict {
+        Verdict { certain: passing, possible: passing }
+    }
+
+    /// Any of these may pass, and no others.
+    #[inline]
+    pub fn at_most(possible: Masks) -> Verdict {
+        Verdict { certain: Masks::NONE, possible }
+    }
+}
 
 /// The mask of the first so many postings.
 #[inline]
@@ -13,7 +136,7 @@ pub fn first(len: usize) -> Mask {
 
 /// Appends `make(place)` for each place in a mask, in order.
 #[inline]
-pub fn extend<T>(out: &mut Vec<T>, mask: Mask, make: impl Fn(usize) -> T) {
+pub(crate) fn extend<T>(out: &mut Vec<T>, mask: Mask, make: impl Fn(usize) -> T) {
     // Ranges tell the vector their lengths, so it checks its room only once for each.
     for (mut word, start) in [(mask as u64, 0), ((mask >> 64) as u64, 64)] {
         out.extend((0..word.count_ones()).map(|_| {
@@ -24,11 +147,11 @@ pub fn extend<T>(out: &mut Vec<T>, mask: Mask, make: impl Fn(usize) -> T) {
     }
 }
 
-/// The places whose flags are set.
+/// The places of a block whose items pass. It is written so that the compiler uses SIMD.
 #[inline]
-pub(crate) fn of(flags: &[bool; BLOCK]) -> Mask {
+pub(crate) fn passing<T: Copy>(items: &[T; BLOCK], passes: impl Fn(T) -> bool) -> Mask {
+    let flags: [u8; BLOCK] = std::array::from_fn(|place| u8::from(passes(items[place])));
     // The product gathers the lowest bits of eight bytes in its top byte.
-    let byte =
-        |eight: [bool; 8]| (u64::from_le_bytes(eight.map(u8::from)).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
+    let byte = |eight: [u8; 8]| (u64::from_le_bytes(eight).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
     Mask::from_le_bytes(std::array::from_fn(|place| byte(flags.as_chunks().0[place])))
 }

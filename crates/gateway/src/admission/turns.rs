@@ -78,14 +78,6 @@ impl Turn {
         Ok(self.turns.long_steps.acquire().await.ok())
     }
 
-    /// Lets several steps be sent as one, unless the read is long or they would make it so.
-    pub fn spend_if_short(&self, effort: u32) -> bool {
-        let mut held = self.held.lock();
-        let is_short = held.ticket.is_some() && held.effort.saturating_add(effort) <= EFFORT_OF_A_SHORT_READ;
-        held.effort += if is_short { effort } else { 0 };
-        is_short
-    }
-
     /// Counts the read as work that got done.
     pub fn finish(&self) {
         if let Some(ticket) = self.held.lock().ticket.take() {

@@ -18,7 +18,7 @@ use epochal_model::{
 use epochal_platform::Deadline;
 use epochal_replica::Hedge;
 use epochal_replica::messages::{Fetch, Refusal, RunStep, Wanted};
-use epochal_search::{Answer, FEW_POSTINGS, Groups, Journey, Log, Profile, Step, Watched, escort};
+use epochal_search::{Answer, Groups, Limits, Profile, Step, Watched};
 use futures::future::{join, try_join_all};
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -415,23 +415,17 @@ impl<'a> IndexAtEpoch<'a> {
 impl Groups for IndexAtEpoch<'_> {
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
         let long_step = self.reader.attempt.turn.step(step.effort()).await?;
-        let aside_within = long_step.as_ref().map(|_| self.reader.deadline().left());
-        let request = RunStep { group, index: self.index.id, epoch: self.reader.epoch, step, aside_within };
-        let hedge = if aside_within.is_some() { Hedge::IfSilent } else { Hedge::Soon };
+        let is_long = long_step.is_some();
+        let time_left = self.reader.deadline().left();
+        let silent_nodes = self.reader.gateway.routes.silent_nodes();
+        let Reader { epoch, .. } = *self.reader;
+        let request = RunStep { group, index: self.index.id, epoch, step, time_left, is_long, silent_nodes };
+        let hedge = if is_long { Hedge::IfSilent } else { Hedge::Soon };
         self.replies.admit(self.reader.ask(ReplicaSet::Group(group), &request, hedge).await??)
     }
 
-    async fn send(&self, journey: Journey) -> Result<Log, Error> {
-        let Reader { gateway, epoch, attempt, .. } = self.reader;
-        // The steps of a long read take turns one by one.
-        if !attempt.turn.spend_if_short(journey.effort()) {
-            return escort(self, journey).await;
-        }
-        self.replies.admit(gateway.courier.send(self.index.id, *epoch, journey, |journey| escort(self, journey)).await?)
-    }
-
-    fn most_to_escort(&self) -> u64 {
-        self.reader.gateway.host.limit(FEW_POSTINGS as usize) as u64
+    fn limits(&self) -> Limits {
+        Limits::NORMAL.map(|usual| self.reader.gateway.host.limit(usual))
     }
 
     fn count_work(&self, group: GroupId, term: &Term, postings: u64) {

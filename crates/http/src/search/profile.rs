@@ -22,16 +22,20 @@ impl Searcher<'_> {
 
     /// The clients that have types for a profile require each shard's `id`, `searches` and `aggregations`.
     pub fn into_profile(self) -> Option<Json> {
-        let (index, Profile { shards, steps, postings_moved, documents_checked }) =
-            (self.index, self.profile?.into_inner());
+        let index = self.index;
+        let Profile { plans, shards, steps, rounds, postings_scanned, postings_moved, documents_checked } =
+            self.profile?.into_inner();
         let shard = |(shard, steps): (u32, u64)| {
             let group = index.group_of_shard(shard).0;
             let id = format!("[group-{group}][{}][{shard}]", index.name);
             json!({"id": id, "shard": shard, "group": group, "steps": steps, "searches": [], "aggregations": []})
         };
         Some(json!({
+            "plans": plans,
             "shards_touched": shards.len(),
             "steps": steps,
+            "rounds": rounds,
+            "postings_scanned": postings_scanned,
             "postings_moved": postings_moved,
             "documents_checked": documents_checked,
             "shards": Vec::from_iter(shards.into_iter().map(shard)),

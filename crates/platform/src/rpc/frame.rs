@@ -53,12 +53,10 @@ pub enum Kind {
     Pong,
     /// A long request is still arriving. A ping would be stuck behind it.
     Progress,
-    /// A request that gets no answer, whatever becomes of it.
-    Notice,
 }
 
-const KINDS: [Kind; 8] =
-    [Kind::Request, Kind::Reply, Kind::Refused, Kind::Failed, Kind::Ping, Kind::Pong, Kind::Progress, Kind::Notice];
+const KINDS: [Kind; 7] =
+    [Kind::Request, Kind::Reply, Kind::Refused, Kind::Failed, Kind::Ping, Kind::Pong, Kind::Progress];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Header {

@@ -43,7 +43,6 @@ pub struct Link {
     calls: Mutex<Calls>,
     next_call: AtomicU64,
     responsive: AtomicBool,
-    connected: AtomicBool,
 }
 
 #[derive(Default)]
@@ -51,16 +50,14 @@ struct Calls {
     waiting: BTreeMap<u64, oneshot::Sender<Answer>>,
     /// Requests and pings not yet answered, including those that nobody waits for any more.
     owed: usize,
-    /// Whether a notice has been sent that no ping has followed.
-    has_told: bool,
     /// Why calls fail at once, while they do.
     down: Option<Arc<str>>,
 }
 
 impl Link {
     pub fn new(peer: Address) -> Link {
-        let (outbox, calls, next_call, connected) = Default::default();
-        Link { peer, outbox, calls, next_call, responsive: AtomicBool::new(true), connected }
+        let (outbox, calls, next_call) = Default::default();
+        Link { peer, outbox, calls, next_call, responsive: AtomicBool::new(true) }
     }
 
     pub fn call<R: Request>(self: Arc<Link>, cluster: Option<u64>, request: &R) -> Call<R> {
@@ -88,24 +85,6 @@ impl Link {
         Call { link: self, id, answer, answered: false, request: PhantomData }
     }
 
-    pub fn tell<R: Request>(&self, cluster: Option<u64>, request: &R) -> bool {
-        let header = Header { kind: Kind::Notice, call: 0, method: R::METHOD, cluster };
-        let queued = frame::encode(header, request, |frame| {
-            let mut calls = self.calls.lock();
-            let can_go = calls.down.is_none() && self.outbox.has_room(frame.len());
-            if can_go {
-                calls.has_told = true;
-                self.outbox.push_or_take(frame);
-            }
-            can_go
-        });
-        queued == Ok(true)
-    }
-
-    pub fn is_connected(&self) -> bool {
-        self.connected.load(Relaxed)
-    }
-
     pub fn is_responsive(&self) -> bool {
         self.responsive.load(Relaxed)
     }
@@ -130,7 +109,6 @@ impl Link {
     fn fail(&self, error: Error, down: Option<Arc<str>>) {
         let mut calls = self.calls.lock();
         self.responsive.store(false, Relaxed);
-        self.connected.store(false, Relaxed);
         let failed = std::mem::replace(&mut *calls, Calls { down, ..Calls::default() });
         self.outbox.clear();
         drop(calls);
@@ -150,7 +128,6 @@ impl Link {
                 match link.connect(&rpc).await {
                     Ok(stream) => {
                         link.responsive.store(true, Relaxed);
-                        link.connected.store(true, Relaxed);
                         let Err(error) = link.exchange(Connection::new(stream)).await;
                         super::report(&link.peer, &error);
                         link.fail(Error::Lost(link.blame(error)), None);
@@ -221,9 +198,7 @@ impl Link {
             Kind::Failed => Some(Err(Error::Lost(cause()))),
             Kind::Pong => None,
             Kind::Progress => return Ok(()),
-            Kind::Request | Kind::Notice | Kind::Ping => {
-                return Err(damage(format!("the peer answered with a {:?}", header.kind)));
-            }
+            Kind::Request | Kind::Ping => return Err(damage(format!("the peer answered with a {:?}", header.kind))),
         };
         self.responsive.store(true, Relaxed);
         let mut calls = self.calls.lock();
@@ -262,10 +237,6 @@ impl Watchdog<'_> {
         while !self.armed || self.timer.as_mut().poll(cx).is_ready() {
             let heard = std::mem::take(&mut self.heard);
             self.silent_ticks = if heard || !self.armed { 0 } else { self.silent_ticks + 1 };
-            // Notices get no answer, so only a ping can tell that they are being lost.
-            if std::mem::take(&mut link.calls.lock().has_told) {
-                link.ping();
-            }
             self.armed = link.calls.lock().owed > 0;
             if !self.armed {
                 break;

@@ -167,17 +167,6 @@ impl Rpc {
         self.link(links, to).call(cluster, request)
     }
 
-    /// Like [`Rpc::call`], but the peer sends nothing back, which saves a message. False if it could not even be queued.
-    pub fn tell<R: Request<Reply = ()>>(&self, to: &Address, request: &R) -> bool {
-        let cluster = *self.0.cluster.read();
-        self.link(&self.0.links, to).tell(cluster, request)
-    }
-
-    /// Whether there is a connection to a peer. If not, one is made for the next time.
-    pub fn is_connected(&self, peer: &Address) -> bool {
-        self.link(&self.0.links, peer).is_connected()
-    }
-
     /// How many requests have come in, from this process too.
     pub fn calls_served(&self) -> u64 {
         self.0.calls_served.load(Relaxed)

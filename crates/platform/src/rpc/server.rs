@@ -41,15 +41,13 @@ pub fn erase<R: Request, F: Future<Output = R::Reply> + Send + 'static>(
 /// Where the answer to one request goes.
 #[derive(Clone)]
 pub struct Caller {
-    /// A notice has none.
-    outbox: Option<Arc<Outbox>>,
+    outbox: Arc<Outbox>,
     call: u64,
 }
 
 impl Caller {
     fn answer(&self, kind: Kind, body: &impl Serialize) {
-        let Some(outbox) = &self.outbox else { return };
-        let send = |frame: &mut Vec<u8>| outbox.push_or_take(frame);
+        let send = |frame: &mut Vec<u8>| self.outbox.push_or_take(frame);
         if let Err(cause) = frame::encode(Header::new(kind, self.call), body, send) {
             tracing::error!(cause, "a reply cannot be sent");
             let _ = frame::encode(Header::new(Kind::Failed, self.call), &format!("no reply, as {cause}"), send);
@@ -116,7 +114,7 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
             }
             match connection.next_frame()? {
                 Some((header, body)) => match header.kind {
-                    Kind::Request | Kind::Notice => copying(body.len(), || dispatch(rpc, peer, header, body, &outbox)),
+                    Kind::Request => copying(body.len(), || dispatch(rpc, peer, header, body, &outbox)),
                     Kind::Ping => outbox.push(&frame::signal(Kind::Pong)),
                     kind => return Poll::Ready(Err(damage(format!("the peer sent a {kind:?} unasked")))),
                 },
@@ -144,7 +142,7 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
 fn dispatch(rpc: &Rpc, peer: &str, header: Header, body: &[u8], outbox: &Arc<Outbox>) {
     let host = &rpc.0.host;
     rpc.0.calls_served.fetch_add(1, Relaxed);
-    let caller = Caller { outbox: (header.kind == Kind::Request).then(|| outbox.clone()), call: header.call };
+    let caller = Caller { outbox: outbox.clone(), call: header.call };
     let started = catch_unwind(AssertUnwindSafe(|| {
         let mut work = handler(rpc, header)?(body, caller.clone())
             .inspect_err(|cause| tracing::warn!(peer, cause, "a request is unreadable"))?;

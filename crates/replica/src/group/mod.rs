@@ -7,21 +7,21 @@ mod changes;
 mod feeds;
 pub mod pause;
 pub mod relay;
+mod steps;
+
+pub(crate) use steps::run_step;
 
 use crate::context::Context;
 use crate::decode;
 use crate::group::feeds::Feeds;
 use crate::group::relay::relay_of;
 use crate::keeper::Upstream;
-use crate::messages::{CountWritten, GroupRecord, ReadRelayed, Refusal, RunStep};
+use crate::messages::{CountWritten, GroupRecord, ReadRelayed, Refusal};
 use crate::replica::Replica;
 use crate::routes::Hedge;
 use bytes::Bytes;
-use epochal_model::{Epoch, Error, GroupId, IndexId, ReplicaSet, Term};
-use epochal_search::Answer;
-use epochal_store::{Snapshot, Store};
+use epochal_model::{Epoch, GroupId, ReplicaSet, Term};
 use std::{io, sync::atomic::Ordering::Relaxed};
-use tokio::time::timeout;
 
 pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
     let GroupRecord::<Bytes> { head, changes } = decode(record)?;
@@ -31,22 +31,6 @@ pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
     }
     let pauses = record.len() <= replica.host.limit(pause::PAUSING_BYTES) && !replica.is_straggling.load(Relaxed);
     replica.store.apply_with(&head, &changes.by_index, || pauses.then(|| replica.pause.begin()))
-}
-
-pub(crate) async fn run_step(replica: &Replica, request: RunStep) -> Result<Result<Answer, Error>, Refusal> {
-    let snapshot = snapshot_for_step(replica, request.index, request.epoch).await?;
-    let answer = move |store: &Store| store.read(|| epochal_search::answer(&snapshot, &request.step));
-    let Some(time_left) = request.aside_within else { return Ok(answer(&replica.store)?) };
-    let store = replica.store.clone();
-    // By the time of this refusal, its gateway has given up too.
-    let turn = timeout(time_left, replica.steps_aside.clone().acquire_owned()).await.map_err(|_| Refusal::Behind)?;
-    Ok(replica.host.background(move || (answer(&store), turn).0).await?)
-}
-
-pub(crate) async fn snapshot_for_step(replica: &Replica, index: IndexId, epoch: Epoch) -> Result<Snapshot, Refusal> {
-    replica.host.spread().await;
-    replica.pause.wait_out().await;
-    replica.snapshot(index, epoch).await
 }
 
 pub(crate) fn count_written(replica: &Replica, request: CountWritten) -> Result<Vec<u64>, Refusal> {

@@ -6,7 +6,6 @@ mod tenancy;
 pub use life::Stopped;
 
 use crate::context::Context;
-use crate::courier;
 use crate::group;
 use crate::group::relay::Relay;
 use crate::messages::*;
@@ -59,10 +58,7 @@ impl Replicas {
         rpc.serve_with(&this, |this, r: Unstage| async move { this.unstage(r) });
         rpc.serve_with(&this, |this, r: ReadSlice| async move { this.slice(r) });
         rpc.serve_with(&this, |this, r: RunStep| async move {
-            group::run_step(&*this.replica(ReplicaSet::Group(r.group))?, r).await
-        });
-        rpc.serve_with(&this, |this, r: Forward| async move {
-            courier::carry(&this.context.rpc, this.replica(ReplicaSet::Group(r.journey.group())), r).await
+            group::run_step(&this.context.routes, &*this.replica(ReplicaSet::Group(r.group))?, r).await
         });
         rpc.serve_with(&this, |this, r: CountWritten| async move {
             group::count_written(&*this.replica(ReplicaSet::Group(r.group))?, r)

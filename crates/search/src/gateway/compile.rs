@@ -1,13 +1,13 @@
 //! Turns a query into a condition and a score over lists and columns.
 
-use super::dictionary::TermRange;
-use super::place::Place;
-use super::{Estimates, Pace};
+use super::expand::TermRange;
+use super::{Estimates, Groups, Searcher};
 use crate::condition::{Condition, ListId, Predicate};
+use crate::place::Place;
 use crate::score::{Bm25, Score};
 use crate::step::Terms;
 use epochal_model::{
-    Bool, Effect, Error, ErrorKind, Field, FieldId, FieldKind, GroupId, Index, Mark, Query, Term, Weight,
+    Bool, Effect, Error, ErrorKind, Field, FieldId, FieldKind, Index, Mark, Query, Search, SortBy, Term, Weight,
 };
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -16,54 +16,99 @@ const MAX_DEPTH: usize = 120;
 /// Keeps every weight finite, so that no score is NaN.
 const MAX_BOOST: f32 = 1e30;
 
+/// A query in terms of lists and columns.
+pub struct Compiled {
+    /// It is sure to have a cover.
+    pub condition: Condition,
+    /// Zero unless it `is_scored`.
+    pub score: Score,
+    pub is_scored: bool,
+    /// By [`ListId`].
+    pub lists: Vec<CompiledList>,
+}
+
 /// A list, as the planner knows it.
-pub struct PlannedList {
+pub struct CompiledList {
     pub place: Place,
     pub terms: Terms,
     /// Whether its frequencies go into the score.
-    pub scored: bool,
+    pub is_scored: bool,
     /// Set if it is a piece of a set in which no document is twice: the number of the first piece.
     pub piece_of: Option<ListId>,
-    /// Set if these keywords in this field's column tell just who is in the list.
+    /// Set if these keywords in this field's column tell just who is in the list. They ascend.
     pub keywords: Option<(FieldId, Vec<String>)>,
     /// Set if it is of one split term, and this tells just who is in it.
     pub mark: Option<Mark>,
-    /// Its live postings, once it has been measured.
-    pub length: Option<u64>,
-    /// About how many postings it had when other searches measured its terms.
+    /// About how many live postings it has, if any search has measured it lately.
     pub estimate: Option<u64>,
-    /// If it is split, what its groups have said of it so far: their postings, and the shortest length of the field.
-    pub measured: BTreeMap<GroupId, (u64, u8)>,
+    /// Whether that was this one, which makes the estimate exact.
+    pub is_measured: bool,
 }
 
-pub struct Compiler<'a> {
+impl Compiled {
+    pub fn list(&self, id: ListId) -> &CompiledList {
+        &self.lists[id.0 as usize]
+    }
+}
+
+impl CompiledList {
+    /// All of its terms are of one field, or of none.
+    pub fn field(&self) -> Option<FieldId> {
+        Term::field_of(self.terms[0].as_bytes())
+    }
+
+    /// Whether no document has two of its terms.
+    pub fn is_disjoint(&self) -> bool {
+        self.terms.len() == 1 || self.piece_of.is_some()
+    }
+}
+
+impl<G: Groups> Searcher<'_, G> {
+    pub(super) async fn compile(&self, search: &Search) -> Result<Compiled, Error> {
+        check(self.index, search)?;
+        let is_scored = search.size > 0 && search.sort.iter().any(|key| key.by == SortBy::Score);
+        let compiler = |expansions: Vec<Vec<Term>>| Compiler {
+            index: self.index,
+            estimates: self.estimates,
+            shortest_alone: u64::from(self.groups.limits().short_list) / 2,
+            lists: Vec::new(),
+            ranges: Vec::new(),
+            expansions: expansions.into_iter(),
+        };
+        let (compiled, ranges) = compiler(Vec::new()).compile(&search.query, is_scored)?;
+        if ranges.is_empty() {
+            return Ok(compiled);
+        }
+        let mut expansions = Vec::new();
+        for range in &ranges {
+            expansions.push(self.expand(range).await?);
+        }
+        Ok(compiler(expansions).compile(&search.query, is_scored)?.0)
+    }
+}
+
+struct Compiler<'a> {
     index: &'a Index,
     estimates: &'a Estimates,
     /// A term that is thought to have more postings than this gets a list to itself.
     shortest_alone: u64,
     /// By [`ListId`].
-    pub lists: Vec<PlannedList>,
+    lists: Vec<CompiledList>,
     /// The ranges that only the dictionaries can resolve, in the order met.
-    pub ranges: Vec<TermRange>,
+    ranges: Vec<TermRange>,
     /// The terms of those ranges. A first compilation finds the ranges, and a second is given their terms.
     expansions: std::vec::IntoIter<Vec<Term>>,
 }
 
-impl<'a> Compiler<'a> {
-    pub fn new(pace: Pace, estimates: &'a Estimates, index: &'a Index, expansions: Vec<Vec<Term>>) -> Compiler<'a> {
-        let (shortest_alone, expansions) = (u64::from(pace.first_batch) / 4, expansions.into_iter());
-        Compiler { index, estimates, shortest_alone, lists: Vec::new(), ranges: Vec::new(), expansions }
-    }
-
-    /// The condition is sure to have a cover. The score is zero unless `scored`.
-    pub fn compile(&mut self, query: &Query, scored: bool) -> Result<(Condition, Score), Error> {
-        let (mut condition, score) = self.query(query, scored.then_some(1.0), 0)?;
+impl Compiler<'_> {
+    fn compile(mut self, query: &Query, is_scored: bool) -> Result<(Compiled, Vec<TermRange>), Error> {
+        let (mut condition, score) = self.query(query, is_scored.then_some(1.0), 0)?;
         if condition.cover(&|_| 1).is_none() {
             let shards = 0..self.index.shards.min(self.index.groups.into());
             let pieces = shards.map(|shard| (Place::Whole(self.index.group_of_shard(shard)), Term::every_document()));
             condition = Condition::all([self.disjoint_lists(pieces), condition]);
         }
-        Ok((condition, score))
+        Ok((Compiled { condition, score, is_scored, lists: self.lists }, self.ranges))
     }
 
     /// The score holds for documents that meet the condition. Without a `boost`, none is wanted.
@@ -204,8 +249,8 @@ impl<'a> Compiler<'a> {
         let is_text = field(self.index, id)?.kind == FieldKind::Text;
         let term = Term::new(id, value.as_bytes());
         let list = self.lists_of([(Place::of(self.index, &term), term)])[0];
-        self.lists[list.0 as usize].scored = is_text;
-        let term = Bm25 { list, field: id, is_text, weight: boost, mean_length: None, shortest: 0, is_clipped: false };
+        self.lists[list.0 as usize].is_scored = is_text;
+        let term = Bm25 { list, field: id, is_text, weight: boost, mean_length: None };
         Ok((Condition::In(list), Score::Term(term)))
     }
 
@@ -217,11 +262,7 @@ impl<'a> Compiler<'a> {
         let terms = values.iter().filter(|_| field.indexed).map(|value| Term::new(id, value.as_bytes()));
         let lists = self.lists_of(terms.map(|term| (Place::of(index, &term), term)));
         if !field.doc_values || field.kind == FieldKind::Boolean {
-            let option = |list: ListId| match self.lists[list.0 as usize].mark {
-                Some(mark) => Condition::marked(mark, vec![list]),
-                None => Condition::In(list),
-            };
-            return Ok(Condition::at_least(1, lists.into_iter().map(option)));
+            return Ok(Condition::in_any(lists));
         }
         let prefix = Term::new(id, b"").as_bytes().len();
         for list in &lists {
@@ -251,10 +292,10 @@ impl<'a> Compiler<'a> {
     }
 
     /// Makes a list for each group that has some of the terms, since that saves steps. But long terms stay alone,
-    /// which lets their groups sieve them by the values beside their postings.
+    /// which lets them be estimated, marked and split one by one.
     fn lists_of(&mut self, terms: impl IntoIterator<Item = (Place, Term)>) -> Vec<ListId> {
         let judge = |(place, term): (Place, Term)| {
-            let estimates = place.groups(self.index).into_iter().map(|at| self.estimates.get(self.index.id, at, &term));
+            let estimates = place.groups().into_iter().map(|at| self.estimates.get(self.index.id, at, &term));
             let estimate: Option<u64> = estimates.sum();
             let is_alone = place.whole().is_none() || estimate > Some(self.shortest_alone);
             (place, is_alone, term, estimate)
@@ -265,10 +306,10 @@ impl<'a> Compiler<'a> {
         terms.sort_by_key(|(place, is_alone, ..)| (place.whole(), *is_alone));
         let first = self.lists.len() as u32;
         self.lists.extend(terms.chunk_by(|a, (place, is_alone, ..)| a.0 == *place && !is_alone).map(|together| {
-            PlannedList {
+            CompiledList {
                 place: together[0].0.clone(),
                 terms: together.iter().map(|(_, _, term, _)| term.clone()).collect(),
-                scored: false,
+                is_scored: false,
                 piece_of: None,
                 keywords: None,
                 mark: if let [(_, _, term, _)] = together {
@@ -276,9 +317,8 @@ impl<'a> Compiler<'a> {
                 } else {
                     None
                 },
-                length: None,
                 estimate: together.iter().map(|&(.., estimate)| estimate).sum(),
-                measured: BTreeMap::new(),
+                is_measured: false,
             }
         }));
         (first..self.lists.len() as u32).map(ListId).collect()
@@ -288,4 +328,19 @@ impl<'a> Compiler<'a> {
 pub fn field(index: &Index, id: FieldId) -> Result<&Field, Error> {
     let missing = || ErrorKind::IllegalArgument.because(format!("index [{}] has no field number {}", index.name, id.0));
     index.schema.fields.get(usize::from(id.0)).ok_or_else(missing)
+}
+
+fn check(index: &Index, search: &Search) -> Result<(), Error> {
+    if search.sort.is_empty() || search.after.as_ref().is_some_and(|after| after.len() != search.sort.len()) {
+        return Err(ErrorKind::IllegalArgument.because("a search needs a sort key, and search_after a value for each"));
+    }
+    let sorted = search.sort.iter().filter_map(|key| if let SortBy::Field(id, _) = key.by { Some(id) } else { None });
+    for id in sorted.chain(search.aggregations.iter().map(|aggregation| aggregation.field())) {
+        let field = field(index, id)?;
+        if !field.doc_values {
+            let reason = format!("[{}] has no doc_values, so it cannot be sorted or aggregated on", field.name);
+            return Err(ErrorKind::IllegalArgument.because(reason));
+        }
+    }
+    Ok(())
 }

@@ -1,8 +1,8 @@
 //! Phrases. Postings have no positions, so they only find the candidates, whose documents then decide.
 
 use super::compile::field;
-use super::rewrite::{Rewriter, bare_search};
-use super::{Groups, search_plainly};
+use super::rewrite::bare_search;
+use super::{Groups, Searcher};
 use crate::score::Bm25;
 use epochal_model::{Bool, Error, ErrorKind, FieldId, Hit, Query, Reading, Seq, SortBy, Stretch, Weight, length};
 use epochal_source::{Analyzer, texts};
@@ -16,28 +16,30 @@ const MAX_CANDIDATES: usize = 100_000;
 const USUAL_CANDIDATES: usize = 500;
 /// How many are read and checked at a time, between which the gateway's thread is free for others.
 const DOCUMENTS_AT_ONCE: usize = 512;
+/// How many such reads are under way at a time.
+const READS_AT_ONCE: usize = 6;
 
 /// A query for the documents that have the phrase, of those that match the `context`.
-pub async fn find(
-    rewriter: &Rewriter<'_, impl Groups>,
+pub(super) async fn find(
+    searcher: &Searcher<'_, impl Groups>,
     id: FieldId,
     stretches: &[Stretch],
     context: &[&Query],
 ) -> Result<Query, Error> {
-    let Rewriter { pace, groups, estimates, index } = *rewriter;
+    let Searcher { groups, index, .. } = *searcher;
     let field = field(index, id)?;
     let has_words = with_words(id, stretches);
     let filter = context.iter().copied().chain([&has_words]).cloned().collect();
     let candidates = async {
         let mut search = bare_search(Query::Bool(Bool { filter, ..Bool::default() }), SortBy::Seq, USUAL_CANDIDATES);
-        let found = search_plainly(pace, groups, estimates, index, &search).await?;
+        let found = searcher.run(&search, 0..Seq::MAX).await?;
         if found.hits.len() < search.size {
             return Ok(found);
         }
         search.size = MAX_CANDIDATES + 1;
-        search_plainly(pace, groups, estimates, index, &search).await
+        searcher.run(&search, 0..Seq::MAX).await
     };
-    let (found, weight) = try_join(candidates, weigh(rewriter, id, stretches)).await?;
+    let (found, weight) = try_join(candidates, weigh(searcher, id, stretches)).await?;
     let Some(weight) = weight else { return Ok(Query::None) };
     if found.hits.len() > MAX_CANDIDATES {
         return Err(ErrorKind::IllegalArgument.because(format!(
@@ -61,12 +63,13 @@ pub async fn find(
                 });
                 frequency += occurrences(stretches, &reading).count() as u32;
             })?;
-            scores.extend((frequency > 0).then(|| (hit.seq, Bm25::score(weight, frequency, length::encode(words)))));
+            scores
+                .extend((frequency > 0).then(|| (hit.seq, Bm25::of_weight(weight, frequency, length::encode(words)))));
         }
         Ok::<_, Error>(scores)
     };
     let checks: Vec<_> = found.hits.chunks(DOCUMENTS_AT_ONCE).map(check).collect();
-    let mut scores: Vec<(Seq, f32)> = stream::iter(checks).buffered(pace.trips).try_concat().await?;
+    let mut scores: Vec<(Seq, f32)> = stream::iter(checks).buffered(READS_AT_ONCE).try_concat().await?;
     scores.reverse();
     Ok(Query::Bool(Bool { must: vec![Query::Versions(scores)], filter: vec![has_words], ..Bool::default() }))
 }
@@ -110,7 +113,7 @@ fn with_words(field: FieldId, stretches: &[Stretch]) -> Query {
 /// A phrase is as rare as its words together. Lucene counts a word twice if it is there twice, except in the kind of
 /// query that it makes when a synonym is itself a phrase.
 async fn weigh(
-    rewriter: &Rewriter<'_, impl Groups>,
+    searcher: &Searcher<'_, impl Groups>,
     field: FieldId,
     stretches: &[Stretch],
 ) -> Result<Option<Weight>, Error> {
@@ -119,7 +122,7 @@ async fn weigh(
         words.sort_unstable();
         words.dedup();
     }
-    let weights = try_join_all(words.into_iter().map(|word| rewriter.weigh(field, std::slice::from_ref(word)))).await?;
+    let weights = try_join_all(words.into_iter().map(|word| searcher.weigh(field, std::slice::from_ref(word)))).await?;
     let rarity = weights.iter().flatten().map(|weight| f64::from(weight.rarity)).sum::<f64>() as f32;
     Ok(weights.into_iter().flatten().next().map(|weight| Weight { rarity, ..weight }))
 }

@@ -1,354 +1,240 @@
-//! A compiled search, its statistics, and the choice of its drivers.
+//! Chooses which lists drive a search, in what order, and how their passes add up.
 
-use super::compile::{Compiler, PlannedList, field};
-use super::{Estimates, Groups, Pace, ask, unexpected};
-use crate::condition::{Condition, ListId};
-use crate::order;
-use crate::score::Score;
-use crate::step::{List, Reply, Request, Statistics};
-use epochal_model::{Error, ErrorKind, GroupId, Index, Search, Seq, SortBy};
-use futures::future::try_join_all;
+use super::compile::{Compiled, CompiledList};
+use crate::Limits;
+use crate::condition::{Condition, ListId, Predicate};
+use crate::order::{self, Threshold};
+use crate::score::Bm25;
+use crate::step::{Counted, Goal, List, Pass, ProbedList};
+use epochal_model::{Hit, Index, Search, Seq, Term};
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 
-/// A limit on the count that most searches do not reach.
-const HIGH_LIMIT: u64 = 16 << 10;
+/// A limit on the count that is taken for none. Below it, passes can afford to name their matches.
+const HIGH_COUNT_LIMIT: u64 = 16 << 10;
+/// A round of probes costs about as much as scanning so many short lists, once it has enough candidates to count by.
+const SHORT_LISTS_PER_ROUND: u64 = 32;
+/// A candidate that is probed for costs about as much as scanning so many postings, given that signatures rule out most.
+const POSTINGS_PER_CANDIDATE: u64 = 8;
 
-/// A guess at how many times as many documents have a word as repeat it.
-const HOLDERS_TO_A_REPEATER: u64 = 32;
-
-/// Two words take fewer steps as passes.
-const FEWEST_GATHERED: usize = 3;
-
-/// Where a pass takes its candidates from.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Driver {
-    pub list: ListId,
-    /// Only the documents that have the list's word more than once.
-    pub repeaters: bool,
+/// How a search is to be run.
+pub struct Plan<'a> {
+    pub(super) index: &'a Index,
+    pub(super) query: &'a Compiled,
+    pub(super) search: &'a Search,
+    limits: Limits,
+    seqs: Range<Seq>,
+    goal: Arc<Goal>,
+    /// A cover, in the order of its passes.
+    pub(super) drivers: Vec<ListId>,
+    pub(super) overlap: Overlap,
+    /// The counting may end at so many matches. It is zero if the statistics have answered for it.
+    pub(super) count_limit: u64,
+    /// If set, a single driver with more postings than this is to be declined.
+    max_postings: Option<u64>,
 }
 
-pub struct Plan<'a> {
-    pub pace: Pace,
-    pub index: &'a Index,
-    pub search: &'a Search,
-    pub condition: Condition,
-    pub score: Score,
-    /// The versions to look among.
-    pub seqs: Range<Seq>,
-    /// The statistics show that there are at least so many matches.
-    pub fewest_matches: u64,
-    /// The drivers whose postings the gateway has [gathered](super::gather), so that they need no pass.
-    pub gathered: Vec<Driver>,
-    lists: Vec<PlannedList>,
-    estimates: &'a Estimates,
+/// What is done about a document that is in several drivers.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Overlap {
+    /// There is none.
+    Impossible,
+    /// It belongs to the first of their passes, and the later ones test for the earlier lists.
+    Excluded,
+    /// Each pass takes it to be in no earlier list, which can only lower its score. The gateway keeps its best hit, and
+    /// counts the union of the matches that the passes name.
+    Merged,
+}
+
+/// Whether the counting may well go on to the last match.
+pub fn is_exhaustive(search: &Search) -> bool {
+    !search.aggregations.is_empty() || search.count_up_to >= HIGH_COUNT_LIMIT
 }
 
 impl<'a> Plan<'a> {
-    pub async fn compile(
-        pace: Pace,
-        groups: &impl Groups,
-        estimates: &'a Estimates,
+    pub(super) fn new(
         index: &'a Index,
+        limits: Limits,
+        query: &'a Compiled,
         search: &'a Search,
-    ) -> Result<Self, Error> {
-        check(index, search)?;
-        let scored = search.size > 0 && search.sort.iter().any(|key| key.by == SortBy::Score);
-        let mut compiler = Compiler::new(pace, estimates, index, Vec::new());
-        let (mut condition, mut score) = compiler.compile(&search.query, scored)?;
-        if !compiler.ranges.is_empty() {
-            let mut expansions = Vec::new();
-            for range in &compiler.ranges {
-                expansions.push(range.expand(pace, groups, index).await?);
-            }
-            compiler = Compiler::new(pace, estimates, index, expansions);
-            (condition, score) = compiler.compile(&search.query, scored)?;
+        seqs: Range<Seq>,
+    ) -> Plan<'a> {
+        let mut drivers = query.cover(limits);
+        // A score that is too low does no harm only if the best come first, and it cannot slip in behind `search_after`.
+        let needs_exact_scores = query.is_scored && (!order::is_led_by_score(&search.sort) || search.after.is_some());
+        let overlap = match query.are_disjoint(&drivers) {
+            true => Overlap::Impossible,
+            false if is_exhaustive(search) || needs_exact_scores => Overlap::Excluded,
+            false => Overlap::Merged,
+        };
+        let postings = |id: &ListId| query.list(*id).estimate.unwrap_or(0);
+        match overlap {
+            // The first list is tested against no other, so it had better be the longest.
+            Overlap::Excluded if !query.is_scored => drivers.sort_by_key(|id| Reverse(postings(id))),
+            // Rare terms score best, and may raise the threshold above all that the common ones can offer, as in MaxScore.
+            _ => drivers.sort_by_key(postings),
         }
-        let (lists, gathered) = (compiler.lists, Vec::new());
-        Ok(Plan {
-            pace,
-            search,
+
+        let count_limit = match search.aggregations.is_empty() {
+            true if seqs == (0..Seq::MAX) && query.min_matches(&drivers) > search.count_up_to => 0,
+            // One past the limit tells "more than" from "exactly".
+            true => search.count_up_to.saturating_add(1),
+            false => u64::MAX,
+        };
+        let goal = Goal {
+            sort: search.sort.clone(),
+            after: search.after.clone(),
+            depth: if search.size == 0 { 0 } else { search.from.saturating_add(search.size) },
+            aggregations: search
+                .aggregations
+                .iter()
+                .map(|it| Counted::new(&index.schema, it, &query.condition))
+                .collect(),
+            names_matches: overlap == Overlap::Merged,
+        };
+        let max_postings = if let [driver] = drivers[..] { query.max_postings(driver, limits) } else { None };
+        Plan { index, query, search, limits, seqs, goal: Arc::new(goal), drivers, overlap, count_limit, max_postings }
+    }
+
+    pub(super) fn depth(&self) -> usize {
+        self.goal.depth
+    }
+
+    /// The pass of the driver at this place, unless it can add nothing to the results.
+    pub(super) fn pass(&self, number: usize, count_limit: u64, threshold: Option<&Hit>) -> Option<Pass> {
+        let query = self.query;
+        let driver = self.drivers[number];
+        let mut earlier = self.drivers[..number].to_vec();
+        earlier.sort_unstable();
+        let known = |list| if list == driver { Some(true) } else { earlier.binary_search(&list).ok().map(|_| false) };
+        let mut condition = query.condition.given(&known);
+        let score = query.score.given(&known);
+        if self.overlap == Overlap::Excluded {
+            condition =
+                Condition::all(earlier.iter().filter_map(|&list| self.exclusion(list, driver)).chain([condition]));
+        }
+
+        let is_outscored = |hit: &Hit| {
+            let best = order::score_key(&self.search.sort[0], score.bound(&Bm25::max_score));
+            order::is_led_by_score(&self.search.sort) && !Threshold::of(&self.search.sort, hit).admits(best, Seq::MAX)
+        };
+        if condition == Condition::FALSE
+            || count_limit == 0 && (self.depth() == 0 || threshold.is_some_and(is_outscored))
+        {
+            return None;
+        }
+
+        let mut lists = vec![driver];
+        condition.probed_lists(&mut lists);
+        score.probed_lists(&mut lists);
+        lists.sort_unstable();
+        lists.dedup();
+        let signed_text =
+            query.list(driver).field().and_then(|field| self.index.schema.signature_sources().nth(field.0.into())?);
+        let list = |id: ListId| {
+            let list = query.list(id);
+            List {
+                probed: ProbedList {
+                    id,
+                    terms: list.terms.clone(),
+                    is_scored: list.is_scored,
+                    measure: !list.is_measured || !score.is_weighed(),
+                },
+                place: list.place.clone(),
+                is_disjoint: list.is_disjoint(),
+                mark: list.mark,
+                is_in_signature: signed_text.is_some() && list.field() == signed_text,
+            }
+        };
+        Some(Pass {
+            driver,
+            lists: lists.into_iter().map(list).collect(),
             condition,
             score,
-            seqs: 0..Seq::MAX,
-            fewest_matches: 0,
-            gathered,
-            lists,
-            index,
-            estimates,
+            seqs: self.seqs.clone(),
+            goal: self.goal.clone(),
+            count_limit,
+            threshold: threshold.cloned(),
+            max_postings: self.max_postings,
+            is_divisible: is_exhaustive(self.search),
+            limits: self.limits,
         })
     }
 
-    pub fn list(&self, id: ListId) -> &PlannedList {
-        &self.lists[id.0 as usize]
-    }
-
-    /// A list, as a step names it. Whichever step comes to it first measures it.
-    pub fn list_to_send(&self, id: ListId) -> List {
-        let list = self.list(id);
-        List { id, terms: list.terms.clone(), scored: list.scored, measure: list.length.is_none(), narrowed_to: None }
-    }
-
-    /// The best guess at a list's length. Terms that no search has named lately tend to be rare.
-    pub fn length(&self, id: ListId) -> u64 {
-        let list = self.list(id);
-        list.length.or(list.estimate).unwrap_or(u64::from(self.pace.first_batch) / 4)
-    }
-
-    /// Whether the order of the passes matters to the bar.
-    pub fn scores_differ(&self) -> bool {
-        !matches!(self.score, Score::Constant(_))
-    }
-
-    /// Whether the counting may well go on to the last match.
-    pub fn counts_without_limit(&self) -> bool {
-        !self.search.aggregations.is_empty() || self.search.count_up_to >= HIGH_LIMIT
-    }
-
-    /// Whether the page and the counts are better found by a search each. Scoring a match takes a probe of every
-    /// optional list, and counting it takes none. Apart, the count moves fewer postings and the page can skip most.
-    /// Nor can a search count while it clips, since the passes then overlap.
-    pub fn is_cheaper_in_two(&self) -> bool {
-        let is_large = || match &self.cover()[..] {
-            &[driver] => self.length(driver) > 2 * u64::from(self.pace.full_batch),
-            cover => {
-                cover.iter().any(|&list| self.is_unknown(list) || self.length(list) > self.pace.first_batch.into())
+    /// The cheapest test that a posting of the driver is not in an earlier list, unless it cannot be.
+    fn exclusion(&self, earlier: ListId, driver: ListId) -> Option<Condition> {
+        let test = match self.query.list(earlier) {
+            CompiledList { piece_of: Some(set), .. } if self.query.list(driver).piece_of == Some(*set) => return None,
+            CompiledList { keywords: Some((field, keywords)), .. } => {
+                Condition::column(field.column(), Predicate::Keywords(keywords.clone()), Vec::new())
             }
+            _ => Condition::In(earlier),
         };
-        self.is_worth_clipping() || self.counts_without_limit() && !self.optional_scores().is_empty() && is_large()
+        Some(test.negated())
     }
 
-    /// Whether the page is better found by [gathering](super::gather) the short lists.
-    pub fn is_worth_gathering(&self) -> bool {
-        if self.search.size == 0 || !order::is_led_by_score(&self.search.sort) || !self.score.is_bounded_by_sum() {
-            return false;
-        }
-        let (cover, mut scored) = (self.cover(), Vec::new());
-        self.score.for_each_term(&mut |term| scored.push(term.list));
-        scored.sort_unstable();
-        cover.len() >= FEWEST_GATHERED && cover.iter().all(|list| scored.binary_search(list).is_ok())
-    }
-
-    /// Whether the page is better found by first going through the few documents that repeat a word. That
-    /// tightens the bounds of words that are yet to be probed, so one word alone gains nothing.
-    fn is_worth_clipping(&self) -> bool {
-        let postings = || self.cover().into_iter().map(|list| self.length(list)).fold(0, u64::saturating_add);
-        order::is_led_by_score(&self.search.sort)
-            && self.lists.iter().filter(|list| list.scored).count() > 1
-            && postings() > 3 * u64::from(self.pace.full_batch)
-    }
-
-    /// Whether a round of statistics is worth its steps. Mostly it is not: the trips measure what they come by, and a
-    /// single driver that was a bad guess is declined.
-    pub fn needs_statistics(&self) -> bool {
-        let cover = self.cover();
-        let is_guess = cover.len() > 1 && cover.iter().any(|&list| self.is_unknown(list));
-        let has_choice = || cover.len() < self.driving_lists().len();
-        let order_matters = || !self.are_disjoint(&cover) && self.counts_without_limit();
-        is_guess && (has_choice() || order_matters()) || self.is_counted_by_statistics()
-    }
-
-    /// Measures the lists that could drive.
-    pub async fn measure(&mut self, groups: &impl Groups) -> Result<(), Error> {
-        self.measure_lists(groups, self.driving_lists()).await
-    }
-
-    /// Measures the split lists that cannot wait for a trip. One group knows only its own part of such a list, which
-    /// is not enough to weigh its term, or to decline to drive.
-    pub async fn measure_split_lists(&mut self, groups: &impl Groups) -> Result<(), Error> {
-        if self.lists.iter().all(|list| list.place.whole().is_some()) {
-            return Ok(());
-        }
-        let mut lists = self.driving_lists();
-        lists.retain(|&list| self.is_unknown(list));
-        self.score.for_each_term(&mut |term| lists.push(term.list));
-        lists.retain(|&list| self.list(list).place.whole().is_none());
-        self.measure_lists(groups, lists).await
-    }
-
-    /// Takes one step to each of the lists' groups.
-    async fn measure_lists(&mut self, groups: &impl Groups, mut lists: Vec<ListId>) -> Result<(), Error> {
-        lists.retain(|&list| self.list(list).length.is_none());
-        let steps = self.by_group(lists).into_iter().map(|(group, lists)| {
-            let request = Request::Measure { fields: self.score.fields_to_measure(&lists), lists };
-            async move { Ok::<_, Error>((group, ask(groups, group, request).await?)) }
-        });
-        for (group, reply) in try_join_all(steps.collect::<Vec<_>>()).await? {
-            let Reply::Measured(statistics) = reply else { return Err(unexpected(group)) };
-            self.learn(group, statistics)?;
-        }
-        Ok(())
-    }
-
-    /// Each of these lists once, for each group that has some of its postings.
-    pub fn by_group(&self, mut lists: Vec<ListId>) -> BTreeMap<GroupId, Vec<List>> {
-        lists.sort_unstable();
-        lists.dedup();
-        let mut by_group = BTreeMap::<GroupId, Vec<List>>::new();
-        for list in lists {
-            for group in self.list(list).place.groups(self.index) {
-                by_group.entry(group).or_default().push(self.list_to_send(list));
+    fn describe(&self, id: ListId) -> String {
+        let list = self.query.list(id);
+        let term = &list.terms[0];
+        let name = match term.field_and_value() {
+            Some((field, value)) => {
+                format!("{}:{}", self.index.schema.field(field).name, String::from_utf8_lossy(value))
             }
-        }
-        by_group
-    }
-
-    /// Takes in a group's statistics, and keeps them as estimates for later searches.
-    pub fn learn(&mut self, group: GroupId, mut statistics: Statistics) -> Result<(), Error> {
-        for (id, counts) in &statistics.lists {
-            let list = self.lists.get(id.0 as usize).filter(|list| list.terms.len() == counts.len());
-            let terms = list.ok_or_else(|| unexpected(group))?.terms.iter();
-            terms.zip(counts).for_each(|(term, &count)| self.estimates.set(self.index.id, group, term, count));
-        }
-        self.add_up_split_lists(group, &mut statistics);
-        statistics.weigh(&mut self.score);
-        for (id, counts) in &statistics.lists {
-            self.lists[id.0 as usize].length = statistics.length(*id);
-
-            let commonest = counts.iter().copied().max().unwrap_or(0);
-            let is_this = |holds| move |list| (list == *id).then_some(holds);
-            if commonest == 0 {
-                (self.condition, self.score) =
-                    (self.condition.given(&is_this(false)), self.score.given(&is_this(false)));
-            } else if self.fewest_matches <= self.search.count_up_to
-                && commonest > self.search.count_up_to
-                && self.condition.given(&is_this(true)) == Condition::TRUE
-            {
-                self.fewest_matches = commonest;
-            }
-        }
-        Ok(())
-    }
-
-    /// Makes one group's statistics true of whole lists. A split list is left out until all its groups have been heard.
-    fn add_up_split_lists(&mut self, group: GroupId, Statistics { lists, fields }: &mut Statistics) {
-        lists.retain_mut(|(id, counts)| {
-            let list = &mut self.lists[id.0 as usize];
-            if list.place.whole().is_some() {
-                return true;
-            }
-            let field = list.terms[0].field_and_value().map(|(field, _)| field);
-            let totals = fields.iter_mut().find(|(id, _)| Some(*id) == field).map(|(_, totals)| totals);
-            list.measured.insert(group, (counts[0], totals.as_ref().map_or(0, |totals| totals.shortest)));
-            counts[0] = list.measured.values().map(|&(count, _)| count).fold(0, u64::saturating_add);
-            if let Some(totals) = totals {
-                totals.shortest = list.measured.values().map(|&(_, shortest)| shortest).fold(totals.shortest, u8::min);
-            }
-            list.measured.len() == list.place.groups(self.index).len()
-        });
-    }
-
-    /// The number of matches, if the lengths of lists tell it.
-    pub fn total_from_statistics(&self) -> Option<u64> {
-        let lists = self.lists_of_all_matches()?;
-        lists.into_iter().try_fold(0, |total: u64, list| Some(total.saturating_add(self.list(list).length?)))
-    }
-
-    /// The drivers, in the order of their passes. Those that were gathered come first.
-    pub fn drivers(&self, is_counting: bool) -> Vec<Driver> {
-        let cover = self.ordered_cover();
-        let mut drivers: Vec<Driver> = cover.iter().map(|&list| Driver { list, repeaters: false }).collect();
-        if !is_counting && self.is_worth_clipping() {
-            let longest = cover.last().map_or(0, |&list| self.length(list));
-            self.score.for_each_term(&mut |term| {
-                let driver = Driver { list: term.list, repeaters: true };
-                let is_long = self.length(term.list) > u64::from(self.pace.first_batch) / 2;
-                drivers.extend(Some(driver).filter(|_| term.is_text && is_long && self.postings(driver) < longest));
-            });
-            drivers.sort_by_key(|&driver| self.postings(driver));
-        }
-        let is_gathered = |driver| self.gathered.contains(&driver);
-        drivers.retain(|&driver| !is_gathered(driver) && !is_gathered(Driver { repeaters: false, ..driver }));
-        drivers.splice(..0, self.gathered.iter().copied());
-        drivers
-    }
-
-    /// About how many postings a driver has.
-    pub fn postings(&self, driver: Driver) -> u64 {
-        self.length(driver.list) / if driver.repeaters { HOLDERS_TO_A_REPEATER } else { 1 }
-    }
-
-    fn ordered_cover(&self) -> Vec<ListId> {
-        let mut drivers = self.cover();
-        drivers.sort_by_key(|&list| self.length(list));
-        // If scores differ, rare terms score best, and may raise the bar above all that the common ones can offer.
-        if !self.scores_differ() {
-            // Lists that can be remembered cost later passes no probes. Of the others the longest goes first, since
-            // it is checked against none of them, and since it may well end the counting.
-            let mut room = if self.counts_without_limit() { self.pace.remembered as u64 } else { 0 };
-            let fits = |&&list: &&ListId| room.checked_sub(self.length(list)).map(|left| room = left).is_some();
-            let remembered = drivers.iter().take_while(fits).count();
-            drivers[remembered..].sort_by_key(|&list| Reverse(self.length(list)));
-        }
-        drivers
-    }
-
-    /// The lists among which the group of the only driver is to choose, having measured them: all that are required
-    /// there. With them comes the length above which it is better to start from another group.
-    pub fn rivals(&self, driver: ListId) -> (Vec<ListId>, Option<u64>) {
-        let Some(home) = self.list(driver).place.whole() else { return (vec![driver], None) };
-        let is_rival = |&list: &ListId| self.list(list).place.whole() == Some(home) && self.list(list).length.is_none();
-        let rivals: Vec<ListId> =
-            self.condition.clauses().iter().filter_map(Condition::as_list).filter(is_rival).collect();
-        if !rivals.contains(&driver) {
-            return (vec![driver], None);
-        }
-        let cost = self.cost_of_driving();
-        let elsewhere = self.condition.cover(&|list| if rivals.contains(&list) { u64::MAX } else { cost(list) });
-        let longest = elsewhere.map(|(cost, _)| cost.saturating_add(self.pace.first_batch.into()));
-        (rivals, longest.filter(|&longest| longest < u64::MAX))
-    }
-
-    /// The shortest of the required lists that are whole in the driver's group, if the driver is one of them.
-    pub fn shortest_rival(&self, driver: ListId) -> ListId {
-        let is_rival = |&list: &ListId| {
-            let list = self.list(list);
-            list.length.is_some() && list.place.whole().is_some() && list.place == self.list(driver).place
+            None if *term == Term::every_document() => "*".into(),
+            None => "_id".into(),
         };
-        let rivals = || self.condition.clauses().iter().filter_map(Condition::as_list).filter(is_rival);
-        let shortest = rivals().min_by_key(|&list| self.length(list));
-        shortest.filter(|_| rivals().any(|list| list == driver)).unwrap_or(driver)
+        if list.terms.len() > 1 { format!("{name} and {} more", list.terms.len() - 1) } else { name }
+    }
+}
+
+/// One line, such as `top 24, count to 1001: drive title:oak (about 3000 postings, 1 group); probe title:table`.
+impl fmt::Display for Plan<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const MAX_SHOWN: usize = 16;
+
+        write!(f, "top {}, ", self.depth())?;
+        match self.count_limit {
+            0 => write!(f, "count from statistics:")?,
+            u64::MAX => write!(f, "count all:")?,
+            limit => write!(f, "count to {limit}:")?,
+        }
+        for &id in self.drivers.iter().take(MAX_SHOWN) {
+            let list = self.query.list(id);
+            let postings = list.estimate.map_or("unknown".into(), |postings| format!("about {postings}"));
+            let groups = list.place.groups().len();
+            let plural = if groups == 1 { "" } else { "s" };
+            write!(f, " drive {} ({postings} postings, {groups} group{plural});", self.describe(id))?;
+        }
+        match self.overlap {
+            Overlap::Impossible => {}
+            Overlap::Excluded => write!(f, " each of {} passes excludes the earlier;", self.drivers.len())?,
+            Overlap::Merged => write!(f, " {} passes are merged;", self.drivers.len())?,
+        }
+        let mut probed = Vec::new();
+        self.query.condition.probed_lists(&mut probed);
+        self.query.score.probed_lists(&mut probed);
+        probed.sort_unstable();
+        probed.dedup();
+        let others = probed.into_iter().filter(|id| !self.drivers.contains(id)).take(MAX_SHOWN);
+        let others: Vec<String> = others.map(|id| self.describe(id)).collect();
+        write!(f, " probe {}", if others.is_empty() { "no other list".into() } else { others.join(", ") })
+    }
+}
+
+impl Compiled {
+    /// The cheapest lists that between them hold every match.
+    pub fn cover(&self, limits: Limits) -> Vec<ListId> {
+        self.condition.cover(&|list| self.cost_of_driving(list, limits)).map(|(_, lists)| lists).unwrap_or_default()
     }
 
     /// Whether no document is in two of these lists.
     pub fn are_disjoint(&self, lists: &[ListId]) -> bool {
-        let set = |list: ListId| self.list(list).piece_of.unwrap_or(list);
-        lists.windows(2).all(|pair| set(pair[0]) == set(pair[1]))
-    }
-
-    /// The lists that add to the score, and that a match need not be in.
-    fn optional_scores(&self) -> Vec<ListId> {
-        let mut lists = Vec::new();
-        self.score.probed_lists(&mut lists);
-        lists.retain(|&list| !self.condition.clauses().contains(&Condition::In(list)));
-        lists
-    }
-
-    fn is_unknown(&self, id: ListId) -> bool {
-        self.list(id).length.or(self.list(id).estimate).is_none()
-    }
-
-    pub fn cover(&self) -> Vec<ListId> {
-        self.condition.cover(&self.cost_of_driving()).map(|(_, lists)| lists).unwrap_or_default()
-    }
-
-    /// In postings. A list that a column could stand in for costs a step more, unless its group is visited anyway.
-    fn cost_of_driving(&self) -> impl Fn(ListId) -> u64 {
-        let mut probed = Vec::new();
-        self.condition.probed_lists(&mut probed);
-        self.score.probed_lists(&mut probed);
-        let mut optional = if order::is_led_by_score(&self.search.sort) { self.optional_scores() } else { Vec::new() };
-        optional.sort_unstable();
-        move |id| {
-            // Any other driver's candidates would be looked for in all of these, whereas they skip most of a long list.
-            if optional.binary_search(&id).is_ok() {
-                return self.length(id).min(2 * u64::from(self.pace.full_batch)) / optional.len() as u64;
-            }
-            let list = self.list(id);
-            let is_detour = list.keywords.is_some() && probed.iter().all(|&other| self.list(other).place != list.place);
-            self.length(id).saturating_add(if is_detour { u64::from(self.pace.first_batch) / 2 } else { 0 })
-        }
+        lists.windows(2).all(|pair| {
+            let set = self.list(pair[0]).piece_of;
+            set.is_some() && set == self.list(pair[1]).piece_of
+        })
     }
 
     pub fn driving_lists(&self) -> Vec<ListId> {
@@ -357,34 +243,36 @@ impl<'a> Plan<'a> {
         lists
     }
 
-    /// Whether it is cheaper to ask for the total than to count it.
-    fn is_counted_by_statistics(&self) -> bool {
-        self.search.count_up_to > self.pace.first_batch.into() && self.lists_of_all_matches().is_some()
+    /// Whether the page and the counts are better found by a search each. Scoring a match takes a probe of every optional
+    /// word, and counting it takes none. Apart, the count moves fewer candidates, and the page can skip most.
+    pub fn is_cheaper_apart(&self, search: &Search) -> bool {
+        let mut has_optional_words = false;
+        self.score.for_each_term(&mut |term| {
+            has_optional_words |= self.condition.clauses().iter().all(|clause| clause.as_list() != Some(term.list));
+        });
+        is_exhaustive(search) && has_optional_words
     }
 
-    /// Lists whose postings are just the matches, each once, if nothing more than their number is wanted.
-    fn lists_of_all_matches(&self) -> Option<Vec<ListId>> {
-        let lists: Vec<ListId> = match &self.condition {
-            Condition::AtLeast(1, options) => options.iter().map(Condition::as_list).collect::<Option<_>>()?,
-            condition => vec![condition.as_list()?],
-        };
-        let has_no_repeats = |&list: &ListId| self.list(list).terms.len() == 1 || self.list(list).piece_of.is_some();
-        (self.search.aggregations.is_empty() && self.are_disjoint(&lists) && lists.iter().all(has_no_repeats))
-            .then_some(lists)
-    }
-}
-
-fn check(index: &Index, search: &Search) -> Result<(), Error> {
-    if search.sort.is_empty() || search.after.as_ref().is_some_and(|after| after.len() != search.sort.len()) {
-        return Err(ErrorKind::IllegalArgument.because("a search needs a sort key, and search_after a value for each"));
-    }
-    let sorted = search.sort.iter().filter_map(|key| if let SortBy::Field(id, _) = key.by { Some(id) } else { None });
-    for id in sorted.chain(search.aggregations.iter().map(|aggregation| aggregation.field())) {
-        let field = field(index, id)?;
-        if !field.doc_values {
-            let reason = format!("[{}] has no doc_values, so it cannot be sorted or aggregated on", field.name);
-            return Err(ErrorKind::IllegalArgument.because(reason));
+    /// In postings scanned.
+    fn cost_of_driving(&self, id: ListId, limits: Limits) -> u64 {
+        let list = self.list(id);
+        let short = u64::from(limits.short_list);
+        // A term that no search has named lately may well be rare, but a list that is known to be short is a safer choice.
+        let postings = list.estimate.unwrap_or(short + 1);
+        if list.keywords.is_none() && list.mark.is_none() {
+            return postings;
         }
+        // Any other driver could test for this list by itself, and would have one fewer to probe.
+        let probing = postings.saturating_mul(POSTINGS_PER_CANDIDATE).min(SHORT_LISTS_PER_ROUND * short);
+        postings.saturating_add(probing).saturating_add(short)
     }
-    Ok(())
+
+    /// The length above which a driver that was chosen by an estimate is better declined.
+    fn max_postings(&self, driver: ListId, limits: Limits) -> Option<u64> {
+        let list = self.list(driver);
+        let cost = |id| if id == driver { u64::MAX } else { self.cost_of_driving(id, limits) };
+        let (other, _) = self.condition.cover(&cost).filter(|&(other, _)| other < u64::MAX)?;
+        let max = other.max(list.estimate.unwrap_or(0).saturating_mul(2)).saturating_add(limits.short_list.into());
+        (!list.is_measured && list.place.whole().is_some()).then_some(max)
+    }
 }

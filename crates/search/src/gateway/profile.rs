@@ -1,7 +1,8 @@
 //! What a search cost, seen from the steps that it sends. A search that is not watched pays nothing for this.
 
-use super::Groups;
-use crate::step::{Answer, Request, Step};
+use super::{Groups, Plan};
+use crate::Limits;
+use crate::step::{Answer, Reply, Request, Step};
 use bytes::Bytes;
 use epochal_model::{Error, GroupId, Hit, Index, Term};
 use parking_lot::Mutex;
@@ -10,17 +11,23 @@ use std::collections::{BTreeMap, BTreeSet};
 /// The work of some searches. A step that is sent to a second replica counts once.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Profile {
-    /// For each shard whose terms were read, by how many steps.
+    /// Each [`Plan`] that was run, in words.
+    pub plans: Vec<String>,
+    /// For each shard whose terms were read, how many of the gateway's steps led there.
     pub shards: BTreeMap<u32, u64>,
-    /// Requests to groups.
+    /// Requests to groups, from the gateway and from each other.
     pub steps: u64,
+    /// The most rounds of probes that one pass took.
+    pub rounds: u32,
+    /// Postings that could not be skipped by the bounds of their blocks.
+    pub postings_scanned: u64,
     /// Candidates that left one group for another.
     pub postings_moved: u64,
     /// Documents that were read to check a phrase.
     pub documents_checked: u64,
 }
 
-/// Groups that keep a [`Profile`]. They escort every journey, so as to see its steps.
+/// Groups that keep a [`Profile`].
 pub struct Watched<'a, G> {
     /// Those that do the work.
     pub groups: G,
@@ -31,29 +38,36 @@ pub struct Watched<'a, G> {
 }
 
 impl<G> Watched<'_, G> {
-    fn shards(&self, group: GroupId, Step(request): &Step) -> BTreeSet<u32> {
+    fn shards<'t>(&self, group: GroupId, terms: impl Iterator<Item = &'t Term>) -> Vec<u32> {
         let index = self.index;
-        let all = || (0..index.shards).filter(|&shard| index.group_of_shard(shard) == group).collect();
-        let terms = || request.lists().iter().flat_map(|list| &list.terms);
-        if matches!(request, Request::Expand { .. }) || terms().any(|term| *term == Term::every_document()) {
-            return all();
-        }
         let shards_of = |term: &Term| match index.split(term) {
-            Some(split) => split.shards().filter(|&shard| index.group_of_shard(shard) == group).collect(),
+            _ if *term == Term::every_document() => (0..index.shards).collect(),
+            Some(split) => split.shards().collect(),
             None => vec![index.shard_of(term.as_bytes())],
         };
-        terms().flat_map(shards_of).collect()
+        terms.flat_map(shards_of).filter(|&shard| index.group_of_shard(shard) == group).collect()
     }
 }
 
 impl<G: Groups> Groups for Watched<'_, G> {
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
-        let shards = self.shards(group, &step);
-        let answer = self.groups.ask(group, step).await?;
+        let answer = self.groups.ask(group, step.clone()).await?;
         let mut profile = self.profile.lock();
         profile.steps += 1;
+        let mut shards = BTreeSet::from_iter(match step.0 {
+            Request::Expand { .. } => self.shards(group, [&Term::every_document()].into_iter()),
+            _ => self.shards(group, step.0.terms()),
+        });
+        if let (Request::Pass(pass), Reply::Passed(results)) = (&step.0, &answer.0) {
+            for &(id, at, _) in &results.cost.work {
+                shards.extend(self.shards(at, pass.lists.iter().filter(|list| list.id == id).flat_map(|it| &it.terms)));
+            }
+            profile.steps += u64::from(results.cost.steps);
+            profile.rounds = profile.rounds.max(results.cost.rounds);
+            profile.postings_scanned += results.cost.postings_scanned;
+            profile.postings_moved += results.cost.candidates_moved;
+        }
         shards.into_iter().for_each(|shard| *profile.shards.entry(shard).or_default() += 1);
-        profile.postings_moved += answer.0.postings_moved() as u64;
         Ok(answer)
     }
 
@@ -62,7 +76,15 @@ impl<G: Groups> Groups for Watched<'_, G> {
         self.groups.sources(hits, path).await
     }
 
-    fn count_work(&self, group: GroupId, term: &Term, postings: u64) {
-        self.groups.count_work(group, term, postings);
+    fn limits(&self) -> Limits {
+        self.groups.limits()
+    }
+
+    fn note_plan(&self, plan: &Plan) {
+        self.profile.lock().plans.push(plan.to_string());
+    }
+
+    fn count_work(&self, group: GroupId, term: &Term, rows: u64) {
+        self.groups.count_work(group, term, rows);
     }
 }

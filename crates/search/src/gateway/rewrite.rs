@@ -4,19 +4,14 @@
 //! versions that have it. All of it is read at the search's epoch, so the new query means just what the old one did.
 
 use super::compile::field;
-use super::dictionary::TermRange;
-use super::plan::Plan;
-use super::{Estimates, Groups, Pace, phrase};
+use super::expand::TermRange;
+use super::{Groups, Searcher, phrase};
 use crate::spelling::Speller;
-use epochal_model::{Bool, Error, FieldId, Fuzzy, Index, Query, Search, SortBy, SortKey, Term, Weight};
+use epochal_model::{Bool, Error, FieldId, Fuzzy, Query, Search, SortBy, SortKey, Term, Weight};
 use futures::future::{BoxFuture, FutureExt, try_join_all};
 
-pub struct Rewriter<'a, G> {
-    pub pace: Pace,
-    pub groups: &'a G,
-    pub estimates: &'a Estimates,
-    pub index: &'a Index,
-}
+/// How many clauses are rewritten at a time.
+const CLAUSES_AT_ONCE: usize = 6;
 
 /// Whether a query can be compiled as it is.
 pub fn is_plain(query: &Query) -> bool {
@@ -37,10 +32,14 @@ pub fn bare_search(query: Query, by: SortBy, size: usize) -> Search {
     Search { query, sort, after: None, from: 0, size, count_up_to: 0, aggregations: Vec::new() }
 }
 
-impl<G: Groups> Rewriter<'_, G> {
+impl<G: Groups> Searcher<'_, G> {
     /// The result need only be right about documents that match all of the `context`: the clauses that are required
     /// around the query. That spares a phrase most of its candidates.
-    pub fn rewrite<'a>(&'a self, query: &'a Query, context: &'a [&'a Query]) -> BoxFuture<'a, Result<Query, Error>> {
+    pub(super) fn rewrite<'a>(
+        &'a self,
+        query: &'a Query,
+        context: &'a [&'a Query],
+    ) -> BoxFuture<'a, Result<Query, Error>> {
         let rewritten = async move {
             Ok(match query {
                 Query::Synonyms(field, words) => match self.weigh(*field, words).await? {
@@ -73,21 +72,22 @@ impl<G: Groups> Rewriter<'_, G> {
 
     async fn each(&self, queries: &[Query], context: &[&Query]) -> Result<Vec<Query>, Error> {
         let mut rewritten = Vec::with_capacity(queries.len());
-        for some in queries.chunks(self.pace.trips) {
+        for some in queries.chunks(CLAUSES_AT_ONCE) {
             rewritten.extend(try_join_all(some.iter().map(|query| self.rewrite(query, context))).await?);
         }
         Ok(rewritten)
     }
 
     /// The weight of the commonest of some words, unless no document has any.
-    pub async fn weigh(&self, field: FieldId, words: &[String]) -> Result<Option<Weight>, Error> {
+    pub(super) async fn weigh(&self, field: FieldId, words: &[String]) -> Result<Option<Weight>, Error> {
         let should = words.iter().map(|word| Query::Term(field, word.clone())).collect();
         let any = Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() });
         let search = bare_search(any, SortBy::Score, 1);
-        let mut plan = Plan::compile(self.pace, self.groups, self.estimates, self.index, &search).await?;
-        plan.measure(self.groups).await?;
+        let mut query = self.compile(&search).await?;
+        let lists = query.driving_lists();
+        self.measure(&mut query, lists).await?;
         let mut weights = Vec::new();
-        plan.score.for_each_term(&mut |term| {
+        query.score.for_each_term(&mut |term| {
             weights.extend(term.mean_length.map(|mean_length| Weight { rarity: term.weight, mean_length }));
         });
         Ok(weights.into_iter().min_by(|a, b| a.rarity.total_cmp(&b.rarity)))
@@ -96,7 +96,7 @@ impl<G: Groups> Rewriter<'_, G> {
     /// Weighs the nearest words alike, as Lucene does. Otherwise a misprint would beat the word for being rarer.
     async fn respell(&self, fuzzy: &Fuzzy) -> Result<Query, Error> {
         field(self.index, fuzzy.field)?;
-        let terms = TermRange::near(fuzzy).expand(self.pace, self.groups, self.index).await?;
+        let terms = self.expand(&TermRange::near(fuzzy)).await?;
         let mut speller = Speller::new(fuzzy);
         let with_likeness = |term: &Term| {
             let word = str::from_utf8(term.field_and_value()?.1).ok()?;

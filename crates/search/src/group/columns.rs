@@ -1,9 +1,9 @@
 //! Reading the covered values of some rows of one part.
 
 use crate::condition::Predicate;
-use crate::order::{self, Merit};
+use crate::order::{self, NormalizedKey};
 use epochal_model::{ColumnId, SortKey, SortMode, Value};
-use epochal_store::{Bounds, Keywords, Numbers, Part, RowId};
+use epochal_store::{Keywords, Numbers, Part, RowId};
 use foldhash::HashMap;
 use std::ops::RangeBounds;
 
@@ -18,7 +18,6 @@ pub fn test(part: Part, column: ColumnId, predicate: &Predicate, rows: &[RowId])
         (&Predicate::NumberRange(low, high), Some(numbers), _) => {
             any_number(numbers, rows, |number| (low <= number) & (number <= high))
         }
-        (Predicate::Marked(mark), Some(numbers), _) => any_number(numbers, rows, |marks| marks & mark.bit() != 0),
         // Look up the wanted keywords or the rows' own, whichever are fewer.
         (Predicate::Keywords(wanted), _, Some(keywords)) if wanted.len() <= rows.len() => {
             let ordinals = wanted.iter().filter_map(|keyword| keywords.ordinal(keyword.as_bytes()));
@@ -99,20 +98,14 @@ fn keyword_value(keywords: Keywords, ordinal: i64) -> Value {
     Value::Keyword(String::from_utf8(bytes).unwrap_or_else(|error| String::from_utf8_lossy(error.as_bytes()).into()))
 }
 
-/// The merits of [`values`].
-pub fn merits(part: Part, column: ColumnId, mode: SortMode, key: &SortKey, rows: &[RowId]) -> Vec<Merit> {
+/// The normalized keys of [`values`].
+pub fn keys(part: Part, column: ColumnId, mode: SortMode, by: &SortKey, rows: &[RowId]) -> Vec<NormalizedKey> {
     match part.keywords(column) {
         Some(keywords) => {
-            let mut merit = once_for_each_keyword(keywords, |keyword| order::keyword_merit(key, keyword));
+            let mut key = once_for_each_keyword(keywords, |keyword| order::keyword_key(by, keyword));
             let ordinals = pick(keywords.ordinals(), mode, rows);
-            ordinals.into_iter().map(|ordinal| ordinal.map_or(order::number_merit(key, None), &mut merit)).collect()
+            ordinals.into_iter().map(|ordinal| ordinal.map_or(order::number_key(by, None), &mut key)).collect()
         }
-        None => numbers(part, column, mode, rows).into_iter().map(|number| order::number_merit(key, number)).collect(),
+        None => numbers(part, column, mode, rows).into_iter().map(|number| order::number_key(by, number)).collect(),
     }
-}
-
-/// The highest merit of any row whose numbers are within these bounds.
-pub fn best_merit(key: &SortKey, bounds: Bounds) -> Merit {
-    let best = (bounds.min <= bounds.max).then_some(if key.descending { bounds.max } else { bounds.min });
-    order::number_merit(key, best.filter(|_| !(bounds.missing && key.missing_first)))
 }

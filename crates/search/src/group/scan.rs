@@ -1,233 +1,248 @@
-//! Reading the driver, a run of candidates at a time.
-//!
-//! A step always takes the newest end off its range, so that one seq says how far it came. Within what it takes, it
-//! is free to read blocks in any order.
+//! The two scans of a [pass](super::pass), which turn the driver's postings into candidates.
 
-use super::aggregate::is_foregone;
-use super::judge::Judge;
-use super::list::ListReader;
-use super::sieve::{Aim, Bystanders, Sieve};
-use crate::batch::{Batch, Values};
-use crate::order::{Bar, Merit};
-use crate::step::Counted;
-use epochal_model::Seq;
-use epochal_store::{BLOCK, Part};
-use smallvec::SmallVec;
-use std::collections::binary_heap::{BinaryHeap, PeekMut};
-use std::ops::{Range, RangeInclusive};
+use super::Peers;
+use super::candidates::{Candidates, Frequency, Values};
+use super::pass::Execution;
+use super::prefilter::{Prefilter, Prefiltered};
+use super::probe::ListReader;
+use super::pruning::Run;
+use crate::order::{NormalizedKey, Threshold};
+use epochal_model::{Error, Term};
+use epochal_store::{Masks, Part, Postings, SUPERBLOCK, Superblock, Verdict};
+use std::ops::Range;
 
-/// What passing over a block costs, in postings.
-const SKIP_COST: usize = 1;
-/// What sieving a block costs, in postings, besides the candidates that come of it.
-const SIEVE_COST: usize = 6;
-/// So many candidates that are only counted, by what lies beside their postings, cost as much as one of the others.
-const COUNTED_FOR_ONE: usize = 4;
-/// The same for bystanders.
-const BYSTANDERS_FOR_ONE: usize = 8;
-/// A driver with more terms in a part has short lists, and is cheaper to merge first and to judge by its rows.
-const MOST_SIEVES: usize = 8;
-/// How many of the most promising blocks are read before the bar is looked at again: the more have been read, the
-/// less it moves.
-const BEST_BLOCKS: RangeInclusive<usize> = 4..=64;
+/// About a quarter of a millisecond, in rows read.
+const WORK_BETWEEN_PAUSES: u64 = 8 << 10;
+/// How many postings are judged by their codes in the time that it takes to read a row.
+const CODES_PER_ROW: u64 = 32;
+/// The ranking scan gathers so many candidates before it reads their rows, so that the cache misses overlap.
+const MIN_RANKED_BATCH: usize = 64;
+/// The share of postings that the counting scan expects to be alive.
+const LIVE_SHARE: f64 = 0.8;
+/// With more lists than this, a round holds fewer candidates, since each has a frequency for every list.
+const FEW_LISTS: usize = 4;
 
-pub struct Scan<'a, 'list> {
-    driver: &'a ListReader<'list>,
-    parts: &'a [Part<'a>],
-    judge: &'a Judge<'a>,
-    /// What has not been taken yet.
-    range: Range<Seq>,
-    /// What is not to be taken at all, ascending.
-    skip: &'a [Seq],
-    /// How many more postings may be taken. Most turn out cheaper than that, and are then paid back.
-    budget: isize,
-    /// By part and term, once the part has been read.
-    sieves: Vec<Vec<Sieve<'a>>>,
-    /// What [`Scan::best_run`] has taken and not yet read, with the most promising blocks last.
-    backlog: Vec<Window>,
-    /// How many blocks it has read.
-    best_read: usize,
+/// How far the counting scan has come. All that is newer has been counted and ranked, or is in the sample.
+#[derive(Clone, Copy, Default)]
+pub struct Cursor {
+    /// Among the [`ListReader`]'s postings.
+    postings: usize,
+    /// The blocks of those from this one on are done. `None` if none is.
+    block: Option<usize>,
 }
 
-/// What was read at once, all of it from one part.
-pub struct Run<'a> {
-    pub part: Part<'a>,
-    pub batch: Batch,
-    pub bystanders: Bystanders,
+impl Cursor {
+    pub fn is_at_end(&self, reader: &ListReader) -> bool {
+        self.postings == reader.postings.len()
+    }
 }
 
-/// Some seqs of one part, and the blocks that hold all the postings among them that may matter.
-struct Window {
-    part: usize,
-    seqs: Range<Seq>,
-    blocks: Vec<Block>,
+/// One term's postings in one part, ready to be scanned.
+struct Source<'a> {
+    part: Part<'a>,
+    postings: Postings<'a>,
+    /// The blocks that are to be scanned.
+    blocks: Range<usize>,
+    superblock: Superblock<'a>,
+    prefilter: Option<Prefilter<'a>>,
 }
 
-/// The more promising of two is the greater.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Block {
-    best_merit: Merit,
-    newest: Seq,
-    term: usize,
-    number: usize,
-    cost: usize,
-}
-
-impl<'a, 'list> Scan<'a, 'list> {
-    pub fn new(
-        driver: &'a ListReader<'list>,
-        parts: &'a [Part<'a>],
-        judge: &'a Judge<'a>,
-        range: Range<Seq>,
-        skip: &'a [Seq],
-        budget: usize,
-    ) -> Self {
-        let oldest = parts.first().map_or(range.end, |part| part.seqs().start);
-        let range = range.start.max(oldest)..range.end;
-        let (sieves, budget) = (parts.iter().map(|_| Vec::new()).collect(), budget.max(1) as isize);
-        Scan { driver, parts, judge, range, skip, budget, sieves, backlog: Vec::new(), best_read: 0 }
-    }
-
-    /// What is left for a later step.
-    pub fn rest(self) -> Option<Range<Seq>> {
-        Some(self.range).filter(|range| !range.is_empty())
-    }
-
-    /// The range that has not been read, or not all of it, and the budget that is left for it.
-    pub fn unread(&self) -> (Range<Seq>, usize) {
-        let end = self.backlog.iter().map(|window| window.seqs.end).fold(self.range.end, Seq::max);
-        let taken: usize = self.backlog.iter().flat_map(|window| &window.blocks).map(|block| block.cost).sum();
-        (self.range.start..end, taken.saturating_add_signed(self.budget))
-    }
-
-    /// Gives up the rest of the list.
-    pub fn abandon(&mut self) {
-        self.range.end = 0;
-    }
-
-    /// About `size` of the newest postings, leaving out blocks that cannot hold a match that clears the bar.
-    pub fn newest_run(&mut self, size: usize, aim: Aim) -> Option<Run<'a>> {
-        self.take(size, aim.bar_to_matter()).map(|window| self.read(window, aim))
-    }
-
-    /// The postings of the few blocks with the best bounds. They tend to raise the bar so far that most other blocks
-    /// need no reading. A document that has several of the driver's terms may come more than once.
-    pub fn best_run(&mut self, aim: Aim) -> Option<Run<'a>> {
-        let bar = aim.bar;
-        for Window { blocks, .. } in &mut self.backlog {
-            let beaten = blocks.partition_point(|block| !bar.admits(block.best_merit, block.newest));
-            self.budget +=
-                blocks.drain(..beaten).map(|block| block.cost.saturating_sub(SKIP_COST)).sum::<usize>() as isize;
-        }
-        self.backlog.retain(|window| !window.blocks.is_empty());
-        if self.backlog.is_empty() {
-            while let Some(mut window) = self.take(usize::MAX, bar) {
-                window.blocks.sort_unstable();
-                self.backlog.push(window);
-            }
-        }
-        let best = self.backlog.iter_mut().max_by(|a, b| a.blocks.last().cmp(&b.blocks.last()))?;
-        let size = (self.best_read / 4).clamp(*BEST_BLOCKS.start(), *BEST_BLOCKS.end());
-        let blocks = best.blocks.split_off(best.blocks.len().saturating_sub(size));
-        self.best_read += blocks.len();
-        let window = Window { part: best.part, seqs: best.seqs.clone(), blocks };
-        Some(self.read(window, aim))
-    }
-
-    /// The next window that has any blocks, if the budget reaches it.
-    fn take(&mut self, size: usize, bar: Bar) -> Option<Window> {
-        while !self.range.is_empty() && self.budget > 0 {
-            let newest = self.range.end - 1;
-            if !bar.admits(self.judge.best_merit(newest), newest) {
-                self.abandon();
-                break;
-            }
-            let part = self.parts.iter().rposition(|part| part.seqs().start <= newest)?;
-            let window = self.take_from(part, size, bar);
-            if !window.blocks.is_empty() {
-                return Some(window);
-            }
-        }
-        None
-    }
-
-    /// Goes through the blocks of all terms in descending order of their last seqs. Wherever that stops, every
-    /// posting above the next block's last is in a block that was seen.
-    fn take_from(&mut self, part: usize, size: usize, bar: Bar) -> Window {
-        let (terms, newest) = (self.driver.postings(part), self.range.end - 1);
-        // Each term may have a block across either end of a window, which is read for two.
-        let size = size.max(terms.len() * BLOCK).min(self.budget as usize);
-        let mut waiting = BinaryHeap::with_capacity(terms.len());
-        let mut filters = SmallVec::<[_; 1]>::new();
-        for (term, &postings) in terms.iter().enumerate() {
-            let number = if postings.blocks() == 1 { 0 } else { postings.seek(newest).min(postings.blocks() - 1) };
-            waiting.push((postings.last(number).min(newest), term, number));
-            filters.push(self.judge.block_filter(self.driver.list.id, self.parts[part], postings, bar));
-        }
-
-        let (mut blocks, mut spent, mut start) = (Vec::new(), 0, self.range.start.max(self.parts[part].seqs().start));
-        while let Some(mut next) = waiting.peek_mut().filter(|next| next.0 >= start) {
-            let (last, term, number) = *next;
-            // The window before paid for the blocks that it left unfinished, and progress must not hang on them.
-            let is_paid_for = last == newest;
-            if spent >= size && !is_paid_for {
-                start = last + 1;
-                break;
-            }
-            let cost = if is_paid_for { 0 } else { BLOCK.min(terms[term].len() - number * BLOCK) };
-            match filters[term].promise(number, last) {
-                Some(best_merit) => {
-                    blocks.push(Block { best_merit, newest: last, term, number, cost });
-                    spent += cost;
+impl<'a, P: Peers> Execution<'a, P> {
+    /// Goes on until the count should reach its limit, or `at_least` more matches should be found, if `match_rate` of the
+    /// sample match. Tells whether it stopped short of that because the sample is full.
+    pub async fn scan_to_count(&mut self, cursor: &mut Cursor, at_least: u64, match_rate: f64) -> bool {
+        let missing =
+            |this: &Self| this.counters.total.missing().max(at_least) as f64 - match_rate * this.sample_len as f64;
+        while !cursor.is_at_end(self.reader) && missing(self) > 0.0 {
+            let mut source = self.source(*cursor);
+            while !source.blocks.is_empty() && missing(self) > 0.0 {
+                if self.sample_len >= self.round_candidates() {
+                    return true;
                 }
-                None => spent += cost.min(SKIP_COST),
+                source.blocks.end = self.count_superblock(&mut source, missing(self), match_rate);
+                cursor.block = Some(source.blocks.end);
+                self.pause_if_due().await;
             }
-            match number.checked_sub(1) {
-                Some(number) => *next = (terms[term].last(number), term, number),
-                None => _ = PeekMut::pop(next),
+            if source.blocks.is_empty() {
+                *cursor = Cursor { postings: cursor.postings + 1, block: None };
             }
         }
-        self.budget -= spent.max(1) as isize;
-        self.range.end = start;
-        Window { part, seqs: start..newest + 1, blocks }
+        false
     }
 
-    fn read(&mut self, mut window: Window, aim: Aim) -> Run<'a> {
-        let (part, terms) = (self.parts[window.part], self.driver.postings(window.part));
-        window.blocks.sort_unstable_by_key(|block| (block.term, block.number));
-        let postings = window.blocks.iter().map(|block| terms[block.term].places(block.number).len() as u64);
-        self.driver.work.update(|work| work + postings.sum::<u64>());
-        let [start, end] = [window.seqs.start, window.seqs.end].map(|end| self.skip.partition_point(|&seq| seq < end));
-        let skip = &self.skip[start..end];
-        if terms.len() > MOST_SIEVES {
-            let mut seqs = Vec::with_capacity(window.blocks.len() * BLOCK);
-            window.blocks.iter().for_each(|block| terms[block.term].decode(block.number, &mut seqs));
-            seqs.retain(|seq| window.seqs.contains(seq) && skip.binary_search(seq).is_err());
-            // The stable sort merges runs that are in order already.
-            seqs.sort();
-            seqs.dedup();
-            let batch = Batch { seqs, evidence: vec![(self.driver.list.id, Values::Same(1))], ..Batch::default() };
-            return Run { part, batch, bystanders: Bystanders::default() };
+    /// Counts from the newest of the source's blocks until `missing` matches are expected, or to the end of its superblock.
+    /// Returns the last block that it took.
+    fn count_superblock(&mut self, source: &mut Source<'a>, mut missing: f64, match_rate: f64) -> usize {
+        let wanted = self.select(source, source.blocks.clone());
+        let Prefiltered { matching: Verdict { mut certain, mut possible }, filtered } = self.prefilter(source, wanted);
+        let first = source.superblock.blocks().start;
+        let mut taken = first.max(source.blocks.start);
+        for (place, mask) in possible.blocks().rev() {
+            let certain = f64::from(certain.0[place].count_ones());
+            missing -= LIVE_SHARE * (certain + match_rate * (f64::from(mask.count_ones()) - certain));
+            if missing <= 0.0 {
+                taken = first + place;
+                break;
+            }
         }
-        let sieves = &mut self.sieves[window.part];
-        if sieves.is_empty() {
-            sieves.extend(terms.iter().map(|&postings| Sieve::new(self.judge, self.driver.list, part, postings)));
-        }
-        let read = |blocks: &[Block]| {
-            let numbers: SmallVec<[_; 16]> = blocks.iter().map(|block| (block.number, block.newest)).collect();
-            sieves[blocks[0].term].read(&numbers, &window.seqs, skip, aim)
+        certain.0[..taken - first].fill(0);
+        possible.0[..taken - first].fill(0);
+
+        let competitive = match self.pass.goal.depth {
+            0 => Masks::NONE,
+            _ => {
+                let least = least_key(source, self.top_k.threshold(), source.blocks.end);
+                self.pruner.competitive(source.part, &mut source.superblock, &mut self.presence, least, certain)
+            }
         };
-        // Only a list of one term has bystanders.
-        let union = |(ours, none): (Batch, Bystanders), (theirs, _)| (ours.union(theirs), none);
-        let (batch, bystanders) =
-            window.blocks.chunk_by(|a, b| a.term == b.term).map(read).reduce(union).unwrap_or_default();
-
-        let charged: usize = window.blocks.iter().map(|block| block.cost).sum();
-        let is_noted = |counted: &Counted| is_foregone(counted, part) || batch.notes.ordinals(counted.column).is_some();
-        let is_cheap = batch.notes.hopefuls.is_some() && self.judge.task.aggregations.iter().all(is_noted);
-        let candidates = batch.len() / if is_cheap { COUNTED_FOR_ONE } else { 1 } + bystanders.len / BYSTANDERS_FOR_ONE;
-        let spent = charged.min(SIEVE_COST * window.blocks.len() + candidates)
-            + sieves.iter_mut().map(Sieve::take_gathered).sum::<usize>() / 2;
-        self.budget += charged as isize - spent as isize;
-        Run { part, batch, bystanders }
+        let only_counted = certain - competitive;
+        self.count(source, only_counted);
+        let mut candidates = self.no_candidates(source.part);
+        self.append(source, possible - only_counted, filtered, &mut candidates);
+        if !candidates.is_empty() {
+            self.refine(candidates, true);
+        }
+        taken
     }
+
+    /// Counts postings that are sure to match if they are alive, and have no chance of the top k.
+    fn count(&mut self, source: &mut Source<'a>, postings: Masks) {
+        if postings.is_empty() {
+            return;
+        }
+        let mut matches = Candidates::new(source.part, &self.pass.lists);
+        source.superblock.append_seqs(&postings, &mut matches.seqs);
+        for column in self.counters.wanted_columns(source.part) {
+            let ordinals = source.part.keywords(column).and_then(|it| source.superblock.ordinals(it, &postings));
+            matches.ordinals.extend(ordinals.map(|ordinals| (column, ordinals)));
+        }
+        self.add_work(self.driver, matches.len() as u64 / 4);
+        matches.drop_deleted();
+        self.counters.collect(&mut matches);
+    }
+
+    /// Finds the competitive postings among all that the counting scan has not come to.
+    pub async fn scan_to_rank(&mut self, mut cursor: Cursor) -> Result<(), Error> {
+        while !cursor.is_at_end(self.reader) {
+            let mut source = self.source(cursor);
+            let has_codes = source.superblock.has_codes();
+            let mut runs = self.pruner.runs(source.part, source.postings, source.blocks.clone(), has_codes);
+            let mut candidates = self.no_candidates(source.part);
+            self.add_work(self.driver, 1 + source.blocks.len() as u64 / 8);
+
+            while let Some(Run { best_key, start, end }) = runs.pop() {
+                let threshold = self.ranking_threshold();
+                if best_key < threshold.key {
+                    break;
+                }
+                let least = least_key(&source, threshold, end);
+                if best_key >= least {
+                    self.rank_run(&mut source, start..end, least, &mut candidates);
+                }
+                if candidates.len() >= MIN_RANKED_BATCH {
+                    self.refine(std::mem::replace(&mut candidates, self.no_candidates(source.part)), false);
+                }
+                if self.nominees.held >= self.round_candidates() {
+                    self.verify().await?;
+                }
+                self.pause_if_due().await;
+            }
+            if !candidates.is_empty() {
+                self.refine(candidates, false);
+            }
+            cursor = Cursor { postings: cursor.postings + 1, block: None };
+        }
+        Ok(())
+    }
+
+    fn rank_run(
+        &mut self,
+        source: &mut Source<'a>,
+        blocks: Range<usize>,
+        least: NormalizedKey,
+        out: &mut Candidates<'a>,
+    ) {
+        let wanted = self.select(source, blocks);
+        let wanted = self.pruner.skim(source.part, &mut source.superblock, least, wanted);
+        if wanted.is_empty() {
+            return self.add_work(self.driver, 8);
+        }
+        let Prefiltered { matching, filtered } = self.prefilter(source, wanted);
+        let competitive =
+            self.pruner.competitive(source.part, &mut source.superblock, &mut self.presence, least, matching.possible);
+        self.append(source, competitive, filtered, out);
+    }
+
+    fn source(&self, cursor: Cursor) -> Source<'a> {
+        let (part, postings) = self.reader.postings[cursor.postings];
+        let field = self.pass.lists[self.driver].terms.first().and_then(|term| Term::field_of(term.as_bytes()));
+        let seqs = &self.pass.seqs;
+        let end = match cursor.block {
+            _ if seqs.end <= part.seqs().start => 0,
+            Some(block) => block,
+            None => postings.blocks().min(postings.seek(seqs.end) + 1),
+        };
+        let blocks = postings.seek(seqs.start).min(end)..end;
+        Source { part, postings, blocks, superblock: Superblock::new(part, postings, field), prefilter: None }
+    }
+
+    /// Turns to the superblock that has the last of some blocks, and gives their postings in it.
+    fn select(&self, source: &mut Source<'a>, blocks: Range<usize>) -> Masks {
+        source.superblock.seek((blocks.end - 1) / SUPERBLOCK);
+        source.superblock.select(blocks, &self.pass.seqs)
+    }
+
+    fn prefilter(&mut self, source: &mut Source<'a>, wanted: Masks) -> Prefiltered {
+        let scanned = wanted.len() as u64;
+        self.results.cost.postings_scanned += scanned;
+        self.add_work(self.driver, if source.superblock.has_codes() { scanned / CODES_PER_ROW } else { scanned });
+
+        self.presence.forget();
+        let tests = self.presence.tests;
+        let prefilter =
+            source.prefilter.get_or_insert_with(|| Prefilter::new(&self.pass.condition, tests, source.part));
+        prefilter.apply(&mut source.superblock, &mut self.presence, wanted)
+    }
+
+    fn no_candidates(&self, part: Part<'a>) -> Candidates<'a> {
+        let mut frequencies = vec![Values::Same(Frequency::UNKNOWN); self.pass.lists.len()];
+        frequencies[self.driver] = Values::Same(Frequency::exactly(1));
+        Candidates { frequencies, ..Candidates::new(part, &self.pass.lists) }
+    }
+
+    /// Makes candidates of some postings, with all that the superblock tells of them.
+    fn append(&mut self, source: &mut Source<'a>, postings: Masks, filtered: Masks, out: &mut Candidates<'a>) {
+        if postings.is_empty() {
+            return;
+        }
+        let len = out.len();
+        source.superblock.append_seqs(&postings, &mut out.seqs);
+        if out.is_filtered != Values::Same(true) || !(postings - filtered).is_empty() {
+            filtered.append(&postings, out.is_filtered.each_mut(len), |is_filtered| is_filtered);
+        }
+        if self.pass.lists[self.driver].is_scored {
+            let mut frequencies = Vec::new();
+            source.superblock.append_frequencies(&postings, &mut frequencies);
+            out.frequencies[self.driver].each_mut(len).extend(frequencies.into_iter().map(Frequency::exactly));
+        }
+        self.presence.append_frequencies(&mut source.superblock, postings, len, &mut out.frequencies);
+    }
+
+    fn round_candidates(&self) -> usize {
+        (self.pass.limits.round_candidates as usize * FEW_LISTS / self.pass.lists.len().max(FEW_LISTS)).max(1)
+    }
+
+    pub async fn pause_if_due(&mut self) {
+        if self.work_since_pause >= WORK_BETWEEN_PAUSES {
+            self.work_since_pause = 0;
+            self.peers.pause().await;
+        }
+    }
+}
+
+/// The lowest key that is competitive in the blocks before `end`.
+fn least_key(source: &Source, threshold: Threshold, end: usize) -> NormalizedKey {
+    let part = source.part.seqs();
+    // Finding a block's last seq costs a read, and matters only in the part that has the threshold's own.
+    threshold.least_key(if part.contains(&threshold.seq) { source.postings.last(end - 1) } else { part.start })
 }

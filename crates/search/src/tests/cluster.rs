@@ -1,9 +1,9 @@
 //! Groups of two replicas that hold the same epochs in different shapes.
 
 use super::naive::{self, Collection, Fields};
-use crate::gateway::{Pace, search_at};
-use crate::{Answer, Estimates, Groups, Indexer, Step, answer, holders};
+use crate::{Answer, Estimates, Groups, Limits, Peers, Step, answer, holders, search};
 use bytes::Bytes;
+use epochal_indexer::Indexer;
 use epochal_model::{
     Epoch, EpochHead, Error, FieldKind, Found, GroupId, Hit, Index, IndexId, LogTime, Placement, Schema, Search, Seq,
     Term, Value,
@@ -12,6 +12,7 @@ use epochal_platform::Task;
 use epochal_platform::sim::World;
 use epochal_source::Analysis;
 use epochal_store::{Options, Snapshot, Store};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use std::collections::{BTreeMap, BTreeSet};
@@ -121,8 +122,8 @@ impl Cluster {
     /// Writes the documents that a term's old placements hold anew, and then forgets those placements.
     pub async fn settle(&mut self, term: &Term) {
         let Some(below) = self.index.split(term).map(|split| split.newest().from) else { return };
-        let (wire, index) =
-            (Wire { cluster: self, epoch: self.latest(), traffic: Mutex::default() }, self.indexes.last().unwrap());
+        let wire = self.wire(Limits::NORMAL, self.latest());
+        let index = self.indexes.last().unwrap();
         let holders = holders(&wire, &self.estimates, index, term, below, usize::MAX).await.unwrap();
         let seqs: BTreeSet<Seq> = holders.iter().map(|hit| hit.seq).collect();
         let held = self.history.last().unwrap().iter().filter(|(_, (seq, _))| seqs.contains(seq));
@@ -142,7 +143,7 @@ impl Cluster {
 
     /// One replica of a group, at random.
     pub fn snapshot(&self, group: GroupId, epoch: Epoch) -> Snapshot {
-        let store = &self.replicas[usize::from(group.0)][self.world.below(2) as usize];
+        let store = &self.replicas[usize::from(group.0) % self.replicas.len()][self.world.below(2) as usize];
         store.snapshot(self.index.id, epoch).unwrap_or_else(|_| panic!("epoch {epoch} should be readable"))
     }
 
@@ -150,19 +151,21 @@ impl Cluster {
         naive::search(&self.index.schema, &self.history[epoch.0 as usize], search)
     }
 
-    pub async fn search(&self, pace: Pace, epoch: Epoch, search: &Search) -> (Result<Found, Error>, Traffic) {
-        let wire = Wire { cluster: self, epoch, traffic: Mutex::default() };
-        (
-            sendable(search_at(pace, &wire, &self.estimates, &self.indexes[epoch.0 as usize], search)).await,
-            wire.traffic.into_inner(),
-        )
+    pub fn wire(&self, limits: Limits, epoch: Epoch) -> Wire<'_> {
+        Wire { cluster: self, limits, epoch, traffic: Mutex::default() }
+    }
+
+    pub async fn search(&self, limits: Limits, epoch: Epoch, wanted: &Search) -> (Result<Found, Error>, Traffic) {
+        let wire = self.wire(limits, epoch);
+        let found = sendable(search(&wire, &self.estimates, &self.indexes[epoch.0 as usize], wanted)).await;
+        (found, wire.traffic.into_inner())
     }
 
     /// Checks a search against the naive evaluator.
-    pub async fn check(&self, pace: Pace, epoch: Epoch, search: &Search) -> (Found, Traffic) {
-        let (found, traffic) = self.search(pace, epoch, search).await;
+    pub async fn check(&self, limits: Limits, epoch: Epoch, search: &Search) -> (Found, Traffic) {
+        let (found, traffic) = self.search(limits, epoch, search).await;
         let expected = self.expected(epoch, search);
-        assert_eq!(found.as_ref(), Ok(&expected), "at epoch {epoch}, {pace:?}, {search:?}, {:?}", self.index);
+        assert_eq!(found.as_ref(), Ok(&expected), "at epoch {epoch}, {limits:?}, {search:?}, {:?}", self.index);
         (expected, traffic)
     }
 
@@ -189,31 +192,52 @@ pub struct Traffic {
     pub steps: Vec<(GroupId, Step)>,
     /// Candidates that left a group for another.
     pub moved: usize,
+    /// Postings that no bounds of blocks could skip.
+    pub scanned: usize,
     /// Documents that were read for phrases.
     pub read: usize,
 }
 
-struct Wire<'a> {
+pub struct Wire<'a> {
     cluster: &'a Cluster,
+    limits: Limits,
     epoch: Epoch,
     traffic: Mutex<Traffic>,
 }
 
+impl Wire<'_> {
+    pub fn call(&self, group: GroupId, step: Step) -> BoxFuture<'_, Result<Answer, Error>> {
+        Box::pin(async move {
+            // Answers come in any order.
+            for _ in 0..self.cluster.world.below(3) {
+                tokio::task::yield_now().await;
+            }
+            let answer = answer(&self.cluster.snapshot(group, self.epoch), group, &sent(&step), self).await?;
+            self.traffic.lock().steps.push((group, step));
+            Ok(sent(&answer))
+        })
+    }
+}
+
+impl Peers for Wire<'_> {
+    fn ask(&self, group: GroupId, step: Step) -> impl Future<Output = Result<Answer, Error>> + Send {
+        self.call(group, step)
+    }
+
+    async fn pause(&self) {}
+}
+
 impl Groups for Wire<'_> {
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
-        // Answers come in any order.
-        for _ in 0..self.cluster.world.below(3) {
-            tokio::task::yield_now().await;
-        }
-        let answer = sent(&answer(&self.cluster.snapshot(group, self.epoch), &sent(&step))?);
+        let answer = self.call(group, step).await?;
         let mut traffic = self.traffic.lock();
-        traffic.steps.push((group, step));
-        traffic.moved += answer.0.postings_moved();
+        traffic.moved += answer.candidates_moved() as usize;
+        traffic.scanned += answer.postings_scanned() as usize;
         Ok(answer)
     }
 
-    fn most_to_escort(&self) -> u64 {
-        [0, u64::MAX][self.cluster.world.below(2) as usize]
+    fn limits(&self) -> Limits {
+        self.limits
     }
 
     async fn sources(&self, hits: &[Hit], _: &str) -> Result<Vec<Bytes>, Error> {

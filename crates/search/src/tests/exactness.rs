@@ -3,7 +3,7 @@
 
 use super::cluster::{Cluster, Traffic};
 use super::random::{Random, field};
-use crate::gateway::Pace;
+use crate::Limits;
 use crate::step::Step;
 use epochal_model::{
     Bool, Effect, Factor, FieldId, FieldKind, GroupId, Modifier, Query, Schema, Search, SortBy, SortKey, Term, Value,
@@ -13,6 +13,8 @@ use proptest::prelude::*;
 
 /// Starts a cluster of random shape.
 pub async fn cluster(world: &World, random: &mut Random) -> Cluster {
+    // This makes lists of a few postings long enough for planes and codes.
+    world.shrink_limits(random.pick(&[1, 8, 1000, 1000]));
     let (groups, shards) = (random.rng.u16(1..=5), random.pick(&[2, 16, 240]));
     Cluster::start(world, random.schema.clone(), groups, shards, random.pick(&[20_000, 300_000, 1 << 30])).await
 }
@@ -27,9 +29,7 @@ pub async fn edit(cluster: &mut Cluster, random: &mut Random, most: usize) {
 
 /// The terms that a search named, each with a group that it asked about it.
 fn terms(traffic: &Traffic) -> impl Iterator<Item = (GroupId, &Term)> {
-    traffic.steps.iter().flat_map(|(group, Step(request))| {
-        request.lists().iter().flat_map(|list| &list.terms).map(|term| (*group, term))
-    })
+    traffic.steps.iter().flat_map(|(group, Step(request))| request.terms().map(|term| (*group, term)))
 }
 
 /// Gives the terms that a search named estimates that have nothing to do with them.
@@ -62,11 +62,11 @@ fn check_history(seed: u64, ids: usize, epochs: usize, searches_an_epoch: usize)
             for _ in 0..searches_an_epoch {
                 let epoch = random.pick(&cluster.readable_epochs());
                 let search = if random.rng.usize(..4) == 0 { random.search_for_any_word() } else { random.search() };
-                let (found, traffic) = cluster.check(random.pace(), epoch, &search).await;
+                let (found, traffic) = cluster.check(random.limits(), epoch, &search).await;
                 named.extend(terms(&traffic).map(|(_, term)| term.clone()).filter(|it| it.field_and_value().is_some()));
                 if random.rng.bool() {
                     mislead(&cluster, &mut random, &traffic);
-                    cluster.check(random.pace(), epoch, &search).await;
+                    cluster.check(random.limits(), epoch, &search).await;
                 }
                 if let SortBy::Field(field, _) = search.sort[0].by
                     && random.schema.field(field).kind == FieldKind::Long
@@ -74,11 +74,11 @@ fn check_history(seed: u64, ids: usize, epochs: usize, searches_an_epoch: usize)
                     // A filter on the sort field bounds the merits, unless a document has several values.
                     let filter = vec![Query::NumberRange(field, random.rng.i64(-9..9), random.rng.i64(9..25))];
                     let query = Query::Bool(Bool { must: vec![search.query.clone()], filter, ..Bool::default() });
-                    cluster.check(random.pace(), epoch, &Search { query, ..search.clone() }).await;
+                    cluster.check(random.limits(), epoch, &Search { query, ..search.clone() }).await;
                 }
                 if !found.hits.is_empty() && random.rng.bool() {
                     let next = Search { after: Some(random.pick(&found.hits).sort), ..search };
-                    cluster.check(random.pace(), epoch, &next).await;
+                    cluster.check(random.limits(), epoch, &next).await;
                 }
             }
         }
@@ -103,9 +103,18 @@ proptest! {
     }
 }
 
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 2, max_shrink_iters: 0, ..ProptestConfig::default() })]
+
+    #[test]
+    fn searches_of_lists_with_several_superblocks_are_exact(seed: u64) {
+        check_history(seed, 24_000, 6, 5);
+    }
+}
+
 /// Random documents seldom make these the best hits.
 #[test]
-fn gathering_finds_those_who_win_by_repeating_a_common_word_or_by_a_factor() {
+fn pruning_keeps_those_who_win_by_repeating_a_common_word_or_by_a_factor() {
     World::run(1, async |world| {
         let fields = vec![field(0, FieldKind::Text, true, false), field(1, FieldKind::Long, true, true)];
         let mut cluster = Cluster::start(&world, Schema { fields, ..Schema::default() }, 3, 240, 1 << 20).await;
@@ -132,7 +141,7 @@ fn gathering_finds_those_who_win_by_repeating_a_common_word_or_by_a_factor() {
             let sort = vec![SortKey { by: SortBy::Score, descending: true, missing_first: false }];
             let search =
                 Search { query, sort, after: None, from: 0, size: 3, count_up_to: 0, aggregations: Vec::new() };
-            cluster.check(Pace { first_batch: 128, full_batch: 512, ..Pace::NORMAL }, cluster.latest(), &search).await;
+            cluster.check(Limits { spare_nominees: 0, ..Limits::NORMAL }, cluster.latest(), &search).await;
         }
     });
 }
@@ -179,7 +188,7 @@ fn pages_that_take_repeated_words_are_exact() {
                     let sort = vec![SortKey { by: SortBy::Score, descending: true, missing_first: false }];
                     let search =
                         Search { query, sort, size: 40, count_up_to: 30, aggregations: Vec::new(), ..random.search() };
-                    cluster.check(random.pace(), cluster.latest(), &search).await;
+                    cluster.check(random.limits(), cluster.latest(), &search).await;
                 }
             }
         });

@@ -34,7 +34,7 @@ fn facets_over_common_words_are_exact_at_every_epoch() {
                 cluster.write(writes, round % 3 == 1).await;
                 for _ in 0..20 {
                     let epoch = random.pick(&cluster.readable_epochs());
-                    cluster.check(random.pace(), epoch, &search(&mut random)).await;
+                    cluster.check(random.limits(), epoch, &search(&mut random)).await;
                 }
             }
         });

@@ -2,7 +2,7 @@
 
 use super::cluster::Cluster;
 use super::random::field;
-use crate::gateway::Pace;
+use crate::Limits;
 use epochal_model::{Bool, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, Term, Value};
 use epochal_platform::sim::World;
 
@@ -21,7 +21,7 @@ async fn check(cluster: &Cluster) -> [usize; 2] {
             let (query, aggregations) = (Query::Bool(query), Vec::new());
             let search = Search { query, sort, after: None, from: 0, size: 10, count_up_to: 999, aggregations };
             for epoch in cluster.readable_epochs().into_iter().chain([cluster.latest()]) {
-                *steps = cluster.check(Pace::NORMAL, epoch, &search).await.1.steps.len();
+                *steps = cluster.check(Limits::NORMAL, epoch, &search).await.1.steps.len();
             }
         }
     }

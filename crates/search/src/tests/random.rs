@@ -1,7 +1,7 @@
 //! Random schemas, documents and searches, over a vocabulary so small that they often meet.
 
 use super::naive::Fields;
-use crate::gateway::Pace;
+use crate::Limits;
 use epochal_model::{
     Aggregation, Arithmetic, Bool, BucketOrder, Effect, Factor, Field, FieldId, FieldKind, Fuzzy, Modifier, Query,
     Schema, Search, SortBy, SortKey, SortMode, Stretch, TermsAggregation, Value,
@@ -58,10 +58,17 @@ impl Random {
         fields.map(values).collect()
     }
 
-    pub fn pace(&mut self) -> Pace {
-        let first_batch = self.pick(&[1, 130, 500, Pace::NORMAL.first_batch]);
-        let remembered = self.pick(&[0, 40, Pace::NORMAL.remembered]);
-        Pace { first_batch, full_batch: first_batch * 4, remembered, trips: self.pick(&[1, 2, 6]) }
+    pub fn limits(&mut self) -> Limits {
+        let mut shrunk = |usual: u32| self.pick(&[1, 20, 300, usual]);
+        let usual = Limits::NORMAL;
+        Limits {
+            short_list: shrunk(usual.short_list),
+            range_postings: shrunk(usual.range_postings),
+            spare_nominees: shrunk(usual.spare_nominees) - 1,
+            round_candidates: shrunk(usual.round_candidates),
+            probe_candidates: shrunk(usual.probe_candidates).max(7),
+            expanded_terms: shrunk(usual.expanded_terms),
+        }
     }
 
     pub fn search(&mut self) -> Search {

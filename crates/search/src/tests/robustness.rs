@@ -2,9 +2,9 @@
 
 use super::exactness::{cluster, edit};
 use super::random::Random;
+use crate::Limits;
+use crate::Step;
 use crate::condition::Condition;
-use crate::gateway::Pace;
-use crate::{Step, answer};
 use epochal_model::{Bool, ErrorKind, FieldId, Query, Search, SortBy, SortKey, SortMode};
 use epochal_platform::sim::World;
 use proptest::prelude::*;
@@ -21,7 +21,7 @@ proptest! {
                 edit(&mut cluster, &mut random, 300).await;
             }
             for _ in 0..60 {
-                let (_, traffic) = cluster.search(random.pace(), cluster.latest(), &random.search()).await;
+                let (_, traffic) = cluster.search(random.limits(), cluster.latest(), &random.search()).await;
                 for _ in 0..traffic.steps.len().min(4) * 30 {
                     let (group, step) = random.pick(&traffic.steps);
                     let mut bytes = postcard::to_stdvec(&step).unwrap();
@@ -30,7 +30,7 @@ proptest! {
                     let garbage = random.pick(&[&[0][..], &[1], &[any], &[0xff, 0xff, 3], &[0xff; 9]]).to_vec();
                     bytes.splice(place..=place, garbage);
                     if let Ok(step) = postcard::from_bytes::<Step>(&bytes) {
-                        let _any_result = answer(&cluster.snapshot(group, cluster.latest()), &step);
+                        let _any_result = cluster.wire(Limits::NORMAL, cluster.latest()).call(group, step).await;
                     }
                 }
             }
@@ -60,7 +60,7 @@ fn impossible_searches_are_refused_and_the_deepest_possible_one_is_answered() {
         };
         let sort = |by| vec![SortKey { by, descending: true, missing_first: false }];
         let deepest = Search { query: nest(120), sort: sort(SortBy::Score), size: 5, ..random.search() };
-        cluster.check(Pace::NORMAL, cluster.latest(), &deepest).await;
+        cluster.check(Limits::NORMAL, cluster.latest(), &deepest).await;
 
         for search in [
             Search { query: nest(121), ..deepest.clone() },
@@ -69,7 +69,7 @@ fn impossible_searches_are_refused_and_the_deepest_possible_one_is_answered() {
             Search { sort: sort(SortBy::Field(FieldId(0), SortMode::Min)), ..deepest.clone() },
             Search { after: Some(Vec::new()), ..deepest.clone() },
         ] {
-            let (result, _) = cluster.search(Pace::NORMAL, cluster.latest(), &search).await;
+            let (result, _) = cluster.search(Limits::NORMAL, cluster.latest(), &search).await;
             assert_eq!(result.unwrap_err().kind, ErrorKind::IllegalArgument);
         }
     });

@@ -2,7 +2,7 @@
 
 use super::cluster::{Cluster, Traffic};
 use super::random::field;
-use crate::gateway::Pace;
+use crate::Limits;
 use epochal_model::{
     Aggregation, Bool, BucketOrder, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, SortMode, Term,
     TermsAggregation, Value, number,
@@ -11,7 +11,7 @@ use epochal_platform::sim::World;
 
 const DOCUMENTS: usize = 20_000;
 const GROUPS: u16 = 30;
-const PACE: Pace = Pace { first_batch: 512, full_batch: 2048, ..Pace::NORMAL };
+const LIMITS: Limits = Limits { short_list: 256, ..Limits::NORMAL };
 
 const TEXT: FieldId = FieldId(0);
 const KEYWORD: FieldId = FieldId(1);
@@ -72,16 +72,16 @@ fn page(query: Query, by: SortBy) -> Search {
 }
 
 async fn cost(cluster: &Cluster, search: Search) -> (usize, usize) {
-    let (_, Traffic { steps, moved, .. }) = cluster.check(PACE, cluster.latest(), &search).await;
+    let (_, Traffic { steps, moved, .. }) = cluster.check(LIMITS, cluster.latest(), &search).await;
     (steps.len(), moved)
 }
 
 #[test]
 fn the_rarest_required_term_drives() {
     with_cluster(async |cluster| {
-        // The first guess is declined. Then the rare word's 20 postings visit the other two, and measure them.
+        // All three are measured. Then the rare word drives, and the other two are probed for its 20 postings.
         let words = || page(all([every(1), every(1000), every(2)]), SortBy::Score);
-        assert_eq!(cost(cluster, words()).await, (4, 2 * 20));
+        assert_eq!(cost(cluster, words()).await, (6, 2 * 20));
         assert_eq!(cost(cluster, words()).await, (3, 2 * 20), "the lengths are recalled");
         assert_eq!(cost(cluster, page(all([every(1), every(5)]), SortBy::Score)).await.1, 0, "a word is missing");
 
@@ -89,6 +89,27 @@ fn the_rarest_required_term_drives() {
         assert_eq!(cost(cluster, page(all([every(1), keyword()]), by(TIME))).await.1, 40, "the keyword drives");
         let filtered = all([every(700), keyword(), Query::NumberRange(TIME, 5, 15_000)]);
         assert_eq!(cost(cluster, page(filtered, by(TIME))).await, (1, 0), "columns decide the filters on the spot");
+    });
+}
+
+#[test]
+fn signatures_keep_most_documents_without_the_other_word_at_home() {
+    with_cluster(async |cluster| {
+        let query = all([every(3), Query::Term(TEXT, "only7".into())]);
+        let search = Search {
+            count_up_to: 10_000,
+            ..page(Query::Bool(Bool { filter: vec![every(2)], must_not: vec![query], ..Bool::default() }), by(TIME))
+        };
+        let (_, moved) = cost(cluster, search).await;
+        assert!(moved < 500, "{moved} of 10,000 postings moved");
+    });
+}
+
+#[test]
+fn the_newest_of_a_long_list_are_found_in_its_first_superblock() {
+    with_cluster(async |cluster| {
+        let (_, Traffic { scanned, .. }) = cluster.check(LIMITS, cluster.latest(), &page(every(1), by(TIME))).await;
+        assert!(scanned <= 4096, "{scanned} of {DOCUMENTS} postings were scanned");
     });
 }
 
@@ -120,11 +141,11 @@ fn when_any_word_will_do_the_longest_list_stays_where_it_is() {
 }
 
 #[test]
-fn rare_words_are_gathered_in_a_step_or_two_for_each_group() {
+fn any_of_many_rare_words_takes_a_few_steps_for_each() {
     with_cluster(async |cluster| {
         let words = (0..40).map(|n| Query::Term(TEXT, format!("only{}", 100 * n))).chain([every(2), every(700)]);
         let (steps, moved) = cost(cluster, page(any(Vec::from_iter(words)), SortBy::Score)).await;
-        assert!(steps <= 2 * usize::from(GROUPS) && moved < 500, "{steps} steps moved {moved} postings");
+        assert!(steps <= 3 * 42 && moved < 500, "{steps} steps moved {moved} postings");
     });
 }
 
@@ -151,7 +172,7 @@ fn hundreds_of_terms_take_one_step_for_each_group() {
 #[test]
 fn scores_follow_the_textbook_formula() {
     with_cluster(async |cluster| {
-        let (found, _) = cluster.check(PACE, cluster.latest(), &page(every(1000), SortBy::Score)).await;
+        let (found, _) = cluster.check(LIMITS, cluster.latest(), &page(every(1000), SortBy::Score)).await;
         let words: usize = PERIODS.iter().map(|period| DOCUMENTS.div_ceil(*period)).sum::<usize>() + DOCUMENTS;
         let rarity = (1.0 + (DOCUMENTS as f64 - 20.0 + 0.5) / 20.5).ln();
         // The shortest documents with the word have four.
@@ -165,7 +186,7 @@ fn scores_follow_the_textbook_formula() {
 fn a_phrase_reads_only_documents_that_have_its_words_and_pass_the_clauses_around_it() {
     with_cluster(async |cluster| {
         let phrase = Query::Phrase(TEXT, ["in2", "in3"].map(|word| vec![vec![Some(word.into())]]).into());
-        let read = async |query| cluster.check(PACE, cluster.latest(), &page(query, SortBy::Score)).await.1.read;
+        let read = async |query| cluster.check(LIMITS, cluster.latest(), &page(query, SortBy::Score)).await.1.read;
         assert_eq!(read(phrase.clone()).await, DOCUMENTS.div_ceil(6));
         assert_eq!(read(all([phrase, every(1000)])).await, DOCUMENTS.div_ceil(3000));
     });

@@ -25,7 +25,7 @@ use crate::codec::{Reader, damaged, put_signed, put_varint};
 use crate::column::{Column, ColumnKey};
 use crate::interner::Key;
 use bytes::Bytes;
-use epochal_model::{ColumnId, LogTime, Seq};
+use epochal_model::{ColumnId, FieldId, LogTime, Seq, Signature};
 use mentions::{Mention, Mentions};
 use std::io;
 
@@ -49,7 +49,7 @@ pub struct ChangeWriter {
 }
 
 impl ChangeWriter {
-    /// Starts a row, to which the next six methods add. Seqs ascend.
+    /// Starts a row, to which the next seven methods add. Seqs ascend.
     pub fn row(&mut self, seq: Seq) {
         assert!(self.seqs.last().is_none_or(|&last| last < seq), "seqs ascend");
         self.seqs.push(seq);
@@ -81,6 +81,12 @@ impl ChangeWriter {
         let column = self.column(ColumnKey::Keywords(column));
         let ordinal = column.keywords.intern(Key::new(value));
         column.push(row, ordinal.into());
+    }
+
+    /// Gives a signature to the row's terms in a field.
+    pub fn signature(&mut self, field: FieldId, Signature(bits): Signature) {
+        let row = self.current();
+        self.column(ColumnKey::Signatures(field.column())).push(row, bits as i64);
     }
 
     /// Appends to the row's blob.
@@ -168,6 +174,7 @@ fn put_column(out: &mut Vec<u8>, column: &Column, rows: u32) {
         ColumnKey::Numbers(id) => (0, id.0),
         ColumnKey::Keywords(id) => (1, id.0),
         ColumnKey::Expiry => (2, 0),
+        ColumnKey::Signatures(id) => (3, id.0),
     };
     let flags = (u64::from(constant) * CONSTANT) | (u64::from(regular) * ONE_FOR_EACH_ROW);
     put_varint(out, u64::from(id) << 4 | flags | kind);
@@ -253,7 +260,8 @@ fn read_seqs(reader: &mut Reader<'_>) -> Option<Vec<Seq>> {
 fn read_column<'a>(reader: &mut Reader<'a>, rows: u32) -> Option<ColumnChange<'a>> {
     let header = reader.varint()?;
     let id = ColumnId(u16::try_from(header >> 4).ok()?);
-    let key = *[ColumnKey::Numbers(id), ColumnKey::Keywords(id), ColumnKey::Expiry].get(header as usize & 3)?;
+    let kinds = [ColumnKey::Numbers(id), ColumnKey::Keywords(id), ColumnKey::Expiry, ColumnKey::Signatures(id)];
+    let key = kinds[header as usize & 3];
     let has_keywords = key == ColumnKey::Keywords(id);
     let mut keywords = Vec::new();
     for _ in 0..if has_keywords { reader.count()? } else { 0 } {

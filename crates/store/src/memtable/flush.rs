@@ -3,9 +3,9 @@
 use super::{Contents, offset, terms::Terms};
 use crate::column::{Column, ColumnKey};
 use crate::deaths::RowSet;
-use crate::segment::{ListWriter, Rewinds, Source, SourceColumn, SourceTerms};
+use crate::segment::{ListWriter, Posting, Rewinds, Source, SourceColumn, SourceTerms};
 use crate::{BLOCK, RowId, maintain::Breaks, rank};
-use epochal_model::{Epoch, Seq};
+use epochal_model::{Epoch, Seq, Signature, Term};
 use epochal_platform::Dir;
 use std::io;
 
@@ -67,7 +67,8 @@ impl Source for Contents {
     }
 
     fn source_terms(&self) -> impl SourceTerms {
-        SortedTerms { terms: &self.terms, ahead: self.terms.dictionary.sorted(|_| true).into_iter(), id: 0 }
+        let ahead = self.terms.dictionary.sorted(|_| true).into_iter();
+        SortedTerms { contents: self, terms: &self.terms, ahead, id: 0, rows: Vec::new() }
     }
 }
 
@@ -89,9 +90,12 @@ impl SourceColumn for &Column {
 }
 
 struct SortedTerms<'a> {
+    contents: &'a Contents,
     terms: &'a Terms,
     ahead: std::vec::IntoIter<u32>,
     id: u32,
+    /// Those of the block that is being offered.
+    rows: Vec<RowId>,
 }
 
 impl SourceTerms for SortedTerms<'_> {
@@ -112,8 +116,23 @@ impl SourceTerms for SortedTerms<'_> {
         self.terms.dictionary.value(self.id).net
     }
 
-    fn offer(&mut self, base: Seq, list: &mut ListWriter<'_>) {
-        let decode = |&posting: &u32| (base + Seq::from(offset(posting)), self.terms.frequency(self.id, posting));
-        self.terms.list(self.id).chunks(BLOCK).for_each(|postings| list.offer(postings.iter().map(decode)));
+    fn offer(&mut self, base: Seq, list: &mut ListWriter<'_>) -> io::Result<()> {
+        let Contents { ranks, columns, .. } = self.contents;
+        let column =
+            Term::field_of(self.term()).and_then(|it| self.contents.column(ColumnKey::Signatures(it.column())));
+        let signatures = column.map(|place| &columns[place]);
+        for postings in self.terms.list(self.id).chunks(BLOCK) {
+            // Finding all the rows first lets the cache misses for their signatures overlap.
+            self.rows.clear();
+            let wanted = postings.iter().filter(|_| signatures.is_some());
+            self.rows.extend(wanted.map(|&posting| ranks.row(offset(posting)).expect("every posting has a row")));
+            let signature = |place: usize| Some(*signatures?.of(self.rows[place]).first()? as u64);
+            list.offer(postings.iter().enumerate().map(|(place, &posting)| Posting {
+                seq: base + Seq::from(offset(posting)),
+                frequency: self.terms.frequency(self.id, posting),
+                signature: signature(place).unwrap_or(Signature::FULL.0),
+            }))?;
+        }
+        Ok(())
     }
 }

@@ -15,7 +15,7 @@ use crate::column::{Column, ColumnKey};
 use crate::deaths::Deaths;
 use crate::interner::Key;
 use crate::rank::RankWords;
-use crate::read::{InlineCache, Renumberings};
+use crate::read::Renumberings;
 use bytes::Bytes;
 use epochal_model::{Epoch, Seq};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -25,12 +25,8 @@ use terms::{FREQUENCY_BITS, Selection, TERMS_PER_LOCK, Terms};
 /// The seqs that one memtable can cover.
 pub const SPAN: u64 = (1 << (u32::BITS - FREQUENCY_BITS)) - 1;
 
-/// A memtable may keep as many values inline as a segment of so many rows. Its chunks are counted as full, and few are.
-const INLINE_ROWS: u32 = 1 << 22;
-
 pub struct Memtable {
     pub base: Seq,
-    pub inline: InlineCache,
     pub renumberings: Renumberings,
     contents: RwLock<Contents>,
 }
@@ -62,8 +58,7 @@ impl Memtable {
     /// The one before it, if any, tells how large it is likely to grow.
     pub fn new(base: Seq, previous: Option<&Memtable>) -> Memtable {
         let contents = previous.map(|previous| previous.read().successor()).unwrap_or_default();
-        let (inline, renumberings) = (InlineCache::new(INLINE_ROWS), Renumberings::default());
-        Memtable { base, inline, renumberings, contents: RwLock::new(contents) }
+        Memtable { base, renumberings: Renumberings::default(), contents: RwLock::new(contents) }
     }
 
     pub fn read(&self) -> RwLockReadGuard<'_, Contents> {

@@ -1,13 +1,11 @@
 //! Gathering columns.
 
-use super::codes::Values;
-use super::part::{Kind, Part};
+use super::part::Kind;
 use crate::codec::prefetch_among_many;
 use crate::column::{Bounds, Column, ColumnKey};
 use crate::memtable::Memtable;
-use crate::segment::{Cells, SourceColumn};
-use crate::{BLOCK, Key, RowId};
-use epochal_model::Seq;
+use crate::segment::{Cells, Encoding, SourceColumn};
+use crate::{Key, RowId};
 
 /// How many rows ahead a gather starts its cache misses.
 const AHEAD: usize = 64;
@@ -94,30 +92,10 @@ impl<'a> Numbers<'a> {
         }
     }
 
-    /// The values of a block's postings, in a column where no row of the snapshot has several.
-    pub(super) fn of_postings(&self, part: Part<'_>, seqs: &[Seq], values: &mut Values) {
-        let (mut rows, mut len) = ([0; BLOCK], 0);
-        let mut note = |row| {
-            rows[len] = row;
-            len += 1;
-        };
-        match self.0 {
-            Of::Segment(cells) => {
-                // Each record is on its way while the later rows are still being found.
-                part.each_row(seqs, |row| {
-                    cells.prefetch(row);
-                    note(row);
-                });
-                let mut window = cells.window();
-                values.fill(rows[..len].iter().map(|&row| cells.single(&mut window, row)));
-            }
-            Of::Memtable(memtable, column) => {
-                part.each_row(seqs, note);
-                let column = &memtable.read().columns[column];
-                rows[..len].iter().for_each(|&row| prefetch_among_many(&column.values, row as usize));
-                values.fill(rows[..len].iter().map(|&row| column.of(row).first().copied()));
-            }
-        }
+    /// How long lists have its values beside their postings, if they do.
+    pub(super) fn encoding(&self) -> Option<&'a Encoding> {
+        let Of::Segment(cells) = self.0 else { return None };
+        cells.layout.encoding.as_ref()
     }
 
     pub(super) fn key(&self) -> ColumnKey {

@@ -3,25 +3,21 @@
 //! Calls take batches, so that cache misses overlap and a memtable is locked once for many rows. It stays locked
 //! during a callback, which therefore must not call the store.
 
-mod block;
-mod codes;
 mod columns;
 mod glossary;
-mod inline;
 mod lookup;
 mod numbering;
 mod part;
 mod postings;
 mod scan;
+mod superblock;
 
-pub use block::Block;
-pub use codes::Detail;
 pub use columns::{Keywords, Numbers};
 pub use glossary::Glossary;
-pub use inline::{Inline, InlineCache};
 pub use numbering::{Numbering, Renumbering, Renumberings};
 pub use part::Part;
-pub use postings::{BlockBounds, Postings};
+pub use postings::Postings;
+pub use superblock::{Interval, Superblock};
 
 use crate::memtable::Extent;
 use crate::store::Table;

@@ -1,11 +1,12 @@
 //! Reading and probing posting lists.
 
+use super::Numbers;
 use crate::codec::{bisect, gallop, prefetch};
-use crate::column::{Bounds, ColumnKey};
+use crate::column::Bounds;
 use crate::memtable::{Extent, Memtable, offset};
-use crate::segment::{Decoded, List, ListBounds};
+use crate::segment::{Decoded, List, Payload};
 use crate::{BLOCK, Key, Mask, mask};
-use epochal_model::{ColumnId, Seq};
+use epochal_model::Seq;
 use std::hint::select_unpredictable;
 use std::ops::{Range, RangeInclusive};
 
@@ -46,11 +47,11 @@ impl<'a> Postings<'a> {
         (len > 0).then_some(Postings { end, len, ..self })
     }
 
-    /// How many postings a segment has stored, if a pin sees fewer.
+    /// A memtable's lists have none.
     #[inline]
-    pub(super) fn cut_from(&self) -> Option<usize> {
+    pub(super) fn payload(&self) -> Option<Payload<'a>> {
         let Of::Segment(list) = self.of else { return None };
-        (self.len < list.len).then_some(list.len)
+        Some(list.payload())
     }
 
     pub(super) fn of_memtable(memtable: &'a Memtable, extent: Extent, key: Key<'_>) -> Option<Postings<'a>> {
@@ -110,7 +111,7 @@ impl<'a> Postings<'a> {
 
     /// Starts loading a block.
     #[inline]
-    pub fn prefetch_block(&self, block: usize) {
+    pub(super) fn prefetch_block(&self, block: usize) {
         match self.of {
             Of::Segment(list) => list.prefetch_block(block),
             Of::Memtable { memtable, term, .. } => load(&memtable.read().terms.list(term)[self.places(block)]),
@@ -144,7 +145,7 @@ impl<'a> Postings<'a> {
     }
 
     /// The postings of a block whose frequency is above 1.
-    pub fn repeating(&self, block: usize) -> Mask {
+    pub(super) fn repeating(&self, block: usize) -> Mask {
         let push = |mask: Mask, frequency: u32| mask << 1 | Mask::from(frequency > 1);
         match self.of {
             Of::Segment(list) => list.repeating(block) & mask::first(self.places(block).len()),
@@ -156,26 +157,29 @@ impl<'a> Postings<'a> {
         }
     }
 
-    /// No frequency in a block is higher than this.
-    #[inline]
-    pub fn max_frequency(&self, block: usize) -> u32 {
+    /// For each of some blocks, a frequency that none in it is higher than.
+    pub(super) fn max_frequencies(&self, blocks: Range<usize>, out: &mut [u32]) {
         match self.of {
-            Of::Segment(list) => list.max_frequency(block),
-            Of::Memtable { max_frequency, .. } => max_frequency,
+            Of::Segment(list) => list.max_frequencies(blocks, out),
+            Of::Memtable { max_frequency, .. } => out[..blocks.len()].fill(max_frequency),
         }
     }
 
-    /// The bounds of each block in a column of numbers.
-    pub fn bounds(&self, column: ColumnId) -> BlockBounds<'a> {
-        let key = ColumnKey::Numbers(column);
-        let (blocks, part) = match self.of {
-            Of::Segment(list) => (list.bounds(key), list.rows.column(key).map(|cells| cells.layout.bounds)),
-            Of::Memtable { memtable, .. } => {
-                let contents = memtable.read();
-                (None, contents.column(key).map(|place| contents.columns[place].bounds(contents.ranks.rows)))
-            }
-        };
-        BlockBounds { blocks, part: part.unwrap_or(Bounds::ABSENT) }
+    /// Whether each block has bounds of its own in a column.
+    pub fn has_block_bounds(&self, numbers: Numbers<'a>) -> bool {
+        matches!(self.of, Of::Segment(list) if list.bounds(numbers.key()).is_some())
+    }
+
+    /// Visits some blocks with their bounds in a column. For short lists and in memtables, they are those of the part.
+    #[inline]
+    pub fn each_bounds(&self, numbers: Numbers<'a>, blocks: Range<usize>, mut each: impl FnMut(usize, Bounds)) {
+        if let Of::Segment(list) = self.of
+            && let Some(bounds) = list.bounds(numbers.key())
+        {
+            return bounds.each(blocks, each);
+        }
+        let of_part = numbers.bounds();
+        blocks.for_each(|block| each(block, of_part));
     }
 
     /// For each of these ascending seqs that is in the list, dead or alive, raises the same place of `out` to its
@@ -208,14 +212,6 @@ impl<'a> Postings<'a> {
         let mut decoded = [0; BLOCK];
         let mut blocks = (0..self.blocks()).rev();
         blocks.find_map(|block| self.offsets(block, &mut decoded).iter().rev().find_map(|&at| each(self.seq(at))))
-    }
-
-    /// What tells this list from the part's others.
-    pub(super) fn id(&self) -> usize {
-        match self.of {
-            Of::Segment(list) => list.id(),
-            Of::Memtable { term, .. } => term as usize,
-        }
     }
 
     /// Reports the frequencies of seqs in a memtable's list. Those that are absent get 0, if they are reported at all.
@@ -306,19 +302,4 @@ fn bisect_all(list: &[u32], stretch: RangeInclusive<usize>, wanted: &[u32; STRID
         len -= half;
     }
     places
-}
-
-/// The bounds of a list's blocks in one column.
-#[derive(Clone, Copy)]
-pub struct BlockBounds<'a> {
-    blocks: Option<ListBounds<'a>>,
-    part: Bounds,
-}
-
-impl BlockBounds<'_> {
-    /// A block's bounds. For short lists and in memtables, they are those of the whole part.
-    #[inline]
-    pub fn get(&self, block: usize) -> Bounds {
-        self.blocks.map_or(self.part, |blocks| blocks.get(block))
-    }
 }

@@ -4,7 +4,9 @@
 //! memory but one compressed list, the distinct keywords, and a few bytes for each row and term.
 
 use super::dictionary::{Dictionary, DictionaryWriter};
-use super::{Segment, file::Output, file_names, list::ListWriter, rows::Rows, rows_writer};
+use super::{
+    Segment, file::Output, file_names, list_writer::ListWriter, payload::MIN_LONG_POSTINGS, rows::Rows, rows_writer,
+};
 use crate::{RowId, column::ColumnKey, deaths::RowSet, maintain::Breaks};
 use epochal_model::{Head, Seq};
 use epochal_platform::Dir;
@@ -40,7 +42,7 @@ pub trait SourceTerms {
     fn term(&self) -> &[u8];
     fn net(&self) -> i64;
     /// Offers its postings to a list.
-    fn offer(&mut self, base: Seq, list: &mut ListWriter<'_>);
+    fn offer(&mut self, base: Seq, list: &mut ListWriter<'_>) -> io::Result<()>;
 }
 
 /// A source, and what to take from it.
@@ -73,11 +75,12 @@ pub fn build<S: Source>(
         relative.map_or(&[], |it| it.rows.blob_symbols()),
     )?;
     let rows = Rows::open(dir, &rows_name)?;
-    write_terms(DictionaryWriter::new(Output::create(dir, &terms_name, breaks)?), inputs, &rows)?;
+    let dictionary = DictionaryWriter::new(Output::create(dir, &terms_name, breaks)?);
+    write_terms(ListWriter::new(&rows, dictionary, dir.limit(MIN_LONG_POSTINGS)), inputs)?;
     Ok(Segment::new(id, rows, Dictionary::open(dir, &terms_name)?))
 }
 
-fn write_terms<S: Source>(mut out: DictionaryWriter<'_>, inputs: &[Input<'_, S>], rows: &Rows) -> io::Result<()> {
+fn write_terms<S: Source>(mut list: ListWriter<'_>, inputs: &[Input<'_, S>]) -> io::Result<()> {
     fn next_head(terms: &mut impl SourceTerms) -> Option<Head> {
         terms.advance().then(|| Head::of(terms.term()))
     }
@@ -85,7 +88,7 @@ fn write_terms<S: Source>(mut out: DictionaryWriter<'_>, inputs: &[Input<'_, S>]
     let cursors = inputs.iter().map(|input| (input.base, input.source.source_terms()));
     let mut cursors: Vec<_> =
         cursors.filter_map(|(base, mut terms)| Some((next_head(&mut terms)?, base, terms))).collect();
-    let (mut list, mut long) = (ListWriter::new(rows), Vec::new());
+    let mut long = Vec::new();
     // There are too few inputs for a heap to pay.
     while let Some(lowest) = cursors.iter().map(|&(head, ..)| head).min() {
         let short = lowest.to_bytes();
@@ -96,16 +99,19 @@ fn write_terms<S: Source>(mut out: DictionaryWriter<'_>, inputs: &[Input<'_, S>]
             alike.map(|(.., terms)| terms.term()).min().expect("one has that head").clone_into(&mut long);
             &long
         };
+        list.begin(term);
         let mut net: i64 = 0;
+        let mut written = Ok(());
         cursors.retain_mut(|(head, base, terms)| {
-            if *head != lowest || !lowest.is_whole() && terms.term() != term {
+            if written.is_err() || *head != lowest || !lowest.is_whole() && terms.term() != term {
                 return true;
             }
             net = net.wrapping_add(terms.net());
-            terms.offer(*base, &mut list);
+            written = terms.offer(*base, &mut list);
             next_head(terms).map(|next| *head = next).is_some()
         });
-        out.add(term, |bytes| list.finish(net, bytes))?;
+        written?;
+        list.end(net)?;
     }
-    out.finish()
+    list.finish()
 }

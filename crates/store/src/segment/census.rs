@@ -5,10 +5,10 @@
 //! and beside each of them two bits an offset: the row is *doubtful* if it has died at all, and *gone* if that was a
 //! while ago. Only rows that are doubtful and not gone need the exact answer.
 
-use crate::codec::{prefetch, prefetch_among_many, read_ahead};
+use crate::RowId;
+use crate::codec::{prefetch, read_ahead};
 use crate::deaths::RowSet;
 use crate::rank::{self, WORD_SPAN, ones};
-use crate::{Mask, RowId};
 use epochal_model::{Epoch, Seq};
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -38,18 +38,6 @@ struct Word {
     ranks: u64,
     /// The doubtful in the low half, and the gone in the high.
     fates: AtomicU64,
-}
-
-/// Which postings of a block are sure to be alive, and which to be dead. Some may be neither.
-#[derive(Clone, Copy)]
-#[allow(missing_docs)]
-pub struct Fates {
-    pub alive: Mask,
-    pub dead: Mask,
-}
-
-impl Fates {
-    pub(crate) const UNKNOWN: Fates = Fates { alive: 0, dead: 0 };
 }
 
 impl Census {
@@ -96,41 +84,6 @@ impl Census {
             }
         }
         self.serves(epoch).then_some(doubtful)
-    }
-
-    /// The fates of the `wanted` of a block's offsets, all of which have rows.
-    pub fn fates(&self, offsets: &[u32], wanted: Mask, epoch: Epoch) -> Fates {
-        const BOTH_HALVES: u64 = 1 << WORD_SPAN | 1;
-        const WORDS_IN_A_LINE: usize = 64 / size_of::<Word>();
-        let (words, word_of) = (&self.words[..], |offset: u32| (offset / WORD_SPAN) as usize);
-        let fate = |offset: u32| words[word_of(offset)].fates.load(Acquire) >> (offset % WORD_SPAN) & BOTH_HALVES;
-        // Both halves of the fates of 32 postings fit in one word.
-        let quarters = || offsets.chunks(32).zip((0..).step_by(32).map(|start| (start, (wanted >> start) as u32)));
-
-        let (first, last) = (word_of(offsets[0]), word_of(offsets[offsets.len() - 1]));
-        let is_dense = (last - first) / WORDS_IN_A_LINE < wanted.count_ones() as usize / 2;
-        if is_dense {
-            // The next block is likely to reach as far again.
-            (first..=2 * last - first).step_by(WORDS_IN_A_LINE).for_each(|word| prefetch(words, word));
-        } else {
-            for (offsets, (_, wanted)) in quarters() {
-                ones(wanted.into()).for_each(|place| prefetch_among_many(words, word_of(offsets[place as usize])));
-            }
-        }
-        let (mut doubtful, mut gone) = (0, 0);
-        for (offsets, (start, wanted)) in quarters() {
-            let fates = match is_dense {
-                true => offsets.iter().rfold(0, |fates, &offset| 2 * fates + fate(offset)),
-                false => ones(wanted.into()).fold(0, |fates, place| fates | fate(offsets[place as usize]) << place),
-            };
-            doubtful |= Mask::from(fates as u32) << start;
-            gone |= Mask::from(fates >> WORD_SPAN) << start;
-        }
-        if self.serves(epoch) {
-            Fates { alive: wanted & !(doubtful | gone), dead: wanted & gone }
-        } else {
-            Fates::UNKNOWN
-        }
     }
 
     /// Whether all the rows that were seen to be gone had died by an epoch.
@@ -236,8 +189,6 @@ fn a_death_is_doubtful_for_a_while_and_then_only_fresh_snapshots_are_served() {
 
     census.kill(&[], Epoch(10 + DOUBTFUL_EPOCHS));
     assert_eq!((living(9, &[]), living(10, &[])), (None, Some(vec![0, 2])));
-    let fates = |epoch| census.fates(&[0, 5, 100], 0b111, Epoch(epoch));
-    assert_eq!([fates(9), fates(10)].map(|fates| (fates.alive, fates.dead)), [(0, 0), (0b001, 0b010)]);
 
     census.kill(&[], Epoch(10 + 2 * DOUBTFUL_EPOCHS));
     assert_eq!((living(10, &[]), living(10 + DOUBTFUL_EPOCHS, &[])), (None, Some(vec![0])));

@@ -3,7 +3,8 @@
 //! ```text
 //! body  = (list* zero* page)* (start and end of a page)* slot*
 //! page  = (bytes since its first list) count entry*            16 entries, but for the last page
-//! entry = front-coded-bytes shape (bytes of its list)?         see `codec`
+//! entry = front-coded-bytes shape list-size?                   see `codec`
+//! list-size = bytes of its list << 2 | what its payload has
 //! ```
 //!
 //! A slot is a `u32`: zero, or some bits of a term's hash above the number of its page plus one. Probing is linear.
@@ -11,6 +12,7 @@
 
 use super::file::{self, Array, Opened, Output};
 use super::lines::Lines;
+use super::payload::Contents;
 use crate::codec::{Reader, Shape, bisect, common_prefix, prefetch, put_term, put_varint};
 use crate::interner::Key;
 use epochal_platform::Dir;
@@ -44,6 +46,7 @@ pub struct Entry {
     /// Where its list is in the file.
     pub start: usize,
     pub end: usize,
+    pub payload: Contents,
 }
 
 /// Where a hash is looked for first.
@@ -106,7 +109,7 @@ impl Dictionary {
     pub fn cursor_near(&self, term: &[u8]) -> Cursor<'_> {
         let begins_by = |mut page: Page, bytes: &[u8]| page.next(bytes).is_some_and(|(_, first, _)| first <= term);
         let next_page = bisect(0, self.pages(), |page| self.read_page(page, begins_by) == Some(true)).saturating_sub(1);
-        let entry = Entry { shape: Shape::List { len: 0, net: 0 }, start: 0, end: 0 };
+        let entry = Entry { shape: Shape::List { len: 0, net: 0 }, start: 0, end: 0, payload: Contents::default() };
         Cursor { dictionary: self, page: Page::default(), bytes: Vec::new(), next_page, term: Vec::new(), entry }
     }
 
@@ -151,11 +154,10 @@ impl Page {
         let (shared, rest) = reader.term()?;
         let shape = reader.shape()?;
         let start = self.next_list;
-        if let Shape::List { len: 1.., .. } = shape {
-            self.next_list += reader.varint()? as usize;
-        }
+        let list = if let Shape::List { len: 1.., .. } = shape { reader.varint()? } else { 0 };
+        self.next_list += (list >> Contents::BITS) as usize;
         self.at = bytes.len() - reader.0.len();
-        Some((shared, rest, Entry { shape, start, end: self.next_list }))
+        Some((shared, rest, Entry { shape, start, end: self.next_list, payload: Contents::from_bits(list) }))
     }
 
     /// Finds a term without rebuilding those before it.
@@ -208,7 +210,10 @@ impl Cursor<'_> {
 }
 
 pub struct DictionaryWriter<'a> {
-    out: Output<'a>,
+    /// The next term's list is to be appended to this.
+    pub out: Output<'a>,
+    /// Where that list starts.
+    list_start: usize,
     hashes: Vec<u64>,
     pages: Vec<[u64; 2]>,
     debt_bytes: u64,
@@ -221,13 +226,13 @@ pub struct DictionaryWriter<'a> {
 impl<'a> DictionaryWriter<'a> {
     pub fn new(out: Output<'a>) -> DictionaryWriter<'a> {
         let (hashes, pages, debt_bytes, entries, previous) = Default::default();
-        DictionaryWriter { lists_start: out.position(), out, hashes, pages, debt_bytes, entries, previous }
+        let start = out.position();
+        DictionaryWriter { lists_start: start, list_start: start, out, hashes, pages, debt_bytes, entries, previous }
     }
 
-    /// Adds the next term, whose list `put_list` appends. A term with no postings and no net is left out.
-    pub fn add(&mut self, term: &[u8], put_list: impl FnOnce(&mut Vec<u8>) -> Shape) -> io::Result<()> {
-        let start = self.out.position();
-        let shape = put_list(&mut self.out.buffer);
+    /// Adds the next term, whose list has been appended. A term with no postings and no net is left out.
+    pub fn add(&mut self, term: &[u8], shape: Shape, payload: Contents) -> io::Result<()> {
+        let list_bytes = (self.out.position() - self.list_start) as u64;
         if shape == (Shape::List { len: 0, net: 0 }) {
             return Ok(());
         }
@@ -235,7 +240,9 @@ impl<'a> DictionaryWriter<'a> {
         put_term(&mut self.entries, &self.previous, term);
         shape.put(&mut self.entries);
         match shape {
-            Shape::List { len: 1.., .. } => put_varint(&mut self.entries, (self.out.position() - start) as u64),
+            Shape::List { len: 1.., .. } => {
+                put_varint(&mut self.entries, list_bytes << Contents::BITS | payload.to_bits())
+            }
             Shape::List { net: ..0, .. } => {
                 self.debt_bytes += (self.entries.len() - entry_start + SLOT_BYTES_PER_TERM) as u64
             }
@@ -246,6 +253,7 @@ impl<'a> DictionaryWriter<'a> {
         if self.hashes.len().is_multiple_of(PAGE_ENTRIES) {
             self.end_page();
         }
+        self.list_start = self.out.position();
         self.out.drain()
     }
 

@@ -65,6 +65,15 @@ impl Lines {
         look(&copy[range.start % CONTENT_BYTES..][..range.len()])
     }
 
+    /// The same for a longer range, by way of a buffer that the caller keeps.
+    #[inline]
+    pub fn read_into<'b>(&self, range: Range<usize>, buffer: &'b mut Vec<u8>) -> &'b [u8] {
+        let lines = range.start / CONTENT_BYTES..range.end.div_ceil(CONTENT_BYTES);
+        buffer.resize(buffer.len().max(lines.len() * LINE_BYTES), 0);
+        self.copy(lines, buffer);
+        &buffer[range.start % CONTENT_BYTES..][..range.len()]
+    }
+
     /// An unsigned number of up to eight bytes.
     #[inline]
     pub fn number(&self, at: usize, width: usize) -> u64 {

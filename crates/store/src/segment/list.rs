@@ -4,20 +4,21 @@
 //! have an item for each block, so that a search can judge a block without reading it:
 //!
 //! ```text
-//! list   = (last offset:u32)* (start:u32)* (highest frequency:u8)* bounds* map? block*
+//! list   = payload? (last offset:u32)* (start:u32)* (highest frequency:u8)* bounds* map? block*
 //! bounds = (lowest highest (some row has none:u8)?)*          for each bounded column, as distances from its minimum
 //! ```
 //!
-//! A very common term also has a [`map`].
+//! A very common term also has a [`map`]. A list of any length may have a [`payload`](super::payload).
 
-use super::block::{self, Block, Decoded, Finder, OVERREAD};
+use super::block::{Block, Decoded, Finder, OVERREAD};
 use super::dictionary::Entry;
 use super::lines::{Lines, Window};
-use super::map::{self, MapWriter};
+use super::map;
+use super::payload::{Contents, Payload};
 use super::rows::{Cells, Layout, Rows};
-use crate::codec::{Shape, gallop, put_fixed};
+use crate::codec::{Shape, fixed_at, gallop};
 use crate::column::{Bounds, ColumnKey};
-use crate::{BLOCK, Mask, RowId};
+use crate::{BLOCK, Mask, RowId, SUPERBLOCK};
 use epochal_model::Seq;
 use smallvec::SmallVec;
 use std::ops::Range;
@@ -27,7 +28,7 @@ const BLOCKS_AHEAD: usize = 16;
 /// How much of its start is loaded when a list is opened. A posting takes about two bytes.
 const PREFETCHED_BYTES: usize = 512;
 /// The last offset, the start and the highest frequency.
-const SKIP_BYTES: usize = 9;
+pub const SKIP_BYTES: usize = 9;
 
 fn bounds_bytes(layout: &Layout) -> usize {
     2 * layout.value_width() + usize::from(layout.bounds.missing)
@@ -38,6 +39,9 @@ pub struct List<'a> {
     pub rows: &'a Rows,
     pub len: usize,
     file: &'a Lines,
+    payload: Contents,
+    payload_start: usize,
+    /// Where what follows the payload starts.
     start: usize,
     end: usize,
     /// The only posting, if the dictionary has it.
@@ -47,12 +51,24 @@ pub struct List<'a> {
 impl<'a> List<'a> {
     /// An entry's postings, if it has any.
     #[inline]
-    pub(super) fn new(rows: &'a Rows, file: &'a Lines, Entry { shape, start, end }: Entry) -> Option<List<'a>> {
-        match shape {
-            Shape::One { posting, .. } => Some(List { rows, len: 1, file, start: 0, end: 0, inline: Some(posting) }),
-            Shape::List { len: 0, .. } => None,
-            Shape::List { len, .. } => Some(List { rows, len: len as usize, file, start, end, inline: None }),
-        }
+    pub(super) fn new(
+        rows: &'a Rows,
+        file: &'a Lines,
+        Entry { shape, start, end, payload }: Entry,
+    ) -> Option<List<'a>> {
+        let (len, inline) = match shape {
+            Shape::One { posting, .. } => (1, Some(posting)),
+            Shape::List { len: 0, .. } => return None,
+            Shape::List { len, .. } => (len as usize, None),
+        };
+        let list = List { rows, len, file, payload, payload_start: start, start, end, inline };
+        Some(List { start: start + list.payload().bytes(), ..list })
+    }
+
+    #[inline]
+    pub fn payload(&self) -> Payload<'a> {
+        let List { payload: contents, rows, file, payload_start: start, len: postings, .. } = *self;
+        Payload { contents, rows, file, start, postings }
     }
 
     #[inline]
@@ -98,11 +114,14 @@ impl<'a> List<'a> {
         self.read_block(block, |block| block.append_frequencies(out));
     }
 
-    #[inline]
-    pub fn max_frequency(&self, block: usize) -> u32 {
-        match (self.len > BLOCK).then(|| self.file.number(self.start + 8 * self.blocks() + block, 1) as u8) {
-            None | Some(u8::MAX) => self.read_block(block, |block| block.max_frequency()),
-            Some(highest) => highest.into(),
+    /// The highest frequency in each of some blocks.
+    pub fn max_frequencies(&self, blocks: Range<usize>, out: &mut [u32]) {
+        let mut window = self.file.window();
+        for (block, out) in blocks.zip(out) {
+            *out = match (self.len > BLOCK).then(|| window.number(self.start + 8 * self.blocks() + block, 1) as u8) {
+                None | Some(u8::MAX) => self.read_block(block, |block| block.max_frequency()),
+                Some(highest) => highest.into(),
+            };
         }
     }
 
@@ -117,11 +136,6 @@ impl<'a> List<'a> {
             before += bounds_bytes(layout);
         }
         None
-    }
-
-    /// What tells this list from the segment's others, unless it has only one posting.
-    pub fn id(&self) -> usize {
-        self.start
     }
 
     /// Sets the places of the seqs that are in the list. They ascend, and are within the segment's range.
@@ -265,150 +279,19 @@ pub struct ListBounds<'a> {
 
 impl ListBounds<'_> {
     #[inline]
-    pub fn get(&self, block: usize) -> Bounds {
-        let at = self.start + block * (2 * self.width + usize::from(self.column.missing));
-        let mut window = self.file.window();
-        let mut value = |at| self.column.min.wrapping_add_unsigned(window.number(at, self.width));
-        let min = value(at);
-        let max = value(at + self.width);
-        Bounds { min, max, missing: self.column.missing && window.number(at + 2 * self.width, 1) != 0 }
-    }
-}
-
-/// Encodes lists, one after another. It holds one list at a time, compressed.
-pub struct ListWriter<'a> {
-    rows: &'a Rows,
-    /// Each bounded column, with its bounds so far.
-    columns: Vec<(Cells<'a>, Vec<u8>)>,
-    /// Postings that were offered, and may be of rows that the segment left out.
-    offered: Vec<(Seq, u32)>,
-    admitted: Admitted,
-    // The blocks that are finished.
-    lasts: Vec<u32>,
-    starts: Vec<u32>,
-    highest_frequencies: Vec<u8>,
-    blocks: Vec<u8>,
-}
-
-/// The postings that are in no block yet. One more block's worth can be added before any is made.
-struct Admitted {
-    offsets: [u32; 2 * BLOCK],
-    frequencies: [u32; 2 * BLOCK],
-    rows: [RowId; 2 * BLOCK],
-    len: usize,
-}
-
-impl<'a> ListWriter<'a> {
-    pub fn new(rows: &'a Rows) -> ListWriter<'a> {
-        let columns = rows.bounded_columns().map(|cells| (cells, Vec::new())).collect();
-        let admitted = Admitted { offsets: [0; _], frequencies: [0; _], rows: [0; _], len: 0 };
-        let (offered, lasts, starts, highest_frequencies, blocks) = Default::default();
-        ListWriter { rows, columns, offered, admitted, lasts, starts, highest_frequencies, blocks }
-    }
-
-    /// Adds at most a block of postings to the list, if their rows are in the segment. Seqs ascend.
-    #[inline]
-    pub fn offer(&mut self, postings: impl ExactSizeIterator<Item = (Seq, u32)>) {
-        if self.offered.len() + postings.len() > BLOCK {
-            self.admit();
+    pub fn each(&self, blocks: Range<usize>, mut each: impl FnMut(usize, Bounds)) {
+        let ListBounds { file, start, width, column } = *self;
+        let stride = 2 * width + usize::from(column.missing);
+        for first in blocks.clone().step_by(SUPERBLOCK) {
+            let run = first..blocks.end.min(first + SUPERBLOCK);
+            // A number is read by way of a whole word, and blocks always follow the bounds.
+            file.read(start + run.start * stride..start + run.end * stride + size_of::<u64>(), |bytes| {
+                let value = |at| column.min.wrapping_add_unsigned(fixed_at(bytes, at, width));
+                for (block, at) in run.zip((0..).step_by(stride)) {
+                    let missing = column.missing && bytes[at + 2 * width] != 0;
+                    each(block, Bounds { min: value(at), max: value(at + width), missing });
+                }
+            });
         }
-        let start = self.offered.len();
-        self.offered.extend(postings);
-        if !self.rows.is_gapless() {
-            self.rows.prefetch_ranks(self.offered[start..].iter().map(|&(seq, _)| seq));
-        }
-    }
-
-    /// Appends the list to `out`, unless its shape says it all, and starts the next.
-    pub fn finish(&mut self, net: i64, out: &mut Vec<u8>) -> Shape {
-        self.admit();
-        let Admitted { offsets, frequencies, len: left, .. } = &self.admitted;
-        let len = self.lasts.len() * BLOCK + left;
-        let shape = Shape::new(len as u32, (offsets[0], frequencies[0]), net);
-        if len > BLOCK {
-            self.end_block();
-            self.put_long(len, out);
-        } else if let Shape::List { len: 1.., .. } = shape {
-            block::put(out, None, &offsets[..len], &frequencies[..len]);
-        }
-        self.admitted.len = 0;
-        shape
-    }
-
-    /// Which rows were left out cannot be predicted, so each posting is written, and kept only if its row was.
-    fn admit(&mut self) {
-        let (base, is_vast, admitted) = (self.rows.seqs().start, self.rows.is_vast(), &mut self.admitted);
-        let mut len = admitted.len;
-        self.rows.rank_each(&self.offered, |seq, frequency, row, is_present| {
-            admitted.offsets[len] = if is_vast { row } else { seq.wrapping_sub(base) as u32 };
-            (admitted.frequencies[len], admitted.rows[len]) = (frequency, row);
-            len += usize::from(is_present);
-        });
-        admitted.len = len;
-        self.offered.clear();
-        if len > BLOCK {
-            self.end_block();
-        }
-    }
-
-    fn end_block(&mut self) {
-        let len = self.admitted.len.min(BLOCK);
-        let Admitted { offsets, frequencies, rows, .. } = &self.admitted;
-        let (offsets, frequencies, rows) = (&offsets[..len], &frequencies[..len], &rows[..len]);
-        if let Some(((first, _), (last, _))) = self.columns.first().zip(self.columns.last()) {
-            rows.iter().for_each(|&row| first.prefetch_through(last, row));
-        }
-        self.starts.push(self.blocks.len() as u32);
-        block::put(&mut self.blocks, self.lasts.last().copied(), offsets, frequencies);
-        self.lasts.extend(offsets.last());
-        self.highest_frequencies.push(frequencies.iter().copied().fold(1, u32::max).try_into().unwrap_or(u8::MAX));
-        // A block with no values keeps these, which are the wrong way round.
-        let reversed = |Bounds { min, max, .. }| Bounds { min: max, max: min, missing: false };
-        let mut found: SmallVec<[Bounds; 16]> =
-            self.columns.iter().map(|(cells, _)| reversed(cells.layout.bounds)).collect();
-        // A row at a time, so that its record is verified once for all columns.
-        let mut window = self.rows.file.window();
-        for &row in rows {
-            for ((cells, _), bounds) in self.columns.iter().zip(&mut found) {
-                let has_value = cells.each_value(&mut window, row, |value| bounds.include(value));
-                bounds.missing |= !has_value;
-            }
-        }
-        for ((cells, out), bounds) in self.columns.iter_mut().zip(found) {
-            let column = cells.layout.bounds;
-            for value in [bounds.min, bounds.max] {
-                put_fixed(out, value.abs_diff(column.min), cells.layout.value_width());
-            }
-            out.extend(column.missing.then_some(u8::from(bounds.missing)));
-        }
-        let Admitted { offsets, frequencies, rows, len: left } = &mut self.admitted;
-        [offsets, frequencies, rows].into_iter().for_each(|items| items.copy_within(len..*left, 0));
-        *left -= len;
-    }
-
-    fn put_long(&mut self, len: usize, out: &mut Vec<u8>) {
-        let map = if map::is_kept(len, self.rows.seqs()) { self.map(len) } else { Vec::new() };
-        let bounds: usize = self.columns.iter().map(|(_, bounds)| bounds.len()).sum();
-        let blocks_start = (SKIP_BYTES * self.lasts.len() + bounds + map.len()) as u32;
-        out.extend(self.lasts.drain(..).flat_map(u32::to_le_bytes));
-        out.extend(self.starts.drain(..).flat_map(|start| (blocks_start + start).to_le_bytes()));
-        out.append(&mut self.highest_frequencies);
-        self.columns.iter_mut().for_each(|(_, bounds)| out.append(bounds));
-        out.extend(map);
-        out.append(&mut self.blocks);
-    }
-
-    /// Few lists turn out to need a map, so it is made from the finished blocks.
-    fn map(&mut self, len: usize) -> Vec<u8> {
-        let mut map = MapWriter::new(self.rows.seqs(), self.highest_frequencies.iter().any(|&highest| highest > 1));
-        let (end, mut decoded) = (self.blocks.len(), [0; BLOCK]);
-        self.blocks.extend([0; OVERREAD]);
-        for (place, &start) in self.starts.iter().enumerate() {
-            let block = Block::new(&self.blocks[start as usize..], BLOCK.min(len - place * BLOCK));
-            block.decode(self.lasts[..place].last().copied(), &mut decoded);
-            (0..block.len).for_each(|place| map.set(decoded[place], block.frequency(place)));
-        }
-        self.blocks.truncate(end);
-        map.0
     }
 }

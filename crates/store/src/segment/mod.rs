@@ -1,42 +1,48 @@
 //! Segments: the immutable parts, which are read in place from two mapped files.
 //!
 //! `N.rows` is written first. It maps seqs to rows, and has the rows' columns ([`rows`]) and blobs ([`blobs`]).
-//! `N.terms` is written with its help, and has the dictionary ([`dictionary`]) and the postings ([`list`]). Both are
+//! `N.terms` is written with its help, and has the dictionary ([`dictionary`]) and the postings ([`list`], [`payload`]). Both are
 //! framed as [`mod@file`] describes, and read only through [`lines`], which verifies each read.
 
 mod blobs;
 mod block;
 mod build;
 mod census;
+mod codes;
 mod dictionary;
 mod encoder;
 mod file;
 mod lines;
 mod list;
+mod list_writer;
 mod map;
+mod payload;
 mod ranks;
 mod rewinds;
 mod rows;
 mod rows_writer;
 
-pub use block::{Decoded, Finder};
+pub use block::Decoded;
 pub use build::{Input, Source, SourceColumn, SourceTerms, build};
-pub use census::Fates;
+pub use codes::{CodeRanges, Encoding};
 pub use dictionary::Entry as Located;
 pub use file::{check_file, copy_stored};
-pub use list::{List, ListBounds, ListWriter};
+pub use lines::CONTENT_BYTES;
+pub use list::List;
+pub use list_writer::{ListWriter, Posting};
+pub use payload::{Payload, Slice};
 pub use rewinds::Rewinds;
 pub use rows::Cells;
 
-use crate::RowId;
 use crate::column::ColumnKey;
 use crate::deaths::{Deaths, RowSet};
 use crate::interner::Key;
-use crate::read::{InlineCache, Renumberings};
+use crate::read::Renumberings;
+use crate::{BLOCK, RowId, SUPERBLOCK};
 use bytes::Bytes;
 use census::Census;
 use dictionary::{Cursor, Dictionary, LOOKUP_STEPS};
-use epochal_model::{Epoch, Seq};
+use epochal_model::{Epoch, Seq, Signature};
 use epochal_platform::Dir;
 use rows::Rows;
 use std::io;
@@ -50,7 +56,6 @@ pub struct Segment {
     pub deaths: Deaths,
     /// Unless the rows are very far apart.
     pub census: Option<Census>,
-    pub inline: InlineCache,
     pub renumberings: Renumberings,
     dictionary: Dictionary,
 }
@@ -72,8 +77,7 @@ impl Segment {
         let mut deaths = Deaths::default();
         deaths.grow(rows.len());
         let census = rows.rank_words().map(|words| Census::new(rows.seqs().start, words));
-        let (inline, renumberings) = (InlineCache::new(rows.len()), Renumberings::default());
-        Segment { id, inline, renumberings, rows, deaths, census, dictionary }
+        Segment { id, renumberings: Renumberings::default(), rows, deaths, census, dictionary }
     }
 
     /// The names and contents of its files.
@@ -189,6 +193,7 @@ impl Source for Segment {
             cursor: self.dictionary.cursor_near(&[]),
             decoded: [0; _],
             frequencies: Vec::new(),
+            signatures: Vec::new(),
         }
     }
 }
@@ -199,6 +204,8 @@ struct SegmentTerms<'a> {
     // The block that is being offered.
     decoded: Decoded,
     frequencies: Vec<u32>,
+    /// Those of its superblock.
+    signatures: Vec<u64>,
 }
 
 impl SourceTerms for SegmentTerms<'_> {
@@ -214,18 +221,24 @@ impl SourceTerms for SegmentTerms<'_> {
         self.cursor.entry.shape.net()
     }
 
-    fn offer(&mut self, base: Seq, out: &mut ListWriter<'_>) {
-        let Some(list) = self.segment.list_at(self.cursor.entry) else { return };
+    fn offer(&mut self, base: Seq, out: &mut ListWriter<'_>) -> io::Result<()> {
+        let Some(list) = self.segment.list_at(self.cursor.entry) else { return Ok(()) };
         let rows = &self.segment.rows;
         for block in 0..list.blocks() {
+            if block % SUPERBLOCK == 0 {
+                self.signatures.clear();
+                list.payload().append_signatures(block / SUPERBLOCK, &mut self.signatures);
+            }
+            let signatures = self.signatures.get(block % SUPERBLOCK * BLOCK..).unwrap_or_default();
             self.frequencies.clear();
             list.decode_with(block, &mut self.decoded, |_, packed| packed.append_frequencies(&mut self.frequencies));
-            let postings = self.decoded.iter().zip(&self.frequencies);
-            if rows.is_vast() {
-                out.offer(postings.map(|(&row, &frequency)| (rows.seq(row), frequency)));
-            } else {
-                out.offer(postings.map(|(&offset, &frequency)| (base + Seq::from(offset), frequency)));
-            }
+            let postings = self.decoded.iter().zip(&self.frequencies).enumerate();
+            out.offer(postings.map(|(place, (&offset, &frequency))| Posting {
+                seq: if rows.is_vast() { rows.seq(offset) } else { base + Seq::from(offset) },
+                frequency,
+                signature: signatures.get(place).copied().unwrap_or(Signature::FULL.0),
+            }))?;
         }
+        Ok(())
     }
 }

@@ -39,14 +39,12 @@ impl Rewinds {
         let mut found = Vec::new();
         for (text, term) in terms {
             steps(term, &mut found);
-            out.add(text, |bytes| {
-                let len = found.len() as u32;
-                for (pins, difference) in found.drain(..) {
-                    put_varint(bytes, pins as u64);
-                    put_signed(bytes, difference);
-                }
-                Shape::List { len, net: 0 }
-            })?;
+            let len = found.len() as u32;
+            for (pins, difference) in found.drain(..) {
+                put_varint(&mut out.out.buffer, pins as u64);
+                put_signed(&mut out.out.buffer, difference);
+            }
+            out.add(text, Shape::List { len, net: 0 }, Default::default())?;
         }
         out.finish()?;
         Rewinds::open(dir, segment)

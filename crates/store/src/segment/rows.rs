@@ -13,6 +13,7 @@
 //!   record tells where they end, so there is one record more than there are rows. Blobs are found in the same way.
 
 use super::blobs::{BlobReader, StoredSymbols};
+use super::codes::Encoding;
 use super::file::{self, Array, Opened};
 use super::lines::{Lines, Window};
 use super::{SPAN, SourceColumn, ranks::Ranks};
@@ -20,7 +21,7 @@ use crate::RowId;
 use crate::codec::{bisect, width_of};
 use crate::column::{Bounds, ColumnKey};
 use crate::rank::{self, WORD_SPAN};
-use epochal_model::Seq;
+use epochal_model::{ColumnId, Seq};
 use epochal_platform::Dir;
 use serde::{Deserialize, Serialize};
 use std::{io, ops::Range};
@@ -58,6 +59,8 @@ pub struct Layout {
     pub keywords: Array,
     /// Whether long lists of postings have this column's bounds for each block.
     pub bounded: bool,
+    /// Set if long payloads have its codes.
+    pub encoding: Option<Encoding>,
 }
 
 impl Layout {
@@ -74,13 +77,23 @@ pub struct Rows {
     blobs: BlobReader,
     /// The places of the columns that are `bounded`.
     bounded: Vec<usize>,
+    /// Likewise of those that have an `encoding`, and the bytes of all their codes.
+    coded: Vec<usize>,
+    pub code_bytes: usize,
+    /// How many of the lowest bits hold all of its rows' marks.
+    pub mark_bits: usize,
 }
 
 impl Rows {
     pub fn open(dir: &Dir, name: &str) -> io::Result<Rows> {
         let Opened { file, footer, checksum } = file::open::<Footer>(dir, name)?;
         let bounded = (0..footer.columns.len()).filter(|&place| footer.columns[place].bounded).collect();
-        Ok(Rows { file, checksum, blobs: BlobReader::new(&footer.blob_symbols), footer, bounded })
+        let coded = (0..footer.columns.len()).filter(|&place| footer.columns[place].encoding.is_some()).collect();
+        let code_bytes = footer.columns.iter().flat_map(|layout| &layout.encoding).map(Encoding::width).sum();
+        let marks = footer.columns.iter().find(|it| it.key == ColumnKey::Numbers(ColumnId::MARKS) && it.list.is_none());
+        let mark_bits = marks.map_or(0, |marks| (i64::BITS - marks.bounds.max.leading_zeros()) as usize);
+        let blobs = BlobReader::new(&footer.blob_symbols);
+        Ok(Rows { file, checksum, blobs, footer, bounded, coded, code_bytes, mark_bits })
     }
 
     pub fn len(&self) -> u32 {
@@ -133,9 +146,9 @@ impl Rows {
 
     /// Tells `each` of every item's row, and whether it has one at all. If not, the row means nothing.
     #[inline(always)]
-    pub fn rank_each<T: Copy>(&self, items: &[(Seq, T)], mut each: impl FnMut(Seq, T, RowId, bool)) {
+    pub fn rank_each<T: Copy>(&self, items: impl Iterator<Item = (Seq, T)>, mut each: impl FnMut(Seq, T, RowId, bool)) {
         let (base, span) = (self.footer.seqs.start, self.footer.seqs.end - self.footer.seqs.start);
-        let items = items.iter().map(|&(seq, item)| (seq, item, seq.wrapping_sub(base)));
+        let items = items.map(|(seq, item)| (seq, item, seq.wrapping_sub(base)));
         let mut window = self.file.window();
         match &self.footer.ranks {
             _ if self.is_gapless() => items.for_each(|(seq, item, at)| each(seq, item, at as RowId, at < span)),
@@ -188,6 +201,11 @@ impl Rows {
 
     pub fn bounded_columns(&self) -> impl Iterator<Item = Cells<'_>> {
         self.bounded.iter().map(|&place| self.cells(&self.footer.columns[place]))
+    }
+
+    pub fn coded_columns(&self) -> impl Iterator<Item = (Cells<'_>, &Encoding)> {
+        let layouts = self.coded.iter().map(|&place| &self.footer.columns[place]);
+        layouts.filter_map(|layout| Some((self.cells(layout), layout.encoding.as_ref()?)))
     }
 
     pub fn column(&self, key: ColumnKey) -> Option<Cells<'_>> {

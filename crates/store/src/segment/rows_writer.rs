@@ -1,6 +1,7 @@
 //! Writes the file that [`rows`](super::rows) describes.
 
 use super::blobs::BlobWriter;
+use super::codes::Encoding;
 use super::file::{Array, Output};
 use super::ranks::Ranks;
 use super::rows::{Field, Footer, Layout};
@@ -13,6 +14,11 @@ use std::{collections::BTreeSet, io};
 
 /// Each column that is bounded costs bytes in every block, and time for every posting written.
 const MOST_BOUNDED_COLUMNS: usize = 16;
+/// Each column that is coded costs a byte or two for every posting of a long list.
+const MAX_CODED_NUMBERS: usize = 6;
+const MAX_CODED_KEYWORDS: usize = 3;
+/// Enough to place each of 255 quantiles within a fraction of its width.
+const SAMPLED_VALUES: usize = 4096;
 const SAMPLED_BLOBS: usize = 256;
 const SAMPLED_BYTES_PER_BLOB: usize = 4 << 10;
 /// Records are filled a column at a time, so many at once.
@@ -46,7 +52,8 @@ pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symb
 
     let mut record_bytes = blob_field.width;
     let mut columns: Vec<ColumnWriter<_>> = Vec::new();
-    for key in inputs.iter().flat_map(|input| input.source.column_keys()).collect::<BTreeSet<_>>() {
+    let keys = inputs.iter().flat_map(|input| input.source.column_keys());
+    for key in keys.filter(|key| !matches!(key, ColumnKey::Signatures(_))).collect::<BTreeSet<_>>() {
         let sources = inputs.iter().map(|input| input.source.source_column(key)).collect();
         if let Some(mut column) = ColumnWriter::begin(&mut out, &kept, key, sources)? {
             column.layout.field.at = record_bytes;
@@ -60,6 +67,7 @@ pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symb
     };
     let bounded = columns.iter_mut().filter(|column| worth_bounding(&column.layout));
     bounded.take(MOST_BOUNDED_COLUMNS).for_each(|column| column.layout.bounded = true);
+    choose_encodings(&mut columns, &kept, rows);
 
     let records_start = out.position();
     let mut blob_starts = [0].into_iter().chain(blob_ends);
@@ -87,6 +95,32 @@ pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symb
         blobs_start,
         blob_symbols: blobs.symbols,
     })
+}
+
+/// Gives the first few columns that searches could test by codes an encoding.
+fn choose_encodings<S: Source, C: SourceColumn>(columns: &mut [ColumnWriter<C>], kept: &[Kept<'_, S>], rows: u32) {
+    let mut numbers_left = MAX_CODED_NUMBERS;
+    let mut keywords_left = MAX_CODED_KEYWORDS;
+    for column in columns.iter_mut().filter(|column| column.layout.list.is_none()) {
+        let Layout { key, bounds, bounded, .. } = column.layout;
+        let left = match key {
+            ColumnKey::Numbers(_) if bounded => &mut numbers_left,
+            ColumnKey::Keywords(_) => &mut keywords_left,
+            _ => continue,
+        };
+        let sample = || {
+            let mut values = Vec::new();
+            for (input, Kept { rows: own, .. }) in kept.iter().enumerate() {
+                let sampled: Vec<RowId> = own.iter().copied().step_by(rows as usize / SAMPLED_VALUES + 1).collect();
+                column.each_value(input, &sampled, |_, value| values.push(value));
+            }
+            values
+        };
+        if *left > 0 {
+            column.layout.encoding = Encoding::choose(key, bounds, sample);
+            *left -= usize::from(column.layout.encoding.is_some());
+        }
+    }
 }
 
 /// Records at the end of a buffer, whose fields are zero until they are set.
@@ -176,7 +210,7 @@ impl<C: SourceColumn> ColumnWriter<C> {
         sources: Vec<Option<C>>,
     ) -> io::Result<Option<ColumnWriter<C>>> {
         let (field, keywords) = Default::default();
-        let layout = Layout { key, bounds: Bounds::EMPTY, field, list: None, keywords, bounded: false };
+        let layout = Layout { key, bounds: Bounds::EMPTY, field, list: None, keywords, bounded: false, encoding: None };
         let mut column = ColumnWriter { layout, sources, ordinals: Vec::new(), listed: 0 };
         if let ColumnKey::Keywords(_) = key {
             column.layout.keywords = column.write_keywords(out, kept)?;

@@ -59,7 +59,13 @@ async fn until(mut condition: impl FnMut() -> bool) {
 #[test]
 fn every_snapshot_agrees_with_the_model() {
     let seeds = std::env::var("SEEDS").map_or(18, |seeds| seeds.parse().unwrap());
-    (0..seeds).for_each(|seed| World::run(seed, |world| live_through_history(world, seed)));
+    (0..seeds).for_each(|seed| {
+        World::run(seed, |world| {
+            // This makes lists of a few postings long enough for codes.
+            world.shrink_limits([1, 100][seed as usize % 2]);
+            live_through_history(world, seed)
+        })
+    });
 }
 
 async fn live_through_history(world: World, seed: u64) {

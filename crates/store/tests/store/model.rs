@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use epochal_model::{ColumnId, Epoch, EpochHead, IndexId, LogTime, Seq};
-use epochal_store::{BLOCK, Block, Bounds, ChangeWriter, Detail, Key, Mask, Numbers, Part, Postings, Snapshot};
+use epochal_store::{
+    BLOCK, Bounds, ChangeWriter, Interval, Key, Mask, Masks, Numbers, Part, Postings, SUPERBLOCK, Snapshot, Superblock,
+};
 use fastrand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -161,9 +163,8 @@ impl History {
             let mut found = Vec::new();
             for (part, postings) in lists {
                 assert_eq!(part.postings(Key::new(term)).map(|postings| postings.len()), Some(postings.len()));
-                found.extend(check_postings(postings, table, &seqs));
-                check_inline(part, postings, table);
-                check_blocks(part, postings, &alive);
+                found.extend(check_postings(postings, &seqs));
+                check_superblocks(part, postings, table);
             }
             assert!(
                 found.iter().all(|(seq, _)| table.rows[seq].born <= epoch && table.rows[seq].terms.contains_key(term))
@@ -280,68 +281,63 @@ fn check_numberings(snapshot: &Snapshot) {
     }
 }
 
-/// Compares what masks choose from a list's blocks with a filter of its seqs.
-fn check_blocks(part: Part<'_>, postings: Postings<'_>, alive: &BTreeMap<Seq, &Row>) {
-    let mut block = Block::of(&postings);
-    for number in 0..postings.blocks() {
-        let (mut seqs, mut frequencies) = (Vec::new(), Vec::new());
-        postings.decode(number, &mut seqs);
-        postings.frequencies(number, Mask::MAX, &mut frequencies);
-        block.read(number);
-        let mask = |has: &dyn Fn(&Seq) -> bool| seqs.iter().rev().fold(0, |mask, seq| mask << 1 | Mask::from(has(seq)));
-        let (first, middle, last) = (seqs[0], seqs[seqs.len() / 2], seqs[seqs.len() - 1]);
-        for range in [0..first, first..middle, middle..last, middle + 1..last + 1, 0..Seq::MAX] {
-            assert_eq!(block.within(&range), mask(&|seq| range.contains(seq)));
-        }
-        let some = Vec::from_iter(BTreeSet::from_iter(seqs.iter().map(|seq| seq + seq % 3).chain([0, Seq::MAX])));
-        assert_eq!(block.among(&some), mask(&|seq| some.contains(seq)));
-
-        let living = mask(&|seq| alive.contains_key(seq));
-        for wanted in [mask(&|_| true), mask(&|seq| seq % 5 > 0), mask(&|seq| seq % 16 == 0)] {
-            let fates = block.fates(part, wanted);
-            assert_eq!((fates.alive & !(wanted & living), fates.dead & !(wanted & !living)), (0, 0));
-            let (mut chosen, mut their_frequencies) = (Vec::new(), Vec::new());
-            block.append(wanted, &mut chosen);
-            postings.frequencies(number, wanted, &mut their_frequencies);
-            let places = (0..seqs.len()).filter(|place| wanted >> place & 1 == 1);
-            assert_eq!((chosen, their_frequencies), places.map(|place| (seqs[place], frequencies[place])).unzip());
-        }
-    }
-}
-
-/// Compares the values beside a list with those of its rows.
-fn check_inline(part: Part<'_>, postings: Postings<'_>, table: &Table) {
-    for column in 0..NUMBER_COLUMNS {
-        let inline = |detail| part.inline(postings, part.numbers(ColumnId(column))?, detail);
-        let details = [Detail::Full, Detail::Lowest, Detail::Highest, Detail::Byte(1)];
-        let [Some(mut full), Some(mut lowest), Some(mut highest), Some(mut byte)] = details.map(inline) else {
-            continue;
-        };
-        for block in 0..postings.blocks() {
-            let mut seqs = Vec::new();
+/// Compares what superblocks tell of a list's postings with their rows.
+fn check_superblocks(part: Part<'_>, postings: Postings<'_>, table: &Table) {
+    let mut superblock = Superblock::new(part, postings, None);
+    for number in 0..postings.blocks().div_ceil(SUPERBLOCK) {
+        superblock.seek(number);
+        let mut seqs = Vec::new();
+        let mut frequencies = Vec::new();
+        for block in superblock.blocks() {
             postings.decode(block, &mut seqs);
-            let values: Vec<_> = seqs.iter().map(|seq| table.rows[seq].numbers[usize::from(column)].first()).collect();
-            let some = values[values.len() / 2].copied().unwrap_or(-100);
-            let has_bit = |value: &Option<&i64>| value.is_some_and(|value| value & 0x200 != 0);
-            assert_eq!(
-                byte.having(block, 2),
-                values.iter().rev().fold(0, |mask, it| mask << 1 | u128::from(has_bit(it)))
-            );
-            for (range, or_missing) in [(some..=some, false), (i64::MIN..=some, true), (some..=i64::MAX, false)] {
-                let passes = |value: &Option<&i64>| value.map_or(or_missing, |value| range.contains(value));
-                let expected = values.iter().rev().fold(0, |mask, value| mask << 1 | u128::from(passes(value)));
-                for (found, is_exact) in
-                    [&mut full, &mut lowest, &mut highest].map(|it| it.within(block, &range, or_missing))
-                {
-                    assert_eq!(if is_exact { found } else { found & expected }, expected, "column {column}, {range:?}");
+            postings.frequencies(block, Mask::MAX, &mut frequencies);
+        }
+        let masks = |has: &dyn Fn(usize) -> bool| {
+            let mut masks = Masks::NONE;
+            (0..seqs.len()).for_each(|place| masks.0[place / BLOCK] |= Mask::from(has(place)) << (place % BLOCK));
+            masks
+        };
+        let [first, middle, last] = [0, seqs.len() / 2, seqs.len() - 1].map(|place| seqs[place]);
+        for range in [0..first, first..middle, middle..last, middle + 1..last + 1, 0..Seq::MAX] {
+            assert_eq!(superblock.select(0..usize::MAX, &range), masks(&|place| range.contains(&seqs[place])));
+        }
+        let highest = superblock.max_frequencies();
+        assert!(frequencies.iter().enumerate().all(|(place, &frequency)| frequency <= highest[place / BLOCK]));
+
+        for period in [1, 5, 200] {
+            let is_wanted = |place: usize| seqs[place].is_multiple_of(period);
+            let wanted = masks(&is_wanted);
+            let mut chosen = (Vec::new(), Vec::new());
+            superblock.append_seqs(&wanted, &mut chosen.0);
+            superblock.append_frequencies(&wanted, &mut chosen.1);
+            let places = (0..seqs.len()).filter(|&place| is_wanted(place));
+            assert_eq!(chosen, places.map(|place| (seqs[place], frequencies[place])).unzip());
+            assert_eq!(superblock.repeating(wanted), wanted & masks(&|place| frequencies[place] > 1));
+
+            for column in 0..NUMBER_COLUMNS {
+                let Some(numbers) = part.numbers(ColumnId(column)) else { continue };
+                let values = |place: usize| &table.rows[&seqs[place]].numbers[usize::from(column)];
+                superblock.each_bounds(numbers, |block, bounds| {
+                    assert!((block * BLOCK..seqs.len()).take(BLOCK).all(|place| covers(bounds, values(place))));
+                });
+                let some = values(seqs.len() / 2).first().copied().unwrap_or(-100);
+                for (range, or_missing) in [(some..=some, false), (i64::MIN..=some, true), (some..=i64::MAX, false)] {
+                    let passes = |place: usize| match &values(place)[..] {
+                        [] => or_missing,
+                        values => values.iter().any(|value| range.contains(value)),
+                    };
+                    let expected = wanted & masks(&passes);
+                    let found = superblock.within(numbers, &Interval { values: range.clone(), or_missing }, wanted);
+                    let errors = [found.certain - expected, expected - found.possible, found.possible - wanted];
+                    assert_eq!(errors, [Masks::NONE; 3], "column {column}, {range:?}");
                 }
             }
         }
     }
 }
 
-/// Decodes a list, and compares its seeks, bounds and probes with that.
-fn check_postings(postings: Postings<'_>, table: &Table, seqs: &[Seq]) -> Vec<(Seq, u32)> {
+/// Decodes a list, and compares its seeks and probes with that.
+fn check_postings(postings: Postings<'_>, seqs: &[Seq]) -> Vec<(Seq, u32)> {
     let (mut decoded, mut frequencies) = (Vec::new(), Vec::new());
     for block in 0..postings.blocks() {
         postings.decode(block, &mut decoded);
@@ -349,12 +345,6 @@ fn check_postings(postings: Postings<'_>, table: &Table, seqs: &[Seq]) -> Vec<(S
         let (first, last) = (decoded[block * BLOCK], decoded[decoded.len() - 1]);
         assert_eq!(postings.last(block), last);
         assert_eq!([first, last, last + 1].map(|seq| postings.seek(seq)), [block, block, block + 1]);
-        assert!(frequencies[block * BLOCK..].iter().all(|&frequency| frequency <= postings.max_frequency(block)));
-        for column in 0..NUMBER_COLUMNS {
-            let bounds = postings.bounds(ColumnId(column)).get(block);
-            let mut rows = decoded[block * BLOCK..].iter().map(|seq| &table.rows[seq]);
-            assert!(rows.all(|row| covers(bounds, &row.numbers[usize::from(column)])));
-        }
     }
     assert_eq!((decoded.len(), frequencies.len()), (postings.len(), postings.len()));
 

@@ -196,8 +196,11 @@ fn long_lists_have_exact_bounds_for_each_block() {
     story(|_, store| async move {
         flush(&store, next(&store), rows(0..1000)).await;
         let snapshot = store.snapshot(INDEX, Epoch(1)).unwrap();
-        let postings = snapshot.parts().next().unwrap().postings(Key::new(b"all")).unwrap();
-        assert_eq!(postings.bounds(ColumnId(1)).get(2), Bounds { min: 256, max: 383, missing: false });
+        let part = snapshot.parts().next().unwrap();
+        let mut found = Vec::new();
+        let postings = part.postings(Key::new(b"all")).unwrap();
+        postings.each_bounds(part.numbers(ColumnId(1)).unwrap(), 2..3, |_, bounds| found.push(bounds));
+        assert_eq!(found, [Bounds { min: 256, max: 383, missing: false }]);
     });
 }
 

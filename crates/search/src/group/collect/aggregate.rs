@@ -1,18 +1,20 @@
 //! Counting the values of a column over matches.
 
-use super::sieve::Bystanders;
+use super::Collector;
 use crate::arithmetic::Summary;
-use crate::batch::Batch;
 use crate::buckets::Buckets;
-use crate::step::Counted;
-use epochal_model::{Arithmetic, FieldKind, number};
+use crate::group::candidates::Candidates;
+use crate::step::{Counted, PassResults};
+use epochal_model::{Arithmetic, ColumnId, FieldKind, number};
 use epochal_store::{Keywords, Numbering, Numbers, Part, RowId, Snapshot};
 
 /// Ordinals are counted in an array once there is a match for so many of its places. Until then they are gathered.
 const PLACES_PER_MATCH: usize = 16;
+/// Numbers are gathered and sorted so many at a time, which bounds their memory and the time between pauses.
+const MAX_UNCOUNTED_NUMBERS: usize = 32 << 10;
 
-/// One aggregation's counts in one step.
-pub struct Counter<'a> {
+/// One aggregation's counts in one pass.
+pub struct Aggregator<'a> {
     counted: &'a Counted,
     /// The matches that have just the required keyword.
     with_required: u64,
@@ -36,47 +38,16 @@ struct Ordinals<'a> {
     codes: Vec<u32>,
 }
 
-impl<'a> Counter<'a> {
-    pub fn new(snapshot: &'a Snapshot, counted: &'a Counted) -> Counter<'a> {
+impl<'a> Aggregator<'a> {
+    pub fn new(snapshot: &'a Snapshot, counted: &'a Counted) -> Aggregator<'a> {
         let (numbers, buckets, current, numbered) = Default::default();
         let numbering = snapshot.numbering(counted.column);
-        Counter { counted, with_required: 0, numbers, buckets, current, numbering, numbered }
+        Aggregator { counted, with_required: 0, numbers, buckets, current, numbering, numbered }
     }
 
-    /// Whether [`add`](Self::add) can do without the batch's rows.
-    pub fn is_noted(&self, part: Part, batch: &Batch) -> bool {
-        is_foregone(self.counted, part) || batch.notes.ordinals(self.counted.column).is_some()
-    }
-
-    /// Counts matches of one part. A document that has a value twice counts once.
-    pub fn add(&mut self, part: Part<'a>, batch: &Batch) {
-        let rows = batch.rows.as_deref().unwrap_or_default();
-        if is_foregone(self.counted, part) {
-            self.with_required += batch.len() as u64;
-        } else if let Some(keywords) = part.keywords(self.counted.column) {
-            match batch.notes.ordinals(self.counted.column) {
-                Some(codes) => self.ordinals(part, keywords).add(codes),
-                None => {
-                    let mut codes = Vec::with_capacity(rows.len());
-                    keywords.ordinals().each_distinct(rows, |ordinal| codes.push(ordinal as u32 + 1));
-                    self.ordinals(part, keywords).add(&codes);
-                }
-            }
-        } else if let Some(numbers) = part.numbers(self.counted.column) {
-            match &self.counted.arithmetic {
-                None => numbers.each_distinct(rows, |number| self.numbers.push(number)),
-                Some((kind, arithmetic)) => self.calculate(*kind, arithmetic, numbers, rows),
-            }
-        }
-    }
-
-    /// The same for matches whose keywords have been noted, unless they are foregone.
-    pub fn add_bystanders(&mut self, part: Part<'a>, bystanders: &Bystanders) {
-        let codes = bystanders.ordinals.iter().find(|(column, _)| *column == self.counted.column);
-        match codes.zip(part.keywords(self.counted.column)) {
-            Some(((_, codes), keywords)) => self.ordinals(part, keywords).add(codes),
-            None => self.with_required += bystanders.len as u64,
-        }
+    /// The column whose ordinals would spare it the rows of a part.
+    pub fn wanted_column(&self, part: Part<'a>) -> Option<ColumnId> {
+        (!is_foregone(self.counted, part)).then_some(self.counted.column)
     }
 
     fn calculate(&mut self, kind: FieldKind, arithmetic: &Arithmetic, numbers: Numbers, rows: &[RowId]) {
@@ -103,19 +74,9 @@ impl<'a> Counter<'a> {
         self.numbers.extend(keys.into_iter().map(|(_, key)| key));
     }
 
-    pub fn finish(mut self) -> Buckets {
-        self.leave_part();
-        if let Some(numbering) = self.numbering {
-            self.buckets.merge(spelled((0..).zip(self.numbered).filter(|&(_, count)| count > 0), numbering.keywords));
-        }
-        if let Some(keyword) = self.counted.required.as_ref().filter(|_| self.with_required > 0) {
-            let spell = |keyword: &String, key: &mut Vec<u8>| key.extend(keyword.as_bytes());
-            self.buckets.merge(Buckets::of_keywords([(keyword, self.with_required)], spell));
-        }
-        if !self.numbers.is_empty() {
-            self.buckets.merge(Buckets::of_numbers(tally(&mut self.numbers)));
-        }
-        self.buckets
+    fn count_numbers(&mut self) {
+        self.buckets.merge(Buckets::of_numbers(run_lengths(&mut self.numbers)));
+        self.numbers.clear();
     }
 
     fn ordinals(&mut self, part: Part<'a>, keywords: Keywords<'a>) -> &mut Ordinals<'a> {
@@ -129,7 +90,7 @@ impl<'a> Counter<'a> {
         let Some(Ordinals { part, keywords, counts, mut codes }) = self.current.take() else { return };
         let renumbering = self.numbering.and_then(|numbering| numbering.renumber(part));
         self.numbered.resize(self.numbering.map_or(0, |numbering| numbering.keywords.distinct()), 0);
-        let counts = (0..).zip(counts.into_iter().map(u64::from)).chain(tally(&mut codes));
+        let counts = (0..).zip(counts.into_iter().map(u64::from)).chain(run_lengths(&mut codes));
         let mut unnumbered = Vec::new();
         counts.filter(|&(code, count)| code > 0 && count > 0).for_each(|(code, count)| {
             match renumbering.as_ref().and_then(|renumbering| renumbering.get(code - 1)) {
@@ -141,18 +102,61 @@ impl<'a> Counter<'a> {
     }
 }
 
+impl<'a> Collector<'a> for Aggregator<'a> {
+    /// A document that has a value twice counts once.
+    fn collect(&mut self, matches: &Candidates<'a>) {
+        let Candidates { part, ref rows, ref ordinals, .. } = *matches;
+        if is_foregone(self.counted, part) {
+            self.with_required += matches.len() as u64;
+        } else if let Some(keywords) = part.keywords(self.counted.column) {
+            match ordinals.iter().find(|(column, _)| *column == self.counted.column) {
+                Some((_, codes)) => self.ordinals(part, keywords).add(codes),
+                None => {
+                    let mut codes = Vec::with_capacity(rows.len());
+                    keywords.ordinals().each_distinct(rows, |ordinal| codes.push(ordinal as u32 + 1));
+                    self.ordinals(part, keywords).add(&codes);
+                }
+            }
+        } else if let Some(numbers) = part.numbers(self.counted.column) {
+            match &self.counted.arithmetic {
+                None => numbers.each_distinct(rows, |number| self.numbers.push(number)),
+                Some((kind, arithmetic)) => self.calculate(*kind, arithmetic, numbers, rows),
+            }
+        }
+        if self.numbers.len() > MAX_UNCOUNTED_NUMBERS {
+            self.count_numbers();
+        }
+    }
+
+    fn finish(mut self, results: &mut PassResults) {
+        self.leave_part();
+        if let Some(numbering) = self.numbering {
+            self.buckets.merge(spelled(
+                (0..).zip(std::mem::take(&mut self.numbered)).filter(|&(_, count)| count > 0),
+                numbering.keywords,
+            ));
+        }
+        if let Some(keyword) = self.counted.required.as_ref().filter(|_| self.with_required > 0) {
+            let spell = |keyword: &String, key: &mut Vec<u8>| key.extend(keyword.as_bytes());
+            self.buckets.merge(Buckets::of_keywords([(keyword, self.with_required)], spell));
+        }
+        self.count_numbers();
+        results.buckets.push(self.buckets);
+    }
+}
+
 /// The buckets of some counts by ordinal.
 fn spelled(counts: impl IntoIterator<Item = (u32, u64)>, keywords: Keywords) -> Buckets {
     Buckets::of_keywords(counts, |ordinal, key| keywords.keyword(ordinal, key))
 }
 
 /// Whether every match in the part has the required keyword and no other.
-pub fn is_foregone(counted: &Counted, part: Part) -> bool {
+fn is_foregone(counted: &Counted, part: Part) -> bool {
     counted.required.is_some() && part.keywords(counted.column).is_some_and(|it| !it.ordinals().is_multi_valued())
 }
 
 /// How often each value occurs, in ascending order.
-fn tally<T: Copy + Ord>(values: &mut [T]) -> impl Iterator<Item = (T, u64)> {
+fn run_lengths<T: Copy + Ord>(values: &mut [T]) -> impl Iterator<Item = (T, u64)> {
     values.sort_unstable();
     values.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as u64))
 }

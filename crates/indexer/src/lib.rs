@@ -1,7 +1,9 @@
 //! Cuts versions of documents into each group's rows and postings.
+//!
+//! It runs on the partitions, as they apply an epoch, and gives the same bytes on each replica.
 
 use bytes::Bytes;
-use epochal_model::{ColumnId, FieldId, GroupId, Index, Mark, Schema, Seq, Slot, Split, Term};
+use epochal_model::{ColumnId, FieldId, GroupId, Index, Mark, Schema, Seq, Signature, Slot, Split, Term};
 use epochal_source::{Analysis, Covered};
 use epochal_store::ChangeWriter;
 use std::sync::Arc;
@@ -22,6 +24,12 @@ pub struct Indexer {
     call: u64,
     /// By [`FieldId`].
     totals: Vec<FieldTotals>,
+    /// Likewise, the text whose signature each field's postings carry.
+    signature_sources: Vec<Option<FieldId>>,
+    /// The signatures of the version that is being added, by their texts.
+    signatures: Vec<(FieldId, Option<Signature>)>,
+    /// The groups and fields that have been given theirs.
+    signed: Vec<(GroupId, FieldId)>,
     shards: Vec<Shard>,
 }
 
@@ -60,6 +68,9 @@ impl Indexer {
             holders: Vec::new(),
             call: 0,
             totals: vec![FieldTotals::default(); index.schema.fields.len()],
+            signature_sources: index.schema.signature_sources().collect(),
+            signatures: Vec::new(),
+            signed: Vec::new(),
             shards: (0..index.shards)
                 .map(|shard| Shard { group: index.group_of_shard(shard), postings_written: 0 })
                 .collect(),
@@ -132,10 +143,15 @@ impl Indexer {
                 }
             };
             if let Some(old) = inherited_from.take_if(|_| old_shard != shard) {
-                self.remove_posting(old, term, frequency);
+                self.remove_posting(old, term);
             }
             self.post(row, shard, term, frequency, inherited_from);
+            if let Some(text) = self.signature_sources[usize::from(field.0)] {
+                self.sign(self.shards[shard as usize].group, field, text, analysis);
+            }
         }
+        self.signatures.clear();
+        self.signed.clear();
         self.holders.drain(..).for_each(|group| self.groups[group].writer.number(ColumnId::MARKS, marks));
         self.adjust_totals(analysis.lengths().filter(|&(field, _)| kept(field).is_none()), 1);
     }
@@ -159,32 +175,39 @@ impl Indexer {
             start_row(&mut group.writer, seq, slot, analysis);
         }
         group.post(term, frequency, inherited_from, self.call);
-        if frequency > 1 {
-            group.post(Term::repeated(term).as_bytes(), frequency, inherited_from, self.call);
+    }
+
+    /// Gives a field's postings in a group the signature of a text, unless they have it or the text is too long.
+    fn sign(&mut self, group: GroupId, field: FieldId, text: FieldId, analysis: &Analysis) {
+        let known = self.signatures.iter().find(|(id, _)| *id == text).map(|&(_, signature)| signature);
+        let signature = known.unwrap_or_else(|| {
+            let words = analysis.fields_terms().filter(|&(id, ..)| id == text);
+            let signature = Signature::of_text(words.map(|(_, term, frequency)| (term, frequency)));
+            self.signatures.push((text, signature));
+            signature
+        });
+        if let Some(signature) = signature.filter(|_| !self.signed.contains(&(group, field))) {
+            self.signed.push((group, field));
+            self.groups[usize::from(group.0)].writer.signature(field, signature);
         }
     }
 
     fn remove_fields(&mut self, seq: Seq, analysis: &Analysis) {
-        analysis.terms().for_each(|(term, frequency)| self.remove_posting(seq, term, frequency));
+        analysis.terms().for_each(|(term, _)| self.remove_posting(seq, term));
         self.adjust_totals(analysis.lengths(), -1);
     }
 
     #[inline(always)]
-    fn remove_posting(&mut self, seq: Seq, term: &[u8], frequency: u32) {
+    fn remove_posting(&mut self, seq: Seq, term: &[u8]) {
         let (home, split) = self.place(term);
-        let writer = self.remove_term(seq, split.map_or(home, |split| split.shard_at(seq)), term);
-        if frequency > 1 {
-            writer.count(Term::repeated(term).as_bytes(), -1);
-        }
+        self.remove_term(seq, split.map_or(home, |split| split.shard_at(seq)), term);
     }
 
     #[inline(always)]
-    fn remove_term(&mut self, seq: Seq, shard: u32, term: &[u8]) -> &mut ChangeWriter {
+    fn remove_term(&mut self, seq: Seq, shard: u32, term: &[u8]) {
         let shard = &mut self.shards[shard as usize];
         shard.postings_written += 1;
-        let writer = self.groups[usize::from(shard.group.0)].kill(seq, self.call);
-        writer.count(term, -1);
-        writer
+        self.groups[usize::from(shard.group.0)].kill(seq, self.call).count(term, -1);
     }
 
     fn adjust_totals(&mut self, lengths: impl Iterator<Item = (FieldId, u32)>, sign: i64) {

@@ -1,16 +1,14 @@
 //! Finds the terms in a range, for fields that have no column to test, and those that are spelled nearly as a word is.
 
-use super::{Groups, Pace, ask, unexpected};
-use crate::step::{Reply, Request};
-use epochal_model::{Error, ErrorKind, FieldId, Fuzzy, GroupId, Index, Term};
+use super::{Groups, Searcher};
+use crate::step::{Reply, Request, unexpected};
+use epochal_model::{Error, ErrorKind, FieldId, Fuzzy, GroupId, Term};
 use futures::future::try_join_all;
 use std::ops::Bound;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 /// The most terms that a range may stand for. Each is looked up again in every step that reads its list.
 const MAX_TERMS: usize = 16 << 10;
-/// How many postings can be read in the time that it takes to find a term in every part, and count it.
-const TERM_COST: u32 = 32;
 
 pub struct TermRange {
     field: FieldId,
@@ -34,34 +32,30 @@ impl TermRange {
         let bound = |end: &[u8]| Bound::Included(Term::new(fuzzy.field, &[fixed.as_bytes(), end].concat()));
         TermRange { field: fuzzy.field, from: bound(b""), to: bound(b"\xff"), near: Some(fuzzy.clone()) }
     }
+}
 
-    /// The terms in the range that some document has.
-    pub async fn expand(&self, pace: Pace, groups: &impl Groups, index: &Index) -> Result<Vec<Term>, Error> {
+impl<G: Groups> Searcher<'_, G> {
+    /// The terms in a range that some document has.
+    pub(super) async fn expand(&self, range: &TermRange) -> Result<Vec<Term>, Error> {
         let found = AtomicUsize::new(0);
-        let shards = 0..index.shards.min(index.groups.into());
-        let each = shards.map(|shard| self.expand_in(pace, groups, index, index.group_of_shard(shard), &found));
+        let shards = 0..self.index.shards.min(self.index.groups.into());
+        let each = shards.map(|shard| self.expand_in(range, self.index.group_of_shard(shard), &found));
         Ok(try_join_all(each).await?.concat())
     }
 
-    async fn expand_in(
-        &self,
-        pace: Pace,
-        groups: &impl Groups,
-        index: &Index,
-        group: GroupId,
-        found: &AtomicUsize,
-    ) -> Result<Vec<Term>, Error> {
-        let (mut all, mut from) = (Vec::new(), self.from.clone());
+    async fn expand_in(&self, range: &TermRange, group: GroupId, found: &AtomicUsize) -> Result<Vec<Term>, Error> {
+        let mut all = Vec::new();
+        let mut from = range.from.clone();
         loop {
-            let (to, near) = (self.to.clone(), self.near.clone());
-            let request = Request::Expand { from, to, near, budget: pace.full_batch / TERM_COST };
-            let Reply::Expanded { terms, resume_after } = ask(groups, group, request).await? else {
+            let budget = self.groups.limits().expanded_terms;
+            let request = Request::Expand { from, to: range.to.clone(), near: range.near.clone(), budget };
+            let Reply::Expanded { terms, resume_after } = self.ask(group, request).await? else {
                 return Err(unexpected(group));
             };
             if found.fetch_add(terms.len(), Ordering::Relaxed) + terms.len() > MAX_TERMS {
                 return Err(ErrorKind::IllegalArgument.because(format!(
                     "a range, prefix or fuzzy word on [{}] covers more than {MAX_TERMS} terms; narrow it",
-                    index.schema.field(self.field).name
+                    self.index.schema.field(range.field).name
                 )));
             }
             all.extend(terms);

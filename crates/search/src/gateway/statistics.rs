@@ -1,0 +1,115 @@
+//! Document frequencies: when they are worth a round of their own, and what follows from them.
+
+use super::compile::Compiled;
+use super::plan::is_exhaustive;
+use super::{Groups, Searcher};
+use crate::condition::{Condition, ListId};
+use crate::score::FieldStatistics;
+use crate::step::{ListStatistics, Reply, Request, unexpected};
+use epochal_model::{Error, FieldId, GroupId, Search};
+use futures::future::try_join_all;
+use std::collections::{BTreeMap, BTreeSet};
+
+impl<G: Groups> Searcher<'_, G> {
+    /// Mostly nothing is needed: drivers are chosen by estimates, and a single pass fetches its weights with its probes.
+    pub(super) async fn measure_if_needed(&self, query: &mut Compiled, search: &Search) -> Result<(), Error> {
+        let limits = self.groups.limits();
+        let cover = query.cover(limits);
+        let is_one_pass = matches!(cover[..], [driver] if query.list(driver).place.whole().is_some());
+        let needs_weights = !query.score.is_weighed() && (!is_one_pass || is_exhaustive(search));
+
+        let mut unknown = query.driving_lists();
+        let has_choice = unknown.len() > cover.len() || !query.are_disjoint(&cover) && is_exhaustive(search);
+        unknown.retain(|&list| query.list(list).estimate.is_none());
+        // One unknown list may as well be tried, since it can be declined in the time that measuring it would take.
+        let is_guess = unknown.len() > 1 || !unknown.is_empty() && !is_one_pass;
+        let is_short = |postings: u64| postings <= limits.short_list.into();
+        let has_short_cover = || {
+            let known = query.condition.cover(&|list| query.list(list).estimate.unwrap_or(u64::MAX));
+            known.is_some_and(|(postings, _)| is_short(postings))
+        };
+        if needs_weights || has_choice && is_guess && !has_short_cover() {
+            query.score.for_each_term(&mut |term| unknown.extend(term.mean_length.is_none().then_some(term.list)));
+            self.measure(query, unknown).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes one step to each group of some lists.
+    pub(super) async fn measure(&self, query: &mut Compiled, lists: Vec<ListId>) -> Result<(), Error> {
+        let mut by_group = BTreeMap::<GroupId, Vec<_>>::new();
+        for id in BTreeSet::from_iter(lists) {
+            let list = query.list(id);
+            list.place
+                .groups()
+                .into_iter()
+                .for_each(|at| by_group.entry(at).or_default().push((id, list.terms.clone())));
+        }
+        let mut fields = BTreeSet::new();
+        query.score.for_each_term(&mut |term| _ = fields.insert(term.field));
+        let steps = by_group.into_iter().map(|(group, lists)| {
+            // Every group has the totals of every field, so only the first is asked for them.
+            let fields = std::mem::take(&mut fields).into_iter().collect();
+            async move { Ok::<_, Error>((group, self.ask(group, Request::Measure { lists, fields }).await?)) }
+        });
+        let mut all_lists = Vec::new();
+        let mut all_fields = Vec::new();
+        for (group, reply) in try_join_all(steps.collect::<Vec<_>>()).await? {
+            let Reply::Measured { lists, fields } = reply else { return Err(unexpected(group)) };
+            all_lists.extend(lists);
+            all_fields.extend(fields);
+        }
+        self.learn(query, &all_lists, &all_fields)
+    }
+
+    /// Keeps statistics as estimates for later searches.
+    pub(super) fn remember(&self, query: &Compiled, statistics: &[ListStatistics]) -> Result<(), Error> {
+        for ListStatistics { list, group, documents } in statistics {
+            let list = query.lists.get(list.0 as usize).filter(|list| list.terms.len() == documents.len());
+            let terms = list.ok_or_else(|| unexpected(*group))?.terms.iter();
+            terms.zip(documents).for_each(|(term, &count)| self.estimates.set(self.index.id, *group, term, count));
+        }
+        Ok(())
+    }
+
+    /// Does that too, and takes in the statistics of whole lists. Terms are weighed only if their fields' totals are given.
+    pub(super) fn learn(
+        &self,
+        query: &mut Compiled,
+        statistics: &[ListStatistics],
+        fields: &[(FieldId, FieldStatistics)],
+    ) -> Result<(), Error> {
+        self.remember(query, statistics)?;
+        let mut sums = BTreeMap::<ListId, u64>::new();
+        for share in statistics {
+            let sum = sums.entry(share.list).or_default();
+            *sum = sum.saturating_add(share.postings());
+        }
+        for (&id, &postings) in &sums {
+            let list = &mut query.lists[id.0 as usize];
+            list.estimate = Some(postings);
+            list.is_measured = true;
+        }
+        let totals = |field| fields.iter().find(|(id, _)| *id == field).map(|(_, totals)| *totals);
+        query.score.weigh(&|term| sums.get(&term.list).copied().zip(totals(term.field)));
+
+        if sums.values().any(|&postings| postings == 0) {
+            let is_empty = |list| (sums.get(&list) == Some(&0)).then_some(false);
+            query.condition = query.condition.given(&is_empty);
+            query.score = query.score.given(&is_empty);
+        }
+        Ok(())
+    }
+}
+
+impl Compiled {
+    /// The statistics show that there are at least so many matches.
+    pub fn min_matches(&self, cover: &[ListId]) -> u64 {
+        let documents = |&id: &ListId| {
+            let list = self.list(id);
+            Some((list.estimate.filter(|_| list.is_measured && list.is_disjoint())?, id))
+        };
+        let Some((documents, longest)) = cover.iter().filter_map(documents).max() else { return 0 };
+        if self.condition.given(&|list| (list == longest).then_some(true)) == Condition::TRUE { documents } else { 0 }
+    }
+}

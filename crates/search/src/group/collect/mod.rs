@@ -1,0 +1,57 @@
+//! Collectors turn a pass's matches into its results.
+
+mod aggregate;
+mod top_k;
+mod total;
+
+pub use top_k::{KthBest, TopK};
+
+use super::candidates::Candidates;
+use crate::step::{Pass, PassResults};
+use aggregate::Aggregator;
+use epochal_model::ColumnId;
+use epochal_store::{Part, Snapshot};
+use total::TotalCount;
+
+/// Takes matches a batch at a time, in any order. Their rows have been found.
+pub trait Collector<'a> {
+    fn collect(&mut self, matches: &Candidates<'a>);
+
+    fn finish(self, results: &mut PassResults);
+}
+
+/// The collectors that must see every match once, until the count reaches its limit. The [`TopK`] needs only the
+/// competitive ones, and may see them twice.
+pub struct Counters<'a> {
+    pub total: TotalCount,
+    aggregators: Vec<Aggregator<'a>>,
+}
+
+impl<'a> Counters<'a> {
+    /// `has_duplicates` says that the driver may give a version more than once.
+    pub fn new(snapshot: &'a Snapshot, pass: &'a Pass, has_duplicates: bool) -> Counters<'a> {
+        Counters {
+            total: TotalCount::new(pass, has_duplicates),
+            aggregators: pass.goal.aggregations.iter().map(|counted| Aggregator::new(snapshot, counted)).collect(),
+        }
+    }
+
+    /// The columns whose ordinals would spare the aggregators some rows of a part.
+    pub fn wanted_columns(&self, part: Part<'a>) -> impl Iterator<Item = ColumnId> {
+        self.aggregators.iter().filter_map(move |aggregator| aggregator.wanted_column(part))
+    }
+
+    /// Counts matches, and drops those that were counted before.
+    pub fn collect(&mut self, matches: &mut Candidates<'a>) {
+        self.total.drop_duplicates(matches);
+        if !matches.is_empty() {
+            self.total.collect(matches);
+            self.aggregators.iter_mut().for_each(|aggregator| aggregator.collect(matches));
+        }
+    }
+
+    pub fn finish(self, results: &mut PassResults) {
+        self.total.finish(results);
+        self.aggregators.into_iter().for_each(|aggregator| aggregator.finish(results));
+    }
+}

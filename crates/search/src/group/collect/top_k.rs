@@ -1,0 +1,197 @@
+//! Keeps the best k matches.
+//!
+//! Building a hit is dear, and most matches that enter the top k are pushed out again. So they compete by their normalized
+//! keys, and only those that are left at the end become hits.
+
+use super::Collector;
+use crate::group::candidates::{Candidates, Values};
+use crate::group::{columns, evaluate};
+use crate::order::{self, NormalizedKey, Threshold, TopHits};
+use crate::step::{Goal, Pass, PassResults};
+use epochal_model::{ColumnId, Hit, Seq, Slot, SortBy, SortKey, SortMode, Value, number};
+
+/// Many matches may tie on their keys. Once so many more than k are held, they are told apart as hits.
+const MAX_SPARE_ENTRANTS: usize = 16 << 10;
+
+/// Keeps the candidates that may be among the best k by their keys.
+pub struct KthBest<'a> {
+    k: usize,
+    by: &'a SortKey,
+    /// The key of `search_after`. A candidate that has it may come before that, and so does not count towards the k.
+    ceiling: Option<NormalizedKey>,
+    /// It is false for keywords, of which a key is only the start.
+    ties_go_by_seq: bool,
+    /// What it takes to be among them. It rises only now and then, and one that lags is merely lenient.
+    pub threshold: Threshold,
+    leaders: Vec<(NormalizedKey, Seq)>,
+    entrants: Vec<(Candidates<'a>, Vec<NormalizedKey>)>,
+    /// How many candidates those are.
+    pub held: usize,
+}
+
+impl<'a> KthBest<'a> {
+    pub fn new(k: usize, by: &'a SortKey, sort: &[SortKey], ceiling: Option<NormalizedKey>) -> KthBest<'a> {
+        KthBest {
+            k,
+            by,
+            ceiling,
+            ties_go_by_seq: order::ties_go_by_seq(sort),
+            threshold: Threshold::NONE,
+            leaders: Vec::new(),
+            entrants: Vec::new(),
+            held: 0,
+        }
+    }
+
+    /// Takes candidates with their keys. Those below `floor` are of no interest, whatever their place here.
+    pub fn offer(&mut self, candidates: &Candidates<'a>, keys: &[NormalizedKey], floor: Threshold) {
+        if let SortBy::Field(field, _) = self.by.by {
+            self.ties_go_by_seq &= candidates.part.keywords(field.column()).is_none();
+        }
+        let standings = keys.iter().copied().zip(candidates.seqs.iter().copied());
+        let least = self.threshold.max(floor);
+        let counts =
+            |&(key, seq): &(NormalizedKey, Seq)| least.admits(key, seq) && self.ceiling.is_none_or(|it| key < it);
+        self.leaders.extend(standings.filter(counts));
+        if self.leaders.len() > self.k.saturating_add(self.k / 4) {
+            self.raise_threshold();
+        }
+        if let Some(entrants) = self.admitted(candidates, keys, floor) {
+            self.held += entrants.0.len();
+            self.entrants.push(entrants);
+        }
+    }
+
+    /// Hands over those that are still among the best.
+    pub fn take(&mut self, floor: Threshold) -> Vec<Candidates<'a>> {
+        self.raise_threshold();
+        self.held = 0;
+        let entrants = std::mem::take(&mut self.entrants);
+        entrants.iter().filter_map(|(candidates, keys)| Some(self.admitted(candidates, keys, floor)?.0)).collect()
+    }
+
+    pub fn raise_threshold(&mut self) {
+        if self.k == 0 || self.leaders.len() < self.k {
+            return;
+        }
+        // A version may have come twice, so a few more than k are sorted to find k distinct ones.
+        let sorted = self.k.saturating_mul(2);
+        if sorted < self.leaders.len() {
+            self.leaders.select_nth_unstable_by(sorted, |a, b| b.cmp(a));
+            self.leaders.truncate(sorted);
+        }
+        self.leaders.sort_unstable_by(|a, b| b.cmp(a));
+        self.leaders.dedup();
+        self.leaders.truncate(self.k);
+        if let Some(&(key, seq)) = self.leaders.get(self.k - 1) {
+            self.threshold = self.threshold.max(Threshold { key, seq: if self.ties_go_by_seq { seq } else { 0 } });
+        }
+    }
+
+    fn admitted(
+        &self,
+        candidates: &Candidates<'a>,
+        keys: &[NormalizedKey],
+        floor: Threshold,
+    ) -> Option<(Candidates<'a>, Vec<NormalizedKey>)> {
+        let least = self.threshold.max(floor);
+        let ceiling = self.ceiling.unwrap_or(NormalizedKey::MAX);
+        let standings = (0..).zip(keys.iter().zip(&candidates.seqs));
+        let admitted = standings.filter(|&(_, (&key, &seq))| least.admits(key, seq) && key <= ceiling);
+        let (places, keys): (Vec<u32>, _) = admitted.map(|(place, (&key, _))| (place, key)).unzip();
+        (!places.is_empty()).then(|| (candidates.pick(&places), keys))
+    }
+}
+
+pub struct TopK<'a> {
+    goal: &'a Goal,
+    by: &'a SortKey,
+    /// The hit to beat, from earlier passes.
+    rival: Option<&'a Hit>,
+    floor: Threshold,
+    best: KthBest<'a>,
+    /// The highest key of any match, even one before `search_after`.
+    best_key: Option<NormalizedKey>,
+    hits: TopHits<'a>,
+}
+
+impl<'a> TopK<'a> {
+    pub fn new(pass: &'a Pass, by: &'a SortKey) -> TopK<'a> {
+        let goal = &*pass.goal;
+        let ceiling = goal.after.iter().flatten().next().map(|value| order::value_key(by, value));
+        TopK {
+            goal,
+            by,
+            rival: pass.threshold.as_ref(),
+            floor: pass.threshold.as_ref().map_or(Threshold::NONE, |hit| Threshold::of(&goal.sort, hit)),
+            best: KthBest::new(goal.depth, by, &goal.sort, ceiling),
+            best_key: None,
+            hits: TopHits::new(&goal.sort, goal.depth),
+        }
+    }
+
+    pub fn threshold(&self) -> Threshold {
+        self.best.threshold.max(self.floor)
+    }
+
+    /// The same, brought up to date with every match so far.
+    pub fn exact_threshold(&mut self) -> Threshold {
+        self.best.raise_threshold();
+        self.threshold()
+    }
+
+    /// A match with a higher key than this comes before `search_after`.
+    pub fn ceiling(&self) -> Option<NormalizedKey> {
+        self.best.ceiling
+    }
+
+    fn build_hits(&mut self) {
+        let Goal { sort, after, .. } = self.goal;
+        for matches in self.best.take(self.floor) {
+            self.hits.add(hits(sort, &matches).filter(|hit| {
+                after.as_ref().is_none_or(|after| order::compare_values(sort, &hit.sort, after).is_gt())
+                    && self.rival.is_none_or(|rival| order::compare_hits(sort, hit, rival).is_lt())
+            }));
+        }
+    }
+}
+
+impl<'a> Collector<'a> for TopK<'a> {
+    /// Their scores must have been worked out, if the order has any use for them.
+    fn collect(&mut self, matches: &Candidates<'a>) {
+        let keys = evaluate::keys(self.by, matches);
+        self.best_key = self.best_key.max(keys.iter().max().copied());
+        self.best.offer(matches, &keys, self.floor);
+        if self.best.held.saturating_sub(self.goal.depth) > MAX_SPARE_ENTRANTS {
+            self.build_hits();
+        }
+    }
+
+    fn finish(mut self, results: &mut PassResults) {
+        self.build_hits();
+        let best_score = self.best_key.filter(|_| order::is_led_by_score(&self.goal.sort));
+        results.max_score = best_score.map(|key| number::to_f64(key as i64) as f32);
+        results.hits = self.hits.into_hits();
+    }
+}
+
+fn hits(sort: &[SortKey], matches: &Candidates) -> impl Iterator<Item = Hit> {
+    let Candidates { part, seqs, rows, scores, .. } = matches;
+    let slots = columns::numbers(*part, ColumnId::SLOT, SortMode::Min, rows);
+    let hit = |(&seq, slot): (&Seq, Option<i64>)| Hit {
+        seq,
+        slot: Slot(slot.unwrap_or(0) as u8),
+        sort: Vec::with_capacity(sort.len()),
+    };
+    let mut hits: Vec<Hit> = seqs.iter().zip(slots).map(hit).collect();
+    for key in sort {
+        let numbers = |numbers: Values<i64>| numbers.into_vec(seqs.len()).into_iter().map(Value::Number).map(Some);
+        let values = match key.by {
+            SortBy::Score => numbers(scores.map(order::score_number)).collect(),
+            SortBy::Seq => numbers(Values::Each(seqs.iter().map(|&seq| seq as i64).collect())).collect(),
+            SortBy::Field(field, mode) => columns::values(*part, field.column(), mode, rows),
+        };
+        hits.iter_mut().zip(values).for_each(|(hit, value)| hit.sort.push(value));
+    }
+    hits.into_iter()
+}

@@ -1,0 +1,137 @@
+//! Evaluates conditions, scores and sort keys over candidates whose rows have been found.
+//!
+//! A frequency that is still open leaves a condition undecided, and makes a score an upper bound. With all of them known,
+//! the same code gives the exact answer.
+
+use super::candidates::{Candidates, Frequency, Values};
+use super::columns;
+use crate::arithmetic;
+use crate::condition::Condition;
+use crate::order::{self, NormalizedKey};
+use crate::score::{Bm25, Scale, Score, blend, times};
+use epochal_model::{FieldId, SortBy, SortKey, SortMode, number};
+
+/// Kleene's three-valued logic. In this order, "and" is the minimum.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Truth {
+    No,
+    Undecided,
+    Yes,
+}
+
+impl Truth {
+    #[inline]
+    fn between(is_certain: bool, is_possible: bool) -> Truth {
+        [Truth::No, Truth::Undecided, Truth::Yes][usize::from(is_certain) + usize::from(is_possible)]
+    }
+}
+
+/// Whether each candidate meets all of some clauses.
+pub fn all<'c>(clauses: impl IntoIterator<Item = &'c Condition>, candidates: &Candidates) -> Values<Truth> {
+    clauses.into_iter().fold(Values::Same(Truth::Yes), |all, clause| all.zip(&truth(clause, candidates), Ord::min))
+}
+
+fn truth(condition: &Condition, candidates: &Candidates) -> Values<Truth> {
+    let decided = |holds: bool| Truth::between(holds, holds);
+    match condition {
+        Condition::In(list) => candidates.frequencies_of(*list).map(|it| Truth::between(it.min > 0, it.max > 0)),
+        Condition::Column { column, predicate, .. } => {
+            Values::Each(columns::test(candidates.part, *column, predicate, &candidates.rows)).map(decided)
+        }
+        Condition::Among(seqs) => {
+            Values::Each(candidates.seqs.iter().map(|seq| decided(seqs.binary_search(seq).is_ok())).collect())
+        }
+        Condition::Not(inner) => truth(inner, candidates).map(|it| Truth::between(it == Truth::No, it != Truth::Yes)),
+        Condition::All(clauses) => all(clauses, candidates),
+        Condition::AtLeast(needed, clauses) => {
+            let counts = clauses.iter().fold(Values::Same((0, 0)), |counts, clause| {
+                counts.zip(&truth(clause, candidates), |(certain, possible): (u32, u32), truth| {
+                    (certain + u32::from(truth == Truth::Yes), possible + u32::from(truth != Truth::No))
+                })
+            });
+            counts.map(|(certain, possible)| Truth::between(certain as usize >= *needed, possible as usize >= *needed))
+        }
+    }
+}
+
+/// The candidates' keys. If scores lead the order, they must have been worked out.
+pub fn keys(by: &SortKey, candidates: &Candidates) -> Vec<NormalizedKey> {
+    match by.by {
+        SortBy::Score => candidates.scores.map(|score| order::score_key(by, score)).into_vec(candidates.len()),
+        SortBy::Seq => candidates.seqs.iter().map(|&seq| order::seq_key(by, seq)).collect(),
+        SortBy::Field(field, mode) => columns::keys(candidates.part, field.column(), mode, by, &candidates.rows),
+    }
+}
+
+/// The candidates' scores, or upper bounds of them.
+pub fn scores(score: &Score, candidates: &Candidates) -> Values<f64> {
+    Scorer { candidates, norms: Vec::new() }.of(score)
+}
+
+/// A document has a keyword once at the most.
+#[inline]
+fn highest(term: &Bm25, frequency: Frequency) -> u32 {
+    if term.is_text { frequency.max } else { frequency.max.min(1) }
+}
+
+struct Scorer<'c, 'a> {
+    candidates: &'c Candidates<'a>,
+    /// The terms of one field share these.
+    norms: Vec<(FieldId, Values<f32>)>,
+}
+
+impl Scorer<'_, '_> {
+    fn of(&mut self, score: &Score) -> Values<f64> {
+        let candidates = self.candidates;
+        match score {
+            Score::Constant(score) => Values::Same(f64::from(*score)),
+            Score::Term(term) => {
+                let frequencies = candidates.frequencies_of(term.list);
+                frequencies.zip(self.norms(term), |frequency, norm| term.score(highest(term, frequency), norm).into())
+            }
+            Score::Sum(parts) => {
+                parts.iter().fold(Values::Same(0.0), |sum, part| sum.zip(&self.of(part), |sum, part| sum + part))
+            }
+            Score::When(condition, inner) => truth(condition, candidates)
+                .zip(&self.of(inner), |truth, score| if truth == Truth::No { 0.0 } else { score }),
+            Score::Pooled(terms) => {
+                let Some(first) = terms.first() else { return Values::Same(0.0) };
+                let sums = terms.iter().fold(Values::Same(0), |sums, term| {
+                    sums.zip(candidates.frequencies_of(term.list), |sum: u32, it| sum.saturating_add(highest(term, it)))
+                });
+                sums.zip(self.norms(first), |frequency, norm| first.score(frequency, norm).into())
+            }
+            Score::Best(parts, others) => {
+                let take = |(highest, sum): (f64, f64), part: f64| (part.max(highest), sum + part);
+                let both = parts.iter().fold(Values::Same((0.0, 0.0)), |both, part| both.zip(&self.of(part), take));
+                both.map(|(highest, sum)| blend(highest, sum, *others))
+            }
+            Score::Scaled(inner, scale) => self.of(inner).zip(&self.factors(scale), times),
+            Score::Listed(scores, _) => {
+                let find =
+                    |seq| scores.binary_search_by_key(seq, |&(seq, _)| seq).map_or(0.0, |at| scores[at].1.into());
+                Values::Each(candidates.seqs.iter().map(find).collect())
+            }
+        }
+    }
+
+    fn factors(&self, &Scale { column, kind, ref factor }: &Scale) -> Values<f64> {
+        Values::Each(columns::numbers(self.candidates.part, column, SortMode::Min, &self.candidates.rows))
+            .map(|encoded| arithmetic::factor(factor, encoded.map(|encoded| number::decode(kind, encoded))))
+    }
+
+    fn norms(&mut self, term: &Bm25) -> &Values<f32> {
+        let Candidates { part, rows, .. } = self.candidates;
+        let known = self.norms.iter().position(|(field, _)| *field == term.field);
+        let place = known.unwrap_or_else(|| {
+            let norms = match term.is_text {
+                true => Values::Each(columns::numbers(*part, term.field.column(), SortMode::Min, rows))
+                    .map(|length| term.norm(length.unwrap_or(i64::MAX))),
+                false => Values::Same(term.norm(1)),
+            };
+            self.norms.push((term.field, norms));
+            self.norms.len() - 1
+        });
+        &self.norms[place].1
+    }
+}

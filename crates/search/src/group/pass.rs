@@ -1,0 +1,322 @@
+//! Runs one pass, in rounds of scanning and probing.
+//!
+//! A round has up to three parts:
+//!
+//! 1. While the count is short of its limit, the *counting scan* goes on from the newest postings towards the oldest, until
+//!    it has enough candidates that their matches should reach the limit. These are ranked too.
+//! 2. The *ranking scan* covers all older postings, and *nominates* those with the highest upper bounds.
+//! 3. Both kinds of candidates are probed for together.
+//!
+//! The top k are final once their threshold is at least the bound of every candidate that was not nominated. Otherwise the
+//! next round nominates more, and the one after it all that are competitive. Candidates that need no probe go straight to
+//! the collectors, so a search of one word and some filters takes no round at all.
+
+use super::candidates::{Candidates, Frequency, Values, places_where};
+use super::collect::{Collector, Counters, KthBest, TopK};
+use super::evaluate::{self, Truth};
+use super::prefilter::{ListTest, Presence};
+use super::probe::ListReader;
+use super::pruning::Pruner;
+use super::scan::Cursor;
+use super::{Peers, dictionary, ranges};
+use crate::condition::Condition;
+use crate::order::{self, Threshold};
+use crate::score::Score;
+use crate::step::{List, ListStatistics, Pass, PassResults, Reply};
+use epochal_model::{Error, ErrorKind, GroupId, Seq, SortBy, SortKey};
+use epochal_store::Snapshot;
+
+/// The share of its candidates that a first round expects to match.
+const FIRST_MATCH_RATE: f64 = 0.6;
+/// The second expects this much of the share that did, since to fall short again costs another round.
+const CAUTION: f64 = 0.7;
+/// How many candidates the first ranking scan nominates for each of the top k.
+const NOMINEES_PER_HIT: usize = 4;
+/// How many times as many the second does.
+const NOMINEE_GROWTH: usize = 32;
+/// While the weights are unknown nothing can be pruned. So the round that fetches them probes for about so many matches,
+/// which gives the next a threshold to start from.
+const FIRST_MATCHES: u64 = 256;
+
+pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &impl Peers) -> Result<Reply, Error> {
+    let malformed = || ErrorKind::IllegalArgument.because("a pass lacks its driver or its sort key");
+    let driver = pass.lists.iter().position(|list| list.id == pass.driver).ok_or_else(malformed)?;
+    let by = pass.goal.sort.first().ok_or_else(malformed)?;
+
+    let is_here = |list: &&List| list.id == pass.driver || list.measure && list.place.whole() == Some(group);
+    let measure = |list: &List| dictionary::measure(snapshot, group, list.id, &list.terms);
+    let statistics: Vec<ListStatistics> = pass.lists.iter().filter(is_here).map(measure).collect();
+    let own = statistics.iter().find(|it| it.list == pass.driver).expect("the driver was just measured");
+    if pass.max_postings.is_some_and(|max| own.postings() > max) {
+        return Ok(Reply::Declined(statistics));
+    }
+    let known_count = count_from_statistics(pass, &pass.lists[driver], own);
+
+    let reader = ListReader::new(snapshot, &pass.lists[driver]);
+    if known_count.is_none()
+        && let Some(results) = ranges::run_side_by_side(group, pass, &reader, peers).await?
+    {
+        return Ok(Reply::Passed(Box::new(results)));
+    }
+    let tests = ListTest::all(pass);
+    let mut execution = Execution::new(snapshot, group, pass, driver, by, &reader, &tests, peers);
+    execution.results.statistics = statistics;
+    known_count.into_iter().for_each(|count| execution.counters.total.set(count));
+    execution.run().await?;
+    Ok(Reply::Passed(Box::new(execution.finish())))
+}
+
+/// The count, if every posting is a match and their number tells all that is wanted.
+fn count_from_statistics(pass: &Pass, driver: &List, statistics: &ListStatistics) -> Option<u64> {
+    if pass.condition != Condition::TRUE || pass.seqs != (0..Seq::MAX) || !pass.goal.aggregations.is_empty() {
+        return None;
+    }
+    let at_least = if driver.is_disjoint { statistics.postings() } else { *statistics.documents.iter().max()? };
+    (at_least >= pass.count_limit || driver.is_disjoint && !pass.goal.names_matches).then_some(at_least)
+}
+
+/// One pass on its way. Its scans are in [`scan`](super::scan), and its probes in [`verify`](super::verify).
+pub struct Execution<'a, P> {
+    pub snapshot: &'a Snapshot,
+    pub group: GroupId,
+    pub pass: &'a Pass,
+    pub peers: &'a P,
+    /// The driver's place among the lists, and its postings.
+    pub driver: usize,
+    pub reader: &'a ListReader<'a>,
+    /// The other lists that are whole in this group, by their places. They are probed at once.
+    local_lists: Vec<(usize, ListReader<'a>)>,
+    by: &'a SortKey,
+    /// `None` if the order has no use for scores.
+    score: Option<Score>,
+    pub presence: Presence<'a>,
+    pub pruner: Pruner<'a>,
+    pub counters: Counters<'a>,
+    pub top_k: TopK<'a>,
+    /// From the counting scan, and waiting for probes.
+    pub sample: Vec<Candidates<'a>>,
+    pub sample_len: usize,
+    /// Likewise from the ranking scan.
+    pub nominees: KthBest<'a>,
+    /// By list, the work that it has taken in this group, and how much of all that came before the last pause.
+    pub work: Vec<u64>,
+    pub work_since_pause: u64,
+    pub results: PassResults,
+}
+
+impl<'a, P: Peers> Execution<'a, P> {
+    #[expect(clippy::too_many_arguments, reason = "it borrows all that outlives it")]
+    fn new(
+        snapshot: &'a Snapshot,
+        group: GroupId,
+        pass: &'a Pass,
+        driver: usize,
+        by: &'a SortKey,
+        reader: &'a ListReader<'a>,
+        tests: &'a [ListTest],
+        peers: &'a P,
+    ) -> Execution<'a, P> {
+        let is_local = |&(place, list): &(usize, &List)| place != driver && list.place.whole() == Some(group);
+        let local_lists = pass.lists.iter().enumerate().filter(is_local);
+        let is_scored = pass.goal.depth > 0 && pass.goal.sort.iter().any(|key| key.by == SortBy::Score);
+        let top_k = TopK::new(pass, by);
+        Execution {
+            snapshot,
+            group,
+            pass,
+            peers,
+            driver,
+            reader,
+            local_lists: local_lists.map(|(place, list)| (place, ListReader::new(snapshot, list))).collect(),
+            by,
+            score: is_scored.then(|| pass.score.clone()),
+            presence: Presence::new(tests),
+            pruner: Pruner::new(by, top_k.ceiling().unwrap_or(i128::MAX)),
+            counters: Counters::new(snapshot, pass, !pass.lists[driver].is_disjoint),
+            top_k,
+            sample: Vec::new(),
+            sample_len: 0,
+            nominees: KthBest::new(0, by, &pass.goal.sort, None),
+            work: vec![0; pass.lists.len()],
+            work_since_pause: 0,
+            results: PassResults::default(),
+        }
+    }
+
+    async fn run(&mut self) -> Result<(), Error> {
+        self.weigh();
+        let depth = self.pass.goal.depth;
+        let first_nominees =
+            depth.saturating_mul(NOMINEES_PER_HIT).saturating_add(self.pass.limits.spare_nominees as usize);
+        let mut nominees = [first_nominees, first_nominees.saturating_mul(NOMINEE_GROWTH)].into_iter();
+        let mut cursor = Cursor::default();
+        let mut match_rate = FIRST_MATCH_RATE;
+        let mut is_ranked = depth == 0;
+
+        for round in 0.. {
+            let was_weighed = self.is_weighed();
+            let wanted = if was_weighed { 0 } else { FIRST_MATCHES };
+            let is_sample_full = self.scan_to_count(&mut cursor, wanted, match_rate).await;
+            is_ranked |= cursor.is_at_end(self.reader);
+            // A full sample means that the counting scan has far to go, and may well leave nothing to be ranked.
+            let ranks = !is_ranked && was_weighed && !is_sample_full;
+            if ranks {
+                self.nominees = self.new_nominees(nominees.next().unwrap_or(usize::MAX));
+                self.scan_to_rank(cursor).await?;
+            }
+
+            let sampled = self.sample_len;
+            let missing = self.counters.total.missing();
+            self.verify().await?;
+            let counted = missing - self.counters.total.missing();
+            match_rate = if round == 0 { CAUTION * counted as f64 / sampled.max(1) as f64 } else { 0.0 };
+            is_ranked |= ranks && self.top_k.exact_threshold() >= self.nominees.threshold;
+
+            let is_counted = self.counters.total.missing() == 0 || cursor.is_at_end(self.reader);
+            if is_counted && is_ranked {
+                break;
+            } else if !self.is_weighed() && !cursor.is_at_end(self.reader) {
+                return Err(ErrorKind::IllegalArgument.because("a pass lacks a list that its score names"));
+            }
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> PassResults {
+        self.counters.finish(&mut self.results);
+        self.top_k.finish(&mut self.results);
+        let work = self.pass.lists.iter().zip(self.work).filter(|&(_, work)| work > 0);
+        self.results.cost.work.extend(work.map(|(list, work)| (list.id, self.group, work)));
+        self.results
+    }
+
+    fn new_nominees(&self, k: usize) -> KthBest<'a> {
+        // A score that is only a bound may yet fall below the ceiling.
+        let ceiling = self.top_k.ceiling().filter(|_| self.by.by != SortBy::Score);
+        KthBest::new(k, self.by, &self.pass.goal.sort, ceiling)
+    }
+
+    /// Gives the score's terms their weights, as far as the statistics so far allow.
+    pub fn weigh(&mut self) {
+        let Some(score) = &mut self.score else { return };
+        score.weigh(&|term| {
+            let list = self.pass.lists.iter().find(|list| list.id == term.list)?;
+            let of_group = |group| self.results.statistics.iter().find(|it| (it.list, it.group) == (list.id, group));
+            let shares = list.place.groups().into_iter().map(|group| Some(of_group(group)?.postings()));
+            let documents = shares.collect::<Option<Vec<_>>>()?.into_iter().fold(0, u64::saturating_add);
+            Some((documents, dictionary::field_statistics(self.snapshot, term.field)))
+        });
+        if score.is_weighed() {
+            self.pruner.set_score(self.pass, score, &self.presence);
+        }
+    }
+
+    pub fn is_weighed(&self) -> bool {
+        self.score.as_ref().is_none_or(Score::is_weighed)
+    }
+
+    /// What a candidate of the ranking scan needs to be of any interest.
+    pub fn ranking_threshold(&self) -> Threshold {
+        self.top_k.threshold().max(self.nominees.threshold)
+    }
+
+    /// Decides all that can be decided in this group, and collects the candidates that need nothing more.
+    /// Those of the counting scan `are_counted`.
+    pub fn refine(&mut self, mut candidates: Candidates<'a>, are_counted: bool) {
+        self.add_work(self.driver, candidates.len() as u64);
+        candidates.sort();
+        candidates.drop_deleted();
+        self.filter(&mut candidates);
+        if !are_counted && !self.local_lists.is_empty() && order::is_led_by_score(&self.pass.goal.sort) {
+            let threshold = self.ranking_threshold();
+            self.score(&mut candidates);
+            let keys = evaluate::keys(self.by, &candidates).into_iter().zip(&candidates.seqs);
+            candidates.retain(&Values::Each(keys.map(|(key, &seq)| threshold.admits(key, seq)).collect()));
+        }
+        self.probe_local_lists(&mut candidates);
+
+        let mut truths = self.truths(&candidates);
+        if matches!(&truths, Values::Each(each) if each.contains(&Truth::No)) || truths == Values::Same(Truth::No) {
+            candidates.retain(&truths.map(|truth| truth != Truth::No));
+            truths = self.truths(&candidates);
+        }
+        let mut are_open = truths.map(|truth| truth != Truth::Yes || !self.is_weighed());
+        if self.score.is_some() {
+            are_open = are_open.zip(&candidates.have_open_frequencies(), |a, b| a | b);
+        }
+        let mut open = candidates.extract(&are_open);
+        self.collect(candidates, are_counted);
+
+        if open.is_empty() {
+        } else if are_counted {
+            self.sample_len += open.len();
+            self.sample.push(open);
+        } else {
+            self.score(&mut open);
+            // An upper bound of a score says nothing of its place if the lowest come first.
+            let keys = match self.by {
+                SortKey { by: SortBy::Score, descending: false, .. } => vec![i128::MAX; open.len()],
+                by => evaluate::keys(by, &open),
+            };
+            self.nominees.offer(&open, &keys, self.top_k.threshold());
+        }
+    }
+
+    /// Whether each candidate meets the clauses that name some list.
+    pub fn truths(&self, candidates: &Candidates<'a>) -> Values<Truth> {
+        evaluate::all(self.pass.condition.clauses().iter().filter(|clause| clause.names_lists()), candidates)
+    }
+
+    /// Takes matches whose frequencies are all known.
+    pub fn collect(&mut self, mut matches: Candidates<'a>, are_counted: bool) {
+        if are_counted {
+            self.counters.collect(&mut matches);
+        }
+        if self.pass.goal.depth > 0 && !matches.is_empty() {
+            self.score(&mut matches);
+            matches.frequencies.clear();
+            self.top_k.collect(&matches);
+        }
+    }
+
+    pub fn add_work(&mut self, list: usize, work: u64) {
+        self.work[list] += work;
+        self.work_since_pause += work;
+    }
+
+    fn score(&self, candidates: &mut Candidates<'a>) {
+        if let Some(score) = &self.score {
+            candidates.scores = evaluate::scores(score, candidates);
+        }
+    }
+
+    /// Drops the candidates that fail a clause which names no list. Only those that the prefilter left open are tested.
+    fn filter(&self, candidates: &mut Candidates<'a>) {
+        let Values::Each(mut passes) = std::mem::replace(&mut candidates.is_filtered, Values::Same(true)) else {
+            return;
+        };
+        let places = places_where(&passes, false);
+        let filters = self.pass.condition.clauses().iter().filter(|clause| !clause.names_lists());
+        let truths = evaluate::all(filters, &candidates.pick(&places));
+        places
+            .into_iter()
+            .enumerate()
+            .for_each(|(open, place)| passes[place as usize] = truths.get(open) == Truth::Yes);
+        candidates.retain(&Values::Each(passes));
+    }
+
+    fn probe_local_lists(&mut self, candidates: &mut Candidates<'a>) {
+        for (place, reader) in &self.local_lists {
+            let list = &self.pass.lists[*place];
+            let len = candidates.len();
+            let frequencies = candidates.frequencies[*place].each_mut(len);
+            let open: Vec<usize> = (0..len).filter(|&candidate| frequencies[candidate].is_open(list)).collect();
+            let seqs: Vec<Seq> = open.iter().map(|&candidate| candidates.seqs[candidate]).collect();
+            for (candidate, frequency) in open.into_iter().zip(reader.probe(&seqs)) {
+                frequencies[candidate] = Frequency::exactly(frequency);
+            }
+            self.work[*place] += seqs.len() as u64;
+            self.work_since_pause += seqs.len() as u64;
+        }
+    }
+}

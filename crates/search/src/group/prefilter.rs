@@ -1,0 +1,233 @@
+//! Evaluates a condition over a superblock of the driver, by what lies beside its postings.
+//!
+//! It decides most postings without their rows, and never decides one wrongly. A signature can rule a word out, but not in.
+//! So under a `Not` it can make a posting certain, but never rules one out.
+
+use super::candidates::{Frequency, Values};
+use crate::condition::{Condition, ListId, Predicate};
+use crate::step::{List, Pass};
+use epochal_model::{ColumnId, Mark, Signature};
+use epochal_store::{Interval, Masks, Numbers, Part, Superblock, Verdict};
+use smallvec::SmallVec;
+use std::ops::RangeInclusive;
+
+/// Each takes a few planes for every superblock, and a frequency for every candidate.
+const MAX_TESTED_LISTS: usize = 64;
+/// A list of more terms than this passes nearly every signature.
+const MAX_TESTED_TERMS: usize = 8;
+/// A filter on more values than this is cheaper by the rows.
+const MAX_TESTED_VALUES: usize = 8;
+/// Of the table that counts how many clauses hold.
+const MAX_COUNTING_CELLS: usize = 256;
+
+/// How the driver's postings tell of another list.
+pub struct ListTest {
+    /// Among the pass's lists.
+    pub place: usize,
+    pub id: ListId,
+    mark: Option<Mark>,
+    /// One for each of its terms, if signatures cover them.
+    terms: SmallVec<[Signature; 1]>,
+    /// Set if signatures cover its word, and that is scored.
+    pub repeated: Option<Signature>,
+}
+
+impl ListTest {
+    /// For those of a pass's lists that its driver's postings tell anything of.
+    pub fn all(pass: &Pass) -> Vec<ListTest> {
+        let others = pass.lists.iter().enumerate().filter(|(_, list)| list.id != pass.driver);
+        others.filter_map(|(place, list)| ListTest::new(place, list)).take(MAX_TESTED_LISTS).collect()
+    }
+
+    fn new(place: usize, list: &List) -> Option<ListTest> {
+        let terms = if list.is_in_signature && list.terms.len() <= MAX_TESTED_TERMS { &list.terms[..] } else { &[] };
+        let repeated = match terms {
+            [word] if list.is_scored => Some(Signature::of_repeated(word.as_bytes())),
+            _ => None,
+        };
+        let terms: SmallVec<_> = terms.iter().map(|term| Signature::of_term(term.as_bytes())).collect();
+        let is_useful = list.mark.is_some() || !terms.is_empty();
+        is_useful.then_some(ListTest { place, id: list.id, mark: list.mark, terms, repeated })
+    }
+
+    fn presence(&self, superblock: &mut Superblock, wanted: Masks) -> Verdict {
+        match self.mark {
+            Some(mark) => Verdict::exactly(superblock.marked(mark, wanted)),
+            None => {
+                let passing = self.terms.iter().map(|&term| superblock.signed_with(term, wanted));
+                Verdict::at_most(passing.fold(Masks::NONE, |any, passing| any | passing))
+            }
+        }
+    }
+}
+
+/// What is known of which lists one superblock's postings are in, so that no posting is tested twice.
+pub struct Presence<'t> {
+    pub tests: &'t [ListTest],
+    /// For each test, the postings that have been tested, and the outcome.
+    verdicts: Vec<Option<(Masks, Verdict)>>,
+}
+
+impl<'t> Presence<'t> {
+    pub fn new(tests: &'t [ListTest]) -> Presence<'t> {
+        Presence { tests, verdicts: vec![None; tests.len()] }
+    }
+
+    /// Before another superblock.
+    pub fn forget(&mut self) {
+        self.verdicts.iter_mut().for_each(|verdict| *verdict = None);
+    }
+
+    pub fn of(&mut self, test: usize, superblock: &mut Superblock, wanted: Masks) -> Verdict {
+        let (tested, known) = self.verdicts[test].get_or_insert((Masks::NONE, Verdict::exactly(Masks::NONE)));
+        let untested = wanted - *tested;
+        if !untested.is_empty() {
+            let Verdict { certain, possible } = self.tests[test].presence(superblock, untested);
+            *tested = *tested | untested;
+            *known = Verdict { certain: known.certain | certain, possible: known.possible | possible };
+        }
+        Verdict { certain: known.certain & wanted, possible: known.possible & wanted }
+    }
+
+    /// Adds the bounds of some postings' frequencies to those of `len` earlier candidates.
+    pub fn append_frequencies(
+        &mut self,
+        superblock: &mut Superblock,
+        wanted: Masks,
+        len: usize,
+        frequencies: &mut [Values<Frequency>],
+    ) {
+        for (number, test) in self.tests.iter().enumerate() {
+            let Verdict { certain, possible } = self.of(number, superblock, wanted);
+            let repeating = test.repeated.map_or(possible, |repeated| superblock.signed_with(repeated, possible));
+            let unbounded = match test.repeated {
+                Some(_) => superblock.signed_with(Signature::REPEATS_OFTEN, repeating),
+                None => possible,
+            };
+            let frequencies = &mut frequencies[test.place];
+            if certain.is_empty() && unbounded == wanted && *frequencies == Values::Same(Frequency::UNKNOWN) {
+                continue;
+            }
+            let frequencies = frequencies.each_mut(len);
+            possible.append(&wanted, frequencies, |is_possible| Frequency { min: 0, max: is_possible.into() });
+            let appended = &mut frequencies[len..];
+            certain.each_among(&wanted, |place| appended[place].min = 1);
+            repeating.each_among(&wanted, |place| appended[place].max = 2);
+            unbounded.each_among(&wanted, |place| appended[place].max = u32::MAX);
+        }
+    }
+}
+
+/// A pass's condition, made ready for one part.
+pub struct Prefilter<'a> {
+    /// The clauses that name some list, and the others.
+    with_lists: Vec<Test<'a>>,
+    filters: Vec<Test<'a>>,
+}
+
+/// What a [`Prefilter`] found.
+pub struct Prefiltered {
+    pub matching: Verdict,
+    /// The postings that are certain to pass the clauses that name no list.
+    pub filtered: Masks,
+}
+
+enum Test<'a> {
+    Unknown,
+    /// By its place among the [`ListTest`]s.
+    In(usize),
+    Within(Numbers<'a>, Interval),
+    Not(Box<Test<'a>>),
+    AtLeast(usize, Vec<Test<'a>>),
+}
+
+impl<'a> Prefilter<'a> {
+    pub fn new(condition: &Condition, lists: &[ListTest], part: Part<'a>) -> Prefilter<'a> {
+        let tests = |names_lists: bool| {
+            let clauses = condition.clauses().iter().filter(|clause| clause.names_lists() == names_lists);
+            clauses.map(|clause| Test::new(clause, lists, part)).collect()
+        };
+        Prefilter { with_lists: tests(true), filters: tests(false) }
+    }
+
+    pub fn apply(&self, superblock: &mut Superblock<'a>, presence: &mut Presence, wanted: Masks) -> Prefiltered {
+        // Signatures go first, since they take the fewest bytes and rule out the most.
+        let mut narrow = |tests: &[Test<'a>], wanted: Masks| {
+            let mut all = Verdict::exactly(wanted);
+            for test in tests {
+                if all.possible.is_empty() {
+                    break;
+                }
+                let Verdict { certain, possible } = test.apply(superblock, presence, all.possible);
+                all = Verdict { certain: all.certain & certain, possible };
+            }
+            all
+        };
+        let by_lists = narrow(&self.with_lists, wanted);
+        let Verdict { certain: filtered, possible } = narrow(&self.filters, by_lists.possible);
+        Prefiltered { matching: Verdict { certain: by_lists.certain & filtered, possible }, filtered }
+    }
+}
+
+impl<'a> Test<'a> {
+    fn new(condition: &Condition, lists: &[ListTest], part: Part<'a>) -> Test<'a> {
+        let each = |clauses: &[Condition]| clauses.iter().map(|clause| Test::new(clause, lists, part)).collect();
+        match condition {
+            Condition::In(id) => lists.iter().position(|list| list.id == *id).map_or(Test::Unknown, Test::In),
+            Condition::Column { column, predicate, .. } => Test::of_column(*column, predicate, part),
+            Condition::Among(_) => Test::Unknown,
+            Condition::Not(inner) => Test::Not(Box::new(Test::new(inner, lists, part))),
+            Condition::All(clauses) => Test::AtLeast(clauses.len(), each(clauses)),
+            Condition::AtLeast(needed, clauses) => Test::AtLeast(*needed, each(clauses)),
+        }
+    }
+
+    fn of_column(column: ColumnId, predicate: &Predicate, part: Part<'a>) -> Test<'a> {
+        let keywords = part.keywords(column);
+        let Some(numbers) = part.numbers(column).or(keywords.map(|keywords| keywords.ordinals())) else {
+            return Test::AtLeast(1, Vec::new());
+        };
+        let within = |values: RangeInclusive<i64>| Test::Within(numbers, Interval { values, or_missing: false });
+        let any = |values: &mut dyn Iterator<Item = i64>| Test::AtLeast(1, values.map(|it| within(it..=it)).collect());
+        match (predicate, keywords) {
+            (Predicate::Exists, _) => within(i64::MIN..=i64::MAX),
+            (&Predicate::NumberRange(low, high), None) => within(low..=high),
+            (Predicate::Numbers(wanted), None) if wanted.len() <= MAX_TESTED_VALUES => any(&mut wanted.iter().copied()),
+            (Predicate::Keywords(wanted), Some(keywords)) if wanted.len() <= MAX_TESTED_VALUES => {
+                any(&mut wanted.iter().filter_map(|keyword| keywords.ordinal(keyword.as_bytes())).map(i64::from))
+            }
+            _ => Test::Unknown,
+        }
+    }
+
+    fn apply(&self, superblock: &mut Superblock<'a>, presence: &mut Presence, wanted: Masks) -> Verdict {
+        match self {
+            Test::In(test) => presence.of(*test, superblock, wanted),
+            Test::Within(numbers, interval) => superblock.within(*numbers, interval, wanted),
+            Test::Not(inner) => {
+                let Verdict { certain, possible } = inner.apply(superblock, presence, wanted);
+                Verdict { certain: wanted - possible, possible: wanted - certain }
+            }
+            Test::AtLeast(1, tests) => tests.iter().fold(Verdict::exactly(Masks::NONE), |any, test| {
+                let Verdict { certain, possible } = test.apply(superblock, presence, wanted);
+                Verdict { certain: any.certain | certain, possible: any.possible | possible }
+            }),
+            Test::AtLeast(needed, tests) if needed.saturating_mul(tests.len().max(1)) <= MAX_COUNTING_CELLS => {
+                // At each place, the postings that have passed at least so many of the tests so far.
+                let mut passed = vec![Verdict::exactly(Masks::NONE); needed + 1];
+                passed[0] = Verdict::exactly(wanted);
+                for test in tests {
+                    let this = test.apply(superblock, presence, wanted);
+                    for count in (1..=*needed).rev() {
+                        passed[count] = Verdict {
+                            certain: passed[count].certain | passed[count - 1].certain & this.certain,
+                            possible: passed[count].possible | passed[count - 1].possible & this.possible,
+                        };
+                    }
+                }
+                passed[*needed]
+            }
+            Test::Unknown | Test::AtLeast(..) => Verdict::at_most(wanted),
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! Cuts a pass that must visit all of a long list into ranges, which other cores run side by side.
+
+use super::Peers;
+use super::probe::ListReader;
+use crate::step::{Pass, PassResults, Reply, Request, Step, unexpected};
+use epochal_model::{Error, GroupId, Seq};
+use epochal_store::BLOCK;
+use futures::future::try_join_all;
+
+/// Beyond this, one search would take more cores than a group's machine has.
+const MAX_RANGES: usize = 8;
+
+/// The pass's results, unless it is better run whole.
+pub async fn run_side_by_side(
+    group: GroupId,
+    pass: &Pass,
+    driver: &ListReader<'_>,
+    peers: &impl Peers,
+) -> Result<Option<PassResults>, Error> {
+    let postings: usize = driver.postings.iter().map(|(_, postings)| postings.len()).sum();
+    let ranges = postings.div_ceil(pass.limits.range_postings.max(1) as usize).min(MAX_RANGES);
+    if !pass.is_divisible || ranges < 2 {
+        return Ok(None);
+    }
+    // Replicas cut a list into different parts and blocks, so the ranges go by seq.
+    let cuts = (1..ranges).filter_map(|range| seq_at(driver, postings * range / ranges));
+    let mut bounds: Vec<Seq> = cuts.filter(|cut| pass.seqs.contains(cut)).collect();
+    bounds.extend([pass.seqs.start, pass.seqs.end]);
+    bounds.sort_unstable();
+    bounds.dedup();
+
+    let steps = bounds.windows(2).map(|range| {
+        let share = Pass { seqs: range[0]..range[1], is_divisible: false, max_postings: None, ..pass.clone() };
+        peers.ask(group, Step(Request::Pass(Box::new(share))))
+    });
+    let mut all = PassResults::default();
+    for answer in try_join_all(steps.collect::<Vec<_>>()).await? {
+        let Reply::Passed(results) = answer.0 else { return Err(unexpected(group)) };
+        all.merge(*results);
+        all.cost.steps += 1;
+    }
+    Ok(Some(all))
+}
+
+/// About the seq of the posting that so many come before.
+fn seq_at(list: &ListReader<'_>, mut before: usize) -> Option<Seq> {
+    list.postings.iter().rev().find_map(|(_, postings)| match before.checked_sub(postings.len()) {
+        Some(left) => {
+            before = left;
+            None
+        }
+        None => Some(postings.last(before / BLOCK)),
+    })
+}

@@ -1,0 +1,45 @@
+//! The sizes by which a search is cut into steps and rounds.
+
+use serde::{Deserialize, Serialize};
+
+/// They decide what a search costs, and never what it finds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Limits {
+    /// A list of so many postings takes as long to scan as a call takes, so no call is spent on avoiding it.
+    pub short_list: u32,
+    /// A pass that must visit every one of more postings than this is cut into ranges, which run side by side.
+    pub range_postings: u32,
+    /// How many candidates a first round probes for the page, beyond a few for each of its hits.
+    pub spare_nominees: u32,
+    /// The most candidates that a pass holds for one round of probes, if it has few lists.
+    pub round_candidates: u32,
+    /// The most in one probe, which takes up to a millisecond.
+    pub probe_candidates: u32,
+    /// How many terms of a dictionary one step may return.
+    pub expanded_terms: u32,
+}
+
+impl Limits {
+    /// What was measured to be best on the main job.
+    pub const NORMAL: Limits = Limits {
+        short_list: 8 << 10,
+        range_postings: 1 << 20,
+        spare_nominees: 64,
+        round_candidates: 256 << 10,
+        probe_candidates: 16 << 10,
+        expanded_terms: 2 << 10,
+    };
+
+    /// Other limits, so that a small collection takes the paths of a large one.
+    pub fn map(self, change: impl Fn(usize) -> usize) -> Limits {
+        let change = |limit: u32| change(limit as usize) as u32;
+        Limits {
+            short_list: change(self.short_list),
+            range_postings: change(self.range_postings),
+            spare_nominees: change(self.spare_nominees),
+            round_candidates: change(self.round_candidates),
+            probe_candidates: change(self.probe_candidates),
+            expanded_terms: change(self.expanded_terms),
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Stands for a column's values by one or two bytes each, which is what long lists can afford beside their postings.
+//!
+//! Code 0 means that a row has no value, and the others ascend with the values. Keywords and numbers of a narrow range
+//! have a code each. Other numbers are quantized, so their codes can rule a posting in or out, but may leave it open.
+
+use crate::column::{Bounds, ColumnKey};
+use serde::{Deserialize, Serialize};
+use std::ops::{Range, RangeInclusive};
+
+/// The values that one byte can tell apart.
+const BYTE_CODES: usize = u8::MAX as usize;
+
+#[derive(Serialize, Deserialize)]
+pub enum Encoding {
+    /// One more than the distance from the column's minimum, in so many bytes.
+    Exact { width: usize },
+    /// The lowest value of each code. About as many rows have one code as another.
+    Quantiles(Vec<i64>),
+}
+
+/// The codes whose values are all within some range, and those of which any may be.
+pub struct CodeRanges {
+    pub certain: Range<u32>,
+    pub possible: Range<u32>,
+}
+
+impl Encoding {
+    /// For a column in which no row has several values. There is none for too many keywords.
+    pub fn choose(key: ColumnKey, bounds: Bounds, sample: impl FnOnce() -> Vec<i64>) -> Option<Encoding> {
+        let span = bounds.max.abs_diff(bounds.min);
+        match key {
+            _ if span < BYTE_CODES as u64 => Some(Encoding::Exact { width: 1 }),
+            ColumnKey::Keywords(_) => (span < u16::MAX.into()).then_some(Encoding::Exact { width: 2 }),
+            _ => {
+                let mut sample = sample();
+                sample.sort_unstable();
+                let quantiles = (1..BYTE_CODES).filter_map(|code| sample.get(code * sample.len() / BYTE_CODES));
+                let mut lowest: Vec<i64> = [bounds.min].into_iter().chain(quantiles.copied()).collect();
+                lowest.dedup();
+                Some(Encoding::Quantiles(lowest))
+            }
+        }
+    }
+
+    pub fn width(&self) -> usize {
+        match self {
+            Encoding::Exact { width } => *width,
+            Encoding::Quantiles(_) => 1,
+        }
+    }
+
+    /// For a value within the column's bounds.
+    #[inline]
+    pub fn code(&self, column: Bounds, value: i64) -> u32 {
+        match self {
+            Encoding::Exact { .. } => value.abs_diff(column.min) as u32 + 1,
+            Encoding::Quantiles(lowest) => lowest.partition_point(|&lowest| lowest <= value) as u32,
+        }
+    }
+
+    pub fn codes(&self, column: Bounds, range: &RangeInclusive<i64>) -> CodeRanges {
+        let low = column.min.max(*range.start());
+        let high = column.max.min(*range.end());
+        if low > high {
+            return CodeRanges { certain: 0..0, possible: 0..0 };
+        }
+        let possible = self.code(column, low)..self.code(column, high) + 1;
+        let shares_first = low > column.min && self.code(column, low - 1) == possible.start;
+        let shares_last = high < column.max && self.code(column, high + 1) == possible.end - 1;
+        let start = possible.start + u32::from(shares_first);
+        CodeRanges { certain: start..start.max(possible.end - u32::from(shares_last)), possible }
+    }
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn codes_never_rule_a_value_in_or_out_wrongly(
+        values in proptest::collection::vec(-400..400i64, 1..600),
+        low in -420..420i64,
+        high in -420..420i64,
+    ) {
+        let mut bounds = Bounds::EMPTY;
+        values.iter().for_each(|&value| bounds.include(value));
+        let sample = || values.iter().copied().step_by(3).collect();
+        let encoding = Encoding::choose(ColumnKey::Expiry, bounds, sample).unwrap();
+        let CodeRanges { certain, possible } = encoding.codes(bounds, &(low..=high));
+        for &value in &values {
+            let code = encoding.code(bounds, value);
+            let is_within = (low..=high).contains(&value);
+            assert!((1..=255).contains(&code));
+            assert!(certain.contains(&code) <= is_within && is_within <= possible.contains(&code));
+        }
+    }
+}

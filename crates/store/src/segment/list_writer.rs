@@ -1,0 +1,208 @@
+//! Writes the lists that [`list`](super::list) describes, and their dictionary.
+
+use super::block::{self, Block, OVERREAD};
+use super::dictionary::DictionaryWriter;
+use super::list::SKIP_BYTES;
+use super::map::{self, MapWriter};
+use super::payload::PayloadWriter;
+use super::rows::{Cells, Rows};
+use crate::codec::{Shape, put_fixed};
+use crate::column::Bounds;
+use crate::{BLOCK, RowId};
+use epochal_model::Seq;
+use smallvec::SmallVec;
+use std::io;
+
+#[derive(Clone, Copy)]
+pub struct Posting {
+    pub seq: Seq,
+    pub frequency: u32,
+    pub signature: u64,
+}
+
+/// Encodes lists, one after another. It holds one list at a time, compressed.
+pub struct ListWriter<'a> {
+    rows: &'a Rows,
+    dictionary: DictionaryWriter<'a>,
+    payload: PayloadWriter<'a>,
+    term: Vec<u8>,
+    /// Each bounded column, with its bounds so far.
+    columns: Vec<(Cells<'a>, Vec<u8>)>,
+    /// Postings that were offered, and may be of rows that the segment left out.
+    offered: Vec<Posting>,
+    admitted: Admitted,
+    // The blocks that are finished.
+    lasts: Vec<u32>,
+    starts: Vec<u32>,
+    highest_frequencies: Vec<u8>,
+    blocks: Vec<u8>,
+}
+
+/// The postings that are in no block yet. One more block's worth can be added before any is made.
+struct Admitted {
+    offsets: [u32; 2 * BLOCK],
+    frequencies: [u32; 2 * BLOCK],
+    rows: [RowId; 2 * BLOCK],
+    signatures: [u64; 2 * BLOCK],
+    len: usize,
+}
+
+impl<'a> ListWriter<'a> {
+    pub fn new(rows: &'a Rows, dictionary: DictionaryWriter<'a>, min_long_postings: usize) -> ListWriter<'a> {
+        ListWriter {
+            rows,
+            dictionary,
+            payload: PayloadWriter::new(rows, min_long_postings),
+            term: Vec::new(),
+            columns: rows.bounded_columns().map(|cells| (cells, Vec::new())).collect(),
+            offered: Vec::new(),
+            admitted: Admitted { offsets: [0; _], frequencies: [0; _], rows: [0; _], signatures: [0; _], len: 0 },
+            lasts: Vec::new(),
+            starts: Vec::new(),
+            highest_frequencies: Vec::new(),
+            blocks: Vec::new(),
+        }
+    }
+
+    /// Starts the list of the next term.
+    #[inline]
+    pub fn begin(&mut self, term: &[u8]) {
+        term.clone_into(&mut self.term);
+    }
+
+    /// Adds at most a block of postings to the list, if their rows are in the segment. Seqs ascend.
+    #[inline]
+    pub fn offer(&mut self, postings: impl ExactSizeIterator<Item = Posting>) -> io::Result<()> {
+        if self.offered.len() + postings.len() > BLOCK {
+            self.admit();
+            self.dictionary.out.drain()?;
+        }
+        let start = self.offered.len();
+        self.offered.extend(postings);
+        if !self.rows.is_gapless() {
+            self.rows.prefetch_ranks(self.offered[start..].iter().map(|posting| posting.seq));
+        }
+        Ok(())
+    }
+
+    /// Writes the rest of the list, and its entry in the dictionary.
+    pub fn end(&mut self, net: i64) -> io::Result<()> {
+        self.admit();
+        let len = self.lasts.len() * BLOCK + self.admitted.len;
+        if len > BLOCK {
+            self.end_block();
+        } else {
+            self.add_to_payload(len);
+        }
+        let payload = self.payload.finish(&mut self.dictionary.out.buffer);
+
+        let Admitted { offsets, frequencies, .. } = &self.admitted;
+        let shape = match payload.to_bits() {
+            0 => Shape::new(len as u32, (offsets[0], frequencies[0]), net),
+            _ => Shape::List { len: len as u32, net },
+        };
+        if len > BLOCK {
+            self.put_long(len);
+        } else if let Shape::List { len: 1.., .. } = shape {
+            block::put(&mut self.dictionary.out.buffer, None, &offsets[..len], &frequencies[..len]);
+        }
+        self.admitted.len = 0;
+        self.dictionary.add(&self.term, shape, payload)
+    }
+
+    /// Completes the file and syncs it.
+    pub fn finish(self) -> io::Result<()> {
+        self.dictionary.finish()
+    }
+
+    #[inline]
+    fn add_to_payload(&mut self, len: usize) {
+        let Admitted { rows, signatures, .. } = &self.admitted;
+        self.payload.add(&self.term, &rows[..len], &signatures[..len], &mut self.dictionary.out.buffer);
+    }
+
+    /// Which rows were left out cannot be predicted, so each posting is written, and kept only if its row was.
+    fn admit(&mut self) {
+        let base = self.rows.seqs().start;
+        let is_vast = self.rows.is_vast();
+        let admitted = &mut self.admitted;
+        let mut len = admitted.len;
+        let offered = self.offered.iter().map(|posting| (posting.seq, posting));
+        self.rows.rank_each(offered, |seq, posting, row, is_present| {
+            admitted.offsets[len] = if is_vast { row } else { seq.wrapping_sub(base) as u32 };
+            admitted.frequencies[len] = posting.frequency;
+            admitted.signatures[len] = posting.signature;
+            admitted.rows[len] = row;
+            len += usize::from(is_present);
+        });
+        admitted.len = len;
+        self.offered.clear();
+        if len > BLOCK {
+            self.end_block();
+        }
+    }
+
+    fn end_block(&mut self) {
+        let len = self.admitted.len.min(BLOCK);
+        let Admitted { offsets, frequencies, rows, .. } = &self.admitted;
+        let (offsets, frequencies, rows) = (&offsets[..len], &frequencies[..len], &rows[..len]);
+        if let Some(((first, _), (last, _))) = self.columns.first().zip(self.columns.last()) {
+            rows.iter().for_each(|&row| first.prefetch_through(last, row));
+        }
+        self.starts.push(self.blocks.len() as u32);
+        block::put(&mut self.blocks, self.lasts.last().copied(), offsets, frequencies);
+        self.lasts.extend(offsets.last());
+        self.highest_frequencies.push(frequencies.iter().copied().fold(1, u32::max).try_into().unwrap_or(u8::MAX));
+        // A block with no values keeps these, which are the wrong way round.
+        let reversed = |Bounds { min, max, .. }| Bounds { min: max, max: min, missing: false };
+        let mut found: SmallVec<[Bounds; 16]> =
+            self.columns.iter().map(|(cells, _)| reversed(cells.layout.bounds)).collect();
+        // A row at a time, so that its record is verified once for all columns.
+        let mut window = self.rows.file.window();
+        for &row in rows {
+            for ((cells, _), bounds) in self.columns.iter().zip(&mut found) {
+                let has_value = cells.each_value(&mut window, row, |value| bounds.include(value));
+                bounds.missing |= !has_value;
+            }
+        }
+        for ((cells, out), bounds) in self.columns.iter_mut().zip(found) {
+            let column = cells.layout.bounds;
+            for value in [bounds.min, bounds.max] {
+                put_fixed(out, value.abs_diff(column.min), cells.layout.value_width());
+            }
+            out.extend(column.missing.then_some(u8::from(bounds.missing)));
+        }
+        self.add_to_payload(len);
+        let Admitted { offsets, frequencies, rows, signatures, len: left } = &mut self.admitted;
+        signatures.copy_within(len..*left, 0);
+        [offsets, frequencies, rows].into_iter().for_each(|items| items.copy_within(len..*left, 0));
+        *left -= len;
+    }
+
+    fn put_long(&mut self, len: usize) {
+        let map = if map::is_kept(len, self.rows.seqs()) { self.map(len) } else { Vec::new() };
+        let bounds: usize = self.columns.iter().map(|(_, bounds)| bounds.len()).sum();
+        let blocks_start = (SKIP_BYTES * self.lasts.len() + bounds + map.len()) as u32;
+        let out = &mut self.dictionary.out.buffer;
+        out.extend(self.lasts.drain(..).flat_map(u32::to_le_bytes));
+        out.extend(self.starts.drain(..).flat_map(|start| (blocks_start + start).to_le_bytes()));
+        out.append(&mut self.highest_frequencies);
+        self.columns.iter_mut().for_each(|(_, bounds)| out.append(bounds));
+        out.extend(map);
+        out.append(&mut self.blocks);
+    }
+
+    /// Few lists turn out to need a map, so it is made from the finished blocks.
+    fn map(&mut self, len: usize) -> Vec<u8> {
+        let mut map = MapWriter::new(self.rows.seqs(), self.highest_frequencies.iter().any(|&highest| highest > 1));
+        let (end, mut decoded) = (self.blocks.len(), [0; BLOCK]);
+        self.blocks.extend([0; OVERREAD]);
+        for (place, &start) in self.starts.iter().enumerate() {
+            let block = Block::new(&self.blocks[start as usize..], BLOCK.min(len - place * BLOCK));
+            block.decode(self.lasts[..place].last().copied(), &mut decoded);
+            (0..block.len).for_each(|place| map.set(decoded[place], block.frequency(place)));
+        }
+        self.blocks.truncate(end);
+        map.0
+    }
+}
