@@ -7,13 +7,14 @@ use crate::{Founding, Incarnation, Joined, Move, Pin, Proposal, Roster, Sealed, 
 use epochal_model::{Epoch, Member, NodeId, Order};
 use epochal_platform::rpc::{self, Address, Rpc};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-/// How long a petition may go unanswered before another member is asked as well.
+/// How long a petition may go unanswered before another member is asked as well, besides the leader's pause.
 const HEDGE: Duration = Duration::from_millis(80);
 const RETRY: Duration = Duration::from_millis(20);
 /// Attempts after which an election would be over, so that asking often no longer helps.
@@ -27,6 +28,14 @@ pub struct Client {
     leader: AtomicUsize,
     roster: watch::Sender<Arc<Roster>>,
     sealed: watch::Sender<Epoch>,
+    pause: Mutex<Pause>,
+}
+
+/// What was left of the leader's pause between epochs, when it last answered.
+#[derive(Clone, Copy)]
+struct Pause {
+    heard: Instant,
+    left: Duration,
 }
 
 /// A proposal got no verdict in time.
@@ -44,7 +53,8 @@ impl Client {
         let members: Vec<Address> = seeds.iter().map(|seed| format!("seed {seed}").into()).collect();
         members.iter().zip(seeds).for_each(|(member, seed)| rpc.point(member, &seed.as_str().into()));
         let (leader, roster, sealed) = Default::default();
-        Arc::new(Client { rpc: rpc.clone(), members, leader, roster, sealed })
+        let pause = Mutex::new(Pause { heard: Instant::now(), left: Duration::ZERO });
+        Arc::new(Client { rpc: rpc.clone(), members, leader, roster, sealed, pause })
     }
 
     /// Aliases for the members, which follow the roster when one is replaced at another address.
@@ -85,6 +95,12 @@ impl Client {
     /// Takes note that an epoch is sealed.
     pub fn learn_sealed(&self, epoch: Epoch) {
         self.sealed.send_if_modified(|known| std::mem::replace(known, epoch.max(*known)) < epoch);
+    }
+
+    /// No epoch is likely to be sealed before this, which may have passed.
+    pub fn next_seal(&self) -> Instant {
+        let Pause { heard, left } = *self.pause.lock();
+        heard + left
     }
 
     /// Begins a new life of this node, however long that takes, or gives the reason why it is not allowed one.
@@ -219,9 +235,10 @@ impl Client {
         for attempt in 0.. {
             let (hedge, retry) = if attempt < EAGER_ATTEMPTS { (HEDGE, RETRY) } else { (CALM_RETRY, CALM_RETRY) };
             calls.push(self.rpc.call(&self.members[member], &petition));
-            let mut next_attempt = deadline.min(Instant::now() + hedge);
+            let mut next_attempt = deadline.min(Instant::now() + hedge + self.pause.lock().left);
             while let Ok(Some(reply)) = timeout_at(next_attempt, calls.next()).await {
-                if let Ok(Ruling { leader: Some(leader), .. }) = reply {
+                if let Ok(Ruling { leader: Some(leader), pause_left, .. }) = reply {
+                    *self.pause.lock() = Pause { heard: Instant::now(), left: pause_left };
                     self.leader.store(leader, Relaxed);
                 }
                 match reply.map(|ruling| ruling.answer) {

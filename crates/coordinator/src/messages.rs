@@ -41,6 +41,8 @@ pub(crate) struct Ruling {
     pub answer: Answer,
     /// The member to ask next time.
     pub leader: Option<usize>,
+    /// How long the leader means to wait before it seals another epoch.
+    pub pause_left: Duration,
 }
 
 #[derive(Serialize, Deserialize)]

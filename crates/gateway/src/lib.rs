@@ -13,6 +13,7 @@ mod punctual;
 mod read;
 mod status;
 mod watermark;
+mod waves;
 mod write;
 
 pub use admission::Work;

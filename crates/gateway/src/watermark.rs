@@ -8,7 +8,7 @@
 //!
 //! One such *round* serves all the reads that arrived before it began.
 
-use crate::{no_majority, status::ReadHealth};
+use crate::{no_majority, status::ReadHealth, waves::Waves};
 use epochal_coordinator::{Catalog, Client, ReadWatermark, Roster, Watermark, majority};
 use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet};
 use epochal_platform::{Host, rpc::Rpc};
@@ -17,7 +17,7 @@ use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -26,13 +26,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 const MOST_STALE: Duration = Duration::from_millis(4900);
 /// Rounds go on while nobody reads, so that there is a recent view to fall back on if the gateway is cut off.
 const IDLE_ROUND: Duration = Duration::from_millis(400);
-/// A busy gateway spaces its rounds out. The reads of one round then travel together, and share their system calls and
-/// wake-ups at every step. The gap grows by this for each read a second above the calm rate.
-const GAP_FOR_A_READ: Duration = Duration::from_micros(5);
-const CALM_READS: f64 = 300.0;
-const LONGEST_GAP: Duration = Duration::from_millis(5);
-/// The rate of reads is taken over about this long.
-const RATE_SPAN: Duration = Duration::from_millis(250);
 const HEDGE: Duration = Duration::from_millis(10);
 const HEDGE_WHEN_WAITING: Duration = Duration::from_millis(40);
 const LONGEST_HEDGE: Duration = Duration::from_millis(200);
@@ -55,8 +48,7 @@ pub(crate) struct Watermarks {
     /// A member, and until when.
     shunned: Mutex<Option<(usize, Duration)>>,
     rounds_begun: AtomicU64,
-    /// Since the last round ended.
-    reads: AtomicU32,
+    pub waves: Waves,
     wanted: Notify,
     latest: watch::Sender<Latest>,
 }
@@ -103,7 +95,7 @@ struct Latest {
 
 impl Watermarks {
     pub fn start(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>, zone: &str) -> Arc<Watermarks> {
-        let (heard, shunned, rounds_begun, reads, wanted, latest) = Default::default();
+        let (heard, shunned, rounds_begun, wanted, latest) = Default::default();
         let (rpc, coordinator) = (rpc.clone(), coordinator.clone());
         let this = Arc::new(Watermarks {
             host: host.clone(),
@@ -113,7 +105,7 @@ impl Watermarks {
             heard,
             shunned,
             rounds_begun,
-            reads,
+            waves: Waves::new(),
             wanted,
             latest,
         });
@@ -137,7 +129,7 @@ impl Watermarks {
         let patience = (time.div_duration_f32(2 * TICK) as u32).clamp(FEWEST_TICKS_UNTIL_CUT_OFF, TICKS_UNTIL_CUT_OFF);
         // A round that has already begun may have had its answers before the request came.
         let round = self.rounds_begun.load(SeqCst) + 1;
-        self.reads.fetch_add(1, SeqCst);
+        self.waves.count_read();
         self.wanted.notify_one();
         let mut changes = self.latest.subscribe();
         loop {
@@ -178,7 +170,6 @@ impl Watermarks {
 
     async fn run_rounds(self: Arc<Self>) {
         let mut recent = VecDeque::<View>::new();
-        let (mut rate, mut rated_at) = (0.0, self.host.now());
         loop {
             let (round, asked) = (self.rounds_begun.fetch_add(1, SeqCst) + 1, self.host.now());
             let count_ticks = async {
@@ -207,12 +198,9 @@ impl Watermarks {
             self.latest.send_replace(Latest { round, view: Some(view), ticks: 0, held: None });
             let _ = timeout(IDLE_ROUND, self.wanted.notified()).await;
 
-            let now = self.host.now();
-            let elapsed = now - std::mem::replace(&mut rated_at, now);
-            rate = (rate * RATE_SPAN.as_secs_f64() + f64::from(self.reads.swap(0, SeqCst)))
-                / (RATE_SPAN + elapsed).as_secs_f64();
-            let gap = GAP_FOR_A_READ.mul_f64((rate - CALM_READS).max(0.0)).min(LONGEST_GAP);
-            if let Some(rest) = (asked + gap).checked_sub(now).filter(|rest| !rest.is_zero()) {
+            let partitions = self.coordinator.roster().layout.as_ref().map_or(0, |layout| layout.partitions.len());
+            let gap = self.waves.revise_gap(partitions);
+            if let Some(rest) = (asked + gap).checked_sub(self.host.now()).filter(|rest| !rest.is_zero()) {
                 sleep(rest).await;
             }
         }

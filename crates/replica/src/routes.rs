@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::{collections::BTreeMap, future::poll_fn, sync::Arc, time::Duration};
+use tokio::time::Instant;
 
 /// How long a replica that was slow or behind is asked last.
 const SHUN: Duration = Duration::from_millis(300);
@@ -44,6 +45,8 @@ pub struct Routes {
 pub enum Hedge {
     /// The request is small, and somebody is waiting for it.
     Soon,
+    /// The same, but it need not leave before this time, so that others can share its packet.
+    SoonAfter(Instant),
     /// The reply may be large, or take a while to make.
     Late,
     /// The request is expensive, and is expected to be slow.
@@ -73,7 +76,7 @@ impl Routes {
     }
 
     /// Like [`Routes::ask`], for a request that waits for news. Silence is held against a replica only once `due`.
-    pub(crate) async fn ask_when_due<T, R, Due: Future>(
+    pub async fn ask_when_due<T, R, Due: Future>(
         &self,
         set: ReplicaSet,
         request: &R,
@@ -85,11 +88,15 @@ impl Routes {
     {
         let (mut patience, rounds_for_the_busy) = match hedge {
             Hedge::Soon => (PATIENCE, ROUNDS_FOR_THE_BUSY),
+            // The wait is a few milliseconds, and a timer for it would wake every search once more.
+            Hedge::SoonAfter(leaves) => {
+                (PATIENCE + 2 * leaves.saturating_duration_since(Instant::now()), ROUNDS_FOR_THE_BUSY)
+            }
             Hedge::Late => (Duration::from_millis(50), 1),
             Hedge::IfSilent => (Duration::from_millis(50), 40),
         };
         // There are only so many of the others for each epoch or gateway, whatever the load.
-        let is_rationed = matches!(hedge, Hedge::Soon);
+        let is_rationed = matches!(hedge, Hedge::Soon | Hedge::SoonAfter(_));
         self.earn(is_rationed.into());
         let mut roster = self.coordinator.roster();
         let mut idle = self.best_first(&roster, set);
@@ -101,6 +108,7 @@ impl Routes {
                 let node = idle.remove(0);
                 calls.push(match hedge {
                     Hedge::Soon | Hedge::IfSilent => self.rpc.call(roster.address(node), request),
+                    Hedge::SoonAfter(leaves) => self.rpc.call_by(roster.address(node), request, leaves),
                     Hedge::Late => self.rpc.call_bulk(roster.address(node), request),
                 });
                 waiting.push(node);

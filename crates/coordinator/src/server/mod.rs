@@ -1,12 +1,13 @@
 //! One member of the coordinator, and the requests that it answers.
 //!
 //! Every member applies the log to its [`ledger`], and adds the replicas' reports up to a watermark ([`tally`]). The
-//! leader also seals epochs ([`sealer`]), and acts on nodes that have fallen silent ([`vigil`]). The [`watchdog`] only
-//! tells operators of a stall, or of an [`obstacle`] to taking part. At a poison epoch, [`standstill`] keeps reads
-//! going.
+//! leader also seals epochs ([`sealer`]) at some [`pace`], and acts on nodes that have fallen silent ([`vigil`]). The
+//! [`watchdog`] only tells operators of a stall, or of an [`obstacle`] to taking part. At a poison epoch, [`standstill`]
+//! keeps reads going.
 
 pub(crate) mod ledger;
 mod obstacle;
+mod pace;
 mod sealer;
 mod standstill;
 pub(crate) mod tally;
@@ -134,14 +135,14 @@ impl Coordinator {
             (Some(leader), matter) if forwarded.is_none() => {
                 let forwarded = Some(self.ledger.progress.borrow().watermark);
                 match self.rpc.call(&self.members[leader], &Petition { matter, forwarded }).await {
-                    Ok(ruling) => ruling.answer,
+                    Ok(ruling) => return Ruling { leader: self.leader(), ..ruling },
                     Err(rpc::Error::Lost(_)) => Answer::Unknown,
                     Err(_) => Answer::NotTaken,
                 }
             }
             _ => Answer::NotTaken,
         };
-        Ruling { answer, leader: self.leader() }
+        Ruling { answer, leader: self.leader(), pause_left: self.sealer.pause_left() }
     }
 
     async fn grant(&self, matter: Matter) -> Answer {

@@ -1,6 +1,7 @@
 //! Runs on the leader: gathers proposals, decides when to seal the next epoch, and how far the horizon may move.
 
 use super::ledger::{Applied, Ledger};
+use super::pace::{self, Load};
 use crate::messages::Answer;
 use crate::state::{Command, Seal};
 use crate::{Intent, Proposal};
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{Notify, Semaphore, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 /// How far sealing may run ahead of the watermark. Beyond this, proposals wait and epochs grow.
 const MOST_EPOCHS_AHEAD: u64 = 6;
@@ -19,17 +20,8 @@ const MOST_EPOCHS_AHEAD: u64 = 6;
 const MOST_EPOCHS_AHEAD_IF_LARGE: u64 = 2;
 const LARGE_CLUSTER: u32 = 250;
 const MOST_SEALS_UNCOMMITTED: usize = 2;
-/// An epoch costs a sync and some messages on every replica, however little it holds. So the
-/// pause after one grows from the first of these to the second with the number of requests that could share the next.
-const SHORTEST_EPOCH: Duration = Duration::from_millis(3);
-const BUSY_EPOCH: Duration = Duration::from_millis(40);
-/// The requests a second at which the pause is longest.
-const BUSY_RATE: f64 = 3000.0;
-const BUSY_RATE_IF_CROWDED: f64 = 500.0;
-/// In a large cluster even a small epoch is much work, so the pause is at least this for each node.
-const PAUSE_FOR_EACH_NODE: Duration = Duration::from_micros(250);
-/// But no more than this on that account, as an edit waits for up to two epochs to be sealed.
-const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+/// An epoch that takes longer than this to reach the watermark calls for no longer a pause.
+const MAX_TRANSIT: Duration = Duration::from_millis(40);
 /// Empty epochs keep log time moving, so that pins expire and old versions are collected.
 const LONGEST_EPOCH: Duration = Duration::from_secs(1);
 /// How long an epoch stays readable after the watermark has passed it: a stale read's 5 s, and some slack.
@@ -44,6 +36,8 @@ pub(crate) struct Sealer {
     arrived: Notify,
     /// How long the last few epochs took from their sealing to the watermark.
     transit: Mutex<Duration>,
+    /// When the pause after the last epoch ends.
+    next_seal: Mutex<Duration>,
 }
 
 struct Waiting {
@@ -52,10 +46,19 @@ struct Waiting {
     answer: oneshot::Sender<Answer>,
 }
 
+impl Waiting {
+    fn allowance(&self) -> u64 {
+        match &self.proposal.intent {
+            Intent::Write(batch) => batch.allowance,
+            _ => 0,
+        }
+    }
+}
+
 impl Sealer {
     pub fn start(host: &Host, consensus: &Consensus<Ledger>, ledger: &Arc<Ledger>) -> Arc<Sealer> {
-        let (queue, arrived, transit) = Default::default();
-        let sealer = Arc::new(Sealer { host: host.clone(), queue, arrived, transit });
+        let (queue, arrived, transit, next_seal) = Default::default();
+        let sealer = Arc::new(Sealer { host: host.clone(), queue, arrived, transit, next_seal });
         host.spawn(sealer.clone().run(consensus.clone(), ledger.clone())).detach();
         sealer
     }
@@ -65,6 +68,11 @@ impl Sealer {
         self.queue.lock().push_back(Waiting { proposal, since: self.host.now(), answer });
         self.arrived.notify_one();
         answered.await.unwrap_or(Answer::Unknown)
+    }
+
+    /// For how much longer proposals are being gathered.
+    pub fn pause_left(&self) -> Duration {
+        self.next_seal.lock().saturating_sub(self.host.now())
     }
 
     async fn run(self: Arc<Self>, consensus: Consensus<Ledger>, ledger: Arc<Ledger>) {
@@ -84,7 +92,7 @@ impl Sealer {
                 let _ = timeout(POLL, self.arrived.notified()).await;
                 continue;
             }
-            let nodes = ledger.state.lock().lives.len() as u32;
+            let nodes = pace::data_nodes(&ledger.state.lock().roster);
             let ahead = if nodes < LARGE_CLUSTER { MOST_EPOCHS_AHEAD } else { MOST_EPOCHS_AHEAD_IF_LARGE };
             let room = async {
                 let _ = progress.wait_for(|at| at.sealed.0 < at.watermark.0 + ahead).await;
@@ -99,19 +107,27 @@ impl Sealer {
             let waiting = take_one_epoch(&mut self.queue.lock());
             let (proposals, answers): (Vec<_>, Vec<_>) = waiting.into_iter().map(|w| (w.proposal, w.answer)).unzip();
             load.observe(elapsed, &proposals);
+            let pause = load.pause(*self.transit.lock(), nodes);
+            *self.next_seal.lock() = now + pause;
             let committed = consensus.propose(Command::Seal(Seal { elapsed, horizon: horizon.epoch, proposals }));
             let (sealer, mut progress) = (self.clone(), progress.clone());
             let tell = async move {
                 tell(answers, committed.await);
                 drop(permit);
                 let sealed = progress.borrow().sealed;
-                let _ = timeout(BUSY_EPOCH, progress.wait_for(|at| at.watermark >= sealed)).await;
+                let _ = timeout(MAX_TRANSIT, progress.wait_for(|at| at.watermark >= sealed)).await;
                 let mut transit = sealer.transit.lock();
-                *transit = (7 * *transit + BUSY_EPOCH.min(sealer.host.now() - now)) / 8;
+                *transit = (7 * *transit + MAX_TRANSIT.min(sealer.host.now() - now)) / 8;
             };
             self.host.spawn(tell).detach();
-            let pause = load.pause(*self.transit.lock());
-            sleep(pause.max(LONGEST_PAUSE.min(PAUSE_FOR_EACH_NODE * nodes))).await;
+            let _ = timeout(pause, self.until_an_epoch_is_full()).await;
+        }
+    }
+
+    /// To pause any longer would save nothing, and would limit the rate of a load.
+    async fn until_an_epoch_is_full(&self) {
+        while self.queue.lock().iter().map(Waiting::allowance).sum::<u64>() < MAX_EPOCH_ALLOWANCE {
+            self.arrived.notified().await;
         }
     }
 
@@ -130,10 +146,7 @@ fn take_one_epoch(queue: &mut VecDeque<Waiting>) -> Vec<Waiting> {
     let mut taken = Vec::from_iter(queue.pop_front());
     let mut room = MAX_EPOCH_ALLOWANCE;
     for waiting in std::mem::take(queue) {
-        let allowance = match &waiting.proposal.intent {
-            Intent::Write(batch) => batch.allowance,
-            _ => 0,
-        };
+        let allowance = waiting.allowance();
         if allowance <= room {
             room -= allowance;
             taken.push(waiting);
@@ -153,26 +166,6 @@ fn tell(answers: Vec<oneshot::Sender<Answer>>, committed: Result<Applied, Propos
         }
         Err(ProposeError::NotLeader) => answers.into_iter().for_each(|answer| drop(answer.send(Answer::NotTaken))),
         _ => drop(answers),
-    }
-}
-
-/// Write requests a second, over about the last second.
-#[derive(Default)]
-struct Load(f64);
-
-impl Load {
-    fn observe(&mut self, elapsed: Duration, proposals: &[Proposal]) {
-        let requests = proposals.iter().map(|proposal| match &proposal.intent {
-            Intent::Write(batch) => f64::from(batch.requests),
-            _ => 0.0,
-        });
-        self.0 = self.0 / (1.0 + elapsed.as_secs_f64()) + requests.sum::<f64>();
-    }
-
-    /// Epochs that are slow to reach the watermark show that cores or disks are short, and then fewer are better.
-    fn pause(&self, transit: Duration) -> Duration {
-        let longest_at = |rate: f64| BUSY_EPOCH.mul_f64((self.0 / rate).min(1.0));
-        (2 * transit).clamp(longest_at(BUSY_RATE), longest_at(BUSY_RATE_IF_CROWDED)).max(SHORTEST_EPOCH)
     }
 }
 
@@ -206,11 +199,4 @@ fn costly_batches_go_in_epochs_of_their_own_and_cheap_ones_pass_them() {
     let mut queue = VecDeque::from_iter([1, 4 * half, half, half + 1, 1, 4 * half].into_iter().zip(0..).map(waiting));
     let mut next = || Vec::from_iter(take_one_epoch(&mut queue).iter().map(|waiting| waiting.proposal.id.number));
     assert_eq!([next(), next(), next()], [vec![0, 2, 4], vec![1, 3], vec![5]]);
-}
-
-#[test]
-fn slow_epochs_are_spaced_out_only_if_many_requests_share_them() {
-    let pause = |rate, transit| Load(rate).pause(Duration::from_millis(transit)).as_millis();
-    assert_eq!([pause(750.0, 2), pause(750.0, 12), pause(750.0, 40)], [10, 24, 40]);
-    assert_eq!([pause(20.0, 40), pause(3000.0, 2)], [3, 40]);
 }

@@ -12,8 +12,10 @@ use std::num::NonZeroUsize;
 
 const ZONES: [&str; 3] = ["a", "b", "c"];
 const DEFAULT_NODES: usize = 3;
-/// Up to this many nodes in a zone, each of them does everything.
+/// Up to this many nodes in a zone, each of them does everything, unless they are on many machines.
 const MOST_MIXED_NODES: usize = 24;
+/// From this many machines in a zone, the roles are parted.
+const MIN_MACHINES_TO_PART: usize = 9;
 /// A page's hits are fetched from every document node that has one, and a batch of writes is staged on each that it
 /// touches. So a zone gets about this many, with several threads each, however large it is.
 const DOCUMENT_NODES: usize = 8;
@@ -105,6 +107,16 @@ impl Shape {
 
 /// The roles of the node at `place` in a zone of `size` nodes, which are dealt out to its `machines` in turn.
 fn roles(place: usize, size: usize, machines: usize) -> Vec<Role> {
+    if size <= MOST_MIXED_NODES && machines >= MIN_MACHINES_TO_PART {
+        // Most messages pass between a gateway and a document node, so there are few of each. That is what their work
+        // needs too, and it leaves the machines with terms to the searches.
+        let documents = size.div_ceil(3);
+        return match place {
+            _ if place < documents => vec![Gateway, Documents],
+            _ if place == documents => vec![Coordinator, Terms],
+            _ => vec![Terms],
+        };
+    }
     if size <= MOST_MIXED_NODES {
         return match place {
             0 => vec![Gateway, Coordinator, Documents, Terms],
@@ -159,6 +171,12 @@ mod tests {
         let (small, large) = (local(12, 9200, 32).unwrap(), local(1000, 9200, 32).unwrap());
         assert_eq!((census(&small, |node| node.zone == "c"), small.nodes[11].threads.get()), ([4, 1, 4, 4], 3));
         assert_eq!((census(&large, |node| node.zone == "c"), large.nodes[99].threads.get()), ([84, 1, 8, 240], 1));
+    }
+
+    #[test]
+    fn many_machines_part_the_roles_sooner() {
+        let in_a_zone = |machines| census(&spread(machines, machines, 0).unwrap(), |node| node.zone == "b");
+        assert_eq!([24, 27, 51].map(in_a_zone), [[8, 1, 8, 8], [3, 1, 3, 6], [6, 1, 6, 11]]);
     }
 
     #[test]

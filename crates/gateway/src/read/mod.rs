@@ -322,7 +322,8 @@ impl Reader {
 
     /// The documents of some hits, in order.
     pub async fn fetch(&self, index: &Index, hits: &[Hit], filter: &SourceFilter) -> Result<Vec<Document>, Error> {
-        self.fetch_for(self.account(), index, hits, filter).await
+        let hedge = self.gateway.watermarks.waves.next_fetches().map_or(Hedge::Soon, Hedge::SoonAfter);
+        self.fetch_for(self.account(), index, hits, filter, hedge).await
     }
 
     async fn fetch_for(
@@ -331,9 +332,10 @@ impl Reader {
         index: &Index,
         hits: &[Hit],
         filter: &SourceFilter,
+        hedge: Hedge,
     ) -> Result<Vec<Document>, Error> {
-        let documents =
-            self.documents(account, index, hits.iter().map(|hit| (hit.slot, Wanted::Seq(hit.seq))).collect(), filter);
+        let wanted = hits.iter().map(|hit| (hit.slot, Wanted::Seq(hit.seq))).collect();
+        let documents = self.documents(account, index, wanted, filter, hedge);
         let lost = || ErrorKind::Unavailable.because(format!("a hit at epoch {} has no document", self.epoch));
         documents.await?.into_iter().map(|document| document.ok_or_else(lost)).collect()
     }
@@ -345,13 +347,8 @@ impl Reader {
         ids: &[String],
         filter: &SourceFilter,
     ) -> Result<Vec<Option<Document>>, Error> {
-        self.documents(
-            self.account(),
-            index,
-            ids.iter().map(|id| (Slot::of(id), Wanted::Id(id.clone()))).collect(),
-            filter,
-        )
-        .await
+        let wanted = ids.iter().map(|id| (Slot::of(id), Wanted::Id(id.clone()))).collect();
+        self.documents(self.account(), index, wanted, filter, Hedge::Soon).await
     }
 
     async fn documents(
@@ -360,6 +357,7 @@ impl Reader {
         index: &Index,
         wanted: Vec<(Slot, Wanted)>,
         filter: &SourceFilter,
+        hedge: Hedge,
     ) -> Result<Vec<Option<Document>>, Error> {
         let mut documents = vec![None; wanted.len()];
         let roster = self.gateway.coordinator.roster();
@@ -376,7 +374,7 @@ impl Reader {
                 let mut request =
                     Fetch { partition, index: index.id, epoch: self.epoch, wanted, filter: filter.clone() };
                 let _step = self.attempt.turn.step(1).await?;
-                let some = self.ask(ReplicaSet::Partition(partition), &request, Hedge::Soon).await?;
+                let some = self.ask(ReplicaSet::Partition(partition), &request, hedge).await?;
                 account.charge(some.iter().flatten().map(Document::bytes).sum())?;
                 rest.extend(request.wanted.drain(..).skip(some.len()).rev());
                 found.extend(some);
@@ -436,7 +434,7 @@ impl Groups for IndexAtEpoch<'_> {
         let filter = SourceFilter::Paths { includes: vec![path.into()], excludes: Vec::new() };
         // They are checked and dropped as soon as they are all here.
         let part = self.reader.account().part();
-        let documents = self.reader.fetch_for(&part, self.index, hits, &filter).await?;
+        let documents = self.reader.fetch_for(&part, self.index, hits, &filter, Hedge::Soon).await?;
         self.replies.make_room(documents.iter().map(Document::bytes).max().unwrap_or(0))?;
         if part.is_large() {
             // A large request leaves the workers when it next waits, and that must be before they are analyzed.

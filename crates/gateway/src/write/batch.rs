@@ -17,7 +17,7 @@ use epochal_replica::messages::{
     Item, ItemResult, Keep, Kept, ReadKeptResults, ReadResults, Slice, SliceRequest, Stage, Unstage,
 };
 use futures::future::{join, join_all};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -64,6 +64,7 @@ impl Batch {
     }
 
     async fn seal(&mut self, mut turn: Option<OwnedSemaphorePermit>) -> Result<(Sliced, Decision), Error> {
+        let mut departed = turn.is_some().then(Instant::now);
         let mut sliced = self.slice().await?;
         loop {
             let Ok((roster, stagers)) = timeout_at(self.deadline, self.stage(&sliced)).await else {
@@ -72,6 +73,9 @@ impl Batch {
                 }
                 return Err(not_sealed());
             };
+            if let Some(departed) = departed.take() {
+                self.gateway.queue.timing.observe(departed.elapsed());
+            }
             let proposal = self.proposal(&sliced, roster, stagers);
             match self.gateway.coordinator.propose(proposal, self.deadline).await {
                 Ok(Verdict::Decided(Decision { outcome: Ok(Outcome::Outdated), .. }) | Verdict::Expired) => {
@@ -227,11 +231,16 @@ impl Batch {
     async fn answer(self, sliced: Sliced, Decision { epoch, outcome }: Decision) -> Option<()> {
         let Ok(Outcome::Written(repeats)) = outcome else { return None };
         let gateway = &*self.gateway;
+        // Until then a partition may well be applying the epoch, and is not late.
+        let confirmed = &gateway.watermarks.confirm(epoch).shared();
         let results = sliced.slices.into_keys().map(|partition| async move {
             let request = ReadResults { partition, epoch, batch: sliced.id };
-            gateway.routes.ask(ReplicaSet::Partition(partition), &request, Hedge::Late).await
+            gateway
+                .routes
+                .ask_when_due(ReplicaSet::Partition(partition), &request, Hedge::Late, || confirmed.clone())
+                .await
         });
-        let (results, ()) = join(join_all(results.collect::<Vec<_>>()), gateway.watermarks.confirm(epoch)).await;
+        let (results, ()) = join(join_all(results.collect::<Vec<_>>()), confirmed.clone()).await;
 
         let mut by_request: Vec<Vec<ItemResult>> = vec![Vec::new(); self.requests.len()];
         for result in results.into_iter().collect::<Option<Vec<_>>>()?.into_iter().flatten() {

@@ -6,11 +6,13 @@
 mod batch;
 mod ids;
 mod targets;
+mod timing;
 
 use crate::admin::outcome_unknown;
 use crate::admission::Work;
 use crate::write::batch::Batch;
 use crate::write::targets::Targets;
+use crate::write::timing::Timing;
 use crate::{Gateway, Shared, deadline, punctual};
 use epochal_model::{Account, Action, Error, ErrorKind, IdempotencyKey, Quota, Write, WriteOutcome};
 use epochal_platform::in_proportion_to;
@@ -20,7 +22,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::{collections::VecDeque, future::poll_fn, pin::pin, time::Duration};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 /// A batch this large gains nothing by growing, and small requests should not wait behind it.
 const FULL_BATCH_BYTES: usize = 512 << 10;
@@ -33,6 +35,7 @@ const MEMORY_FOR_EACH_WRITE: usize = 512;
 pub(crate) struct Queue {
     requests: Mutex<VecDeque<Request>>,
     arrived: Notify,
+    timing: Timing,
     unanswered_bytes: Arc<AtomicUsize>,
     /// Beyond this, more are refused. One request of any size is let in if it is alone.
     most_bytes: usize,
@@ -142,7 +145,7 @@ impl Queue {
         let ((requests, arrived, unanswered_bytes), most_bytes) = (Default::default(), Quota::Bodies.of(memory));
         let window_bytes = Quota::Window.of(memory);
         let window = Arc::new(Semaphore::new(window_bytes));
-        Queue { requests, arrived, unanswered_bytes, most_bytes, window_bytes, window }
+        Queue { requests, arrived, timing: Timing::default(), unanswered_bytes, most_bytes, window_bytes, window }
     }
 
     /// Waits for at most half of the request's time, so that it is refused rather than left with an unknown outcome.
@@ -179,7 +182,8 @@ impl Queue {
     }
 }
 
-/// Batches clock themselves: the longer one takes to be sealed, the more requests the next one holds.
+/// Batches clock themselves: the longer one takes to be sealed, the more requests the next one holds. Its
+/// [`timing`] has it gather for as much of that time as it can.
 pub(crate) async fn gather_batches(gateway: Arc<Shared>) {
     let (queue, turns) = (&gateway.queue, Arc::new(Semaphore::new(SMALL_BATCHES_AT_ONCE)));
     let mut turn = None;
@@ -192,10 +196,19 @@ pub(crate) async fn gather_batches(gateway: Arc<Shared>) {
         }
         tokio::select! {
             biased;
-            granted = turns.clone().acquire_owned(), if turn.is_none() => turn = granted.ok(),
+            granted = next_turn(&gateway, &turns), if turn.is_none() => turn = granted,
             () = queue.arrived.notified() => {}
         }
     }
+}
+
+async fn next_turn(gateway: &Shared, turns: &Arc<Semaphore>) -> Option<OwnedSemaphorePermit> {
+    let turn = turns.clone().acquire_owned().await.ok();
+    let departure = gateway.queue.timing.departure(gateway.coordinator.next_seal());
+    if let Some(departure) = departure.filter(|&departure| departure > Instant::now()) {
+        sleep_until(departure).await;
+    }
+    turn
 }
 
 fn size(write: &Write) -> usize {

@@ -1,0 +1,68 @@
+//! How often epochs are sealed, and how long writes wait for them.
+
+use epochal_model::Epoch;
+use epochal_sim::{Shape, Simulation};
+use futures::future::join_all;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const GATEWAY: usize = 0;
+const SECOND: Duration = Duration::from_secs(1);
+
+fn median(mut times: Vec<Duration>) -> Duration {
+    times.sort();
+    times[times.len() / 2]
+}
+
+async fn timed_write(simulation: &Simulation) -> (Epoch, Duration) {
+    let began = Instant::now();
+    let epoch = simulation.client().write(GATEWAY).await.unwrap();
+    (epoch, began.elapsed())
+}
+
+async fn median_of_a_lone_writer(simulation: &Simulation) -> Duration {
+    let mut times = Vec::new();
+    for _ in 0..41 {
+        times.push(timed_write(simulation).await.1);
+    }
+    median(times)
+}
+
+#[test]
+fn nodes_that_have_come_and_gone_do_not_slow_writes() {
+    let crowded_zone = format!("gcdt{}", " +dt".repeat(100));
+    Simulation::run(0, Shape::new([&crowded_zone, "gcdt", "gcdt"]).with_sets(1), async |simulation| {
+        let cluster = &simulation.cluster;
+        let before = median_of_a_lone_writer(simulation).await;
+
+        let visitors = Vec::from_iter(cluster.shape.nodes().filter(|&node| cluster.is_off(node)));
+        visitors.iter().for_each(|&node| cluster.switch_on(node));
+        cluster.await_status(GATEWAY, |status| status.nodes.len() == 3 + visitors.len()).await;
+        for node in visitors {
+            cluster.remove(GATEWAY, node).await.unwrap().unwrap();
+        }
+        cluster.await_status(GATEWAY, |status| status.nodes.len() == 3).await;
+
+        let after = median_of_a_lone_writer(simulation).await;
+        assert!(after < before * 3 / 2, "a write took {before:?} before, and {after:?} after");
+    });
+}
+
+/// A batch that left as soon as the last was sealed would make the median write wait for one and a half pauses.
+#[test]
+fn a_large_cluster_seals_few_epochs_and_most_writes_catch_the_next() {
+    const PAUSE: Duration = Duration::from_millis(50);
+    const WRITES: u32 = 600;
+    let zone = format!("gcd{}", " t".repeat(16));
+    Simulation::run(0, Shape::new([&zone; 3].map(String::as_str)).with_sets(1), async |simulation| {
+        let writes = (0..WRITES).map(|number| async move {
+            sleep(3 * SECOND * number / WRITES).await;
+            timed_write(simulation).await
+        });
+        let (mut epochs, times): (Vec<_>, Vec<_>) = join_all(writes).await.into_iter().unzip();
+        epochs.dedup();
+        assert!(epochs.len() <= 62, "{} epochs in three seconds", epochs.len());
+        let median = median(times);
+        assert!(median < PAUSE * 3 / 2, "the median write took {median:?}");
+    });
+}
