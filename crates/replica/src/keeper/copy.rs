@@ -45,6 +45,8 @@ pub(crate) struct Copier<'a> {
     home: &'a Home,
     /// The replica holds nothing later. A lender must hold this epoch, so that nothing is lost with the old log.
     through: Epoch,
+    /// An older checkpoint is not worth copying.
+    min_checkpoint: Epoch,
     /// How often each lender has sent damage, or no file at all.
     failures: BTreeMap<Address, u32>,
 }
@@ -65,7 +67,12 @@ impl From<io::Error> for Setback {
 
 impl<'a> Copier<'a> {
     pub fn new(context: &'a Context, set: ReplicaSet, me: NodeId, home: &'a Home, through: Epoch) -> Copier<'a> {
-        Copier { context, set, me, home, through, failures: BTreeMap::new() }
+        Copier { context, set, me, home, through, min_checkpoint: Epoch(0), failures: BTreeMap::new() }
+    }
+
+    /// Takes only a checkpoint that holds this epoch.
+    pub fn reaching(self, min_checkpoint: Epoch) -> Copier<'a> {
+        Copier { min_checkpoint, ..self }
     }
 
     /// `pace` is told of each chunk, and says whether to go on.
@@ -113,6 +120,9 @@ impl<'a> Copier<'a> {
                 continue;
             }
             let Ok(Ok(Ok(offer))) = timeout(PATIENCE, rpc.call(&peer, &request)).await else { continue };
+            if offer.epoch < self.min_checkpoint {
+                continue;
+            }
             let (home, files) = (self.home.clone(), offer.files.clone());
             let is_here = move |file: &&OfferedFile| holds(&home.copy, file) || holds(&home.store, file);
             let held = host.blocking(move || files.iter().filter(is_here).map(|file| file.length).sum::<usize>()).await;

@@ -191,7 +191,8 @@ impl Life {
 
     /// A full disk ends each life within moments, before any replica finds that it has been left behind. But a copy may
     /// be all that makes room, if the peers have deleted something since. So that is tried first, and is seen through
-    /// even if another replica ends the life.
+    /// even if another replica ends the life. It does not wait for the peers' logs to be trimmed, since each life's
+    /// requests for them keep that from happening.
     async fn copy_first_if_full(&self, home: &Home) -> io::Result<()> {
         let owned = home.clone();
         let next_if_full = move || {
@@ -204,10 +205,8 @@ impl Life {
         // Whatever is wrong with the files, opening them will find it too.
         let Ok(Some(first)) = self.context.host.blocking(next_if_full).await else { return Ok(()) };
         let (set, me) = (self.set, self.joined.incarnation.node);
-        if let Err(Refusal::Collected) = self.context.ask_peers(set, me, &ReadLog { set, first }).await {
-            Copier::new(&self.context, set, me, home, self.joined.sealed).attempt(|chunk| self.pace(chunk)).await?;
-        }
-        Ok(())
+        let mut copier = Copier::new(&self.context, set, me, home, self.joined.sealed).reaching(first);
+        copier.attempt(|chunk| self.pace(chunk)).await.map(drop)
     }
 
     async fn keep_repaired(&self, home: &Home) -> io::Result<()> {
