@@ -9,7 +9,7 @@ mod space;
 
 use epochal_coordinator::{Client, Coordinator, Founding, Seat};
 use epochal_gateway::{Gateway, Health, ReadHealth};
-use epochal_model::{DiskSpace, Member, NodeState, Roles, Size};
+use epochal_model::{DiskSpace, Member, NodeId, NodeState, Roles, Size};
 use epochal_platform::rpc::Rpc;
 use epochal_platform::{Host, is_damage};
 use epochal_replica::{Replicas, Routes, Stopped};
@@ -56,6 +56,8 @@ pub struct Node {
     failure: Mutex<Option<(String, Duration)>>,
     /// As it was last measured.
     disk: Mutex<Option<DiskSpace>>,
+    /// Its number in the roster, while its disk has room to spare.
+    with_room: Mutex<Option<NodeId>>,
 }
 
 /// Whose data directory this is, so that it is never mistaken for another node's or another cluster's.
@@ -94,6 +96,7 @@ impl Node {
             gateway: member.roles.gateway.then(|| Gateway::start(host, &rpc, &client, &routes)),
             failure: Mutex::default(),
             disk: Mutex::default(),
+            with_room: Mutex::default(),
             host: host.clone(),
             rpc: rpc.clone(),
             member,
@@ -119,8 +122,9 @@ impl Node {
         let gateway = self.gateway.as_ref().filter(|gateway| !gateway.is_connected()).map(|_| NodeState::CatchingUp);
         let failure = self.failure.lock().clone().filter(|(_, until)| self.host.now() < *until);
         let failure = failure.map(|(reason, _)| NodeState::Failed(reason));
+        let space = self.has_yet_to_tell_of_room().then_some(NodeState::CatchingUp);
         Health {
-            state: [coordinator, gateway, failure].into_iter().flatten().fold(replicas, Ord::max),
+            state: [coordinator, gateway, failure, space].into_iter().flatten().fold(replicas, Ord::max),
             durable,
             calls_served: self.rpc.calls_served(),
             damage_found: self.host.damage_found(),

@@ -31,8 +31,9 @@ impl Node {
                 let on_record = roster.is_short_of_space(node);
                 let was_short = is_short.unwrap_or(on_record);
                 // Replicas that are closed count for nothing in the reserve. The margin keeps writes from flickering.
-                let has_recovered =
-                    || free_bytes >= reserve_bytes + slack_bytes / 4 && self.replicas.health().0 == NodeState::Serving;
+                let has_room = free_bytes >= reserve_bytes + slack_bytes / 4;
+                *self.with_room.lock() = has_room.then_some(node);
+                let has_recovered = || has_room && self.replicas.health().0 == NodeState::Serving;
                 let is_short = *is_short.insert(if was_short { !has_recovered() } else { free_bytes < reserve_bytes });
                 match (was_short, is_short) {
                     (false, true) => tracing::warn!(free_bytes, reserve_bytes, "the disk is short of space"),
@@ -46,6 +47,11 @@ impl Node {
             let seconds_left = free_bytes.saturating_sub(reserve_bytes) as f64 / FASTEST_FILLING;
             sleep(Duration::from_secs_f64(seconds_left).clamp(MIN_PAUSE, MAX_PAUSE)).await;
         }
+    }
+
+    /// Whether writes may still be refused on this node's account, though its disk has room again.
+    pub(crate) fn has_yet_to_tell_of_room(&self) -> bool {
+        self.with_room.lock().is_some_and(|node| self.client.roster().is_short_of_space(node))
     }
 
     /// Also gives the part of the reserve that does not depend on the data.
