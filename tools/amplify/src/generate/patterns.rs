@@ -4,10 +4,13 @@ use super::dice::{Dice, list};
 
 /// A request's whole URL must stay below 64 KB.
 const URL_ROOM: usize = 60_000;
+/// What `_source` allows for patterns with a star. Other patterns may be longer.
+const STARRED_ROOM: usize = 2000;
 const MAX_PATTERNS: usize = 1024;
 
 /// At most `max` patterns in `room` bytes. Most match nothing, which takes the longest to find out.
 pub fn patterns(dice: &mut Dice, max: usize, room: usize) -> Vec<String> {
+    let room = room.min(dice.pick(&[STARRED_ROOM, STARRED_ROOM, room]));
     let count = dice.size("patterns", max.min(room / 12));
     let piece = dice.pick(&["*", "*k", "k", "*.", "n."]);
     let pattern = piece.repeat(dice.size("pattern_pieces", (room / count).saturating_sub(10) / piece.len()));
