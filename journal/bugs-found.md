@@ -60,7 +60,20 @@ A long key cost its length again for each member inside it. Test: `filtering_tak
 **A panic while applying ended the replica's task in silence,** and after a restart nothing answered, since every node waited to hold all that was sealed.
 [Now](poison-epochs.md) it says why, and reads go on. Tests: `sim/tests/poison.rs`.
 
+## By a hostile review: keys and browsers
+
+**One `read` key could take all of a gateway's connections, or all its memory for bodies, and could close a backup's pin by guessing its id.
+Any web page could read and delete everything on loopback.** The tests of security had only asked what somebody without a key can do.
+[The fixes](sharing-a-gateway.md) are tested by `one_key_cannot_take_all_the_connections`, `one_key_cannot_take_all_the_memory_for_bodies`,
+`tests/api/pins.rs` and `tests/api/browsers.rs`. **A search with an escaped path was never refused in an overload.** Test: `work_cannot_be_disguised_by_escapes`.
+
 ## By fuzzing
+
+**Valid requests that multiply** found [five more ways](requests-that-multiply.md#what-it-found) to take a node past its memory, after the
+reported ones had been closed.
+
+**The draft of an interrupted save of the identity was never removed.** It did no harm, but a simulation flipped a bit in it and waited in vain for
+that to be mended. The scrub now removes it. Seed 372 showed it, on a commit that was never published, so it has no test of its own.
 
 **A segment's footer was followed before the manifest had vouched for the file** (after 6,338 inputs). A file with a bad
 footer and a checksum to match made opening the store panic, where it should report damage and be copied from a peer.

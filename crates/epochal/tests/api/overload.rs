@@ -183,3 +183,16 @@ fn an_expensive_search_is_exact_though_it_runs_aside() {
     let prices: Vec<_> = hits(&answer).iter().map(|hit| hit["sort"][0].as_u64().unwrap()).collect();
     assert_eq!(prices, (2800..3000).step_by(2).collect::<Vec<_>>());
 }
+
+#[test]
+fn tables_of_shards_keep_to_the_memory_budget_and_the_status_is_still_given() {
+    let (_cluster, client) = cramped_shop();
+    let lines = (0..200).flat_map(|n| [json!({"index": {"_index": format!("i{n}")}}), json!({})]);
+    client.post_lines("/_bulk?timeout=30s", lines).ok();
+    refused(client.get("/_cat/shards"), 400, "illegal_argument_exception", "--memory");
+    let columns = ["index"; 8].join(",");
+    refused(client.get(&format!("/_cat/shards/i1?h={columns}")), 400, "illegal_argument_exception", "7 columns");
+    wait_until("the status has every shard", || {
+        client.get("/_epochal/status").ok()["shards"].as_array().unwrap().len() > 200 * 240
+    });
+}

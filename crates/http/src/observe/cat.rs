@@ -67,11 +67,18 @@ pub async fn nodes(mut request: Request<'_>) -> Result<Reply> {
     Ok(table.finish())
 }
 
+/// About what a row of [`shards`] takes, with its cells and their text.
+const ROW_BYTES: usize = 1536;
+
 /// A row for each replica of each term shard.
 pub async fn shards(mut request: Request<'_>, name: Option<&str>) -> Result<Reply> {
     let heads = ["index", "shard", "set", "state", "node", "zone", "lag"];
     let (mut table, gateway) = (Table::new(heads, &mut request)?, request.gateway);
-    let (indexes, status) = (read_indexes(request, name).await?, gateway.status().await);
+    let account = request.account;
+    let indexes = read_indexes(request, name).await?;
+    let rows = gateway.copies() * indexes.iter().map(|index| index.shards as usize).sum::<usize>();
+    account.charge(rows * ROW_BYTES)?;
+    let status = gateway.status().await;
     let unknown = || epochal_model::ErrorKind::Unavailable.because("no member of the coordinator answered in time");
     let progress = status.progress.ok_or_else(unknown)?;
     let nodes: BTreeMap<&String, &NodeStatus> = status.nodes.iter().map(|node| (&node.member.name, node)).collect();
@@ -155,7 +162,7 @@ impl<const N: usize> Table<N> {
             None => Ok((column(key.strip_suffix(":asc").unwrap_or(key))?, false)),
         };
         let is_json = |format: &str| ["text", "json"].contains(&format).then_some(format == "json");
-        Ok(Table {
+        let table = Table {
             heads,
             rows: Vec::new(),
             shown: params.take("h").map_or(Ok((0..N).collect()), |names| names.split(',').map(column).collect())?,
@@ -163,7 +170,11 @@ impl<const N: usize> Table<N> {
             unit: params.parsed("bytes", &UNITS.join(", "), |unit| UNITS.iter().position(|known| *known == unit))?,
             with_heads: params.flag("v")?.unwrap_or(false),
             as_json: params.parsed("format", &"text or json", is_json)?.unwrap_or(false),
-        })
+        };
+        if table.shown.len().max(table.order.len()) > N {
+            return Err(Failure::illegal(format!("[h] and [s] may each name at most {N} columns")));
+        }
+        Ok(table)
     }
 
     fn finish(mut self) -> Reply {

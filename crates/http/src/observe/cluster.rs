@@ -2,7 +2,7 @@
 
 use crate::failure::Result;
 use crate::observe::{describe_progress, role_names, state_name};
-use crate::reply::Reply;
+use crate::reply::{Quoted, Reply, emit, separated};
 use crate::request::Request;
 use epochal_model::{MoveStatus, NodeState, NodeStatus, ShardStatus, SplitStatus, Status};
 use serde_json::{Value as Json, json};
@@ -38,7 +38,7 @@ pub fn greet(request: Request<'_>, node_name: &str) -> Result<Reply> {
 pub async fn status(request: Request<'_>) -> Result<Reply> {
     request.finish_without_body()?;
     let status = request.gateway.status().await;
-    Ok(Reply::ok(&json!({
+    let summary = Reply::ok(&json!({
         "watermark": status.watermark,
         "leader": status.leader,
         "available": status.available,
@@ -48,13 +48,19 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
         "nodes": status.nodes.iter().map(describe_node).collect::<Json>(),
         "moves": status.moves.iter().map(describe_move).collect::<Json>(),
         "policy": {"rebuild_after_ms": status.policy.rebuild_after.as_millis() as u64, "copy_rate": status.policy.copy_rate},
-        "shards": status.shards.iter().map(describe_shard).collect::<Json>(),
         "split_terms": status.split_terms.iter().map(describe_split).collect::<Json>(),
-    })))
+    }));
+    // There may be a hundred thousand shards, and a tree of them would take many times as much as their text.
+    Ok(summary.extended(|out| {
+        emit!(out, r#","shards":["#);
+        separated(out, &status.shards, write_shard);
+        emit!(out, "]");
+    }))
 }
 
-fn describe_shard(ShardStatus { index, shard, postings_written, postings_read }: &ShardStatus) -> Json {
-    json!({"index": index, "shard": shard, "postings_written": postings_written, "postings_read": postings_read})
+fn write_shard(out: &mut Vec<u8>, ShardStatus { index, shard, postings_written, postings_read }: &ShardStatus) {
+    emit!(out, r#"{"index":"#, Quoted(index), r#","shard":"#, *shard);
+    emit!(out, r#","postings_written":"#, *postings_written, r#","postings_read":"#, *postings_read, "}");
 }
 
 fn describe_split(SplitStatus { index, field, term, pieces, emptying }: &SplitStatus) -> Json {

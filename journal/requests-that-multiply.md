@@ -1,0 +1,66 @@
+# A fuzzer for requests that multiply
+
+**The problem.** The fuzzers in `fuzz/` had nothing more to show, and a reviewer still stopped the cluster with a bulk of 139 KB.
+They mutate bytes and wait for a panic. These requests were valid, and their cost was a product: of a patch's repeats and a document's
+size, or of a pattern's stars and a document's keys. No mutation of a small input gets there, and nothing panics.
+
+## The design
+
+[`tools/amplify`](../tools/amplify/README.md) builds requests from a grammar and draws every size alone.
+
+- **A third of the sizes are at their limits, and a third are tiny.** Drawn evenly on a logarithmic scale, two sizes would seldom be large
+  together. The tiny ones matter as much, since a body has only so much room, and the worst items are small and many.
+- **Real processes, watched from outside.** The simulator's work takes no time, and a count of allocations inside the process would have
+  missed the largest finding below. The price is that times depend on the machine, and that a case takes seconds.
+- **It reuses** `epochal cluster up`, the benchmark's view of a cluster's processes, and the referee's client.
+- **It names the large sizes** of each request. That was enough to explain most findings without reading a body of megabytes.
+
+## What it found
+
+All runs are of release builds with `--memory 1G`, on 32 cores with a load average of 30 to 110, which makes every standstill longer.
+
+| Build | Cases | Past `--memory` | Watermark stood 2 s | Late, or work went on |
+| --- | --- | --- | --- | --- |
+| `2cfd397`, seed 1 | 40 | 11 | 12 | 2 |
+| With accounts, the budget of an epoch, and the first four fixes below, seeds 1 to 3 | 232 | 2 | 4 | 2 |
+
+In several runs on `2cfd397` it came upon most of the reviewer's kinds: patches of a large document, stars in `_source`, an `_mget` that copies its
+URL, histograms in an `_msearch`, highlights, and a bulk of new indexes. These were new:
+
+1. **A node of 1G rested at 700 to 900 MB, of which under 130 were in use.** See below.
+2. **Every request that waited for its epoch fetched the whole catalog** from two members, if that had changed. With 23 bulks that each
+   created 256 indexes, the gateway grew by over 1 GB. Now only the round of reads fetches it, and those bulks add 160 MB. Test:
+   `requests_that_wait_together_do_not_each_fetch_the_catalog`.
+3. **A pattern of 7 MB for aliases went whole into the coordinator's log,** and was copied for each index that its action named. It may now have 1,024
+   bytes. Test: `a_huge_name_is_refused_before_it_is_paired_with_every_index`.
+4. **A bulk could draw on the reserve of every partition,** and a small cluster has four on each node. It now draws no more on all than one
+   write may on one.
+5. **The status built a tree of JSON for every shard of every index.** Fourteen of them at once, with 257 indexes, took 580 MB. It now writes text, and
+   `_cat/shards` is charged for its rows. Test: `tables_of_shards_keep_to_the_memory_budget_and_the_status_is_still_given`.
+
+### Memory that nobody was using
+
+The first guess was a leak, as the size only rose from case to case. A build that counted allocations showed 717 MB resident and 99 MB live. The
+allocator keeps pages for each thread, a node had 30 to 70 threads, and they were asked to give those up only past five sixths of the budget.
+That leaves 1.3 GB of room at 8G, but 170 MB at 1G. The same eleven cases, without the writes after the first bulk, were run with each option:
+
+| | Peak, MB | Largest node at the end, MB |
+| --- | --- | --- |
+| As it was | 927, 966 | 814, 825 |
+| **Threads tidy from half of the budget** | 767, 906 | 576, 666 |
+| `MIMALLOC_PAGE_FULL_RETAIN=0` | 960 | 848 |
+| mimalloc built without its pages of 4 MiB | 928 | 764 |
+| Both that and tidying from half | 712 | 496 |
+
+Threads now tidy within 512 MB of the budget, and not below half, which changes nothing from 3G up. The last row is better still, but it
+is a flag for the C compiler that would change every node, and what it costs a search was not measured.
+
+## What is still open
+
+It has not run for an hour without a finding.
+
+- **A long phrase ignores its timeout** (`--seed 1 --first 35`, and probably `--seed 3 --first 24`).
+- **The costliest write that is allowed takes about a second,** and on a crowded machine two. Three of four such standstills lasted 0.6 to 1.2 s when their
+  case was run alone. The fourth, a first bulk of 6.6 MB with 700,000 distinct terms (`--seed 1 --first 26`), stood for 2 s again.
+- **Distinct terms take more memory than the pacing of writes expects.** A bulk of 6 MB with 600,000 of them took a node from 554 to 976 MB, and the next
+  large write past its budget (`--seed 1 --first 71`).
