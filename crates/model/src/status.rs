@@ -85,6 +85,8 @@ pub struct Usage {
     pub tables: Vec<TableUsage>,
     /// The segments that only pins still need.
     pub pinned_bytes: u64,
+    /// What its merges may write before they free anything.
+    pub merge_bytes: u64,
     /// The rows that are not in segments yet.
     pub memtable_bytes: u64,
     /// How many generations of memtables are ready to be flushed.

@@ -5,8 +5,6 @@ use epochal_model::{DiskSpace, NodeId, NodeState, ReplicaSet, Usage};
 use std::{io, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
-/// A table's two merges write at most this share of it before they free anything.
-const MERGING_SHARE: f64 = 0.65;
 /// For logs, deletes, and the writes that are under way when the news spreads: this share of the disk, up to a limit.
 const SLACK_SHARE: f64 = 0.125;
 const MAX_SLACK_BYTES: u64 = 2 << 30;
@@ -68,6 +66,5 @@ impl Node {
 
 /// What a replica may write though no more documents come: its memtables, and merges.
 fn needs((_, usage): &(ReplicaSet, Usage)) -> u64 {
-    let segment_bytes: u64 = usage.tables.iter().map(|table| table.bytes).sum();
-    usage.memtable_bytes + (segment_bytes as f64 * MERGING_SHARE) as u64
+    usage.memtable_bytes + usage.merge_bytes
 }

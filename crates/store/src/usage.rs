@@ -2,6 +2,7 @@
 
 use crate::Store;
 use crate::checkpoint::Settled;
+use crate::maintain::Candidate;
 use epochal_model::{IndexId, TableUsage, Usage};
 
 impl Store {
@@ -13,9 +14,13 @@ impl Store {
         drop(state);
 
         let memtables = tables.values().flat_map(|table| &table.memtables);
+        let merge_bytes = |segments: &Vec<Settled>| {
+            self.0.policy().merge_bytes(&segments.iter().map(Candidate::of).collect::<Vec<_>>())
+        };
         Usage {
             tables: checkpoint.tables.iter().map(|(&index, segments)| of_table(index, segments)).collect(),
             pinned_bytes,
+            merge_bytes: checkpoint.tables.values().map(merge_bytes).sum(),
             memtable_bytes: memtables.map(|memtable| memtable.read().bytes() as u64).sum(),
             flush_queue,
         }

@@ -14,6 +14,8 @@ pub(super) struct Claim {
     store: Arc<Shared>,
     index: IndexId,
     sources: Vec<Settled>,
+    /// What the policy allows their table.
+    max_segments: usize,
 }
 
 impl Claim {
@@ -21,17 +23,11 @@ impl Claim {
         let mut claimed = store.maintenance.claimed.lock();
         let checkpoint = store.state.read().checkpoint.clone();
         checkpoint.tables.iter().find_map(|(&index, segments)| {
-            let candidate = |Settled { segment, dead }: &Settled| Candidate {
-                rows: segment.rows.len(),
-                bytes: segment.bytes() as f64,
-                debt_bytes: segment.debt_bytes() as f64,
-                dead_share: f64::from(dead.len()) / f64::from(segment.rows.len().max(1)),
-                claimed: claimed.contains(&segment.id),
-            };
-            let sources =
-                segments[store.policy().choose(&segments.iter().map(candidate).collect::<Vec<_>>())?].to_vec();
+            let candidate = |it: &Settled| Candidate { claimed: claimed.contains(&it.segment.id), ..Candidate::of(it) };
+            let table: Vec<Candidate> = segments.iter().map(candidate).collect();
+            let sources = segments[store.policy().choose(&table)?].to_vec();
             claimed.extend(sources.iter().map(|source| source.segment.id));
-            Some(Claim { store: store.clone(), index, sources })
+            Some(Claim { store: store.clone(), index, sources, max_segments: store.policy().max_segments(&table) })
         })
     }
 
@@ -55,7 +51,7 @@ impl Drop for Claim {
 impl Shared {
     pub(super) fn merge(&self, claim: Claim) -> io::Result<(Claim, Arc<Segment>)> {
         let segments = || self.state.read().checkpoint.tables.get(&claim.index).map_or(0, Vec::len);
-        let leisure = || self.policy().leisure_with(segments());
+        let leisure = || self.policy().leisure_with(segments(), claim.max_segments);
         let breaks = Breaks::new(&self.host, &self.maintenance.closed, &leisure);
         let inputs = claim.sources.iter().map(|Settled { segment, dead }| Input {
             source: &**segment,

@@ -14,7 +14,7 @@ mod policy;
 mod scrub;
 
 pub use breaks::Breaks;
-pub use policy::Policy;
+pub use policy::{Candidate, Policy};
 
 use crate::checkpoint::{self, Checkpoint};
 use crate::past::Past;

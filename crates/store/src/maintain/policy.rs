@@ -6,6 +6,7 @@
 //! There are two kinds of garbage. Dead rows go whenever their segment is rewritten. A dead term leaves a count in
 //! the segment where it was born and a *debt* in the one where it died, and these go only when the two meet.
 
+use crate::checkpoint::Settled;
 use std::ops::Range;
 
 const MOST_SOURCES: usize = 16;
@@ -14,8 +15,12 @@ const MOST_ROWS: u64 = 1 << 31;
 /// The share of a table's living bytes that one merge may join. Its sources stay on the disk until it ends, and
 /// searches find what it wrote cold, so a table is renewed a piece at a time.
 const MOST_JOINED: f64 = 0.5;
-/// The share that a merge may write beside another, which is enough to keep new segments from piling up.
-const MOST_BESIDE: f64 = 0.15;
+/// In a large table, where that would take much disk and push the other segments out of memory, the share is this.
+const MAX_JOINED_IF_LARGE: f64 = 0.125;
+/// A merge beside another may write this share of what one may alone, which keeps new segments from piling up.
+const MAX_BESIDE: f64 = 0.3;
+/// The share of a large table's bytes that may be of dead rows, since memory is what such a table is short of.
+const MAX_DEAD_IF_LARGE: f64 = 0.17;
 /// The share that may be debts. As much again is the counts that they cancel.
 const MOST_DEBT: f64 = 0.2;
 
@@ -23,6 +28,8 @@ const MOST_DEBT: f64 = 0.2;
 /// few segments only if they average so many bytes.
 const FEW_SEGMENTS: usize = 5;
 const LEAST_AVERAGE_BYTES: f64 = 8e6;
+/// A table may always have so many more segments than merges could bring it down to, or each flush would be merged at once.
+const YOUNG_SEGMENTS: usize = 3;
 /// Merges rest less for each segment beyond so many more than are wanted.
 const SPARE_SEGMENTS: usize = 2;
 
@@ -31,6 +38,8 @@ pub struct Policy {
     most_segments: usize,
     /// The share of a table's bytes that may be of dead rows. Few segments are merged so often that they stay well below it.
     most_dead: f64,
+    /// A table is large if half of it is more than this. A merge may then write as much, or [`MAX_JOINED_IF_LARGE`].
+    full_segment_bytes: f64,
     /// How many times as long as they work its jobs rest, while they keep up.
     pub leisure: u32,
 }
@@ -48,6 +57,17 @@ pub struct Candidate {
 }
 
 impl Candidate {
+    /// A segment that is not being merged.
+    pub fn of(Settled { segment, dead }: &Settled) -> Candidate {
+        Candidate {
+            rows: segment.rows.len(),
+            bytes: segment.bytes() as f64,
+            debt_bytes: segment.debt_bytes() as f64,
+            dead_share: f64::from(dead.len()) / f64::from(segment.rows.len().max(1)),
+            claimed: false,
+        }
+    }
+
     fn dead_bytes(&self) -> f64 {
         (self.bytes - self.debt_bytes) * self.dead_share
     }
@@ -60,13 +80,41 @@ impl Candidate {
 
 impl Policy {
     /// Every step of a search pays a few cache misses for each segment, and for each memtable that is yet to be flushed.
-    pub const SEARCHED: Policy = Policy { most_segments: FEW_SEGMENTS, most_dead: 0.27, leisure: 1 };
+    pub const SEARCHED: Policy =
+        Policy { most_segments: FEW_SEGMENTS, most_dead: 0.27, full_segment_bytes: 2e9, leisure: 1 };
     /// A seq leads straight to its segment, and a term that is absent costs one cache miss, which overlaps with others.
-    pub const LOOKED_UP: Policy = Policy { most_segments: 16, most_dead: 0.24, leisure: 3 };
+    pub const LOOKED_UP: Policy = Policy { most_segments: 16, most_dead: 0.24, full_segment_bytes: 1e9, leisure: 3 };
 
-    /// The leisure of a merge in a table of so many segments.
-    pub fn leisure_with(&self, segments: usize) -> u32 {
-        self.leisure.saturating_sub(segments.saturating_sub(self.most_segments + SPARE_SEGMENTS) as u32)
+    /// The leisure of a merge in a table of so many segments, given its [`max_segments`](Self::max_segments).
+    pub fn leisure_with(&self, segments: usize, max_segments: usize) -> u32 {
+        self.leisure
+            .saturating_sub(segments.saturating_sub(max_segments.max(self.most_segments) + SPARE_SEGMENTS) as u32)
+    }
+
+    /// How many segments a table may have before some are merged.
+    pub fn max_segments(&self, table: &[Candidate]) -> usize {
+        let full_bytes = self.full_bytes(table);
+        let mut fewest = 0;
+        let mut room = 0.0;
+        for segment in table {
+            if segment.live_bytes() > room {
+                fewest += 1;
+                room = full_bytes;
+            }
+            room -= segment.live_bytes();
+        }
+        let affordable = (sum(table, |segment| segment.bytes) / LEAST_AVERAGE_BYTES) as usize;
+        affordable.clamp(FEW_SEGMENTS, self.most_segments).max(fewest + YOUNG_SEGMENTS)
+    }
+
+    /// The disk space that a table's two merges take before they free any. One that pays debts may wait for more.
+    pub fn merge_bytes(&self, table: &[Candidate]) -> u64 {
+        let largest = table.iter().map(Candidate::live_bytes).fold(self.full_bytes(table), f64::max);
+        (largest.min(MOST_JOINED * sum(table, |segment| segment.bytes)) * (1.0 + MAX_BESIDE)) as u64
+    }
+
+    fn full_bytes(&self, table: &[Candidate]) -> f64 {
+        self.full_segment_bytes.max(MAX_JOINED_IF_LARGE * sum(table, Candidate::live_bytes))
     }
 
     /// The neighbours to merge next, if any. Each merge leaves fewer segments or fewer dead rows, so they come to an end.
@@ -83,13 +131,14 @@ impl Policy {
                 return paying;
             }
         }
-        let most_segments = ((bytes / LEAST_AVERAGE_BYTES) as usize).clamp(FEW_SEGMENTS, self.most_segments);
-        let crowded = free().count() + usize::from(busy) > most_segments;
-        let littered = free().map(Candidate::dead_bytes).sum::<f64>() > self.most_dead * bytes;
+        let half = MOST_JOINED * sum(table, Candidate::live_bytes);
+        let most_dead = if half > self.full_segment_bytes { MAX_DEAD_IF_LARGE } else { self.most_dead };
+        let crowded = free().count() + usize::from(busy) > self.max_segments(table);
+        let littered = free().map(Candidate::dead_bytes).sum::<f64>() > most_dead * bytes;
         if !crowded && !littered {
             return None;
         }
-        let most_written = sum(table, Candidate::live_bytes) * if busy { MOST_BESIDE } else { MOST_JOINED };
+        let most_written = half.min(self.full_bytes(table)) * if busy { MAX_BESIDE } else { 1.0 };
         best(table, |sources| {
             let written = sum(sources, Candidate::live_bytes);
             if written > most_written && (busy || sources.len() > 1) {
@@ -103,7 +152,7 @@ impl Policy {
                 // A small merge removes a segment as surely as a large one.
                 (sources.len() > 1).then(|| (doublings + 3.0 * freed) / written.powf(0.4))
             } else {
-                (freed > self.most_dead / (1.0 - self.most_dead)).then_some(freed + 0.1 * doublings)
+                (freed > most_dead / (1.0 - most_dead)).then_some(freed + 0.1 * doublings)
             }
         })
     }
@@ -122,4 +171,31 @@ fn best(table: &[Candidate], worth: impl Fn(&[Candidate]) -> Option<f64>) -> Opt
 
 fn sum(segments: &[Candidate], of: impl Fn(&Candidate) -> f64) -> f64 {
     segments.iter().map(of).sum()
+}
+
+#[test]
+fn a_large_table_that_is_loaded_and_then_edited_keeps_its_merges_small_and_its_garbage_low() {
+    const FLUSH_BYTES: f64 = 3e7;
+    const TABLE_BYTES: f64 = 12e9;
+    let segment = |bytes: f64| Candidate { rows: 1, bytes, debt_bytes: 0.0, dead_share: 0.0, claimed: false };
+    let flushes_to_load = (TABLE_BYTES / FLUSH_BYTES) as usize;
+    for policy in [Policy::SEARCHED, Policy::LOOKED_UP] {
+        let mut table: Vec<Candidate> = Vec::new();
+        let mut written = 0.0;
+        for flush in 0..3 * flushes_to_load {
+            for older in table.iter_mut().filter(|_| flush >= flushes_to_load) {
+                older.dead_share += (1.0 - older.dead_share) * FLUSH_BYTES / TABLE_BYTES;
+            }
+            table.push(segment(FLUSH_BYTES));
+            while let Some(run) = policy.choose(&table) {
+                let bytes = sum(&table[run.clone()], Candidate::live_bytes);
+                assert!(bytes <= 2e9 && bytes <= policy.merge_bytes(&table) as f64);
+                written += bytes;
+                table.splice(run, [segment(bytes)]);
+            }
+            assert!(table.len() <= 14.max(policy.most_segments + SPARE_SEGMENTS), "{} segments", table.len());
+            assert!(sum(&table, Candidate::dead_bytes) <= 0.2 * sum(&table, |segment| segment.bytes));
+        }
+        assert!(written < 20.0 * TABLE_BYTES, "{written} bytes were merged");
+    }
 }

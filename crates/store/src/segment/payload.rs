@@ -26,6 +26,9 @@ pub const SIGNATURE_PLANES: usize = u64::BITS as usize;
 const MAX_MARK_PLANES: usize = 16;
 /// A shorter list has its rows read in little more time than its planes would take to find.
 pub const MIN_LONG_POSTINGS: usize = 1024;
+/// A term that is in fewer than one of so many rows has so few postings, even in a table of hundreds of millions, that a
+/// search can afford to send them all. It gets no signatures, and if it has one posting, that stays in the dictionary.
+const MAX_ROWS_PER_SIGNATURE: usize = 1 << 18;
 
 /// What one list's payload has.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -214,7 +217,9 @@ impl<'a> PayloadWriter<'a> {
     fn write(&mut self, out: &mut Vec<u8>) {
         let contents = *self.contents.get_or_insert_with(|| {
             let useful = self.signatures.iter().filter(|&&signature| signature != Signature::FULL.0).count();
-            let has_signatures = 2 * useful >= self.signatures.len();
+            let is_rare =
+                self.postings.len() < self.min_long_postings.min(self.rows.len() as usize / MAX_ROWS_PER_SIGNATURE);
+            let has_signatures = !is_rare && 2 * useful >= self.signatures.len();
             let is_long = self.postings.len() >= self.min_long_postings && (has_signatures || self.drives_often);
             Contents { has_signatures, is_long }
         });

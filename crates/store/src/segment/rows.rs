@@ -5,11 +5,11 @@
 //! ```
 //!
 //! A search reads several columns of rows that are far apart, so a row's columns lie side by side in a fixed-size
-//! *record*, and cost one cache miss together. Each column has a [`Field`] in it, of as few bytes as will do:
+//! *record*, and cost one cache miss together. Each column has a [`Field`] in it, of as few bits as will do:
 //!
-//! - Usually it holds the value's distance from the column's minimum. If some rows have no value, they hold 0, and
-//!   the others one more.
-//! - If some row has several values, it holds the place of the row's first in an array of such distances. The next
+//! - Usually it holds the value's distance from the column's minimum, over the greatest divisor of all such distances
+//!   (dates are often whole seconds). If some rows have no value, they hold 0, and the others one more.
+//! - If some row has several values, it holds the place of the row's first in an array of plain distances. The next
 //!   record tells where they end, so there is one record more than there are rows. Blobs are found in the same way.
 
 use super::blobs::{BlobReader, StoredSymbols};
@@ -40,11 +40,36 @@ pub struct Footer {
     pub blob_symbols: StoredSymbols,
 }
 
-/// Some of the bytes of each record.
+/// Some of the bits of each record. They lie within eight bytes, so that one load gets them.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Field {
+    /// The bytes that have any of them.
     pub at: usize,
     pub width: usize,
+    /// How many bits of the first byte come before them.
+    pub shift: u32,
+    mask: u64,
+}
+
+impl Field {
+    /// Adds a field to a record that has so many bits so far.
+    pub fn append(record_bits: &mut usize, highest: u64) -> Field {
+        let Some(mask) = u64::MAX.checked_shr(highest.leading_zeros()) else { return Field::default() };
+        let bits = mask.count_ones() as usize;
+        if *record_bits % 8 + bits > u64::BITS as usize {
+            *record_bits = record_bits.next_multiple_of(8);
+        }
+        let at = *record_bits / 8;
+        let shift = (*record_bits % 8) as u32;
+        *record_bits += bits;
+        Field { at, width: record_bits.div_ceil(8) - at, shift, mask }
+    }
+
+    /// Its value, given that of its bytes.
+    #[inline(always)]
+    fn extract(self, bytes: u64) -> u64 {
+        bytes >> self.shift & self.mask
+    }
 }
 
 /// How a column is stored.
@@ -53,6 +78,8 @@ pub struct Layout {
     pub key: ColumnKey,
     pub bounds: Bounds,
     pub field: Field,
+    /// What the distances in the records are multiples of.
+    pub divisor: u64,
     /// The values, if they are not in the records.
     pub list: Option<Array>,
     /// Where each keyword starts, in order, and where the last one ends.
@@ -242,8 +269,10 @@ impl Rows {
     }
 
     fn blob_range(&self, row: RowId, mut number: impl FnMut(usize, usize) -> u64) -> Range<usize> {
-        let Footer { records_start, record_bytes, blob_field: Field { at, width }, blobs_start, .. } = self.footer;
-        let mut start = |row: usize| blobs_start + number(records_start + row * record_bytes + at, width) as usize;
+        let Footer { records_start, record_bytes, blob_field: field, blobs_start, .. } = self.footer;
+        let mut start = |row: usize| {
+            blobs_start + field.extract(number(records_start + row * record_bytes + field.at, field.width)) as usize
+        };
         start(row as usize)..start(row as usize + 1)
     }
 
@@ -279,7 +308,8 @@ impl<'a> Cells<'a> {
     #[inline(always)]
     pub fn single(&self, window: &mut Window<'_>, row: RowId) -> Option<i64> {
         let Bounds { min, missing, .. } = self.layout.bounds;
-        self.field(window, row).checked_sub(missing.into()).map(|distance| min.wrapping_add_unsigned(distance))
+        let quotient = self.field(window, row).checked_sub(missing.into())?;
+        Some(min.wrapping_add_unsigned(quotient.wrapping_mul(self.layout.divisor)))
     }
 
     /// Visits a row's values, and tells whether it has any.
@@ -321,7 +351,7 @@ impl<'a> Cells<'a> {
 
     #[inline(always)]
     fn field(&self, window: &mut Window<'_>, row: RowId) -> u64 {
-        window.number(self.position(row), self.layout.field.width)
+        self.layout.field.extract(window.number(self.position(row), self.layout.field.width))
     }
 
     #[inline(always)]

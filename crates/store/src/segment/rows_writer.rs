@@ -7,7 +7,7 @@ use super::ranks::Ranks;
 use super::rows::{Field, Footer, Layout};
 use super::{Input, Source, SourceColumn};
 use crate::RowId;
-use crate::codec::{put_fixed, width_of};
+use crate::codec::put_fixed;
 use crate::column::{Bounds, ColumnKey};
 use epochal_model::{ColumnId, Seq};
 use std::{collections::BTreeSet, io};
@@ -45,22 +45,19 @@ pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symb
     let mut blobs = BlobWriter::train(&sample_blobs(&kept, rows), usual_symbols);
     let has_blobs = kept.iter().any(|kept| kept.source.has_blobs());
     let blob_ends = if has_blobs { write_blobs(&mut out, &kept, &mut blobs)? } else { Vec::new() };
-    let blob_field = Field { at: 0, width: width_of((out.position() - blobs_start) as u64) };
+    let mut record_bits = 0;
+    let blob_field = Field::append(&mut record_bits, (out.position() - blobs_start) as u64);
 
     let offsets = kept_seqs(inputs).map(|seq| seq - start);
     let ranks = Ranks::write(&mut out, offsets, rows, end - start)?;
 
-    let mut record_bytes = blob_field.width;
     let mut columns: Vec<ColumnWriter<_>> = Vec::new();
     let keys = inputs.iter().flat_map(|input| input.source.column_keys());
     for key in keys.filter(|key| !matches!(key, ColumnKey::Signatures(_))).collect::<BTreeSet<_>>() {
         let sources = inputs.iter().map(|input| input.source.source_column(key)).collect();
-        if let Some(mut column) = ColumnWriter::begin(&mut out, &kept, key, sources)? {
-            column.layout.field.at = record_bytes;
-            record_bytes += column.layout.field.width;
-            columns.push(column);
-        }
+        columns.extend(ColumnWriter::begin(&mut out, &kept, key, sources, &mut record_bits)?);
     }
+    let record_bytes = record_bits.div_ceil(8);
     let worth_bounding = |Layout { key, bounds, .. }: &Layout| {
         matches!(key, ColumnKey::Numbers(id) if ![ColumnId::SLOT, ColumnId::MARKS].contains(id))
             && bounds.min < bounds.max
@@ -142,7 +139,7 @@ impl<'a> Records<'a> {
     fn set(&mut self, place: usize, field: Field, value: u64) {
         let at = self.start + place * self.record_bytes + field.at;
         let word = self.buffer[at..].first_chunk_mut().expect("there is a word to spare");
-        *word = (u64::from_le_bytes(*word) | value).to_le_bytes();
+        *word = (u64::from_le_bytes(*word) | value << field.shift).to_le_bytes();
     }
 }
 
@@ -150,6 +147,10 @@ impl Drop for Records<'_> {
     fn drop(&mut self) {
         self.buffer.truncate(self.buffer.len() - size_of::<u64>());
     }
+}
+
+fn greatest_common_divisor(a: u64, b: u64) -> u64 {
+    if b == 0 { a } else { greatest_common_divisor(b, a % b) }
 }
 
 fn kept_seqs<S: Source>(inputs: &[Input<'_, S>]) -> impl Iterator<Item = Seq> {
@@ -208,18 +209,31 @@ impl<C: SourceColumn> ColumnWriter<C> {
         kept: &[Kept<'_, S>],
         key: ColumnKey,
         sources: Vec<Option<C>>,
+        record_bits: &mut usize,
     ) -> io::Result<Option<ColumnWriter<C>>> {
-        let (field, keywords) = Default::default();
-        let layout = Layout { key, bounds: Bounds::EMPTY, field, list: None, keywords, bounded: false, encoding: None };
+        let layout = Layout {
+            key,
+            bounds: Bounds::EMPTY,
+            field: Field::default(),
+            divisor: 1,
+            list: None,
+            keywords: Array::default(),
+            bounded: false,
+            encoding: None,
+        };
         let mut column = ColumnWriter { layout, sources, ordinals: Vec::new(), listed: 0 };
         if let ColumnKey::Keywords(_) = key {
             column.layout.keywords = column.write_keywords(out, kept)?;
         }
         let (mut bounds, mut total, mut is_multi_valued) = (Bounds::EMPTY, 0, false);
+        let mut divisor = 0;
         for (input, Kept { rows, .. }) in kept.iter().enumerate() {
             let before = total;
             let (mut last, mut valued) = (usize::MAX, 0);
             column.each_value(input, rows, |place, value| {
+                if divisor != 1 && total > 0 {
+                    divisor = greatest_common_divisor(value.abs_diff(bounds.min), divisor);
+                }
                 bounds.include(value);
                 valued += usize::from(std::mem::replace(&mut last, place) != place);
                 total += 1;
@@ -231,8 +245,12 @@ impl<C: SourceColumn> ColumnWriter<C> {
             return Ok(None);
         }
         column.layout.bounds = bounds;
-        match bounds.max.abs_diff(bounds.min).checked_add(bounds.missing.into()) {
-            Some(highest) if !is_multi_valued => column.layout.field.width = width_of(highest),
+        let divisor = divisor.max(1);
+        match (bounds.max.abs_diff(bounds.min) / divisor).checked_add(bounds.missing.into()) {
+            Some(highest) if !is_multi_valued => {
+                column.layout.divisor = divisor;
+                column.layout.field = Field::append(record_bits, highest);
+            }
             _ => {
                 let list = Array { start: out.position(), len: total, width: column.layout.value_width() };
                 for (input, Kept { rows, .. }) in kept.iter().enumerate() {
@@ -243,7 +261,7 @@ impl<C: SourceColumn> ColumnWriter<C> {
                     }
                 }
                 column.layout.list = Some(list);
-                column.layout.field.width = width_of(total as u64);
+                column.layout.field = Field::append(record_bits, total as u64);
             }
         }
         Ok(Some(column))
@@ -292,11 +310,13 @@ impl<C: SourceColumn> ColumnWriter<C> {
 
     /// Sets its field in the next records, which are those of some of an input's rows or the one after them all.
     fn fill(&mut self, run: Option<(usize, &[RowId])>, records: &mut Records<'_>) {
-        let Layout { bounds: Bounds { min, missing, .. }, field, list, .. } = self.layout;
+        let Layout { bounds: Bounds { min, missing, .. }, field, divisor, list, .. } = self.layout;
         match run {
             None => records.set(0, field, self.listed),
             Some((input, rows)) if list.is_none() => self.each_value(input, rows, |place, value| {
-                records.set(place, field, value.abs_diff(min).wrapping_add(missing.into()));
+                let distance = value.abs_diff(min);
+                let quotient = if divisor > 1 { distance / divisor } else { distance };
+                records.set(place, field, quotient.wrapping_add(missing.into()));
             }),
             Some((input, rows)) => {
                 let mut counts = vec![0; rows.len()];
