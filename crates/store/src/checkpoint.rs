@@ -12,6 +12,7 @@
 
 use crate::RowId;
 use crate::codec::damaged;
+use crate::death_epochs::Hold;
 use crate::deaths::RowSet;
 use crate::past::{Past, Young};
 use crate::segment::{Rewinds, Segment};
@@ -37,6 +38,23 @@ pub struct Checkpoint {
 pub struct Settled {
     pub segment: Arc<Segment>,
     pub dead: Arc<RowSet>,
+    pub _hold: Hold,
+}
+
+impl Settled {
+    /// A segment at its first checkpoint, or at one that has been read from the disk.
+    pub fn new(segment: Arc<Segment>, dead: Arc<RowSet>, epoch: Epoch) -> Settled {
+        segment.settle(&dead, &RowSet::default(), epoch);
+        Settled { _hold: segment.deaths.epochs.hold(epoch), segment, dead }
+    }
+
+    /// Moves on to a later checkpoint.
+    pub fn advance(&mut self, dead: RowSet, epoch: Epoch) {
+        self.segment.settle(&dead, &self.dead, epoch);
+        self.dead = Arc::new(dead);
+        self._hold = self.segment.deaths.epochs.hold(epoch);
+        self.segment.deaths.epochs.forget();
+    }
 }
 
 /// By their last epochs. A pin's is the first that does not end before it.
@@ -204,7 +222,7 @@ impl SegmentName {
 
 impl Record {
     fn of(checkpoint: &Checkpoint) -> Record {
-        let record = |Settled { segment, dead }: &Settled| (SegmentName::of(segment), dead.clone());
+        let record = |Settled { segment, dead, .. }: &Settled| (SegmentName::of(segment), dead.clone());
         let tables = checkpoint.tables.iter().map(|(&index, segments)| (index, segments.iter().map(record).collect()));
         Record { epoch: checkpoint.epoch, time: checkpoint.time, tables: tables.collect() }
     }
@@ -260,8 +278,7 @@ impl Opener<'_> {
         for (index, records) in tables {
             for (name, dead) in records {
                 let segment = self.segment(name)?;
-                segment.settle(&dead, epoch);
-                checkpoint.tables.entry(index).or_default().push(Settled { segment, dead });
+                checkpoint.tables.entry(index).or_default().push(Settled::new(segment, dead, epoch));
             }
         }
         Ok(Arc::new(checkpoint))
@@ -277,8 +294,8 @@ impl Opener<'_> {
                     return Err(damaged(format!("segment {}'s rewinds are not those that were saved", segment.id)));
                 }
                 // This keeps the pins from its census, which takes no row for unborn.
-                segment.settle(&RowSet::default(), epoch);
-                past.young.entry(index).or_default().push(Arc::new(Young { segment, born, rewinds }));
+                segment.settle(&RowSet::default(), &RowSet::default(), epoch);
+                past.young.entry(index).or_default().push(Arc::new(Young::new(segment, born, rewinds, &past.pins)));
             }
         }
         for ((segment, _), deaths) in past.segments().zip(deaths) {

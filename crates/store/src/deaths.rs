@@ -1,16 +1,17 @@
 //! Which rows are dead, and since when.
 //!
 //! A death at or before the checkpoint is *settled*: it is a bit in an immutable [`RowSet`] that belongs to that
-//! checkpoint. Later ones are in the part's [`Deaths`], which is only ever added to. A snapshot keeps both, so
-//! nothing that happens afterwards can change what it sees.
+//! checkpoint. Later ones are in the part's [`Deaths`], which forgets only what no reader can tell. A snapshot
+//! keeps both, so nothing that happens afterwards can change what it sees.
 
+use crate::death_epochs::DeathEpochs;
 use crate::{RowId, codec::prefetch, rank::ones, segment::Segment};
 use epochal_model::Epoch;
 use serde::{Deserialize, Serialize};
 use std::hint::select_unpredictable;
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU32, AtomicU64};
 
 /// A set of one part's rows.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -44,6 +45,13 @@ impl RowSet {
         self.words[word] |= 1 << (row % 64);
     }
 
+    /// A bit for each of the 64 rows from this one on.
+    #[inline]
+    pub fn bits_from(&self, row: RowId) -> u64 {
+        let place = row as usize / 64;
+        self.word(place) >> (row % 64) | self.word(place + 1).unbounded_shl(64 - row % 64)
+    }
+
     #[inline]
     fn word(&self, place: usize) -> u64 {
         self.words.get(place).copied().unwrap_or(0)
@@ -55,14 +63,13 @@ impl RowSet {
 pub struct Deaths {
     /// A bit for each row. It is small enough to stay in the cache, and spares most rows a look at `epochs`.
     killed: Vec<AtomicU64>,
-    /// The low half of the epoch. That is enough, as no pin lasts for 2^31 epochs, and nor does an unsettled death.
-    epochs: Vec<AtomicU32>,
+    pub epochs: DeathEpochs,
 }
 
 impl Deaths {
     pub fn grow(&mut self, rows: u32) {
         self.killed.resize_with(rows.div_ceil(64) as usize, AtomicU64::default);
-        self.epochs.resize_with(rows as usize, AtomicU32::default);
+        self.epochs.grow(rows);
     }
 
     /// Only a row's first death counts.
@@ -71,8 +78,19 @@ impl Deaths {
         let (word, bit) = (&self.killed[row as usize / 64], 1 << (row % 64));
         let killed = word.load(Relaxed);
         if killed & bit == 0 {
-            self.epochs[row as usize].store(epoch.0 as u32, Relaxed);
+            self.epochs.insert(row, epoch);
             word.store(killed | bit, Release);
+        }
+    }
+
+    /// The same for many rows, whose cache misses overlap.
+    pub fn kill_all(&self, rows: &[RowId], epoch: Epoch) {
+        for rows in rows.chunks(16) {
+            for &row in rows {
+                prefetch(&self.killed, row as usize / 64);
+                self.epochs.prefetch(row);
+            }
+            rows.iter().for_each(|&row| self.kill(row, epoch));
         }
     }
 
@@ -80,14 +98,13 @@ impl Deaths {
     #[inline]
     pub fn prefetch_with_epoch(&self, settled: &RowSet, row: RowId) {
         self.prefetch(settled, row);
-        prefetch(&self.epochs, row as usize);
+        self.epochs.prefetch(row);
     }
 
     /// Whether a row whose death is not settled was dead at an epoch.
     #[inline]
     pub fn is_dead(&self, row: RowId, epoch: Epoch) -> bool {
-        self.killed[row as usize / 64].load(Acquire) >> (row % 64) & 1 == 1
-            && (epoch.0 as u32).wrapping_sub(self.epochs[row as usize].load(Relaxed)) as i32 >= 0
+        self.killed[row as usize / 64].load(Acquire) >> (row % 64) & 1 == 1 && self.epochs.is_by(row, epoch)
     }
 
     /// Starts loading what tells whether a row is dead.
@@ -111,7 +128,7 @@ impl Deaths {
                 *slot = select_unpredictable(is_settled, None, Some(row));
             }
             let unsettled = || ones(unsettled).map(|place| place as usize);
-            unsettled().for_each(|place| prefetch(&self.epochs, rows[place].unwrap_or(0) as usize));
+            unsettled().for_each(|place| self.epochs.prefetch(rows[place].unwrap_or(0)));
             unsettled().for_each(|place| rows[place] = rows[place].filter(|&row| !self.is_dead(row, epoch)));
         }
     }
@@ -159,7 +176,7 @@ impl<'a> Handover<'a> {
         let killed: Vec<u64> = from.killed.iter().map(|word| word.load(Acquire)).collect();
         self.carried.resize(killed.len(), 0);
         let new = killed.iter().zip(&self.carried).map(|(killed, carried)| killed & !carried);
-        self.renumber(new, |old, row| to.inherit_death(row, Epoch(from.epochs[old as usize].load(Relaxed).into())));
+        self.renumber(new, |old, row| to.inherit_death(row, from.epochs.get(old)));
         self.carried.iter_mut().zip(killed).for_each(|(carried, killed)| *carried |= killed);
     }
 
@@ -174,13 +191,4 @@ impl<'a> Handover<'a> {
             next += kept.count_ones();
         }
     }
-}
-
-#[test]
-fn deaths_are_ordered_across_the_wrap_of_their_epochs() {
-    let mut deaths = Deaths::default();
-    deaths.grow(1);
-    deaths.kill(0, Epoch(1 << 32));
-    assert!(!deaths.is_dead(0, Epoch((1 << 32) - 1)));
-    assert!(deaths.is_dead(0, Epoch(1 << 32)) && deaths.is_dead(0, Epoch((1 << 32) + 1)));
 }

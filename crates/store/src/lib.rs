@@ -55,6 +55,7 @@ mod checkpoint;
 mod codec;
 mod column;
 mod damage;
+mod death_epochs;
 mod deaths;
 mod interner;
 mod maintain;

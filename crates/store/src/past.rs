@@ -8,6 +8,7 @@
 //! their epochs. Rows that came after the pin are dead, and lists end before them. And counts are taken back by [`Rewinds`].
 
 use crate::checkpoint::{Checkpoint, Settled};
+use crate::death_epochs::Hold;
 use crate::deaths::RowSet;
 use crate::segment::{Rewinds, Segment};
 use crate::store::Table;
@@ -34,6 +35,13 @@ pub struct Young {
     /// For each pin, how many of the rows had been born.
     pub born: Vec<RowId>,
     pub rewinds: Rewinds,
+    hold: Hold,
+}
+
+impl Young {
+    pub fn new(segment: Arc<Segment>, born: Vec<RowId>, rewinds: Rewinds, pins: &[Epoch]) -> Young {
+        Young { hold: segment.deaths.epochs.hold(pins[0]), segment, born, rewinds }
+    }
 }
 
 /// Takes a pinned table back from the end of its generation to the pin.
@@ -62,6 +70,7 @@ impl Past {
         segments.extend(young.iter().map(|young| Settled {
             segment: young.segment.clone(),
             dead: Arc::new(RowSet::of_range(young.born[pin]..young.segment.rows.len())),
+            _hold: young.hold.clone(),
         }));
         let unborn = young.iter().find(|young| young.born[pin] < young.segment.rows.len());
         let unborn = unborn.map(|young| young.segment.rows.seq(young.born[pin]));

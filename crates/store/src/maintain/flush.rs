@@ -45,7 +45,7 @@ impl Shared {
                 if !pins.is_empty() {
                     let rewinds = contents.rewinds(&self.dir, segment.id, &pins, &breaks)?;
                     let (segment, born) = (segment.clone(), contents.born(&pins, &dropped));
-                    young.entry(index).or_default().push(Arc::new(Young { segment, born, rewinds }));
+                    young.entry(index).or_default().push(Arc::new(Young::new(segment, born, rewinds, &pins)));
                 }
                 segments.push((index, segment, memtable.clone(), dropped));
             }
@@ -69,14 +69,15 @@ impl Shared {
         // A new segment has the dead rows that a pin can see, and these are settled along with the older ones'.
         hand_over_deaths();
         for (index, segment, ..) in &segments {
-            let settled = Settled { segment: segment.clone(), dead: Arc::default() };
+            let settled = Settled::new(segment.clone(), Arc::default(), epoch);
             checkpoint.tables.entry(*index).or_default().push(settled);
         }
-        for Settled { segment, dead } in checkpoint.tables.values_mut().flatten() {
-            let dead = Arc::make_mut(dead);
-            segment.deaths.settle(epoch, dead);
-            expire(&**segment, segment.rows.len(), generation.time, dead);
-            segment.settle(dead, epoch);
+        for settled in checkpoint.tables.values_mut().flatten() {
+            let segment = &*settled.segment;
+            let mut dead = RowSet::clone(&settled.dead);
+            segment.deaths.settle(epoch, &mut dead);
+            expire(segment, segment.rows.len(), generation.time, &mut dead);
+            settled.advance(dead, epoch);
         }
         self.commit(manifest, checkpoint, Some((&generation, past)), hand_over_deaths)
     }

@@ -34,7 +34,7 @@ impl Claim {
     /// Whether the disk has room for the result, and a quarter more. A merge can wait, but a log that finds no room
     /// takes the node out of action.
     pub(super) fn fits(&self) -> io::Result<bool> {
-        let live_bytes = |Settled { segment, dead }: &Settled| {
+        let live_bytes = |Settled { segment, dead, .. }: &Settled| {
             segment.bytes() as f64 * (1.0 - f64::from(dead.len()) / f64::from(segment.rows.len().max(1)))
         };
         Ok(self.store.dir.free_bytes()? as f64 >= 1.25 * self.sources.iter().map(live_bytes).sum::<f64>())
@@ -53,7 +53,7 @@ impl Shared {
         let segments = || self.state.read().checkpoint.tables.get(&claim.index).map_or(0, Vec::len);
         let leisure = || self.policy().leisure_with(segments(), claim.max_segments);
         let breaks = Breaks::new(&self.host, &self.maintenance.closed, &leisure);
-        let inputs = claim.sources.iter().map(|Settled { segment, dead }| Input {
+        let inputs = claim.sources.iter().map(|Settled { segment, dead, .. }| Input {
             source: &**segment,
             base: segment.rows.seqs().start,
             rows: segment.rows.len(),
@@ -80,8 +80,10 @@ impl Shared {
             handovers.push(handover);
             first_row += source.segment.rows.len() - source.dead.len();
         }
-        merged.settle(&dead, checkpoint.epoch);
-        table.splice(start..start + claim.sources.len(), [Settled { segment: merged.clone(), dead: Arc::new(dead) }]);
+        table.splice(
+            start..start + claim.sources.len(),
+            [Settled::new(merged.clone(), Arc::new(dead), checkpoint.epoch)],
+        );
         self.commit(manifest, checkpoint, None, || {
             for (handover, source) in handovers.iter_mut().zip(&claim.sources) {
                 handover.catch_up(&source.segment.deaths, &merged);

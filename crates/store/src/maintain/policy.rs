@@ -58,7 +58,7 @@ pub struct Candidate {
 
 impl Candidate {
     /// A segment that is not being merged.
-    pub fn of(Settled { segment, dead }: &Settled) -> Candidate {
+    pub fn of(Settled { segment, dead, .. }: &Settled) -> Candidate {
         Candidate {
             rows: segment.rows.len(),
             bytes: segment.bytes() as f64,

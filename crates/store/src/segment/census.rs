@@ -142,12 +142,18 @@ impl Census {
         self.inherited.lock().push(offset);
     }
 
-    /// Takes note of the rows that were dead at a checkpoint.
-    pub fn settle(&self, dead: &RowSet, epoch: Epoch) {
+    /// Takes note of the rows that were dead at a checkpoint, given those that it was told of before.
+    pub fn settle(&self, dead: &RowSet, known: &RowSet, epoch: Epoch) {
         self.gone_by.fetch_max(epoch.0, Relaxed);
         for Word { ranks, fates } in &self.words {
-            let rows = ones(ranks & u64::from(u32::MAX)).zip(rank::rows_before(*ranks, 0)..);
-            let gone = rows.fold(0, |gone, (bit, row)| gone | u64::from(dead.contains(row)) << (WORD_SPAN + bit));
+            let present = ranks & u64::from(u32::MAX);
+            let first_row = rank::rows_before(*ranks, 0);
+            let news = dead.bits_from(first_row) & !known.bits_from(first_row) & ((1 << present.count_ones()) - 1);
+            if news == 0 {
+                continue;
+            }
+            let rows = ones(present).zip(0..);
+            let gone = rows.fold(0, |gone, (bit, place)| gone | (news >> place & 1) << (WORD_SPAN + bit));
             if gone & !fates.load(Relaxed) != 0 {
                 fates.fetch_or(gone, Release);
             }

@@ -106,7 +106,7 @@ impl Segment {
             Some(census) => census.kill(seqs, epoch),
             None => seqs.iter().filter_map(|&seq| self.rows.find(seq)).collect(),
         };
-        rows.into_iter().for_each(|row| self.deaths.kill(row, epoch));
+        self.deaths.kill_all(&rows, epoch);
     }
 
     /// Takes over a death from a part that this segment replaces.
@@ -115,9 +115,9 @@ impl Segment {
         self.census.iter().for_each(|census| census.doubt(row));
     }
 
-    /// Must be told of each checkpoint's dead rows before that is read.
-    pub fn settle(&self, dead: &RowSet, epoch: Epoch) {
-        self.census.iter().for_each(|census| census.settle(dead, epoch));
+    /// Must be told of each checkpoint's dead rows before that is read. It has been told of the `known`.
+    pub fn settle(&self, dead: &RowSet, known: &RowSet, epoch: Epoch) {
+        self.census.iter().for_each(|census| census.settle(dead, known, epoch));
     }
 
     /// Starts the first cache miss of a lookup, which is the only one if the term is absent.

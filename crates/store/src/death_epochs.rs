@@ -1,0 +1,128 @@
+//! The epochs at which rows died, for as long as some reader may be at an earlier one.
+//!
+//! A table of hundreds of millions of rows has a few million such deaths, so an epoch for every row would be nearly all
+//! waste. They are listed for each run of rows instead, and forgotten once every [`Hold`] has passed them.
+
+use crate::{RowId, codec::prefetch};
+use epochal_model::Epoch;
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+const RUN_ROWS: u32 = 512;
+
+/// While a clone of it lives, its part can be read at this epoch and all later ones.
+#[derive(Clone)]
+pub struct Hold {
+    _from: Arc<Epoch>,
+}
+
+#[derive(Default)]
+pub struct DeathEpochs {
+    runs: Vec<Run>,
+    holds: Mutex<Vec<Weak<Epoch>>>,
+}
+
+#[derive(Default)]
+struct Run {
+    /// The epoch of its last death. Nearly every reader is past that, and so needs neither the list nor its lock.
+    latest: AtomicU64,
+    deaths: Mutex<Vec<Death>>,
+}
+
+/// An epoch, above a row's place in its run.
+#[derive(Clone, Copy)]
+struct Death(u64);
+
+impl Death {
+    fn new(row: RowId, epoch: Epoch) -> Death {
+        let shifted = epoch.0.checked_mul(RUN_ROWS.into()).expect("there are fewer than 2^55 epochs");
+        Death(shifted + u64::from(row % RUN_ROWS))
+    }
+
+    fn is_of(self, row: RowId) -> bool {
+        self.0 % u64::from(RUN_ROWS) == u64::from(row % RUN_ROWS)
+    }
+
+    fn epoch(self) -> Epoch {
+        Epoch(self.0 / u64::from(RUN_ROWS))
+    }
+}
+
+impl DeathEpochs {
+    pub fn grow(&mut self, rows: u32) {
+        self.runs.resize_with(rows.div_ceil(RUN_ROWS) as usize, Run::default);
+    }
+
+    /// For a row that had not died before.
+    #[inline]
+    pub fn insert(&self, row: RowId, epoch: Epoch) {
+        let run = self.run(row);
+        run.deaths.lock().push(Death::new(row, epoch));
+        run.latest.fetch_max(epoch.0, Relaxed);
+    }
+
+    /// When a dead row died. If that is forgotten, it is as good as the beginning of time.
+    pub fn get(&self, row: RowId) -> Epoch {
+        self.run(row).deaths.lock().iter().rfind(|death| death.is_of(row)).map_or(Epoch(0), |death| death.epoch())
+    }
+
+    /// Whether a dead row had died by an epoch.
+    #[inline]
+    pub fn is_by(&self, row: RowId, epoch: Epoch) -> bool {
+        self.run(row).latest.load(Relaxed) <= epoch.0 || self.get(row) <= epoch
+    }
+
+    #[inline]
+    pub fn prefetch(&self, row: RowId) {
+        prefetch(&self.runs, (row / RUN_ROWS) as usize);
+    }
+
+    /// Nothing after this epoch may have been forgotten yet.
+    pub fn hold(&self, from: Epoch) -> Hold {
+        let from = Arc::new(from);
+        self.holds.lock().push(Arc::downgrade(&from));
+        Hold { _from: from }
+    }
+
+    /// Forgets the deaths that all readers see.
+    pub fn forget(&self) {
+        let Some(oldest) = self.oldest_hold() else { return };
+        for run in &self.runs {
+            let mut deaths = run.deaths.lock();
+            deaths.retain(|death| death.epoch() > oldest);
+            if deaths.len() * 4 < deaths.capacity() {
+                deaths.shrink_to_fit();
+            }
+        }
+    }
+
+    fn oldest_hold(&self) -> Option<Epoch> {
+        let mut holds = self.holds.lock();
+        holds.retain(|hold| hold.strong_count() > 0);
+        holds.iter().filter_map(|hold| Some(*hold.upgrade()?)).min()
+    }
+
+    #[inline]
+    fn run(&self, row: RowId) -> &Run {
+        &self.runs[(row / RUN_ROWS) as usize]
+    }
+}
+
+#[test]
+fn an_epoch_is_kept_until_no_hold_is_before_it() {
+    const FAR: u64 = 1 << 32;
+    let mut epochs = DeathEpochs::default();
+    epochs.grow(1000);
+    epochs.insert(600, Epoch(FAR + 5));
+    epochs.insert(601, Epoch(FAR));
+    let old = epochs.hold(Epoch(FAR - 1));
+    let _new = epochs.hold(Epoch(FAR));
+    epochs.forget();
+    assert!(!epochs.is_by(601, Epoch(FAR - 1)) && epochs.is_by(601, Epoch(FAR)));
+
+    drop(old);
+    epochs.forget();
+    assert_eq!([600, 601].map(|row| epochs.get(row)), [Epoch(FAR + 5), Epoch(0)]);
+    assert!(epochs.is_by(601, Epoch(FAR)) && !epochs.is_by(600, Epoch(FAR + 4)));
+}
