@@ -127,6 +127,12 @@ impl Dir {
         self.at(name, |path| self.disk.open(path)?.map())
     }
 
+    /// The same for a file that is read here and there for a long time. It is brought into memory at once, and what the
+    /// system evicts later comes back a page at a time, without reading ahead.
+    pub fn map_resident(&self, name: &str) -> io::Result<Bytes> {
+        self.at(name, |path| self.disk.open(path)?.map_resident())
+    }
+
     /// Renames a file atomically, replacing any that is called `to`.
     pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         self.at(from, |path| self.disk.rename(path, &self.path.join(to)))

@@ -84,6 +84,10 @@ pub(crate) trait File: Send + Sync {
     fn read_at(&self, offset: u64, len: usize) -> io::Result<Vec<u8>>;
     /// The whole file, which must never change again.
     fn map(&self) -> io::Result<Bytes>;
+    /// See [`Dir::map_resident`](crate::Dir::map_resident).
+    fn map_resident(&self) -> io::Result<Bytes> {
+        self.map()
+    }
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     fn truncate(&self, len: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;

@@ -109,6 +109,19 @@ impl AsRef<[u8]> for Map {
     }
 }
 
+impl RealFile {
+    #[allow(unsafe_code)]
+    fn new_map(&self) -> io::Result<Map> {
+        // SAFETY: the mapped bytes never change. Only finished files are mapped, `create` makes a new file rather than
+        // reuse one, a removed file is cut only when no `Use` of it is left, and the directory's lock keeps other nodes out.
+        let map = unsafe { memmap2::Mmap::map(&self.file) }?;
+        // Only a hint, so that what is read back from the disk is cached in huge pages too.
+        #[cfg(target_os = "linux")]
+        let _ = map.advise(memmap2::Advice::HugePage);
+        Ok(Map { map, _in_use: self.in_use.clone() })
+    }
+}
+
 impl File for RealFile {
     fn len(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
@@ -120,15 +133,26 @@ impl File for RealFile {
         Ok(bytes)
     }
 
-    #[allow(unsafe_code)]
     fn map(&self) -> io::Result<Bytes> {
-        // SAFETY: the mapped bytes never change. Only finished files are mapped, `create` makes a new file rather than
-        // reuse one, a removed file is cut only when no `Use` of it is left, and the directory's lock keeps other nodes out.
-        let map = unsafe { memmap2::Mmap::map(&self.file) }?;
-        // Only a hint, so that what is read back from the disk is cached in huge pages too.
-        #[cfg(target_os = "linux")]
-        let _ = map.advise(memmap2::Advice::HugePage);
-        Ok(Bytes::from_owner(Map { map, _in_use: self.in_use.clone() }))
+        self.new_map().map(Bytes::from_owner)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn map_resident(&self) -> io::Result<Bytes> {
+        use memmap2::Advice;
+        /// Nothing else can be mapped while one step is read.
+        const STEP_BYTES: usize = 16 << 20;
+
+        // These are only hints. If a page cannot be read, whoever touches it finds out.
+        let owner = self.new_map()?;
+        let map = &owner.map;
+        for start in (0..map.len()).step_by(STEP_BYTES) {
+            let _ = map.advise_range(Advice::PopulateRead, start, STEP_BYTES.min(map.len() - start));
+        }
+        // The huge pages that it has stay. But to read one back for a few bytes would evict another, and so on without end.
+        let _ = map.advise(Advice::NoHugePage);
+        let _ = map.advise(Advice::Random);
+        Ok(Bytes::from_owner(owner))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

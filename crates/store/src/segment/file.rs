@@ -34,7 +34,7 @@ pub struct Opened<Footer> {
 
 /// Maps a file, checks it and reads its footer.
 pub fn open<Footer: DeserializeOwned>(dir: &Dir, name: &str) -> io::Result<Opened<Footer>> {
-    let bytes = dir.map(name)?;
+    let bytes = dir.map_resident(name)?;
     let checksum = verify(name, &bytes)?;
     if !bytes.starts_with(MAGIC) {
         return Err(damaged(format!("{name} is not a segment's file")));
