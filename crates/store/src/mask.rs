@@ -40,6 +40,16 @@ impl Masks {
         self.0.iter().copied().enumerate().filter(|&(_, mask)| mask != 0)
     }
 
+    /// Its last whole blocks, as few as have at least so many postings.
+    pub fn newest(mut self, postings: usize) -> Masks {
+        let mut taken = 0;
+        for mask in self.0.iter_mut().rev() {
+            *mask = if taken < postings { *mask } else { 0 };
+            taken += mask.count_ones() as usize;
+        }
+        self
+    }
+
     /// Appends, for each of the `wanted` postings in order, what `make` gives for whether its bit is set here.
     #[inline]
     pub fn append<T>(&self, wanted: &Masks, out: &mut Vec<T>, make: impl Fn(bool) -> T) {

@@ -39,6 +39,8 @@ pub struct CompiledList {
     pub keywords: Option<(FieldId, Vec<String>)>,
     /// Set if it is of one split term, and this tells just who is in it.
     pub mark: Option<Mark>,
+    /// The text whose signatures its postings carry.
+    pub signed_text: Option<FieldId>,
     /// About how many live postings it has, if any search has measured it lately.
     pub estimate: Option<u64>,
     /// Whether that was this one, which makes the estimate exact.
@@ -318,6 +320,8 @@ impl Compiler<'_> {
                     None
                 },
                 estimate: together.iter().map(|&(.., estimate)| estimate).sum(),
+                signed_text: Term::field_of(together[0].2.as_bytes())
+                    .and_then(|field| self.index.schema.signature_sources().nth(field.0.into())?),
                 is_measured: false,
             }
         }));

@@ -19,6 +19,10 @@ const SHORT_LISTS_PER_ROUND: u64 = 32;
 /// A candidate that is probed for costs about as much as scanning so many postings, given that signatures rule out most.
 const POSTINGS_PER_CANDIDATE: u64 = 8;
 
+/// How many times as long a list with signatures may be, and still be the cheaper driver.
+const UNSIGNED_HANDICAP: u64 = 4;
+const SCORED_UNSIGNED_HANDICAP: u64 = 16;
+
 /// How a search is to be run.
 pub struct Plan<'a> {
     pub(super) index: &'a Index,
@@ -131,8 +135,7 @@ impl<'a> Plan<'a> {
         score.probed_lists(&mut lists);
         lists.sort_unstable();
         lists.dedup();
-        let signed_text =
-            query.list(driver).field().and_then(|field| self.index.schema.signature_sources().nth(field.0.into())?);
+        let signed_text = query.list(driver).signed_text;
         let list = |id: ListId| {
             let list = query.list(id);
             List {
@@ -259,7 +262,15 @@ impl Compiled {
         let short = u64::from(limits.short_list);
         // A term that no search has named lately may well be rare, but a list that is known to be short is a safer choice.
         let postings = list.estimate.unwrap_or(short + 1);
-        if list.keywords.is_none() && list.mark.is_none() {
+        if list.signed_text.is_none() && list.keywords.is_none() {
+            // Without signatures, its candidates can be neither ruled out nor scored before they are probed for. And the
+            // longer it is, the more of another driver's candidates are in it, so the fewer of those need to be.
+            let handicap = if self.is_scored { SCORED_UNSIGNED_HANDICAP } else { UNSIGNED_HANDICAP };
+            let commonness = (postings / u64::from(limits.range_postings).max(1)).saturating_add(1);
+            return postings.saturating_add(
+                postings.saturating_sub(short / 2).saturating_mul(commonness.saturating_mul(handicap)),
+            );
+        } else if list.keywords.is_none() && list.mark.is_none() {
             return postings;
         }
         // Any other driver could test for this list by itself, and would have one fewer to probe.
@@ -272,6 +283,7 @@ impl Compiled {
         let list = self.list(driver);
         let cost = |id| if id == driver { u64::MAX } else { self.cost_of_driving(id, limits) };
         let (other, _) = self.condition.cover(&cost).filter(|&(other, _)| other < u64::MAX)?;
+        let other = if list.signed_text.is_some() { other } else { other / UNSIGNED_HANDICAP };
         let max = other.max(list.estimate.unwrap_or(0).saturating_mul(2)).saturating_add(limits.short_list.into());
         (!list.is_measured && list.place.whole().is_some()).then_some(max)
     }

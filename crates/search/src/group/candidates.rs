@@ -19,8 +19,8 @@ pub struct Candidates<'a> {
     pub is_filtered: Values<bool>,
     /// Upper bounds, which are exact once all frequencies are. They are zero until they have been worked out.
     pub scores: Values<f64>,
-    /// For some columns of keywords, one more than each candidate's ordinal, or 0 if it has none.
-    pub ordinals: Vec<(ColumnId, Vec<u32>)>,
+    /// For some columns, the codes that lay beside the postings. They spare reading the rows.
+    pub codes: Vec<(ColumnId, Vec<u32>)>,
 }
 
 /// How often a document has a list's term, as far as is known.
@@ -62,7 +62,7 @@ impl<'a> Candidates<'a> {
             frequencies: Vec::new(),
             is_filtered: Values::Same(true),
             scores: Values::Same(0.0),
-            ordinals: Vec::new(),
+            codes: Vec::new(),
         }
     }
 
@@ -77,6 +77,10 @@ impl<'a> Candidates<'a> {
     pub fn frequencies_of(&self, id: ListId) -> &Values<Frequency> {
         let place = self.lists.binary_search_by_key(&id, |list| list.id).ok();
         place.and_then(|place| self.frequencies.get(place)).unwrap_or(&Values::Same(Frequency::UNKNOWN))
+    }
+
+    pub fn codes_of(&self, column: ColumnId) -> Option<&[u32]> {
+        self.codes.iter().find(|(id, _)| *id == column).map(|(_, codes)| &codes[..])
     }
 
     /// Whether each candidate has a frequency that a probe would tell more of.
@@ -140,7 +144,7 @@ impl<'a> Candidates<'a> {
             frequencies: self.frequencies.iter().map(|frequencies| frequencies.pick(places)).collect(),
             is_filtered: self.is_filtered.pick(places),
             scores: self.scores.pick(places),
-            ordinals: self.ordinals.iter().map(|(column, ordinals)| (*column, pick(ordinals, places))).collect(),
+            codes: self.codes.iter().map(|(column, codes)| (*column, pick(codes, places))).collect(),
             ..*self
         }
     }

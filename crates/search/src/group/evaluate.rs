@@ -10,6 +10,7 @@ use crate::condition::Condition;
 use crate::order::{self, NormalizedKey};
 use crate::score::{Bm25, Scale, Score, blend, times};
 use epochal_model::{FieldId, SortBy, SortKey, SortMode, number};
+use std::ops::RangeInclusive;
 
 /// Kleene's three-valued logic. In this order, "and" is the minimum.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,6 +69,33 @@ pub fn scores(score: &Score, candidates: &Candidates) -> Values<f64> {
     Scorer { candidates, norms: Vec::new() }.of(score)
 }
 
+/// Upper bounds of the candidates' keys that take no row, if the order is by a column whose codes they have.
+pub fn key_bounds(by: &SortKey, candidates: &Candidates) -> Option<impl Fn(usize) -> NormalizedKey> {
+    let SortBy::Field(field, _) = by.by else { return None };
+    let codes = candidates.codes_of(field.column())?;
+    let decode = candidates.part.numbers(field.column())?.decoder()?;
+    let best = |values: RangeInclusive<i64>| if by.descending { *values.end() } else { *values.start() };
+    Some(move |place: usize| order::number_key(by, decode(codes[place]).map(best)))
+}
+
+fn norms(term: &Bm25, candidates: &Candidates) -> Vec<f32> {
+    let column = term.field.column();
+    let norm = |length: Option<i64>| term.norm(length.unwrap_or(i64::MAX));
+    let lengths = candidates.part.numbers(column);
+    // A length is one byte, so its code is exact unless a part has every length that there is.
+    let decoder = lengths.filter(|it| it.bounds().max < u8::MAX.into()).and_then(|lengths| lengths.decoder());
+    match candidates.codes_of(column).zip(decoder) {
+        Some((codes, decode)) => {
+            let highest = codes.iter().copied().max().unwrap_or(0);
+            let norms: Vec<f32> = (0..=highest).map(|code| norm(decode(code).map(|it| *it.start()))).collect();
+            codes.iter().map(|&code| norms[code as usize]).collect()
+        }
+        None => {
+            columns::numbers(candidates.part, column, SortMode::Min, &candidates.rows).into_iter().map(norm).collect()
+        }
+    }
+}
+
 /// A document has a keyword once at the most.
 #[inline]
 fn highest(term: &Bm25, frequency: Frequency) -> u32 {
@@ -121,12 +149,10 @@ impl Scorer<'_, '_> {
     }
 
     fn norms(&mut self, term: &Bm25) -> &Values<f32> {
-        let Candidates { part, rows, .. } = self.candidates;
         let known = self.norms.iter().position(|(field, _)| *field == term.field);
         let place = known.unwrap_or_else(|| {
             let norms = match term.is_text {
-                true => Values::Each(columns::numbers(*part, term.field.column(), SortMode::Min, rows))
-                    .map(|length| term.norm(length.unwrap_or(i64::MAX))),
+                true => Values::Each(norms(term, self.candidates)),
                 false => Values::Same(term.norm(1)),
             };
             self.norms.push((term.field, norms));

@@ -75,6 +75,17 @@ fn count_from_statistics(pass: &Pass, driver: &List, statistics: &ListStatistics
     (at_least >= pass.count_limit || driver.is_disjoint && !pass.goal.names_matches).then_some(at_least)
 }
 
+/// What some candidates are wanted for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    /// They are from the counting scan, and are to be counted and ranked.
+    Count,
+    /// The counting scan has counted them already.
+    Rank,
+    /// They are from the ranking scan. Of those that need a probe, only the best get one.
+    Nominate,
+}
+
 /// One pass on its way. Its scans are in [`scan`](super::scan), and its probes in [`verify`](super::verify).
 pub struct Execution<'a, P> {
     pub snapshot: &'a Snapshot,
@@ -94,8 +105,10 @@ pub struct Execution<'a, P> {
     pub counters: Counters<'a>,
     pub top_k: TopK<'a>,
     /// From the counting scan, and waiting for probes.
-    pub sample: Vec<Candidates<'a>>,
+    pub sample: Vec<(Purpose, Candidates<'a>)>,
+    /// How many candidates those are, and how many of them are to be counted.
     pub sample_len: usize,
+    pub uncounted: usize,
     /// Likewise from the ranking scan.
     pub nominees: KthBest<'a>,
     /// By list, the work that it has taken in this group, and how much of all that came before the last pause.
@@ -131,11 +144,12 @@ impl<'a, P: Peers> Execution<'a, P> {
             by,
             score: is_scored.then(|| pass.score.clone()),
             presence: Presence::new(tests),
-            pruner: Pruner::new(by, top_k.ceiling().unwrap_or(i128::MAX)),
+            pruner: Pruner::new(by, top_k.ceiling().unwrap_or(i128::MAX), &pass.score),
             counters: Counters::new(snapshot, pass, !pass.lists[driver].is_disjoint),
             top_k,
             sample: Vec::new(),
             sample_len: 0,
+            uncounted: 0,
             nominees: KthBest::new(0, by, &pass.goal.sort, None),
             work: vec![0; pass.lists.len()],
             work_since_pause: 0,
@@ -165,7 +179,7 @@ impl<'a, P: Peers> Execution<'a, P> {
                 self.scan_to_rank(cursor).await?;
             }
 
-            let sampled = self.sample_len;
+            let sampled = self.uncounted;
             let missing = self.counters.total.missing();
             self.verify().await?;
             let counted = missing - self.counters.total.missing();
@@ -221,13 +235,16 @@ impl<'a, P: Peers> Execution<'a, P> {
     }
 
     /// Decides all that can be decided in this group, and collects the candidates that need nothing more.
-    /// Those of the counting scan `are_counted`.
-    pub fn refine(&mut self, mut candidates: Candidates<'a>, are_counted: bool) {
+    pub fn refine(&mut self, mut candidates: Candidates<'a>, purpose: Purpose) {
+        if candidates.is_empty() {
+            return;
+        }
         self.add_work(self.driver, candidates.len() as u64);
         candidates.sort();
         candidates.drop_deleted();
         self.filter(&mut candidates);
-        if !are_counted && !self.local_lists.is_empty() && order::is_led_by_score(&self.pass.goal.sort) {
+        if purpose == Purpose::Nominate && !self.local_lists.is_empty() && order::is_led_by_score(&self.pass.goal.sort)
+        {
             let threshold = self.ranking_threshold();
             self.score(&mut candidates);
             let keys = evaluate::keys(self.by, &candidates).into_iter().zip(&candidates.seqs);
@@ -245,12 +262,15 @@ impl<'a, P: Peers> Execution<'a, P> {
             are_open = are_open.zip(&candidates.have_open_frequencies(), |a, b| a | b);
         }
         let mut open = candidates.extract(&are_open);
-        self.collect(candidates, are_counted);
+        self.collect(candidates, purpose);
 
         if open.is_empty() {
-        } else if are_counted {
+            return;
+        }
+        if purpose != Purpose::Nominate {
             self.sample_len += open.len();
-            self.sample.push(open);
+            self.uncounted += if purpose == Purpose::Count { open.len() } else { 0 };
+            self.sample.push((purpose, open));
         } else {
             self.score(&mut open);
             // An upper bound of a score says nothing of its place if the lowest come first.
@@ -268,15 +288,32 @@ impl<'a, P: Peers> Execution<'a, P> {
     }
 
     /// Takes matches whose frequencies are all known.
-    pub fn collect(&mut self, mut matches: Candidates<'a>, are_counted: bool) {
-        if are_counted {
+    pub fn collect(&mut self, mut matches: Candidates<'a>, purpose: Purpose) {
+        if purpose == Purpose::Count {
             self.counters.collect(&mut matches);
         }
-        if self.pass.goal.depth > 0 && !matches.is_empty() {
-            self.score(&mut matches);
-            matches.frequencies.clear();
-            self.top_k.collect(&matches);
+        if self.pass.goal.depth == 0 || matches.is_empty() {
+            return;
         }
+        self.score(&mut matches);
+        matches.frequencies.clear();
+        let Some(bound) = evaluate::key_bounds(self.by, &matches) else { return self.top_k.collect(&matches) };
+        // Each share raises the threshold for the next, so that most matches never have their rows read.
+        let mut share = self.first_share();
+        let mut end = matches.len();
+        while end > 0 {
+            let threshold = self.top_k.threshold();
+            let competitive = (0..end).rev().filter(|&place| threshold.admits(bound(place), matches.seqs[place]));
+            let places: Vec<u32> = competitive.take(share).map(|place| place as u32).collect();
+            end = if places.len() < share { 0 } else { places[share - 1] as usize };
+            self.top_k.collect(&matches.pick(&places));
+            share = share.saturating_mul(2);
+        }
+    }
+
+    /// So many candidates are enough for a first threshold.
+    pub fn first_share(&self) -> usize {
+        self.pass.goal.depth.saturating_mul(2).saturating_add(16)
     }
 
     pub fn add_work(&mut self, list: usize, work: u64) {

@@ -9,7 +9,7 @@ use crate::condition::ListId;
 use crate::order::{self, NormalizedKey, Threshold};
 use crate::score::{Bm25, Score};
 use crate::step::Pass;
-use epochal_model::{FieldId, Seq, Signature, SortBy, SortKey};
+use epochal_model::{ColumnId, FieldId, Seq, Signature, SortBy, SortKey};
 use epochal_store::{Bounds, Interval, Masks, Numbers, Part, Postings, SUPERBLOCK, Superblock};
 use foldhash::HashMap;
 use smallvec::SmallVec;
@@ -36,35 +36,30 @@ pub struct Pruner<'a> {
     ceiling: NormalizedKey,
     /// Set if the best scores come first, once the terms have their weights.
     scores: Option<ScoreBounds>,
+    /// The first text that is scored.
+    text: Option<FieldId>,
 }
 
 impl<'a> Pruner<'a> {
-    pub fn new(by: &'a SortKey, ceiling: NormalizedKey) -> Pruner<'a> {
-        Pruner { by, ceiling, scores: None }
+    pub fn new(by: &'a SortKey, ceiling: NormalizedKey, score: &Score) -> Pruner<'a> {
+        let mut text = None;
+        score.for_each_term(&mut |term| text = text.or(term.is_text.then_some(term.field)));
+        Pruner { by, ceiling, scores: None, text }
     }
 
     pub fn set_score(&mut self, pass: &Pass, score: &Score, presence: &Presence) {
         self.scores = order::is_led_by_score(&pass.goal.sort).then(|| ScoreBounds::new(pass, score, presence));
     }
 
-    /// Cuts some blocks of a list into runs, to be taken best first.
-    pub fn runs(
-        &self,
-        part: Part<'a>,
-        postings: Postings<'a>,
-        blocks: Range<usize>,
-        has_codes: bool,
-    ) -> BinaryHeap<Run> {
-        let numbers = self.sorted_numbers(part);
-        // Without codes each posting of a run costs a row, so runs are as short as the bounds allow.
-        let len = if has_codes || !numbers.is_some_and(|it| postings.has_block_bounds(it)) { SUPERBLOCK } else { 1 };
-        let mut runs: Vec<Run> = (blocks.start / len..blocks.end.div_ceil(len))
-            .map(|run| (run * len).max(blocks.start)..((run + 1) * len).min(blocks.end))
+    /// Cuts some blocks of a list into their superblocks, to be taken best first.
+    pub fn runs(&self, part: Part<'a>, postings: Postings<'a>, blocks: Range<usize>) -> BinaryHeap<Run> {
+        let mut runs: Vec<Run> = (blocks.start / SUPERBLOCK..blocks.end.div_ceil(SUPERBLOCK))
+            .map(|run| (run * SUPERBLOCK).max(blocks.start)..((run + 1) * SUPERBLOCK).min(blocks.end))
             .map(|Range { start, end }| Run { best_key: NormalizedKey::MIN, end, start })
             .collect();
-        match numbers {
+        match self.sorted_numbers(part) {
             Some(numbers) => postings.each_bounds(numbers, blocks.clone(), |block, bounds| {
-                let best = &mut runs[block / len - blocks.start / len].best_key;
+                let best = &mut runs[block / SUPERBLOCK - blocks.start / SUPERBLOCK].best_key;
                 *best = self.best_within(bounds).max(*best);
             }),
             None => runs.iter_mut().for_each(|run| run.best_key = self.best_of_run(part, postings, run)),
@@ -108,6 +103,14 @@ impl<'a> Pruner<'a> {
                 scores.competitive(self.by, part, superblock, presence, least, wanted)
             }
             (None, _) => wanted,
+        }
+    }
+
+    /// The column whose codes bound a candidate's key, if there is one.
+    pub fn keyed_column(&self) -> Option<ColumnId> {
+        match self.by.by {
+            SortBy::Field(field, _) => Some(field.column()),
+            _ => self.text.map(FieldId::column),
         }
     }
 
@@ -159,6 +162,8 @@ struct ScoreBounds {
     /// The other scored words that signatures cover.
     words: SmallVec<[Word; 4]>,
     bounds: HashMap<(Class, u8), f64>,
+    /// For each class, the key that was last asked about, and the longest text that reaches it.
+    longest: HashMap<Class, (NormalizedKey, Option<u8>)>,
 }
 
 struct Word {
@@ -174,8 +179,16 @@ struct Word {
 enum Class {
     /// Only that the driver's is at most this.
     Driver(u32),
-    /// None of the driver and the [`Word`]s is repeated, and at most so many that are optional are present.
-    Once(usize),
+    /// How often the driver and the [`Word`]s are repeated, and that at most so many optional words are present.
+    Words(Repeats, usize),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Repeats {
+    None,
+    /// One of them is there twice, at the most.
+    One,
+    Many,
 }
 
 impl ScoreBounds {
@@ -196,8 +209,16 @@ impl ScoreBounds {
             }
         });
         let highest = score.bound(&Bm25::max_score);
-        let bounds = HashMap::default();
-        ScoreBounds { score: score.clone(), highest, driver: pass.driver, text, driver_repeated, words, bounds }
+        ScoreBounds {
+            score: score.clone(),
+            highest,
+            driver: pass.driver,
+            text,
+            driver_repeated,
+            words,
+            bounds: HashMap::default(),
+            longest: HashMap::default(),
+        }
     }
 
     fn lengths<'a>(&self, part: Part<'a>) -> Option<Numbers<'a>> {
@@ -255,41 +276,51 @@ impl ScoreBounds {
             }
         }
         if let Some(repeated) = self.driver_repeated {
-            let suspects = match superblock.has_codes() || !self.words.is_empty() {
-                true => superblock.signed_with(repeated, wanted - repeating),
-                false => wanted,
-            };
-            repeating = repeating | superblock.repeating(suspects);
+            repeating = repeating
+                | match superblock.has_codes() {
+                    true => superblock.signed_with(repeated, wanted - repeating),
+                    false => superblock.repeating(wanted - repeating),
+                };
         }
+        let often = superblock.signed_with(Signature::REPEATS_OFTEN, repeating);
 
-        let mut competitive = Masks::NONE;
-        let mut add = |bounds: &mut ScoreBounds, class: Class, postings: Masks| {
-            if !postings.is_empty()
-                && let Some(longest) = bounds.longest(by, class, least)
-            {
-                // A document without the text may score by its other fields.
-                let interval = Interval { values: i64::MIN..=longest.into(), or_missing: true };
-                competitive = competitive | superblock.within(lengths, &interval, postings).possible;
+        // Classes that allow the same length are tested together.
+        let mut by_length = SmallVec::<[(u8, Masks); 2]>::new();
+        let repeats = [(Repeats::None, wanted - repeating), (Repeats::One, repeating - often), (Repeats::Many, often)];
+        for (repeats, mut rest) in repeats {
+            for optional in 0..=COUNTED_WORDS {
+                if rest.is_empty() {
+                    break;
+                }
+                let more = more_than.get(optional).map_or(Masks::NONE, |&more| rest & more);
+                let class = Class::Words(repeats, if optional < COUNTED_WORDS { optional } else { usize::MAX });
+                if let Some(longest) = self.longest(by, class, least) {
+                    match by_length.iter_mut().find(|(length, _)| *length == longest) {
+                        Some((_, postings)) => *postings = *postings | (rest - more),
+                        None => by_length.push((longest, rest - more)),
+                    }
+                }
+                rest = more;
             }
-        };
-        let mut rest = wanted - repeating;
-        for (count, more) in more_than.into_iter().enumerate() {
-            add(self, Class::Once(count), rest - more);
-            rest = rest & more;
         }
-        add(self, Class::Once(usize::MAX), rest);
-        add(self, Class::Driver(u32::MAX), repeating);
-        competitive
+        by_length.into_iter().fold(Masks::NONE, |competitive, (longest, postings)| {
+            // A document without the text may score by its other fields.
+            let interval = Interval { values: i64::MIN..=longest.into(), or_missing: true };
+            competitive | superblock.within(lengths, &interval, postings).possible
+        })
     }
 
     /// The highest length code at which a class is competitive, if it is at any.
     fn longest(&mut self, by: &SortKey, class: Class, least: NormalizedKey) -> Option<u8> {
-        let mut is_competitive = |length: u8| order::score_key(by, self.bound(class, length)) >= least;
-        let mut longest = is_competitive(0).then_some(0)?;
-        for bit in (0..u8::BITS).rev() {
-            longest |= u8::from(is_competitive(longest | 1 << bit)) << bit;
+        if let Some(&(_, longest)) = self.longest.get(&class).filter(|(key, _)| *key == least) {
+            return longest;
         }
-        Some(longest)
+        let mut is_competitive = |length: u8| order::score_key(by, self.bound(class, length)) >= least;
+        let longest = is_competitive(0).then(|| {
+            (0..u8::BITS).rev().fold(0, |longest, bit| longest | u8::from(is_competitive(longest | 1 << bit)) << bit)
+        });
+        self.longest.insert(class, (least, longest));
+        longest
     }
 
     /// The highest score in a class, among texts whose length code is at least this.
@@ -298,24 +329,44 @@ impl ScoreBounds {
             return known;
         }
         let bound = match class {
-            Class::Driver(frequency) => self.score.bound(&|term| match term.list == self.driver && term.is_text {
+            Class::Driver(frequency) => self.score.bound(&|term| match self.is_driver(term) {
                 true => term.score(frequency, term.norm(length.into())),
                 false => term.max_score(),
             }),
-            Class::Once(optional) => self.bound_once(optional, length),
+            Class::Words(Repeats::None, optional) => self.bound_at(1, optional, length),
+            Class::Words(Repeats::One, optional) => self.bound_with_one_repeat(optional, length),
+            Class::Words(Repeats::Many, optional) => self.bound_at(u32::MAX, optional, length),
         };
         *self.bounds.entry((class, length)).or_insert(bound)
     }
 
-    fn bound_once(&self, optional: usize, length: u8) -> f64 {
-        let word = |term: &Bm25| self.words.iter().find(|word| word.id == term.list);
-        let once = |term: &Bm25| term.score(1, term.norm(length.into()));
+    fn bound_with_one_repeat(&self, optional: usize, length: u8) -> f64 {
+        let all_twice = self.bound_at(2, optional, length);
+        // A query may name a word several times, and then each of those gains by the repeat.
+        let mut gains = HashMap::<u64, f64>::default();
+        self.score.for_each_term(&mut |term| {
+            let word = self.word(term).map(|word| word.repeated);
+            if let Some(Signature(word)) = word.or(self.driver_repeated.filter(|_| self.is_driver(term))) {
+                let [once, twice] = [1, 2].map(|frequency| term.score(frequency, term.norm(length.into())));
+                *gains.entry(word).or_default() += f64::from(twice) - f64::from(once);
+            }
+        });
+        let gain = gains.into_values().fold(0.0, f64::max);
+        match self.score.is_bounded_by_sum() {
+            true => all_twice.min((self.bound_at(1, optional, length) + gain) * ROUNDING),
+            false => all_twice,
+        }
+    }
+
+    /// The highest score if no frequency of the driver or a [`Word`] is above this.
+    fn bound_at(&self, frequency: u32, optional: usize, length: u8) -> f64 {
+        let present = |term: &Bm25| term.score(frequency, term.norm(length.into()));
+        let is_optional = |term: &Bm25| self.word(term).is_some_and(|word| !word.is_required);
         let bound = |with_optional: bool| {
-            self.score.bound(&|term| match word(term) {
-                Some(word) if !word.is_required && !with_optional => 0.0,
-                Some(_) => once(term),
-                None if term.list == self.driver && term.is_text => once(term),
-                None => term.max_score(),
+            self.score.bound(&|term| match self.word(term).is_some() || self.is_driver(term) {
+                true if is_optional(term) && !with_optional => 0.0,
+                true => present(term),
+                false => term.max_score(),
             })
         };
         if optional == 0 {
@@ -324,9 +375,17 @@ impl ScoreBounds {
             return bound(true);
         }
         let mut gains = Vec::new();
-        self.score.for_each_term(&mut |term| gains.extend(word(term).filter(|it| !it.is_required).map(|_| once(term))));
+        self.score.for_each_term(&mut |term| gains.extend(is_optional(term).then(|| present(term))));
         gains.sort_by(|a, b| b.total_cmp(a));
         let gain: f64 = gains.into_iter().take(optional).map(f64::from).sum();
         bound(true).min((bound(false) + gain) * ROUNDING)
+    }
+
+    fn word(&self, term: &Bm25) -> Option<&Word> {
+        self.words.iter().find(|word| word.id == term.list)
+    }
+
+    fn is_driver(&self, term: &Bm25) -> bool {
+        term.list == self.driver && term.is_text
     }
 }

@@ -2,12 +2,12 @@
 
 use super::Peers;
 use super::candidates::{Candidates, Frequency, Values};
-use super::pass::Execution;
+use super::pass::{Execution, Purpose};
 use super::prefilter::{Prefilter, Prefiltered};
 use super::probe::ListReader;
 use super::pruning::Run;
 use crate::order::{NormalizedKey, Threshold};
-use epochal_model::{Error, Term};
+use epochal_model::{ColumnId, Error, Term};
 use epochal_store::{Masks, Part, Postings, SUPERBLOCK, Superblock, Verdict};
 use std::ops::Range;
 
@@ -51,8 +51,10 @@ impl<'a, P: Peers> Execution<'a, P> {
     /// Goes on until the count should reach its limit, or `at_least` more matches should be found, if `match_rate` of the
     /// sample match. Tells whether it stopped short of that because the sample is full.
     pub async fn scan_to_count(&mut self, cursor: &mut Cursor, at_least: u64, match_rate: f64) -> bool {
-        let missing =
-            |this: &Self| this.counters.total.missing().max(at_least) as f64 - match_rate * this.sample_len as f64;
+        let missing = |this: &Self| {
+            let to_count = this.counters.total.missing() as f64 - match_rate * this.uncounted as f64;
+            to_count.max(at_least as f64 - match_rate * this.sample_len as f64)
+        };
         while !cursor.is_at_end(self.reader) && missing(self) > 0.0 {
             let mut source = self.source(*cursor);
             while !source.blocks.is_empty() && missing(self) > 0.0 {
@@ -88,45 +90,66 @@ impl<'a, P: Peers> Execution<'a, P> {
         certain.0[..taken - first].fill(0);
         possible.0[..taken - first].fill(0);
 
-        let competitive = match self.pass.goal.depth {
-            0 => Masks::NONE,
-            _ => {
-                let least = least_key(source, self.top_k.threshold(), source.blocks.end);
-                self.pruner.competitive(source.part, &mut source.superblock, &mut self.presence, least, certain)
-            }
-        };
-        let only_counted = certain - competitive;
-        self.count(source, only_counted);
-        let mut candidates = self.no_candidates(source.part);
-        self.append(source, possible - only_counted, filtered, &mut candidates);
-        if !candidates.is_empty() {
-            self.refine(candidates, true);
+        self.count(source, certain);
+        if self.pass.goal.depth > 0 {
+            let mut candidates = self.no_candidates(source.part);
+            self.rank(source, certain, filtered, Purpose::Rank, &mut candidates);
+            self.refine(candidates, Purpose::Rank);
         }
+        let mut candidates = self.no_candidates(source.part);
+        self.append(source, possible - certain, filtered, Purpose::Count, &mut candidates);
+        self.refine(candidates, Purpose::Count);
         taken
     }
 
-    /// Counts postings that are sure to match if they are alive, and have no chance of the top k.
+    /// Counts postings that are sure to match if they are alive.
     fn count(&mut self, source: &mut Source<'a>, postings: Masks) {
-        if postings.is_empty() {
+        if postings.is_empty() || self.counters.total.missing() == 0 {
             return;
         }
         let mut matches = Candidates::new(source.part, &self.pass.lists);
         source.superblock.append_seqs(&postings, &mut matches.seqs);
-        for column in self.counters.wanted_columns(source.part) {
-            let ordinals = source.part.keywords(column).and_then(|it| source.superblock.ordinals(it, &postings));
-            matches.ordinals.extend(ordinals.map(|ordinals| (column, ordinals)));
-        }
+        self.counters
+            .wanted_columns(source.part)
+            .for_each(|column| append_codes(source, column, &postings, &mut matches));
         self.add_work(self.driver, matches.len() as u64 / 4);
         matches.drop_deleted();
         self.counters.collect(&mut matches);
+    }
+
+    /// Makes candidates of the competitive ones of some postings. While many are, a few at a time go to the collectors, and
+    /// raise the threshold for the rest.
+    fn rank(
+        &mut self,
+        source: &mut Source<'a>,
+        mut postings: Masks,
+        filtered: Masks,
+        purpose: Purpose,
+        out: &mut Candidates<'a>,
+    ) {
+        let mut share = self.first_share().max(if purpose == Purpose::Nominate { self.nominees.wanted() } else { 0 });
+        loop {
+            let threshold =
+                if purpose == Purpose::Nominate { self.ranking_threshold() } else { self.top_k.threshold() };
+            let least = least_key(source, threshold, source.superblock.blocks().end);
+            postings =
+                self.pruner.competitive(source.part, &mut source.superblock, &mut self.presence, least, postings);
+            if postings.len() / 3 <= share {
+                return self.append(source, postings, filtered, purpose, out);
+            }
+            let newest = postings.newest(share);
+            self.append(source, newest, filtered, purpose, out);
+            self.refine(std::mem::replace(out, self.no_candidates(source.part)), purpose);
+            postings = postings - newest;
+            share = share.saturating_mul(3);
+        }
     }
 
     /// Finds the competitive postings among all that the counting scan has not come to.
     pub async fn scan_to_rank(&mut self, mut cursor: Cursor) -> Result<(), Error> {
         while !cursor.is_at_end(self.reader) {
             let mut source = self.source(cursor);
-            let has_codes = source.superblock.has_codes();
-            let mut runs = self.pruner.runs(source.part, source.postings, source.blocks.clone(), has_codes);
+            let mut runs = self.pruner.runs(source.part, source.postings, source.blocks.clone());
             let mut candidates = self.no_candidates(source.part);
             self.add_work(self.driver, 1 + source.blocks.len() as u64 / 8);
 
@@ -140,16 +163,14 @@ impl<'a, P: Peers> Execution<'a, P> {
                     self.rank_run(&mut source, start..end, least, &mut candidates);
                 }
                 if candidates.len() >= MIN_RANKED_BATCH {
-                    self.refine(std::mem::replace(&mut candidates, self.no_candidates(source.part)), false);
+                    self.refine(std::mem::replace(&mut candidates, self.no_candidates(source.part)), Purpose::Nominate);
                 }
                 if self.nominees.held >= self.round_candidates() {
                     self.verify().await?;
                 }
                 self.pause_if_due().await;
             }
-            if !candidates.is_empty() {
-                self.refine(candidates, false);
-            }
+            self.refine(candidates, Purpose::Nominate);
             cursor = Cursor { postings: cursor.postings + 1, block: None };
         }
         Ok(())
@@ -168,9 +189,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             return self.add_work(self.driver, 8);
         }
         let Prefiltered { matching, filtered } = self.prefilter(source, wanted);
-        let competitive =
-            self.pruner.competitive(source.part, &mut source.superblock, &mut self.presence, least, matching.possible);
-        self.append(source, competitive, filtered, out);
+        self.rank(source, matching.possible, filtered, Purpose::Nominate, out);
     }
 
     fn source(&self, cursor: Cursor) -> Source<'a> {
@@ -211,12 +230,22 @@ impl<'a, P: Peers> Execution<'a, P> {
     }
 
     /// Makes candidates of some postings, with all that the superblock tells of them.
-    fn append(&mut self, source: &mut Source<'a>, postings: Masks, filtered: Masks, out: &mut Candidates<'a>) {
+    fn append(
+        &mut self,
+        source: &mut Source<'a>,
+        postings: Masks,
+        filtered: Masks,
+        purpose: Purpose,
+        out: &mut Candidates<'a>,
+    ) {
         if postings.is_empty() {
             return;
         }
         let len = out.len();
         source.superblock.append_seqs(&postings, &mut out.seqs);
+        let counted = self.counters.wanted_columns(source.part).filter(|_| purpose == Purpose::Count);
+        let keyed = self.pruner.keyed_column().filter(|_| self.pass.goal.depth > 0);
+        counted.chain(keyed).for_each(|column| append_codes(source, column, &postings, out));
         if out.is_filtered != Values::Same(true) || !(postings - filtered).is_empty() {
             filtered.append(&postings, out.is_filtered.each_mut(len), |is_filtered| is_filtered);
         }
@@ -236,6 +265,25 @@ impl<'a, P: Peers> Execution<'a, P> {
         if self.work_since_pause >= WORK_BETWEEN_PAUSES {
             self.work_since_pause = 0;
             self.peers.pause().await;
+        }
+    }
+}
+
+/// Adds the postings' codes in a column to the candidates that they have just become, if the list has any.
+fn append_codes<'a>(source: &mut Source<'a>, column: ColumnId, postings: &Masks, out: &mut Candidates<'a>) {
+    let Source { part, superblock, .. } = source;
+    let Some(numbers) = part.numbers(column).or_else(|| Some(part.keywords(column)?.ordinals())) else { return };
+    match out.codes.iter_mut().find(|(id, _)| *id == column) {
+        // Two collectors may want the same column.
+        Some((_, codes)) if codes.len() == out.seqs.len() => {}
+        Some((_, codes)) => {
+            assert!(superblock.append_codes(numbers, postings, codes), "all of a list has codes or none")
+        }
+        None => {
+            let mut codes = Vec::new();
+            if superblock.append_codes(numbers, postings, &mut codes) {
+                out.codes.push((column, codes));
+            }
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::candidates::{Candidates, Frequency, Values};
 use super::evaluate::Truth;
-use super::pass::Execution;
+use super::pass::{Execution, Purpose};
 use super::{Peers, probe};
 use crate::packing::PackedSeqs;
 use crate::step::{List, ProbedList, Reply, Request, Step, unexpected};
@@ -29,10 +29,11 @@ struct Address {
 
 impl<'a, P: Peers> Execution<'a, P> {
     pub async fn verify(&mut self) -> Result<(), Error> {
-        let mut batches = std::mem::take(&mut self.sample);
-        let counted = batches.len();
+        // The nominees go first, since they raise the threshold most.
+        let nominees = self.nominees.take(self.top_k.threshold()).into_iter().map(|batch| (Purpose::Nominate, batch));
+        let (purposes, mut batches): (Vec<_>, Vec<_>) = nominees.chain(std::mem::take(&mut self.sample)).unzip();
         self.sample_len = 0;
-        batches.extend(self.nominees.take(self.top_k.threshold()));
+        self.uncounted = 0;
         if batches.is_empty() {
             return Ok(());
         }
@@ -40,10 +41,10 @@ impl<'a, P: Peers> Execution<'a, P> {
         if !self.is_weighed() {
             self.weigh();
         }
-        for (number, mut batch) in batches.into_iter().enumerate() {
+        for (purpose, mut batch) in purposes.into_iter().zip(batches) {
             batch.retain(&self.truths(&batch).map(|truth| truth == Truth::Yes));
             self.add_work(self.driver, batch.len() as u64);
-            self.collect(batch, number < counted);
+            self.collect(batch, purpose);
             self.pause_if_due().await;
         }
         Ok(())

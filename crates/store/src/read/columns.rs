@@ -6,6 +6,7 @@ use crate::column::{Bounds, Column, ColumnKey};
 use crate::memtable::Memtable;
 use crate::segment::{Cells, Encoding, SourceColumn};
 use crate::{Key, RowId};
+use std::ops::RangeInclusive;
 
 /// How many rows ahead a gather starts its cache misses.
 const AHEAD: usize = 64;
@@ -90,6 +91,14 @@ impl<'a> Numbers<'a> {
                 });
             }
         }
+    }
+
+    /// Turns its [codes](crate::Superblock::append_codes) back into values, as far as that can be done: for each, the range
+    /// that the value is in, unless the row has none.
+    pub fn decoder(&self) -> Option<impl Fn(u32) -> Option<RangeInclusive<i64>> + use<'a>> {
+        let encoding = self.encoding()?;
+        let bounds = self.bounds();
+        Some(move |code| (code > 0).then(|| encoding.values(bounds, code)))
     }
 
     /// How long lists have its values beside their postings, if they do.

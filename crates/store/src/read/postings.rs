@@ -4,7 +4,7 @@ use super::Numbers;
 use crate::codec::{bisect, gallop, prefetch};
 use crate::column::Bounds;
 use crate::memtable::{Extent, Memtable, offset};
-use crate::segment::{Decoded, List, Payload};
+use crate::segment::{Decoded, Extremes, List, Payload};
 use crate::{BLOCK, Key, Mask, mask};
 use epochal_model::Seq;
 use std::hint::select_unpredictable;
@@ -165,9 +165,9 @@ impl<'a> Postings<'a> {
         }
     }
 
-    /// Whether each block has bounds of its own in a column.
-    pub fn has_block_bounds(&self, numbers: Numbers<'a>) -> bool {
-        matches!(self.of, Of::Segment(list) if list.bounds(numbers.key()).is_some())
+    pub(super) fn extremes(&self, numbers: Numbers<'a>) -> Option<Extremes<'a>> {
+        let Of::Segment(list) = self.of else { return None };
+        list.extremes(numbers.key())
     }
 
     /// Visits some blocks with their bounds in a column. For short lists and in memtables, they are those of the part.

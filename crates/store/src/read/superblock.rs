@@ -1,10 +1,10 @@
 //! Tests up to 4,096 postings of one list at once, by the cheapest means that the list has.
 //!
 //! A column is judged by the bounds of the whole part, then by those of each block, and then by the codes in the list's
-//! payload. Only a list without a payload has its rows read. Tests know nothing of deletions.
+//! payload. A list without codes has the extremes of its blocks, and only what those leave open has its rows read. Tests know nothing of deletions.
 
 use super::columns::Numbers;
-use super::{Keywords, Part, Postings};
+use super::{Part, Postings};
 use crate::column::{Bounds, ColumnKey};
 use crate::mask::{self, Masks, Verdict};
 use crate::rank::ones;
@@ -187,6 +187,12 @@ impl<'a> Superblock<'a> {
             return skimmed;
         }
         let Verdict { certain, possible } = self.within_by_codes(numbers, interval, open).unwrap_or_else(|| {
+            let mut open = open;
+            if let Some(extremes) = self.postings.extremes(numbers)
+                && !(interval.or_missing && numbers.bounds().missing)
+            {
+                extremes.narrow(self.blocks(), &interval.values, &mut open.0);
+            }
             let passes = |value: Option<i64>| value.map_or(interval.or_missing, |it| interval.values.contains(&it));
             Verdict::exactly(open.filter(self.read_rows(numbers, &open).into_iter().map(passes)))
         });
@@ -224,17 +230,18 @@ impl<'a> Superblock<'a> {
         wanted.blocks().for_each(|(place, mask)| self.postings.frequencies(first + place, mask, frequencies));
     }
 
-    /// One more than each posting's ordinal, or 0 if it has no keyword. `None` if the list has no codes for the column.
-    pub fn ordinals(&mut self, keywords: Keywords<'a>, wanted: &Masks) -> Option<Vec<u32>> {
-        let payload = self.postings.payload()?;
-        let slice = payload.codes(self.number, keywords.ordinals().key())?;
-        debug_assert_eq!(keywords.ordinals().bounds().min, 0, "a segment keeps only the keywords that are in use");
-        let mut ordinals = Vec::with_capacity(wanted.len());
-        self.each_block(&payload, slice, wanted, |place, codes| match slice.bytes_per_block {
-            BLOCK => mask::extend(&mut ordinals, wanted.0[place], |at| codes[at].into()),
-            _ => mask::extend(&mut ordinals, wanted.0[place], |at| u16::from_le_bytes(codes.as_chunks().0[at]).into()),
+    /// Appends the postings' codes in a column, and tells whether the list has any. The code of a keyword is one more than
+    /// its ordinal, and that of no value is 0.
+    pub fn append_codes(&mut self, numbers: Numbers<'a>, wanted: &Masks, out: &mut Vec<u32>) -> bool {
+        let slice = |payload: Payload<'a>| Some((payload, payload.codes(self.number, numbers.key())?));
+        let Some((payload, slice)) = self.postings.payload().and_then(slice) else { return false };
+        out.reserve(wanted.len());
+        self.each_block(&payload, slice, wanted, |place, codes| match (slice.bytes_per_block, wanted.0[place]) {
+            (BLOCK, mask) => mask::extend(out, mask, |at| codes[at].into()),
+            (_, Mask::MAX) => out.extend(codes.as_chunks().0.iter().map(|&code| u32::from(u16::from_le_bytes(code)))),
+            (_, mask) => mask::extend(out, mask, |at| u16::from_le_bytes(codes.as_chunks().0[at]).into()),
         });
-        Some(ordinals)
+        true
     }
 
     fn within_by_codes(&mut self, numbers: Numbers<'a>, interval: &Interval, wanted: Masks) -> Option<Verdict> {

@@ -58,6 +58,20 @@ impl Encoding {
         }
     }
 
+    /// The values that a code may stand for. It is not 0.
+    #[inline]
+    pub fn values(&self, column: Bounds, code: u32) -> RangeInclusive<i64> {
+        match self {
+            Encoding::Exact { .. } => {
+                let value = column.min.wrapping_add_unsigned(u64::from(code) - 1);
+                value..=value
+            }
+            Encoding::Quantiles(lowest) => {
+                lowest[code as usize - 1]..=lowest.get(code as usize).map_or(column.max, |next| next - 1)
+            }
+        }
+    }
+
     pub fn codes(&self, column: Bounds, range: &RangeInclusive<i64>) -> CodeRanges {
         let low = column.min.max(*range.start());
         let high = column.max.min(*range.end());
@@ -88,7 +102,7 @@ proptest::proptest! {
         for &value in &values {
             let code = encoding.code(bounds, value);
             let is_within = (low..=high).contains(&value);
-            assert!((1..=255).contains(&code));
+            assert!((1..=255).contains(&code) && encoding.values(bounds, code).contains(&value));
             assert!(certain.contains(&code) <= is_within && is_within <= possible.contains(&code));
         }
     }

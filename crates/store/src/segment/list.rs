@@ -4,14 +4,15 @@
 //! have an item for each block, so that a search can judge a block without reading it:
 //!
 //! ```text
-//! list   = payload? (last offset:u32)* (start:u32)* (highest frequency:u8)* bounds* map? block*
+//! list   = payload? (last offset:u32)* (start:u32)* (highest frequency:u8)* bounds* extremes? map? block*
 //! bounds = (lowest highest (some row has none:u8)?)*          for each bounded column, as distances from its minimum
 //! ```
 //!
-//! A very common term also has a [`map`]. A list of any length may have a [`payload`](super::payload).
+//! A very common term also has a [`map`]. One without codes has [`extremes`]. A list of any length may have a [`payload`](super::payload).
 
 use super::block::{Block, Decoded, Finder, OVERREAD};
 use super::dictionary::Entry;
+use super::extremes::{self, Extremes};
 use super::lines::{Lines, Window};
 use super::map;
 use super::payload::{Contents, Payload};
@@ -159,11 +160,32 @@ impl<'a> List<'a> {
         saturated.into_iter().zip(frequencies).for_each(|(place, frequency)| out[place] = frequency.max(out[place]));
     }
 
+    /// A column's extremes, if they are stored.
+    pub fn extremes(&self, key: ColumnKey) -> Option<Extremes<'a>> {
+        let mut start = self.extremes_start();
+        for (Cells { layout, .. }, bytes) in self.columns_with_extremes() {
+            if layout.key == key {
+                return Some(Extremes { file: self.file, layout, start, blocks: self.blocks() });
+            }
+            start += 2 * bytes * self.blocks();
+        }
+        None
+    }
+
+    fn columns_with_extremes(&self) -> impl Iterator<Item = (Cells<'a>, usize)> {
+        let has_extremes = extremes::are_kept(self.len) && !self.payload.is_long;
+        extremes::columns(self.rows).take_while(move |_| has_extremes)
+    }
+
+    fn extremes_start(&self) -> usize {
+        let bounds = self.rows.bounded_columns().map(|cells| bounds_bytes(cells.layout));
+        self.start + (SKIP_BYTES + bounds.sum::<usize>()) * self.blocks()
+    }
+
     /// Where its map is, if it has one.
     fn map(&self) -> Option<usize> {
-        let bounds = self.rows.bounded_columns().map(|cells| bounds_bytes(cells.layout));
-        map::is_kept(self.len, self.rows.seqs())
-            .then(|| self.start + (SKIP_BYTES + bounds.sum::<usize>()) * self.blocks())
+        let extremes = || self.columns_with_extremes().map(|(_, bytes)| 2 * bytes * self.blocks()).sum::<usize>();
+        map::is_kept(self.len, self.rows.seqs()).then(|| self.extremes_start() + extremes())
     }
 
     /// Looks for seqs. Whether one is present cannot be predicted, so the absent may be reported too, with the block

@@ -2,6 +2,7 @@
 
 use super::block::{self, Block, OVERREAD};
 use super::dictionary::DictionaryWriter;
+use super::extremes::{self, ExtremesWriter};
 use super::list::SKIP_BYTES;
 use super::map::{self, MapWriter};
 use super::payload::PayloadWriter;
@@ -28,6 +29,8 @@ pub struct ListWriter<'a> {
     term: Vec<u8>,
     /// Each bounded column, with its bounds so far.
     columns: Vec<(Cells<'a>, Vec<u8>)>,
+    /// For each of them, its extremes so far, if it keeps any.
+    extremes: Vec<Option<ExtremesWriter>>,
     /// Postings that were offered, and may be of rows that the segment left out.
     offered: Vec<Posting>,
     admitted: Admitted,
@@ -55,6 +58,10 @@ impl<'a> ListWriter<'a> {
             payload: PayloadWriter::new(rows, min_long_postings),
             term: Vec::new(),
             columns: rows.bounded_columns().map(|cells| (cells, Vec::new())).collect(),
+            extremes: rows
+                .bounded_columns()
+                .map(|it| extremes::is_kept_for(it.layout).then(Default::default))
+                .collect(),
             offered: Vec::new(),
             admitted: Admitted { offsets: [0; _], frequencies: [0; _], rows: [0; _], signatures: [0; _], len: 0 },
             lasts: Vec::new(),
@@ -102,7 +109,7 @@ impl<'a> ListWriter<'a> {
             _ => Shape::List { len: len as u32, net },
         };
         if len > BLOCK {
-            self.put_long(len);
+            self.put_long(len, extremes::are_kept(len) && !payload.is_long);
         } else if let Shape::List { len: 1.., .. } = shape {
             block::put(&mut self.dictionary.out.buffer, None, &offsets[..len], &frequencies[..len]);
         }
@@ -159,11 +166,18 @@ impl<'a> ListWriter<'a> {
             self.columns.iter().map(|(cells, _)| reversed(cells.layout.bounds)).collect();
         // A row at a time, so that its record is verified once for all columns.
         let mut window = self.rows.file.window();
-        for &row in rows {
-            for ((cells, _), bounds) in self.columns.iter().zip(&mut found) {
-                let has_value = cells.each_value(&mut window, row, |value| bounds.include(value));
+        let wants_extremes = !self.payload.is_long();
+        for (place, &row) in rows.iter().enumerate() {
+            for (((cells, _), bounds), extremes) in self.columns.iter().zip(&mut found).zip(&mut self.extremes) {
+                let has_value = cells.each_value(&mut window, row, |value| {
+                    bounds.include(value);
+                    extremes.iter_mut().filter(|_| wants_extremes).for_each(|it| it.add(cells.layout, place, value));
+                });
                 bounds.missing |= !has_value;
             }
+        }
+        for ((cells, _), extremes) in self.columns.iter().zip(&mut self.extremes).filter(|_| wants_extremes) {
+            extremes.iter_mut().for_each(|extremes| extremes.end_block(cells.layout));
         }
         for ((cells, out), bounds) in self.columns.iter_mut().zip(found) {
             let column = cells.layout.bounds;
@@ -179,15 +193,19 @@ impl<'a> ListWriter<'a> {
         *left -= len;
     }
 
-    fn put_long(&mut self, len: usize) {
+    fn put_long(&mut self, len: usize, has_extremes: bool) {
         let map = if map::is_kept(len, self.rows.seqs()) { self.map(len) } else { Vec::new() };
         let bounds: usize = self.columns.iter().map(|(_, bounds)| bounds.len()).sum();
-        let blocks_start = (SKIP_BYTES * self.lasts.len() + bounds + map.len()) as u32;
+        let extremes = || self.extremes.iter().flatten().filter(|_| has_extremes);
+        let extremes_bytes: usize = extremes().map(ExtremesWriter::bytes).sum();
+        let blocks_start = (SKIP_BYTES * self.lasts.len() + bounds + extremes_bytes + map.len()) as u32;
         let out = &mut self.dictionary.out.buffer;
         out.extend(self.lasts.drain(..).flat_map(u32::to_le_bytes));
         out.extend(self.starts.drain(..).flat_map(|start| (blocks_start + start).to_le_bytes()));
         out.append(&mut self.highest_frequencies);
         self.columns.iter_mut().for_each(|(_, bounds)| out.append(bounds));
+        extremes().for_each(|extremes| extremes.put(out));
+        self.extremes.iter_mut().flatten().for_each(ExtremesWriter::clear);
         out.extend(map);
         out.append(&mut self.blocks);
     }

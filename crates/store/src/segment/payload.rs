@@ -197,6 +197,11 @@ impl<'a> PayloadWriter<'a> {
         }
     }
 
+    /// Whether the list is known by now to have a long payload.
+    pub fn is_long(&self) -> bool {
+        self.contents.is_some_and(|contents| contents.is_long)
+    }
+
     /// Appends what is left of the payload, and starts the next.
     #[inline]
     pub fn finish(&mut self, out: &mut Vec<u8>) -> Contents {

@@ -47,7 +47,7 @@ impl<'a> Aggregator<'a> {
 
     /// The column whose ordinals would spare it the rows of a part.
     pub fn wanted_column(&self, part: Part<'a>) -> Option<ColumnId> {
-        (!is_foregone(self.counted, part)).then_some(self.counted.column)
+        part.keywords(self.counted.column).filter(|_| !is_foregone(self.counted, part)).map(|_| self.counted.column)
     }
 
     fn calculate(&mut self, kind: FieldKind, arithmetic: &Arithmetic, numbers: Numbers, rows: &[RowId]) {
@@ -105,12 +105,12 @@ impl<'a> Aggregator<'a> {
 impl<'a> Collector<'a> for Aggregator<'a> {
     /// A document that has a value twice counts once.
     fn collect(&mut self, matches: &Candidates<'a>) {
-        let Candidates { part, ref rows, ref ordinals, .. } = *matches;
+        let Candidates { part, ref rows, .. } = *matches;
         if is_foregone(self.counted, part) {
             self.with_required += matches.len() as u64;
         } else if let Some(keywords) = part.keywords(self.counted.column) {
-            match ordinals.iter().find(|(column, _)| *column == self.counted.column) {
-                Some((_, codes)) => self.ordinals(part, keywords).add(codes),
+            match matches.codes_of(self.counted.column) {
+                Some(codes) => self.ordinals(part, keywords).add(codes),
                 None => {
                     let mut codes = Vec::with_capacity(rows.len());
                     keywords.ordinals().each_distinct(rows, |ordinal| codes.push(ordinal as u32 + 1));

@@ -43,6 +43,11 @@ impl<'a> KthBest<'a> {
         }
     }
 
+    /// How many more candidates it takes to have a threshold.
+    pub fn wanted(&self) -> usize {
+        if self.held == 0 { 0 } else { self.k.saturating_sub(self.leaders.len()) }
+    }
+
     /// Takes candidates with their keys. Those below `floor` are of no interest, whatever their place here.
     pub fn offer(&mut self, candidates: &Candidates<'a>, keys: &[NormalizedKey], floor: Threshold) {
         if let SortBy::Field(field, _) = self.by.by {
