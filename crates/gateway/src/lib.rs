@@ -18,7 +18,9 @@ mod write;
 
 pub use admission::Work;
 pub use epochal_coordinator::{Pin, PinInfo};
+pub use epochal_replica::{Phase, Timing};
 pub use epochal_search::{Profile, Speller, occurrences};
+pub use read::timeline::{SearchTimes, TimeSums};
 pub use read::{PinUse, Read, ReadOptions, Reader};
 pub use status::{Health, Queues, ReadHealth, ReplicaUsage};
 
@@ -52,6 +54,7 @@ struct Shared {
     admission: Arc<admission::Admission>,
     turns: Arc<Turns>,
     pool: Arc<Pool>,
+    recorder: Arc<read::timeline::Recorder>,
     /// The last renewal of each pin that is in use.
     renewals: Mutex<BTreeMap<Pin, Renewal>>,
     name: u64,
@@ -73,6 +76,7 @@ impl Gateway {
             admission: admission::Admission::new(host),
             turns: Turns::new(),
             pool: Pool::new(host.memory()),
+            recorder: Arc::default(),
             renewals: Mutex::default(),
             name: host.random(),
             ids_made: AtomicU64::new(0),
@@ -95,6 +99,11 @@ impl Gateway {
     /// The memory that its requests share.
     pub fn pool(&self) -> &Arc<Pool> {
         &self.0.pool
+    }
+
+    /// Where the time of its searches has gone.
+    pub fn search_times(&self) -> SearchTimes {
+        *self.0.recorder.times.lock()
     }
 
     /// How many replicas there are of everything.

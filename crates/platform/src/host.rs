@@ -70,6 +70,11 @@ impl Host {
         self.memory
     }
 
+    /// How many threads run its tasks.
+    pub fn workers(&self) -> usize {
+        tokio::runtime::Handle::current().metrics().num_workers()
+    }
+
     /// Runs a future as a task of this process.
     pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) -> Task {
         Task(Some(self.process.spawn(Box::pin(future))))
@@ -153,6 +158,14 @@ impl Host {
     /// Does nothing, unless a simulation has been told to fail at this place and number, in place of a bug.
     pub fn fail_point(&self, place: &dyn Display, number: u64) -> io::Result<()> {
         self.process.fail_point(place, number)
+    }
+
+    /// Does nothing, unless a simulation, in which work takes no time, has been told to stand in for slow cores.
+    pub async fn take_time(&self) {
+        let time = self.process.computing_time();
+        if !time.is_zero() {
+            tokio::time::sleep(time).await;
+        }
     }
 
     /// Monotonic time from an arbitrary origin. It runs on while the machine is suspended, as a lease needs.

@@ -26,6 +26,10 @@ pub(crate) trait Process: Send + Sync {
     fn fail_point(&self, _place: &dyn Display, _number: u64) -> io::Result<()> {
         Ok(())
     }
+    /// See [`Host::take_time`](crate::Host::take_time).
+    fn computing_time(&self) -> Duration {
+        Duration::ZERO
+    }
     fn now(&self) -> Duration;
     fn random(&self) -> u64;
     /// See [`Host::expose`](crate::Host::expose).

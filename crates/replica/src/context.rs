@@ -68,7 +68,7 @@ impl Context {
             match reply {
                 Ok(answer) => return Ok(answer),
                 Err(Refusal::Collected) => refusal = Refusal::Collected,
-                Err(Refusal::Behind) => {}
+                Err(Refusal::Behind | Refusal::Busy(_)) => {}
             }
         }
         Err(refusal)

@@ -24,10 +24,12 @@ mod node;
 mod partition;
 mod replica;
 mod routes;
+mod timing;
 
 pub use node::{Replicas, Stopped};
 pub use partition::{Budget, Edited, Editor, Payer, Survivor};
 pub use routes::{Hedge, Routes};
+pub use timing::{Phase, Timing};
 
 use bytes::Bytes;
 use epochal_platform::copying;

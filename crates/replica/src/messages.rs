@@ -2,6 +2,7 @@
 
 use crate::keeper::lineage::Lineage;
 use crate::partition::digests::Testimony;
+use crate::timing::Timing;
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, ProposalId, Report, Roster};
 use epochal_heat::Sample;
@@ -25,7 +26,7 @@ requests! {
     303 => ReadResults -> Result<Vec<ItemResult>, Refusal>,
     304 => ReadKeptResults -> Result<Option<Kept>, Refusal>,
     305 => Fetch -> Result<Vec<Option<Document>>, Refusal>,
-    306 => RunStep -> Result<Result<Answer, Error>, Refusal>,
+    306 => RunStep -> Result<StepReply, Refusal>,
     307 => CountWritten -> Result<Vec<u64>, Refusal>,
     308 => ReadLog -> Result<Vec<Bytes>, Refusal>,
     309 => BeginCopy -> Result<CopyOffer, Refusal>,
@@ -55,6 +56,8 @@ pub enum Refusal {
     Behind,
     /// It no longer keeps that, which means that the horizon has passed it.
     Collected,
+    /// It has so many steps of searches waiting that this one would have waited about so long.
+    Busy(Duration),
 }
 
 /// One partition's part of a batch.
@@ -245,8 +248,30 @@ pub struct RunStep {
     pub time_left: Duration,
     /// Whether it is part of an expensive search, and should give way to other requests.
     pub is_long: bool,
+    /// When the replica may decline it.
+    pub insistence: Insistence,
     /// Nodes that its gateway has found silent, and that a pass should ask last.
     pub silent_nodes: Vec<NodeId>,
+}
+
+/// When a replica is to take a step on.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Insistence {
+    /// If it can begin soon. Otherwise another replica will be asked.
+    UnlessBusy,
+    /// Unless its queue has been long for a while. Then the search is refused.
+    UnlessOverloaded,
+    /// However long its queue is.
+    Always,
+}
+
+/// What came of a step.
+#[derive(Serialize, Deserialize)]
+pub struct StepReply {
+    /// The answer, or why the search fails.
+    pub answer: Result<Answer, Error>,
+    /// Where its time went.
+    pub timing: Timing,
 }
 
 /// Asks how many postings have been written to each of some shards.

@@ -143,9 +143,14 @@ impl Replica {
         timeout(patience, progress.wait_for(|at| at.applied >= epoch)).await.map(drop).map_err(|_| Refusal::Behind)
     }
 
+    /// Like [`Replica::reach`], with the patience of a read.
+    pub async fn reach_soon(&self, epoch: Epoch) -> Result<(), Refusal> {
+        self.reach(epoch, BRIEF_WAIT).await
+    }
+
     /// An index exactly as it is at an epoch.
     pub async fn snapshot(&self, index: IndexId, epoch: Epoch) -> Result<Snapshot, Refusal> {
-        self.reach(epoch, BRIEF_WAIT).await?;
+        self.reach_soon(epoch).await?;
         self.store.snapshot(index, epoch).map_err(|unreadable| match unreadable {
             Unreadable::NotYet | Unreadable::Damaged => Refusal::Behind,
             Unreadable::Collected => Refusal::Collected,

@@ -1,8 +1,10 @@
-//! Gets an answer from a replica set, whichever of its replicas is dead, frozen or behind.
+//! Gets an answer from a replica set, whichever of its replicas is dead, frozen, behind or busy.
+
+mod steps;
 
 use crate::messages::Refusal;
 use epochal_coordinator::{Client, Roster};
-use epochal_model::{NodeId, ReplicaSet};
+use epochal_model::{GroupId, NodeId, ReplicaSet};
 use epochal_platform::Host;
 use epochal_platform::rpc::{self, Call, Request, Rpc};
 use futures::FutureExt;
@@ -35,9 +37,20 @@ pub struct Routes {
     coordinator: Arc<Client>,
     zone: String,
     shunned_until: Mutex<BTreeMap<(ReplicaSet, NodeId), Duration>>,
+    busy_until: Mutex<BTreeMap<NodeId, Duration>>,
+    /// The groups that have lately refused a step.
+    refusing_until: Mutex<BTreeMap<GroupId, Instant>>,
     /// The nodes that have let a request down, and have not been heard from since.
     silent: Mutex<Replicas>,
     credits: AtomicU32,
+}
+
+/// Why a replica is not the one to ask first, from the lightest reason to the gravest.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Doubt {
+    BusyUntil(Duration),
+    Shunned,
+    Unresponsive { is_shunned: bool },
 }
 
 /// When to ask a second replica without giving up on the first.
@@ -56,9 +69,17 @@ pub enum Hedge {
 impl Routes {
     /// Routes for a node in this zone.
     pub fn new(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>, zone: &str) -> Arc<Routes> {
-        let (host, rpc, coordinator) = (host.clone(), rpc.clone(), coordinator.clone());
-        let (shunned_until, credits) = (Mutex::default(), AtomicU32::new(MOST_CREDITS));
-        Arc::new(Routes { host, rpc, coordinator, zone: zone.into(), shunned_until, silent: Mutex::default(), credits })
+        Arc::new(Routes {
+            host: host.clone(),
+            rpc: rpc.clone(),
+            coordinator: coordinator.clone(),
+            zone: zone.into(),
+            shunned_until: Mutex::default(),
+            busy_until: Mutex::default(),
+            refusing_until: Mutex::default(),
+            silent: Mutex::default(),
+            credits: AtomicU32::new(MOST_CREDITS),
+        })
     }
 
     /// The zone that is asked first.
@@ -86,6 +107,21 @@ impl Routes {
     where
         R: Request<Reply = Result<T, Refusal>>,
     {
+        self.ask_unless_busy(set, request, hedge, due).await.ok().map(|(answer, _)| answer)
+    }
+
+    /// Gives the answer, and when the replica that gave it was asked. Only a step can be refused as busy, and that is
+    /// passed on unless another replica is at work on it.
+    async fn ask_unless_busy<T, R, Due: Future>(
+        &self,
+        set: ReplicaSet,
+        request: &R,
+        hedge: Hedge,
+        due: impl Fn() -> Due,
+    ) -> Result<(T, Instant), Refusal>
+    where
+        R: Request<Reply = Result<T, Refusal>>,
+    {
         let (mut patience, rounds_for_the_busy) = match hedge {
             Hedge::Soon => (PATIENCE, ROUNDS_FOR_THE_BUSY),
             // The wait is a few milliseconds, and a timer for it would wake every search once more.
@@ -103,7 +139,15 @@ impl Routes {
         let mut untried = idle.len();
         // Nearly always one replica is asked and answers, and that takes no allocation.
         let (mut waiting, mut calls) = (Replicas::new(), SmallVec::<[Call<R>; 2]>::new());
+        let mut sent = SmallVec::<[Instant; 2]>::new();
+        let mut busy = None;
         loop {
+            if let Some(busy) = busy
+                && !waiting.iter().any(|&node| self.rpc.is_responsive(roster.address(node)))
+            {
+                waiting.iter().for_each(|&silent| self.shun(set, silent));
+                return Err(busy);
+            }
             if !idle.is_empty() {
                 let node = idle.remove(0);
                 calls.push(match hedge {
@@ -112,6 +156,7 @@ impl Routes {
                     Hedge::Late => self.rpc.call_bulk(roster.address(node), request),
                 });
                 waiting.push(node);
+                sent.push(Instant::now());
                 untried = untried.saturating_sub(1);
             }
             let overdue = async {
@@ -125,6 +170,7 @@ impl Routes {
                 biased;
                 (place, reply) = first_reply(&mut calls) => {
                     let node = waiting.remove(place);
+                    let sent = sent.remove(place);
                     match reply {
                         Ok(Ok(answer)) => {
                             waiting[..place].iter().for_each(|&outrun| self.shun(set, outrun));
@@ -133,9 +179,14 @@ impl Routes {
                                 tracing::debug!("a silent replica held up a request to its group");
                             }
                             self.earn(if is_rationed { place as u32 * HEDGE_COST } else { 0 });
-                            return Some(answer);
+                            return Ok((answer, sent));
                         }
-                        Ok(Err(Refusal::Collected)) => return None,
+                        Ok(Err(Refusal::Collected)) => return Err(Refusal::Collected),
+                        Ok(Err(refusal @ Refusal::Busy(wait))) => {
+                            self.note_busy(node, wait);
+                            busy = Some(refusal);
+                            continue;
+                        }
                         Ok(Err(Refusal::Behind)) | Err(_) => self.shun(set, node),
                     }
                     idle.push(node);
@@ -197,11 +248,8 @@ impl Routes {
         // Each zone falls back on the next, so that their hedges do not all land on one.
         let own = replicas.iter().position(|&node| roster.member(node).zone == self.zone);
         replicas.rotate_left(own.unwrap_or(0));
-        let doubt = |&node: &NodeId| {
-            let shunned = self.shunned_until.lock().get(&(set, node)).is_some_and(|&until| self.host.now() < until);
-            (!self.rpc.is_responsive(roster.address(node)), shunned)
-        };
-        if replicas.first().is_some_and(|first| doubt(first) != (false, false)) {
+        let doubt = |&node: &NodeId| self.doubt(roster, set, node);
+        if replicas.first().and_then(doubt).is_some() {
             // Searching is most of a node's work. The other two share it, where one alone would have twice its own.
             if matches!(set, ReplicaSet::Group(_)) && self.host.random().is_multiple_of(2) {
                 replicas[1..].reverse();
@@ -209,6 +257,16 @@ impl Routes {
             replicas.sort_by_cached_key(doubt);
         }
         replicas
+    }
+
+    fn doubt(&self, roster: &Roster, set: ReplicaSet, node: NodeId) -> Option<Doubt> {
+        let is_shunned = self.shunned_until.lock().get(&(set, node)).is_some_and(|&until| self.host.now() < until);
+        match set {
+            _ if !self.rpc.is_responsive(roster.address(node)) => Some(Doubt::Unresponsive { is_shunned }),
+            _ if is_shunned => Some(Doubt::Shunned),
+            ReplicaSet::Group(_) => self.busy_until(node).map(Doubt::BusyUntil),
+            ReplicaSet::Partition(_) => None,
+        }
     }
 
     pub(crate) fn shun(&self, set: ReplicaSet, node: NodeId) {

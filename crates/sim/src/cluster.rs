@@ -32,6 +32,8 @@ pub enum Condition {
     SlowDisk(Duration),
     /// All that it sends or receives takes this much longer.
     SlowNetwork(Duration),
+    /// Each stretch of a search's step takes this long.
+    SlowSteps(Duration),
     /// Writes fail.
     DiskFull,
     /// The disk has little room left.
@@ -245,11 +247,12 @@ impl Cluster {
     fn enforce(&self) {
         let mut cuts = BTreeSet::new();
         for (node, machine) in self.machines.iter().enumerate() {
-            let (mut disk_delay, mut network_delay, mut disk_room) = Default::default();
+            let (mut disk_delay, mut network_delay, mut step_time, mut disk_room) = Default::default();
             for condition in self.conditions_of(node) {
                 match condition {
                     Condition::SlowDisk(delay) => disk_delay = delay,
                     Condition::SlowNetwork(delay) => network_delay = delay,
+                    Condition::SlowSteps(time) => step_time = time,
                     Condition::DiskRoom(bytes) => disk_room = Some(bytes),
                     Condition::Mute(others) => cuts.extend(others.into_iter().map(|other| (node, other))),
                     Condition::Deaf(others) => cuts.extend(others.into_iter().map(|other| (other, node))),
@@ -258,6 +261,7 @@ impl Cluster {
             }
             machine.set_disk_delay(disk_delay);
             machine.set_network_delay(network_delay);
+            machine.set_computing_time(step_time);
             machine.set_disk_full(self.has(node, &Condition::DiskFull));
             machine.set_disk_nearly_full(self.has(node, &Condition::DiskNearlyFull));
             machine.set_disk_room(disk_room);

@@ -1,7 +1,7 @@
-//! Whole clusters under open-loop traffic. Work takes no simulated time, so a slow network stands in for busy cores.
+//! Whole clusters under open-loop traffic. Work takes no simulated time, so a slow network or slow steps stand in for busy cores.
 
 use epochal_model::ErrorKind::Overloaded;
-use epochal_sim::Condition::{Down, Frozen, SlowNetwork};
+use epochal_sim::Condition::{Down, Frozen, SlowNetwork, SlowSteps};
 use epochal_sim::{Shape, Simulation};
 use futures::future::{join, join_all};
 use std::time::Duration;
@@ -66,5 +66,34 @@ fn requests_that_wait_together_do_not_each_fetch_the_catalog() {
         let few = bytes_for_each(20).await;
         let many = bytes_for_each(250).await;
         assert!(many < 2 * few, "{few} bytes for each of a few, and {many} for each of many");
+    });
+}
+
+#[test]
+fn a_busy_replicas_steps_go_to_its_peers_and_nothing_is_refused() {
+    Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        let slow = cluster.impose(&[2], &[SlowSteps(SECOND / 50)]);
+        assert_eq!(offer(simulation, 300, 3).await, [0, 0]);
+        cluster.lift(slow);
+    });
+}
+
+#[test]
+fn an_overloaded_group_refuses_searches_while_every_write_goes_through() {
+    Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        simulation.expect_overload();
+        let slow = cluster.impose(&[2, 5, 8], &[SlowSteps(SECOND / 100)]);
+        let writes = async {
+            let mut client = simulation.client();
+            client.timeout = SECOND;
+            for _ in 0..40 {
+                client.write(GATEWAY).await.unwrap();
+                sleep(SECOND / 10).await;
+            }
+        };
+        let [reads, _] = join(offer(simulation, 400, 5), writes).await.0;
+        assert!((100..1500).contains(&reads), "refused {reads}");
+        cluster.lift(slow);
+        assert_eq!(offer(simulation, 400, 1).await, [0, 0]);
     });
 }

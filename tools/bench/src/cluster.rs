@@ -4,6 +4,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use std::fs;
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -77,6 +78,14 @@ impl Cluster {
 impl Node {
     pub fn signal(&self, signal: Signal) -> Result<()> {
         Ok(kill_process(Pid::from_raw(self.pid).context("a bad pid")?, signal)?)
+    }
+
+    /// Lets all of its threads run on these cores only.
+    pub fn confine(&self, cores: Range<usize>) -> Result<()> {
+        let list = format!("{}-{}", cores.start, cores.end - 1);
+        let done = Command::new("taskset").args(["-a", "-p", "-c", &list, &self.pid.to_string()]).output();
+        ensure!(done.context("running taskset")?.status.success(), "{} cannot be confined to cores {list}", self.name);
+        Ok(())
     }
 
     /// Its resident memory that no file backs, in bytes, unless it has ended.

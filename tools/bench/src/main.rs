@@ -7,6 +7,7 @@ mod balance;
 mod curve;
 mod fault;
 mod flash_sale;
+mod hot_group;
 mod resize;
 mod stage;
 mod steady;
@@ -44,6 +45,8 @@ enum Scenario {
     FlashSale(flash_sale::Options),
     /// A multiple of the capacity, between two calm spells
     Surge(surge::Options),
+    /// A flood of searches for one term, whose group has few cores
+    HotGroup(hot_group::Options),
     /// Half an hour with a point in time, judged minute by minute and by memory and disk
     Sustained(sustained::Options),
     /// One node frozen or killed for 10 s
@@ -74,6 +77,7 @@ fn run(cli: Cli) -> Result<bool> {
         Scenario::Steady(options) => steady::run(&mut stage, &options),
         Scenario::FlashSale(options) => flash_sale::run(&mut stage, &options),
         Scenario::Surge(options) => surge::run(&mut stage, &options),
+        Scenario::HotGroup(options) => hot_group::run(&mut stage, &options),
         Scenario::Sustained(options) => sustained::run(&mut stage, &options),
         Scenario::Fault(options) => fault::run(&mut stage, &options),
         Scenario::Resize(options) => resize::run(&mut stage, &options),

@@ -3,10 +3,12 @@
 mod backup;
 mod metering;
 pub mod renewal;
+pub mod timeline;
 
 use crate::admission::turns::Turn;
 use crate::admission::{Ticket, Work};
 use crate::read::metering::Replies;
+use crate::read::timeline::Timeline;
 use crate::watermark::View;
 use crate::{Gateway, Pin, Shared, deadline, punctual};
 use bytes::Bytes;
@@ -16,9 +18,9 @@ use epochal_model::{
     Search, Seq, Slot, SourceFilter, Term,
 };
 use epochal_platform::Deadline;
-use epochal_replica::Hedge;
-use epochal_replica::messages::{Fetch, Refusal, RunStep, Wanted};
-use epochal_search::{Answer, Groups, Limits, Profile, Step, Watched};
+use epochal_replica::messages::{Fetch, Insistence, Refusal, RunStep, StepReply, Wanted};
+use epochal_replica::{Hedge, Phase, Timing};
+use epochal_search::{Answer, Groups, Limits, Plan, Profile, Step, Watched};
 use futures::future::{join, try_join_all};
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -76,6 +78,7 @@ struct Attempt {
     turn: Turn,
     account: Account,
     deadline: Deadline,
+    timeline: Timeline,
     /// Set when a replica says that the epoch has been collected.
     outlived: AtomicBool,
 }
@@ -84,6 +87,7 @@ struct Attempt {
 #[derive(Clone, Copy)]
 struct Means<'a> {
     account: &'a Account,
+    began: Instant,
     deadline: Instant,
 }
 
@@ -115,7 +119,7 @@ impl Gateway {
         body: impl Fn(Reader) -> F + Send + Sync,
     ) -> Result<Read<T>, Error> {
         let deadline = deadline(options.timeout);
-        let means = Means { account, deadline };
+        let means = Means { account, began: Instant::now(), deadline };
         let read = async {
             match options.pin {
                 Some(pin) => self.read_pinned(pin, options.min_epoch, means, &body).await,
@@ -204,7 +208,8 @@ impl Gateway {
         kind: Kind,
         body: impl Fn(Reader) -> F,
     ) -> Option<F::Output> {
-        let turn = match self.0.turns.take(ticket).await {
+        let timeline = Timeline::new(&self.0.recorder, epoch, means.began);
+        let turn = match timeline.during(Phase::GatewayQueue, self.0.turns.take(ticket)).await {
             Ok(turn) => turn,
             Err(overloaded) => return Some(Err(overloaded)),
         };
@@ -212,6 +217,7 @@ impl Gateway {
             turn,
             account: means.account.part(),
             deadline: Deadline::at(means.deadline),
+            timeline,
             outlived: AtomicBool::new(false),
         });
         let (gateway, catalog) = (self.0.clone(), view.catalog.clone());
@@ -253,6 +259,11 @@ impl Reader {
     /// When the read is given up. Whoever computes for long inside it must look, since no timer can interrupt that.
     pub fn deadline(&self) -> Deadline {
         self.attempt.deadline
+    }
+
+    /// Where its time has gone so far.
+    pub fn timing(&self) -> Timing {
+        self.attempt.timeline.timing()
     }
 
     /// Lets others go first, after about so many milliseconds of computing. Enough of that makes the read a long one.
@@ -381,7 +392,8 @@ impl Reader {
             }
             Ok::<_, Error>(places.into_iter().zip(found))
         });
-        for (place, document) in try_join_all(fetches.collect::<Vec<_>>()).await?.into_iter().flatten() {
+        let fetched = self.attempt.timeline.during(Phase::Fetch, try_join_all(fetches.collect::<Vec<_>>()));
+        for (place, document) in fetched.await?.into_iter().flatten() {
             documents[place] = document;
         }
         Ok(documents)
@@ -391,10 +403,13 @@ impl Reader {
     where
         R: epochal_platform::rpc::Request<Reply = Result<T, Refusal>>,
     {
-        self.gateway.routes.ask(set, request, hedge).await.ok_or_else(|| {
-            self.attempt.outlived.store(true, Relaxed);
-            collected()
-        })
+        self.gateway.routes.ask(set, request, hedge).await.ok_or_else(|| self.outlive())
+    }
+
+    /// Takes note that the epoch has been collected.
+    fn outlive(&self) -> Error {
+        self.attempt.outlived.store(true, Relaxed);
+        collected()
     }
 }
 
@@ -412,14 +427,26 @@ impl<'a> IndexAtEpoch<'a> {
 
 impl Groups for IndexAtEpoch<'_> {
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
-        let long_step = self.reader.attempt.turn.step(step.effort()).await?;
+        let Attempt { turn, timeline, .. } = &*self.reader.attempt;
+        let mark = timeline.begin_step();
+        let began = Instant::now();
+        let long_step = turn.step(step.effort()).await?;
         let is_long = long_step.is_some();
         let time_left = self.reader.deadline().left();
         let silent_nodes = self.reader.gateway.routes.silent_nodes();
         let Reader { epoch, .. } = *self.reader;
-        let request = RunStep { group, index: self.index.id, epoch, step, time_left, is_long, silent_nodes };
+        let insistence = Insistence::UnlessOverloaded;
+        let request =
+            RunStep { group, index: self.index.id, epoch, step, time_left, is_long, insistence, silent_nodes };
         let hedge = if is_long { Hedge::IfSilent } else { Hedge::Soon };
-        self.replies.admit(self.reader.ask(ReplicaSet::Group(group), &request, hedge).await??)
+        let reply = self.reader.gateway.routes.run_step(request, hedge).await;
+        let StepReply { answer, timing } = reply.ok_or_else(|| self.reader.outlive())?;
+        timeline.extend(mark, if is_long { timing.fill(Phase::GatewayQueue, began.elapsed()) } else { timing });
+        self.replies.admit(answer?)
+    }
+
+    fn note_plan(&self, plan: &Plan) {
+        self.reader.attempt.timeline.note_plan(plan);
     }
 
     fn limits(&self) -> Limits {

@@ -4,10 +4,10 @@ use super::{Traffic, role_names, state_name};
 use crate::failure::Result;
 use crate::reply::Reply;
 use crate::request::Request;
-use epochal_gateway::{Gateway, ReplicaUsage};
+use epochal_gateway::{Gateway, Phase, ReplicaUsage, SearchTimes};
 use epochal_model::{NodeState, NodeStatus, Progress, SetProgress, Status, TableUsage, Usage};
 use futures::future::join;
-use prometheus::{GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
+use prometheus::{CounterVec, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
 
 /// Whose metrics are wanted.
 #[derive(Clone, Copy, PartialEq)]
@@ -22,6 +22,7 @@ pub async fn scrape(request: Request<'_>, traffic: &Traffic, scope: Scope) -> Re
     request.finish_without_body()?;
     let gauges = Gauges(Registry::new());
     gauges.of_gateway(request.gateway);
+    gauges.of_searches(request.gateway.search_times());
     if scope == Scope::Cluster {
         let (status, usage) = join(request.gateway.status(), request.gateway.usage()).await;
         gauges.of_nodes(&status);
@@ -53,6 +54,17 @@ impl Gauges {
             "What requests have drawn from the memory that they share.",
             gateway.pool().drawn() as f64,
         );
+    }
+
+    fn of_searches(&self, SearchTimes { all, slow }: SearchTimes) {
+        let count = self.counters("searches_timed_total", "Searches: all, and those that took over 50 ms.", ["which"]);
+        let seconds = self.counters("search_phase_seconds_total", "Where their time went.", ["which", "phase"]);
+        for (which, sums) in [("all", all), ("slow", slow)] {
+            count([which], sums.searches as f64);
+            for (phase, time) in Phase::ALL.into_iter().zip(sums.phases) {
+                seconds([which, phase.name()], time.as_secs_f64());
+            }
+        }
     }
 
     fn of_nodes(&self, status: &Status) {
@@ -143,6 +155,13 @@ impl Gauges {
 
     fn one(&self, name: &str, help: &str, value: f64) {
         self.family(name, help, [])([], value);
+    }
+
+    /// Like [`Gauges::family`], for values that only grow.
+    fn counters<const N: usize>(&self, name: &str, help: &str, labels: [&str; N]) -> impl Fn([&str; N], f64) + use<N> {
+        let family = CounterVec::new(Opts::new(name, help).namespace("epochal"), &labels).expect("a valid name");
+        self.0.register(Box::new(family.clone())).expect("a distinct name");
+        move |values, value| family.with_label_values(&values).inc_by(value)
     }
 
     /// Returns the way to set its members.

@@ -1,6 +1,6 @@
 //! `"profile": true`. What a search costs here is steps and postings, so those are shown in place of Lucene's timings.
 
-use epochal_gateway::{Profile, Reader};
+use epochal_gateway::{Phase, Profile, Reader};
 use epochal_model::{Error, Found, Index, Search};
 use parking_lot::Mutex;
 use serde_json::{Value as Json, json};
@@ -30,6 +30,8 @@ impl Searcher<'_> {
             let id = format!("[group-{group}][{}][{shard}]", index.name);
             json!({"id": id, "shard": shard, "group": group, "steps": steps, "searches": [], "aggregations": []})
         };
+        let timing = self.reader.timing();
+        let micros = Phase::ALL.map(|phase| (phase.name(), timing.of(phase).as_micros() as u64));
         Some(json!({
             "plans": plans,
             "shards_touched": shards.len(),
@@ -38,6 +40,7 @@ impl Searcher<'_> {
             "postings_scanned": postings_scanned,
             "postings_moved": postings_moved,
             "documents_checked": documents_checked,
+            "time_in_micros": Json::from_iter(micros),
             "shards": Vec::from_iter(shards.into_iter().map(shard)),
         }))
     }

@@ -33,6 +33,7 @@ pub(super) struct Hardware {
     pub drive: Mutex<Drive>,
     pub bad_bit: Mutex<BadBit>,
     pub fail_point: Mutex<Option<FailPoint>>,
+    pub computing_time: Mutex<Duration>,
 }
 
 /// A bit that is flipped in the next buffers that are [exposed](Host::expose).
@@ -79,6 +80,7 @@ impl Machine {
                 drive,
                 bad_bit: Mutex::default(),
                 fail_point: Mutex::default(),
+                computing_time: Mutex::default(),
             }),
             process: Arc::default(),
         }
@@ -227,6 +229,11 @@ impl Machine {
     /// While set, its processes fail there each time.
     pub fn set_fail_point(&self, fail_point: Option<FailPoint>) {
         *self.hardware.fail_point.lock() = fail_point;
+    }
+
+    /// How long [`Host::take_time`] takes.
+    pub fn set_computing_time(&self, time: Duration) {
+        *self.hardware.computing_time.lock() = time;
     }
 
     /// Adds between half of this and all of it to each blocking or background job.

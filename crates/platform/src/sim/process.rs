@@ -174,6 +174,10 @@ impl Process for SimProcess {
         }
     }
 
+    fn computing_time(&self) -> Duration {
+        *self.hardware.computing_time.lock()
+    }
+
     fn fail_point(&self, place: &dyn Display, number: u64) -> io::Result<()> {
         let is_here = |at: &FailPoint| at.number == number && place.to_string() == at.place;
         let Some(FailPoint { mishap, .. }) = self.hardware.fail_point.lock().clone().filter(is_here) else {

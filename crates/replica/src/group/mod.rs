@@ -7,6 +7,7 @@ mod changes;
 mod feeds;
 pub mod pause;
 pub mod relay;
+pub mod scheduler;
 mod steps;
 
 pub(crate) use steps::run_step;

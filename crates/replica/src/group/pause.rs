@@ -27,9 +27,11 @@ impl Pause {
         Paused(self)
     }
 
+    pub fn is_on(&self) -> bool {
+        *self.0.borrow()
+    }
+
     pub async fn wait_out(&self) {
-        if *self.0.borrow() {
-            let _ = self.0.subscribe().wait_for(|is_paused| !is_paused).await;
-        }
+        let _ = self.0.subscribe().wait_for(|is_paused| !is_paused).await;
     }
 }

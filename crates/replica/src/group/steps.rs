@@ -1,38 +1,130 @@
 //! Runs the steps of searches.
 //!
 //! A pass may take milliseconds, and wait for other groups. It runs as an ordinary task that pauses often, so it ends
-//! with its search's timeout, and holds up no other work for long. It keeps its snapshot throughout.
+//! with its search's timeout, and holds up no other work for long. It keeps its snapshot throughout, but has a slot of
+//! the [`scheduler`] only while it has something to do.
 
-use crate::messages::{Refusal, RunStep};
+use crate::group::scheduler::{self, Class, Scheduler, Slot};
+use crate::messages::{Insistence, Refusal, RunStep, StepReply};
 use crate::replica::Replica;
 use crate::routes::{Hedge, Routes};
+use crate::timing::{Phase, Timing};
 use epochal_model::{Error, ErrorKind, GroupId, ReplicaSet};
 use epochal_platform::{Deadline, off_the_workers};
 use epochal_search::{Answer, Peers, Step};
+use parking_lot::Mutex;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
-use tokio::time::timeout_at;
+use std::time::Duration;
+use tokio::time::{Instant, timeout_at};
 
 pub(crate) async fn run_step(
     routes: &Routes,
+    scheduler: &Scheduler,
     replica: &Replica,
     request: RunStep,
-) -> Result<Result<Answer, Error>, Refusal> {
-    let deadline = Deadline::after(request.time_left);
-    replica.host.spread().await;
-    replica.pause.wait_out().await;
-    let snapshot = replica.snapshot(request.index, request.epoch).await?;
+) -> Result<StepReply, Refusal> {
+    let arrived = Instant::now();
+    let class = if request.step.is_pass() { Class::Pass } else { Class::Brief };
+    scheduler.admit(class, request.insistence, arrived).map_err(Refusal::Busy)?;
 
-    let peers = Surroundings { routes, replica, request: &request, deadline, is_collected: AtomicBool::new(false) };
-    let mut step = pin!(epochal_search::answer(&snapshot, request.group, &request.step, &peers));
-    // Each stretch of the step's work is a read of the store, which damage may cut short.
-    let mut advance = |cx: &mut Context| match replica.store.read(|| step.as_mut().poll(cx)) {
-        Ok(progress) => progress.map(Ok),
-        Err(damage) => Poll::Ready(Err(Refusal::from(damage))),
+    let running = Running {
+        routes,
+        scheduler,
+        replica,
+        request: &request,
+        class,
+        deadline: Deadline::after(request.time_left),
+        is_collected: AtomicBool::new(false),
+        state: Mutex::new(State::new(arrived)),
     };
-    let run = async {
+    // By the time of this refusal, the gateway has given up too.
+    let answer = timeout_at(running.deadline.instant(), running.run()).await.map_err(|_| Refusal::Behind)?;
+    if running.is_collected.load(Relaxed) {
+        return Err(Refusal::Collected);
+    }
+    let mut state = running.state.lock();
+    state.end(Phase::Working);
+    if state.slot.is_some() {
+        scheduler.note_work(class, state.ran);
+    }
+    Ok(StepReply { answer: answer?, timing: state.timing })
+}
+
+/// One step on its way.
+struct Running<'a> {
+    routes: &'a Routes,
+    scheduler: &'a Scheduler,
+    replica: &'a Replica,
+    request: &'a RunStep,
+    class: Class,
+    deadline: Deadline,
+    /// Set when another group says that the epoch has been collected.
+    is_collected: AtomicBool,
+    state: Mutex<State<'a>>,
+}
+
+struct State<'a> {
+    slot: Option<Slot<'a>>,
+    /// Its place in the scheduler's line.
+    due: Instant,
+    /// For how long it has run here. Its timing has the work of its ranges too.
+    ran: Duration,
+    /// The steps that it is waiting for.
+    asked: usize,
+    timing: Timing,
+    phase_began: Instant,
+}
+
+impl State<'_> {
+    fn new(now: Instant) -> Self {
+        State { slot: None, due: now, ran: Duration::ZERO, asked: 0, timing: Timing::default(), phase_began: now }
+    }
+
+    /// Puts the time since the last phase down to this one.
+    fn end(&mut self, phase: Phase) {
+        let now = Instant::now();
+        let lasted = now - std::mem::replace(&mut self.phase_began, now);
+        self.timing.add(phase, lasted);
+        match phase {
+            Phase::Working => {
+                self.ran += lasted;
+                self.due = scheduler::postpone(self.due, lasted);
+            }
+            // It keeps its place in line, but is no more overdue for having waited for something else.
+            Phase::Epoch => self.due += lasted,
+            _ => {}
+        }
+    }
+
+    /// Likewise for the time spent waiting for other steps, of which this is the timing of the last.
+    fn end_asking(&mut self, last: Timing) {
+        let now = Instant::now();
+        let lasted = now - std::mem::replace(&mut self.phase_began, now);
+        self.timing = self.timing.then(last.fill(Phase::Probes, lasted));
+        self.due += lasted;
+    }
+}
+
+impl Running<'_> {
+    async fn run(&self) -> Result<Result<Answer, Error>, Refusal> {
+        let Running { replica, request, .. } = *self;
+        if replica.progress.borrow().applied < request.epoch {
+            replica.reach_soon(request.epoch).await?;
+            self.state.lock().end(Phase::Epoch);
+        }
+        replica.ready()?;
+        self.resume(replica.host.spread()).await;
+        let snapshot = replica.snapshot(request.index, request.epoch).await?;
+
+        let mut step = pin!(epochal_search::answer(&snapshot, request.group, &request.step, self));
+        // Each stretch of the step's work is a read of the store, which damage may cut short.
+        let mut advance = |cx: &mut Context| match replica.store.read(|| step.as_mut().poll(cx)) {
+            Ok(progress) => progress.map(Ok),
+            Err(damage) => Poll::Ready(Err(Refusal::from(damage))),
+        };
         if !request.is_long {
             return poll_fn(advance).await;
         }
@@ -45,37 +137,81 @@ pub(crate) async fn run_step(
             drop(turn);
             futures::pending!();
         }
-    };
-    // By the time of this refusal, the gateway has given up too.
-    let answer = timeout_at(deadline.instant(), run).await.map_err(|_| Refusal::Behind)?;
-    if peers.is_collected.load(Relaxed) { Err(Refusal::Collected) } else { answer }
-}
+    }
 
-struct Surroundings<'a> {
-    routes: &'a Routes,
-    replica: &'a Replica,
-    request: &'a RunStep,
-    deadline: Deadline,
-    /// Set when another group says that the epoch has been collected.
-    is_collected: AtomicBool,
-}
+    /// Waits until the step may run: for a slot, for whatever must come after that, and for the end of any pause.
+    async fn resume(&self, with_slot: impl Future<Output = ()>) {
+        let (slot, due) = {
+            let mut state = self.state.lock();
+            (state.slot.take(), state.due)
+        };
+        let slot = match slot {
+            // It runs off the workers, and might keep a slot for long without pausing.
+            _ if self.request.is_long => None,
+            Some(slot) => Some(slot.give_way(due).await),
+            None => Some(self.scheduler.acquire(self.class, due).await),
+        };
+        with_slot.await;
+        self.state.lock().end(Phase::ReplicaQueue);
+        if self.replica.pause.is_on() {
+            self.replica.pause.wait_out().await;
+            self.state.lock().end(Phase::Paused);
+        }
+        self.replica.host.take_time().await;
+        self.state.lock().slot = slot;
+    }
 
-impl Peers for Surroundings<'_> {
-    async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
-        tracing::trace!("a pass asks another group");
+    async fn send(&self, group: GroupId, step: Step) -> StepReply {
         let RunStep { index, epoch, is_long, .. } = *self.request;
-        let hedge = if is_long || step.is_pass() { Hedge::IfSilent } else { Hedge::Soon };
+        let is_range = step.is_pass();
+        let hedge = if is_long || is_range { Hedge::IfSilent } else { Hedge::Soon };
+        // To refuse one range would waste the others.
+        let insistence = if is_range { Insistence::Always } else { Insistence::UnlessOverloaded };
         let silent_nodes = self.request.silent_nodes.clone();
         silent_nodes.iter().for_each(|&node| self.routes.shun(ReplicaSet::Group(group), node));
-        let request = RunStep { group, index, epoch, step, time_left: self.deadline.left(), is_long, silent_nodes };
-        self.routes.ask(ReplicaSet::Group(group), &request, hedge).await.unwrap_or_else(|| {
+        let time_left = self.deadline.left();
+        let request = RunStep { group, index, epoch, step, time_left, is_long, insistence, silent_nodes };
+        let StepReply { answer, timing } = self.routes.run_step(request, hedge).await.unwrap_or_else(|| {
             self.is_collected.store(true, Relaxed);
-            Err(ErrorKind::Unavailable.because(format!("group {} has collected epoch {epoch}", group.0)))
-        })
+            let error = ErrorKind::Unavailable.because(format!("group {} has collected epoch {epoch}", group.0));
+            StepReply { answer: Err(error), timing: Timing::default() }
+        });
+        StepReply { answer, timing: if is_range { timing } else { timing.of_probe() } }
+    }
+}
+
+impl Peers for Running<'_> {
+    /// A pass asks for several steps at once, and goes on only when it has all their answers.
+    async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
+        tracing::trace!("a pass asks another group");
+        {
+            let mut state = self.state.lock();
+            if state.asked == 0 {
+                state.end(Phase::Working);
+                state.slot = None;
+            }
+            state.asked += 1;
+        }
+        let StepReply { answer, timing } = self.send(group, step).await;
+        let is_last = {
+            let mut state = self.state.lock();
+            state.asked -= 1;
+            if state.asked == 0 || answer.is_err() {
+                state.end_asking(timing);
+            }
+            state.asked == 0
+        };
+        if is_last && answer.is_ok() {
+            self.resume(async {}).await;
+        }
+        answer
     }
 
     async fn pause(&self) {
-        tokio::task::yield_now().await;
-        self.replica.pause.wait_out().await;
+        self.state.lock().end(Phase::Working);
+        if self.request.is_long {
+            tokio::task::yield_now().await;
+        }
+        self.resume(async {}).await;
     }
 }

@@ -165,7 +165,7 @@ impl Keeper<'_> {
     async fn fetch_from_peers(&self, first: Epoch) -> Result<Option<Vec<Bytes>>, Halt> {
         match self.context.ask_peers(self.set, self.incarnation.node, &ReadLog { set: self.set, first }).await {
             Ok(records) => Ok(Some(records)),
-            Err(Refusal::Behind) => Ok(None),
+            Err(Refusal::Behind | Refusal::Busy(_)) => Ok(None),
             Err(Refusal::Collected) => Err(Halt::LeftBehind),
         }
     }

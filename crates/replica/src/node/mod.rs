@@ -8,6 +8,7 @@ pub use life::Stopped;
 use crate::context::Context;
 use crate::group;
 use crate::group::relay::Relay;
+use crate::group::scheduler::Scheduler;
 use crate::messages::*;
 use crate::node::life::{Life, Slot};
 use crate::node::tenancy::{Lives, Tenancy};
@@ -28,6 +29,7 @@ const FAR_BEHIND: u64 = 100;
 pub struct Replicas {
     context: Arc<Context>,
     lives: Lives,
+    scheduler: Scheduler,
 }
 
 impl Replicas {
@@ -41,7 +43,8 @@ impl Replicas {
             stragglers: Default::default(),
             counted_try: Default::default(),
         };
-        let this = Arc::new(Replicas { context: Arc::new(context), lives: RwLock::default() });
+        let scheduler = Scheduler::new(host.workers());
+        let this = Arc::new(Replicas { context: Arc::new(context), lives: RwLock::default(), scheduler });
         rpc.serve_with(&this, |this, r: Stage| async move { this.partition(r.partition)?.stage(r).await });
         rpc.serve_with(&this, |this, r: ReadFeed| async move { this.partition(r.partition)?.read_feed(r).await });
         rpc.serve_with(&this, |this, r: ReadResults| async move { this.partition(r.partition)?.read_results(r).await });
@@ -58,7 +61,7 @@ impl Replicas {
         rpc.serve_with(&this, |this, r: Unstage| async move { this.unstage(r) });
         rpc.serve_with(&this, |this, r: ReadSlice| async move { this.slice(r) });
         rpc.serve_with(&this, |this, r: RunStep| async move {
-            group::run_step(&this.context.routes, &*this.replica(ReplicaSet::Group(r.group))?, r).await
+            group::run_step(&this.context.routes, &this.scheduler, &*this.replica(ReplicaSet::Group(r.group))?, r).await
         });
         rpc.serve_with(&this, |this, r: CountWritten| async move {
             group::count_written(&*this.replica(ReplicaSet::Group(r.group))?, r)

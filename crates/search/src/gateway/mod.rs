@@ -36,7 +36,7 @@ pub trait Groups: Sized + Sync {
         Limits::NORMAL
     }
 
-    /// Is shown each plan before it runs.
+    /// Is shown each plan once it has run.
     fn note_plan(&self, _plan: &Plan) {}
 
     /// Is told that a term took a group about as long as reading so many rows. That is how much-searched terms are found.
@@ -101,8 +101,9 @@ impl<G: Groups> Searcher<'_, G> {
         loop {
             self.measure_if_needed(&mut query, search).await?;
             let plan = Plan::new(self.index, self.groups.limits(), &query, search, seqs.clone());
+            let outcome = self.execute(&plan).await;
             self.groups.note_plan(&plan);
-            match self.execute(&plan).await? {
+            match outcome? {
                 Outcome::Found(found) => return Ok(found),
                 Outcome::Declined(statistics) => self.learn(&mut query, &statistics, &[])?,
             }

@@ -82,6 +82,7 @@ impl<G: Groups> Groups for Watched<'_, G> {
 
     fn note_plan(&self, plan: &Plan) {
         self.profile.lock().plans.push(plan.to_string());
+        self.groups.note_plan(plan);
     }
 
     fn count_work(&self, group: GroupId, term: &Term, rows: u64) {

@@ -82,7 +82,9 @@ impl Store {
             };
             let write =
                 |store: &Shared, generation: Option<Generation>| generation.map(|it| store.flush(it)).transpose();
-            self.run(lane, next, write, |store, flushed| match flushed {
+            // Applying is about to wait for such a flush, and on a machine full of searches it would crawl.
+            let is_urgent = |store: &Shared| store.is_pressed(&store.state.read());
+            self.run(lane, next, is_urgent, write, |store, flushed| match flushed {
                 Some(flushed) => store.commit_flush(flushed),
                 None => store.commit_pins(),
             })
@@ -94,7 +96,7 @@ impl Store {
         loop {
             let write = |store: &Shared, claim: Claim| claim.fits()?.then(|| store.merge(claim)).transpose();
             let commit = |store: &Shared, merged: Option<_>| merged.map(|it| store.commit_merge(it)).transpose();
-            if self.run(lane, || Claim::next(&self.0), write, commit).await?.is_none() {
+            if self.run(lane, || Claim::next(&self.0), |_| false, write, commit).await?.is_none() {
                 tracing::debug!("a merge is put off for want of room");
                 tokio::time::sleep(WAIT_FOR_ROOM).await;
             }
@@ -106,6 +108,7 @@ impl Store {
         &self,
         lane: &Lane,
         next: impl FnMut() -> Option<Job>,
+        is_urgent: fn(&Shared) -> bool,
         write: fn(&Shared, Job) -> io::Result<Written>,
         commit: fn(&Shared, Written) -> io::Result<Done>,
     ) -> io::Result<Done> {
@@ -113,8 +116,10 @@ impl Store {
         let job = self.0.until(next).await;
         check_open(&self.0.maintenance.closed)?;
         let store = self.0.clone();
+        let write = move || (store.read(|| write(&store, job)), store, guard);
+        let host = &self.0.host;
         let (written, store, guard) =
-            self.0.host.background(move || (store.read(|| write(&store, job)), store, guard)).await;
+            if is_urgent(&self.0) { host.blocking(write).await } else { host.background(write).await };
         let written = written??;
         let done = self.0.host.blocking(move || (store.read(|| commit(&store, written)), guard)).await.0??;
         self.0.changed.send_replace(());

@@ -1,0 +1,163 @@
+//! Keeps each read's [`Timing`], adds up those of searches, and logs the slow ones.
+
+use epochal_model::Epoch;
+use epochal_replica::{Phase, Timing};
+use epochal_search::Plan;
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
+
+/// A search that takes longer is *slow*.
+const SLOW: Duration = Duration::from_millis(50);
+/// When all searches are slow, a few say as much as all would.
+const LOG_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_LOGGED_PLANS: usize = 4;
+const MAX_PLAN_CHARS: usize = 1000;
+
+/// Where the time of a gateway's searches has gone since it started.
+#[derive(Clone, Copy, Default)]
+pub struct SearchTimes {
+    /// Of every search that got as far as a step, whatever came of it.
+    pub all: TimeSums,
+    /// Of those that took over 50 ms.
+    pub slow: TimeSums,
+}
+
+/// The timings of some searches, added up.
+#[derive(Clone, Copy, Default)]
+pub struct TimeSums {
+    /// How many. An `_msearch` is one.
+    pub searches: u64,
+    /// In the order of [`Phase::ALL`].
+    pub phases: [Duration; Phase::ALL.len()],
+}
+
+impl TimeSums {
+    fn add(&mut self, timing: &Timing) {
+        self.searches += 1;
+        self.phases.iter_mut().zip(Phase::ALL).for_each(|(sum, phase)| *sum += timing.of(phase));
+    }
+}
+
+/// Where timelines go when they end.
+#[derive(Default)]
+pub(crate) struct Recorder {
+    pub times: Mutex<SearchTimes>,
+    last_logged: Mutex<Option<Instant>>,
+}
+
+/// One read's time so far. It is recorded when this is dropped, which may be because the read has timed out.
+pub(crate) struct Timeline {
+    recorder: Arc<Recorder>,
+    epoch: Epoch,
+    began: Instant,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Of the critical path, up to the end of the last call.
+    timing: Timing,
+    is_search: bool,
+    /// Those that ended after the search had become slow.
+    plans: Vec<String>,
+}
+
+/// The critical path up to the beginning of a call.
+pub(crate) struct Mark(Timing);
+
+impl Timeline {
+    /// For a read that began a while ago, and has waited for its epoch since.
+    pub fn new(recorder: &Arc<Recorder>, epoch: Epoch, began: Instant) -> Timeline {
+        let state = State { timing: Timing::default().fill(Phase::Watermark, began.elapsed()), ..State::default() };
+        Timeline { recorder: recorder.clone(), epoch, began, state: Mutex::new(state) }
+    }
+
+    /// Waits for something that is all one phase.
+    pub async fn during<T>(&self, phase: Phase, wait: impl Future<Output = T>) -> T {
+        let mark = Mark(self.state.lock().timing);
+        let began = Instant::now();
+        let outcome = wait.await;
+        self.extend(mark, Timing::default().fill(phase, began.elapsed()));
+        outcome
+    }
+
+    pub fn begin_step(&self) -> Mark {
+        let mut state = self.state.lock();
+        state.is_search = true;
+        Mark(state.timing)
+    }
+
+    /// A call has just ended, so the critical path leads through it, and through none that ran beside it.
+    pub fn extend(&self, Mark(before): Mark, call: Timing) {
+        self.state.lock().timing = before.then(call);
+    }
+
+    /// Putting a plan into words takes as long as making it, so only a search that is slow already pays for that.
+    pub fn note_plan(&self, plan: &Plan) {
+        if self.began.elapsed() > SLOW && self.recorder.may_log() {
+            let mut state = self.state.lock();
+            if state.plans.len() < MAX_LOGGED_PLANS {
+                state.plans.push(plan.to_string().chars().take(MAX_PLAN_CHARS).collect());
+            }
+        }
+    }
+
+    pub fn timing(&self) -> Timing {
+        self.state.lock().timing.fill(Phase::Gateway, self.began.elapsed())
+    }
+}
+
+impl Recorder {
+    fn may_log(&self) -> bool {
+        self.last_logged.lock().is_none_or(|last| last.elapsed() >= LOG_INTERVAL)
+    }
+}
+
+impl Drop for Timeline {
+    fn drop(&mut self) {
+        let timing = self.timing();
+        let State { is_search: true, plans, .. } = self.state.get_mut() else { return };
+        let mut times = self.recorder.times.lock();
+        times.all.add(&timing);
+        if timing.total() <= SLOW {
+            return;
+        }
+        times.slow.add(&timing);
+        drop(times);
+        if self.recorder.may_log() {
+            *self.recorder.last_logged.lock() = Some(Instant::now());
+            let took_ms = timing.total().as_millis() as u64;
+            tracing::info!(target: "slow_search", took_ms, epoch = self.epoch.0, ?plans, "a slow search: {timing}");
+        }
+    }
+}
+
+#[test]
+fn of_calls_side_by_side_only_the_last_counts_and_only_searches_are_added_up() {
+    use futures::future::join;
+    use tokio::time::sleep;
+
+    epochal_platform::sim::World::run(0, |_| async move {
+        let recorder = Arc::default();
+        let wait = |millis| sleep(Duration::from_millis(millis));
+        let began = Instant::now();
+        wait(3).await;
+        let timeline = Timeline::new(&recorder, Epoch(1), began);
+        let step = async |phase, millis| {
+            let mark = timeline.begin_step();
+            wait(millis).await;
+            timeline.extend(mark, Timing::default().fill(phase, Duration::from_millis(millis)));
+        };
+        join(step(Phase::Working, 60), step(Phase::Paused, 20)).await;
+        wait(1).await;
+        timeline.during(Phase::Fetch, wait(2)).await;
+        assert_eq!(timeline.timing().to_string(), "watermark 3.0, working 60.0, fetch 2.0, gateway 1.0");
+
+        drop(timeline);
+        drop(Timeline::new(&recorder, Epoch(1), began));
+        let SearchTimes { all, slow } = *recorder.times.lock();
+        assert_eq!([all.searches, slow.searches], [1, 1]);
+        assert_eq!(all.phases.iter().sum::<Duration>(), Duration::from_millis(66));
+    });
+}

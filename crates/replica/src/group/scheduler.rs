@@ -1,0 +1,238 @@
+//! Shares a node's workers out among the steps of searches, and keeps those from crowding out everything else.
+//!
+//! Applying an epoch is a chain of short tasks, and so are feeds, reports and heartbeats. If every step were a runnable task,
+//! each link of such a chain would wait behind all of them. So a step runs only while it has one of a few [`Slot`]s, and
+//! the others wait here, where the runtime does not see them.
+//!
+//! Waiting steps go in the order in which they are *due*:
+//!
+//! - A brief step, such as a probe, is due before it arrives, since some pass is waiting for it.
+//! - A pass is due when it arrives, and later by a multiple of the time that it has run. So cheap passes overtake
+//!   a long one, but only those that come soon after it: it is slowed by at most that multiple, and never starved.
+//!
+//! How overdue the first in line is tells how long a new step would wait. Above [`BUSY`] the step is better off at another
+//! replica. Above [`OVERLOADED`] for some time it is refused, as in CoDel, before any work has gone into it.
+
+use crate::messages::Insistence;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, time::Duration};
+use tokio::sync::oneshot;
+use tokio::task::yield_now;
+use tokio::time::Instant;
+
+/// A worker always has a second step at hand, so it does not idle while a slot changes hands.
+const SLOTS_PER_WORKER: usize = 2;
+/// How much later a pass is due for each moment that it has run.
+const SLOWDOWN: u32 = 4;
+/// How much earlier a brief step is due. It is more than [`OVERLOADED`], so passes are refused before they delay one.
+const HEAD_START: Duration = Duration::from_millis(100);
+/// Some round trips to another zone.
+const BUSY: Duration = Duration::from_millis(8);
+const OVERLOADED: Duration = Duration::from_millis(40);
+/// A shorter spell is a burst or a stall, and drains by itself. A gateway takes longer to find an overload, and then refuses
+/// searches whichever groups they need.
+const OVERLOADED_FOR: Duration = Duration::from_millis(500);
+/// The overload is over once nothing has been refused for this long.
+const RECOVERY: Duration = Duration::from_secs(1);
+
+/// The mean work of a step is over about so many.
+const STEPS_REMEMBERED: u32 = 64;
+
+/// The two kinds of step.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Class {
+    Brief,
+    Pass,
+}
+
+pub(crate) struct Scheduler(Mutex<State>);
+
+struct State {
+    workers: usize,
+    /// None are free while any step waits.
+    free_slots: usize,
+    /// By [`Class`].
+    queues: [BTreeMap<Place, oneshot::Sender<()>>; 2],
+    mean_work: [Duration; 2],
+    arrivals: u64,
+    /// Since when every step has had to wait for longer than [`OVERLOADED`].
+    standing_since: Option<Instant>,
+    refusing_until: Option<Instant>,
+}
+
+/// When a step is due, before any head start, and a number that breaks ties.
+type Place = (Instant, u64);
+
+/// The right to run.
+pub(crate) struct Slot<'a>(&'a Scheduler);
+
+/// A place in line. It is given up if this is dropped.
+struct Waiter<'a> {
+    scheduler: &'a Scheduler,
+    class: Class,
+    place: Place,
+    called: oneshot::Receiver<()>,
+}
+
+impl Scheduler {
+    pub fn new(workers: usize) -> Scheduler {
+        Scheduler(Mutex::new(State {
+            workers,
+            mean_work: Default::default(),
+            free_slots: workers * SLOTS_PER_WORKER,
+            queues: Default::default(),
+            arrivals: 0,
+            standing_since: None,
+            refusing_until: None,
+        }))
+    }
+
+    /// Decides whether a new step is taken on. If not, it gives the time that the step would have waited.
+    pub fn admit(&self, class: Class, insistence: Insistence, now: Instant) -> Result<(), Duration> {
+        let mut state = self.0.lock();
+        let mut wait = state.expected_wait(class, now);
+        let is_overloaded = state.refusing_until.is_some_and(|until| now < until);
+        if is_overloaded {
+            // In a flood, very many steps can line up before the first of them is overdue.
+            wait = wait.max(state.queued_work(class));
+        }
+        let is_declined = match insistence {
+            Insistence::UnlessBusy => wait > BUSY,
+            Insistence::UnlessOverloaded => is_overloaded && wait > OVERLOADED,
+            Insistence::Always => false,
+        };
+        if is_overloaded && wait > OVERLOADED {
+            state.refusing_until = Some(now + RECOVERY);
+        }
+        if is_declined { Err(wait) } else { Ok(()) }
+    }
+
+    /// Is told for how long a step ran in all.
+    pub fn note_work(&self, class: Class, ran: Duration) {
+        let mean = &mut self.0.lock().mean_work[class as usize];
+        *mean = (*mean * (STEPS_REMEMBERED - 1) + ran) / STEPS_REMEMBERED;
+    }
+
+    /// Waits for a slot.
+    pub async fn acquire(&self, class: Class, due: Instant) -> Slot<'_> {
+        let waiter = {
+            let mut state = self.0.lock();
+            if state.free_slots > 0 {
+                state.free_slots -= 1;
+                return Slot(self);
+            }
+            self.enqueue(&mut state, class, due)
+        };
+        waiter.wait().await
+    }
+
+    fn enqueue(&self, state: &mut State, class: Class, due: Instant) -> Waiter<'_> {
+        let (call, called) = oneshot::channel();
+        state.arrivals += 1;
+        let place = (due, state.arrivals);
+        state.queues[class as usize].insert(place, call);
+        Waiter { scheduler: self, class, place, called }
+    }
+}
+
+/// When a pass is due again, after running for so long.
+pub(crate) fn postpone(due: Instant, ran: Duration) -> Instant {
+    due + SLOWDOWN * ran
+}
+
+impl State {
+    fn first_due(&self, class: Class) -> Option<Instant> {
+        self.queues[class as usize].first_key_value().map(|(&(due, _), _)| due)
+    }
+
+    fn expected_wait(&self, class: Class, now: Instant) -> Duration {
+        let overdue = |class| self.first_due(class).map_or(Duration::ZERO, |due| now - due);
+        match class {
+            Class::Brief => overdue(Class::Brief).max(overdue(Class::Pass).saturating_sub(HEAD_START)),
+            Class::Pass => overdue(Class::Brief).max(overdue(Class::Pass)),
+        }
+    }
+
+    /// About how long the steps that are ahead of a new one will take.
+    fn queued_work(&self, class: Class) -> Duration {
+        let of = |class: Class| self.mean_work[class as usize] * self.queues[class as usize].len() as u32;
+        let passes = if class == Class::Pass { of(Class::Pass) } else { Duration::ZERO };
+        (of(Class::Brief) + passes) / self.workers as u32
+    }
+
+    /// Gives a slot that has become free to the first in line.
+    fn hand_on(&mut self) {
+        let class = match (self.first_due(Class::Brief), self.first_due(Class::Pass)) {
+            (None, None) => {
+                self.free_slots += 1;
+                self.standing_since = None;
+                return;
+            }
+            (Some(brief), Some(pass)) if pass + HEAD_START < brief => Class::Pass,
+            (Some(_), _) => Class::Brief,
+            (None, Some(_)) => Class::Pass,
+        };
+        self.watch_for_overload(Instant::now());
+        let (_, call) = self.queues[class as usize].pop_first().expect("it has a first");
+        call.send(()).expect("a waiter leaves the queue before it stops listening");
+    }
+
+    fn watch_for_overload(&mut self, now: Instant) {
+        if self.expected_wait(Class::Pass, now) <= OVERLOADED {
+            self.standing_since = None;
+        } else if now - *self.standing_since.get_or_insert(now) >= OVERLOADED_FOR {
+            self.refusing_until = Some(now + RECOVERY);
+        }
+    }
+}
+
+impl<'a> Slot<'a> {
+    /// Lets other tasks run, and the steps that are due before a pass is.
+    pub async fn give_way(self, due: Instant) -> Slot<'a> {
+        let scheduler = self.0;
+        let waiter = {
+            let mut state = scheduler.0.lock();
+            let is_first = state.first_due(Class::Brief).is_none()
+                && state.first_due(Class::Pass).is_none_or(|first| due <= first);
+            (!is_first).then(|| scheduler.enqueue(&mut state, Class::Pass, due))
+        };
+        let Some(waiter) = waiter else {
+            yield_now().await;
+            return self;
+        };
+        drop(self);
+        waiter.wait().await
+    }
+}
+
+impl Drop for Slot<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().hand_on();
+    }
+}
+
+impl<'a> Waiter<'a> {
+    async fn wait(mut self) -> Slot<'a> {
+        (&mut self.called).await.expect("the scheduler outlives its waiters");
+        let slot = Slot(self.scheduler);
+        // A worker that goes from one step straight to the next would seldom look at its sockets and timers.
+        yield_now().await;
+        slot
+    }
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        if self.called.is_terminated() {
+            return;
+        }
+        let mut state = self.scheduler.0.lock();
+        if state.queues[self.class as usize].remove(&self.place).is_none() {
+            // It was called, and never came for its slot.
+            state.hand_on();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,108 @@
+//! One worker, whose slots stand for cores: a step "runs" by sleeping while it has one.
+
+use super::*;
+use futures::FutureExt;
+use futures::future::{join, join_all};
+use tokio::time::sleep;
+
+const MILLI: Duration = Duration::from_millis(1);
+
+fn play<F: Future<Output = ()>>(story: impl FnOnce(Scheduler) -> F) {
+    epochal_platform::sim::World::run(0, |_| story(Scheduler::new(1)));
+}
+
+/// Sends a step of so many milliseconds' work, and gives how long it took, unless it was declined.
+async fn step(scheduler: &Scheduler, class: Class, insistence: Insistence, millis: u32) -> Option<Duration> {
+    let began = Instant::now();
+    scheduler.admit(class, insistence, began).ok()?;
+    let mut due = began;
+    let mut slot = scheduler.acquire(class, due).await;
+    for _ in 1..millis {
+        sleep(MILLI).await;
+        due = postpone(due, MILLI);
+        slot = slot.give_way(due).await;
+    }
+    sleep(MILLI).await;
+    scheduler.note_work(class, millis * MILLI);
+    Some(began.elapsed())
+}
+
+/// Sends so many passes of 4 ms, so far apart. One for each 2 ms is the capacity.
+async fn offer(scheduler: &Scheduler, count: u32, gap: Duration) -> Vec<Option<Duration>> {
+    join_all((0..count).map(|number| async move {
+        sleep(gap * number).await;
+        step(scheduler, Class::Pass, Insistence::UnlessOverloaded, 4).await
+    }))
+    .await
+}
+
+#[test]
+fn probes_and_cheap_passes_overtake_long_passes() {
+    play(async |scheduler| {
+        let long = join_all((0..6).map(|_| step(&scheduler, Class::Pass, Insistence::Always, 200)));
+        let short = async {
+            sleep(50 * MILLI).await;
+            for class in [Class::Brief, Class::Pass] {
+                assert!(step(&scheduler, class, Insistence::UnlessBusy, 1).await.unwrap() <= 2 * MILLI);
+            }
+        };
+        join(long, short).await;
+    });
+}
+
+#[test]
+fn a_long_pass_is_not_starved_by_a_flood_of_cheap_ones() {
+    play(async |scheduler| {
+        let long = step(&scheduler, Class::Pass, Insistence::Always, 50);
+        let took = join(long, offer(&scheduler, 1000, 2 * MILLI)).await.0.unwrap();
+        assert!(took <= (SLOWDOWN + 1) * 50 * MILLI + OVERLOADED, "{took:?}");
+    });
+}
+
+#[test]
+fn at_three_times_the_capacity_no_work_is_lost_and_the_queue_stays_short() {
+    play(async |scheduler| {
+        let began = Instant::now();
+        let probe = async {
+            sleep(4000 * MILLI).await;
+            step(&scheduler, Class::Brief, Insistence::UnlessOverloaded, 1).await
+        };
+        let (outcomes, probe) = join(offer(&scheduler, 9000, 2 * MILLI / 3), probe).await;
+        let done = outcomes.iter().flatten().count() as u32;
+        assert!(2 * MILLI * done >= began.elapsed().mul_f64(0.95), "{done} in {:?}", began.elapsed());
+        // Until the overload was recognised, a backlog built up.
+        let late = outcomes[6000..].iter().flatten().max().unwrap();
+        assert!(*late <= 2 * OVERLOADED, "{late:?}");
+        assert!(probe.unwrap() <= 2 * MILLI);
+
+        sleep(RECOVERY).await;
+        assert!(offer(&scheduler, 100, Duration::ZERO).await.iter().all(Option::is_some));
+    });
+}
+
+#[test]
+fn a_burst_is_sent_elsewhere_but_not_refused() {
+    play(async |scheduler| {
+        let meanwhile = async {
+            sleep(100 * MILLI).await;
+            assert_eq!(step(&scheduler, Class::Pass, Insistence::UnlessBusy, 1).await, None);
+            assert!(step(&scheduler, Class::Pass, Insistence::UnlessOverloaded, 1).await.is_some());
+        };
+        let outcomes = join(offer(&scheduler, 200, Duration::ZERO), meanwhile).await.0;
+        assert!(outcomes.iter().all(Option::is_some));
+    });
+}
+
+#[test]
+fn a_step_that_is_given_up_takes_no_slot_with_it() {
+    play(async |scheduler| {
+        let acquire = || Box::pin(scheduler.acquire(Class::Pass, Instant::now()));
+        let running = [acquire().await, acquire().await];
+        let mut waiting = [acquire(), acquire(), acquire()];
+        assert!(waiting.iter_mut().all(|waiter| waiter.now_or_never().is_none()));
+        // The first two are called, and the third is still in line.
+        let [first, second, third] = waiting;
+        drop((third, running, first, second));
+        assert_eq!(scheduler.0.lock().free_slots, SLOTS_PER_WORKER);
+    });
+}

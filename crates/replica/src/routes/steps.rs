@@ -1,0 +1,74 @@
+//! Finds a replica for a step of a search: the nearest, unless it is busy and another may not be.
+
+use super::{Hedge, Routes};
+use crate::messages::{Insistence, Refusal, RunStep, StepReply};
+use crate::timing::{Phase, Timing};
+use epochal_model::{ErrorKind, GroupId, NodeId, ReplicaSet};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A replica is taken to be busy for as long as it says that its queue is, up to this.
+const MAX_BUSY: Duration = Duration::from_millis(100);
+/// After a group has refused a pass, others are refused for this long without asking it. Its queue lasts far longer.
+const REFUSAL_HOLDS: Duration = Duration::from_millis(5);
+
+impl Routes {
+    /// Like [`Routes::ask`], for a step. The request's insistence is the most that it may come to. The reply's timing
+    /// covers the whole call.
+    pub async fn run_step(&self, mut request: RunStep, hedge: Hedge) -> Option<StepReply> {
+        let began = Instant::now();
+        let (group, utmost) = (request.group, request.insistence);
+        let is_new_pass = request.step.is_pass() && utmost == Insistence::UnlessOverloaded;
+        if is_new_pass && self.refusing_until.lock().get(&group).is_some_and(|&until| began < until) {
+            return Some(overloaded(group, began));
+        }
+        let set = ReplicaSet::Group(group);
+        let replicas = self.coordinator.roster().replicas(set).len();
+        let mut declined = 0;
+        loop {
+            let may_spill = replicas > 1 && declined < replicas && self.has_spare_replica(set);
+            request.insistence = if may_spill { Insistence::UnlessBusy } else { utmost };
+            match self.ask_unless_busy(set, &request, hedge, || async {}).await {
+                Ok((StepReply { answer, mut timing }, sent)) => {
+                    timing.add(Phase::Retries, sent - began);
+                    return Some(StepReply { answer, timing: timing.fill(Phase::Network, began.elapsed()) });
+                }
+                Err(Refusal::Busy(_)) if may_spill => declined += 1,
+                Err(Refusal::Busy(_)) => {
+                    self.refusing_until.lock().insert(group, Instant::now() + REFUSAL_HOLDS);
+                    return Some(overloaded(group, began));
+                }
+                Err(_) => return None,
+            }
+        }
+    }
+
+    /// Whether some replica that is likely to answer has not lately been busy.
+    fn has_spare_replica(&self, set: ReplicaSet) -> bool {
+        if self.busy_until.lock().is_empty() {
+            return true;
+        }
+        let roster = self.coordinator.roster();
+        roster.replicas(set).iter().any(|&node| self.doubt(&roster, set, node).is_none())
+    }
+
+    pub(super) fn note_busy(&self, node: NodeId, wait: Duration) {
+        self.busy_until.lock().insert(node, self.host.now() + wait.min(MAX_BUSY));
+    }
+
+    /// Until when a node is taken to be busy, if it still is.
+    pub(super) fn busy_until(&self, node: NodeId) -> Option<Duration> {
+        let mut busy = self.busy_until.lock();
+        if busy.get(&node).is_some_and(|&until| until <= self.host.now()) {
+            busy.remove(&node);
+        }
+        busy.get(&node).copied()
+    }
+}
+
+fn overloaded(GroupId(group): GroupId, began: Instant) -> StepReply {
+    let reason =
+        format!("group-{group}, which has a term of this search, is being sent more than it can do; slow down");
+    let timing = Timing::default().fill(Phase::Retries, began.elapsed());
+    StepReply { answer: Err(ErrorKind::Overloaded.because(reason)), timing }
+}
