@@ -4,6 +4,7 @@
 //! of requests that could share the next epoch, and with the number of nodes that would have to work for it.
 
 use crate::{Intent, Proposal, Roster};
+use epochal_model::Roles;
 use std::time::Duration;
 
 const MIN_PAUSE: Duration = Duration::from_millis(3);
@@ -11,17 +12,32 @@ const MIN_PAUSE: Duration = Duration::from_millis(3);
 /// is at least this for each pair of them.
 const PAUSE_PER_PAIR: Duration = Duration::from_micros(20);
 const MAX_CALM_PAUSE: Duration = Duration::from_millis(50);
-/// A busy cluster pauses twice as long as its size calls for, within these bounds. An edit whose batch comes too late
-/// for one epoch waits for two pauses, and should still be acknowledged within 250 ms.
+/// In a busy epoch every gateway also stages a slice on every partition. The pause is then this for each, within these
+/// bounds. An edit whose batch misses an epoch waits for two pauses, and should still be acknowledged within 250 ms.
+const PAUSE_PER_SLICE: Duration = Duration::from_micros(100);
 const MIN_BUSY_PAUSE: Duration = Duration::from_millis(40);
 const MAX_BUSY_PAUSE: Duration = Duration::from_millis(80);
 /// The requests a second at which the pause is longest.
 const BUSY_RATE: f64 = 3000.0;
 const BUSY_RATE_IF_CROWDED: f64 = 500.0;
 
-/// Nodes that are only gateways, and nodes that have been removed, do nothing for an epoch.
-pub(crate) fn data_nodes(roster: &Roster) -> u32 {
-    roster.members().filter(|(_, member)| member.roles.documents || member.roles.terms).count() as u32
+/// What the cost of an epoch depends on. Nodes that have been removed are no part of it.
+#[derive(Clone, Copy)]
+pub(crate) struct Breadth {
+    pub data_nodes: u32,
+    /// Those of an epoch in which every gateway writes to every partition.
+    slices: u32,
+}
+
+impl Breadth {
+    pub fn of(roster: &Roster) -> Breadth {
+        let count = |role: fn(Roles) -> bool| roster.members().filter(|(_, member)| role(member.roles)).count() as u32;
+        let partitions = roster.layout.as_ref().map_or(0, |layout| layout.partitions.len() as u32);
+        Breadth {
+            data_nodes: count(|roles| roles.documents || roles.terms),
+            slices: count(|roles| roles.gateway) * partitions,
+        }
+    }
 }
 
 /// Write requests a second, over about the last second.
@@ -39,9 +55,9 @@ impl Load {
 
     /// `transit` is how long epochs take to reach the watermark. If that is long then cores or disks are short, and
     /// fewer epochs are better.
-    pub fn pause(&self, transit: Duration, data_nodes: u32) -> Duration {
+    pub fn pause(&self, transit: Duration, Breadth { data_nodes, slices }: Breadth) -> Duration {
         let for_size = PAUSE_PER_PAIR * data_nodes * data_nodes;
-        let busy = (2 * for_size).clamp(MIN_BUSY_PAUSE, MAX_BUSY_PAUSE);
+        let busy = (PAUSE_PER_SLICE * slices).clamp(MIN_BUSY_PAUSE, MAX_BUSY_PAUSE);
         let longest_at = |rate: f64| busy.mul_f64((self.0 / rate).min(1.0));
         let for_load = (2 * transit).clamp(longest_at(BUSY_RATE), longest_at(BUSY_RATE_IF_CROWDED));
         for_load.max(for_size.clamp(MIN_PAUSE, MAX_CALM_PAUSE))
@@ -52,20 +68,23 @@ impl Load {
 mod tests {
     use super::*;
 
-    fn pause(rate: f64, transit: u64, data_nodes: u32) -> u128 {
-        Load(rate).pause(Duration::from_millis(transit), data_nodes).as_millis()
+    const TWELVE_NODES: Breadth = Breadth { data_nodes: 12, slices: 12 * 4 };
+
+    fn pause(rate: f64, transit: u64, breadth: Breadth) -> u128 {
+        Load(rate).pause(Duration::from_millis(transit), breadth).as_millis()
     }
 
     #[test]
     fn slow_epochs_are_spaced_out_only_if_many_requests_share_them() {
-        assert_eq!([2, 12, 40].map(|transit| pause(750.0, transit, 12)), [10, 24, 40]);
-        assert_eq!([pause(20.0, 40, 12), pause(3000.0, 2, 12)], [3, 40]);
+        assert_eq!([2, 12, 40].map(|transit| pause(750.0, transit, TWELVE_NODES)), [10, 24, 40]);
+        assert_eq!([pause(20.0, 40, TWELVE_NODES), pause(3000.0, 2, TWELVE_NODES)], [3, 40]);
     }
 
     #[test]
-    fn larger_clusters_pause_for_longer_up_to_a_bound() {
-        let sizes = [3, 12, 24, 36, 51, u32::from(u16::MAX)];
-        assert_eq!(sizes.map(|nodes| pause(1.0, 2, nodes)), [3, 3, 11, 25, 50, 50]);
-        assert_eq!(sizes.map(|nodes| pause(6000.0, 2, nodes)), [40, 40, 40, 51, 80, 80]);
+    fn broader_clusters_pause_for_longer_up_to_a_bound() {
+        let clusters = [(3, 3 * 4), (24, 24 * 8), (51, 18 * 6), (51, 51 * 17), (1 << 16, 1 << 24)];
+        let clusters = clusters.map(|(data_nodes, slices)| Breadth { data_nodes, slices });
+        assert_eq!(clusters.map(|breadth| pause(1.0, 2, breadth)), [3, 11, 50, 50, 50]);
+        assert_eq!(clusters.map(|breadth| pause(6000.0, 2, breadth)), [40, 40, 50, 80, 80]);
     }
 }

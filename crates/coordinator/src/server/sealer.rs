@@ -1,7 +1,7 @@
 //! Runs on the leader: gathers proposals, decides when to seal the next epoch, and how far the horizon may move.
 
 use super::ledger::{Applied, Ledger};
-use super::pace::{self, Load};
+use super::pace::{Breadth, Load};
 use crate::messages::Answer;
 use crate::state::{Command, Seal};
 use crate::{Intent, Proposal};
@@ -92,8 +92,8 @@ impl Sealer {
                 let _ = timeout(POLL, self.arrived.notified()).await;
                 continue;
             }
-            let nodes = pace::data_nodes(&ledger.state.lock().roster);
-            let ahead = if nodes < LARGE_CLUSTER { MOST_EPOCHS_AHEAD } else { MOST_EPOCHS_AHEAD_IF_LARGE };
+            let breadth = Breadth::of(&ledger.state.lock().roster);
+            let ahead = if breadth.data_nodes < LARGE_CLUSTER { MOST_EPOCHS_AHEAD } else { MOST_EPOCHS_AHEAD_IF_LARGE };
             let room = async {
                 let _ = progress.wait_for(|at| at.sealed.0 < at.watermark.0 + ahead).await;
                 uncommitted.clone().acquire_owned().await
@@ -107,7 +107,7 @@ impl Sealer {
             let waiting = take_one_epoch(&mut self.queue.lock());
             let (proposals, answers): (Vec<_>, Vec<_>) = waiting.into_iter().map(|w| (w.proposal, w.answer)).unzip();
             load.observe(elapsed, &proposals);
-            let pause = load.pause(*self.transit.lock(), nodes);
+            let pause = load.pause(*self.transit.lock(), breadth);
             *self.next_seal.lock() = now + pause;
             let committed = consensus.propose(Command::Seal(Seal { elapsed, horizon: horizon.epoch, proposals }));
             let (sealer, mut progress) = (self.clone(), progress.clone());
