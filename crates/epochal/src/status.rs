@@ -45,6 +45,26 @@ struct SplitTerm {
 }
 
 #[derive(Deserialize)]
+struct CatchUp {
+    epochs: u64,
+    bytes: u64,
+    seconds_left: Option<u64>,
+}
+
+impl fmt::Display for CatchUp {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.bytes {
+            0 => write!(f, "{} epochs behind", self.epochs)?,
+            bytes => write!(f, "{} MB to copy", bytes.div_ceil(1_000_000))?,
+        }
+        match self.seconds_left {
+            Some(seconds) => write!(f, ", about {seconds} s left"),
+            None => write!(f, ", not gaining yet"),
+        }
+    }
+}
+
+#[derive(Deserialize)]
 pub struct Node {
     pub name: String,
     pub zone: String,
@@ -52,6 +72,7 @@ pub struct Node {
     pub state: String,
     pub reason: Option<String>,
     durable_epoch: u64,
+    catch_up: Option<CatchUp>,
     pub holds: Vec<String>,
     leaving: bool,
     lost: bool,
@@ -143,8 +164,21 @@ impl fmt::Display for Status {
         let mut nodes: Vec<&Node> = self.nodes.iter().collect();
         nodes.sort_by_key(|node| (&node.zone, node.name.len(), &node.name)); // So a9 comes before a10.
         let nodes = nodes.into_iter().map(
-            |Node { name, zone, roles, state, reason, durable_epoch, holds, leaving, lost, short_of_space }| {
+            |Node {
+                 name,
+                 zone,
+                 roles,
+                 state,
+                 reason,
+                 durable_epoch,
+                 catch_up,
+                 holds,
+                 leaving,
+                 lost,
+                 short_of_space,
+             }| {
                 let state = reason.as_ref().map_or(state.clone(), |reason| format!("{state}: {reason}"));
+                let state = catch_up.as_ref().map_or(state.clone(), |catch_up| format!("{state}, {catch_up}"));
                 let state = state + if *lost { ", lost" } else { "" } + if *leaving { ", leaving" } else { "" };
                 let state = state + if *short_of_space { ", short of space" } else { "" };
                 [name.clone(), zone.clone(), roles.join(","), holds.len().to_string(), durable_epoch.to_string(), state]

@@ -45,8 +45,8 @@ pub use schema::{ColumnId, Field, FieldId, FieldKind, Index, IndexId, Schema, Sh
 pub use signature::Signature;
 pub use split::{Mark, Placement, Split};
 pub use status::{
-    DiskSpace, MoveStatus, NodeState, NodeStatus, Progress, SetProgress, ShardStatus, SplitStatus, Status, TableUsage,
-    Usage,
+    CatchUp, DiskSpace, MoveStatus, NodeState, NodeStatus, Progress, SetProgress, ShardStatus, SplitStatus, Status,
+    TableUsage, Usage,
 };
 pub use term::Term;
 pub use write::{

@@ -115,6 +115,8 @@ pub struct NodeStatus {
     pub state: NodeState,
     /// The epoch through which all of its replicas are synced. For a node without any, the watermark.
     pub durable_epoch: Epoch,
+    /// What its replicas have yet to do, if any are being copied or are far behind.
+    pub catch_up: Option<CatchUp>,
     /// The calls that it has taken since it started, if it answers.
     pub calls_served: Option<u64>,
     /// How often it has found one of its files damaged since it started, if it answers.
@@ -129,6 +131,28 @@ pub struct NodeStatus {
     pub short_of_space: bool,
     /// Its disk, if it answers and keeps anything there.
     pub disk: Option<DiskSpace>,
+}
+
+/// What replicas have yet to do before they are up to date.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CatchUp {
+    /// The most epochs that one has to apply.
+    pub epochs: u64,
+    /// The bytes that they have to copy. The epochs that follow a copy are counted only once it has ended.
+    pub bytes: u64,
+    /// At the pace of the last ten seconds. `None` if it is too early to say, or one of them is not gaining.
+    pub time_left: Option<Duration>,
+}
+
+impl CatchUp {
+    /// Of two replicas that catch up side by side.
+    pub fn beside(self, other: CatchUp) -> CatchUp {
+        CatchUp {
+            epochs: self.epochs.max(other.epochs),
+            bytes: self.bytes + other.bytes,
+            time_left: self.time_left.zip(other.time_left).map(|(one, another)| one.max(another)),
+        }
+    }
 }
 
 /// A node's disk. It is short of space once less than the reserve is free.

@@ -126,6 +126,7 @@ impl Node {
         Health {
             state: [coordinator, gateway, failure, space].into_iter().flatten().fold(replicas, Ord::max),
             durable,
+            catch_up: self.replicas.catch_up(),
             calls_served: self.rpc.calls_served(),
             damage_found: self.host.damage_found(),
             copied: self.replicas.copied(),

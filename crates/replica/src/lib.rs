@@ -15,6 +15,7 @@
 //! [`Replicas`] runs those of one node. [`Routes`] sends the [`messages`] to the best replica of a set.
 
 mod context;
+mod countdown;
 mod group;
 mod home;
 mod jobs;

@@ -1,5 +1,6 @@
 //! What every replica has: a store, a log, and the rule for which epochs it may answer at.
 
+use crate::countdown::Countdown;
 use crate::group::pause::Pause;
 use crate::home::Home;
 use crate::jobs::Jobs;
@@ -39,6 +40,8 @@ pub(crate) struct Replica {
     /// Set while records are applied in idle time. That thread may go a long time without a core while it holds the
     /// store's locks, so requests are sent elsewhere and do not wait for them.
     pub is_straggling: AtomicBool,
+    /// Of the epochs by which it is behind, while it is far behind.
+    pub countdown: Countdown,
     /// Set while no replica of the set can get the next epoch. It says so in words for an operator.
     pub gap: Mutex<Option<String>>,
     pub lineage: Lineage,
@@ -93,6 +96,7 @@ impl Replica {
             logged_at_start: logged,
             jobs: Jobs::new(host),
             pause: Pause::default(),
+            countdown: Countdown::default(),
             gap: Mutex::default(),
             is_straggling: AtomicBool::new(false),
             lineage,

@@ -10,7 +10,7 @@ pub use usage::{Queues, ReplicaUsage};
 use crate::Gateway;
 use epochal_coordinator::{Overview, Roster, majority};
 use epochal_model::{
-    DiskSpace, Epoch, Layout, MoveStatus, NodeId, NodeState, NodeStatus, Progress, ReplicaSet, Status,
+    CatchUp, DiskSpace, Epoch, Layout, MoveStatus, NodeId, NodeState, NodeStatus, Progress, ReplicaSet, Status,
 };
 use epochal_platform::{requests, rpc};
 use futures::future::{join, join_all};
@@ -36,6 +36,8 @@ pub struct Health {
     pub state: NodeState,
     /// The epoch through which all of its replicas are synced, if it has any.
     pub durable: Option<Epoch>,
+    /// What its replicas have yet to do, if any are being copied or are far behind.
+    pub catch_up: Option<CatchUp>,
     /// The calls that it has taken since it started.
     pub calls_served: u64,
     /// How often it has found one of its files damaged since it started.
@@ -86,6 +88,7 @@ impl Gateway {
                 member: member.clone(),
                 state,
                 durable_epoch,
+                catch_up: healths.get(&node).and_then(|health| health.catch_up),
                 calls_served,
                 damage_found,
                 holds,

@@ -4,7 +4,7 @@ use crate::failure::Result;
 use crate::observe::{describe_progress, role_names, state_name};
 use crate::reply::{Quoted, Reply, emit, separated};
 use crate::request::Request;
-use epochal_model::{MoveStatus, NodeState, NodeStatus, ShardStatus, SplitStatus, Status};
+use epochal_model::{CatchUp, MoveStatus, NodeState, NodeStatus, ShardStatus, SplitStatus, Status};
 use serde_json::{Value as Json, json};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -79,15 +79,19 @@ fn describe_move(MoveStatus { set, from, to, handed_over, copied }: &MoveStatus)
     })
 }
 
-fn describe_node(
-    NodeStatus { member, state, durable_epoch, damage_found, holds, leaving, lost, short_of_space, disk, .. }: &NodeStatus,
-) -> Json {
+fn describe_node(status: &NodeStatus) -> Json {
+    let NodeStatus { member, state, durable_epoch, damage_found, holds, leaving, lost, short_of_space, disk, .. } =
+        status;
+    let catch_up = status.catch_up.map(|CatchUp { epochs, bytes, time_left }| {
+        json!({"epochs": epochs, "bytes": bytes, "seconds_left": time_left.map(|left| left.as_secs() + 1)})
+    });
     let mut node = json!({
         "name": member.name,
         "zone": member.zone,
         "roles": role_names(member.roles),
         "state": state_name(state),
         "durable_epoch": durable_epoch,
+        "catch_up": catch_up,
         "damage_found": damage_found,
         "holds": holds.iter().map(ToString::to_string).collect::<Json>(),
         "leaving": leaving,

@@ -79,7 +79,10 @@ impl Gauges {
             self.family("node_calls_served", "Calls between nodes that it has taken since it started.", ["node"]);
         let help = "How often it has found one of its files damaged since it started.";
         let damage = self.family("node_damage_found", help, ["node"]);
-        for NodeStatus { member, state: its_state, calls_served, damage_found, .. } in &status.nodes {
+        let help = "How long it will take to catch up. Infinite while it is not known to be gaining.";
+        let left = self.family("node_catch_up_seconds", help, ["node"]);
+        for NodeStatus { member, state: its_state, catch_up, calls_served, damage_found, .. } in &status.nodes {
+            catch_up.inspect(|it| left([&member.name], it.time_left.map_or(f64::INFINITY, |time| time.as_secs_f64())));
             calls_served.inspect(|&served| calls([&member.name], served as f64));
             damage_found.inspect(|&found| damage([&member.name], found as f64));
             let roles = role_names(member.roles).join(",");

@@ -19,6 +19,7 @@ use crate::group::relay::relay_of;
 use crate::home::Verdict;
 use crate::keeper::gap::GAP_PATIENCE;
 use crate::keeper::poison::Poison;
+use crate::keeper::stragglers::{FAR, Schedule};
 use crate::messages::{PassOn, ReadLog, Refusal};
 use crate::partition::digests::Doubt;
 use crate::replica::{Progress, Replica};
@@ -27,7 +28,7 @@ use bytes::Bytes;
 use epochal_coordinator::{Incarnation, Receipt, Report};
 use epochal_model::{Epoch, ReplicaSet};
 use epochal_platform::rpc::Address;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::try_join, stream::FuturesUnordered};
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -113,22 +114,39 @@ impl Keeper<'_> {
         self.replica.progress.borrow().applied.next()
     }
 
+    fn sealed(&self) -> Epoch {
+        *self.context.coordinator.sealed().borrow()
+    }
+
     async fn follow(&self, mut upstream: impl Upstream, to_log: mpsc::Sender<Run>) -> Result<(), Halt> {
+        let mut schedule = None;
         loop {
             let records = self.replica.records(self.next_epoch()).await?;
             if records.is_empty() {
                 break;
             }
-            self.apply_all(records).await?;
+            self.apply_all(records, &mut schedule).await?;
         }
+        let mut fetched_ahead = None;
         loop {
             let first = self.next_epoch();
-            let records = self.fetch(&mut upstream, first).await?;
+            let records = match fetched_ahead.take() {
+                Some(records) => records,
+                None => self.fetch(&mut upstream, first).await?,
+            };
             *self.replica.gap.lock() = None;
             // Records are derived from sealed epochs alone, so they are as true before their sync as after it.
             let _ = to_log.send((first, records.clone())).await;
             tokio::task::yield_now().await; // Lets the sync start, and run beside the work below.
-            self.apply_all(records).await?;
+            let next = Epoch(first.0 + records.len() as u64);
+            let applied = self.apply_all(records, &mut schedule);
+            if next.0 + FAR < self.sealed().0 {
+                // Fetching from a peer's log takes about as long as applying, so a straggler does both at once.
+                let fetched = async { Ok(self.fetch(&mut upstream, next).await) };
+                fetched_ahead = Some(try_join(fetched, applied).await?.0?);
+            } else {
+                applied.await?;
+            }
         }
     }
 
@@ -170,12 +188,12 @@ impl Keeper<'_> {
         }
     }
 
-    async fn apply_all(&self, records: Vec<Bytes>) -> Result<(), Halt> {
+    async fn apply_all(&self, records: Vec<Bytes>, schedule: &mut Option<Schedule>) -> Result<(), Halt> {
         let mut rest = &records[..];
         while let [record, ..] = rest {
             self.replica.store.room().await;
-            let sealed = *self.context.coordinator.sealed().borrow();
-            let count = if self.replica.is_far_behind(sealed)
+            let sealed = self.sealed();
+            let count = if self.may_straggle(sealed, schedule)
                 && !self.poison.is_suspected()
                 && let piece @ [_, ..] = stragglers::piece_of(rest)
                 && let Some(turn) = self.context.stragglers.turn(sealed, self.context.host.now()).await
@@ -196,6 +214,21 @@ impl Keeper<'_> {
             tokio::task::yield_now().await;
         }
         Ok(())
+    }
+
+    /// Takes note of how far behind the replica is, and tells whether the next records can be left to idle time.
+    fn may_straggle(&self, sealed: Epoch, schedule: &mut Option<Schedule>) -> bool {
+        let applied = self.replica.progress.borrow().applied;
+        let lag = sealed.0.saturating_sub(applied.0);
+        if lag <= FAR {
+            // One that hovers at the edge does not get a new schedule each time.
+            if lag <= FAR / 2 && schedule.take().is_some() {
+                self.replica.countdown.clear();
+            }
+            return false;
+        }
+        self.replica.countdown.note(self.context.host.now(), lag);
+        schedule.get_or_insert(Schedule::new(applied, sealed)).is_kept(applied, sealed)
     }
 
     /// Applies the record of this epoch, with an error in place of any panic.

@@ -1,5 +1,6 @@
 //! A *straggler* is a replica that is far behind. It catches up on idle cores, so that it does not slow the searches
-//! that other replicas on its machine are serving.
+//! that other replicas on its machine are serving. But its set has no spare copy meanwhile, so it does that only while it
+//! keeps to a [`Schedule`], and otherwise competes with requests.
 
 use bytes::Bytes;
 use epochal_model::Epoch;
@@ -21,6 +22,26 @@ const SPELL_ENDS: Duration = Duration::from_secs(5);
 const PIECE_BYTES: usize = 64 << 10;
 /// A job in idle time cannot be hurried once it has begun, and on a full machine a larger record would take minutes.
 const LARGEST_RECORD_BYTES: usize = 1 << 20;
+
+/// A straggler is to apply so many epochs for each that is sealed. So it catches up in as long as it was behind.
+const SPEEDUP: u64 = 2;
+
+/// How far one straggler should have got.
+pub(crate) struct Schedule {
+    /// As these were when it was found to be far behind.
+    applied: Epoch,
+    sealed: Epoch,
+}
+
+impl Schedule {
+    pub fn new(applied: Epoch, sealed: Epoch) -> Schedule {
+        Schedule { applied, sealed }
+    }
+
+    pub fn is_kept(&self, applied: Epoch, sealed: Epoch) -> bool {
+        applied.0 + FAR >= self.applied.0 + SPEEDUP * sealed.0.saturating_sub(self.sealed.0)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Stragglers {
@@ -77,6 +98,14 @@ pub(crate) fn piece_of(records: &[Bytes]) -> &[Bytes] {
         bytes - record.len() < PIECE_BYTES && record.len() <= LARGEST_RECORD_BYTES
     };
     &records[..records.iter().take_while(belongs).count()]
+}
+
+#[test]
+fn a_straggler_that_merely_keeps_pace_is_soon_behind_its_schedule() {
+    let schedule = Schedule::new(Epoch(100), Epoch(1000));
+    assert!(schedule.is_kept(Epoch(110), Epoch(1010)));
+    assert!(!schedule.is_kept(Epoch(120), Epoch(1020)));
+    assert!(schedule.is_kept(Epoch(500), Epoch(1200)));
 }
 
 #[test]

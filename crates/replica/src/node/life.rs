@@ -2,6 +2,7 @@
 //! kept up, and copied anew from a peer whenever it has to be.
 
 use crate::context::Context;
+use crate::countdown::Countdown;
 use crate::group::{self, Records};
 use crate::home::{Home, Standing, Verdict};
 use crate::jobs::Jobs;
@@ -16,7 +17,7 @@ use crate::partition::{Partition, SealedEpochs};
 use crate::replica::{LOG_FILE_BYTES, LOG_READ_BYTES, Replica};
 use bytes::Bytes;
 use epochal_coordinator::Joined;
-use epochal_model::{Epoch, NodeState, Quota, ReplicaSet};
+use epochal_model::{CatchUp, Epoch, NodeState, Quota, ReplicaSet};
 use epochal_platform::{Log, is_damage};
 use parking_lot::{Mutex, RwLock};
 use std::sync::OnceLock;
@@ -93,6 +94,8 @@ pub(crate) struct Life {
     pub dismissed: watch::Sender<bool>,
     /// The bytes of its last copy that have arrived, and those in all.
     pub copied: Mutex<Option<(u64, u64)>>,
+    /// Of the bytes that a copy still lacks.
+    copying: Countdown,
     /// Set while its own files are of no use.
     needs_copy: AtomicBool,
     pub slot: RwLock<Slot>,
@@ -116,6 +119,7 @@ impl Life {
             ending: ending.clone(),
             dismissed,
             copied,
+            copying: Countdown::default(),
             needs_copy,
             slot,
             poison: OnceLock::new(),
@@ -360,9 +364,26 @@ impl Life {
         records.ok().filter(|records| !records.is_empty()).ok_or(Refusal::Behind)
     }
 
+    /// What the replica has yet to do, if it is being copied or is far behind.
+    pub fn backlog(&self, sealed: Epoch) -> Option<CatchUp> {
+        let now = self.context.host.now();
+        let Some(replica) = self.slot.read().replica().cloned() else {
+            let (copied, total) = self.copied.lock().filter(|(copied, total)| copied < total)?;
+            let bytes = total - copied;
+            return Some(CatchUp { epochs: 0, bytes, time_left: self.copying.time_left(now, bytes) });
+        };
+        let epochs = sealed.0.saturating_sub(replica.progress.borrow().applied.0);
+        let time_left = replica.countdown.time_left(now, epochs);
+        replica.is_far_behind(sealed).then_some(CatchUp { epochs, bytes: 0, time_left })
+    }
+
     /// Throttles a move. A replica that counts is repaired at full speed, since its set is short of one until then.
     async fn pace(&self, Chunk { bytes, took, progress }: Chunk) -> bool {
-        *self.copied.lock() = Some(progress);
+        let (copied, total) = progress;
+        if self.copied.lock().replace(progress).is_some_and(|(_, earlier_total)| earlier_total != total) {
+            self.copying.clear();
+        }
+        self.copying.note(self.context.host.now(), total.saturating_sub(copied));
         if !self.is_arriving() {
             return true;
         }

@@ -17,7 +17,7 @@ use crate::replica::Replica;
 use crate::routes::Routes;
 use bytes::Bytes;
 use epochal_coordinator::{Client, Joined};
-use epochal_model::{Epoch, NodeState, PartitionId, ReplicaSet, Usage};
+use epochal_model::{CatchUp, Epoch, NodeState, PartitionId, ReplicaSet, Usage};
 use epochal_platform::{Host, rpc::Rpc};
 use parking_lot::RwLock;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -136,6 +136,12 @@ impl Replicas {
             slots.iter().map(state).chain(gaps).chain(poisoned).max().unwrap_or(NodeState::Serving),
             slots.iter().map(logged).min(),
         )
+    }
+
+    /// What its replicas have yet to do, if any are being copied or are far behind.
+    pub fn catch_up(&self) -> Option<CatchUp> {
+        let sealed = *self.context.coordinator.sealed().borrow();
+        self.lives.read().as_ref()?.values().filter_map(|life| life.backlog(sealed)).reduce(CatchUp::beside)
     }
 
     /// The bytes that have arrived of a replica that is being moved here, and those in all.
