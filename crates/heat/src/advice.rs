@@ -1,6 +1,8 @@
 //! Which terms to place anew, and where.
 
-use crate::{Heat, Sample};
+mod groups;
+
+use crate::{FULL_SEARCHES, Heat, Sample};
 use epochal_model::{Index, Term};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -53,6 +55,9 @@ impl Heat {
         // A shard must be over the limit by more than chance would put one of some hundreds.
         let lists_a_shard = searches.events as f64 / f64::from(index.shards);
         draft.relieve([4.0 / writes.mean().sqrt(), 6.0 / lists_a_shard.sqrt()].map(|chance| OVERLOADED + chance));
+        if searches.events >= FULL_SEARCHES / 2 {
+            searches.busy_groups(index).for_each(|group| draft.relieve_group(group));
+        }
         draft.advice
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! It takes no account of splits, so a sample stays true when placements change.
 
-use epochal_model::{Index, Term};
+use epochal_model::{GroupId, Index, Term};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -16,6 +16,9 @@ const LONGEST_TERM: usize = 256;
 /// A smaller sample is no evidence of a sudden change.
 const FEWEST_FOR_NEWCOMER: u64 = 200;
 
+/// A group is busy if it has kept one step waiting for every so many lists that a mean group reads.
+const LISTS_FOR_A_DELAY: u64 = 50;
+
 /// Some of an index's traffic.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sample {
@@ -25,6 +28,8 @@ pub struct Sample {
     pub(crate) by_home: Vec<u64>,
     /// The postings of those that have many.
     pub(crate) terms: BTreeMap<Term, u64>,
+    /// How many steps each group has kept waiting.
+    pub(crate) delays: BTreeMap<GroupId, u64>,
 }
 
 /// Makes a [`Sample`], in bounded memory.
@@ -33,12 +38,18 @@ pub struct Counter {
     events: u64,
     by_home: Vec<u64>,
     terms: HashMap<Term, u64>,
+    delays: BTreeMap<GroupId, u64>,
 }
 
 impl Counter {
     /// Counts a version written or a list read.
     pub fn event(&mut self) {
         self.events += 1;
+    }
+
+    /// Counts a step that had to wait for a core.
+    pub fn delay(&mut self, group: GroupId) {
+        *self.delays.entry(group).or_default() += 1;
     }
 
     /// Counts some postings of a term.
@@ -57,7 +68,8 @@ impl Counter {
 
     /// All that was counted.
     pub fn finish(self) -> Sample {
-        let mut sample = Sample { events: self.events, by_home: self.by_home, terms: BTreeMap::new() };
+        let mut sample =
+            Sample { events: self.events, by_home: self.by_home, terms: BTreeMap::new(), delays: self.delays };
         let least = NAMED * sample.mean();
         sample.terms.extend(self.terms.into_iter().filter(|&(_, count)| count as f64 >= least));
         sample
@@ -75,6 +87,12 @@ impl Sample {
         self.terms.get(term).map_or(0.0, |&count| count as f64 / self.mean())
     }
 
+    /// The groups whose machines are short of cores for their searches.
+    pub(crate) fn busy_groups(&self, index: &Index) -> impl Iterator<Item = GroupId> {
+        let least = self.events / u64::from(index.groups) / LISTS_FOR_A_DELAY;
+        self.delays.iter().filter(move |&(_, &delays)| delays > least).map(|(&group, _)| group)
+    }
+
     /// Whether some term is hot here that was far from it in an earlier sample.
     pub(crate) fn has_newcomer_to(&self, earlier: &Sample) -> bool {
         self.events >= FEWEST_FOR_NEWCOMER
@@ -85,12 +103,17 @@ impl Sample {
     pub(crate) fn absorb(&mut self, newer: Sample, full: u64) {
         if self.events >= full {
             self.events /= 2;
-            self.by_home.iter_mut().chain(self.terms.values_mut()).for_each(|count| *count /= 2);
+            self.by_home
+                .iter_mut()
+                .chain(self.terms.values_mut())
+                .chain(self.delays.values_mut())
+                .for_each(|count| *count /= 2);
         }
         self.events += newer.events;
         self.by_home.resize(self.by_home.len().max(newer.by_home.len()), 0);
         self.by_home.iter_mut().zip(newer.by_home).for_each(|(sum, count)| *sum += count);
         newer.terms.into_iter().for_each(|(term, count)| *self.terms.entry(term).or_default() += count);
+        newer.delays.into_iter().for_each(|(group, count)| *self.delays.entry(group).or_default() += count);
         let least = NAMED / 4.0 * self.mean();
         self.terms.retain(|_, count| *count as f64 >= least);
     }

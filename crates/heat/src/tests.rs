@@ -1,5 +1,5 @@
 use crate::{Counter, Heat, Sample};
-use epochal_model::{FieldId, Index, IndexId, Placement, Schema, Term};
+use epochal_model::{FieldId, GroupId, Index, IndexId, Placement, Schema, Term};
 use std::time::Duration;
 
 const SHARDS: u32 = 64;
@@ -56,6 +56,7 @@ impl Bench {
             sample.by_home[self.index.shard_of(term.as_bytes()) as usize] += postings;
             sample.terms.insert(term, postings);
         }
+        sample.delays = (0..self.index.groups).map(|group| (GroupId(group), events)).collect();
         sample
     }
 
@@ -125,6 +126,32 @@ fn searches_that_a_large_group_absorbs_split_nothing() {
     let sample = bench.sample(30_000, &[("oak", 80)]);
     bench.heat.add_searches(sample);
     assert_eq!(bench.follow_advice(), 0);
+}
+
+#[test]
+fn a_busy_group_gives_up_its_short_much_searched_lists_whole_and_an_uneven_one_nothing() {
+    let mut bench = Bench::new();
+    bench.index.groups = 8;
+    let group_of = |index: &Index, name: &String| index.group_of_shard(index.shard_of(term(name).as_bytes()));
+    let names = (0..).map(|number| format!("word{number}")).filter(|name| group_of(&bench.index, name) == GroupId(0));
+    let names = Vec::from_iter(names.take(8));
+    let (common, rare) = names.split_at(4);
+    bench.write(10, &Vec::from_iter(common.iter().map(|name| (&name[..], 1))));
+
+    // Each has the searches of a mean shard, so the group has twice its share, and no shard has too much.
+    let mut searches = Sample { events: 400_000, by_home: vec![1000; SHARDS as usize], ..Sample::default() };
+    for term in names.iter().map(|name| term(name)) {
+        searches.by_home[bench.index.shard_of(term.as_bytes()) as usize] += 1000;
+        searches.terms.insert(term, 1000);
+    }
+    bench.heat.add_searches(searches.clone());
+    assert_eq!(bench.follow_advice(), 0);
+
+    searches.delays.insert(GroupId(0), 10_000);
+    bench.heat.add_searches(searches);
+    assert_eq!(bench.follow_advice(), 4);
+    assert!(rare.iter().all(|name| bench.pieces(name) == Some(1)));
+    assert_eq!(bench.write(10, &[]), 0);
 }
 
 #[test]

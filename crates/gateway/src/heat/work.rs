@@ -3,9 +3,10 @@
 use epochal_heat::{Counter, Sample};
 use epochal_model::{GroupId, Index, IndexId, Term};
 use epochal_platform::{requests, rpc::Rpc};
+use epochal_replica::{Phase, Timing};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 requests! {
     410 => TakeWork -> Vec<(IndexId, Sample)>,
@@ -22,6 +23,9 @@ pub(crate) struct ReadWork;
 
 /// It is only statistics, so when more indexes than this have been searched, the oldest is forgotten.
 const MOST_INDEXES: usize = 64;
+
+/// A step that waits longer for a core, and longer than it then runs, shows that its group is busy.
+const DELAY: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(crate) struct Work(Mutex<BTreeMap<IndexId, IndexWork>>);
@@ -42,6 +46,13 @@ impl Work {
             work.0.lock().iter().map(|(&id, it)| (id, it.by_shard.clone())).collect()
         });
         work
+    }
+
+    /// Takes note of whether a step that has ended was kept waiting.
+    pub fn note_step(&self, index: &Index, group: GroupId, timing: &Timing) {
+        if timing.of(Phase::ReplicaQueue) > DELAY.max(timing.of(Phase::Working)) {
+            self.0.lock().entry(index.id).and_modify(|work| work.recent.delay(group));
+        }
     }
 
     pub fn count(&self, index: &Index, group: GroupId, term: &Term, postings: u64) {

@@ -441,6 +441,7 @@ impl Groups for IndexAtEpoch<'_> {
         let hedge = if is_long { Hedge::IfSilent } else { Hedge::Soon };
         let reply = self.reader.gateway.routes.run_step(request, hedge).await;
         let StepReply { answer, timing } = reply.ok_or_else(|| self.reader.outlive())?;
+        self.reader.gateway.work.note_step(self.index, group, &timing);
         timeline.extend(mark, if is_long { timing.fill(Phase::GatewayQueue, began.elapsed()) } else { timing });
         self.replies.admit(answer?)
     }
