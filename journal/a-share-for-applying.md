@@ -7,4 +7,64 @@ idle, and no edit was acknowledged for 20 s. The watermark needs two replicas of
 Each link waited behind all the steps that were ready. Nothing bounded those but the gateways' 96 reads each, and a gateway could only refuse
 *all* searches alike, since it knew nothing of groups.
 
-Now steps wait in a line of the node's own (`replica/group/scheduler.rs`), which declines them when it is long.
+**Seeing it on one machine.** `tools/bench/run hot-group --rate 1000 --seconds 15 --tag sale`, on 12 nodes with 3 million listings and
+no term split. It confines the tag's three nodes to a core each, and floods them with three times what they can do, of a search that takes
+tens of milliseconds. The machine was shared with compilers, at a load average of 40 to 150, so only large differences mean anything.
+
+| One run each | The flood completed, of capacity | Ordinary edits: p50, failed | Ordinary searches: p50, failed | Longest time without an acknowledgement |
+| --- | --: | --: | --: | --: |
+| Before | 1% | 5,048 ms, 74% | 181 ms, 76% | 743 ms |
+| Now | 129% | 61 ms, none | 23 ms, 19% | 65 ms |
+
+The searches that still fail are those that need the hot group, which has a quarter of the terms. A share over 100% means that the
+machine had less else to do than while the capacity was measured.
+
+## What was built
+
+- **Slots** (`replica/group/scheduler.rs`). A node lets two steps for each worker run or be ready, and the rest wait in a line that
+  the runtime does not see. A step that gets a slot first yields, so every other task, and the sockets, go before it. Nothing is
+  reserved, so searches still get all of an otherwise idle node.
+- **The order of the line.** Probes first. A pass is due when it arrives, plus four times what it has run.
+- **Spilling.** A replica declines a step that would wait 8 ms, and says how long. The sender avoids it for that long, and when all three have
+  declined it insists at the shortest line. A second copy of a slow step is declined in the same way, so hedges no longer add to an overload.
+- **Refusing.** Only after half a second in which every step waited 40 ms. A gateway takes a second to find an overload, so the group
+  refuses first, and the gateway's backlog never stands.
+- **Flushing** has a sixth of a thread's share of a busy core, and applying waits for it in the end. A flush that begins when the store is
+  pressed now runs at normal priority. (Reasoned. No run was long enough to show it.)
+
+## Not chosen
+
+These were reasoned, and not built.
+
+| Option | Why not |
+| --- | --- |
+| A runtime of its own for searches, on niced threads | Each step would change threads twice, and most steps take less than that costs. A niced thread that holds the memtable's lock holds up applying. |
+| One worker kept free of searches | A quarter of a machine of four cores, and half of a node that shares one. |
+| Always the pass that has run least | In an overload new passes would always go first, and those nearly done would time out. |
+| Two random choices for every step | Two steps in three would cross zones, even on an idle cluster. |
+| Refusing at a fixed length of line | Steps take from 20 µs to 100 ms. |
+
+## A wrong guess
+
+**That the age of the first in line tells how long a new step will wait,** as it does in CoDel. It tells how long an *old* one has. At three
+times the capacity, three times too many steps got in before the first was 40 ms late, and the line swung to over 100 ms, where passes began to
+go before probes. The scheduler's test caught it. While a node is refusing, it now also multiplies the line's length by the mean work of a step.
+
+## Evening out the machines
+
+Hot terms were judged by shard, and a shard's searches had to be those of half a group before anything moved. So a group could have twice
+its share, spread over a few shards, for ever. Spilling cannot help with that, since all three replicas are equally hot.
+
+`heat/advice/groups.rs` now takes terms off a group that has over 1.35 times the mean of the searches. Moving a term reissues every document that
+has it, at 5,000 a second: a word on 0.5% of 400 million listings takes seven minutes. So there are three economies.
+
+- Nothing moves unless the group's steps are really kept waiting. An uneven cluster with room to spare is left alone.
+- Terms go in the order of their searches for each document, which the sample of writes tells. Short lists that are much searched go first.
+- Terms move whole, so a scored search takes no further round. Only the rule for shards cuts a term up.
+
+**This has been tested on samples, and not on a cluster of separate machines.**
+
+## Left
+
+- A group refuses cheap searches as readily as the flood that overloads it. A pass's cost is not known until it has run.
+- Merges keep their low priority, so a long overload leaves more segments.

@@ -81,3 +81,29 @@ mimalloc, which has a huge page zeroed for each. That deepens any stall. It was 
 
 **Wrong guesses.** That the sweep mattered. That idle cores meant a scheduler which left them unused: the gaps were 83 µs long
 at the median. That a low priority would be enough without turns.
+
+## Too gently: a schedule
+
+**The problem.** After a load of 400 million listings, six of 60 nodes were still catching up, one for five minutes, with half of the cores idle.
+A load goes at the pace of each set's second replica, so the third gains only by being faster than that.
+
+**Seeing it.** Twelve nodes loaded 5 million listings, and one was frozen for 10 s after the first five. The machine was shared with compilers, at a
+load average of about 100, so it had no idle time to speak of. The node used 0.3 cores for the next 30 s, and *lost* ground, from 224
+epochs behind to 649. That was the half minute in which a straggler takes only idle time. And any five seconds without a turn, as while waiting for a flush or a
+copy, began that half minute anew.
+
+**What changed.**
+
+- A straggler must apply two epochs for each that is sealed. Whenever it is behind that schedule, it runs at normal priority, and takes no turns.
+  So it is as gentle as before wherever idle time is enough, and otherwise takes about twice what applying usually does.
+- It fetches the next records while it applies the last. A megabyte from a peer's log costs two round trips, which had been added to each.
+- The status says what is left, and how long that will take at the pace of the last ten seconds.
+
+| Two runs each | Epochs behind after 4 s | After 16 s | After 32 s | Caught up after |
+| --- | --: | --: | --: | --- |
+| Before | 224; 189 | 445; 382 | 649; 570 | 52 and 48 s, and only once the load had ended |
+| Now | 113; 148 | 0; 0 | | 12 and 16 s, during the load |
+
+**Not built: holding a bulk load to the pace of the slowest replica,** as MongoDB's flow control does for a majority. It is the only true
+guarantee, since a replica on a slower machine cannot gain on a load that fills its peers' one applying thread. But one bad disk would then slow
+every load, and telling that from a straggler takes a judgement that the coordinator does not make today. Such a node shows as not gaining.

@@ -68,6 +68,15 @@ Larger batches did help, by a seventh of the p99, and [were not taken](who-runs-
 two fifths of the median. But an epoch comes every 40 ms and a round takes 6, so about one search in seven would be made twice, and
 the slowest hundredth would mostly be among them.
 
+## The account, in the product
+
+The throwaway build is now [part of every gateway](../docs/operations.md#where-a-searchs-time-goes), so that a bad minute explains itself.
+Each reply carries its step's time by phase, in about 15 bytes. Steps run side by side, so a gateway notes the timing so far when a step begins, and when
+that step ends, replaces the timing by the note plus the step's own. The last to end wins, which gives the critical path with no record of spans.
+
+Plans are put into words only for a search that is slow already when its plan ends, and only if the log has room. So a search that was slow only in its
+fetch is logged without one.
+
 ## Wrong guesses
 
 - **That the zone's own replica is often the third,** so that searches wait for it. They waited 0.1 ms in the tail.

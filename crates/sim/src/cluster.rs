@@ -32,7 +32,7 @@ pub enum Condition {
     SlowDisk(Duration),
     /// All that it sends or receives takes this much longer.
     SlowNetwork(Duration),
-    /// Each stretch of a search's step takes this long.
+    /// Each stretch of a search's step takes this long, and there is hardly any idle time.
     SlowSteps(Duration),
     /// Writes fail.
     DiskFull,

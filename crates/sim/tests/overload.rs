@@ -4,7 +4,7 @@ use epochal_model::ErrorKind::Overloaded;
 use epochal_sim::Condition::{Down, Frozen, SlowNetwork, SlowSteps};
 use epochal_sim::{Shape, Simulation};
 use futures::future::{join, join_all};
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 use tokio::time::sleep;
 
 const GATEWAY: usize = 0;
@@ -95,5 +95,37 @@ fn an_overloaded_group_refuses_searches_while_every_write_goes_through() {
         assert!((100..1500).contains(&reads), "refused {reads}");
         cluster.lift(slow);
         assert_eq!(offer(simulation, 400, 1).await, [0, 0]);
+    });
+}
+
+#[test]
+fn a_straggler_without_idle_time_catches_up_all_the_same_and_the_status_tells_of_it() {
+    Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        const STRAGGLER: usize = 5;
+        let catch_up = async || {
+            let status = cluster.run_on(GATEWAY, async |gateway| gateway.status().await).unwrap().await.unwrap();
+            status.nodes.iter().find_map(|node| node.catch_up)
+        };
+        let is_over = Cell::new(false);
+        let writes = async {
+            let mut client = simulation.client();
+            while !is_over.get() {
+                client.write(GATEWAY).await.unwrap();
+            }
+        };
+        let story = async {
+            cluster.hold(&[STRAGGLER], &[Frozen], 4 * SECOND).await;
+            let busy = cluster.impose(&[STRAGGLER], &[SlowSteps(SECOND / 50)]);
+            sleep(SECOND).await;
+            assert!(catch_up().await.is_some_and(|it| it.epochs > 16));
+            sleep(8 * SECOND).await;
+            for _ in 0..10 {
+                assert_eq!(catch_up().await, None);
+                sleep(SECOND / 4).await;
+            }
+            cluster.lift(busy);
+            is_over.set(true);
+        };
+        join(writes, story).await;
     });
 }
