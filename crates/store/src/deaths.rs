@@ -45,6 +45,14 @@ impl RowSet {
         self.words[word] |= 1 << (row % 64);
     }
 
+    /// The rows of a range that are not in the set.
+    pub fn others(&self, Range { start, end }: Range<RowId>) -> impl Iterator<Item = RowId> {
+        (start..end).step_by(64).flat_map(move |first| {
+            let within = u64::MAX >> (64 - (end - first).min(64));
+            ones(!self.bits_from(first) & within).map(move |bit| first + bit)
+        })
+    }
+
     /// A bit for each of the 64 rows from this one on.
     #[inline]
     pub fn bits_from(&self, row: RowId) -> u64 {

@@ -7,7 +7,8 @@ use crate::deaths::{Handover, RowSet};
 use crate::segment::{self, Input, Segment};
 use crate::store::Shared;
 use epochal_model::IndexId;
-use std::{io, sync::Arc};
+use std::io;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 /// Neighbouring segments that one lane is merging, with the rows to leave out.
 pub(super) struct Claim {
@@ -22,10 +23,11 @@ impl Claim {
     pub(super) fn next(store: &Arc<Shared>) -> Option<Claim> {
         let mut claimed = store.maintenance.claimed.lock();
         let checkpoint = store.state.read().checkpoint.clone();
+        let is_tight = store.maintenance.is_tight.load(Relaxed);
         checkpoint.tables.iter().find_map(|(&index, segments)| {
             let candidate = |it: &Settled| Candidate { claimed: claimed.contains(&it.segment.id), ..Candidate::of(it) };
             let table: Vec<Candidate> = segments.iter().map(candidate).collect();
-            let sources = segments[store.policy().choose(&table)?].to_vec();
+            let sources = segments[store.policy().choose(&table, is_tight)?].to_vec();
             claimed.extend(sources.iter().map(|source| source.segment.id));
             Some(Claim { store: store.clone(), index, sources, max_segments: store.policy().max_segments(&table) })
         })
@@ -37,7 +39,9 @@ impl Claim {
         let live_bytes = |Settled { segment, dead, .. }: &Settled| {
             segment.bytes() as f64 * (1.0 - f64::from(dead.len()) / f64::from(segment.rows.len().max(1)))
         };
-        Ok(self.store.dir.free_bytes()? as f64 >= 1.25 * self.sources.iter().map(live_bytes).sum::<f64>())
+        let fits = self.store.dir.free_bytes()? as f64 >= 1.25 * self.sources.iter().map(live_bytes).sum::<f64>();
+        self.store.maintenance.is_tight.store(!fits, Relaxed);
+        Ok(fits)
     }
 }
 

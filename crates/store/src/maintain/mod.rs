@@ -38,14 +38,16 @@ pub struct Maintenance {
     manifest: Mutex<()>,
     /// The segments that are being merged.
     claimed: Mutex<BTreeSet<u64>>,
+    /// Whether the last merge that was chosen found no room on the disk.
+    is_tight: AtomicBool,
     next_segment: AtomicU64,
     closed: AtomicBool,
 }
 
 impl Maintenance {
     pub fn new(next_segment: u64) -> Maintenance {
-        let (lanes, manifest, claimed, closed) = Default::default();
-        Maintenance { lanes, manifest, claimed, next_segment: next_segment.into(), closed }
+        let (lanes, manifest, claimed, is_tight, closed) = Default::default();
+        Maintenance { lanes, manifest, claimed, is_tight, next_segment: next_segment.into(), closed }
     }
 }
 

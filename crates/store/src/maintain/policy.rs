@@ -118,14 +118,17 @@ impl Policy {
     }
 
     /// The neighbours to merge next, if any. Each merge leaves fewer segments or fewer dead rows, so they come to an end.
-    pub fn choose(&self, table: &[Candidate]) -> Option<Range<usize>> {
+    ///
+    /// Only one that pays debts may be of any size, since the counts that they cancel can be anywhere. So none is chosen
+    /// while the disk `is_tight`, where it would keep all the others waiting.
+    pub fn choose(&self, table: &[Candidate], is_tight: bool) -> Option<Range<usize>> {
         let free = || table.iter().filter(|segment| !segment.claimed);
         let busy = free().count() < table.len();
         let bytes = sum(table, |segment| segment.bytes);
         // The oldest segment's debts have nothing left to cancel.
         let debts = |sources: &[Candidate]| sum(&sources[1..], |source| source.debt_bytes);
 
-        if !busy && table.len() > 1 && debts(table) > MOST_DEBT * bytes {
+        if !busy && !is_tight && table.len() > 1 && debts(table) > MOST_DEBT * bytes {
             let paying = best(table, |sources| (sources.len() > 1).then(|| debts(sources) + sources.len() as f64));
             if paying.is_some() {
                 return paying;
@@ -187,7 +190,7 @@ fn a_large_table_that_is_loaded_and_then_edited_keeps_its_merges_small_and_its_g
                 older.dead_share += (1.0 - older.dead_share) * FLUSH_BYTES / TABLE_BYTES;
             }
             table.push(segment(FLUSH_BYTES));
-            while let Some(run) = policy.choose(&table) {
+            while let Some(run) = policy.choose(&table, false) {
                 let bytes = sum(&table[run.clone()], Candidate::live_bytes);
                 assert!(bytes <= 2e9 && bytes <= policy.merge_bytes(&table) as f64);
                 written += bytes;

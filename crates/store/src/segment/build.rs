@@ -54,6 +54,10 @@ pub struct Input<'a, S> {
 }
 
 impl<S> Input<'_, S> {
+    pub fn kept(&self) -> impl Iterator<Item = RowId> {
+        self.dropped.others(0..self.rows)
+    }
+
     pub fn kept_len(&self) -> u32 {
         self.rows - self.dropped.len()
     }

@@ -22,29 +22,17 @@ const SAMPLED_VALUES: usize = 4096;
 const SAMPLED_BLOBS: usize = 256;
 const SAMPLED_BYTES_PER_BLOB: usize = 4 << 10;
 /// Records are filled a column at a time, so many at once.
-const RECORDS_AT_ONCE: usize = 1024;
-
-/// An input's source, and the rows to take from it.
-struct Kept<'a, S> {
-    source: &'a S,
-    rows: Vec<RowId>,
-}
+const RECORDS_AT_ONCE: u32 = 1024;
 
 pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symbols: &[(u64, u8)]) -> io::Result<()> {
-    let kept = |input: &Input<'_, S>| {
-        let mut rows = Vec::with_capacity(input.kept_len() as usize);
-        rows.extend((0..input.rows).filter(|&row| !input.dropped.contains(row)));
-        rows
-    };
-    let kept: Vec<_> = inputs.iter().map(|input| Kept { source: input.source, rows: kept(input) }).collect();
     let rows: u32 = inputs.iter().map(Input::kept_len).sum();
     let start = kept_seqs(inputs).next().unwrap_or(inputs[0].base);
     let end = inputs.chunks(1).rev().find_map(|input| kept_seqs(input).last()).map_or(start, |last| last + 1);
 
     let blobs_start = out.position();
-    let mut blobs = BlobWriter::train(&sample_blobs(&kept, rows), usual_symbols);
-    let has_blobs = kept.iter().any(|kept| kept.source.has_blobs());
-    let blob_ends = if has_blobs { write_blobs(&mut out, &kept, &mut blobs)? } else { Vec::new() };
+    let mut blobs = BlobWriter::train(&sample_blobs(inputs, rows), usual_symbols);
+    let has_blobs = inputs.iter().any(|input| input.source.has_blobs());
+    let blob_ends = if has_blobs { write_blobs(&mut out, inputs, &mut blobs)? } else { Vec::new() };
     let mut record_bits = 0;
     let blob_field = Field::append(&mut record_bits, (out.position() - blobs_start) as u64);
 
@@ -55,7 +43,7 @@ pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symb
     let keys = inputs.iter().flat_map(|input| input.source.column_keys());
     for key in keys.filter(|key| !matches!(key, ColumnKey::Signatures(_))).collect::<BTreeSet<_>>() {
         let sources = inputs.iter().map(|input| input.source.source_column(key)).collect();
-        columns.extend(ColumnWriter::begin(&mut out, &kept, key, sources, &mut record_bits)?);
+        columns.extend(ColumnWriter::begin(&mut out, inputs, key, sources, &mut record_bits)?);
     }
     let record_bytes = record_bits.div_ceil(8);
     let worth_bounding = |Layout { key, bounds, .. }: &Layout| {
@@ -64,13 +52,12 @@ pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symb
     };
     let bounded = columns.iter_mut().filter(|column| worth_bounding(&column.layout));
     bounded.take(MOST_BOUNDED_COLUMNS).for_each(|column| column.layout.bounded = true);
-    choose_encodings(&mut columns, &kept, rows);
+    choose_encodings(&mut columns, inputs, rows);
 
     let records_start = out.position();
     let mut blob_starts = [0].into_iter().chain(blob_ends);
-    let runs =
-        kept.iter().enumerate().flat_map(|(input, it)| it.rows.chunks(RECORDS_AT_ONCE).map(move |it| (input, it)));
-    for run in runs.map(Some).chain([None]) {
+    for run in runs(inputs).map(Some).chain([None]) {
+        let run = run.as_ref().map(|(input, rows)| (*input, &rows[..]));
         let len = run.map_or(1, |(_, rows)| rows.len());
         let mut records = Records::append(&mut out.buffer, len, record_bytes);
         blob_starts.by_ref().take(len).enumerate().for_each(|(place, start)| records.set(place, blob_field, start));
@@ -95,7 +82,7 @@ pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symb
 }
 
 /// Gives the first few columns that searches could test by codes an encoding.
-fn choose_encodings<S: Source, C: SourceColumn>(columns: &mut [ColumnWriter<C>], kept: &[Kept<'_, S>], rows: u32) {
+fn choose_encodings<S: Source, C: SourceColumn>(columns: &mut [ColumnWriter<C>], inputs: &[Input<'_, S>], rows: u32) {
     let mut numbers_left = MAX_CODED_NUMBERS;
     let mut keywords_left = MAX_CODED_KEYWORDS;
     for column in columns.iter_mut().filter(|column| column.layout.list.is_none()) {
@@ -107,8 +94,8 @@ fn choose_encodings<S: Source, C: SourceColumn>(columns: &mut [ColumnWriter<C>],
         };
         let sample = || {
             let mut values = Vec::new();
-            for (input, Kept { rows: own, .. }) in kept.iter().enumerate() {
-                let sampled: Vec<RowId> = own.iter().copied().step_by(rows as usize / SAMPLED_VALUES + 1).collect();
+            for (input, own) in inputs.iter().enumerate() {
+                let sampled: Vec<RowId> = own.kept().step_by(rows as usize / SAMPLED_VALUES + 1).collect();
                 column.each_value(input, &sampled, |_, value| values.push(value));
             }
             values
@@ -160,8 +147,20 @@ fn kept_seqs<S: Source>(inputs: &[Input<'_, S>]) -> impl Iterator<Item = Seq> {
     })
 }
 
-fn sample_blobs<S: Source>(kept: &[Kept<'_, S>], rows: u32) -> Vec<Vec<u8>> {
-    let all = kept.iter().flat_map(|kept| kept.rows.iter().map(|&row| (kept.source, row)));
+/// The rows that are kept, a few at a time, each time with the place of their input.
+fn runs<S>(inputs: &[Input<'_, S>]) -> impl Iterator<Item = (usize, Vec<RowId>)> {
+    inputs.iter().enumerate().flat_map(|(place, input)| {
+        let run = move |first: RowId| {
+            let mut rows = Vec::with_capacity(RECORDS_AT_ONCE as usize);
+            input.dropped.others(first..input.rows.min(first + RECORDS_AT_ONCE)).for_each(|row| rows.push(row));
+            (place, rows)
+        };
+        (0..input.rows).step_by(RECORDS_AT_ONCE as usize).map(run)
+    })
+}
+
+fn sample_blobs<S: Source>(inputs: &[Input<'_, S>], rows: u32) -> Vec<Vec<u8>> {
+    let all = inputs.iter().flat_map(|input| input.kept().map(|row| (input.source, row)));
     let sample = all.step_by(rows as usize / SAMPLED_BLOBS + 1).map(|(source, row)| {
         let mut blob = Vec::new();
         source.append_blob(row, &mut blob);
@@ -171,15 +170,19 @@ fn sample_blobs<S: Source>(kept: &[Kept<'_, S>], rows: u32) -> Vec<Vec<u8>> {
 }
 
 /// Returns where each row's blob ends.
-fn write_blobs<S: Source>(out: &mut Output<'_>, kept: &[Kept<'_, S>], blobs: &mut BlobWriter) -> io::Result<Vec<u64>> {
-    let (start, mut ends) = (out.position(), Vec::with_capacity(kept.iter().map(|kept| kept.rows.len()).sum()));
+fn write_blobs<S: Source>(
+    out: &mut Output<'_>,
+    inputs: &[Input<'_, S>],
+    blobs: &mut BlobWriter,
+) -> io::Result<Vec<u64>> {
+    let (start, mut ends) = (out.position(), Vec::with_capacity(inputs.iter().map(|it| it.kept_len() as usize).sum()));
     let mut put = |out: &mut Output<'_>, stored: &[u8]| {
         out.buffer.extend_from_slice(stored);
         ends.push((out.position() - start) as u64);
     };
-    for Kept { source, rows } in kept {
+    for input @ Input { source, .. } in inputs {
         let copyable = source.stored_blobs(&blobs.symbols);
-        for &row in rows {
+        for row in input.kept() {
             match copyable {
                 Some(stored) => stored.stored_blob(row, |stored| put(out, stored)),
                 None if blobs.add(|plain| source.append_blob(row, plain)) => blobs.drain(|stored| put(out, stored)),
@@ -206,7 +209,7 @@ impl<C: SourceColumn> ColumnWriter<C> {
     /// Chooses the layout, and writes all that goes outside the records. There is no column if no row has a value.
     fn begin<S: Source>(
         out: &mut Output<'_>,
-        kept: &[Kept<'_, S>],
+        inputs: &[Input<'_, S>],
         key: ColumnKey,
         sources: Vec<Option<C>>,
         record_bits: &mut usize,
@@ -223,14 +226,14 @@ impl<C: SourceColumn> ColumnWriter<C> {
         };
         let mut column = ColumnWriter { layout, sources, ordinals: Vec::new(), listed: 0 };
         if let ColumnKey::Keywords(_) = key {
-            column.layout.keywords = column.write_keywords(out, kept)?;
+            column.layout.keywords = column.write_keywords(out, inputs)?;
         }
         let (mut bounds, mut total, mut is_multi_valued) = (Bounds::EMPTY, 0, false);
         let mut divisor = 0;
-        for (input, Kept { rows, .. }) in kept.iter().enumerate() {
+        for (input, rows) in runs(inputs) {
             let before = total;
             let (mut last, mut valued) = (usize::MAX, 0);
-            column.each_value(input, rows, |place, value| {
+            column.each_value(input, &rows, |place, value| {
                 if divisor != 1 && total > 0 {
                     divisor = greatest_common_divisor(value.abs_diff(bounds.min), divisor);
                 }
@@ -253,12 +256,10 @@ impl<C: SourceColumn> ColumnWriter<C> {
             }
             _ => {
                 let list = Array { start: out.position(), len: total, width: column.layout.value_width() };
-                for (input, Kept { rows, .. }) in kept.iter().enumerate() {
-                    for rows in rows.chunks(RECORDS_AT_ONCE) {
-                        let put = |_, value: i64| put_fixed(&mut out.buffer, value.abs_diff(bounds.min), list.width);
-                        column.each_value(input, rows, put);
-                        out.drain()?;
-                    }
+                for (input, rows) in runs(inputs) {
+                    let put = |_, value: i64| put_fixed(&mut out.buffer, value.abs_diff(bounds.min), list.width);
+                    column.each_value(input, &rows, put);
+                    out.drain()?;
                 }
                 column.layout.list = Some(list);
                 column.layout.field = Field::append(record_bits, total as u64);
@@ -268,15 +269,15 @@ impl<C: SourceColumn> ColumnWriter<C> {
     }
 
     /// Writes the keywords that are still in use, in order, and numbers them.
-    fn write_keywords<S: Source>(&mut self, out: &mut Output<'_>, kept: &[Kept<'_, S>]) -> io::Result<Array> {
+    fn write_keywords<S: Source>(&mut self, out: &mut Output<'_>, inputs: &[Input<'_, S>]) -> io::Result<Array> {
         const UNUSED: u32 = u32::MAX;
         self.ordinals =
             self.sources.iter().map(|source| vec![UNUSED; source.as_ref().map_or(0, C::distinct)]).collect();
         let mut used = Vec::new();
         let mut text = Vec::new();
-        for (input, Kept { rows, .. }) in kept.iter().enumerate() {
+        for (input, rows) in runs(inputs) {
             let (Some(source), ordinals) = (&self.sources[input], &mut self.ordinals[input]) else { continue };
-            source.each(rows, |_, ordinal| {
+            source.each(&rows, |_, ordinal| {
                 if std::mem::replace(&mut ordinals[ordinal as usize], 0) == UNUSED {
                     let start = text.len();
                     source.append_keyword(ordinal as u32, &mut text);
