@@ -63,10 +63,16 @@ impl<'a> Part<'a> {
         }
     }
 
-    /// Replaces `out` with whether each seq is in this part and alive.
+    /// Replaces `out` with whether each seq is in this part and alive. In a large segment, this takes under half of the
+    /// time of [`rows`](Self::rows).
     pub fn alive(&self, seqs: &[Seq], out: &mut Vec<bool>) {
-        if !self.ask_census(seqs, |_, is_alive| is_alive, out) {
-            let mut rows = Vec::new();
+        let mut rows = Vec::new();
+        if let Kind::Segment(Segment { census: Some(census), .. }, _) = self.kind
+            && let Some(open) = census.skim(seqs, self.epoch, out)
+        {
+            self.rows(&open.iter().map(|&place| seqs[place]).collect::<Vec<_>>(), &mut rows);
+            open.into_iter().zip(rows).for_each(|(place, row)| out[place] = row.is_some());
+        } else if !self.ask_census(seqs, |_, is_alive| is_alive, out) {
             self.rows(seqs, &mut rows);
             out.clear();
             out.extend(rows.iter().map(Option::is_some));

@@ -5,6 +5,7 @@
 //! and beside each of them two bits an offset: the row is *doubtful* if it has died at all, and *gone* if that was a
 //! while ago. Only rows that are doubtful and not gone need the exact answer.
 
+use super::live_bitmap::{LIVE_SPAN, LiveBitmap};
 use crate::RowId;
 use crate::codec::{prefetch, read_ahead};
 use crate::deaths::RowSet;
@@ -20,10 +21,12 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 const DOUBTFUL_EPOCHS: u64 = 64;
 /// How many seqs ahead a kill starts its cache misses.
 const AHEAD: usize = 24;
+const WORDS_PER_LIVE_WORD: usize = (LIVE_SPAN / WORD_SPAN) as usize;
 
 pub struct Census {
     base: Seq,
     words: Vec<Word>,
+    live: LiveBitmap,
     /// The epoch by which all rows that are gone had died. It rises before their bits are set.
     gone_by: AtomicU64,
     /// The offsets that recent epochs killed, oldest first.
@@ -43,8 +46,11 @@ struct Word {
 impl Census {
     pub fn new(base: Seq, rank_words: impl Iterator<Item = u64>) -> Census {
         // The last word stands for all seqs outside the segment.
-        let words = rank_words.chain([0]).map(|ranks| Word { ranks, fates: 0.into() }).collect();
-        Census { base, words, gone_by: 0.into(), recent: Mutex::default(), inherited: Mutex::default() }
+        let words: Vec<Word> = rank_words.chain([0]).map(|ranks| Word { ranks, fates: 0.into() }).collect();
+        let present =
+            |words: &[Word]| words.iter().rfold(0, |bits, word| bits << WORD_SPAN | u64::from(word.ranks as u32));
+        let live = LiveBitmap::new(words.chunks(WORDS_PER_LIVE_WORD).map(present));
+        Census { base, words, live, gone_by: 0.into(), recent: Mutex::default(), inherited: Mutex::default() }
     }
 
     /// Replaces `out` with `make(row, is_alive)` for each seq, taking the doubtful to be alive. Returns the places and rows
@@ -86,6 +92,14 @@ impl Census {
         self.serves(epoch).then_some(doubtful)
     }
 
+    /// Replaces `out` with whether each seq is alive, but for the places that it returns. Gives `None` if those would be
+    /// many, or the epoch is too old.
+    pub fn skim(&self, seqs: &[Seq], epoch: Epoch, out: &mut Vec<bool>) -> Option<Vec<usize>> {
+        let open =
+            (self.live.has_few_doubts() && self.serves(epoch)).then(|| self.live.look_up(self.base, seqs, out))?;
+        self.serves(epoch).then_some(open)
+    }
+
     /// Whether all the rows that were seen to be gone had died by an epoch.
     fn serves(&self, epoch: Epoch) -> bool {
         self.gone_by.load(Relaxed) <= epoch.0
@@ -114,8 +128,14 @@ impl Census {
             let (died, offsets) = recent.pop_front().expect("it has a front");
             self.gone_by.fetch_max(died.0, Relaxed);
             for offsets in offsets.chunks(AHEAD) {
-                offsets.iter().for_each(|offset| prefetch(&self.words, (offset / WORD_SPAN) as usize));
-                offsets.iter().for_each(|&offset| self.mark(offset, WORD_SPAN));
+                for &offset in offsets {
+                    prefetch(&self.words, (offset / WORD_SPAN) as usize);
+                    self.live.prefetch(offset);
+                }
+                for &offset in offsets {
+                    self.mark_gone((offset / WORD_SPAN) as usize, 1 << (offset % WORD_SPAN));
+                    self.live.set_doubt(offset, self.has_doubt_near(offset));
+                }
             }
         }
         let (mut offsets, mut rows) = (std::mem::take(&mut *self.inherited.lock()), Vec::with_capacity(seqs.len()));
@@ -125,7 +145,7 @@ impl Census {
             for &seq in seqs {
                 let offset = seq.wrapping_sub(self.base) as u32;
                 if let Some(row) = rank::row_in_word(self.words[self.place(seq)].ranks, offset) {
-                    self.mark(offset, 0);
+                    self.mark_doubtful(offset);
                     offsets.push(offset);
                     rows.push(row);
                 }
@@ -138,14 +158,14 @@ impl Census {
     /// Takes note of a row that died no later than the next kill.
     pub fn doubt(&self, row: RowId) {
         let offset = rank::offset_of(self.words.len() - 1, |place| self.words[place].ranks, row);
-        self.mark(offset, 0);
+        self.mark_doubtful(offset);
         self.inherited.lock().push(offset);
     }
 
     /// Takes note of the rows that were dead at a checkpoint, given those that it was told of before.
     pub fn settle(&self, dead: &RowSet, known: &RowSet, epoch: Epoch) {
         self.gone_by.fetch_max(epoch.0, Relaxed);
-        for Word { ranks, fates } in &self.words {
+        for (word, Word { ranks, .. }) in self.words.iter().enumerate() {
             let present = ranks & u64::from(u32::MAX);
             let first_row = rank::rows_before(*ranks, 0);
             let news = dead.bits_from(first_row) & !known.bits_from(first_row) & ((1 << present.count_ones()) - 1);
@@ -153,16 +173,30 @@ impl Census {
                 continue;
             }
             let rows = ones(present).zip(0..);
-            let gone = rows.fold(0, |gone, (bit, place)| gone | (news >> place & 1) << (WORD_SPAN + bit));
-            if gone & !fates.load(Relaxed) != 0 {
-                fates.fetch_or(gone, Release);
-            }
+            let gone = rows.fold(0, |gone, (bit, place)| gone | (news as u32 >> place & 1) << bit);
+            self.mark_gone(word, gone);
         }
     }
 
-    /// Sets an offset's bit in the half of its fates that starts at `half`.
-    fn mark(&self, offset: u32, half: u32) {
-        self.words[(offset / WORD_SPAN) as usize].fates.fetch_or(1 << (half + offset % WORD_SPAN), Release);
+    fn mark_doubtful(&self, offset: u32) {
+        self.words[(offset / WORD_SPAN) as usize].fates.fetch_or(1 << (offset % WORD_SPAN), Release);
+        self.live.set_doubt(offset, true);
+    }
+
+    fn mark_gone(&self, word: usize, bits: u32) {
+        let fates = &self.words[word].fates;
+        let gone = u64::from(bits) << WORD_SPAN;
+        if gone & !fates.load(Acquire) != 0 {
+            // In this order, because whoever finds a row gone may lift the bitmap's doubt.
+            self.live.remove(word as u32 * WORD_SPAN, bits);
+            fates.fetch_or(gone, Release);
+        }
+    }
+
+    /// Whether a row is doubtful and not gone, in an offset's word of the bitmap.
+    fn has_doubt_near(&self, offset: u32) -> bool {
+        let near = self.words[(offset / LIVE_SPAN) as usize * WORDS_PER_LIVE_WORD..].iter().take(WORDS_PER_LIVE_WORD);
+        near.map(|word| word.fates.load(Acquire)).any(|fates| fates as u32 & !(fates >> WORD_SPAN) as u32 != 0)
     }
 
     #[inline]

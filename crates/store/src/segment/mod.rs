@@ -16,6 +16,7 @@ mod file;
 mod lines;
 mod list;
 mod list_writer;
+mod live_bitmap;
 mod map;
 mod payload;
 mod ranks;

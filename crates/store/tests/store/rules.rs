@@ -226,6 +226,65 @@ fn a_long_list_of_a_term_too_rare_for_a_bitmap_is_probed_by_block() {
 }
 
 #[test]
+fn a_few_deaths_in_a_large_segment_show_from_their_own_epochs_on() {
+    const ROWS: u64 = 100_000;
+    story(|_, store| async move {
+        flush(&store, next(&store), rows(7..ROWS)).await;
+        let victim = |epoch: u64| 7 + epoch * 21 % 1000 + epoch % 3 * 40_000;
+        let seqs: Vec<u64> = (0..ROWS + 200).collect();
+        let mut snapshots = Vec::new();
+        for epoch in 2..200 {
+            let changes = kills(victim(epoch)..victim(epoch) + 1);
+            if epoch % 80 == 0 {
+                flush(&store, next(&store), changes).await;
+            } else {
+                let head = EpochHead { time: store.applied().1, ..next(&store) };
+                store.apply(&head, &[(INDEX, changes.finish())]).unwrap();
+            }
+            snapshots.push((epoch, store.snapshot(INDEX, Epoch(epoch)).unwrap()));
+        }
+        for (epoch, snapshot) in snapshots {
+            let mut expected: Vec<bool> = seqs.iter().map(|seq| (7..ROWS).contains(seq)).collect();
+            (2..=epoch).for_each(|earlier| expected[victim(earlier) as usize] = false);
+            let mut alive = Vec::new();
+            snapshot.parts().next().unwrap().alive(&seqs, &mut alive);
+            assert!(alive == expected, "at epoch {epoch}");
+        }
+    });
+}
+
+#[test]
+fn columns_of_any_width_and_divisor_read_back_and_take_only_their_bits() {
+    const ROWS: u64 = 10_000;
+    let columns: [fn(i64) -> Option<i64>; 5] = [
+        |seq| Some(seq % 5),
+        |seq| Some([i64::MIN, i64::MAX, 0, 1][seq as usize % 4]),
+        |seq| (seq % 7 != 0).then_some(1_700_000_000_123 - seq * 1000),
+        |seq| Some([i64::MAX, i64::MIN][seq as usize % 2]),
+        |seq| Some(seq % 2 * 50 - 49),
+    ];
+    story(|_, store| async move {
+        let mut changes = ChangeWriter::default();
+        for seq in 0..ROWS {
+            changes.row(seq);
+            for (value, id) in columns.iter().zip(1..) {
+                value(seq as i64).into_iter().for_each(|value| changes.number(ColumnId(id), value));
+            }
+        }
+        flush(&store, next(&store), changes).await;
+        let snapshot = store.snapshot(INDEX, Epoch(1)).unwrap();
+        let part = snapshot.parts().next().unwrap();
+        for (value, id) in columns.into_iter().zip(1..) {
+            let mut found = Vec::new();
+            part.numbers(ColumnId(id)).unwrap().lowest(&Vec::from_iter(0..ROWS as u32), &mut found);
+            assert!((0..ROWS as i64).map(value).eq(found), "column {id}");
+        }
+        // A record has 11 bytes, and would have 21 with whole bytes and no divisors.
+        assert!(store.usage().tables[0].bytes < 13 * ROWS);
+    });
+}
+
+#[test]
 fn huge_terms_and_blobs_survive_a_flush() {
     story(|_, store| async move {
         let term = vec![b'x'; 32 << 10];
