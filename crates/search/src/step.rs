@@ -163,8 +163,8 @@ pub struct Pass {
     pub threshold: Option<Hit>,
     /// If set, a longer driver is declined, since another list would be cheaper.
     pub max_postings: Option<u64>,
-    /// Whether it may be cut into ranges.
-    pub is_divisible: bool,
+    /// If set, a longer driver is cut into ranges of about so many postings, which run side by side.
+    pub range_postings: Option<u32>,
     pub limits: Limits,
 }
 
@@ -262,7 +262,7 @@ pub struct Cost {
 }
 
 impl PassResults {
-    /// Adds the results of another range of the same pass.
+    /// Adds the results of another range of the same pass, but for the matches that it names.
     pub fn merge(&mut self, other: PassResults) {
         self.count = self.count.saturating_add(other.count);
         self.hits.extend(other.hits);

@@ -1,5 +1,6 @@
 //! Choosing among the postings of a block, or of a superblock.
 
+use crate::rank::ones;
 use crate::{BLOCK, SUPERBLOCK};
 use std::ops::{BitAnd, BitOr, Sub};
 
@@ -56,6 +57,16 @@ impl Masks {
         for (block, wanted) in wanted.blocks() {
             let halves = [self.0[block] as u64, (self.0[block] >> 64) as u64];
             extend(out, wanted, |place| make(halves[place / 64 % 2] >> (place % 64) & 1 == 1));
+        }
+    }
+
+    /// Visits its postings in order, by their places in the superblock.
+    #[inline]
+    pub(crate) fn each_place(&self, mut each: impl FnMut(usize)) {
+        for (block, mask) in self.blocks() {
+            for (word, start) in [(mask as u64, 0), ((mask >> 64) as u64, 64)] {
+                ones(word).for_each(|bit| each(block * BLOCK + start + bit as usize));
+            }
         }
     }
 

@@ -23,6 +23,9 @@ const POSTINGS_PER_CANDIDATE: u64 = 8;
 const UNSIGNED_HANDICAP: u64 = 4;
 const SCORED_UNSIGNED_HANDICAP: u64 = 16;
 
+/// How many signatures are tested in the time that it takes to count a match.
+const SIGNATURES_PER_MATCH: u32 = 4;
+
 /// How a search is to be run.
 pub struct Plan<'a> {
     pub(super) index: &'a Index,
@@ -151,6 +154,14 @@ impl<'a> Plan<'a> {
                 is_in_signature: signed_text.is_some() && list.field() == signed_text,
             }
         };
+        let range_postings = match count_limit >= HIGH_COUNT_LIMIT {
+            true => Some(self.limits.range_postings),
+            // The bounds of blocks know nothing of other words' frequencies, so every signature must be read.
+            false if query.is_scored && lists.len() > 1 => {
+                Some(self.limits.range_postings.saturating_mul(SIGNATURES_PER_MATCH))
+            }
+            false => None,
+        };
         Some(Pass {
             driver,
             lists: lists.into_iter().map(list).collect(),
@@ -161,7 +172,7 @@ impl<'a> Plan<'a> {
             count_limit,
             threshold: threshold.cloned(),
             max_postings: self.max_postings,
-            is_divisible: is_exhaustive(self.search),
+            range_postings,
             limits: self.limits,
         })
     }

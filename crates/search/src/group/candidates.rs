@@ -99,6 +99,15 @@ impl<'a> Candidates<'a> {
         self.retain(&Values::Each(rows.iter().map(Option::is_some).collect()));
     }
 
+    /// The same without finding the rows, for candidates of which only the seqs and the codes are wanted.
+    pub fn drop_deleted_quickly(&mut self) {
+        assert!(self.rows.is_empty() && self.frequencies.is_empty(), "nothing else is known of them");
+        let mut are_alive = Vec::new();
+        self.part.alive(&self.seqs, &mut are_alive);
+        compact(&mut self.seqs, &are_alive);
+        self.codes.iter_mut().for_each(|(_, codes)| compact(codes, &are_alive));
+    }
+
     pub fn retain(&mut self, keep: &Values<bool>) {
         match keep {
             Values::Same(true) => {}
@@ -152,6 +161,17 @@ impl<'a> Candidates<'a> {
 
 fn pick<T: Copy>(values: &[T], places: &[u32]) -> Vec<T> {
     places.iter().map(|&place| values[place as usize]).collect()
+}
+
+/// Like `Vec::retain`, but without a branch.
+fn compact<T: Copy>(values: &mut Vec<T>, keep: &[bool]) {
+    let slice = &mut values[..keep.len()];
+    let mut kept = 0;
+    for (place, &keep) in keep.iter().enumerate() {
+        slice[kept] = slice[place];
+        kept += usize::from(keep);
+    }
+    values.truncate(kept);
 }
 
 /// It has no branch on the flags, which would be mispredicted half of the time.

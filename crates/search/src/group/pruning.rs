@@ -240,9 +240,14 @@ impl ScoreBounds {
         let is_worthwhile = self.driver_repeated.is_some() && self.words.is_empty() && least > Threshold::NONE.key;
         let Some(lengths) = self.lengths(part).filter(|_| is_worthwhile) else { return wanted };
         let frequencies = superblock.max_frequencies();
+        // Most blocks have one of a few low frequencies.
+        let mut longest = [None; 8];
         superblock.each_bounds(lengths, |place, lengths| {
-            let shortest = lengths.min.clamp(0, u8::MAX.into()) as u8;
-            if order::score_key(by, self.bound(Class::Driver(frequencies[place]), shortest)) < least {
+            let frequency = frequencies[place];
+            let mut find = || self.longest(by, Class::Driver(frequency), least);
+            let longest =
+                longest.get_mut(frequency as usize).map(|it| *it.get_or_insert_with(&mut find)).unwrap_or_else(find);
+            if longest.is_none_or(|longest| i64::from(longest) < lengths.min.min(u8::MAX.into())) {
                 wanted.0[place] = 0;
             }
         });

@@ -1,7 +1,8 @@
-//! Cuts a pass that must visit all of a long list into ranges, which other cores run side by side.
+//! Cuts a pass that can skip little of a long list into ranges, which other cores run side by side.
 
 use super::Peers;
 use super::probe::ListReader;
+use crate::packing::PackedSeqs;
 use crate::step::{Pass, PassResults, Reply, Request, Step, unexpected};
 use epochal_model::{Error, GroupId, Seq};
 use epochal_store::BLOCK;
@@ -18,8 +19,9 @@ pub async fn run_side_by_side(
     peers: &impl Peers,
 ) -> Result<Option<PassResults>, Error> {
     let postings: usize = driver.postings.iter().map(|(_, postings)| postings.len()).sum();
-    let ranges = postings.div_ceil(pass.limits.range_postings.max(1) as usize).min(MAX_RANGES);
-    if !pass.is_divisible || ranges < 2 {
+    let Some(range_postings) = pass.range_postings else { return Ok(None) };
+    let ranges = postings.div_ceil(range_postings.max(1) as usize).min(MAX_RANGES);
+    if ranges < 2 {
         return Ok(None);
     }
     // Replicas cut a list into different parts and blocks, so the ranges go by seq.
@@ -30,15 +32,19 @@ pub async fn run_side_by_side(
     bounds.dedup();
 
     let steps = bounds.windows(2).map(|range| {
-        let share = Pass { seqs: range[0]..range[1], is_divisible: false, max_postings: None, ..pass.clone() };
+        let share = Pass { seqs: range[0]..range[1], range_postings: None, max_postings: None, ..pass.clone() };
         peers.ask(group, Step(Request::Pass(Box::new(share))))
     });
     let mut all = PassResults::default();
+    let mut matches = Vec::new();
     for answer in try_join_all(steps.collect::<Vec<_>>()).await? {
-        let Reply::Passed(results) = answer.0 else { return Err(unexpected(group)) };
+        let Reply::Passed(mut results) = answer.0 else { return Err(unexpected(group)) };
+        matches.extend(results.matches.take().unwrap_or_default().unpack()?);
         all.merge(*results);
         all.cost.steps += 1;
     }
+    // The ranges ascend, and each has named its matches unless it has reached the limit alone.
+    all.matches = (pass.goal.names_matches && all.count < pass.count_limit).then(|| PackedSeqs::new(&matches));
     Ok(Some(all))
 }
 

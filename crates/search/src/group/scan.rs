@@ -113,7 +113,11 @@ impl<'a, P: Peers> Execution<'a, P> {
             .wanted_columns(source.part)
             .for_each(|column| append_codes(source, column, &postings, &mut matches));
         self.add_work(self.driver, matches.len() as u64 / 4);
-        matches.drop_deleted();
+        if self.counters.need_rows(&matches) {
+            matches.drop_deleted();
+        } else {
+            matches.drop_deleted_quickly();
+        }
         self.counters.collect(&mut matches);
     }
 

@@ -6,7 +6,7 @@
 mod flush;
 mod terms;
 
-pub use terms::offset;
+pub use terms::{is_repeated, offset};
 
 use crate::RowId;
 use crate::changes::Changes;

@@ -253,3 +253,9 @@ impl Terms {
 pub fn offset(posting: u32) -> u32 {
     posting >> FREQUENCY_BITS
 }
+
+/// Whether a posting's frequency is above 1.
+#[inline]
+pub fn is_repeated(posting: u32) -> bool {
+    posting & SATURATED > 1
+}

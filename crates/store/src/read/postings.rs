@@ -3,7 +3,7 @@
 use super::Numbers;
 use crate::codec::{bisect, gallop, prefetch};
 use crate::column::Bounds;
-use crate::memtable::{Extent, Memtable, offset};
+use crate::memtable::{Extent, Memtable, is_repeated, offset};
 use crate::segment::{Decoded, Extremes, List, Payload};
 use crate::{BLOCK, Key, Mask, mask};
 use epochal_model::Seq;
@@ -146,13 +146,14 @@ impl<'a> Postings<'a> {
 
     /// The postings of a block whose frequency is above 1.
     pub(super) fn repeating(&self, block: usize) -> Mask {
-        let push = |mask: Mask, frequency: u32| mask << 1 | Mask::from(frequency > 1);
         match self.of {
             Of::Segment(list) => list.repeating(block) & mask::first(self.places(block).len()),
+            Of::Memtable { max_frequency: 1, .. } => 0,
             Of::Memtable { memtable, term, .. } => {
-                let terms = &memtable.read().terms;
-                let postings = terms.list(term)[self.places(block)].iter();
-                postings.rev().map(|&posting| terms.frequency(term, posting)).fold(0, push)
+                let places = self.places(block);
+                let mut postings = [0; BLOCK];
+                postings[..places.len()].copy_from_slice(&memtable.read().terms.list(term)[places]);
+                mask::passing(&postings, is_repeated)
             }
         }
     }

@@ -23,8 +23,9 @@ pub struct Superblock<'a> {
     /// Each block's offsets, if its bit is set in `is_decoded`.
     offsets: Vec<Decoded>,
     is_decoded: u32,
-    /// Every posting's, once they have been read, if they are not in planes.
+    /// Those of the postings in `are_signatures_read`, if they are not in planes.
     signatures: Vec<u64>,
+    are_signatures_read: Masks,
     buffer: Vec<u8>,
 }
 
@@ -62,6 +63,7 @@ impl<'a> Superblock<'a> {
             offsets: Vec::new(),
             is_decoded: 0,
             signatures: Vec::new(),
+            are_signatures_read: Masks::NONE,
             buffer: Vec::new(),
         }
     }
@@ -72,7 +74,7 @@ impl<'a> Superblock<'a> {
         if number != self.number {
             self.number = number;
             self.is_decoded = 0;
-            self.signatures.clear();
+            self.are_signatures_read = Masks::NONE;
         }
     }
 
@@ -130,7 +132,7 @@ impl<'a> Superblock<'a> {
             planes().for_each(|plane| prefetch(&payload, plane, &wanted));
             return planes().fold(wanted, |wanted, plane| self.in_plane(&payload, plane, wanted));
         }
-        self.read_signatures();
+        self.read_signatures(wanted - self.are_signatures_read);
         let mut passing = wanted;
         for (mask, signatures) in passing.0.iter_mut().zip(self.signatures.as_chunks().0) {
             *mask &= if *mask == 0 { 0 } else { mask::passing(signatures, |signature| signature & bits == bits) };
@@ -302,18 +304,24 @@ impl<'a> Superblock<'a> {
         Numbers::new(self.part.kind, ColumnKey::Signatures(self.field?.column()))
     }
 
-    fn read_signatures(&mut self) {
-        if !self.signatures.is_empty() {
+    fn read_signatures(&mut self, unread: Masks) {
+        if unread.is_empty() {
             return;
         }
+        let len = self.blocks().len() * BLOCK;
         if let Some(payload) = self.postings.payload() {
+            self.signatures.clear();
             payload.append_signatures(self.number, &mut self.signatures);
+            self.signatures.resize(len, 0);
+            self.are_signatures_read = Masks([Mask::MAX; SUPERBLOCK]);
         } else if let Some(column) = self.signature_column() {
-            let all = self.select(self.blocks(), &(0..Seq::MAX));
-            let values = self.read_rows(column, &all);
-            self.signatures.extend(values.into_iter().map(|it| it.map_or(Signature::FULL.0, |bits| bits as u64)));
+            let mut values = self.read_rows(column, &unread).into_iter();
+            self.signatures.resize(len, 0);
+            unread.each_place(|place| {
+                self.signatures[place] = values.next().flatten().map_or(Signature::FULL.0, |bits| bits as u64);
+            });
+            self.are_signatures_read = self.are_signatures_read | unread;
         }
-        self.signatures.resize(self.blocks().len() * BLOCK, 0);
     }
 
     #[inline]

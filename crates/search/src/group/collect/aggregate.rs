@@ -50,6 +50,12 @@ impl<'a> Aggregator<'a> {
         part.keywords(self.counted.column).filter(|_| !is_foregone(self.counted, part)).map(|_| self.counted.column)
     }
 
+    pub fn needs_rows(&self, candidates: &Candidates<'a>) -> bool {
+        let Counted { column, .. } = *self.counted;
+        let has_ordinals = candidates.part.keywords(column).is_some() && candidates.codes_of(column).is_some();
+        !has_ordinals && !is_foregone(self.counted, candidates.part)
+    }
+
     fn calculate(&mut self, kind: FieldKind, arithmetic: &Arithmetic, numbers: Numbers, rows: &[RowId]) {
         let mut keys: Vec<(usize, i64)> = Vec::new();
         numbers.each(rows, |place, encoded| {

@@ -13,7 +13,7 @@ use epochal_model::ColumnId;
 use epochal_store::{Part, Snapshot};
 use total::TotalCount;
 
-/// Takes matches a batch at a time, in any order. Their rows have been found.
+/// Takes matches a batch at a time, in any order. Their rows have been found, if it needs them.
 pub trait Collector<'a> {
     fn collect(&mut self, matches: &Candidates<'a>);
 
@@ -39,6 +39,11 @@ impl<'a> Counters<'a> {
     /// The columns whose ordinals would spare the aggregators some rows of a part.
     pub fn wanted_columns(&self, part: Part<'a>) -> impl Iterator<Item = ColumnId> {
         self.aggregators.iter().filter_map(move |aggregator| aggregator.wanted_column(part))
+    }
+
+    /// Whether the codes that some candidates have are not enough to count them.
+    pub fn need_rows(&self, candidates: &Candidates<'a>) -> bool {
+        self.aggregators.iter().any(|aggregator| aggregator.needs_rows(candidates))
     }
 
     /// Counts matches, and drops those that were counted before.
