@@ -1,5 +1,7 @@
 # Cheaper steps
 
+> This describes the search of `2cfd397`. Marks remain, but the cache and the trips are gone: see [driver-runs-the-pass.md](driver-runs-the-pass.md).
+
 **The problem.** Searching the groups was 35% of the nodes' CPU at the main job, and its dearest 1% of searches took a
 quarter of that. The aim was to halve it. **It fell by a fifth**, with a quarter fewer steps and a third fewer bytes.
 

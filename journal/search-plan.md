@@ -1,5 +1,7 @@
 # How a search is planned and run
 
+> This describes the search of `2cfd397`. Trips are gone, and a driver's group runs its pass: see [driver-runs-the-pass.md](driver-runs-the-pass.md).
+
 ## The problem
 
 At the peak a search may cost about 500 µs of CPU in all. Its terms are on different groups, a round trip costs as

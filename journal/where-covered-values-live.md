@@ -1,5 +1,7 @@
 # Where covered values live
 
+> This describes the search of `2cfd397`. The cache is gone, and long lists store codes: see [driver-runs-the-pass.md](driver-runs-the-pass.md).
+
 **The problem.** A group filters, sorts, scores and counts by values that it *covers*. They were only in rows, one for
 each version, shared by all of a group's terms. Reading one took three dependent cache misses (rank, deaths, record),
 and that was the largest part of a search's profile. The dearest 1% of searches took a quarter of the time.

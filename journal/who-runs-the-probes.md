@@ -1,5 +1,7 @@
 # Who runs the probes: the gateway, or the groups
 
+> This describes the search of `2cfd397`. Journeys are gone: see [driver-runs-the-pass.md](driver-runs-the-pass.md).
+
 **The problem.** A trip's candidates went from the driver to the gateway, and from there to the next group. On one machine
 that costs little. At 40 million listings on separate machines it was 55 to 80 KB a search, and the dearest searches made
 eight or more round trips in a row, which alone broke the limit on the p99 ([docs/sizing.md](../docs/sizing.md)).
