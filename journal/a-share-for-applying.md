@@ -27,6 +27,8 @@ machine had less else to do than while the capacity was measured.
 - **The order of the line.** Probes first. A pass is due when it arrives, plus four times what it has run.
 - **Spilling.** A replica declines a step that would wait 8 ms, and says how long. The sender avoids it for that long, and when all three have
   declined it insists at the shortest line. A second copy of a slow step is declined in the same way, so hedges no longer add to an overload.
+- **Hedging.** A pass used to go to a second replica after 80 ms even if the first answered pings, and so the dearest searches were done
+  twice. A busy replica now says so itself, so that is 240 ms. A silent one still gets 20.
 - **Refusing.** Only after half a second in which every step waited 40 ms. A gateway takes a second to find an overload, so the group
   refuses first, and the gateway's backlog never stands.
 - **Flushing** has a sixth of a thread's share of a busy core, and applying waits for it in the end. A flush that begins when the store is

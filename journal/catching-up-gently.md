@@ -99,9 +99,10 @@ copy, began that half minute anew.
 - It fetches the next records while it applies the last. A megabyte from a peer's log costs two round trips, which had been added to each.
 - The status says what is left, and how long that will take at the pace of the last ten seconds.
 
-| Two runs each | Epochs behind after 4 s | After 16 s | After 32 s | Caught up after |
+| Each run | Epochs behind after 4 s | After 16 s | After 32 s | Caught up after |
 | --- | --: | --: | --: | --- |
 | Before | 224; 189 | 445; 382 | 649; 570 | 52 and 48 s, and only once the load had ended |
+| Before, with the slower load of the next row | 180 | 335 | 324 | 45 s |
 | Now | 113; 148 | 0; 0 | | 12 and 16 s, during the load |
 
 **Not built: holding a bulk load to the pace of the slowest replica,** as MongoDB's flow control does for a majority. It is the only true

@@ -60,6 +60,8 @@ pub enum Hedge {
     Soon,
     /// The same, but it need not leave before this time, so that others can share its packet.
     SoonAfter(Instant),
+    /// Somebody is waiting for it, but it may be much work, which a second replica would only do again.
+    SoonIfSilent,
     /// The reply may be large, or take a while to make.
     Late,
     /// The request is expensive, and is expected to be slow.
@@ -128,11 +130,12 @@ impl Routes {
             Hedge::SoonAfter(leaves) => {
                 (PATIENCE + 2 * leaves.saturating_duration_since(Instant::now()), ROUNDS_FOR_THE_BUSY)
             }
+            Hedge::SoonIfSilent => (PATIENCE, 3 * ROUNDS_FOR_THE_BUSY),
             Hedge::Late => (Duration::from_millis(50), 1),
             Hedge::IfSilent => (Duration::from_millis(50), 40),
         };
         // There are only so many of the others for each epoch or gateway, whatever the load.
-        let is_rationed = matches!(hedge, Hedge::Soon | Hedge::SoonAfter(_));
+        let is_rationed = matches!(hedge, Hedge::Soon | Hedge::SoonAfter(_) | Hedge::SoonIfSilent);
         self.earn(is_rationed.into());
         let mut roster = self.coordinator.roster();
         let mut idle = self.best_first(&roster, set);
@@ -151,7 +154,7 @@ impl Routes {
             if !idle.is_empty() {
                 let node = idle.remove(0);
                 calls.push(match hedge {
-                    Hedge::Soon | Hedge::IfSilent => self.rpc.call(roster.address(node), request),
+                    Hedge::Soon | Hedge::SoonIfSilent | Hedge::IfSilent => self.rpc.call(roster.address(node), request),
                     Hedge::SoonAfter(leaves) => self.rpc.call_by(roster.address(node), request, leaves),
                     Hedge::Late => self.rpc.call_bulk(roster.address(node), request),
                 });

@@ -438,7 +438,11 @@ impl Groups for IndexAtEpoch<'_> {
         let insistence = Insistence::UnlessOverloaded;
         let request =
             RunStep { group, index: self.index.id, epoch, step, time_left, is_long, insistence, silent_nodes };
-        let hedge = if is_long { Hedge::IfSilent } else { Hedge::Soon };
+        let hedge = match request.step.is_pass() {
+            _ if is_long => Hedge::IfSilent,
+            true => Hedge::SoonIfSilent,
+            false => Hedge::Soon,
+        };
         let reply = self.reader.gateway.routes.run_step(request, hedge).await;
         let StepReply { answer, timing } = reply.ok_or_else(|| self.reader.outlive())?;
         self.reader.gateway.work.note_step(self.index, group, &timing);

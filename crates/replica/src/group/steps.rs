@@ -94,7 +94,7 @@ impl State<'_> {
                 self.due = scheduler::postpone(self.due, lasted);
             }
             // It keeps its place in line, but is no more overdue for having waited for something else.
-            Phase::Epoch => self.due += lasted,
+            Phase::Epoch | Phase::Paused => self.due += lasted,
             _ => {}
         }
     }
@@ -141,6 +141,10 @@ impl Running<'_> {
 
     /// Waits until the step may run: for a slot, for whatever must come after that, and for the end of any pause.
     async fn resume(&self, with_slot: impl Future<Output = ()>) {
+        if self.state.lock().slot.is_none() {
+            // In line it would make the replica look busy, and its peers are applying the same epoch.
+            self.wait_out_pause().await;
+        }
         let (slot, due) = {
             let mut state = self.state.lock();
             (state.slot.take(), state.due)
@@ -153,12 +157,16 @@ impl Running<'_> {
         };
         with_slot.await;
         self.state.lock().end(Phase::ReplicaQueue);
+        self.wait_out_pause().await;
+        self.replica.host.take_time().await;
+        self.state.lock().slot = slot;
+    }
+
+    async fn wait_out_pause(&self) {
         if self.replica.pause.is_on() {
             self.replica.pause.wait_out().await;
             self.state.lock().end(Phase::Paused);
         }
-        self.replica.host.take_time().await;
-        self.state.lock().slot = slot;
     }
 
     async fn send(&self, group: GroupId, step: Step) -> StepReply {
