@@ -87,6 +87,8 @@ pub struct Report {
     pub max_reported: Epoch,
     /// An epoch that it cannot apply.
     pub poison: Option<Epoch>,
+    /// As in the last [`Receipt`] from the same member. It proves that the report was made after those.
+    pub registrations: u64,
     /// The version of the roster that it has.
     pub roster: u64,
 }
@@ -103,6 +105,8 @@ pub struct Receipt {
     pub superseded: bool,
     /// The next epoch is poison, and the watermark has never been above this one. Holding it is catching up enough.
     pub ceiling: Option<Epoch>,
+    /// How many registrations the member has applied, of all nodes together.
+    pub registrations: u64,
     /// Only if it is newer.
     pub(crate) roster: Option<Arc<Roster>>,
 }

@@ -7,6 +7,7 @@
 //! | `watermark` | A majority of every replica set has every visible epoch on disk, whole. |
 //! | `rejoining` | That stays so as disks are lost and logs trimmed, and no replica is ever stuck. |
 //! | `moving` | And as a replica is handed over, though some go by the old roster. |
+//! | `standstill` | Before a poison epoch, what restarts may count without it only if no client has seen it. |
 //! | `freshness` | A read sees all that any client was shown before it, whichever members restart. |
 //! | `staleness` | A gateway that is cut off gives no answer that is too old. |
 //! | `catalog` | A gateway knows the indexes of the epoch that it reads. |
@@ -30,6 +31,7 @@ mod moving;
 mod rejoining;
 mod sealing;
 mod staleness;
+mod standstill;
 mod watermark;
 
 use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};

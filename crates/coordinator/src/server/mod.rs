@@ -172,7 +172,8 @@ impl Coordinator {
         self.count(&state, &[report]);
         let superseded = state.lives.get(usize::from(from.node.0)).is_some_and(|&life| life > from.number);
         let ceiling = self.weigh_standstill(&state, &report);
-        Receipt { sealed: state.sealed, superseded, ceiling, roster: newer_roster(&state, roster) }
+        let registrations = standstill::registrations(&state.lives);
+        Receipt { sealed: state.sealed, superseded, ceiling, registrations, roster: newer_roster(&state, roster) }
     }
 
     /// Gives the ceiling, if there is one. A report that was passed on may be too old to be evidence, and the roster of
@@ -181,7 +182,10 @@ impl Coordinator {
         self.life.get().filter(|&&life| state.has_registered(life))?;
         let mut standstill = self.standstill.lock();
         standstill.record(report);
-        standstill.ceiling(&state.roster, &state.lives).inspect(|&ceiling| self.ledger.learn_ceiling(ceiling))
+        let ceiling = standstill.ceiling(&state.roster, &state.lives)?;
+        self.ledger.learn_ceiling(ceiling);
+        // The proof may be older than a life that this member has yet to hear of.
+        state.has_registered(report.from).then_some(ceiling)
     }
 
     async fn check_in(self: Arc<Self>, CheckIn { node, roster }: CheckIn) -> (Epoch, Option<Arc<Roster>>) {

@@ -4,6 +4,9 @@
 //! some sealed epoch never can be, it needs another proof that it shows nothing too old. The watermark reaches an epoch
 //! only once two replicas of *every* set have reported it, and at most one of them may have lost its memory of that. So
 //! if all three of *any* set say that they never have, no client has seen the epoch.
+//!
+//! They must have said so *after* the restart, or the epoch may have been applied since. So every report echoes a count
+//! of registrations, and only those that know of the latest are evidence. `crates/spec` has a model of this.
 
 use crate::{Incarnation, Report, Roster, majority};
 use epochal_model::{Epoch, NodeId, ReplicaSet};
@@ -12,14 +15,20 @@ use std::collections::BTreeMap;
 /// What replicas have told this member themselves, since it restarted.
 #[derive(Default)]
 pub(crate) struct Standstill {
-    max_reported: BTreeMap<(ReplicaSet, NodeId), Epoch>,
+    /// Each with the number of registrations that the replica knew of.
+    max_reported: BTreeMap<(ReplicaSet, NodeId), (u64, Epoch)>,
     /// It is nearly always empty, which makes all of this free.
     poison: BTreeMap<(ReplicaSet, NodeId), (Incarnation, Epoch)>,
 }
 
+/// Each registration raises one node's life by one.
+pub(crate) fn registrations(lives: &[u64]) -> u64 {
+    lives.iter().sum()
+}
+
 impl Standstill {
-    pub fn record(&mut self, &Report { set, from, max_reported, poison, .. }: &Report) {
-        self.max_reported.insert((set, from.node), max_reported);
+    pub fn record(&mut self, &Report { set, from, max_reported, poison, registrations, .. }: &Report) {
+        self.max_reported.insert((set, from.node), (registrations, max_reported));
         match poison {
             Some(epoch) => self.poison.insert((set, from.node), (from, epoch)),
             None => self.poison.remove(&(set, from.node)),
@@ -40,10 +49,13 @@ impl Standstill {
         self.poison.keys().filter_map(|&(set, _)| of_set(set)).min()
     }
 
-    /// The epoch before that one, if it is certain that the watermark has never been any higher.
+    /// The epoch before that one, if it is certain that the watermark was no higher when any of these lives began.
     pub fn ceiling(&self, roster: &Roster, lives: &[u64]) -> Option<Epoch> {
         let poison = self.poison_epoch(roster, lives)?;
-        let never_had = |set, node| self.max_reported.get(&(set, node)).is_some_and(|&epoch| epoch < poison);
+        let latest = registrations(lives);
+        let never_had = |set, node| {
+            self.max_reported.get(&(set, node)).is_some_and(|&(known, epoch)| known >= latest && epoch < poison)
+        };
         let mut sets = roster.layout.as_ref()?.sets();
         sets.any(|set| roster.replicas(set).iter().all(|&node| never_had(set, node))).then(|| Epoch(poison.0 - 1))
     }

@@ -286,9 +286,12 @@ impl Keeper<'_> {
 
     /// Returns once the node has been registered again by somebody else.
     async fn report_to(&self, member: &Address) {
+        let mut registrations = 0;
         loop {
-            let report = self.report();
-            match self.context.coordinator.report(member, &report).await {
+            let report = Report { registrations, ..self.report() };
+            let receipt = self.context.coordinator.report(member, &report).await;
+            registrations = receipt.as_ref().map_or(registrations, |receipt| receipt.registrations);
+            match receipt {
                 Ok(Receipt { superseded: true, .. }) => return,
                 Ok(Receipt { ceiling: Some(ceiling), .. }) if ceiling < self.replica.progress.borrow().owed => {
                     self.replica.progress.send_modify(|progress| progress.owed = ceiling);
@@ -330,6 +333,7 @@ impl Keeper<'_> {
             durable: self.replica.durable(),
             max_reported: self.poison.max_reported(applied, logged),
             poison: self.poison.epoch(),
+            registrations: 0,
             roster,
         }
     }
