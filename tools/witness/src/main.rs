@@ -33,7 +33,7 @@ struct Options {
     /// Only four faults, in under a minute
     #[arg(long)]
     short: bool,
-    /// Only these faults, separated by commas [default: all but those of single links]
+    /// Only these faults, separated by commas [default: all but rot and those of single links]
     #[arg(long, value_delimiter = ',', conflicts_with = "short")]
     faults: Vec<Kind>,
     #[command(flatten)]

@@ -1,6 +1,7 @@
-//! Ways to spoil a stopped node's data directory.
+//! Ways to spoil a node's data directory.
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -49,6 +50,36 @@ pub fn corrupt(dir: &Path, rng: &mut Rng) -> Result<String> {
         done += &format!(", {} {how} at {at}", file.strip_prefix(dir)?.display());
     }
     Ok(done)
+}
+
+/// One bit that was flipped in place, under the node that has the file open.
+pub struct Flip {
+    /// Held open, to tell it from a later file of the same name.
+    file: File,
+    offset: u64,
+    byte: u8,
+}
+
+impl Flip {
+    /// Every file is as likely as any other. `None` if the node removed one just then.
+    pub fn anywhere_in(dir: &Path, rng: &mut Rng) -> Option<Flip> {
+        let path = rng.choice(files_with_content(dir).ok()?)?;
+        let file = File::options().read(true).write(true).open(path).ok()?;
+        let offset = rng.u64(..=file.metadata().ok()?.len().checked_sub(1)?);
+        let byte = byte_at(&file, offset)? ^ (1 << rng.u8(..8));
+        file.write_all_at(&[byte], offset).ok()?;
+        Some(Flip { file, offset, byte })
+    }
+
+    pub fn remains(&self) -> bool {
+        let is_linked = self.file.metadata().is_ok_and(|metadata| metadata.nlink() > 0);
+        is_linked && byte_at(&self.file, self.offset) == Some(self.byte)
+    }
+}
+
+fn byte_at(file: &File, offset: u64) -> Option<u8> {
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset).ok().map(|()| byte[0])
 }
 
 fn files_with_content(dir: &Path) -> Result<Vec<PathBuf>> {

@@ -2,14 +2,15 @@
 //! replica's state is ever lost at a time.
 
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::ValueEnum;
 use fastrand::Rng;
 use rustix::process::Signal;
 
-use super::{Cluster, NAMES, NODES, VISITOR, disk};
+use super::disk::{self, Flip};
+use super::{Cluster, NAMES, NODES, RECOVERY_PATIENCE, VISITOR};
 use crate::history::{Cut, Event, Fault, Recorder, SECOND};
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -39,14 +40,18 @@ pub enum Kind {
     MuteLink,
     /// One link after another is silent for a moment, in one direction.
     FlickerLinks,
+    /// Bits flip in the files of a node that goes on running, and whose own clients are owed full service.
+    Rot,
 }
+
+const ROTTEN_BITS: usize = 200;
 
 pub const SHORT: [Kind; 4] = [Kind::KillLeader, Kind::CutZone, Kind::Amnesia, Kind::KillAll];
 
-/// The faults of single links run only by name. Among these they would change what every seed does.
+/// The faults of single links, and rot, run only by name. Among these they would change what every seed does.
 pub fn usual() -> Vec<Kind> {
-    let of_a_link = |kind: &Kind| matches!(kind, Kind::CutLink | Kind::MuteLink | Kind::FlickerLinks);
-    Kind::value_variants().iter().copied().filter(|kind| !of_a_link(kind)).collect()
+    let by_name = |kind: &Kind| matches!(kind, Kind::CutLink | Kind::MuteLink | Kind::FlickerLinks | Kind::Rot);
+    Kind::value_variants().iter().copied().filter(|kind| !by_name(kind)).collect()
 }
 
 /// Injects each of `kinds` once. Returns false at the first fault that the cluster does not recover from.
@@ -60,11 +65,11 @@ pub fn inject(cluster: &mut Cluster, recorder: &Recorder, kinds: &[Kind], seed: 
             cluster.start_moves(number, &mut schedule)?;
         }
         let fault = Fault { what: format!("{kind:?}"), began: recorder.now(), tolerable: true, ..Fault::default() };
-        let mut strike = Strike { cluster, recorder, rng: schedule.fork(), fault };
+        let mut strike = Strike { cluster, recorder, rng: schedule.fork(), fault, is_damaged: false };
         strike.run(kind)?;
-        let mut fault = strike.fault;
+        let Strike { mut fault, is_damaged, .. } = strike;
         pause_ms(200);
-        fault.recovered = cluster.wait_until_whole();
+        fault.recovered = !is_damaged && cluster.wait_until_whole();
         fault.ended = recorder.now();
         cluster.see_visitor_off()?;
         let seconds = |time| time as f64 / SECOND as f64;
@@ -92,6 +97,8 @@ struct Strike<'a> {
     recorder: &'a Recorder,
     rng: Rng,
     fault: Fault,
+    /// Damage is left that the status may know nothing of.
+    is_damaged: bool,
 }
 
 impl Strike<'_> {
@@ -133,6 +140,10 @@ impl Strike<'_> {
             }
             Kind::FlickerLinks => {
                 self.flicker(&all);
+                Ok(())
+            }
+            Kind::Rot => {
+                self.rot(node);
                 Ok(())
             }
         }
@@ -196,6 +207,22 @@ impl Strike<'_> {
             pause_ms(self.rng.u64(20..400));
         }
         self.cluster.links.set_cut(Vec::new());
+    }
+
+    /// Lasts until the node has got rid of every bit, or has had its time for that.
+    fn rot(&mut self, node: usize) {
+        let dir = self.cluster.dir(node);
+        let mut flips = Vec::new();
+        while flips.len() < ROTTEN_BITS {
+            flips.extend(Flip::anywhere_in(&dir, &mut self.rng));
+        }
+        let deadline = Instant::now() + RECOVERY_PATIENCE;
+        while !flips.is_empty() && Instant::now() < deadline {
+            pause_ms(100);
+            flips.retain(Flip::remains);
+        }
+        self.fault.what += &format!(", {} of {ROTTEN_BITS} bits left", flips.len());
+        self.is_damaged = !flips.is_empty();
     }
 
     /// Returns a closure that puts the copy back.
