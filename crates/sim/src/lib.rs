@@ -45,6 +45,7 @@ use dice::Dice;
 use epochal_platform::sim::World;
 use history::History;
 use parking_lot::Mutex;
+use std::env;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -89,8 +90,14 @@ impl Simulation {
     }
 
     /// Plays a script on a new cluster, then heals it and checks the history. Panics if a promise is broken.
+    ///
+    /// The environment's `SEED_OFFSET` is added to the seed, so that `crates/sim/stories` can try a story on other seeds
+    /// than the few that its test names. With `STORY_LOG` set, the run is logged.
     pub fn run(seed: u64, shape: Shape, script: impl AsyncFnOnce(&Simulation)) -> Report {
-        Self::play(seed, false, |_| shape, script)
+        let offset: u64 = env::var("SEED_OFFSET").map_or(0, |text| text.parse().expect("SEED_OFFSET is a number"));
+        let seed = seed + offset;
+        println!("seed {seed}");
+        Self::play(seed, env::var_os("STORY_LOG").is_some(), |_| shape, script)
     }
 
     /// Says that this story sends more than the cluster can do, so that a refusal is a proper answer.
