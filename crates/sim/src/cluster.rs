@@ -85,8 +85,6 @@ struct State {
     off: BTreeSet<usize>,
     /// Nodes that the operator has at some time asked to have removed. No other may leave.
     dismissed: BTreeSet<usize>,
-    /// Nodes whose disks have at some time had little room.
-    cramped: BTreeSet<usize>,
 }
 
 #[derive(Clone)]
@@ -214,9 +212,6 @@ impl Cluster {
         tracing::info!("fault {number} begins: nodes {nodes:?} are {conditions:?}");
         let pairs = nodes.iter().flat_map(|&node| conditions.iter().map(move |condition| (node, condition.clone())));
         state.conditions.insert(number, pairs.collect());
-        if conditions.iter().any(|it| matches!(it, Condition::DiskRoom(_) | Condition::DiskNearlyFull)) {
-            state.cramped.extend(nodes);
-        }
         drop(state);
         nodes.iter().for_each(|&node| self.harm(node));
         self.enforce();
@@ -265,6 +260,8 @@ impl Cluster {
             machine.set_disk_full(self.has(node, &Condition::DiskFull));
             machine.set_disk_nearly_full(self.has(node, &Condition::DiskNearlyFull));
             machine.set_disk_room(disk_room);
+            let is_cramped = disk_room.is_some() || self.has(node, &Condition::DiskNearlyFull);
+            self.timeline().set(Plight::Cramped, node, is_cramped, self.world.elapsed());
             machine.set_syncs_failing(self.has(node, &Condition::SyncsFailing));
             if self.is_kept_down(node) {
                 machine.kill();
@@ -327,11 +324,6 @@ impl Cluster {
         tracing::info!("node {node} loses what was on its disk");
         self.state.lock().forgetful.insert(node);
         self.strike(node)
-    }
-
-    /// In how many zones some disk has at some time had little room.
-    pub(crate) fn zones_short_of_room(&self) -> usize {
-        BTreeSet::from_iter(self.state.lock().cramped.iter().map(|&node| &self.shape.members[node].zone)).len()
     }
 
     /// What is on a node's disk.

@@ -9,6 +9,8 @@ pub(crate) enum Plight {
     /// It has a fault, or has not yet got over one.
     Out,
     Frozen,
+    /// Its disk has little room.
+    Cramped,
     /// Nothing that it sends reaches this node. Only links between gateways and the coordinator are recorded.
     Unheard(usize),
 }

@@ -170,6 +170,9 @@ fn bodies_and_answers_keep_to_the_memory_budget() {
         answer["docs"].as_array().unwrap().iter().map(|doc| doc["_source"]["price"].as_u64()).collect();
     assert_eq!(prices, ids.map(|id| (id < 14).then_some(id)));
     refused(client.post("/shop/_mget", json!({"ids": vec![0; 100]})), 400, "illegal_argument_exception", "--memory");
+    let pages = (0..10).flat_map(|_| [json!({}), json!({"size": 14})]);
+    let searches = client.post_lines("/shop/_msearch", pages);
+    assert!(searches.text.contains("--memory"), "searches are held to the same budget");
     assert_eq!(hits(&client.post("/shop/_search", json!({"size": 10})).ok()).len(), 10);
 }
 

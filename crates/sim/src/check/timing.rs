@@ -4,12 +4,14 @@ use crate::Cluster;
 use crate::client::DEFAULT_TIMEOUT;
 use crate::history::{Answer, Call, History, Question};
 use crate::listing::MAIN_INDEX;
-use crate::timeline::Plight;
+use crate::timeline::{Plight, Timeline};
 use epochal_model::{Error, ErrorKind, Term};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 const MOST_STALE: Duration = Duration::from_secs(5);
+/// A replica's word that pins press on it holds for 10 s, and log time runs a little slow.
+const MAX_PIN_REFUSAL: Duration = Duration::from_secs(12);
 /// A term is not placed again while so many of its placements are yet to be emptied.
 const MOST_UNSETTLED: usize = 4;
 
@@ -29,7 +31,11 @@ pub(super) fn check(history: &History, cluster: &Cluster) {
         let is_stale = matches!(result, Ok(Answer::Read(read)) if read.stale);
         let failed = result.as_ref().is_err_and(is_failure);
         if result.as_ref().is_err_and(|error| error.kind == ErrorKind::DisksFull) {
-            promise!(cluster.zones_short_of_room() > 1, number, call, "a write was refused, though disks had room");
+            let is_write = matches!(call.question, Question::Write(_) | Question::WriteAside(_));
+            promise!(is_write, number, call, "something other than a write was refused for want of room");
+            let cramped = timeline.ever(Plight::Cramped, &(Duration::ZERO..=*finished));
+            let zones = BTreeSet::from_iter(cramped.iter().map(|&node| &cluster.shape.members[node].zone));
+            promise!(zones.len() > 1, number, call, "a write was refused, though disks had room");
             tracing::debug!("checked a write that found the disks full");
         }
         // Cuts that take turns can let the gateway reach one member now and another later, which is a majority.
@@ -53,7 +59,7 @@ pub(super) fn check(history: &History, cluster: &Cluster) {
         match result {
             Ok(answer) => check_epoch(history, number, call, answer, *finished),
             Err(error) if history.is_overload && error.kind == ErrorKind::Overloaded && may_be_shed(call) => {}
-            Err(error) if error.kind == ErrorKind::Overloaded && is_pin(call) && cluster.zones_short_of_room() > 0 => {}
+            Err(error) if error.kind == ErrorKind::Overloaded && may_lack_room_for_pin(&timeline, call, *finished) => {}
             Err(error) => {
                 promise!(failed || is_expected(history, call, error), number, call, "an error makes no sense")
             }
@@ -71,9 +77,12 @@ fn is_failure(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown | ErrorKind::DisksFull)
 }
 
-/// New pins are refused while the open ones press on any one replica's space.
-fn is_pin(call: &Call) -> bool {
-    matches!(call.question, Question::OpenPin(..))
+/// New pins are refused while the open ones press on any one replica's space, and for a while in log time, which any
+/// fault may hold up.
+fn may_lack_room_for_pin(timeline: &Timeline, call: &Call, finished: Duration) -> bool {
+    let was_cramped = !timeline.ever(Plight::Cramped, &(Duration::ZERO..=finished)).is_empty();
+    let was_calm = timeline.ever(Plight::Out, &(call.sent.saturating_sub(MAX_PIN_REFUSAL)..=finished)).is_empty();
+    matches!(call.question, Question::OpenPin(..)) && was_cramped && !was_calm
 }
 
 /// Pins and changes to indexes are never refused for overload.
