@@ -198,8 +198,9 @@ impl Keeper<'_> {
                 && let piece @ [_, ..] = stragglers::piece_of(rest)
                 && let Some(turn) = self.context.stragglers.turn(sealed, self.context.host.now()).await
             {
+                let began = self.context.host.now();
                 let (count, failure) = self.apply_when_idle(piece.to_vec()).await;
-                turn.end(self.context.host.now());
+                turn.end(began, self.context.host.now());
                 if let Some(error) = failure {
                     self.replica.progress.send_modify(|progress| progress.applied.0 += count as u64);
                     return Err(self.fail_at(self.next_epoch(), error).await);

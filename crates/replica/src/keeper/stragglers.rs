@@ -14,6 +14,8 @@ pub(crate) const FAR: u64 = 16;
 const ONE_AT_A_TIME: Duration = Duration::from_secs(15);
 /// Idle time may be too little to gain on heavy writes. After this long, catching up competes with requests.
 const LONGEST: Duration = Duration::from_secs(30);
+/// A piece that takes this long was starved, and may have held a lock that the workers wait for. There is no idle time, then.
+const STARVED: Duration = Duration::from_millis(200);
 /// If nothing is heard to be sealed for this long, writes may be waiting for one of these replicas.
 const STALL: Duration = Duration::from_millis(1200);
 /// After so long without a straggler, the next begins a new spell.
@@ -55,6 +57,7 @@ struct Spell {
     last_seen: Duration,
     sealed: Epoch,
     sealed_since: Duration,
+    is_starved: bool,
 }
 
 /// To be held while one piece of catching up is done in idle time.
@@ -66,17 +69,18 @@ pub(crate) struct Turn<'a> {
 impl Stragglers {
     /// Waits for a turn, unless the piece cannot wait for an idle core.
     pub async fn turn(&self, sealed: Epoch, now: Duration) -> Option<Turn<'_>> {
-        let (lasted, stalled) = {
+        let (lasted, cannot_wait) = {
             let mut spell = self.spell.lock();
             spell.take_if(|spell| now >= spell.last_seen + SPELL_ENDS);
-            let spell = spell.get_or_insert(Spell { began: now, last_seen: now, sealed, sealed_since: now });
+            let spell =
+                spell.get_or_insert(Spell { began: now, last_seen: now, sealed, sealed_since: now, is_starved: false });
             spell.last_seen = now;
             if sealed > spell.sealed {
                 (spell.sealed, spell.sealed_since) = (sealed, now);
             }
-            (now.saturating_sub(spell.began), now >= spell.sealed_since + STALL)
+            (now.saturating_sub(spell.began), spell.is_starved || now >= spell.sealed_since + STALL)
         };
-        if stalled || lasted >= LONGEST {
+        if cannot_wait || lasted >= LONGEST {
             return None;
         }
         Some(Turn { of: self, _alone: if lasted < ONE_AT_A_TIME { Some(self.turns.lock().await) } else { None } })
@@ -85,8 +89,11 @@ impl Stragglers {
 
 impl Turn<'_> {
     /// However long the piece had to wait for a core, that was no pause between two spells.
-    pub fn end(self, now: Duration) {
-        self.of.spell.lock().iter_mut().for_each(|spell| spell.last_seen = now);
+    pub fn end(self, began: Duration, now: Duration) {
+        if let Some(spell) = &mut *self.of.spell.lock() {
+            spell.last_seen = now;
+            spell.is_starved |= now >= began + STARVED;
+        }
     }
 }
 
@@ -115,12 +122,11 @@ fn a_huge_record_is_never_left_to_idle_time() {
 }
 
 #[tokio::test]
-async fn pieces_that_wait_long_for_a_core_do_not_prolong_the_spell() {
+async fn a_piece_that_waits_long_for_a_core_is_the_last_in_idle_time() {
     let (stragglers, at) = (Stragglers::default(), Duration::from_secs);
-    for second in [0, 10, 20] {
-        stragglers.turn(Epoch(second), at(second)).await.unwrap().end(at(second + 10));
-    }
-    assert!(stragglers.turn(Epoch(30), at(30)).await.is_none());
+    stragglers.turn(Epoch(0), at(0)).await.unwrap().end(at(0), at(0) + STARVED / 2);
+    stragglers.turn(Epoch(1), at(1)).await.unwrap().end(at(1), at(11));
+    assert!(stragglers.turn(Epoch(11), at(11)).await.is_none());
 }
 
 #[tokio::test]
