@@ -177,9 +177,11 @@ impl Routes {
                     match reply {
                         Ok(Ok(answer)) => {
                             waiting[..place].iter().for_each(|&outrun| self.shun(set, outrun));
-                            let is_silent = |&node: &NodeId| !self.rpc.is_responsive(roster.address(node));
-                            if matches!(set, ReplicaSet::Group(_)) && waiting[..place].iter().any(is_silent) {
-                                tracing::debug!("a silent replica held up a request to its group");
+                            for replica in waiting[..place].iter().map(|&outrun| roster.address(outrun)) {
+                                if matches!(set, ReplicaSet::Group(_)) && !self.rpc.is_responsive(replica) {
+                                    let asker = self.rpc.address();
+                                    tracing::debug!(%asker, %replica, "a silent replica held up a request to its group");
+                                }
                             }
                             self.earn(if is_rationed { place as u32 * HEDGE_COST } else { 0 });
                             return Ok((answer, sent));

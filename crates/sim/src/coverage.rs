@@ -71,7 +71,6 @@ landmarks! {
     SplitRead => "checked a search among split terms",
     PinnedSplitRead => "checked a pinned search among unsettled terms",
     TermsSettled => "checked that every placement settles",
-    ConnectionDropped => "dropped a connection",
     GroupProbed => "a pass asks another group",
     StepOverdue => "a silent replica held up a request to its group",
     TakenOver => "asks to take over",
@@ -117,13 +116,15 @@ pub(crate) struct Lookout {
     coverage: Arc<Mutex<Coverage>>,
     pub reissues: Arc<Mutex<Reissues>>,
     pub seals: Arc<Mutex<Seals>>,
+    /// For each overdue step, the addresses of the node that sent it and of the one that was silent.
+    pub overdue_steps: Arc<Mutex<Vec<[String; 2]>>>,
 }
 
 impl Lookout {
     /// Reads for as long as the guard is held, and if `print` passes the log on to standard output.
     pub fn start(world: &World, print: bool) -> (Lookout, DefaultGuard) {
-        let (coverage, reissues, seals) = Default::default();
-        let lookout = Lookout { world: world.clone(), coverage, reissues, seals };
+        let (coverage, reissues, seals, overdue_steps) = Default::default();
+        let lookout = Lookout { world: world.clone(), coverage, reissues, seals, overdue_steps };
         let printer = print.then(|| tracing_subscriber::fmt::layer().with_timer(SimulatedTime(world.clone())));
         let subscriber = tracing_subscriber::registry().with(lookout.clone()).with(printer);
         (lookout, tracing::subscriber::set_default(subscriber))
@@ -160,6 +161,10 @@ impl<S: Subscriber> Layer<S> for Lookout {
                 match landmark {
                     Landmark::Sealed => self.note_seal(event),
                     Landmark::Reissued => self.reissues.lock().extend(Reissue::of_main_index(event)),
+                    Landmark::StepOverdue => {
+                        let fields = fields_of(event);
+                        self.overdue_steps.lock().push(["asker", "replica"].map(|name| fields[name].clone()));
+                    }
                     _ => {}
                 }
             }

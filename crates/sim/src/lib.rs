@@ -42,6 +42,7 @@ pub use sweep::{Sweep, sweep};
 
 use coverage::Lookout;
 use dice::Dice;
+use epochal_model::Member;
 use epochal_platform::sim::World;
 use history::History;
 use parking_lot::Mutex;
@@ -138,5 +139,15 @@ impl Simulation {
     /// What the run has come across so far.
     pub fn coverage(&self) -> Coverage {
         self.lookout.coverage()
+    }
+
+    /// For each step that was overdue since the last call, the node that sent it and the one that was silent.
+    pub fn take_overdue_steps(&self) -> Vec<[usize; 2]> {
+        let node = |address: String| {
+            let machine = address.split(':').next();
+            let is_it = |member: &Member| Some(&*member.name) == machine;
+            self.cluster.shape.members.iter().position(is_it).expect("a node has its machine's name")
+        };
+        self.lookout.overdue_steps.lock().drain(..).map(|link| link.map(node)).collect()
     }
 }

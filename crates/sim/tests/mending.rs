@@ -241,6 +241,12 @@ fn a_damaged_log_costs_no_copy_while_the_peers_logs_reach_back() {
         // With B away, A keeps its log.
         let away = cluster.impose(&[B], &[Down]);
         keep_writing(client, 10 * SECOND).await;
+        // It reaches back only to A's own checkpoint of that time, so C needs a later one.
+        let earlier = files(simulation, C, "store");
+        while files(simulation, C, "store").is_subset(&earlier) {
+            keep_writing(client, SECOND).await;
+        }
+        keep_writing(client, SECOND).await;
         let down = cluster.impose(&[C], &[Down]);
         let oldest = files(simulation, C, "log").pop_first().unwrap();
         cluster.tamper(C).flip_bit(|path| path == format!("data/partition-0/log/{oldest}"));
