@@ -17,6 +17,8 @@ use tokio::time::{sleep, timeout};
 const PATIENCE: Duration = Duration::from_secs(5);
 /// A lender reads its whole store in order to verify it.
 const VERIFY_PATIENCE: Duration = Duration::from_secs(1800);
+/// Putting a copy in place takes one more small file, before it frees anything.
+const ADOPTION_BYTES: u64 = 512;
 /// The name of a file until it is whole and synced.
 const PARTIAL: &str = "partial";
 
@@ -218,7 +220,7 @@ impl Loan<'_> {
             io::Result::Ok((store.free_bytes()?, old.sum::<io::Result<u64>>()?))
         };
         let (free, old) = host.blocking(measure).await?;
-        if missing <= free {
+        if missing + ADOPTION_BYTES <= free {
             return Ok(());
         }
         if missing > free + old {

@@ -204,7 +204,11 @@ impl Life {
             if !is_full || owned.recover()?.verdict.is_some() {
                 return Ok(None);
             }
-            io::Result::Ok(Some(Epoch(Log::open(owned.log, LOG_FILE_BYTES)?.range().end)))
+            match Log::open(owned.log, LOG_FILE_BYTES) {
+                // It has no room to seal its last records, and will never open until something is freed.
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(Some(Epoch(0))),
+                log => io::Result::Ok(Some(Epoch(log?.range().end))),
+            }
         };
         // Whatever is wrong with the files, opening them will find it too.
         let Ok(Some(first)) = self.context.host.blocking(next_if_full).await else { return Ok(()) };
