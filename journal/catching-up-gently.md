@@ -108,3 +108,13 @@ copy, began that half minute anew.
 **Not built: holding a bulk load to the pace of the slowest replica,** as MongoDB's flow control does for a majority. It is the only true
 guarantee, since a replica on a slower machine cannot gain on a load that fills its peers' one applying thread. But one bad disk would then slow
 every load, and telling that from a straggler takes a judgement that the coordinator does not make today. Such a node shows as not gaining.
+
+## When there is no idle time
+
+On a machine where other programs kept a load of over 100 on 32 cores, the witness saw one gateway stand still for 2 s while its node was catching up
+([the run](../docs/fault-results.md#the-second-rounds-first-check)). The other five did not. A piece in idle time takes the store's locks, and so do the workers, for the status and
+for maintenance. If the piece loses its core while it holds one, both workers may wait for it, and no other program gives way. That is the likely cause; no stack was taken.
+On a machine of its own this ends by itself, since a worker that waits frees a core.
+
+A thread cannot be raised from idle scheduling without privileges, and to keep the workers from every lock would take a change at each caller. So a piece that takes 200 ms now
+ends the spell's idle time. The first such piece can still hold a lock, but there is one of them where there were 30 s of them. It also shortens recoveries, which took up to 35 s there.

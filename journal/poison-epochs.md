@@ -36,6 +36,15 @@ tries one of 16 MB or more, which might kill it. The file goes before the epoch 
 
 Each report carries this bound. A member that has the proof lowers what it waits for, and tells the replicas to do so too.
 
+A second reader found that the proof could be out of date. A member kept each replica's last report, however old. If it stopped hearing from the set, and
+the set then got past the epoch, it went on telling every replica that restarted that the epoch before was enough. One with an old disk would then count, and show as
+serving, without the writes that it had lost. No answer would be wrong, but the next lost disk could take those writes along.
+
+So a receipt now says how many registrations the member has applied, and the next report echoes that. Only reports that know of the latest are evidence, and a life that the
+member has not yet applied is told nothing. Forgetting old reports after some seconds would have been simpler, but would rest on clocks. The price is that each restart of any node
+puts the proof off by two rounds of reports. `crates/spec/src/standstill.rs` checks the rule in 218,643 states, and shows the old history as
+`a_member_that_no_longer_hears_the_set_believes_in_a_standstill_that_is_over`. The model has no moves.
+
 ## Counting deaths
 
 A process that is killed leaves no note, so the note has to come first. Writing one for each epoch would cost every write something. But

@@ -1,5 +1,6 @@
 //! The engine on real stores, against an evaluator that is too simple to be wrong.
 
+mod bounds;
 mod cluster;
 mod exactness;
 mod facets;
