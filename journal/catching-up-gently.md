@@ -117,4 +117,5 @@ for maintenance. If the piece loses its core while it holds one, both workers ma
 On a machine of its own this ends by itself, since a worker that waits frees a core.
 
 A thread cannot be raised from idle scheduling without privileges, and to keep the workers from every lock would take a change at each caller. So a piece that takes 200 ms now
-ends the spell's idle time. The first such piece can still hold a lock, but there is one of them where there were 30 s of them. It also shortens recoveries, which took up to 35 s there.
+ends the spell's idle time. The first such piece can still hold a lock, but there is one of them where there were 30 s of them. The schedule alone would not do that, since a straggler that has
+made up its arrears goes back to idle time.
