@@ -31,6 +31,7 @@ pub struct Indexer {
     /// The groups and fields that have been given theirs.
     signed: Vec<(GroupId, FieldId)>,
     shards: Vec<Shard>,
+    distinct_keywords: usize,
 }
 
 struct Shard {
@@ -71,6 +72,7 @@ impl Indexer {
             signature_sources: index.schema.signature_sources().collect(),
             signatures: Vec::new(),
             signed: Vec::new(),
+            distinct_keywords: 0,
             shards: (0..index.shards)
                 .map(|shard| Shard { group: index.group_of_shard(shard), postings_written: 0 })
                 .collect(),
@@ -95,6 +97,11 @@ impl Indexer {
     pub fn replace(&mut self, id: &str, old: (Seq, &Analysis), (seq, analysis): (Seq, &Analysis)) {
         self.add_row(seq, id, analysis, Some(old));
         self.remove_fields(old.0, old.1);
+    }
+
+    /// How many different keywords the rows have so far, counted for each group and column.
+    pub fn distinct_keywords(&self) -> usize {
+        self.distinct_keywords
     }
 
     /// The changes by [`GroupId`]. They are empty for a group that has none.
@@ -172,7 +179,7 @@ impl Indexer {
         let group = &mut self.groups[number];
         if std::mem::replace(&mut group.last_row, self.call) != self.call {
             self.holders.push(number);
-            start_row(&mut group.writer, seq, slot, analysis);
+            self.distinct_keywords += start_row(&mut group.writer, seq, slot, analysis);
         }
         group.post(term, frequency, inherited_from, self.call);
     }
@@ -238,13 +245,16 @@ impl GroupChanges {
     }
 }
 
-fn start_row(writer: &mut ChangeWriter, seq: Seq, slot: Slot, analysis: &Analysis) {
+/// Tells how many of the row's keywords were new to the writer.
+fn start_row(writer: &mut ChangeWriter, seq: Seq, slot: Slot, analysis: &Analysis) -> usize {
+    let mut new_keywords = 0;
     writer.row(seq);
     writer.number(ColumnId::SLOT, slot.0.into());
     for (column, value) in analysis.covered() {
         match value {
             Covered::Number(number) => writer.number(column, number),
-            Covered::Keyword(keyword) => writer.keyword(column, keyword),
+            Covered::Keyword(keyword) => new_keywords += usize::from(writer.keyword(column, keyword)),
         }
     }
+    new_keywords
 }

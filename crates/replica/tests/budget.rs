@@ -120,6 +120,29 @@ async fn many_requests_share_one_reserve_and_cannot_touch_the_allowance_of_anoth
 }
 
 #[tokio::test]
+async fn costly_requests_cannot_use_up_what_another_needs_of_the_reserve() {
+    let mut partition = Partition::new(json!({"n": {"type": "long"}})).await;
+    partition.apply(&[vec![put("hostile", &picture(50_000)), put("other", &picture(50_000))]]);
+    let flood = |_| Vec::from_iter((1..=2000).map(|n| patch("hostile", json!({"n": n}))));
+    let mut requests = Vec::from_iter((0..30).map(flood));
+    requests.push(vec![patch("other", json!({"n": 1}))]);
+    let Applied { outcomes, .. } = partition.apply(&requests);
+    assert!(outcomes[..30].iter().all(|flood| applied_prefix(flood) > 0));
+    assert_eq!(outcomes[30], [Ok(2)]);
+}
+
+#[tokio::test]
+async fn keywords_that_all_differ_cost_more_than_those_that_repeat() {
+    let bulk = |kinds: usize| {
+        let tags = |number: usize| Vec::from_iter((0..200).map(|tag| format!("{:x}", (number * 200 + tag) % kinds)));
+        Vec::from_iter((0..4000).map(|number| put(&number.to_string(), &json!({"tags": tags(number)}))))
+    };
+    let mut partition = Partition::new(json!({"tags": {"type": "keyword"}})).await;
+    assert!(partition.apply(&[bulk(1000)]).outcomes[0].iter().all(Result::is_ok));
+    assert!(applied_prefix(&partition.apply(&[bulk(usize::MAX)]).outcomes[0]) > 1000);
+}
+
+#[tokio::test]
 async fn updates_that_change_nothing_pay_for_what_they_read_and_show() {
     let mut partition = Partition::new(json!({})).await;
     partition.apply(&[vec![put("a", &picture(1_000_000))]]);

@@ -1,21 +1,37 @@
 //! Shares out what one epoch may cost at one partition. [`epochal_model::cost`] has the amounts.
 
+use super::prices::{DISTINCT_KEYWORD, FREE_DISTINCT_KEYWORDS};
 use epochal_model::{Error, ErrorKind, cost::Grant};
 
 /// Reissues are housekeeping, which clients' writes should hardly notice. One is let in whatever it costs.
 const MAX_REISSUE_COST: u64 = 24_000_000;
 
+/// With more requests than this, each still has this fraction of the shared part, for as long as that lasts.
+const MAX_SHARES: u64 = 128;
+
 /// What is left for the rest of an epoch.
+///
+/// Its reserve has two parts. A third is shared out equally, so that costly requests cannot starve one that needs only
+/// a little more than its allowance. The rest goes to whoever comes first.
 pub struct Budget {
-    reserve: u64,
-    /// The most that one request may take of the reserve, so that it leaves some for the others.
-    max_draw: u64,
-    /// What each may still spend.
-    requests: Vec<Grant>,
+    /// The whole of the shared part.
+    shared: u64,
+    shared_left: u64,
+    /// Of the other part.
+    open_left: u64,
+    requests: Vec<Request>,
     /// What the caller is willing to spend just now. Unlike the rest, it has no effect on any outcome.
     patience: u64,
     has_given_up: bool,
     reissue_cost: u64,
+    distinct_keywords: usize,
+}
+
+struct Request {
+    /// What it may still spend.
+    grant: Grant,
+    /// What it has taken of the shared part.
+    shared_drawn: u64,
 }
 
 /// Names a request to its epoch's [`Budget`].
@@ -25,13 +41,23 @@ pub struct Payer(usize);
 impl Budget {
     /// If the epoch turns out to cost more than `patience`, the budget [gives up](Self::has_given_up).
     pub fn new(reserve: u64, patience: u64) -> Budget {
-        let max_draw = reserve / 3 * 2;
-        Budget { reserve, max_draw, requests: Vec::new(), patience, has_given_up: false, reissue_cost: 0 }
+        let shared = reserve / 3;
+        Budget {
+            shared,
+            shared_left: shared,
+            open_left: reserve - shared,
+            requests: Vec::new(),
+            patience,
+            has_given_up: false,
+            reissue_cost: 0,
+            distinct_keywords: 0,
+        }
     }
 
-    /// Adds a request.
+    /// Adds a request. All are added before any spends.
     pub fn admit(&mut self, grant: Grant) -> Payer {
-        self.requests.push(Grant { max_draw: grant.max_draw.min(self.max_draw), ..grant });
+        self.requests
+            .push(Request { grant: Grant { max_draw: grant.max_draw.min(self.open_left), ..grant }, shared_drawn: 0 });
         Payer(self.requests.len() - 1)
     }
 
@@ -45,19 +71,40 @@ impl Budget {
         self.affordable(payer).min(self.patience)
     }
 
-    fn affordable(&self, Payer(place): Payer) -> u64 {
-        let Grant { allowance, max_draw } = self.requests[place];
-        allowance.saturating_add(max_draw.min(self.reserve))
+    fn affordable(&self, payer: Payer) -> u64 {
+        let Grant { allowance, max_draw } = self.requests[payer.0].grant;
+        allowance.saturating_add(max_draw.min(self.share_left(payer) + self.open_left))
+    }
+
+    fn share_left(&self, Payer(place): Payer) -> u64 {
+        let share = self.shared / (self.requests.len() as u64).min(MAX_SHARES);
+        (share - self.requests[place].shared_drawn).min(self.shared_left)
     }
 
     /// Pays for work that has been done, whether or not its item succeeded.
-    pub(super) fn spend(&mut self, Payer(place): Payer, cost: u64) {
-        let request = &mut self.requests[place];
-        let drawn = cost.saturating_sub(request.allowance);
-        request.allowance -= cost - drawn;
-        request.max_draw = request.max_draw.saturating_sub(drawn);
-        self.reserve = self.reserve.saturating_sub(drawn);
+    pub(super) fn spend(&mut self, payer: Payer, cost: u64) {
+        let share_left = self.share_left(payer);
+        let Request { grant, shared_drawn } = &mut self.requests[payer.0];
+        let drawn = cost.saturating_sub(grant.allowance);
+        grant.allowance -= cost - drawn;
+        grant.max_draw = grant.max_draw.saturating_sub(drawn);
+
+        let of_share = drawn.min(share_left);
+        *shared_drawn += of_share;
+        self.shared_left -= of_share;
+        self.open_left = self.open_left.saturating_sub(drawn - of_share);
         self.patience = self.patience.saturating_sub(cost);
+    }
+
+    /// The price of so many more keywords that were new to their groups' columns.
+    pub(super) fn add_distinct_keywords(&mut self, count: usize) -> u64 {
+        let before = self.cost_of_distinct_keywords();
+        self.distinct_keywords += count;
+        (self.cost_of_distinct_keywords() - before) as u64
+    }
+
+    pub(super) fn cost_of_distinct_keywords(&self) -> usize {
+        DISTINCT_KEYWORD * self.distinct_keywords.saturating_sub(FREE_DISTINCT_KEYWORDS)
     }
 
     /// Fails an item that costs more than is [available](Self::available). The request's later items then fail too, so
@@ -66,7 +113,7 @@ impl Budget {
         if self.patience < self.affordable(payer) {
             self.has_given_up = true;
         }
-        self.requests[payer.0] = Grant { allowance: 0, max_draw: 0 };
+        self.requests[payer.0].grant = Grant { allowance: 0, max_draw: 0 };
         ErrorKind::OverBudget.because("not applied: too much work for one epoch; send smaller bulks")
     }
 

@@ -116,9 +116,12 @@ impl<'a> Edit<'a> {
             self.budget.admit_reissue(old_cost)?;
         }
         let meter = CostMeter::new(available - first_cost);
+        let known_keywords = self.postings.distinct_keywords();
         let outcome = self.write(item, row, buffers, &meter);
         let outcome = if meter.is_over() { Err(self.budget.refuse(payer)) } else { outcome };
-        self.budget.spend(payer, first_cost + meter.spent());
+        // This is known too late to refuse the item, but counts against the request's later ones.
+        let last_cost = self.budget.add_distinct_keywords(self.postings.distinct_keywords() - known_keywords);
+        self.budget.spend(payer, first_cost + meter.spent() + last_cost);
         outcome
     }
 

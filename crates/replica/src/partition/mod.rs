@@ -152,7 +152,9 @@ impl Partition {
         // What is replayed at a start is soon passed by the horizon, and must not keep new slices waiting.
         if self.replica.durable().is_some() {
             let shown = results.iter().flat_map(|(_, results)| results).flat_map(|result| &result.shown);
-            self.staging.pace.charge(made.chain(shown).map(Bytes::len).sum(), largest_slice);
+            // What is counted takes five times its size in memory. A distinct keyword takes far more than that.
+            let of_keywords = budget.cost_of_distinct_keywords() / 5;
+            self.staging.pace.charge(made.chain(shown).map(Bytes::len).sum::<usize>() + of_keywords, largest_slice);
         }
         let feeds = self.sort_by_group(feeds);
         let output = digest_of(&changes, &feeds);

@@ -12,6 +12,12 @@ pub(super) const SOURCE_BYTE: usize = 8;
 pub(super) const SHOWN_BYTE: usize = 8;
 const COVERED_VALUE: usize = 24;
 const COVERED_BYTE: usize = 4;
+/// A keyword that is new to a group's column in this epoch enters two hash tables: the feed's and the memtable's.
+pub(super) const DISTINCT_KEYWORD: usize = 300;
+/// So many are not charged for. In a small epoch nearly all are new, and their tables fit in the cache.
+pub(super) const FREE_DISTINCT_KEYWORDS: usize = 64 << 10;
+/// Distinct keywords are known only once their row is made. So a row with more keywords than this pays beforehand too.
+const USUAL_KEYWORDS: usize = 1000;
 /// A group's changes have a place in every column for every row, with or without a value.
 const COLUMN_PLACE: usize = 10;
 
@@ -45,7 +51,9 @@ impl GroupRows {
         let mut row_cost = 0;
         let mut new_columns = 0;
         let mut last = None;
+        let mut keywords: usize = 0;
         for (column, value) in analysis.covered() {
+            keywords += usize::from(matches!(value, Covered::Keyword(_)));
             row_cost += match value {
                 Covered::Number(_) => COVERED_VALUE,
                 Covered::Keyword(keyword) => COVERED_VALUE + COVERED_BYTE * keyword.len(),
@@ -54,6 +62,7 @@ impl GroupRows {
                 new_columns += 1;
             }
         }
+        row_cost += DISTINCT_KEYWORD * keywords.saturating_sub(USUAL_KEYWORDS);
         let places = rows * self.columns + (self.rows + rows) * new_columns;
         Quote { values: rows * row_cost, places: COLUMN_PLACE * places, rows, new_columns }
     }

@@ -75,12 +75,14 @@ impl ChangeWriter {
         self.column(ColumnKey::Numbers(column)).push(row, value);
     }
 
-    /// Gives the row a keyword. Several in one column ascend.
-    pub fn keyword(&mut self, column: ColumnId, value: &[u8]) {
+    /// Gives the row a keyword. Several in one column ascend. Tells whether it is new to the column in these changes.
+    pub fn keyword(&mut self, column: ColumnId, value: &[u8]) -> bool {
         let row = self.current();
         let column = self.column(ColumnKey::Keywords(column));
+        let known = column.keywords.len();
         let ordinal = column.keywords.intern(Key::new(value));
         column.push(row, ordinal.into());
+        column.keywords.len() > known
     }
 
     /// Gives a signature to the row's terms in a field.

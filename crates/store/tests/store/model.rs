@@ -92,7 +92,7 @@ impl History {
                 values.iter().for_each(|&value| writer.number(column, value));
             }
             for (column, values) in (NUMBER_COLUMNS..).map(ColumnId).zip(&row.keywords) {
-                values.iter().for_each(|value| writer.keyword(column, value));
+                values.iter().for_each(|value| _ = writer.keyword(column, value));
             }
             if !row.blob.is_empty() {
                 writer.blob(&row.blob);
