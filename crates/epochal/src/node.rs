@@ -46,9 +46,7 @@ pub fn run(settled: Settled) -> Result<()> {
     let report = move |bytes| watched.get().map_or((), |pool| pool.observe(bytes));
     std::thread::Builder::new().name("memory".into()).spawn(move || give_back_freed_pages(budget, report))?;
     let node = runtime.block_on(start(settled, budget, has_own_cores))?;
-    if let Some(gateway) = node.gateway() {
-        pool.get_or_init(|| gateway.pool().clone());
-    }
+    pool.get_or_init(|| node.pool().clone());
 
     signals.forever().find(|&signal| signal != SIGXFSZ);
     info!("stopping");

@@ -63,7 +63,7 @@ struct Shared {
 
 impl Gateway {
     /// Starts a gateway, which runs for as long as its process does.
-    pub fn start(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>, routes: &Arc<Routes>) -> Gateway {
+    pub fn start(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>, routes: &Arc<Routes>, pool: &Arc<Pool>) -> Gateway {
         let gateway = Gateway(Arc::new(Shared {
             host: host.clone(),
             rpc: rpc.clone(),
@@ -75,7 +75,7 @@ impl Gateway {
             work: heat::Work::start(rpc),
             admission: admission::Admission::new(host),
             turns: Turns::new(),
-            pool: Pool::new(host.memory()),
+            pool: pool.clone(),
             recorder: Arc::default(),
             renewals: Mutex::default(),
             name: host.random(),

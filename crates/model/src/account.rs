@@ -154,10 +154,21 @@ impl Account {
         if !self.request.fits_under(ceiling) {
             self.refund(bytes);
             let reason = format!(
-                "other requests are using this client's share of the {} MB that this gateway has for them",
+                "other requests are using this client's share of the {} MB that a node has for them",
                 ceiling >> 20
             );
             return Err(ErrorKind::Overloaded.because(reason));
+        }
+        Ok(())
+    }
+
+    /// Charges or refunds this account, so that it comes to so many bytes.
+    pub fn resize(&self, bytes: usize) -> Result<(), Error> {
+        let charged = self.charged();
+        if bytes < charged {
+            self.refund(charged - bytes);
+        } else if bytes > charged {
+            self.charge(bytes - charged)?;
         }
         Ok(())
     }

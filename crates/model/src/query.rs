@@ -261,6 +261,13 @@ pub struct Hit {
     pub sort: Vec<Option<Value>>,
 }
 
+impl Hit {
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        size_of::<Hit>() + self.sort.iter().flatten().map(Value::bytes).sum::<usize>()
+    }
+}
+
 /// The answer to a [`TermsAggregation`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TermsResult {

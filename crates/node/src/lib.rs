@@ -9,7 +9,7 @@ mod space;
 
 use epochal_coordinator::{Client, Coordinator, Founding, Seat};
 use epochal_gateway::{Gateway, Health, ReadHealth};
-use epochal_model::{DiskSpace, Member, NodeId, NodeState, Roles, Size};
+use epochal_model::{DiskSpace, Member, NodeId, NodeState, Pool, Roles, Size};
 use epochal_platform::rpc::Rpc;
 use epochal_platform::{Host, is_damage};
 use epochal_replica::{Replicas, Routes, Stopped};
@@ -52,6 +52,7 @@ pub struct Node {
     coordinator: Option<Arc<Coordinator>>,
     replicas: Arc<Replicas>,
     gateway: Option<Gateway>,
+    pool: Arc<Pool>,
     /// Why the last life ended, and until when that explains the node's state.
     failure: Mutex<Option<(String, Duration)>>,
     /// As it was last measured.
@@ -84,6 +85,7 @@ impl Node {
 
         let client = Client::new(&rpc, &seeds);
         let routes = Routes::new(host, &rpc, &client, &member.zone);
+        let pool = Pool::new(host.memory());
         let node = Arc::new(Node {
             coordinator: seat.map(|me| {
                 Coordinator::start(
@@ -92,8 +94,8 @@ impl Node {
                     Seat { peers: client.members().to_vec(), me, may_found: found.is_some(), absent },
                 )
             }),
-            replicas: Replicas::new(host, &rpc, &client, &routes),
-            gateway: member.roles.gateway.then(|| Gateway::start(host, &rpc, &client, &routes)),
+            replicas: Replicas::new(host, &rpc, &client, &routes, &pool),
+            gateway: member.roles.gateway.then(|| Gateway::start(host, &rpc, &client, &routes, &pool)),
             failure: Mutex::default(),
             disk: Mutex::default(),
             with_room: Mutex::default(),
@@ -101,6 +103,7 @@ impl Node {
             rpc: rpc.clone(),
             member,
             client,
+            pool,
         });
         rpc.serve_with(&node, |node, ReadHealth| async move { node.health() });
         host.spawn(node.clone().live_on(seat, founding, identity.is_some())).detach();
@@ -113,6 +116,11 @@ impl Node {
     /// Its gateway, if it has that role.
     pub fn gateway(&self) -> Option<Gateway> {
         self.gateway.clone()
+    }
+
+    /// The memory that its gateway's requests and its replicas' steps share.
+    pub fn pool(&self) -> &Arc<Pool> {
+        &self.pool
     }
 
     /// How it is doing.

@@ -13,8 +13,8 @@ use anyhow::{Context, Result};
 use epochal_heat::{Counter, Heat};
 use epochal_indexer::Indexer;
 use epochal_model::{
-    Aggregation, Bool, BucketOrder, Epoch, EpochHead, Error, GroupId, Hit, Index, IndexId, LogTime, Placement, Query,
-    Search, SortBy, SortKey, SortMode, TermsAggregation,
+    Account, Aggregation, Bool, BucketOrder, Epoch, EpochHead, Error, GroupId, Hit, Index, IndexId, LogTime, Placement,
+    Query, Search, SortBy, SortKey, SortMode, TermsAggregation,
 };
 use epochal_platform::Host;
 use epochal_search::{Answer, Estimates, Groups, Peers, Plan, Step, answer, search};
@@ -91,7 +91,11 @@ async fn main() -> Result<()> {
     write(market, &index, &stores, edits.collect(), false).await?;
     let epoch = Epoch(stores[0].applied().0.0.saturating_sub(4));
     let snapshots = stores.iter().map(|store| store.snapshot(index.id, epoch).ok()).collect::<Option<_>>();
-    let groups = Meter { snapshots: snapshots.context("the load was cut short")?, cost: Mutex::default() };
+    let groups = Meter {
+        snapshots: snapshots.context("the load was cut short")?,
+        cost: Mutex::default(),
+        account: Account::unlimited(),
+    };
     let searches = argument(4)?.parse()?;
     let measure_all = async {
         for (name, market) in &markets {
@@ -309,6 +313,7 @@ fn translate(market: &Market, index: &Index, search: &market::Search) -> Search 
 struct Meter {
     snapshots: Vec<Snapshot>,
     cost: Mutex<Cost>,
+    account: Account,
 }
 
 impl Meter {
@@ -334,6 +339,10 @@ impl Peers for Meter {
         self.call(group, step)
     }
 
+    fn account(&self) -> &Account {
+        &self.account
+    }
+
     async fn pause(&self) {}
 }
 
@@ -344,6 +353,10 @@ impl Groups for Meter {
         cost.postings_scanned += answer.postings_scanned();
         cost.candidates_moved += answer.candidates_moved();
         Ok(answer)
+    }
+
+    fn account(&self) -> &Account {
+        &self.account
     }
 
     async fn sources(&self, _: &[Hit], _: &str) -> Result<Vec<bytes::Bytes>, Error> {

@@ -35,7 +35,10 @@ impl Buckets {
     }
 
     /// From distinct keywords in any order, each of which `spell` appends to a buffer.
-    pub fn of_keywords<K>(counts: impl IntoIterator<Item = (K, u64)>, spell: impl Fn(K, &mut Vec<u8>)) -> Buckets {
+    pub fn of_keywords<K>(
+        counts: impl IntoIterator<Item = (K, u64)>,
+        mut spell: impl FnMut(K, &mut Vec<u8>),
+    ) -> Buckets {
         let mut buckets = Buckets::default();
         for (keyword, count) in counts {
             buckets.push(count, |key| {
@@ -51,6 +54,11 @@ impl Buckets {
         let mut sorted = Buckets::default();
         entries.into_iter().for_each(|entry| sorted.copy(entry));
         sorted
+    }
+
+    /// About how much memory they take.
+    pub fn bytes(&self) -> usize {
+        self.keys.len() + size_of_val(&self.counts[..])
     }
 
     pub fn merge(&mut self, other: Buckets) {

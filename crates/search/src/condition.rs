@@ -98,6 +98,16 @@ impl Condition {
         }
     }
 
+    /// How many times deciding it may read a row's values.
+    pub fn column_reads(&self) -> usize {
+        match self {
+            Condition::In(_) | Condition::Among(_) => 0,
+            Condition::Column { .. } => 1,
+            Condition::Not(inner) => inner.column_reads(),
+            Condition::All(clauses) | Condition::AtLeast(_, clauses) => clauses.iter().map(Self::column_reads).sum(),
+        }
+    }
+
     /// What is left to decide about documents that are known to be in some lists and not in some others.
     pub fn given(&self, known: &impl Fn(ListId) -> Option<bool>) -> Condition {
         match self {

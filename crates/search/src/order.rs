@@ -114,18 +114,24 @@ pub struct TopHits<'a> {
     sort: &'a [SortKey],
     depth: usize,
     hits: Vec<Hit>,
+    bytes: usize,
 }
 
 impl<'a> TopHits<'a> {
     pub fn new(sort: &'a [SortKey], depth: usize) -> TopHits<'a> {
-        TopHits { sort, depth, hits: Vec::new() }
+        TopHits { sort, depth, hits: Vec::new(), bytes: 0 }
     }
 
     pub fn add(&mut self, hits: impl IntoIterator<Item = Hit>) {
-        self.hits.extend(hits);
+        self.hits.extend(hits.into_iter().inspect(|hit| self.bytes += hit.bytes()));
         if self.hits.len() / 4 > self.depth {
             self.settle();
         }
+    }
+
+    /// About how much memory they take.
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     /// The last of the top k, if there are so many.
@@ -145,5 +151,6 @@ impl<'a> TopHits<'a> {
         let mut seen = HashSet::with_capacity(self.hits.len());
         self.hits.retain(|hit| seen.insert(hit.seq));
         self.hits.truncate(self.depth);
+        self.bytes = self.hits.iter().map(Hit::bytes).sum();
     }
 }

@@ -43,6 +43,10 @@ impl PackedSeqs {
         PackedSeqs { len: seqs.len(), first, gaps: bytes.into() }
     }
 
+    pub fn unpacked_bytes(&self) -> usize {
+        self.len.saturating_mul(size_of::<Seq>())
+    }
+
     pub fn unpack(&self) -> Result<Vec<Seq>, Error> {
         let Some(gaps) = self.len.checked_sub(1) else { return Ok(Vec::new()) };
         let mut bytes = &self.gaps[..];

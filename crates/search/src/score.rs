@@ -197,6 +197,16 @@ impl Score {
         }
     }
 
+    /// How many times computing it may read a row's values, lengths aside.
+    pub fn column_reads(&self) -> usize {
+        match self {
+            Score::Constant(_) | Score::Listed(..) | Score::Term(_) | Score::Pooled(_) => 0,
+            Score::Sum(parts) | Score::Best(parts, _) => parts.iter().map(Score::column_reads).sum(),
+            Score::When(condition, inner) => condition.column_reads() + inner.column_reads(),
+            Score::Scaled(inner, _) => 1 + inner.column_reads(),
+        }
+    }
+
     /// Adds the lists that must be probed to compute this.
     pub fn probed_lists(&self, out: &mut Vec<ListId>) {
         match self {

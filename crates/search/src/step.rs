@@ -25,17 +25,20 @@ pub struct Step(pub(crate) Request);
 pub struct Answer(pub(crate) Reply);
 
 impl Step {
-    /// A rough guess at how many milliseconds it takes. The guess grows faster than the work for each term and each hit
-    /// does, so as to tell an expensive search early.
+    /// A rough guess at how many milliseconds it takes. The guess grows faster than the work for each term, column and
+    /// hit does, so as to tell an expensive search early.
     pub fn effort(&self) -> u32 {
+        let squared = |size: usize| size.min(1000).pow(2) as u32;
+        let of_terms = 1 + squared(self.0.terms().count() / 16);
+        let Request::Pass(pass) = &self.0 else { return of_terms };
         let mut scored = 0;
-        let mut depth = 0;
-        if let Request::Pass(pass) = &self.0 {
-            pass.score.for_each_term(&mut |_| scored += 1);
-            depth = pass.goal.depth;
-        }
-        let terms = self.0.terms().count();
-        1 + [terms / 16, scored / 8, depth / 128].iter().map(|&size| size.min(1000).pow(2) as u32).sum::<u32>()
+        pass.score.for_each_term(&mut |_| scored += 1);
+        let Goal { sort, depth, aggregations, .. } = &*pass.goal;
+        let columns = pass.condition.column_reads()
+            + pass.score.column_reads()
+            + aggregations.iter().map(Counted::column_reads).sum::<usize>();
+        let sort_values = depth.saturating_mul(sort.len().div_ceil(2));
+        of_terms + squared(scored / 8) + squared(columns / 4) + squared(sort_values / 128)
     }
 
     /// Whether it may take long, and wait for steps of its own. Any other step is brief, and waits for nothing.
@@ -111,6 +114,21 @@ pub enum Reply {
         frequencies: Vec<PackedFrequencies>,
         statistics: Vec<ListStatistics>,
     },
+}
+
+impl Reply {
+    /// About how much memory the parts take that grow with the data.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Reply::Expanded { terms, .. } => terms.iter().map(|term| size_of::<Term>() + term.as_bytes().len()).sum(),
+            Reply::Passed(results) => {
+                let named = results.matches.as_ref().map_or(0, PackedSeqs::unpacked_bytes);
+                let hits = results.hits.iter().map(Hit::bytes);
+                hits.chain(results.buckets.iter().map(Buckets::bytes)).fold(named, usize::saturating_add)
+            }
+            Reply::Measured { .. } | Reply::Declined(_) | Reply::Probed { .. } => 0,
+        }
+    }
 }
 
 /// The error for a reply of another kind or shape than was asked for.
@@ -226,6 +244,14 @@ impl Counted {
             _ => None,
         });
         Counted { column, arithmetic, required }
+    }
+
+    /// Counting a match takes about as long as reading so many of its values.
+    fn column_reads(&self) -> usize {
+        match &self.arithmetic {
+            Some((_, Arithmetic::Ranges(ranges))) => 2 + ranges.len() / 4,
+            _ => 2,
+        }
     }
 }
 

@@ -53,6 +53,36 @@ fn a_request_whose_parts_could_never_fit_together_is_refused_whole() {
 }
 
 #[test]
+fn buckets_and_sort_values_are_charged_for_where_they_are_collected() {
+    let (_cluster, client) = cramped_shop();
+    client.put("/skus", json!({"mappings": {"properties": {"sku": {"type": "keyword", "index": false}}}})).ok();
+    let items = (0..300).flat_map(|n| [json!({"index": {}}), json!({"sku": format!("{n}{}", "x".repeat(10_000))})]);
+    client.post_lines("/skus/_bulk?timeout=30s", items).ok();
+    let facets = |count| {
+        let aggs =
+            Value::from_iter((0..count).map(|n| (format!("a{n}"), json!({"terms": {"field": "sku", "size": 1}}))));
+        client.post("/skus/_search?timeout=30s", json!({"size": 0, "aggs": aggs}))
+    };
+    facets(1).ok();
+    never_fits(facets(64));
+    never_fits(client.post("/skus/_search?timeout=30s", json!({"size": 300, "sort": vec!["sku"; 32]})));
+    assert_still_serves(&client);
+}
+
+#[test]
+fn checking_a_long_phrase_stops_at_the_timeout() {
+    let (_cluster, client) = cramped_shop();
+    for id in 0..4 {
+        client.put(&format!("/shop/_doc/long{id}?timeout=30s"), json!({"title": "a ".repeat(1_000_000)})).ok();
+    }
+    // To check them all takes four thousand million comparisons.
+    let search = json!({"_source": false, "query": {"match_phrase": {"title": "a ".repeat(1000)}}});
+    let began = Instant::now();
+    refused(client.post("/shop/_search?timeout=1s", search), 503, "unavailable_exception", "");
+    assert!(began.elapsed() < Duration::from_secs(10), "{:?}", began.elapsed());
+}
+
+#[test]
 fn an_unread_answer_holds_its_memory_so_that_large_requests_wait_and_small_ones_pass() {
     let (_cluster, client) = cramped_shop();
     client.send("PUT", "/shop/_doc/1?timeout=30s", format!("{{{}}}", " ".repeat(500_000))).ok();

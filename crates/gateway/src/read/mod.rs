@@ -416,12 +416,14 @@ impl Reader {
 struct IndexAtEpoch<'a> {
     reader: &'a Reader,
     index: &'a Index,
+    /// For the search's working memory.
+    account: Account,
     replies: Replies,
 }
 
 impl<'a> IndexAtEpoch<'a> {
     fn new(reader: &'a Reader, index: &'a Index) -> IndexAtEpoch<'a> {
-        IndexAtEpoch { reader, index, replies: Replies::new(reader.account()) }
+        IndexAtEpoch { reader, index, account: reader.account().part(), replies: Replies::new(reader.account()) }
     }
 }
 
@@ -454,6 +456,14 @@ impl Groups for IndexAtEpoch<'_> {
         self.reader.attempt.timeline.note_plan(plan);
     }
 
+    fn account(&self) -> &Account {
+        &self.account
+    }
+
+    async fn give_way(&self) -> Result<(), Error> {
+        self.reader.give_way(1).await
+    }
+
     fn limits(&self) -> Limits {
         Limits::NORMAL.map(|usual| self.reader.gateway.host.limit(usual))
     }
@@ -464,14 +474,9 @@ impl Groups for IndexAtEpoch<'_> {
 
     async fn sources(&self, hits: &[Hit], path: &str) -> Result<Vec<Bytes>, Error> {
         let filter = SourceFilter::Paths { includes: vec![path.into()], excludes: Vec::new() };
-        // They are checked and dropped as soon as they are all here.
+        // From here on, the search is charged for them.
         let part = self.reader.account().part();
         let documents = self.reader.fetch_for(&part, self.index, hits, &filter, Hedge::Soon).await?;
-        self.replies.make_room(documents.iter().map(Document::bytes).max().unwrap_or(0))?;
-        if part.is_large() {
-            // A large request leaves the workers when it next waits, and that must be before they are analyzed.
-            tokio::task::yield_now().await;
-        }
         Ok(documents.into_iter().map(|document| document.source.unwrap_or_default()).collect())
     }
 }

@@ -9,20 +9,25 @@ use crate::messages::{Insistence, Refusal, RunStep, StepReply};
 use crate::replica::Replica;
 use crate::routes::{Hedge, Routes};
 use crate::timing::{Phase, Timing};
-use epochal_model::{Error, ErrorKind, GroupId, ReplicaSet};
+use epochal_model::{Account, Error, ErrorKind, GroupId, Pool, ReplicaSet};
 use epochal_platform::{Deadline, off_the_workers};
 use epochal_search::{Answer, Peers, Step};
 use parking_lot::Mutex;
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
+/// A step that goes so long without a pause is costlier than it looked.
+const MAX_SHORT_STRETCH: Duration = Duration::from_millis(50);
+
 pub(crate) async fn run_step(
     routes: &Routes,
     scheduler: &Scheduler,
+    pool: &Arc<Pool>,
     replica: &Replica,
     request: RunStep,
 ) -> Result<StepReply, Refusal> {
@@ -37,6 +42,8 @@ pub(crate) async fn run_step(
         request: &request,
         class,
         deadline: Deadline::after(request.time_left),
+        account: pool.open(),
+        is_long: AtomicBool::new(request.is_long),
         is_collected: AtomicBool::new(false),
         state: Mutex::new(State::new(arrived)),
     };
@@ -61,6 +68,9 @@ struct Running<'a> {
     request: &'a RunStep,
     class: Class,
     deadline: Deadline,
+    account: Account,
+    /// Whether it runs off the workers. The gateway may say so, or it may turn out on the way.
+    is_long: AtomicBool,
     /// Set when another group says that the epoch has been collected.
     is_collected: AtomicBool,
     state: Mutex<State<'a>>,
@@ -83,8 +93,8 @@ impl State<'_> {
         State { slot: None, due: now, ran: Duration::ZERO, asked: 0, timing: Timing::default(), phase_began: now }
     }
 
-    /// Puts the time since the last phase down to this one.
-    fn end(&mut self, phase: Phase) {
+    /// Puts the time since the last phase down to this one, and tells how long that was.
+    fn end(&mut self, phase: Phase) -> Duration {
         let now = Instant::now();
         let lasted = now - std::mem::replace(&mut self.phase_began, now);
         self.timing.add(phase, lasted);
@@ -97,6 +107,7 @@ impl State<'_> {
             Phase::Epoch | Phase::Paused => self.due += lasted,
             _ => {}
         }
+        lasted
     }
 
     /// Likewise for the time spent waiting for other steps, of which this is the timing of the last.
@@ -125,8 +136,9 @@ impl Running<'_> {
             Ok(progress) => progress.map(Ok),
             Err(damage) => Poll::Ready(Err(Refusal::from(damage))),
         };
-        if !request.is_long {
-            return poll_fn(advance).await;
+        let while_short = poll_fn(|cx| if self.is_long() { Poll::Ready(None) } else { advance(cx).map(Some) });
+        if let Some(answer) = while_short.await {
+            return answer;
         }
         // No turn is held while the step waits for another group, which may be waiting for this one.
         loop {
@@ -137,6 +149,10 @@ impl Running<'_> {
             drop(turn);
             futures::pending!();
         }
+    }
+
+    fn is_long(&self) -> bool {
+        self.is_long.load(Relaxed)
     }
 
     /// Waits until the step may run: for a slot, for whatever must come after that, and for the end of any pause.
@@ -151,7 +167,7 @@ impl Running<'_> {
         };
         let slot = match slot {
             // It runs off the workers, and might keep a slot for long without pausing.
-            _ if self.request.is_long => None,
+            _ if self.is_long() => None,
             Some(slot) => Some(slot.give_way(due).await),
             None => Some(self.scheduler.acquire(self.class, due).await),
         };
@@ -215,9 +231,17 @@ impl Peers for Running<'_> {
         answer
     }
 
+    fn account(&self) -> &Account {
+        &self.account
+    }
+
     async fn pause(&self) {
-        self.state.lock().end(Phase::Working);
-        if self.request.is_long {
+        let stretch = self.state.lock().end(Phase::Working);
+        if stretch > MAX_SHORT_STRETCH || self.account.is_large() {
+            self.is_long.store(true, Relaxed);
+        }
+        if self.is_long() {
+            self.state.lock().slot = None;
             tokio::task::yield_now().await;
         }
         self.resume(async {}).await;

@@ -17,7 +17,7 @@ use crate::replica::Replica;
 use crate::routes::Routes;
 use bytes::Bytes;
 use epochal_coordinator::{Client, Joined};
-use epochal_model::{CatchUp, Epoch, NodeState, PartitionId, ReplicaSet, Usage};
+use epochal_model::{CatchUp, Epoch, NodeState, PartitionId, Pool, ReplicaSet, Usage};
 use epochal_platform::{Host, rpc::Rpc};
 use parking_lot::RwLock;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -29,12 +29,19 @@ const FAR_BEHIND: u64 = 100;
 pub struct Replicas {
     context: Arc<Context>,
     lives: Lives,
+    pool: Arc<Pool>,
     scheduler: Scheduler,
 }
 
 impl Replicas {
     /// Starts answering requests, with refusals until [`Replicas::live`] has opened the replicas.
-    pub fn new(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>, routes: &Arc<Routes>) -> Arc<Replicas> {
+    pub fn new(
+        host: &Host,
+        rpc: &Rpc,
+        coordinator: &Arc<Client>,
+        routes: &Arc<Routes>,
+        pool: &Arc<Pool>,
+    ) -> Arc<Replicas> {
         let context = Context {
             host: host.clone(),
             rpc: rpc.clone(),
@@ -44,7 +51,8 @@ impl Replicas {
             counted_try: Default::default(),
         };
         let scheduler = Scheduler::new(host.workers());
-        let this = Arc::new(Replicas { context: Arc::new(context), lives: RwLock::default(), scheduler });
+        let this =
+            Arc::new(Replicas { context: Arc::new(context), pool: pool.clone(), lives: RwLock::default(), scheduler });
         rpc.serve_with(&this, |this, r: Stage| async move { this.partition(r.partition)?.stage(r).await });
         rpc.serve_with(&this, |this, r: ReadFeed| async move { this.partition(r.partition)?.read_feed(r).await });
         rpc.serve_with(&this, |this, r: ReadResults| async move { this.partition(r.partition)?.read_results(r).await });
@@ -61,7 +69,14 @@ impl Replicas {
         rpc.serve_with(&this, |this, r: Unstage| async move { this.unstage(r) });
         rpc.serve_with(&this, |this, r: ReadSlice| async move { this.slice(r) });
         rpc.serve_with(&this, |this, r: RunStep| async move {
-            group::run_step(&this.context.routes, &this.scheduler, &*this.replica(ReplicaSet::Group(r.group))?, r).await
+            group::run_step(
+                &this.context.routes,
+                &this.scheduler,
+                &this.pool,
+                &*this.replica(ReplicaSet::Group(r.group))?,
+                r,
+            )
+            .await
         });
         rpc.serve_with(&this, |this, r: CountWritten| async move {
             group::count_written(&*this.replica(ReplicaSet::Group(r.group))?, r)

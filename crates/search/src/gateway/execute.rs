@@ -5,12 +5,14 @@ use super::{Groups, Searcher};
 use crate::buckets::Buckets;
 use crate::order::{self, TopHits};
 use crate::step::{ListStatistics, Pass, PassResults, Reply, Request, unexpected};
-use epochal_model::{Error, Found, GroupId, Search, Seq, Total};
+use epochal_model::{Account, Error, Found, GroupId, Search, Seq, Total};
 use futures::future::try_join_all;
 
 /// Scored passes go so many at a time, so that the later ones start from a threshold, or are not needed.
 const SCORED_PASSES_AT_ONCE: usize = 5;
 const PASSES_AT_ONCE: usize = 64;
+/// Merging makes a copy, in a buffer that grows by doubling.
+const COPIES_IN_A_MERGE: usize = 3;
 
 pub enum Outcome {
     Found(Found),
@@ -39,6 +41,7 @@ impl<G: Groups> Searcher<'_, G> {
         let is_scored = order::is_led_by_score(&plan.search.sort) && plan.overlap == Overlap::Merged;
         let at_once = if is_scored { SCORED_PASSES_AT_ONCE } else { PASSES_AT_ONCE };
         let mut merged = Merged::new(plan);
+        let account = self.groups.account().part();
         let mut is_cut_short = false;
         for first in (0..plan.drivers.len()).step_by(at_once) {
             let limit = if merged.count() >= plan.count_limit { 0 } else { limit };
@@ -49,8 +52,8 @@ impl<G: Groups> Searcher<'_, G> {
             {
                 let mut groups = plan.query.list(pass.driver).place.groups();
                 let last = groups.pop().expect("every list is in some group");
-                steps.extend(groups.into_iter().map(|group| self.send(group, pass.clone())));
-                steps.push(self.send(last, pass));
+                steps.extend(groups.into_iter().map(|group| self.send(group, pass.clone(), &account)));
+                steps.push(self.send(last, pass, &account));
             }
             for (group, reply) in try_join_all(steps).await? {
                 match reply {
@@ -63,13 +66,17 @@ impl<G: Groups> Searcher<'_, G> {
                     _ => return Err(unexpected(group)),
                 }
             }
+            account.resize(COPIES_IN_A_MERGE * merged.bytes())?;
         }
         let is_short = limit < plan.count_limit && is_cut_short && merged.count() < plan.count_limit;
         Ok((!is_short).then(|| Outcome::Found(merged.finish(plan))))
     }
 
-    async fn send(&self, group: GroupId, pass: Pass) -> Result<(GroupId, Reply), Error> {
-        Ok((group, self.ask(group, Request::Pass(Box::new(pass))).await?))
+    /// The reply is charged for until it has been merged.
+    async fn send(&self, group: GroupId, pass: Pass, account: &Account) -> Result<(GroupId, Reply), Error> {
+        let reply = self.ask(group, Request::Pass(Box::new(pass))).await?;
+        account.charge(reply.bytes().saturating_mul(COPIES_IN_A_MERGE))?;
+        Ok((group, reply))
     }
 
     fn take_note(&self, plan: &Plan<'_>, group: GroupId, results: &PassResults) -> Result<(), Error> {
@@ -117,6 +124,10 @@ impl<'a> Merged<'a> {
         self.max_score = self.max_score.into_iter().chain(results.max_score).reduce(f32::max);
         self.buckets.iter_mut().zip(results.buckets).for_each(|(sum, buckets)| sum.merge(buckets));
         Ok(())
+    }
+
+    fn bytes(&self) -> usize {
+        size_of_val(&self.named[..]) + self.hits.bytes() + self.buckets.iter().map(Buckets::bytes).sum::<usize>()
     }
 
     /// There are at least so many matches, and no more unless some pass reached its limit.

@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 /// The most terms that a range may stand for. Each is looked up again in every step that reads its list.
 const MAX_TERMS: usize = 16 << 10;
+/// They are kept for the rest of the search, in its query, its plan and the steps that are under way.
+const COPIES_OF_A_TERM: usize = 8;
 
 pub struct TermRange {
     field: FieldId,
@@ -49,7 +51,9 @@ impl<G: Groups> Searcher<'_, G> {
         loop {
             let budget = self.groups.limits().expanded_terms;
             let request = Request::Expand { from, to: range.to.clone(), near: range.near.clone(), budget };
-            let Reply::Expanded { terms, resume_after } = self.ask(group, request).await? else {
+            let reply = self.ask(group, request).await?;
+            self.groups.account().charge(COPIES_OF_A_TERM * reply.bytes())?;
+            let Reply::Expanded { terms, resume_after } = reply else {
                 return Err(unexpected(group));
             };
             if found.fetch_add(terms.len(), Ordering::Relaxed) + terms.len() > MAX_TERMS {

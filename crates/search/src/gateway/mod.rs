@@ -19,7 +19,7 @@ use crate::Limits;
 use crate::step::{Answer, Reply, Request, Step};
 use bytes::Bytes;
 use compile::Compiled;
-use epochal_model::{Error, Found, GroupId, Hit, Index, Query, Search, Seq, SortBy, Term};
+use epochal_model::{Account, Error, Found, GroupId, Hit, Index, Query, Search, Seq, SortBy, Term};
 use execute::Outcome;
 use std::ops::Range;
 
@@ -30,6 +30,14 @@ pub trait Groups: Sized + Sync {
 
     /// The sources of some hits, in order. Each may leave out all but this dotted path. Only phrases need them.
     fn sources(&self, hits: &[Hit], path: &str) -> impl Future<Output = Result<Vec<Bytes>, Error>> + Send;
+
+    /// What the search's working memory is charged to.
+    fn account(&self) -> &Account;
+
+    /// Is awaited after about every millisecond of computing, so that other work can run and the search can be stopped.
+    fn give_way(&self) -> impl Future<Output = Result<(), Error>> + Send {
+        std::future::ready(Ok(()))
+    }
 
     /// How searches are to be cut into steps.
     fn limits(&self) -> Limits {

@@ -6,6 +6,7 @@ use super::{Groups, Searcher};
 use crate::score::Bm25;
 use epochal_model::{Bool, Error, ErrorKind, FieldId, Hit, Query, Reading, Seq, SortBy, Stretch, Weight, length};
 use epochal_source::{Analyzer, texts};
+use foldhash::HashMap;
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::ops::Range;
@@ -18,6 +19,16 @@ const USUAL_CANDIDATES: usize = 500;
 const DOCUMENTS_AT_ONCE: usize = 512;
 /// How many such reads are under way at a time.
 const READS_AT_ONCE: usize = 6;
+/// Comparing so many words takes about a millisecond, as does analyzing an eighth as many bytes.
+const COMPARISONS_BETWEEN_PAUSES: usize = 512 << 10;
+const COMPARISONS_FOR_A_BYTE: usize = 8;
+/// A text has a word, and so a [`Word`], for every two of its bytes at most. Their buffer grows by doubling.
+const MEMORY_FOR_A_BYTE: usize = size_of::<Word>();
+/// A version that has the phrase stays in the query, and is copied into the steps that are under way.
+const MEMORY_FOR_A_MATCH: usize = 256;
+
+/// A word's number among those of the phrase. In a text, `None` is any other word or a gap.
+type Word = Option<u32>;
 
 /// A query for the documents that have the phrase, of those that match the `context`.
 pub(super) async fn find(
@@ -50,22 +61,39 @@ pub(super) async fn find(
     }
 
     let analyzer = Analyzer::of_documents(&index.schema, field);
+    let phrase = Phrase::new(stretches);
     let check = async |hits: &[Hit]| {
+        let sources = groups.sources(hits, &field.path).await?;
+        let account = groups.account().part();
+        let sizes = || sources.iter().map(|source| source.len());
+        account.charge(sizes().sum::<usize>() + MEMORY_FOR_A_BYTE * sizes().max().unwrap_or(0))?;
+
         let mut scores: Vec<(Seq, f32)> = Vec::new();
-        for (hit, source) in hits.iter().zip(groups.sources(hits, &field.path).await?) {
-            let (mut frequency, mut words) = (0, 0);
-            texts(&index.schema, &source, id, |text| {
-                let mut reading = Reading::new();
+        let mut pace = Pace { groups, comparisons: 0 };
+        for (hit, source) in hits.iter().zip(&sources) {
+            pace.spend(COMPARISONS_FOR_A_BYTE * source.len()).await?;
+            // The field's texts one after another, and where each is.
+            let mut words: Vec<Word> = Vec::new();
+            let mut places = Vec::new();
+            let mut length = 0;
+            texts(&index.schema, source, id, |text| {
+                let start = words.len();
                 analyzer.tokens(text, |token| {
-                    reading.resize(token.position as usize, None);
-                    reading.push(Some(token.word.to_owned()));
-                    words += 1;
+                    words.resize(start + token.position as usize, None);
+                    words.push(phrase.numbers.get(token.word).copied());
+                    length += 1;
                 });
-                frequency += occurrences(stretches, &reading).count() as u32;
+                places.push(start..words.len());
             })?;
-            scores
-                .extend((frequency > 0).then(|| (hit.seq, Bm25::of_weight(weight, frequency, length::encode(words)))));
+            let mut frequency = 0;
+            for place in places {
+                frequency += phrase.frequency(&words[place], &mut pace).await?;
+            }
+            if frequency > 0 {
+                scores.push((hit.seq, Bm25::of_weight(weight, frequency, length::encode(length))));
+            }
         }
+        groups.account().charge(MEMORY_FOR_A_MATCH * scores.len())?;
         Ok::<_, Error>(scores)
     };
     let checks: Vec<_> = found.hits.chunks(DOCUMENTS_AT_ONCE).map(check).collect();
@@ -74,29 +102,93 @@ pub(super) async fn find(
     Ok(Query::Bool(Bool { must: vec![Query::Versions(scores)], filter: vec![has_words], ..Bool::default() }))
 }
 
-/// Where a text has a phrase. A gap in the phrase stands for any word. As in Lucene, each reading of the first stretch
-/// makes an occurrence of its own, which ends as soon as it can.
-pub fn occurrences<'a>(
-    stretches: &'a [Stretch],
-    text: &'a [Option<String>],
+/// A phrase whose words are numbers, which are quick to compare.
+struct Phrase<'a> {
+    numbers: HashMap<&'a str, u32>,
+    stretches: Vec<Vec<Vec<Word>>>,
+    /// The most that it takes to tell whether an occurrence begins at some word.
+    comparisons: usize,
+}
+
+impl<'a> Phrase<'a> {
+    fn new(stretches: &'a [Stretch]) -> Phrase<'a> {
+        let words = stretches.iter().flatten().flatten().flatten();
+        let numbers: HashMap<&str, u32> = words.map(String::as_str).zip(0..).collect();
+        let numbered = |reading: &Reading| reading.iter().map(|word| word.as_deref().map(|it| numbers[it])).collect();
+
+        // Readings of different lengths leave several places at which the next stretch may begin.
+        let mut places = 1;
+        let mut comparisons = 0;
+        for stretch in stretches {
+            let lengths = || stretch.iter().map(Vec::len);
+            comparisons += places * lengths().sum::<usize>();
+            places += lengths().max().unwrap_or(0) - lengths().min().unwrap_or(0);
+        }
+        let stretches = stretches.iter().map(|stretch| stretch.iter().map(numbered).collect()).collect();
+        Phrase { numbers, stretches, comparisons: comparisons.max(1) }
+    }
+
+    async fn frequency(&self, text: &[Word], pace: &mut Pace<'_, impl Groups>) -> Result<u32, Error> {
+        let starts_at_once = COMPARISONS_BETWEEN_PAUSES.div_ceil(self.comparisons);
+        let mut frequency = 0;
+        for first in (0..text.len()).step_by(starts_at_once) {
+            let starts = first..text.len().min(first + starts_at_once);
+            pace.spend(starts.len() * self.comparisons).await?;
+            frequency += occurrences(&self.stretches, text, starts).count() as u32;
+        }
+        Ok(frequency)
+    }
+}
+
+/// Gives way now and then, since a client can make a check as long as it likes.
+struct Pace<'a, G> {
+    groups: &'a G,
+    /// Since the last pause.
+    comparisons: usize,
+}
+
+impl<G: Groups> Pace<'_, G> {
+    async fn spend(&mut self, comparisons: usize) -> Result<(), Error> {
+        self.comparisons += comparisons;
+        if self.comparisons >= COMPARISONS_BETWEEN_PAUSES {
+            self.comparisons = 0;
+            self.groups.give_way().await?;
+        }
+        Ok(())
+    }
+}
+
+/// Where a text has a phrase that begins at one of `starts`. A gap in the phrase stands for any word. As in Lucene, each
+/// reading of the first stretch makes an occurrence of its own, which ends as soon as it can.
+pub fn occurrences<'a, W: PartialEq>(
+    stretches: &'a [Vec<Vec<Option<W>>>],
+    text: &'a [Option<W>],
+    starts: Range<usize>,
 ) -> impl Iterator<Item = Range<usize>> + 'a {
-    let fits = |reading: &Reading, at: usize| {
+    let fits = |reading: &[Option<W>], at: usize| {
         (at..).zip(reading).all(|(at, word)| word.is_none() || text.get(at) == Some(word))
     };
-    let ends_from = move |stretch: &'a Stretch, at: usize| {
+    let ends_from = move |stretch: &'a [Vec<Option<W>>], at: usize| {
         stretch.iter().filter(move |reading| fits(reading, at)).map(move |reading| at + reading.len())
     };
-    let beginnings = (0..text.len()).flat_map(move |start| {
+    let beginnings = (starts.start..starts.end.min(text.len())).flat_map(move |start| {
         stretches.iter().take(1).flat_map(move |first| ends_from(first, start)).map(move |end| start..end)
     });
+    let mut ends = Vec::new();
+    let mut next_ends = Vec::new();
     beginnings.filter_map(move |beginning| {
-        let mut ends = vec![beginning.end];
+        ends.clear();
+        ends.push(beginning.end);
         for stretch in &stretches[1..] {
-            ends = ends.iter().flat_map(|&at| ends_from(stretch, at)).collect();
-            ends.sort_unstable();
-            ends.dedup();
+            next_ends.extend(ends.drain(..).flat_map(|at| ends_from(stretch, at)));
+            if next_ends.is_empty() {
+                return None;
+            }
+            next_ends.sort_unstable();
+            next_ends.dedup();
+            std::mem::swap(&mut ends, &mut next_ends);
         }
-        Some(beginning.start..*ends.first()?)
+        Some(beginning.start..ends[0])
     })
 }
 

@@ -4,7 +4,7 @@ use super::{Groups, Plan};
 use crate::Limits;
 use crate::step::{Answer, Reply, Request, Step};
 use bytes::Bytes;
-use epochal_model::{Error, GroupId, Hit, Index, Term};
+use epochal_model::{Account, Error, GroupId, Hit, Index, Term};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -74,6 +74,14 @@ impl<G: Groups> Groups for Watched<'_, G> {
     async fn sources(&self, hits: &[Hit], path: &str) -> Result<Vec<Bytes>, Error> {
         self.profile.lock().documents_checked += hits.len() as u64;
         self.groups.sources(hits, path).await
+    }
+
+    fn account(&self) -> &Account {
+        self.groups.account()
+    }
+
+    async fn give_way(&self) -> Result<(), Error> {
+        self.groups.give_way().await
     }
 
     fn limits(&self) -> Limits {

@@ -14,13 +14,16 @@ mod scan;
 mod verify;
 
 use crate::step::{Answer, Reply, Request, Step};
-use epochal_model::{Error, GroupId};
+use epochal_model::{Account, Error, GroupId};
 use epochal_store::Snapshot;
 
 /// The surroundings of a replica that runs a pass.
 pub trait Peers: Sync {
     /// Has some replica of a group [`answer`] a step at the same epoch. It may be the caller's own group.
     fn ask(&self, group: GroupId, step: Step) -> impl Future<Output = Result<Answer, Error>> + Send;
+
+    /// What the step's results are charged to.
+    fn account(&self) -> &Account;
 
     /// Is awaited after about every quarter of a millisecond of work, to let other work run.
     fn pause(&self) -> impl Future<Output = ()> + Send;

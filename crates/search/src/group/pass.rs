@@ -12,7 +12,7 @@
 //! the collectors, so a search of one word and some filters takes no round at all.
 
 use super::candidates::{Candidates, Frequency, Values, places_where};
-use super::collect::{Collector, Counters, KthBest, TopK};
+use super::collect::{Collector, Counters, KthBest, Memory, TopK};
 use super::evaluate::{self, Truth};
 use super::prefilter::{ListTest, Presence};
 use super::probe::ListReader;
@@ -59,11 +59,14 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
         return Ok(Reply::Passed(Box::new(results)));
     }
     let tests = ListTest::all(pass);
-    let mut execution = Execution::new(snapshot, group, pass, driver, by, &reader, &tests, peers);
+    let memory = Memory::new(peers.account());
+    let mut execution = Execution::new(snapshot, group, pass, driver, by, &reader, &tests, peers, &memory);
     execution.results.statistics = statistics;
     known_count.into_iter().for_each(|count| execution.counters.total.set(count));
-    execution.run().await?;
-    Ok(Reply::Passed(Box::new(execution.finish())))
+    memory.watch(execution.run()).await?;
+    let results = execution.finish();
+    memory.check()?;
+    Ok(Reply::Passed(Box::new(results)))
 }
 
 /// The count, if every posting is a match and their number tells all that is wanted.
@@ -128,11 +131,12 @@ impl<'a, P: Peers> Execution<'a, P> {
         reader: &'a ListReader<'a>,
         tests: &'a [ListTest],
         peers: &'a P,
+        memory: &'a Memory,
     ) -> Execution<'a, P> {
         let is_local = |&(place, list): &(usize, &List)| place != driver && list.place.whole() == Some(group);
         let local_lists = pass.lists.iter().enumerate().filter(is_local);
         let is_scored = pass.goal.depth > 0 && pass.goal.sort.iter().any(|key| key.by == SortBy::Score);
-        let top_k = TopK::new(pass, by);
+        let top_k = TopK::new(pass, by, memory);
         Execution {
             snapshot,
             group,
@@ -145,7 +149,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             score: is_scored.then(|| pass.score.clone()),
             presence: Presence::new(tests),
             pruner: Pruner::new(by, top_k.ceiling().unwrap_or(i128::MAX), &pass.score),
-            counters: Counters::new(snapshot, pass, !pass.lists[driver].is_disjoint),
+            counters: Counters::new(snapshot, pass, !pass.lists[driver].is_disjoint, memory),
             top_k,
             sample: Vec::new(),
             sample_len: 0,

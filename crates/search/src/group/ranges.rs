@@ -33,7 +33,11 @@ pub async fn run_side_by_side(
 
     let steps = bounds.windows(2).map(|range| {
         let share = Pass { seqs: range[0]..range[1], range_postings: None, max_postings: None, ..pass.clone() };
-        peers.ask(group, Step(Request::Pass(Box::new(share))))
+        async move {
+            let answer = peers.ask(group, Step(Request::Pass(Box::new(share)))).await?;
+            // Merging makes a copy.
+            peers.account().charge(2 * answer.0.bytes()).map(|()| answer)
+        }
     });
     let mut all = PassResults::default();
     let mut matches = Vec::new();

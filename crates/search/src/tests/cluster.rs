@@ -5,8 +5,8 @@ use crate::{Answer, Estimates, Groups, Limits, Peers, Step, answer, holders, sea
 use bytes::Bytes;
 use epochal_indexer::Indexer;
 use epochal_model::{
-    Epoch, EpochHead, Error, FieldKind, Found, GroupId, Hit, Index, IndexId, LogTime, Placement, Schema, Search, Seq,
-    Term, Value,
+    Account, Epoch, EpochHead, Error, FieldKind, Found, GroupId, Hit, Index, IndexId, LogTime, Placement, Schema,
+    Search, Seq, Term, Value,
 };
 use epochal_platform::Task;
 use epochal_platform::sim::World;
@@ -152,7 +152,14 @@ impl Cluster {
     }
 
     pub fn wire(&self, limits: Limits, epoch: Epoch) -> Wire<'_> {
-        Wire { cluster: self, limits, epoch, traffic: Mutex::default() }
+        Wire {
+            cluster: self,
+            limits,
+            epoch,
+            traffic: Mutex::default(),
+            on_gateway: Account::unlimited(),
+            on_replicas: Account::unlimited(),
+        }
     }
 
     pub async fn search(&self, limits: Limits, epoch: Epoch, wanted: &Search) -> (Result<Found, Error>, Traffic) {
@@ -203,6 +210,8 @@ pub struct Wire<'a> {
     limits: Limits,
     epoch: Epoch,
     traffic: Mutex<Traffic>,
+    pub on_gateway: Account,
+    pub on_replicas: Account,
 }
 
 impl Wire<'_> {
@@ -224,6 +233,10 @@ impl Peers for Wire<'_> {
         self.call(group, step)
     }
 
+    fn account(&self) -> &Account {
+        &self.on_replicas
+    }
+
     async fn pause(&self) {}
 }
 
@@ -234,6 +247,10 @@ impl Groups for Wire<'_> {
         traffic.moved += answer.candidates_moved() as usize;
         traffic.scanned += answer.postings_scanned() as usize;
         Ok(answer)
+    }
+
+    fn account(&self) -> &Account {
+        &self.on_gateway
     }
 
     fn limits(&self) -> Limits {

@@ -1,11 +1,15 @@
 //! Bad searches and bad steps get errors.
 
+use super::cluster::Cluster;
 use super::exactness::{cluster, edit};
 use super::random::Random;
 use crate::Limits;
-use crate::Step;
 use crate::condition::Condition;
-use epochal_model::{Bool, ErrorKind, FieldId, Query, Search, SortBy, SortKey, SortMode};
+use crate::{Step, search};
+use epochal_model::{
+    Aggregation, Bool, BucketOrder, ErrorKind, FieldId, Pool, Query, Search, SortBy, SortKey, SortMode,
+    TermsAggregation, Value,
+};
 use epochal_platform::sim::World;
 use proptest::prelude::*;
 
@@ -36,6 +40,48 @@ proptest! {
             }
         });
     }
+}
+
+#[test]
+fn a_search_without_memory_for_its_buckets_or_hits_fails_and_gives_all_of_it_back() {
+    World::run(1, async |world| {
+        let mut random = Random::new(1, 1);
+        let mut cluster = Cluster::start(&world, random.schema.clone(), 2, 16, 1 << 30).await;
+        let keywords = FieldId(1);
+        let document = |number: usize| {
+            let mut fields = vec![Vec::new(); random.schema.fields.len()];
+            fields[1].push(Value::Keyword(format!("{number}{}", "x".repeat(10_000))));
+            (number.to_string(), Some(fields))
+        };
+        cluster.write((0..300).map(document), false).await;
+
+        let by = SortBy::Field(keywords, SortMode::Min);
+        let key = SortKey { by, descending: true, missing_first: false };
+        let facet = TermsAggregation { field: keywords, size: 1, min_count: 1, order: BucketOrder::CountDescending };
+        let plain = Search {
+            query: Query::All,
+            sort: vec![key.clone()],
+            after: None,
+            from: 0,
+            size: 1,
+            aggregations: Vec::new(),
+            ..random.search()
+        };
+        let faceted = Search { aggregations: vec![Aggregation::Terms(facet); 32], ..plain.clone() };
+        let deep = Search { sort: vec![key; 32], size: 300, ..plain.clone() };
+        for is_replica_short in [false, true] {
+            let pool = Pool::new(768 << 20);
+            for (wanted, refusal) in
+                [(&plain, None), (&faceted, Some(ErrorKind::OverBudget)), (&deep, Some(ErrorKind::OverBudget))]
+            {
+                let mut wire = cluster.wire(Limits::NORMAL, cluster.latest());
+                *(if is_replica_short { &mut wire.on_replicas } else { &mut wire.on_gateway }) = pool.open();
+                let found = search(&wire, &cluster.estimates, &cluster.index, wanted).await;
+                assert_eq!(found.err().map(|error| error.kind), refusal);
+            }
+            assert_eq!(pool.drawn(), 0);
+        }
+    });
 }
 
 #[test]

@@ -7,7 +7,7 @@ use crate::in_proportion_to;
 use crate::json::{self, Object};
 use crate::meter::Meter;
 use epochal_gateway::{Reader, Speller, occurrences};
-use epochal_model::{Document, Field, FieldId, FieldKind, Query, Reading, Schema, SourceFilter, Stretch};
+use epochal_model::{Document, Field, FieldId, FieldKind, Query, Reading, Schema, SourceFilter};
 use epochal_source::{Analyzer, texts};
 use fragments::{Mark, Style, Text};
 use serde_json::{Map, Value as Json};
@@ -179,9 +179,8 @@ fn mark(leaf: &Query, words: &[Option<String>], is_marked: &mut [bool], meter: M
             mark(stretch, &mut |word| word.starts_with(&fixed) && speller.edits(word).is_some());
         }
         Query::Phrase(_, stretches) => {
-            let within_reach = &words[..words.len().min(stretch.end + longest_reading(stretches))];
             let mut has = |word: &String| stretches.iter().flatten().flatten().flatten().any(|other| other == word);
-            for run in occurrences(stretches, within_reach).take_while(|run| run.start < stretch.end) {
+            for run in occurrences(stretches, words, stretch) {
                 meter.check_time()?;
                 mark(run, &mut has);
             }
@@ -189,11 +188,6 @@ fn mark(leaf: &Query, words: &[Option<String>], is_marked: &mut [bool], meter: M
         _ => {}
     }
     Ok(())
-}
-
-/// The most words that an occurrence of a phrase can have.
-fn longest_reading(stretches: &[Stretch]) -> usize {
-    stretches.iter().map(|stretch| stretch.iter().map(Vec::len).max().unwrap_or(0)).sum()
 }
 
 /// About how many scans of a text it is worth to look for this in it.

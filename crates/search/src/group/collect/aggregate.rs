@@ -1,6 +1,7 @@
 //! Counting the values of a column over matches.
 
 use super::Collector;
+use super::meter::{Memory, Meter};
 use crate::arithmetic::Summary;
 use crate::buckets::Buckets;
 use crate::group::candidates::Candidates;
@@ -12,6 +13,8 @@ use epochal_store::{Keywords, Numbering, Numbers, Part, RowId, Snapshot};
 const PLACES_PER_MATCH: usize = 16;
 /// Numbers are gathered and sorted so many at a time, which bounds their memory and the time between pauses.
 const MAX_UNCOUNTED_NUMBERS: usize = 32 << 10;
+/// Keywords are charged for as they are spelled, so many bytes at a time.
+const MAX_UNCHARGED_BYTES: usize = 64 << 10;
 
 /// One aggregation's counts in one pass.
 pub struct Aggregator<'a> {
@@ -20,12 +23,15 @@ pub struct Aggregator<'a> {
     with_required: u64,
     /// A bucket's key for each match that is in it.
     numbers: Vec<i64>,
+    /// Ranges are few, and a match may be in all of them, so they are counted at once.
+    in_ranges: Vec<u64>,
     buckets: Buckets,
     /// Keywords are counted by ordinal for as long as the part stays the same.
     current: Option<Ordinals<'a>>,
     /// Then they are added up by their numbers in the whole snapshot, if they have any, and spelled only at the end.
     numbering: Option<Numbering<'a>>,
     numbered: Vec<u64>,
+    meter: Meter<'a>,
 }
 
 /// Counts of *codes*: one more than an ordinal, or 0 for no keyword.
@@ -39,10 +45,20 @@ struct Ordinals<'a> {
 }
 
 impl<'a> Aggregator<'a> {
-    pub fn new(snapshot: &'a Snapshot, counted: &'a Counted) -> Aggregator<'a> {
+    pub fn new(snapshot: &'a Snapshot, counted: &'a Counted, memory: &'a Memory) -> Aggregator<'a> {
         let (numbers, buckets, current, numbered) = Default::default();
         let numbering = snapshot.numbering(counted.column);
-        Aggregator { counted, with_required: 0, numbers, buckets, current, numbering, numbered }
+        Aggregator {
+            counted,
+            with_required: 0,
+            numbers,
+            in_ranges: Vec::new(),
+            buckets,
+            current,
+            numbering,
+            numbered,
+            meter: memory.meter(),
+        }
     }
 
     /// The column whose ordinals would spare it the rows of a part.
@@ -56,33 +72,72 @@ impl<'a> Aggregator<'a> {
         !has_ordinals && !is_foregone(self.counted, candidates.part)
     }
 
-    fn calculate(&mut self, kind: FieldKind, arithmetic: &Arithmetic, numbers: Numbers, rows: &[RowId]) {
-        let mut keys: Vec<(usize, i64)> = Vec::new();
-        numbers.each(rows, |place, encoded| {
-            let value = number::decode(kind, encoded);
-            // Adding zero makes a negative zero positive.
-            let mut count_in = |key: f64| keys.push((place, number::from_f64(key + 0.0)));
-            match arithmetic {
-                Arithmetic::Ranges(ranges) => {
-                    let holding = (0..).zip(ranges).filter(|(_, (from, to))| *from <= value && value < *to);
-                    holding.for_each(|(key, _)| count_in(f64::from(key)));
-                }
-                Arithmetic::Histogram { width, offset } => count_in(((value - offset) / width).floor()),
-                Arithmetic::Stats => {
-                    self.buckets.summary.get_or_insert_with(Box::<Summary>::default).add(kind, encoded)
+    /// Counts rows that have one number at most.
+    fn add_numbers(&mut self, numbers: Numbers, rows: &[RowId]) {
+        let counted = self.counted;
+        match &counted.arithmetic {
+            None => numbers.each_distinct(rows, |number| self.numbers.push(number)),
+            Some((kind, arithmetic)) => numbers.each(rows, |_, number| self.calculate(*kind, arithmetic, &[number])),
+        }
+    }
+
+    /// An array may be huge, so they are read one at a time.
+    fn add_arrays(&mut self, numbers: Numbers, rows: &[RowId]) {
+        let counted = self.counted;
+        let mut array = Vec::new();
+        for &row in rows {
+            array.clear();
+            numbers.each(&[row], |_, number| array.push(number));
+            array.sort_unstable();
+            match &counted.arithmetic {
+                None => self.numbers.extend(array.chunk_by(i64::eq).map(|run| run[0])),
+                Some((kind, arithmetic)) => self.calculate(*kind, arithmetic, &array),
+            }
+            if self.numbers.len() > MAX_UNCOUNTED_NUMBERS {
+                self.count_numbers();
+                self.charge();
+            }
+            if self.meter.is_refused() {
+                return;
+            }
+        }
+    }
+
+    /// Takes the numbers of one row, which ascend.
+    fn calculate(&mut self, kind: FieldKind, arithmetic: &Arithmetic, row: &[i64]) {
+        let value = |encoded: &i64| number::decode(kind, *encoded);
+        match arithmetic {
+            Arithmetic::Ranges(ranges) => {
+                let [lowest, highest] = [row.first(), row.last()].map(|end| end.map_or(f64::NAN, value));
+                let holds_one = |from: f64, to: f64| {
+                    let first_from = || value(&row[row.partition_point(|it| value(it) < from)]);
+                    from <= highest && lowest < to && (from <= lowest || first_from() < to)
+                };
+                self.in_ranges.resize(ranges.len(), 0);
+                for (count, &(from, to)) in self.in_ranges.iter_mut().zip(ranges) {
+                    *count += u64::from(holds_one(from, to));
                 }
             }
-        });
-        if numbers.is_multi_valued() {
-            keys.sort_unstable();
-            keys.dedup();
+            Arithmetic::Histogram { width, offset } => {
+                let mut last = None;
+                let keys = row.iter().map(|it| key_of(((value(it) - offset) / width).floor()));
+                self.numbers.extend(keys.filter(|&key| last.replace(key) != Some(key)));
+            }
+            Arithmetic::Stats => row
+                .iter()
+                .for_each(|&it| self.buckets.summary.get_or_insert_with(Box::<Summary>::default).add(kind, it)),
         }
-        self.numbers.extend(keys.into_iter().map(|(_, key)| key));
     }
 
     fn count_numbers(&mut self) {
         self.buckets.merge(Buckets::of_numbers(run_lengths(&mut self.numbers)));
         self.numbers.clear();
+    }
+
+    fn charge(&mut self) {
+        let of_part = |part: &Ordinals| size_of::<u32>() * (part.counts.len() + part.codes.len());
+        let of_numbers = size_of_val(&self.numbers[..]) + size_of_val(&self.numbered[..]);
+        self.meter.set(self.buckets.bytes() + of_numbers + self.current.as_ref().map_or(0, of_part));
     }
 
     fn ordinals(&mut self, part: Part<'a>, keywords: Keywords<'a>) -> &mut Ordinals<'a> {
@@ -104,7 +159,7 @@ impl<'a> Aggregator<'a> {
                 None => unnumbered.push((code - 1, count)),
             }
         });
-        self.buckets.merge(spelled(unnumbered, keywords));
+        self.buckets.merge(spelled(unnumbered, keywords, &self.meter));
     }
 }
 
@@ -112,6 +167,9 @@ impl<'a> Collector<'a> for Aggregator<'a> {
     /// A document that has a value twice counts once.
     fn collect(&mut self, matches: &Candidates<'a>) {
         let Candidates { part, ref rows, .. } = *matches;
+        if self.meter.is_refused() {
+            return;
+        }
         if is_foregone(self.counted, part) {
             self.with_required += matches.len() as u64;
         } else if let Some(keywords) = part.keywords(self.counted.column) {
@@ -124,14 +182,12 @@ impl<'a> Collector<'a> for Aggregator<'a> {
                 }
             }
         } else if let Some(numbers) = part.numbers(self.counted.column) {
-            match &self.counted.arithmetic {
-                None => numbers.each_distinct(rows, |number| self.numbers.push(number)),
-                Some((kind, arithmetic)) => self.calculate(*kind, arithmetic, numbers, rows),
-            }
+            if numbers.is_multi_valued() { self.add_arrays(numbers, rows) } else { self.add_numbers(numbers, rows) }
         }
         if self.numbers.len() > MAX_UNCOUNTED_NUMBERS {
             self.count_numbers();
         }
+        self.charge();
     }
 
     fn finish(mut self, results: &mut PassResults) {
@@ -140,6 +196,7 @@ impl<'a> Collector<'a> for Aggregator<'a> {
             self.buckets.merge(spelled(
                 (0..).zip(std::mem::take(&mut self.numbered)).filter(|&(_, count)| count > 0),
                 numbering.keywords,
+                &self.meter,
             ));
         }
         if let Some(keyword) = self.counted.required.as_ref().filter(|_| self.with_required > 0) {
@@ -147,13 +204,29 @@ impl<'a> Collector<'a> for Aggregator<'a> {
             self.buckets.merge(Buckets::of_keywords([(keyword, self.with_required)], spell));
         }
         self.count_numbers();
+        let in_ranges = (0_u32..).map(|place| key_of(place.into())).zip(std::mem::take(&mut self.in_ranges));
+        self.buckets.merge(Buckets::of_numbers(in_ranges.filter(|&(_, count)| count > 0)));
+        self.charge();
         results.buckets.push(self.buckets);
     }
 }
 
-/// The buckets of some counts by ordinal.
-fn spelled(counts: impl IntoIterator<Item = (u32, u64)>, keywords: Keywords) -> Buckets {
-    Buckets::of_keywords(counts, |ordinal, key| keywords.keyword(ordinal, key))
+/// The key of a range's or a histogram's bucket.
+fn key_of(place: f64) -> i64 {
+    // Adding zero makes a negative zero positive.
+    number::from_f64(place + 0.0)
+}
+
+/// The buckets of some counts by ordinal, as far as there is memory for them.
+fn spelled(counts: impl IntoIterator<Item = (u32, u64)>, keywords: Keywords, meter: &Meter) -> Buckets {
+    let mut charged = 0;
+    Buckets::of_keywords(counts.into_iter().take_while(|_| !meter.is_refused()), |ordinal, keys| {
+        keywords.keyword(ordinal, keys);
+        if keys.len() - charged > MAX_UNCHARGED_BYTES {
+            meter.add(keys.len() - charged);
+            charged = keys.len();
+        }
+    })
 }
 
 /// Whether every match in the part has the required keyword and no other.

@@ -1,9 +1,11 @@
 //! Collectors turn a pass's matches into its results.
 
 mod aggregate;
+mod meter;
 mod top_k;
 mod total;
 
+pub use meter::Memory;
 pub use top_k::{KthBest, TopK};
 
 use super::candidates::Candidates;
@@ -23,16 +25,21 @@ pub trait Collector<'a> {
 /// The collectors that must see every match once, until the count reaches its limit. The [`TopK`] needs only the
 /// competitive ones, and may see them twice.
 pub struct Counters<'a> {
-    pub total: TotalCount,
+    pub total: TotalCount<'a>,
     aggregators: Vec<Aggregator<'a>>,
 }
 
 impl<'a> Counters<'a> {
     /// `has_duplicates` says that the driver may give a version more than once.
-    pub fn new(snapshot: &'a Snapshot, pass: &'a Pass, has_duplicates: bool) -> Counters<'a> {
+    pub fn new(snapshot: &'a Snapshot, pass: &'a Pass, has_duplicates: bool, memory: &'a Memory) -> Counters<'a> {
         Counters {
-            total: TotalCount::new(pass, has_duplicates),
-            aggregators: pass.goal.aggregations.iter().map(|counted| Aggregator::new(snapshot, counted)).collect(),
+            total: TotalCount::new(pass, has_duplicates, memory),
+            aggregators: pass
+                .goal
+                .aggregations
+                .iter()
+                .map(|counted| Aggregator::new(snapshot, counted, memory))
+                .collect(),
         }
     }
 

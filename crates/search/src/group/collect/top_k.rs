@@ -4,6 +4,7 @@
 //! keys, and only those that are left at the end become hits.
 
 use super::Collector;
+use super::meter::{Memory, Meter};
 use crate::group::candidates::{Candidates, Values};
 use crate::group::{columns, evaluate};
 use crate::order::{self, NormalizedKey, Threshold, TopHits};
@@ -118,10 +119,11 @@ pub struct TopK<'a> {
     /// The highest key of any match, even one before `search_after`.
     best_key: Option<NormalizedKey>,
     hits: TopHits<'a>,
+    meter: Meter<'a>,
 }
 
 impl<'a> TopK<'a> {
-    pub fn new(pass: &'a Pass, by: &'a SortKey) -> TopK<'a> {
+    pub fn new(pass: &'a Pass, by: &'a SortKey, memory: &'a Memory) -> TopK<'a> {
         let goal = &*pass.goal;
         let ceiling = goal.after.iter().flatten().next().map(|value| order::value_key(by, value));
         TopK {
@@ -132,6 +134,7 @@ impl<'a> TopK<'a> {
             best: KthBest::new(goal.depth, by, &goal.sort, ceiling),
             best_key: None,
             hits: TopHits::new(&goal.sort, goal.depth),
+            meter: memory.meter(),
         }
     }
 
@@ -153,10 +156,11 @@ impl<'a> TopK<'a> {
     fn build_hits(&mut self) {
         let Goal { sort, after, .. } = self.goal;
         for matches in self.best.take(self.floor) {
-            self.hits.add(hits(sort, &matches).filter(|hit| {
+            self.hits.add(hits(sort, &matches, &self.meter).into_iter().filter(|hit| {
                 after.as_ref().is_none_or(|after| order::compare_values(sort, &hit.sort, after).is_gt())
                     && self.rival.is_none_or(|rival| order::compare_hits(sort, hit, rival).is_lt())
             }));
+            self.meter.set(self.hits.bytes());
         }
     }
 }
@@ -180,7 +184,8 @@ impl<'a> Collector<'a> for TopK<'a> {
     }
 }
 
-fn hits(sort: &[SortKey], matches: &Candidates) -> impl Iterator<Item = Hit> {
+/// None at all, if there is no memory for their sort values.
+fn hits(sort: &[SortKey], matches: &Candidates, meter: &Meter) -> Vec<Hit> {
     let Candidates { part, seqs, rows, scores, .. } = matches;
     let slots = columns::numbers(*part, ColumnId::SLOT, SortMode::Min, rows);
     let hit = |(&seq, slot): (&Seq, Option<i64>)| Hit {
@@ -190,13 +195,17 @@ fn hits(sort: &[SortKey], matches: &Candidates) -> impl Iterator<Item = Hit> {
     };
     let mut hits: Vec<Hit> = seqs.iter().zip(slots).map(hit).collect();
     for key in sort {
+        if meter.is_refused() {
+            return Vec::new();
+        }
         let numbers = |numbers: Values<i64>| numbers.into_vec(seqs.len()).into_iter().map(Value::Number).map(Some);
-        let values = match key.by {
+        let values: Vec<_> = match key.by {
             SortBy::Score => numbers(scores.map(order::score_number)).collect(),
             SortBy::Seq => numbers(Values::Each(seqs.iter().map(|&seq| seq as i64).collect())).collect(),
             SortBy::Field(field, mode) => columns::values(*part, field.column(), mode, rows),
         };
+        meter.add(values.iter().flatten().map(Value::bytes).sum());
         hits.iter_mut().zip(values).for_each(|(hit, value)| hit.sort.push(value));
     }
-    hits.into_iter()
+    hits
 }

@@ -1,13 +1,14 @@
 //! Counts matches, up to a limit.
 
 use super::Collector;
+use super::meter::{Memory, Meter};
 use crate::group::candidates::{Candidates, Values};
 use crate::packing::PackedSeqs;
 use crate::step::{Pass, PassResults};
 use epochal_model::Seq;
 use roaring::RoaringTreemap;
 
-pub struct TotalCount {
+pub struct TotalCount<'a> {
     count: u64,
     limit: u64,
     /// Whether the count came from the dictionary, so that no match is to be added to it.
@@ -16,16 +17,18 @@ pub struct TotalCount {
     matches: Option<Vec<Seq>>,
     /// Likewise, if one may come twice.
     seen: Option<RoaringTreemap>,
+    meter: Meter<'a>,
 }
 
-impl TotalCount {
-    pub fn new(pass: &Pass, has_duplicates: bool) -> TotalCount {
+impl<'a> TotalCount<'a> {
+    pub fn new(pass: &Pass, has_duplicates: bool, memory: &'a Memory) -> TotalCount<'a> {
         TotalCount {
             count: 0,
             limit: pass.count_limit,
             is_known: false,
             matches: pass.goal.names_matches.then(Vec::new),
             seen: has_duplicates.then(RoaringTreemap::new),
+            meter: memory.meter(),
         }
     }
 
@@ -48,11 +51,14 @@ impl TotalCount {
     }
 }
 
-impl Collector<'_> for TotalCount {
+impl Collector<'_> for TotalCount<'_> {
     fn collect(&mut self, matches: &Candidates) {
         if !self.is_known {
             self.count += matches.len() as u64;
-            self.matches.iter_mut().for_each(|named| named.extend(&matches.seqs));
+            if let Some(named) = self.matches.as_mut().filter(|_| !self.meter.is_refused()) {
+                self.meter.add(size_of_val(&matches.seqs[..]));
+                named.extend(&matches.seqs);
+            }
         }
     }
 
