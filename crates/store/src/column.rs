@@ -38,6 +38,10 @@ impl Bounds {
     }
 }
 
+/// A column is sparse once it has more rows than this for each value, not counting the first few.
+const MAX_ROWS_FOR_A_VALUE: usize = 16;
+const FEW_ROWS: usize = 256;
+
 /// The values of one column, by row.
 pub struct Column {
     pub key: ColumnKey,
@@ -45,6 +49,8 @@ pub struct Column {
     pub values: Vec<i64>,
     /// Where each row's values start. It stays empty for as long as row `n` has just value `n`.
     starts: Vec<u32>,
+    /// In its place, the row of each value of a sparse column. A thousand rare fields would otherwise cost every row 4 KB.
+    owners: Vec<RowId>,
     bounds: Bounds,
     rows_with_values: u32,
 }
@@ -54,7 +60,15 @@ impl Column {
     pub fn place(columns: &mut Vec<Column>, key: ColumnKey) -> usize {
         columns.iter().position(|column| column.key == key).unwrap_or_else(|| {
             let (keywords, values, starts) = (Interner::default(), Vec::with_capacity(256), Vec::new());
-            columns.push(Column { key, keywords, values, starts, bounds: Bounds::EMPTY, rows_with_values: 0 });
+            columns.push(Column {
+                key,
+                keywords,
+                values,
+                starts,
+                owners: Vec::new(),
+                bounds: Bounds::EMPTY,
+                rows_with_values: 0,
+            });
             columns.len() - 1
         })
     }
@@ -63,7 +77,9 @@ impl Column {
     #[inline]
     pub fn push(&mut self, row: RowId, value: i64) {
         let (row, len) = (row as usize, self.values.len());
-        if self.starts.is_empty() && row == len {
+        if !self.owners.is_empty() || row > FEW_ROWS + MAX_ROWS_FOR_A_VALUE * len {
+            self.push_owner(row as RowId);
+        } else if self.starts.is_empty() && row == len {
             self.rows_with_values += 1;
         } else {
             if self.starts.is_empty() {
@@ -76,9 +92,24 @@ impl Column {
         self.bounds.include(value);
     }
 
+    fn push_owner(&mut self, row: RowId) {
+        if self.owners.is_empty() {
+            let rows = if self.starts.is_empty() { self.values.len() } else { self.starts.len() } as RowId;
+            self.owners = (0..rows).flat_map(|row| std::iter::repeat_n(row, self.of(row).len())).collect();
+            self.starts = Vec::new();
+        }
+        self.rows_with_values += u32::from(self.owners.last() != Some(&row));
+        self.owners.push(row);
+    }
+
+    /// The row of each value, if the column is sparse.
+    pub fn owners(&self) -> Option<&[RowId]> {
+        (!self.owners.is_empty()).then_some(&self.owners)
+    }
+
     /// Adds one value to each row from `first` on, none of which has any yet.
     pub fn extend(&mut self, first: RowId, values: impl Iterator<Item = i64>) {
-        if !self.starts.is_empty() || first as usize != self.values.len() {
+        if !self.starts.is_empty() || !self.owners.is_empty() || first as usize != self.values.len() {
             return values.zip(first..).for_each(|(value, row)| self.push(row, value));
         }
         let mut bounds = self.bounds;
@@ -89,12 +120,21 @@ impl Column {
 
     #[inline]
     pub fn of(&self, row: RowId) -> &[i64] {
+        if !self.owners.is_empty() {
+            return self.of_sparse(row);
+        }
         let row = row as usize;
         if self.starts.is_empty() {
             return self.values.get(row..row + 1).unwrap_or_default();
         }
         let start = |row: usize| self.starts.get(row).map_or(self.values.len(), |&start| start as usize);
         &self.values[start(row)..start(row + 1)]
+    }
+
+    fn of_sparse(&self, row: RowId) -> &[i64] {
+        let start = self.owners.partition_point(|&owner| owner < row);
+        let len = self.owners[start..].iter().take_while(|&&owner| owner == row).count();
+        &self.values[start..][..len]
     }
 
     /// The bounds, given how many rows there are.
@@ -108,6 +148,25 @@ impl Column {
 
     /// The memory in use.
     pub fn bytes(&self) -> usize {
-        size_of_val(&self.values[..]) + size_of_val(&self.starts[..]) + self.keywords.bytes()
+        size_of_val(&self.values[..])
+            + size_of_val(&self.starts[..])
+            + size_of_val(&self.owners[..])
+            + self.keywords.bytes()
+    }
+}
+
+#[test]
+fn a_column_that_turns_sparse_keeps_its_values_and_stays_small() {
+    for rows in [&[0, 1, 2, 90_000, 90_000, 90_001][..], &[1, 1, 7, 5000], &[70_000]] {
+        let mut columns = Vec::new();
+        Column::place(&mut columns, ColumnKey::Expiry);
+        let column = &mut columns[0];
+        rows.iter().zip(0..).for_each(|(&row, value)| column.push(row, value));
+        for row in 0..100_000 {
+            let pushed = rows.iter().zip(0..).filter(|&(&owner, _)| owner == row).map(|(_, value)| value);
+            assert_eq!(column.of(row), Vec::from_iter(pushed));
+        }
+        assert_eq!(column.is_multi_valued(), rows.len() > 1);
+        assert!(column.bytes() < 100, "{}", column.bytes());
     }
 }

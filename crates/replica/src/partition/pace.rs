@@ -14,8 +14,8 @@ const HELD_FOR: Duration = Duration::from_secs(7);
 const LEAD_OF_LARGE: Duration = Duration::from_millis(500);
 const LEAD_OF_SMALL: Duration = Duration::from_secs(3);
 const LARGE_BYTES: usize = 64 << 10;
-/// The most that a large slice, or the epoch that applies it, counts against small ones. The rest of a huge bulk is for
-/// large slices to wait out, so no second one comes in meanwhile.
+/// The most that large slices, and the epochs that apply them, count against small ones, however many there are. The
+/// rest is for large slices to wait out, so no more come in meanwhile.
 const MOST_AGAINST_SMALL: Duration = Duration::from_secs(1);
 /// Gateways ask again, so this bounds the slices that wait.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
@@ -62,8 +62,11 @@ impl Pace {
         let after = |paid_until: Instant, time| (paid_until.max(now) + time).min(now + HELD_FOR);
         paid_until.large = after(paid_until.large, time);
         // No one request, however much it makes, is to keep other clients' small writes waiting.
-        let longest = if slice_bytes < LARGE_BYTES { LEAD_OF_SMALL } else { MOST_AGAINST_SMALL };
-        paid_until.small = after(paid_until.small, time.min(longest));
+        paid_until.small = if slice_bytes < LARGE_BYTES {
+            after(paid_until.small, time.min(LEAD_OF_SMALL))
+        } else {
+            after(paid_until.small, time).min(now + MOST_AGAINST_SMALL).max(paid_until.small)
+        };
     }
 }
 
@@ -86,11 +89,11 @@ fn a_bulk_load_gets_its_rate_and_small_writes_do_not_wait() {
 }
 
 #[test]
-fn a_huge_bulk_is_paid_off_by_large_slices_alone() {
+fn huge_bulks_are_paid_off_by_large_slices_alone() {
     epochal_platform::sim::World::run(0, |_| async {
         let (pace, began) = (Pace::new(70 << 20), Instant::now());
         assert!(pace.admit(25 << 20).await);
-        pace.charge(100 << 20, 25 << 20);
+        (0..10).for_each(|_| pace.charge(100 << 20, 25 << 20));
         assert!(pace.admit(100).await && began.elapsed().is_zero());
         assert!(!pace.admit(1 << 20).await);
     });

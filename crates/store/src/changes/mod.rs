@@ -10,7 +10,8 @@
 //! posting  = (distance from the previous << 1 | has frequency) frequency?
 //! column   = (id << 4 | constant << 3 | one for each row << 2 | kind)
 //!            (count (length bytes)*)?                          the keywords, if it is of that kind
-//!            (how many values the row has)*?                   unless it has one for each row
+//!            (how many values the row has)*?                   if it has neither flag
+//!            seqs(the row of each value)?                      if it is sparse, which is the first flag alone
 //!            signed-minimum (distance from the minimum)*?      unless it is constant
 //! blobs    = count length* bytes
 //! ```
@@ -32,6 +33,8 @@ use std::io;
 const VERSION: u8 = 2;
 const ONE_FOR_EACH_ROW: u64 = 1 << 2;
 const CONSTANT: u64 = 1 << 3;
+/// Only a column with one value for each row can be constant, so the flag alone is free to mean this.
+const SPARSE: u64 = CONSTANT;
 /// Room that is never used costs nothing, and growing in small steps would copy cold memory.
 const FIRST_BLOB_BYTES: usize = 96 << 10;
 
@@ -178,7 +181,10 @@ fn put_column(out: &mut Vec<u8>, column: &Column, rows: u32) {
         ColumnKey::Expiry => (2, 0),
         ColumnKey::Signatures(id) => (3, id.0),
     };
-    let flags = (u64::from(constant) * CONSTANT) | (u64::from(regular) * ONE_FOR_EACH_ROW);
+    let flags = match column.owners() {
+        Some(_) => SPARSE,
+        None => (u64::from(constant) * CONSTANT) | (u64::from(regular) * ONE_FOR_EACH_ROW),
+    };
     put_varint(out, u64::from(id) << 4 | flags | kind);
     if let ColumnKey::Keywords(_) = column.key {
         put_varint(out, column.keywords.len() as u64);
@@ -187,7 +193,11 @@ fn put_column(out: &mut Vec<u8>, column: &Column, rows: u32) {
             out.extend_from_slice(keyword);
         }
     }
-    if !regular {
+    if let Some(owners) = column.owners() {
+        put_varint(out, owners.len() as u64);
+        let mut last = 0;
+        owners.iter().for_each(|&row| put_varint(out, (row - std::mem::replace(&mut last, row)).into()));
+    } else if !regular {
         (0..rows).for_each(|row| put_varint(out, column.of(row).len() as u64));
     }
     put_signed(out, bounds.min);
@@ -271,7 +281,11 @@ fn read_column<'a>(reader: &mut Reader<'a>, rows: u32) -> Option<ColumnChange<'a
         keywords.push(reader.bytes(length)?);
     }
     let mut owners = None;
-    if header & ONE_FOR_EACH_ROW == 0 {
+    let flags = header & (ONE_FOR_EACH_ROW | CONSTANT);
+    if flags == SPARSE {
+        let listed = read_seqs(reader).filter(|listed| listed.last().is_none_or(|&last| last < rows.into()))?;
+        owners = Some(listed.into_iter().map(|row| row as RowId).collect());
+    } else if flags == 0 {
         let owners = owners.insert(Vec::new());
         for row in 0..rows {
             let total = owners.len() + reader.count()?;
@@ -279,7 +293,7 @@ fn read_column<'a>(reader: &mut Reader<'a>, rows: u32) -> Option<ColumnChange<'a
         }
     }
     let mut values = vec![reader.signed()?; owners.as_ref().map_or(rows as usize, Vec::len)];
-    if header & CONSTANT == 0 {
+    if flags != ONE_FOR_EACH_ROW | CONSTANT {
         for value in &mut values {
             *value = value.checked_add_unsigned(reader.varint()?)?;
         }

@@ -106,7 +106,9 @@ impl Memtable {
         self.renew(|it| enlarged(&it.terms.arena, it.terms.arena.len() / 16 + terms), |it| &mut it.terms.arena);
         let columns = self.read().columns.len();
         for place in 0..columns {
-            self.renew(|it| enlarged(&it.columns[place].values, rows), |it| &mut it.columns[place].values);
+            // A column that few rows have so far will not get many.
+            let with_room = |values: &Vec<i64>| enlarged(values, rows.min(values.len()));
+            self.renew(|it| with_room(&it.columns[place].values), |it| &mut it.columns[place].values);
         }
     }
 
