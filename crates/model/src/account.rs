@@ -16,6 +16,10 @@ const SMALL_BYTES: usize = 1 << 20;
 /// One of several [`Holder`]s may have so many times what is still free, so that it always leaves some.
 const MAX_HELD_FOR_EACH_FREE: usize = 3;
 
+/// A search has up to four costly steps under way. If they could fill the pool between them, it would be told to try
+/// again for ever, and never that it is too large.
+const MAX_STEPS_IN_A_POOL: usize = 5;
+
 /// The memory that all of a node's requests share.
 #[derive(Debug)]
 pub struct Pool {
@@ -38,8 +42,17 @@ impl Pool {
 
     /// An account for one request.
     pub fn open(self: &Arc<Pool>) -> Account {
-        let request = Arc::new(Balance { pool: self.clone(), holder: OnceLock::new(), bytes: AtomicUsize::new(0) });
-        Account { request, charged: AtomicUsize::new(0) }
+        self.open_up_to(self.max_for_one())
+    }
+
+    /// An account for one step of a search, on a replica.
+    pub fn open_for_step(self: &Arc<Pool>) -> Account {
+        self.open_up_to(self.max_for_one() / MAX_STEPS_IN_A_POOL)
+    }
+
+    fn open_up_to(self: &Arc<Pool>, max_bytes: usize) -> Account {
+        let request = Balance { pool: self.clone(), max_bytes, holder: OnceLock::new(), bytes: AtomicUsize::new(0) };
+        Account { request: Arc::new(request), charged: AtomicUsize::new(0) }
     }
 
     /// How many bytes accounts have drawn.
@@ -78,6 +91,7 @@ impl Drawn {
 #[derive(Debug)]
 struct Balance {
     pool: Arc<Pool>,
+    max_bytes: usize,
     holder: OnceLock<Holder>,
     bytes: AtomicUsize,
 }
@@ -97,7 +111,7 @@ impl Balance {
 
     /// The most that it could draw from an empty pool.
     fn limit(&self) -> usize {
-        let alone = self.pool.max_for_one();
+        let alone = self.max_bytes;
         if self.holder.get().is_some() { alone / (MAX_HELD_FOR_EACH_FREE + 1) * MAX_HELD_FOR_EACH_FREE } else { alone }
     }
 
@@ -142,7 +156,7 @@ impl Account {
         let pool = &self.request.pool;
         if drawn_for(self.total().saturating_add(bytes).min(pool.capacity)) > self.request.limit() {
             return Err(ErrorKind::OverBudget.because(format!(
-                "this request needs more than the {} MB that the node's --memory allows for one; ask for less at a \
+                "this request needs more than the {} MB that the node's --memory allows for it; ask for less at a \
                  time, or send smaller bulks",
                 self.request.limit() >> 20
             )));

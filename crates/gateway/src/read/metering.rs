@@ -5,7 +5,7 @@ use serde::Serialize;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// A reply is packed, and is in hand both so and unpacked.
-const MEMORY_FOR_EACH_BYTE_OF_A_REPLY: usize = 16;
+const MEMORY_FOR_EACH_BYTE_OF_A_REPLY: usize = 4;
 
 /// Room for unpacking a search's replies. What it keeps of them, it charges for itself.
 pub(super) struct Replies {

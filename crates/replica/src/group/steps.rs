@@ -42,7 +42,7 @@ pub(crate) async fn run_step(
         request: &request,
         class,
         deadline: Deadline::after(request.time_left),
-        account: pool.open(),
+        account: pool.open_for_step(),
         is_long: AtomicBool::new(request.is_long),
         is_collected: AtomicBool::new(false),
         state: Mutex::new(State::new(arrived)),
@@ -140,6 +140,8 @@ impl Running<'_> {
         if let Some(answer) = while_short.await {
             return answer;
         }
+        // A handler first runs in the task that reads its connection, which also brings the calls for the watermark.
+        tokio::task::yield_now().await;
         // No turn is held while the step waits for another group, which may be waiting for this one.
         loop {
             let turn = replica.steps_aside.acquire().await;

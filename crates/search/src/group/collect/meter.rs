@@ -6,8 +6,8 @@ use std::pin::pin;
 use std::sync::OnceLock;
 use std::task::Poll;
 
-/// What is collected lies in buffers that grow by doubling, and is copied when it is merged and when it is sent.
-const COPIES: usize = 3;
+/// What is collected is copied when it is merged, and when it is sent.
+const COPIES: usize = 2;
 
 /// The memory of one pass. A collector cannot fail in the middle of a scan, so a refusal is kept here. Nothing more is
 /// collected then, and the pass ends with it.
