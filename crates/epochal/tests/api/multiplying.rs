@@ -70,6 +70,17 @@ fn buckets_and_sort_values_are_charged_for_where_they_are_collected() {
 }
 
 #[test]
+fn a_phrase_finds_its_matches_among_several_pages_of_candidates() {
+    let (_cluster, client) = cramped_shop();
+    let title = |n: usize| if n.is_multiple_of(3) { "elm ash" } else { "ash elm" };
+    let items = (0..9000).flat_map(|n| [json!({"index": {}}), json!({"title": title(n)})]);
+    client.post_lines("/shop/_bulk?timeout=30s", items).ok();
+    let counted =
+        client.post("/shop/_count?timeout=30s", json!({"query": {"match_phrase": {"title": "elm ash"}}})).ok();
+    assert_eq!(counted["count"], 3000);
+}
+
+#[test]
 fn checking_a_long_phrase_stops_at_the_timeout() {
     let (_cluster, client) = cramped_shop();
     for id in 0..4 {

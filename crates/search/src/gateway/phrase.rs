@@ -4,7 +4,9 @@ use super::compile::field;
 use super::rewrite::bare_search;
 use super::{Groups, Searcher};
 use crate::score::Bm25;
-use epochal_model::{Bool, Error, ErrorKind, FieldId, Hit, Query, Reading, Seq, SortBy, Stretch, Weight, length};
+use epochal_model::{
+    Account, Bool, Error, ErrorKind, FieldId, Hit, Query, Reading, Seq, SortBy, Stretch, Weight, length,
+};
 use epochal_source::{Analyzer, texts};
 use foldhash::HashMap;
 use futures::future::{try_join, try_join_all};
@@ -13,8 +15,10 @@ use std::ops::Range;
 
 /// The most documents that one phrase may have read. The versions that have it go with every later step.
 const MAX_CANDIDATES: usize = 100_000;
-/// So many are asked for first, since a step that asks for the most is set aside as expensive.
+/// So many are asked for first, since a step that asks for many more is set aside as expensive.
 const USUAL_CANDIDATES: usize = 500;
+/// The rest come in pages, since each group would otherwise make a hit of every one.
+const CANDIDATES_IN_A_PAGE: usize = 8 << 10;
 /// How many are read and checked at a time, between which the gateway's thread is free for others.
 const DOCUMENTS_AT_ONCE: usize = 512;
 /// How many such reads are under way at a time.
@@ -41,18 +45,11 @@ pub(super) async fn find(
     let field = field(index, id)?;
     let has_words = with_words(id, stretches);
     let filter = context.iter().copied().chain([&has_words]).cloned().collect();
-    let candidates = async {
-        let mut search = bare_search(Query::Bool(Bool { filter, ..Bool::default() }), SortBy::Seq, USUAL_CANDIDATES);
-        let found = searcher.run(&search, 0..Seq::MAX).await?;
-        if found.hits.len() < search.size {
-            return Ok(found);
-        }
-        search.size = MAX_CANDIDATES + 1;
-        searcher.run(&search, 0..Seq::MAX).await
-    };
-    let (found, weight) = try_join(candidates, weigh(searcher, id, stretches)).await?;
+    let query = Query::Bool(Bool { filter, ..Bool::default() });
+    let account = groups.account().part();
+    let (candidates, weight) = try_join(candidates(searcher, query, &account), weigh(searcher, id, stretches)).await?;
     let Some(weight) = weight else { return Ok(Query::None) };
-    if found.hits.len() > MAX_CANDIDATES {
+    if candidates.len() > MAX_CANDIDATES {
         return Err(ErrorKind::IllegalArgument.because(format!(
             "more than {MAX_CANDIDATES} documents have all the words of a phrase in [{}], and each would have to be \
              read; add a word or a filter",
@@ -96,10 +93,28 @@ pub(super) async fn find(
         groups.account().charge(MEMORY_FOR_A_MATCH * scores.len())?;
         Ok::<_, Error>(scores)
     };
-    let checks: Vec<_> = found.hits.chunks(DOCUMENTS_AT_ONCE).map(check).collect();
+    let checks: Vec<_> = candidates.chunks(DOCUMENTS_AT_ONCE).map(check).collect();
     let mut scores: Vec<(Seq, f32)> = stream::iter(checks).buffered(READS_AT_ONCE).try_concat().await?;
     scores.reverse();
     Ok(Query::Bool(Bool { must: vec![Query::Versions(scores)], filter: vec![has_words], ..Bool::default() }))
+}
+
+/// The matches, newest first, unless there are more than [`MAX_CANDIDATES`].
+async fn candidates(searcher: &Searcher<'_, impl Groups>, query: Query, account: &Account) -> Result<Vec<Hit>, Error> {
+    let mut search = bare_search(query, SortBy::Seq, USUAL_CANDIDATES);
+    let mut candidates: Vec<Hit> = Vec::new();
+    loop {
+        let below = candidates.last().map_or(Seq::MAX, |hit| hit.seq);
+        let page = searcher.run(&search, 0..below).await?.hits;
+        let is_last = page.len() < search.size;
+        // Their buffer grows by doubling.
+        account.charge(2 * size_of_val(&page[..]))?;
+        candidates.extend(page.into_iter().map(|hit| Hit { sort: Vec::new(), ..hit }));
+        if is_last || candidates.len() > MAX_CANDIDATES {
+            return Ok(candidates);
+        }
+        search.size = CANDIDATES_IN_A_PAGE;
+    }
 }
 
 /// A phrase whose words are numbers, which are quick to compare.
