@@ -16,6 +16,9 @@ tens of milliseconds. The machine was shared with compilers, at a load average o
 | Before | 1% | 5,048 ms, 74% | 181 ms, 76% | 743 ms |
 | Now | 129% | 61 ms, none | 23 ms, 19% | 65 ms |
 
+At ten times the capacity, with `--tag handmade` on 2 million listings, 89% of the capacity was completed, no edit failed, and the longest time
+without an acknowledgement was 150 ms. Ten of the flood's searches a second failed with something other than a 429, and why was not found out.
+
 The searches that still fail are those that need the hot group, which has a quarter of the terms. A share over 100% means that the
 machine had less else to do than while the capacity was measured.
 
@@ -65,6 +68,27 @@ has it, at 5,000 a second: a word on 0.5% of 400 million listings takes seven mi
 - Terms move whole, so a scored search takes no further round. Only the rule for shards cuts a term up.
 
 **This has been tested on samples, and not on a cluster of separate machines.**
+
+### Much of the unevenness was two filters
+
+The shards' `postings_read` on `peak.toml`, added up as for 20 groups, gave the busiest group twice the mean. Two shards stood out, with the tags `vintage` and
+`handmade`. Their work was probes. They are on 5% and 8% of the listings, which is too few to be among the first 16 terms that are split, and only those get
+[marks](cheaper-steps.md). So a common word with such a filter sent its whole list to the tag's group: 302,679 candidates in one search.
+
+| Option | Verdict |
+| --- | --- |
+| Split them once searches show them hot | It happens, with 20 groups. But the probes remain, and at 400 million it reissues 52 million listings, in three hours. |
+| A mark for every keyword on 4% of the documents | Not built. Dozens of tags are that common and are seldom searched, and each bit is paid for in every row of every group. |
+| Keep some marks for terms that prove much searched | Not built, for want of time. It is the right way for an index that is serving, but takes the same three hours. |
+| The setting `common_filters`, which marks them before anything is loaded | **Built.** It costs nothing, but somebody has to know the shop. |
+
+| 2 million listings, 60,000 searches, one run each | Work of a search, in rows | Busiest shard over the mean | Busiest of 20 groups |
+| --- | --: | --: | --: |
+| Without the setting | 2,327 | 15.5 | 1.94 |
+| With it, while the load's other splits were still being swept | 2,464 | 9.6 | 2.29 |
+| With it, 20 s later | 1,826 | 4.9 | 1.61 |
+
+That cluster had 4 groups, so nothing had been moved to even out 20. What is left is for the rule above.
 
 ## Left
 

@@ -77,6 +77,9 @@ that step ends, replaces the timing by the note plus the step's own. The last to
 Plans are put into words only for a search that is slow already when its plan ends, and only if the log has room. So a search that was slow only in its
 fetch is logged without one.
 
+In a profile of one node at 3,000 searches a second of 2 million listings, where searches are at their cheapest, the timeline's own functions had 0.2% of
+the samples. All reading of clocks had 1.0%, of which the timeline does a part, beside the runtime's timers and the deadlines.
+
 ## Wrong guesses
 
 - **That the zone's own replica is often the third,** so that searches wait for it. They waited 0.1 ms in the tail.

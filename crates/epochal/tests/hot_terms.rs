@@ -102,6 +102,32 @@ fn an_index_can_keep_its_hot_terms_whole() {
     assert!(split_terms.as_array().unwrap().iter().all(|split| split["index"] == "shop"), "{split_terms}");
 }
 
+#[test]
+fn a_common_filter_comes_to_need_no_probes() {
+    let cluster = Cluster::start(6);
+    let client = &cluster.client(0);
+    let definition = |filter| {
+        let mappings = json!({"properties": {"title": {"type": "text"}, "tag": {"type": "keyword"}}});
+        json!({"settings": {"common_filters": [filter]}, "mappings": mappings})
+    };
+    for filter in ["vintage", "title:oak", "colour:red"] {
+        client.put("/shop", definition(filter)).expect(400);
+    }
+    client.put("/shop", definition("tag:vintage")).ok();
+    for (title, tag) in [("oak", "vintage"), ("oak", "new"), ("elm", "vintage"), ("ash", "vintage")] {
+        client.post("/shop/_doc", json!({"title": title, "tag": tag})).ok();
+    }
+    let query = json!({"bool": {"must": {"match": {"title": "oak"}}, "filter": {"term": {"tag": "vintage"}}}});
+    wait_until("the tag has settled, and the search takes one step", || {
+        let answer = client.post("/shop/_search", json!({"query": query, "profile": true})).ok();
+        assert_eq!(answer["hits"]["total"]["value"], 1);
+        answer["profile"]["steps"] == 1 && answer["profile"]["postings_moved"] == 0 && {
+            let status = client.get("/_epochal/status").ok();
+            status["split_terms"][0]["term"] == "vintage" && status["split_terms"][0]["emptying"] == json!([])
+        }
+    });
+}
+
 fn split_of_sale(client: &Client) -> Option<Value> {
     let mut splits = Vec::new();
     wait_until("the status is complete", || {

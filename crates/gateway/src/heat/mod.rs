@@ -32,6 +32,26 @@ impl Gateway {
         self.0.decide(Intent::PlaceTerm(index, term, pieces), deadline(TIMEOUT)).await.map(drop)
     }
 
+    /// Moves some terms of a new index off their home shards. They so get the first [marks](epochal_model::Mark), before any
+    /// document would have to be reissued for that. It only saves searches time, so a failure is no more than logged.
+    pub async fn mark_terms(&self, index: &str, terms: Vec<Term>, patience: Duration) {
+        if terms.is_empty() {
+            return;
+        }
+        let mark_all = async {
+            let view = self.0.watermarks.fresh().await?;
+            let index = view.catalog.index_at(index, view.epoch)?;
+            for term in terms {
+                let neighbour = (index.shard_of(term.as_bytes()) + 1) % index.shards;
+                self.place_term(index.id, term, vec![neighbour]).await?;
+            }
+            Ok(())
+        };
+        if let Err(error) = timeout(patience, mark_all).await.unwrap_or_else(|_| Err(crate::no_majority())) {
+            tracing::warn!("the common filters of [{index}] are left where they are: {error}");
+        }
+    }
+
     pub(crate) async fn tend_hot_terms(self) {
         self.0.coordinator.laid_out(0).await;
         let until = async |in_charge| {

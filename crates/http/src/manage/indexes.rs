@@ -1,12 +1,12 @@
 //! Creating, describing and deleting indexes.
 
-use super::aliases;
+use super::{aliases, common_filters};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::reply::Reply;
 use crate::request::Request;
 use epochal_gateway::{Read, Reader};
-use epochal_model::{Alias, ErrorKind, Index, IndexId, Pattern, Schema, Sharding, check_index_name};
+use epochal_model::{Alias, ErrorKind, Index, IndexId, Pattern, Schema, Sharding, Term, check_index_name};
 use serde_json::{Map, Value as Json, json};
 use std::sync::Arc;
 
@@ -71,11 +71,13 @@ pub fn select(reader: &Reader, expression: &str, may_be_missing: bool) -> Result
 
 pub async fn create(mut request: Request<'_>, name: &str) -> Result<Reply> {
     check_index_name(name)?;
-    let (sharding, schema, aliases) = parse_definition(request.object("create index")?, request.gateway.copies())?;
+    let Definition { sharding, schema, aliases, common_filters } =
+        parse_definition(request.object("create index")?, request.gateway.copies())?;
     request.params.ignore(&["wait_for_active_shards", "cluster_manager_timeout", "master_timeout"]);
     request.params.finish()?;
     let created = request.gateway.create_aliased_index(name, sharding, schema, aliases, request.deadline.left()).await;
     created.map_err(|error| Failure::from(error).about(name))?;
+    request.gateway.mark_terms(name, common_filters, request.deadline.left()).await;
     Ok(Reply::ok(&json!({"acknowledged": true, "shards_acknowledged": true, "index": name})))
 }
 
@@ -167,7 +169,15 @@ pub fn description<'a>(
     }
 }
 
-fn parse_definition(mut body: Object, copies: usize) -> Result<(Sharding, Schema, Vec<Alias>)> {
+/// What an index is created with.
+struct Definition {
+    sharding: Sharding,
+    schema: Schema,
+    aliases: Vec<Alias>,
+    common_filters: Vec<Term>,
+}
+
+fn parse_definition(mut body: Object, copies: usize) -> Result<Definition> {
     let mut settings = Vec::new();
     flatten("", body.read("settings", json::members)?.unwrap_or_default(), &mut settings);
     let mappings = body.take("mappings").unwrap_or_else(|| json!({}));
@@ -175,6 +185,7 @@ fn parse_definition(mut body: Object, copies: usize) -> Result<(Sharding, Schema
     body.finish()?;
 
     let (mut sharding, mut analysis) = (Sharding::default(), Json::Null);
+    let mut filters = Vec::new();
     for (name, value) in settings {
         match name.strip_prefix("index.").unwrap_or(&name) {
             "number_of_shards" => match json::count(&name, value)? {
@@ -182,6 +193,7 @@ fn parse_definition(mut body: Object, copies: usize) -> Result<(Sharding, Schema
                 count => return Err(Failure::illegal(format!("[{name}] must be 1 to {MAX_SHARDS}, not [{count}]"))),
             },
             "split_hot_terms" => sharding.splits_hot_terms = json::flag(&name, value)?,
+            "common_filters" => filters = json::strings(&name, value)?,
             "number_of_replicas" => {
                 // A development server takes any number, so that it can be given the definitions meant for a cluster.
                 let (asked, kept) = (json::count(&name, value)?, copies as u64 - 1);
@@ -197,7 +209,12 @@ fn parse_definition(mut body: Object, copies: usize) -> Result<(Sharding, Schema
     }
     let analyzers = analysis.get("analysis").map(epochal_source::parse_analyzers).transpose()?.unwrap_or_default();
     let schema = epochal_source::parse_mapping_with(analyzers, &mappings);
-    Ok((sharding, schema.map_err(|error| Failure::bad_request("mapper_parsing_exception", error.reason))?, aliases))
+    let schema = schema.map_err(|error| Failure::bad_request("mapper_parsing_exception", error.reason))?;
+    if !filters.is_empty() && !sharding.splits_hot_terms {
+        return Err(Failure::illegal("[common_filters] moves terms, and so needs [split_hot_terms]"));
+    }
+    let common_filters = common_filters::parse(&filters, &schema)?;
+    Ok(Definition { sharding, schema, aliases, common_filters })
 }
 
 /// Settings may be nested, dotted, or some of each.
@@ -229,7 +246,8 @@ mod tests {
     use super::*;
 
     fn shards(settings: Json, copies: usize) -> Result<u32> {
-        parse_definition(Object::new("create index", json!({"settings": settings}))?, copies).map(|(it, ..)| it.shards)
+        parse_definition(Object::new("create index", json!({"settings": settings}))?, copies)
+            .map(|it| it.sharding.shards)
     }
 
     #[test]

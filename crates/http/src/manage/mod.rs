@@ -2,5 +2,6 @@
 
 pub mod aliases;
 pub mod backup;
+mod common_filters;
 pub mod indexes;
 pub mod orders;
