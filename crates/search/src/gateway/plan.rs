@@ -151,7 +151,9 @@ impl<'a> Plan<'a> {
                 place: list.place.clone(),
                 is_disjoint: list.is_disjoint(),
                 mark: list.mark,
-                is_in_signature: signed_text.is_some() && list.field() == signed_text,
+                is_in_signature: signed_text.is_some()
+                    && list.field() == signed_text
+                    && epochal_model::Signature::covers(&query.list(driver).terms, &list.terms),
             }
         };
         let range_postings = match count_limit >= HIGH_COUNT_LIMIT {
