@@ -140,7 +140,6 @@ impl Indexer {
         }
         let kept = |field| old.filter(|(_, old)| old.kept(field)).map(|(seq, _)| seq);
         let mut marks = 0;
-        let mut classed = Vec::new();
         for (field, term, frequency) in analysis.fields_terms() {
             let mut inherited_from = kept(field);
             let [shard, old_shard] = match self.place(term) {
@@ -155,14 +154,9 @@ impl Indexer {
             }
             self.post(row, shard, term, frequency, inherited_from);
             if let Some(text) = self.signature_sources[usize::from(field.0)] {
-                let group = self.shards[shard as usize].group;
-                match Signature::is_ranked() {
-                    true => classed.push((group, field, Signature::class_of(term), text)),
-                    false => self.sign(group, field, text, analysis),
-                }
+                self.sign(self.shards[shard as usize].group, field, text, analysis);
             }
         }
-        self.sign_ranked(classed, analysis);
         self.signatures.clear();
         self.signed.clear();
         self.holders.drain(..).for_each(|group| self.groups[group].writer.number(ColumnId::MARKS, marks));
@@ -202,22 +196,6 @@ impl Indexer {
         if let Some(signature) = signature.filter(|_| !self.signed.contains(&(group, field))) {
             self.signed.push((group, field));
             self.groups[usize::from(group.0)].writer.signature(field, signature);
-        }
-    }
-
-    /// An experiment: gives a field's postings in a group the signature of only the words that are as common as the rarest.
-    fn sign_ranked(&mut self, mut classed: Vec<(GroupId, FieldId, u8, FieldId)>, analysis: &Analysis) {
-        let Some(&(.., text)) = classed.first() else { return };
-        assert!(classed.iter().all(|it| it.3 == text), "the experiment's documents have one text");
-        let words = analysis.fields_terms().filter(|&(id, ..)| id == text);
-        let words: Vec<_> = words.map(|(_, term, frequency)| (Signature::class_of(term), (term, frequency))).collect();
-        classed.sort_unstable();
-        classed.dedup_by_key(|&mut (group, field, ..)| (group, field));
-        for (group, field, lowest, _) in classed {
-            let common = words.iter().filter(|(class, _)| *class >= lowest).map(|&(_, word)| word);
-            if let Some(signature) = Signature::of_text(common) {
-                self.groups[usize::from(group.0)].writer.signature(field, signature);
-            }
         }
     }
 

@@ -5,9 +5,7 @@
 //!
 //! A signature only ever proves an absence. A bit that is set proves nothing.
 
-use crate::{Field, FieldId, FieldKind, Schema, Term};
-use std::collections::HashMap;
-use std::sync::OnceLock;
+use crate::{Field, FieldId, FieldKind, Schema};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A set of bits. A text's has those of each of its words, and of each word that it repeats.
@@ -20,38 +18,6 @@ const BITS_PER_WORD: u32 = 3;
 const MAX_WORDS: usize = 32;
 /// So many keyword fields carry a text's signature. Each costs eight bytes a posting.
 const MAX_KEYWORD_FIELDS: usize = 4;
-
-/// An experiment: other signatures for the whole process, which a store must be both written and read with.
-static VARIANT: OnceLock<Variant> = OnceLock::new();
-
-struct Variant {
-    bits_per_word: u32,
-    /// By a term's hash, how common it is. Signatures are ranked unless this is empty.
-    classes: HashMap<u64, u8>,
-}
-
-impl Signature {
-    /// Starts that experiment.
-    pub fn vary(bits_per_word: u32, classes: HashMap<u64, u8>) {
-        assert!(VARIANT.set(Variant { bits_per_word, classes }).is_ok(), "signatures vary once");
-    }
-
-    /// Whether a posting's signature may leave out the words of lower classes than its own.
-    pub fn is_ranked() -> bool {
-        VARIANT.get().is_some_and(|variant| !variant.classes.is_empty())
-    }
-
-    /// It is 0 unless signatures are ranked.
-    pub fn class_of(term: &[u8]) -> u8 {
-        VARIANT.get().and_then(|variant| variant.classes.get(&xxh3_64(term))).copied().unwrap_or(0)
-    }
-
-    /// Whether the signatures of all postings of some terms stand for all of these words.
-    pub fn covers(terms: &[Term], words: &[Term]) -> bool {
-        let class = |term: &Term| Signature::class_of(term.as_bytes());
-        !Signature::is_ranked() || words.iter().map(class).min() >= terms.iter().map(class).max()
-    }
-}
 
 impl Signature {
     /// Rules nothing out. It stands for that of a posting which has none.
@@ -90,11 +56,6 @@ impl Signature {
 
 #[inline]
 fn filter_bits(hash: u32) -> u64 {
-    if let Some(variant) = VARIANT.get() {
-        let hash = u64::from(hash).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let position = |draw: u32| ((hash >> (54 - 10 * draw) & 1023) * FILTER_BITS) >> 10;
-        return (0..variant.bits_per_word).fold(0, |bits, draw| bits | 1 << position(draw));
-    }
     let position = |draw: u32| (u64::from(hash >> (10 * draw) & 1023) * FILTER_BITS) >> 10;
     (0..BITS_PER_WORD).fold(0, |bits, draw| bits | 1 << position(draw))
 }

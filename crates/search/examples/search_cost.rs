@@ -6,20 +6,10 @@
 //! as a cluster would split them, unless they are to stay `whole`. A directory that was loaded by an earlier run is used
 //! as it is. `SLOWEST` may ask for the plans of so many of the dearest searches.
 //!
-//! For experiments: `DOCUMENT_NODES=6` has so many verify candidates too, and compares. `TERMS=53,103` gives listings that
-//! many terms. `SIGNATURES=4` sets the bits a word, and `SIGNATURES=4,ranked` ranks them. `RUNS=3` keeps each search's least CPU.
-//! With `KNOWN_LENGTHS`, the measured searches are also the ones that warm up, so the gateway knows their lists.
-//!
 //! Each cell is the mean, the p99 and the p99.9. The messages *in a row* include two for the watermark and two for fetching
 //! the page. The other figures leave those out. The CPU is that of searching and encoding, on the gateway and the groups.
 
-#[path = "experiments/document_nodes.rs"]
-mod document_nodes;
-#[path = "experiments/word_classes.rs"]
-mod word_classes;
-
 use anyhow::{Context, Result};
-use document_nodes::{NodeSnapshot, process_cpu_time};
 use epochal_heat::{Counter, Heat};
 use epochal_indexer::Indexer;
 use epochal_model::{
@@ -58,11 +48,7 @@ async fn main() -> Result<()> {
     let argument = |place| std::env::args().nth(place).context("expected <directory> <listings> <groups> <searches>");
     let listings = argument(2)?.parse()?;
     let read = |name| {
-        let mut workload = Workload::read(format!("{WORKLOADS}/{name}.toml").as_ref())?;
-        if let Some((min, max)) = std::env::var("TERMS").unwrap_or_default().split_once(',') {
-            workload.corpus.min_terms = min.parse()?;
-            workload.corpus.max_terms = max.parse()?;
-        }
+        let workload = Workload::read(format!("{WORKLOADS}/{name}.toml").as_ref())?;
         anyhow::Ok((name, Market { workload: Workload { listings, ..workload } }))
     };
     let names = std::env::var("WORKLOAD").unwrap_or("peak".into());
@@ -83,11 +69,6 @@ async fn main() -> Result<()> {
         split_hot_terms(market, &mut index)?;
     }
 
-    if let Ok(variant) = std::env::var("SIGNATURES") {
-        let classes = if variant.ends_with(",ranked") { word_classes::classes(market, &index)? } else { [].into() };
-        epochal_model::Signature::vary(variant.trim_end_matches(",ranked").parse()?, classes);
-    }
-
     let host = Host::real(Path::new(&argument(1)?))?;
     let mut stores = Vec::new();
     for group in 0..index.groups {
@@ -95,12 +76,7 @@ async fn main() -> Result<()> {
         stores.push(Store::open(&host, host.dir().subdir(&group.to_string())?, options).await?);
     }
     if stores[0].applied().0 == Epoch(0) {
-        let began = process_cpu_time();
         load(&host, market, &index, &stores).await?;
-        println!(
-            "{} ns for each write to the groups",
-            (process_cpu_time() - began).as_nanos() as u64 * 5 / 6 / listings
-        );
     }
     let bytes: u64 = stores.iter().flat_map(|store| store.usage().tables).map(|table| table.bytes).sum();
     println!(
@@ -112,45 +88,23 @@ async fn main() -> Result<()> {
     // Some postings are in memtables, and searches read a little behind the last epoch.
     let step = (listings / MAX_UNFLUSHED_EDITS).max(10).next_multiple_of(5) as usize;
     let edits = (1..listings).step_by(step).map(|id| (id, 1)).zip(listings + listings.div_ceil(5)..);
-    let edits: Vec<_> = edits.collect();
-    write(market, &index, &stores, edits.clone(), false).await?;
+    write(market, &index, &stores, edits.collect(), false).await?;
     let epoch = Epoch(stores[0].applied().0.0.saturating_sub(4));
-    let snapshots = stores.iter().map(|store| store.snapshot(index.id, epoch).ok()).collect::<Option<Vec<_>>>();
-    let snapshots = snapshots.context("the load was cut short")?;
-    let setting = |name, usual| std::env::var(name).map_or(Ok(usual), |value| value.parse::<usize>());
-    let nodes = document_nodes::prepare(&host, market, &index, setting("DOCUMENT_NODES", 0)?, &edits, epoch).await?;
-    let runs = setting("RUNS", 1)?;
-    let searches = argument(4)?.parse()?;
-    let compare = |(name, market): &(&str, Market)| {
-        let paused = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
-        let mut designs = vec![("groups", &[][..], Vec::<Cost>::new())];
-        designs.extend((!nodes.is_empty()).then(|| ("documents", &nodes[..], Vec::new())));
-        for _ in 0..runs {
-            for (_, nodes, least) in &mut designs {
-                let groups =
-                    Meter { snapshots: &snapshots, nodes, cost: Mutex::default(), account: Account::unlimited() };
-                let mut costs = paused.block_on(measure(&groups, market, &index, searches))?;
-                for (cost, least) in costs.iter_mut().zip(&*least) {
-                    cost.cpu_micros = cost.cpu_micros.min(least.cpu_micros);
-                    cost.verifying_micros = cost.verifying_micros.min(least.verifying_micros);
-                }
-                *least = costs;
-            }
-        }
-        let answers = |costs: &[Cost]| costs.iter().map(|cost| cost.answer).collect::<Vec<_>>();
-        let expected = answers(&designs[0].2);
-        let _alone = std::io::stdout().lock();
-        for (design, _, costs) in designs {
-            anyhow::ensure!(answers(&costs) == expected, "the designs disagree on {name}");
-            report(&format!("{name}, by {design}"), costs)?;
-        }
-        println!("The answers to {name} hash to {:x}", expected.iter().fold(0, |all: u64, it| all.rotate_left(1) ^ it));
-        anyhow::Ok(())
+    let snapshots = stores.iter().map(|store| store.snapshot(index.id, epoch).ok()).collect::<Option<_>>();
+    let groups = Meter {
+        snapshots: snapshots.context("the load was cut short")?,
+        cost: Mutex::default(),
+        account: Account::unlimited(),
     };
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = markets.iter().map(|market| scope.spawn(|| compare(market))).collect();
-        threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
-    })
+    let searches = argument(4)?.parse()?;
+    let measure_all = async {
+        for (name, market) in &markets {
+            report(name, measure(&groups, market, &index, searches).await?)?;
+        }
+        Ok(())
+    };
+    let paused = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
+    std::thread::scope(|scope| scope.spawn(move || paused.block_on(measure_all)).join().expect("it does not panic"))
 }
 
 /// Of one search.
@@ -158,12 +112,7 @@ async fn main() -> Result<()> {
 struct Cost {
     class: &'static str,
     plans: String,
-    /// A hash of what was found.
-    answer: u64,
     cpu_micros: u64,
-    /// The part of that in steps that are no passes.
-    verifying_micros: u64,
-    verifying: Duration,
     postings_scanned: u64,
     candidates_moved: u64,
     bytes: u64,
@@ -171,35 +120,30 @@ struct Cost {
     messages_in_a_row: u64,
 }
 
-async fn measure(groups: &Meter<'_>, market: &Market, index: &Index, searches: u64) -> Result<Vec<Cost>> {
+async fn measure(groups: &Meter, market: &Market, index: &Index, searches: u64) -> Result<Vec<Cost>> {
     let estimates = Estimates::default();
     let mut costs = Vec::new();
-    let are_lengths_known = std::env::var("KNOWN_LENGTHS").is_ok();
-    let warm_up = if are_lengths_known { 0..searches } else { searches..(1 + WARM_UP) * searches };
-    for (number, is_measured) in warm_up.rev().map(|it| (it, false)).chain((0..searches).rev().map(|it| (it, true))) {
+    for number in (0..(1 + WARM_UP) * searches).rev() {
         let wanted = market.search(number);
         let request = translate(market, index, &wanted);
         let sent = Instant::now();
         let began = cpu_time();
-        let found = search(groups, &estimates, index, &request).await?;
+        search(groups, &estimates, index, &request).await?;
         let cost = Cost {
             class: class(&wanted),
             cpu_micros: (cpu_time() - began).as_micros() as u64,
             messages_in_a_row: sent.elapsed().div_duration_f64(ONE_WAY).round() as u64 + MESSAGES_AROUND_A_SEARCH,
             ..std::mem::take(&mut groups.cost.lock())
         };
-        let answer = xxhash_rust::xxh3::xxh3_64(format!("{found:?}").as_bytes());
-        let cost = Cost { answer, verifying_micros: cost.verifying.as_micros() as u64, ..cost };
-        costs.extend(is_measured.then_some(cost));
+        costs.extend((number < searches).then_some(cost));
     }
     Ok(costs)
 }
 
 fn report(workload: &str, mut costs: Vec<Cost>) -> Result<()> {
     type Figure = fn(&Cost) -> u64;
-    let figures: [(&str, Figure); 7] = [
+    let figures: [(&str, Figure); 6] = [
         ("CPU, us", |cost| cost.cpu_micros),
-        ("of that, verifying", |cost| cost.verifying_micros),
         ("postings scanned", |cost| cost.postings_scanned),
         ("candidates moved", |cost| cost.candidates_moved),
         ("bytes", |cost| cost.bytes),
@@ -366,14 +310,13 @@ fn translate(market: &Market, index: &Index, search: &market::Search) -> Search 
 }
 
 /// Answers steps on the spot, but encodes and decodes them as a network would, and has them take its time.
-struct Meter<'a> {
-    snapshots: &'a [Snapshot],
-    nodes: &'a [NodeSnapshot],
+struct Meter {
+    snapshots: Vec<Snapshot>,
     cost: Mutex<Cost>,
     account: Account,
 }
 
-impl Meter<'_> {
+impl Meter {
     async fn cross<T: Serialize + DeserializeOwned>(&self, message: T) -> T {
         let bytes = postcard::to_stdvec(&message).expect("messages are plain data");
         self.cost.lock().bytes += bytes.len() as u64;
@@ -385,15 +328,13 @@ impl Meter<'_> {
         Box::pin(async move {
             self.cost.lock().steps += 1;
             let step = self.cross(step).await;
-            let began = (!step.is_pass()).then(cpu_time);
             let answer = answer(&self.snapshots[usize::from(group.0)], group, &step, self).await?;
-            self.cost.lock().verifying += began.map_or(Duration::ZERO, |began| cpu_time() - began);
             Ok(self.cross(answer).await)
         })
     }
 }
 
-impl Peers for Meter<'_> {
+impl Peers for Meter {
     fn ask(&self, group: GroupId, step: Step) -> impl Future<Output = Result<Answer, Error>> + Send {
         self.call(group, step)
     }
@@ -402,24 +343,10 @@ impl Peers for Meter<'_> {
         &self.account
     }
 
-    fn document_nodes(&self) -> usize {
-        self.nodes.len()
-    }
-
-    async fn ask_documents(&self, node: usize, step: Step) -> Result<Answer, Error> {
-        self.cost.lock().steps += 1;
-        let step = self.cross(step).await;
-        let began = cpu_time();
-        let answer =
-            epochal_search::answer_from_records(&self.nodes[node].records, &self.nodes[node].dictionary, &step)?;
-        self.cost.lock().verifying += cpu_time() - began;
-        Ok(self.cross(answer).await)
-    }
-
     async fn pause(&self) {}
 }
 
-impl Groups for Meter<'_> {
+impl Groups for Meter {
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
         let answer = self.call(group, step).await?;
         let mut cost = self.cost.lock();

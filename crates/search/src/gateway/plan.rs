@@ -151,9 +151,7 @@ impl<'a> Plan<'a> {
                 place: list.place.clone(),
                 is_disjoint: list.is_disjoint(),
                 mark: list.mark,
-                is_in_signature: signed_text.is_some()
-                    && list.field() == signed_text
-                    && epochal_model::Signature::covers(&query.list(driver).terms, &list.terms),
+                is_in_signature: signed_text.is_some() && list.field() == signed_text,
             }
         };
         let range_postings = match count_limit >= HIGH_COUNT_LIMIT {

@@ -12,10 +12,9 @@ mod pruning;
 mod ranges;
 mod scan;
 mod verify;
-mod verify_by_records;
 
 use crate::step::{Answer, Reply, Request, Step};
-use epochal_model::{Account, Error, ErrorKind, GroupId};
+use epochal_model::{Account, Error, GroupId};
 use epochal_store::Snapshot;
 
 /// The surroundings of a replica that runs a pass.
@@ -25,16 +24,6 @@ pub trait Peers: Sync {
 
     /// What the step's results are charged to.
     fn account(&self) -> &Account;
-
-    /// An experiment: if there are any, these verify candidates in place of the other groups. Slots are dealt out in turn.
-    fn document_nodes(&self) -> usize {
-        0
-    }
-
-    /// Has one of those [answer a probe](crate::answer_from_records).
-    fn ask_documents(&self, _node: usize, _step: Step) -> impl Future<Output = Result<Answer, Error>> + Send {
-        async { Err(ErrorKind::Unavailable.because("no document node keeps records")) }
-    }
 
     /// Is awaited after about every quarter of a millisecond of work, to let other work run.
     fn pause(&self) -> impl Future<Output = ()> + Send;

@@ -21,10 +21,10 @@ struct Questions {
 
 /// Where a candidate is among the batches of a round.
 #[derive(Clone, Copy)]
-pub struct Address {
-    pub seq: Seq,
-    pub batch: u32,
-    pub place: u32,
+struct Address {
+    seq: Seq,
+    batch: u32,
+    place: u32,
 }
 
 impl<'a, P: Peers> Execution<'a, P> {
@@ -37,10 +37,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         if batches.is_empty() {
             return Ok(());
         }
-        match self.peers.document_nodes() {
-            0 => self.probe(&mut batches).await?,
-            nodes => Box::pin(self.probe_records(&mut batches, nodes)).await?,
-        }
+        self.probe(&mut batches).await?;
         if !self.is_weighed() {
             self.weigh();
         }
@@ -132,12 +129,12 @@ impl<'a, P: Peers> Execution<'a, P> {
         all
     }
 
-    pub fn lacks_statistics(&self, list: &List, group: GroupId) -> bool {
+    fn lacks_statistics(&self, list: &List, group: GroupId) -> bool {
         list.measure && !self.results.statistics.iter().any(|known| (known.list, known.group) == (list.id, group))
     }
 }
 
-pub async fn ask<P: Peers>(
+async fn ask<P: Peers>(
     pass: &Execution<'_, P>,
     group: GroupId,
     lists: Vec<ProbedList>,
@@ -162,7 +159,7 @@ fn open_in_group(batch: &Candidates, place: usize, group: GroupId) -> Values<boo
 }
 
 /// Takes in what a group found of one list. For a candidate whose piece of the list is elsewhere, it found nothing.
-pub fn raise(batches: &mut [Candidates], list: usize, candidates: &[Address], found: &[u32]) {
+fn raise(batches: &mut [Candidates], list: usize, candidates: &[Address], found: &[u32]) {
     let mut found = found.iter();
     for run in candidates.chunk_by(|a, b| a.batch == b.batch) {
         let batch = &mut batches[run[0].batch as usize];

@@ -79,28 +79,6 @@ impl<'a> Part<'a> {
         }
     }
 
-    /// Shows the blobs of some rows, in order.
-    pub fn blobs(&self, rows: &[RowId], mut each: impl FnMut(&[u8])) {
-        /// How many rows ahead a blob's cache misses start. Those for where it is start twice as far ahead.
-        const AHEAD: usize = 8;
-
-        match self.kind {
-            Kind::Segment(segment, _) => {
-                let mut buffer = Vec::new();
-                for step in 0..rows.len() + 2 * AHEAD {
-                    let row = |behind: usize| rows.get(step.checked_sub(behind)?).copied();
-                    row(0).into_iter().for_each(|row| segment.rows.prefetch_blob_range(row));
-                    row(AHEAD).into_iter().for_each(|row| segment.rows.prefetch_blob(row));
-                    row(2 * AHEAD).into_iter().for_each(|row| each(segment.rows.blob_in(row, &mut buffer)));
-                }
-            }
-            Kind::Memtable(memtable, _) => {
-                let contents = memtable.read();
-                rows.iter().for_each(|&row| each(&contents.blob(row)));
-            }
-        }
-    }
-
     /// A column of numbers, unless no row here has any in it.
     pub fn numbers(&self, column: ColumnId) -> Option<Numbers<'a>> {
         Numbers::new(self.kind, ColumnKey::Numbers(column))

@@ -263,22 +263,6 @@ impl Rows {
         self.file.read(self.blob_range(row, |at, width| window.number(at, width)), look);
     }
 
-    /// A row's blob, by way of a buffer that the caller keeps.
-    #[inline]
-    pub fn blob_in<'b>(&self, row: RowId, buffer: &'b mut Vec<u8>) -> &'b [u8] {
-        if self.blob_symbols().is_empty() {
-            let mut window = self.file.window();
-            return self.file.read_into(self.blob_range(row, |at, width| window.number(at, width)), buffer);
-        }
-        buffer.clear();
-        self.blob(row, buffer);
-        buffer
-    }
-
-    pub fn prefetch_blob_range(&self, row: RowId) {
-        self.file.prefetch(self.footer.records_start + row as usize * self.footer.record_bytes, 1);
-    }
-
     pub fn prefetch_blob(&self, row: RowId) {
         let range = self.blob_range(row, |at, width| self.file.guess(at, width));
         self.file.prefetch(range.start, range.len().div_ceil(64).min(7) + 1);
