@@ -166,6 +166,22 @@ donor. [The steps](model-checking.md) were found by `a_laggard_holds_the_slice_t
 was found by reading the code. Both were fixed in "Keep a partition's staged slices for its whole life, and lend them
 during a copy".
 
+**The way out of a poison epoch trusted old reports.** A member that no longer heard from a set could let a replica with an old disk count before it had caught up.
+It was found by reading, and then [shown by a model](poison-epochs.md#the-proof). No story cut a member off while a standstill ended.
+
+## By playing the stories on other seeds
+
+The stories of `crates/sim/tests` name four seeds each. `crates/sim/stories` adds to those numbers. The 21 stories of full disks, mending, damage, poison and probes were
+played on over 80 further seeds each, at `86cba73`. Six of them failed on some. No failure was a wrong answer or a lost write.
+
+| Story | Failed | Cause |
+| --- | --: | --- |
+| `one_disk_that_fills_…` | 1 | **The system. A node stayed down for good.** Its disk had filled between a log's last records and their seal. Opening that log writes the seal, and so failed. But the copy that makes room first opened the log, and gave up. It now goes on, and seed 58 passes. A copy also keeps room for the small file that puts it in place. No committed seed meets either case. |
+| The two of `probes.rs` | 7 | The story. They counted a hedge against a *sound* replica, whose packet the simulation had delayed by 20 ms. They were replaced, as below. |
+| `a_damaged_log_costs_no_copy_…` | 5 | The story. The replica's checkpoint was older than its peer's log, so it had to copy. The story now waits for a checkpoint, and those seeds pass. |
+| `with_no_room_for_two_stores_…` | 11 | The story, in the one seed that was read: it raises the room by half at a time, and stepped over the range where one store fits and two do not. It is unchanged. |
+| `with_both_peers_damaged_…` | 1 | The story. A merge replaced three of the files that it expects to stay. It is unchanged. |
+
 ## By the witness
 
 **A cut-off gateway refused reads that it could have answered.** It always waited 1 s before falling back on a stale
@@ -429,3 +445,23 @@ Two stories passed or failed by the luck of their draws, and failed when other c
 - **`groups_that_cannot_reach_each_other_soon_hand_their_candidates_back`** wanted no late journey in its fifth round. But an idle connection is found dead only by using it, and
   one was first used then. It now goes on until a round has none, and each round with a late journey must cost one of the six connections. It fails if groups ignore what they know of a connection.
 - **`staged_slices_and_the_identity_are_written_anew_from_memory`** damaged any file of slices, and one was trimmed before it was scrubbed. It now damages the last, which stays.
+
+### Since `2cfd397`
+
+Somebody who wrote none of them read the changes to existing checks up to `a99bb6d`. Three had become weaker than they needed to be, and were tightened.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| The flood, `--threads` and the limit on files | Yes. The server had 32 workers, and not the two that were meant. | Yes. Only the load changed, and it grew. |
+| `readers_see_exact_snapshots_…` | Yes, it could pass having checked next to nothing, or fail for that. | Stricter. |
+| `garbage_closes_only_its_own_connection` | Yes, for any version but 3. | Yes. |
+| `bodies_and_answers_keep_to_the_memory_budget` | Yes. A request may now take 74 MB there, so a page of 10 MB is rightly answered. | **Not quite:** only `_mget` was left to be refused. Searches that are over the budget are now refused in it again. |
+| `probes.rs`: a late round for each dropped connection, and then a new landmark | Yes. Nobody can say when a link is first used. | **No.** A round could have any number of late steps, and the landmark also counted sound replicas. Now each broken link may hold up one search, and never a second, from the first search on. That held on 92 seeds. In one set of four, too few searches probed for the test to count. |
+| `a_placement_is_not_settled_…` repeats a write until its outcome is unknown | Yes. A write that is refused is never sealed, and the story needs two that are. | Yes. A write that succeeds still fails it. |
+| `staged_slices_…` damages the last file | Yes. A file that is trimmed needs no mending. | Yes. `RotInUse` still damages any file. |
+| The simulation allows `DisksFull`, and a pin's 429 | They are new answers. | **No.** They were excused if disks were short at any time of the run, even later, and `DisksFull` for any call. Now the disks must have filled before, only a write may get `DisksFull`, and a pin's 429 needs a fault in the last 12 s. With one zone out, every write must still succeed, as before. |
+| The test of a link that carries only notices is gone | Notices are gone. | Nothing is left for it to check. |
+| The test of reissues moved to `budget.rs` | Its limit was in bytes, and is now in cost. | Yes, it has the same outcomes. |
+| `thrift.rs`: a first search of three words takes 6 steps and not 4, and any of 42 words up to 126 and not 60 | They described the earlier plan. | **These are looser, since the new search does take more steps there.** They count cost and are no fault tests. The limits on postings moved are unchanged, and every answer is still compared. |
+
+Nobody else has yet read the three tightenings, the new premise of `a_damaged_log_costs_no_copy_…`, the witness's `rot`, or the test of stragglers that now ends idle time at the first starved piece.

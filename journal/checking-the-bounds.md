@@ -27,4 +27,7 @@ lists have extremes and no codes, splits with marks, pins, and deleted listings.
 | A column of 256 values | Ratings had 255 | Either number |
 | A code's highest value is one too low | Every page lay in the first code or the last, and a tie went to the newest, which is seen first | A filter on the sorted field, and a second key that prefers the oldest |
 
+Those changes drew the searches anew, and two bugs about missing prices, which had been caught by luck, got through. They now have a test of their own.
+All 28 are caught. That was measured with one build that had them all behind a switch, as a build for each was too slow on a crowded machine.
+
 **Were the older tests enough?** Nearly. They were given 21 of the bugs before time ran out, and caught all but `last-code-certain`. Their seeds are random, so that is one draw.

@@ -7,6 +7,7 @@
 use super::cluster::Cluster;
 use super::naive::Fields;
 use super::random::{Random, field};
+use crate::Limits;
 use epochal_model::{Bool, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, SortMode, Term, Value};
 use epochal_platform::sim::World;
 
@@ -19,6 +20,8 @@ const PRICE: FieldId = FieldId(2);
 const RATING: FieldId = FieldId(3);
 /// Its lists have extremes, and neither codes nor signatures.
 const TAG: FieldId = FieldId(4);
+
+const OLDEST_FIRST: SortKey = SortKey { by: SortBy::Seq, descending: false, missing_first: false };
 
 const LISTINGS: usize = 3000;
 /// One title in so many has each word, so that their weights differ.
@@ -144,7 +147,6 @@ impl Shop {
             true => SortKey { by: by_field, descending: self.one_in(2), missing_first: self.one_in(4) },
             false => SortKey { by: SortBy::Score, descending: true, missing_first: false },
         };
-        let oldest_first = SortKey { by: SortBy::Seq, descending: false, missing_first: false };
         let mut query = self.query();
         if key.by == SortBy::Field(PRICE, SortMode::Min) && self.one_in(2) {
             // Otherwise every page would lie in the first code or the last.
@@ -155,7 +157,7 @@ impl Shop {
         Search {
             query,
             // A second key makes every tie for the last place matter, and not only the newest.
-            sort: [key].into_iter().chain(self.one_in(2).then_some(oldest_first)).collect(),
+            sort: [key].into_iter().chain(self.one_in(2).then_some(OLDEST_FIRST)).collect(),
             after: None,
             from: 0,
             size: self.random.pick(&[1, 3, 10, 40]),
@@ -174,6 +176,27 @@ impl Shop {
             cluster.settle(&term).await;
         }
     }
+}
+
+/// They fill a short page, so that only the oldest win. A long one has room for others, whose threshold must not hide them.
+#[test]
+fn listings_without_a_price_come_first_from_every_part() {
+    World::run(0, async |world| {
+        let mut shop = Shop { are_prices_missing: true, max_price: 1500, ..Shop::new(0) };
+        let mut cluster = Cluster::start(&world, schema(), 1, 240, 2).await;
+        for part in 0..8 {
+            let ids = part * 1500..(part + 1) * 1500;
+            cluster.write(Vec::from_iter(ids.map(|id| (id.to_string(), Some(shop.listing())))), false).await;
+            for (tag, descending) in (0..TAGS).flat_map(|tag| [(tag, true), (tag, false)]) {
+                let query = Query::Term(TAG, format!("t{tag}"));
+                let sort = vec![SortKey { by: SortBy::Field(PRICE, SortMode::Min), descending, missing_first: true }];
+                let search = Search { query, sort, size: 12 * (part + 1), count_up_to: 0, ..shop.search() };
+                cluster.check(Limits::NORMAL, cluster.latest(), &search).await;
+                let short = Search { sort: vec![search.sort[0].clone(), OLDEST_FIRST], size: 3, ..search };
+                cluster.check(Limits::NORMAL, cluster.latest(), &short).await;
+            }
+        }
+    });
 }
 
 fn check_shop(seed: u64) {
