@@ -119,3 +119,6 @@ On a machine of its own this ends by itself, since a worker that waits frees a c
 A thread cannot be raised from idle scheduling without privileges, and to keep the workers from every lock would take a change at each caller. So a piece that takes 200 ms now
 ends the spell's idle time. The first such piece can still hold a lock, but there is one of them where there were 30 s of them. The schedule alone would not do that, since a straggler that has
 made up its arrears goes back to idle time.
+
+**That was not enough.** With it, the same seed had four late answers, from a stall of about 1 s just as catching up began. Two designs are left to try: to test for idle time with a job that takes no
+lock, before the first piece; or to give up idle scheduling for turns and rests at an ordinary priority.
