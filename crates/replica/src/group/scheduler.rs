@@ -32,6 +32,8 @@ const OVERLOADED: Duration = Duration::from_millis(40);
 /// A shorter spell is a burst or a stall, and drains by itself. A gateway takes longer to find an overload, and then refuses
 /// searches whichever groups they need.
 const OVERLOADED_FOR: Duration = Duration::from_millis(500);
+/// A line of so much work is an overload at once. Much more, and those at its end would time out half done.
+const MAX_QUEUED_WORK: Duration = Duration::from_secs(1);
 /// The overload is over once nothing has been refused for this long.
 const RECOVERY: Duration = Duration::from_secs(1);
 
@@ -91,10 +93,11 @@ impl Scheduler {
     pub fn admit(&self, class: Class, insistence: Insistence, now: Instant) -> Result<(), Duration> {
         let mut state = self.0.lock();
         let mut wait = state.expected_wait(class, now);
-        let is_overloaded = state.refusing_until.is_some_and(|until| now < until);
+        let queued_work = state.queued_work(class);
+        let is_overloaded = queued_work > MAX_QUEUED_WORK || state.refusing_until.is_some_and(|until| now < until);
         if is_overloaded {
             // In a flood, very many steps can line up before the first of them is overdue.
-            wait = wait.max(state.queued_work(class));
+            wait = wait.max(queued_work);
         }
         let is_declined = match insistence {
             Insistence::UnlessBusy => wait > BUSY,

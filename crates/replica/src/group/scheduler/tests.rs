@@ -81,6 +81,15 @@ fn at_three_times_the_capacity_no_work_is_lost_and_the_queue_stays_short() {
 }
 
 #[test]
+fn a_sudden_flood_is_refused_before_it_has_queued_seconds_of_work() {
+    play(async |scheduler| {
+        offer(&scheduler, 200, 4 * MILLI).await;
+        let longest = offer(&scheduler, 5000, MILLI / 20).await.into_iter().flatten().max().unwrap();
+        assert!(longest <= MAX_QUEUED_WORK, "{longest:?}");
+    });
+}
+
+#[test]
 fn a_burst_is_sent_elsewhere_but_not_refused() {
     play(async |scheduler| {
         let meanwhile = async {
