@@ -17,7 +17,19 @@ tens of milliseconds. The machine was shared with compilers, at a load average o
 | Now | 129% | 61 ms, none | 23 ms, 19% | 65 ms |
 
 At ten times the capacity, with `--tag handmade` on 2 million listings, 89% of the capacity was completed, no edit failed, and the longest time
-without an acknowledgement was 150 ms. Ten of the flood's searches a second failed with something other than a 429, and why was not found out.
+without an acknowledgement was 150 ms. Another such run had 70%, and 0.2% of its edits failed. In both, about ten of the flood's searches a second failed with
+something other than a 429, presumably because seconds of work had lined up before the overload was recognised. A second's work is now an overload at once, and none has failed so since.
+
+| `--tag handmade`, 2 million listings: the flood completed, of capacity | Three times | Three times | Ten times |
+| --- | --: | --: | --: |
+| With that | 81% | **79%** | **80%** |
+| And no early second copy of a step while all replicas are busy, since even their pings are late | 104% | 122% | **78%** |
+
+Bold figures miss the limit of over 80%. The machine's load average was 250 for the first row and 130 for the second, so the gain is not proven. At ten times, the
+confined nodes also spend their one core on refusing, as they are gateways too. No edit failed in these runs, and acknowledgements never stopped for more than 132 ms.
+
+The second change made the simulator's story of an overloaded group refuse 95 searches, where it expects 100 or more: it had been a
+real overload only through those copies. Its steps now take twice as long, and its bounds are as they were.
 
 The searches that still fail are those that need the hot group, which has a quarter of the terms. A share over 100% means that the
 machine had less else to do than while the capacity was measured.

@@ -82,7 +82,7 @@ fn a_busy_replicas_steps_go_to_its_peers_and_nothing_is_refused() {
 fn an_overloaded_group_refuses_searches_while_every_write_goes_through() {
     Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
         simulation.expect_overload();
-        let slow = cluster.impose(&[2, 5, 8], &[SlowSteps(SECOND / 100)]);
+        let slow = cluster.impose(&[2, 5, 8], &[SlowSteps(SECOND / 50)]);
         let writes = async {
             let mut client = simulation.client();
             client.timeout = SECOND;

@@ -28,6 +28,8 @@ impl Routes {
         loop {
             let may_spill = replicas > 1 && declined < replicas && self.has_spare_replica(set);
             request.insistence = if may_spill { Insistence::UnlessBusy } else { utmost };
+            // Where all are busy, even pings are late, and a second copy would take the place of another search.
+            let hedge = if may_spill { hedge } else { Hedge::IfSilent };
             match self.ask_unless_busy(set, &request, hedge, || async {}).await {
                 Ok((StepReply { answer, mut timing }, sent)) => {
                     timing.add(Phase::Retries, sent - began);
