@@ -104,5 +104,8 @@ That cluster had 4 groups, so nothing had been moved to even out 20. What is lef
 
 ## Left
 
+- **A surge of everything still stopped acknowledgements.** All 12 nodes were confined to six cores, which the machine's compilers also used, at a load
+  average of 230. They held 4,000 searches a second with their edits. At 12,000 they completed 1,994, and no edit was acknowledged for 5.1 s. The line
+  bounds only steps, and here the edits alone were too many. Flushes, which have a low priority, are the first suspect. It was run once, and not on a quiet machine.
 - A group refuses cheap searches as readily as the flood that overloads it. A pass's cost is not known until it has run.
 - Merges keep their low priority, so a long overload leaves more segments.

@@ -95,7 +95,8 @@ impl Memtable {
         let extent = Extent { span, undos: contents.terms.undos() };
         contents.extents.pop_if(|(last, _)| *last == epoch);
         contents.extents.push((epoch, extent));
-        contents.bytes() - bytes_before
+        // A column that turns sparse shrinks.
+        contents.bytes().saturating_sub(bytes_before)
     }
 
     /// Enlarges what so many more would be likely to outgrow. Growing in place would keep readers waiting for the copy.
