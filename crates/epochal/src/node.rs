@@ -22,6 +22,10 @@ use tracing_subscriber::EnvFilter;
 
 /// When a gateway fails, all of its clients connect to the others at once.
 const HTTP_BACKLOG: u32 = 4096;
+/// Each time that work leaves a worker, a thread is started unless one is idle. On a busy machine hundreds pile up, and the
+/// allocator keeps megabytes for each.
+const BUDGET_FOR_A_THREAD: usize = 16 << 20;
+const MAX_BLOCKING_THREADS: usize = 512;
 const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn run(settled: Settled) -> Result<()> {
@@ -40,6 +44,7 @@ pub fn run(settled: Settled) -> Result<()> {
     let threads = settled.threads.unwrap_or(cores);
     let has_own_cores = threads >= cores && cores.get() > 1;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.max_blocking_threads((budget / BUDGET_FOR_A_THREAD).min(MAX_BLOCKING_THREADS));
     let runtime = runtime.worker_threads(threads.get()).enable_all().thread_name("worker").build()?;
     let pool = Arc::new(OnceLock::<Arc<Pool>>::new());
     let watched = pool.clone();

@@ -430,26 +430,40 @@ impl<'a> IndexAtEpoch<'a> {
 impl Groups for IndexAtEpoch<'_> {
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
         let Attempt { turn, timeline, .. } = &*self.reader.attempt;
-        let mark = timeline.begin_step();
-        let began = Instant::now();
-        let long_step = turn.step(step.effort()).await?;
-        let is_long = long_step.is_some();
-        let time_left = self.reader.deadline().left();
-        let silent_nodes = self.reader.gateway.routes.silent_nodes();
-        let Reader { epoch, .. } = *self.reader;
-        let insistence = Insistence::UnlessOverloaded;
-        let request =
-            RunStep { group, index: self.index.id, epoch, step, time_left, is_long, insistence, silent_nodes };
-        let hedge = match request.step.is_pass() {
-            _ if is_long => Hedge::IfSilent,
-            true => Hedge::SoonIfSilent,
-            false => Hedge::Soon,
+        let mut effort = step.effort();
+        let mut request = RunStep {
+            group,
+            index: self.index.id,
+            epoch: self.reader.epoch,
+            step,
+            time_left: Duration::ZERO,
+            is_long: false,
+            insistence: Insistence::UnlessOverloaded,
+            silent_nodes: self.reader.gateway.routes.silent_nodes(),
         };
-        let reply = self.reader.gateway.routes.run_step(request, hedge).await;
-        let StepReply { answer, timing } = reply.ok_or_else(|| self.reader.outlive())?;
-        self.reader.gateway.work.note_step(self.index, group, &timing);
-        timeline.extend(mark, if is_long { timing.fill(Phase::GatewayQueue, began.elapsed()) } else { timing });
-        self.replies.admit(answer?)
+        loop {
+            let mark = timeline.begin_step();
+            let began = Instant::now();
+            let long_step = turn.step(effort).await?;
+            let is_long = long_step.is_some();
+            request.is_long = is_long;
+            request.time_left = self.reader.deadline().left();
+            request.insistence = Insistence::UnlessOverloaded;
+            let hedge = match request.step.is_pass() {
+                _ if is_long => Hedge::IfSilent,
+                true => Hedge::SoonIfSilent,
+                false => Hedge::Soon,
+            };
+            let reply = self.reader.gateway.routes.run_step(&mut request, hedge).await;
+            let StepReply { answer, timing } = reply.ok_or_else(|| self.reader.outlive())?;
+            self.reader.gateway.work.note_step(self.index, group, &timing);
+            timeline.extend(mark, if is_long { timing.fill(Phase::GatewayQueue, began.elapsed()) } else { timing });
+            match answer {
+                // It has more buckets or hits than a short step may.
+                Err(error) if error.kind == ErrorKind::OverBudget && !is_long => effort = u32::MAX,
+                answer => return self.replies.admit(answer?),
+            }
+        }
     }
 
     fn note_plan(&self, plan: &Plan) {

@@ -42,7 +42,7 @@ pub(crate) async fn run_step(
         request: &request,
         class,
         deadline: Deadline::after(request.time_left),
-        account: pool.open_for_step(),
+        account: pool.open_for_step(request.is_long),
         is_long: AtomicBool::new(request.is_long),
         is_collected: AtomicBool::new(false),
         state: Mutex::new(State::new(arrived)),
@@ -196,8 +196,8 @@ impl Running<'_> {
         let silent_nodes = self.request.silent_nodes.clone();
         silent_nodes.iter().for_each(|&node| self.routes.shun(ReplicaSet::Group(group), node));
         let time_left = self.deadline.left();
-        let request = RunStep { group, index, epoch, step, time_left, is_long, insistence, silent_nodes };
-        let StepReply { answer, timing } = self.routes.run_step(request, hedge).await.unwrap_or_else(|| {
+        let mut request = RunStep { group, index, epoch, step, time_left, is_long, insistence, silent_nodes };
+        let StepReply { answer, timing } = self.routes.run_step(&mut request, hedge).await.unwrap_or_else(|| {
             self.is_collected.store(true, Relaxed);
             let error = ErrorKind::Unavailable.because(format!("group {} has collected epoch {epoch}", group.0));
             StepReply { answer: Err(error), timing: Timing::default() }
@@ -239,7 +239,7 @@ impl Peers for Running<'_> {
 
     async fn pause(&self) {
         let stretch = self.state.lock().end(Phase::Working);
-        if stretch > MAX_SHORT_STRETCH || self.account.is_large() {
+        if stretch > MAX_SHORT_STRETCH {
             self.is_long.store(true, Relaxed);
         }
         if self.is_long() {

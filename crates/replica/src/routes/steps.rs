@@ -15,7 +15,7 @@ const REFUSAL_HOLDS: Duration = Duration::from_millis(5);
 impl Routes {
     /// Like [`Routes::ask`], for a step. The request's insistence is the most that it may come to. The reply's timing
     /// covers the whole call.
-    pub async fn run_step(&self, mut request: RunStep, hedge: Hedge) -> Option<StepReply> {
+    pub async fn run_step(&self, request: &mut RunStep, hedge: Hedge) -> Option<StepReply> {
         let began = Instant::now();
         let (group, utmost) = (request.group, request.insistence);
         let is_new_pass = request.step.is_pass() && utmost == Insistence::UnlessOverloaded;
@@ -30,7 +30,7 @@ impl Routes {
             request.insistence = if may_spill { Insistence::UnlessBusy } else { utmost };
             // Where all are busy, even pings are late, and a second copy would take the place of another search.
             let hedge = if may_spill { hedge } else { Hedge::IfSilent };
-            match self.ask_unless_busy(set, &request, hedge, || async {}).await {
+            match self.ask_unless_busy(set, &*request, hedge, || async {}).await {
                 Ok((StepReply { answer, mut timing }, sent)) => {
                     timing.add(Phase::Retries, sent - began);
                     return Some(StepReply { answer, timing: timing.fill(Phase::Network, began.elapsed()) });

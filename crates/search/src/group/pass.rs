@@ -64,10 +64,6 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
     execution.results.statistics = statistics;
     known_count.into_iter().for_each(|count| execution.counters.total.set(count));
     memory.watch(execution.run()).await?;
-    if peers.account().is_large() {
-        // To spell so many buckets or hits takes long, and the replica may want to do that elsewhere.
-        peers.pause().await;
-    }
     let results = execution.finish();
     memory.check()?;
     Ok(Reply::Passed(Box::new(results)))
