@@ -57,7 +57,11 @@ pub fn grants(portions: &[Portion], partitions: usize, memory: usize) -> impl It
     let among = |partitions: usize| (partitions as u64).clamp(1, MAX_PARALLEL_PARTITIONS);
     // No request is allowed more than the largest body would need. Partitions work side by side and the epoch waits for
     // the slowest, so one whose ids all fall in one partition does not get all of that there.
-    let max_total = ALLOWANCE_PER_BYTE * Quota::Body.of(memory) as u64;
+    let of_largest_body = ALLOWANCE_PER_BYTE * Quota::Body.of(memory) as u64;
+    // A small node cannot hold that much unless it is spent on new documents, which only a large body can bring.
+    let of_small_body = of_largest_body.min(Quota::Amplified.of(memory) as u64);
+    let bytes: usize = portions.iter().map(|portion| portion.bytes).sum();
+    let max_total = (ALLOWANCE_PER_BYTE * bytes as u64).clamp(of_small_body, of_largest_body);
     let wanted = move |&Portion { items, bytes }: &Portion| {
         let wanted = ALLOWANCE_PER_REQUEST + ALLOWANCE_PER_ITEM * items as u64 + ALLOWANCE_PER_BYTE * bytes as u64;
         wanted.min(max_total / among(partitions))
@@ -67,7 +71,7 @@ pub fn grants(portions: &[Portion], partitions: usize, memory: usize) -> impl It
     // A write that comes alone cannot be made smaller, so it must do for any document.
     let max_draw = match portions {
         [Portion { items: 1, .. }] => MAX_DRAW,
-        _ => MAX_DRAW.min(max_total / 4) / among(portions.len()),
+        _ => MAX_DRAW.min(of_small_body / 4) / among(portions.len()),
     };
     let allowances = portions.iter().map(wanted).map(move |share| if total > max_total { cut(share) } else { share });
     allowances.map(move |allowance| Grant { allowance, max_draw })
@@ -136,6 +140,8 @@ fn no_request_is_granted_much_more_than_the_largest_ordinary_bulk() {
         assert!(ordinary >= 40 * Quota::Body.of(memory) as u64);
         let patches = Portion { items: 10_000_000, bytes };
         assert!(total(&vec![patches; partitions]) <= ordinary + 1000);
+        let tiny_patches = Portion { bytes: 1000, ..patches };
+        assert!(total(&vec![tiny_patches; partitions]) <= memory as u64 / 2 || memory == 8 << 30);
         assert!(partitions == 1 || total(&[patches]) <= ordinary / 2);
     }
 }

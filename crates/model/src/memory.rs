@@ -25,6 +25,8 @@ pub enum Quota {
     Bodies,
     /// One body. Applying it takes many times its size, all at once.
     Body,
+    /// What applying one request may make, if its body is small.
+    Amplified,
 }
 
 impl Quota {
@@ -39,6 +41,7 @@ impl Quota {
             Quota::Accounts => budget / 3,
             Quota::Connections => budget / 8,
             Quota::Requests | Quota::Bodies => budget / 16,
+            Quota::Amplified => budget / 4 * 3,
             Quota::Body => (budget / 32).min(100 << 20),
         }
     }
