@@ -26,6 +26,9 @@ const HTTP_BACKLOG: u32 = 4096;
 /// allocator keeps megabytes for each.
 const BUDGET_FOR_A_THREAD: usize = 16 << 20;
 const MAX_BLOCKING_THREADS: usize = 512;
+/// Idle threads are woken in turn, so a little work keeps them all unless they end soon. A larger node has room for them.
+const MAX_BUDGET_TO_END_THREADS_EARLY: usize = 2 << 30;
+const BRIEF_KEEP_ALIVE: Duration = Duration::from_millis(100);
 const TAKE_OVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn run(settled: Settled) -> Result<()> {
@@ -45,6 +48,9 @@ pub fn run(settled: Settled) -> Result<()> {
     let has_own_cores = threads >= cores && cores.get() > 1;
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime.max_blocking_threads((budget / BUDGET_FOR_A_THREAD).min(MAX_BLOCKING_THREADS));
+    if budget <= MAX_BUDGET_TO_END_THREADS_EARLY {
+        runtime.thread_keep_alive(BRIEF_KEEP_ALIVE);
+    }
     let runtime = runtime.worker_threads(threads.get()).enable_all().thread_name("worker").build()?;
     let pool = Arc::new(OnceLock::<Arc<Pool>>::new());
     let watched = pool.clone();

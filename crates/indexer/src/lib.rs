@@ -8,6 +8,9 @@ use epochal_source::{Analysis, Covered};
 use epochal_store::ChangeWriter;
 use std::sync::Arc;
 
+/// Signing takes a pass over a version's terms for each text. A posting without a signature costs a search only a probe.
+const MAX_SIGNED_TEXTS: usize = 16;
+
 /// Turns one index's new and replaced versions in one epoch into changes for each group's store.
 ///
 /// A version gets a row, with all of its covered columns, in each group that has one of its terms. The work for a
@@ -184,9 +187,13 @@ impl Indexer {
         group.post(term, frequency, inherited_from, self.call);
     }
 
-    /// Gives a field's postings in a group the signature of a text, unless they have it or the text is too long.
+    /// Gives a field's postings in a group the signature of a text, unless they have it, the text is too long, or the
+    /// version has too many.
     fn sign(&mut self, group: GroupId, field: FieldId, text: FieldId, analysis: &Analysis) {
         let known = self.signatures.iter().find(|(id, _)| *id == text).map(|&(_, signature)| signature);
+        if known.is_none() && self.signatures.len() == MAX_SIGNED_TEXTS {
+            return;
+        }
         let signature = known.unwrap_or_else(|| {
             let words = analysis.fields_terms().filter(|&(id, ..)| id == text);
             let signature = Signature::of_text(words.map(|(_, term, frequency)| (term, frequency)));

@@ -60,6 +60,9 @@ pub enum Refusal {
     Busy(Duration),
 }
 
+/// A slice of this size may be kept waiting for seconds, while smaller ones pass it.
+pub const LARGE_SLICE_BYTES: usize = 64 << 10;
+
 /// One partition's part of a batch.
 #[derive(Serialize, Deserialize)]
 pub struct Slice<I = Item> {

@@ -179,6 +179,19 @@ async fn a_document_that_its_mapping_multiplies_fails_alone() {
 }
 
 #[tokio::test]
+async fn only_so_many_of_a_versions_texts_get_a_signature() {
+    let bytes = async |copies: usize| {
+        let copies = Map::from_iter((0..copies).map(|n| (format!("copy{n}"), json!({"type": "text"}))));
+        let mut partition = Partition::new(json!({"text": {"type": "text", "fields": copies}})).await;
+        let items = (0..200).map(|n| put(&n.to_string(), &json!({"text": format!("w{n}")})));
+        partition.apply(&[items.collect()]).bytes
+    };
+    let signed = bytes(15).await - bytes(0).await;
+    let unsigned = bytes(115).await - bytes(100).await;
+    assert!(unsigned < signed * 3 / 4, "{unsigned} against {signed}");
+}
+
+#[tokio::test]
 async fn columns_that_few_rows_have_are_paid_for_in_all() {
     let names = || (0..1000).map(|n| format!("f{n}"));
     let mut partition =

@@ -16,6 +16,7 @@ use crate::write::timing::Timing;
 use crate::{Gateway, Shared, deadline, punctual};
 use epochal_model::{Account, Action, Error, ErrorKind, IdempotencyKey, Quota, Write, WriteOutcome};
 use epochal_platform::in_proportion_to;
+use epochal_replica::messages::LARGE_SLICE_BYTES;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -112,8 +113,11 @@ impl Gateway {
         // Its batch may go on after the client has been answered.
         let account = account.part();
         let memory = writes.iter().map(|write| memory_to_carry(write, self.copies())).sum();
-        let window =
-            if size.bytes >= FULL_BATCH_BYTES { Some(queue.enter_window(size.bytes, timeout).await?) } else { None };
+        let window = if self.0.goes_alone(writes.len(), size.bytes) {
+            Some(queue.enter_window(size.bytes, timeout).await?)
+        } else {
+            None
+        };
         account.charge(memory)?;
         let ticket = self.0.admission.enter(Work::Write)?;
         let id_seed = ids::seed(self.0.new_id());
@@ -137,6 +141,14 @@ impl Gateway {
             ))),
             _ => Err(outcome_unknown()),
         }
+    }
+}
+
+impl Shared {
+    /// Whether a request would hold up the others in a batch: by its size, or by making a slice that has to wait.
+    fn goes_alone(&self, writes: usize, bytes: usize) -> bool {
+        let partitions = || self.coordinator.roster().layout.as_ref().map_or(1, |layout| layout.partitions.len());
+        bytes >= FULL_BATCH_BYTES || bytes >= LARGE_SLICE_BYTES && bytes >= LARGE_SLICE_BYTES * writes.min(partitions())
     }
 }
 

@@ -4,6 +4,7 @@
 //! applying what is sealed, since the horizon moves only with new epochs. So the one way to bound that memory is to
 //! bound the rate at which slices are staged.
 
+use crate::messages::LARGE_SLICE_BYTES;
 use parking_lot::Mutex;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
@@ -13,7 +14,6 @@ const HELD_FOR: Duration = Duration::from_secs(7);
 /// How far ahead of the rate slices may get. Small ones may go further, so a bulk load does not hold them up.
 const LEAD_OF_LARGE: Duration = Duration::from_millis(500);
 const LEAD_OF_SMALL: Duration = Duration::from_secs(3);
-const LARGE_BYTES: usize = 64 << 10;
 /// The most that large slices, and the epochs that apply them, count against small ones, however many there are. The
 /// rest is for large slices to wait out, so no more come in meanwhile.
 const MOST_AGAINST_SMALL: Duration = Duration::from_secs(1);
@@ -42,7 +42,8 @@ impl Pace {
     /// Waits until a slice may come in, and charges for it. False if that is too long from now.
     pub async fn admit(&self, bytes: usize) -> bool {
         let (PaidUntil { large, small }, now) = (*self.paid_until.lock(), Instant::now());
-        let (paid_until, lead) = if bytes < LARGE_BYTES { (small, LEAD_OF_SMALL) } else { (large, LEAD_OF_LARGE) };
+        let (paid_until, lead) =
+            if bytes < LARGE_SLICE_BYTES { (small, LEAD_OF_SMALL) } else { (large, LEAD_OF_LARGE) };
         let wait = paid_until.saturating_duration_since(now + lead);
         if wait > LONGEST_WAIT {
             return false;
@@ -62,7 +63,7 @@ impl Pace {
         let after = |paid_until: Instant, time| (paid_until.max(now) + time).min(now + HELD_FOR);
         paid_until.large = after(paid_until.large, time);
         // No one request, however much it makes, is to keep other clients' small writes waiting.
-        paid_until.small = if slice_bytes < LARGE_BYTES {
+        paid_until.small = if slice_bytes < LARGE_SLICE_BYTES {
             after(paid_until.small, time.min(LEAD_OF_SMALL))
         } else {
             after(paid_until.small, time).min(now + MOST_AGAINST_SMALL).max(paid_until.small)
