@@ -7,6 +7,7 @@ use std::{fs, io};
 
 use bytes::Bytes;
 
+use super::maps::Permit;
 use super::reaper::{self, Use};
 use crate::system::{Disk, File};
 
@@ -101,6 +102,7 @@ struct Map {
     map: memmap2::Mmap,
     /// Dropped after the map.
     _in_use: Arc<Use>,
+    _permit: Permit,
 }
 
 impl AsRef<[u8]> for Map {
@@ -111,14 +113,14 @@ impl AsRef<[u8]> for Map {
 
 impl RealFile {
     #[allow(unsafe_code)]
-    fn new_map(&self) -> io::Result<Map> {
+    fn new_map(&self, permit: Permit) -> io::Result<Map> {
         // SAFETY: the mapped bytes never change. Only finished files are mapped, `create` makes a new file rather than
         // reuse one, a removed file is cut only when no `Use` of it is left, and the directory's lock keeps other nodes out.
         let map = unsafe { memmap2::Mmap::map(&self.file) }?;
         // Only a hint, so that what is read back from the disk is cached in huge pages too.
         #[cfg(target_os = "linux")]
         let _ = map.advise(memmap2::Advice::HugePage);
-        Ok(Map { map, _in_use: self.in_use.clone() })
+        Ok(Map { map, _in_use: self.in_use.clone(), _permit: permit })
     }
 }
 
@@ -134,7 +136,9 @@ impl File for RealFile {
     }
 
     fn map(&self) -> io::Result<Bytes> {
-        self.new_map().map(Bytes::from_owner)
+        let len = self.len()?;
+        let Some(permit) = Permit::for_file(len) else { return self.read_at(0, len as usize).map(Bytes::from) };
+        self.new_map(permit).map(Bytes::from_owner)
     }
 
     #[cfg(target_os = "linux")]
@@ -143,8 +147,10 @@ impl File for RealFile {
         /// Nothing else can be mapped while one step is read.
         const STEP_BYTES: usize = 16 << 20;
 
+        let len = self.len()?;
+        let Some(permit) = Permit::for_file(len) else { return self.read_at(0, len as usize).map(Bytes::from) };
         // These are only hints. If a page cannot be read, whoever touches it finds out.
-        let owner = self.new_map()?;
+        let owner = self.new_map(permit)?;
         let map = &owner.map;
         for start in (0..map.len()).step_by(STEP_BYTES) {
             let _ = map.advise_range(Advice::PopulateRead, start, STEP_BYTES.min(map.len() - start));

@@ -1,6 +1,7 @@
 //! The traits of [`system`](crate::system), on the operating system. `sim` has their simulated counterparts.
 
 mod disk;
+mod maps;
 mod process;
 mod reaper;
 
