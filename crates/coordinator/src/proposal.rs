@@ -2,8 +2,8 @@
 
 use crate::{Pin, Roster, Target};
 use epochal_model::{
-    Alias, AliasChange, Epoch, EpochHead, Error, IdempotencyKey, Index, IndexId, LogTime, MappingChange, Member,
-    NodeId, PartitionId, ReplicaSet, Schema, Seq, Sharding, Size, Term,
+    Alias, AliasChange, Epoch, EpochHead, Error, Grouping, IdempotencyKey, Index, IndexId, LogTime, MappingChange,
+    Member, NodeId, PartitionId, ReplicaSet, Schema, Seq, Sharding, Size, Term,
 };
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -51,6 +51,15 @@ pub enum Intent {
     PlaceTerm(IndexId, Term, Vec<u32>),
     /// Forget a term's old placements. The sender has seen an epoch at which no version below this seq had the term.
     SettleTerm(IndexId, Term, Seq),
+    /// Add empty groups, and soon write every index to them as well.
+    Regroup {
+        /// The newest groups that the sender knows of.
+        after: Grouping,
+        /// How many are to succeed them.
+        count: u16,
+    },
+    /// Search an index in its new groups. The sender has seen that no version is alive which they lack.
+    SwitchGroups(IndexId, Grouping),
     /// Pin the epoch that this is sealed in.
     OpenPin {
         /// The index of a client's point in time. A backup's pin has none, nor has a gateway's own.

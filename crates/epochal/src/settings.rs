@@ -43,13 +43,13 @@ pub struct Options {
     without_seed: Option<String>,
 }
 
-/// What a new cluster's data is cut into, for good, and where its epochs begin.
+/// What a new cluster's data is cut into, and where its epochs begin.
 #[derive(Clone, Copy, Default, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct Sets {
-    /// A new cluster's partitions: the most document nodes that a zone can ever use [default: enough for the first nodes, and at least 4]
+    /// A new cluster's partitions: the most document nodes that a zone can ever use [default: enough for the first nodes, and at least 8]
     #[arg(long, value_name = "N", value_parser = parse_partitions)]
     pub partitions: Option<NonZeroU16>,
-    /// A new cluster's groups: the most term nodes that a zone can ever use [default: enough for the first nodes, and at least 4]
+    /// Keep to this many groups: the most term nodes that a zone can then use [default: their number follows the nodes']
     #[arg(long, value_name = "N")]
     pub groups: Option<NonZeroU16>,
     /// Begin a new cluster's epochs above this one, because clients have seen those of its predecessor [default: 0]

@@ -26,9 +26,39 @@ pub struct Status {
     write_block: Option<String>,
     pub nodes: Vec<Node>,
     pub moves: Vec<Move>,
+    /// A cluster of an older version does not say.
+    #[serde(default)]
+    groups: Groups,
     pub policy: Policy,
     shards: Vec<Shard>,
     split_terms: Vec<SplitTerm>,
+}
+
+#[derive(Default, Deserialize)]
+struct Groups {
+    /// Oldest first.
+    groupings: Vec<epochal_model::Grouping>,
+    wanted: Option<u16>,
+    regrouping: Vec<String>,
+}
+
+impl Groups {
+    /// How their number is changing, if it is.
+    fn change(&self) -> Option<String> {
+        let newest = self.groupings.last()?.count;
+        match (&self.regrouping[..], self.wanted) {
+            ([index], _) => Some(format!("[{index}] is being written to {newest} new groups")),
+            (indexes @ [_, ..], _) => {
+                Some(format!("{} indexes are being written to {newest} new groups", indexes.len()))
+            }
+            ([], Some(wanted)) => {
+                Some(format!("{wanted} groups will replace the {newest}, once every node serves and has room"))
+            }
+            ([], None) => {
+                (self.groupings.len() > 1).then(|| "the old groups are kept for older epochs and pins".into())
+            }
+        }
+    }
 }
 
 #[derive(Deserialize)]
@@ -186,6 +216,7 @@ impl fmt::Display for Status {
         );
         table(f, ["NODE", "ZONE", "ROLES", "REPLICAS", "DURABLE EPOCH", "STATE"], nodes.collect())?;
         table(f, ["MOVING"], self.moves.iter().map(|it| [it.to_string()]).collect())?;
+        table(f, ["REGROUPING"], self.groups.change().map(|change| [change]).into_iter().collect())?;
 
         let mut indexes = BTreeMap::<&str, Vec<u64>>::new();
         for shard in &self.shards {

@@ -52,7 +52,11 @@ fn a_cluster_doubles_and_shrinks_back_without_a_failed_request() {
     under_load(&ledger, &clients, || {
         assert_eq!(stdout(cluster.run(&["cluster", "add", "--nodes", "6"])).split(',').count(), 12);
         let grown = loads(&clients[0]);
-        assert_eq!(Vec::from_iter(grown.as_object().unwrap().values()), [&json!(2); 12]);
+        assert_eq!(
+            Vec::from_iter(grown.as_object().unwrap().values()),
+            [&json!(3); 12],
+            "two partitions and a group each"
+        );
         (6..12).for_each(|node| assert_eq!(pinned(&cluster.client(node)), hits));
 
         assert_refused(cluster.run(&["nodes", "remove", "a1"]), "can be replaced but not removed");
@@ -63,6 +67,29 @@ fn a_cluster_doubles_and_shrinks_back_without_a_failed_request() {
     });
     assert_eq!((loads(&clients[0]), cluster.nodes().len()), (before, 6));
     for client in (0..6).map(|node| cluster.client(node)) {
+        assert_eq!(pinned(&client), hits);
+        ledger.verify(&client);
+    }
+}
+
+#[test]
+fn a_cluster_that_outgrows_its_groups_makes_more_without_a_failed_request() {
+    let cluster = Cluster::start(3);
+    let clients = [cluster.client(0), cluster.client(1)];
+    let ledger = Ledger::create(&clients[0]);
+    ledger.write_and_find(&clients[0]);
+    let pin = clients[0].send("POST", "/ledger/_search/point_in_time?keep_alive=1h", "").ok()["pit_id"].take();
+    let search = json!({"pit": {"id": pin}, "query": {"match": {"text": "entry"}}, "size": 100});
+    let pinned = |client: &Client| client.post("/_search", search.clone()).ok()["hits"].take();
+    let hits = pinned(&clients[0]);
+
+    let groupings = json!([{"first": 0, "count": 4}, {"first": 4, "count": 6}]);
+    let regrouped = json!({"groupings": groupings, "wanted": null, "regrouping": []});
+    under_load(&ledger, &clients, || {
+        stdout(cluster.run(&["cluster", "add", "--nodes", "6"]));
+        wait_until("there are new groups", || clients[0].get("/_epochal/status").ok()["groups"] == regrouped);
+    });
+    for client in (0..9).map(|node| cluster.client(node)) {
         assert_eq!(pinned(&client), hits);
         ledger.verify(&client);
     }

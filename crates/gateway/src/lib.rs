@@ -11,6 +11,7 @@ mod admission;
 mod heat;
 mod punctual;
 mod read;
+mod regroup;
 mod status;
 mod watermark;
 mod waves;

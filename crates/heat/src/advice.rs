@@ -154,7 +154,7 @@ impl<'a> Draft<'a> {
         pieces.sort_by(|&a, &b| with_piece(a).total_cmp(&with_piece(b)));
         // Each group costs a search a step, so a term goes to no more of them than it needs. Searches are relieved only
         // by other machines, and so need as many as there are pieces.
-        let mean_group = f64::from(self.index.shards) / f64::from(self.index.groups);
+        let mean_group = f64::from(self.index.shards) / f64::from(self.index.groups.count);
         let needed =
             if load[1] > load[0] { count } else { (load[0] / (SHARE_OF_A_GROUP * mean_group)).ceil() as usize };
         let mut groups = BTreeSet::new();
@@ -196,7 +196,7 @@ impl<'a> Draft<'a> {
 /// What a mean shard's searching counts for. Splitting a term makes each search of it dearer, so that is done only once
 /// its searches weigh on the machine: when they are those of two mean shards, and half of a mean group besides.
 fn search_weight(index: &Index) -> f64 {
-    OVERLOADED / (2.0 + f64::from(index.shards) / f64::from(index.groups) / 2.0)
+    OVERLOADED / (2.0 + f64::from(index.shards) / f64::from(index.groups.count) / 2.0)
 }
 
 fn peak([writes, searches]: Load) -> f64 {

@@ -89,7 +89,7 @@ impl Sample {
 
     /// The groups whose machines are short of cores for their searches.
     pub(crate) fn busy_groups(&self, index: &Index) -> impl Iterator<Item = GroupId> {
-        let least = self.events / u64::from(index.groups) / LISTS_FOR_A_DELAY;
+        let least = self.events / u64::from(index.groups.count) / LISTS_FOR_A_DELAY;
         self.delays.iter().filter(move |&(_, &delays)| delays > least).map(|(&group, _)| group)
     }
 

@@ -1,5 +1,5 @@
 use crate::{Counter, Heat, Sample};
-use epochal_model::{FieldId, GroupId, Index, IndexId, Placement, Schema, Term};
+use epochal_model::{FieldId, GroupId, Grouping, Index, IndexId, Placement, Schema, Term};
 use std::time::Duration;
 
 const SHARDS: u32 = 64;
@@ -21,7 +21,8 @@ impl Bench {
             id: IndexId(1),
             name: String::new(),
             shards: SHARDS,
-            groups: 32,
+            groups: Grouping::founding(32),
+            regrouping: None,
             schema,
             splits,
             splits_hot_terms: true,
@@ -56,7 +57,7 @@ impl Bench {
             sample.by_home[self.index.shard_of(term.as_bytes()) as usize] += postings;
             sample.terms.insert(term, postings);
         }
-        sample.delays = (0..self.index.groups).map(|group| (GroupId(group), events)).collect();
+        sample.delays = self.index.groups.ids().map(|group| (group, events)).collect();
         sample
     }
 
@@ -121,7 +122,7 @@ fn a_term_that_is_only_searched_is_split_too() {
 #[test]
 fn searches_that_a_large_group_absorbs_split_nothing() {
     let mut bench = Bench::new();
-    bench.index.groups = 2;
+    bench.index.groups.count = 2;
     bench.write(10, &[]);
     let sample = bench.sample(30_000, &[("oak", 80)]);
     bench.heat.add_searches(sample);
@@ -131,7 +132,7 @@ fn searches_that_a_large_group_absorbs_split_nothing() {
 #[test]
 fn a_busy_group_gives_up_its_short_much_searched_lists_whole_and_an_uneven_one_nothing() {
     let mut bench = Bench::new();
-    bench.index.groups = 8;
+    bench.index.groups.count = 8;
     let group_of = |index: &Index, name: &String| index.group_of_shard(index.shard_of(term(name).as_bytes()));
     let names = (0..).map(|number| format!("word{number}")).filter(|name| group_of(&bench.index, name) == GroupId(0));
     let names = Vec::from_iter(names.take(8));
@@ -207,7 +208,7 @@ fn advice_comes_to_rest_whatever_the_traffic() {
     for seed in 0..3000 {
         let mut bench = Bench { state: seed, ..Bench::new() };
         bench.index.shards = [2, 4, 8, 16, 64, 240][seed as usize % 6];
-        bench.index.groups = [2, 4, 32][bench.random() as usize % 3];
+        bench.index.groups.count = [2, 4, 32][bench.random() as usize % 3];
         let hot = 1 + bench.random() % 30;
         for _ in 0..3 {
             let searches = bench.random() % 2 * 400_000;

@@ -2,8 +2,12 @@
 //!
 //! It runs on the partitions, as they apply an epoch, and gives the same bytes on each replica.
 
+mod regrouping;
+
+pub use regrouping::Indexers;
+
 use bytes::Bytes;
-use epochal_model::{ColumnId, FieldId, GroupId, Index, Mark, Schema, Seq, Signature, Slot, Split, Term};
+use epochal_model::{ColumnId, FieldId, GroupId, Grouping, Index, Mark, Schema, Seq, Signature, Slot, Split, Term};
 use epochal_source::{Analysis, Covered};
 use epochal_store::ChangeWriter;
 use std::sync::Arc;
@@ -60,15 +64,21 @@ struct FieldTotals {
 impl Indexer {
     /// Starts an epoch.
     pub fn new(index: &Index) -> Indexer {
+        Indexer::for_groups(index, index.groups)
+    }
+
+    fn for_groups(index: &Index, Grouping { count, .. }: Grouping) -> Indexer {
+        // Groups are known here by their places in the grouping.
+        let groups = Grouping::founding(count);
+        let placement = Index { name: String::new(), schema: Schema::default(), splits: Vec::new(), groups, ..*index };
         let mut splits = vec![Vec::new(); if index.splits.is_empty() { 0 } else { index.shards as usize }];
         index
             .splits
             .iter()
             .for_each(|split| splits[index.shard_of(split.term.as_bytes()) as usize].push(split.clone()));
         Indexer {
-            placement: Index { name: String::new(), schema: Schema::default(), splits: Vec::new(), ..*index },
             splits,
-            groups: (0..index.groups).map(|_| GroupChanges::default()).collect(),
+            groups: (0..count).map(|_| GroupChanges::default()).collect(),
             holders: Vec::new(),
             call: 0,
             totals: vec![FieldTotals::default(); index.schema.fields.len()],
@@ -77,8 +87,9 @@ impl Indexer {
             signed: Vec::new(),
             distinct_keywords: 0,
             shards: (0..index.shards)
-                .map(|shard| Shard { group: index.group_of_shard(shard), postings_written: 0 })
+                .map(|shard| Shard { group: placement.group_of_shard(shard), postings_written: 0 })
                 .collect(),
+            placement,
         }
     }
 
@@ -107,7 +118,7 @@ impl Indexer {
         self.distinct_keywords
     }
 
-    /// The changes by [`GroupId`]. They are empty for a group that has none.
+    /// The changes for each of the groups in turn. They are empty for a group that has none.
     pub fn finish(mut self) -> Vec<Bytes> {
         for (number, shard) in (0..).zip(&self.shards).filter(|(_, shard)| shard.postings_written > 0) {
             let writer = &mut self.groups[usize::from(shard.group.0)].writer;

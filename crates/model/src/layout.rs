@@ -5,6 +5,7 @@
 //! term        -> shard (of its index's) -> group     -> one replica in each zone
 //! ```
 
+use crate::{Epoch, Grouping};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use xxhash_rust::xxh3::xxh3_64;
@@ -77,12 +78,23 @@ pub struct Member {
 }
 
 /// The nodes that hold each partition and each group.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
     /// By [`PartitionId`].
     pub partitions: Vec<Vec<NodeId>>,
-    /// By [`GroupId`].
-    pub groups: Vec<Vec<NodeId>>,
+    /// Oldest first. There is just one, except while the number of groups changes.
+    pub groupings: Vec<GroupingLayout>,
+}
+
+/// The nodes that hold the groups of one [`Grouping`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupingLayout {
+    /// Which they are.
+    pub groups: Grouping,
+    /// The epoch at which they are empty. They have no part in it, nor in any before.
+    pub origin: Epoch,
+    /// For each of them in turn.
+    pub replicas: Vec<Vec<NodeId>>,
 }
 
 impl Layout {
@@ -91,11 +103,14 @@ impl Layout {
         PartitionId(u16::from(slot.0) % self.partitions.len() as u16)
     }
 
-    /// The nodes of a replica set, one in each zone.
+    /// The nodes of a replica set, one in each zone. A group has none before it is added, or once it is retired.
     pub fn replicas(&self, set: ReplicaSet) -> &[NodeId] {
         match set {
             ReplicaSet::Partition(id) => &self.partitions[usize::from(id.0)],
-            ReplicaSet::Group(id) => &self.groups[usize::from(id.0)],
+            ReplicaSet::Group(id) => {
+                let mut groupings = self.groupings.iter();
+                groupings.find_map(|it| Some(&it.replicas[it.groups.place_of(id)?][..])).unwrap_or_default()
+            }
         }
     }
 
@@ -103,8 +118,32 @@ impl Layout {
     pub fn replicas_mut(&mut self, set: ReplicaSet) -> &mut [NodeId] {
         match set {
             ReplicaSet::Partition(id) => &mut self.partitions[usize::from(id.0)],
-            ReplicaSet::Group(id) => &mut self.groups[usize::from(id.0)],
+            ReplicaSet::Group(id) => {
+                let mut groupings = self.groupings.iter_mut();
+                groupings.find_map(|it| Some(&mut it.replicas[it.groups.place_of(id)?][..])).unwrap_or_default()
+            }
         }
+    }
+
+    /// The groups that were added last.
+    pub fn newest(&self) -> &GroupingLayout {
+        self.groupings.last().expect("the newest are never retired")
+    }
+
+    /// The grouping that a set belongs to, if it is a group that has been added and not retired.
+    pub fn grouping_of(&self, set: ReplicaSet) -> Option<&GroupingLayout> {
+        let ReplicaSet::Group(id) = set else { return None };
+        self.groupings.iter().find(|it| it.groups.place_of(id).is_some())
+    }
+
+    /// The origin of a group that was added after the founding.
+    pub fn origin_of_added(&self, set: ReplicaSet) -> Option<Epoch> {
+        self.grouping_of(set).filter(|it| it.groups.first > 0).map(|it| it.origin)
+    }
+
+    /// Whether a set is a group that is gone for good.
+    pub fn is_retired(&self, set: ReplicaSet) -> bool {
+        matches!(set, ReplicaSet::Group(id) if id.0 < self.newest().groups.first) && self.grouping_of(set).is_none()
     }
 
     /// Every partition.
@@ -114,7 +153,13 @@ impl Layout {
 
     /// Every group.
     pub fn group_ids(&self) -> impl Iterator<Item = GroupId> + use<> {
-        (0..self.groups.len() as u16).map(GroupId)
+        Vec::from_iter(self.groupings.iter().map(|it| it.groups)).into_iter().flat_map(Grouping::ids)
+    }
+
+    /// Every partition, and every group that there has ever been.
+    pub fn sets_ever(&self) -> impl Iterator<Item = ReplicaSet> + use<> {
+        let groups = (0..self.newest().groups.end()).map(GroupId);
+        self.partition_ids().map(ReplicaSet::Partition).chain(groups.map(ReplicaSet::Group))
     }
 
     /// Every partition, then every group.

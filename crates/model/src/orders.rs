@@ -12,7 +12,7 @@ pub struct Size {
     pub nodes: usize,
     /// How many partitions it has for good, which is the most document nodes that a zone can use.
     pub partitions: Option<NonZeroU16>,
-    /// Likewise for groups and term nodes.
+    /// How many groups it keeps. Without this, their number follows that of the term nodes.
     pub groups: Option<NonZeroU16>,
     /// Its *origin*, the epoch at which it is empty. That is 0, unless clients have seen the epochs of a predecessor.
     pub origin: Epoch,

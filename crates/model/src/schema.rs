@@ -1,6 +1,6 @@
 //! Indexes and their mappings.
 
-use crate::{Analyzers, Epoch, Extent, GroupId, Mark, Split, Term};
+use crate::{Analyzers, Epoch, Extent, GroupId, Grouping, Mark, Regrouping, Split, Term};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
@@ -18,8 +18,10 @@ pub struct Index {
     pub name: String,
     /// How many shards its terms are spread over.
     pub shards: u32,
-    /// How many groups the cluster had to spread those shards over.
-    pub groups: u16,
+    /// The groups in which those shards are searched.
+    pub groups: Grouping,
+    /// Set while other groups are being filled to take their place.
+    pub regrouping: Option<Regrouping>,
     /// Its mapping.
     pub schema: Schema,
     /// Its hot terms, in order.
@@ -58,7 +60,7 @@ impl Index {
     /// The group that stores a shard. Indexes start at different groups, so that small ones do not pile up on one.
     #[inline]
     pub fn group_of_shard(&self, shard: u32) -> GroupId {
-        GroupId((shard.wrapping_add(self.id.0) % u32::from(self.groups)) as u16)
+        GroupId(self.groups.first + (shard.wrapping_add(self.id.0) % u32::from(self.groups.count)) as u16)
     }
 
     /// Where a term's postings are, unless all are on its home shard.

@@ -1,6 +1,6 @@
 //! What an operator is shown.
 
-use crate::{Epoch, IndexId, Member, Policy, ReplicaSet};
+use crate::{Epoch, Grouping, IndexId, Member, Policy, ReplicaSet};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -23,7 +23,13 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     /// The replicas that are on their way from one node to another.
     pub moves: Vec<MoveStatus>,
-    /// When and how fast they are moved.
+    /// The groups, oldest first. There are several groupings only while their number changes.
+    pub groupings: Vec<Grouping>,
+    /// How many groups there should be, if the newest do not suit the term nodes.
+    pub wanted_groups: Option<u16>,
+    /// The indexes that are not searched in the newest groups yet.
+    pub regrouping: Vec<String>,
+    /// When and how fast replicas are moved.
     pub policy: Policy,
     /// Every shard of every index, as far as a replica answered for it.
     pub shards: Vec<ShardStatus>,

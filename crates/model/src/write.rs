@@ -23,6 +23,18 @@ pub struct Write {
 }
 
 impl Write {
+    /// Gives a document a new version that clients cannot tell from the old.
+    pub fn reissue(index: &str, id: String) -> Write {
+        Write {
+            index: index.into(),
+            expect: Expect::Index,
+            id: Some(id),
+            action: Action::Reissue,
+            if_seq: None,
+            extras: None,
+        }
+    }
+
     /// About how much memory its names and options take, beyond the `Write` itself.
     pub fn option_bytes(&self) -> usize {
         let refusal = if let Action::Refuse(error) = &self.action { error.reason.len() } else { 0 };

@@ -6,7 +6,9 @@
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use epochal_model::{Action, Epoch, EpochHead, Index, IndexId, LogTime, Quota, Seq, Slot, Update, cost};
+use epochal_model::{
+    Action, Epoch, EpochHead, GroupId, Grouping, Index, IndexId, LogTime, Quota, Seq, Slot, Update, cost,
+};
 use epochal_platform::Host;
 use epochal_replica::{
     Budget, Editor,
@@ -91,7 +93,8 @@ impl Zone {
             id: IndexId(0),
             name: "listings".into(),
             shards: 240,
-            groups: NODES as u16,
+            groups: Grouping::founding(NODES as u16),
+            regrouping: None,
             schema,
             splits: Vec::new(),
             splits_hot_terms: true,
@@ -145,10 +148,11 @@ impl Zone {
                 Ok(edited.feeds)
             })
         });
-        let feeds: Vec<Vec<Bytes>> = feeds.collect::<Result<_>>()?;
-        meter.feed_bytes.fetch_add(feeds.iter().flatten().map(|feed| feed.len() as u64).sum(), Relaxed);
+        let feeds: Vec<Vec<(GroupId, Bytes)>> = feeds.collect::<Result<_>>()?;
+        meter.feed_bytes.fetch_add(feeds.iter().flatten().map(|(_, feed)| feed.len() as u64).sum(), Relaxed);
         self.groups.par_iter().enumerate().try_for_each(|(group, store)| {
-            let changes: Vec<_> = feeds.iter().map(|feeds| (index.id, feeds[group].clone())).collect();
+            let own = feeds.iter().flatten().filter(|(id, _)| usize::from(id.0) == group);
+            let changes: Vec<_> = own.map(|(_, feed)| (index.id, feed.clone())).collect();
             timed(&meter.groups, || Ok(store.apply(head, &changes)?))
         })
     }

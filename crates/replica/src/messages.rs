@@ -38,6 +38,7 @@ requests! {
     375 => Lacks -> Result<bool, Refusal>,
     390 => ReadUsage -> Vec<(ReplicaSet, Usage)>,
     391 => Scan -> Result<Page, Refusal>,
+    395 => ListOld -> Result<OldDocuments, Refusal>,
 }
 
 /// Tells a replica that a batch has never been proposed and never will be, so that it can drop its slice.
@@ -220,6 +221,30 @@ pub struct Page {
     /// There may be none, even if more pages follow.
     pub documents: Vec<Document>,
     /// Where the next page starts, if there is one.
+    pub next: Option<Seq>,
+}
+
+/// Asks which of a partition's documents have not been written since some seq.
+#[derive(Serialize, Deserialize)]
+pub struct ListOld {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The index.
+    pub index: IndexId,
+    /// The snapshot.
+    pub epoch: Epoch,
+    /// The versions that are of interest.
+    pub seqs: std::ops::Range<Seq>,
+    /// How many are wanted at most.
+    pub max_ids: usize,
+}
+
+/// The first of those documents.
+#[derive(Serialize, Deserialize)]
+pub struct OldDocuments {
+    /// There may be none, even if more follow.
+    pub ids: Vec<String>,
+    /// No such document is below this seq, not even one of `ids`. Without it, there is none at all.
     pub next: Option<Seq>,
 }
 

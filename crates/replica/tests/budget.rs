@@ -1,7 +1,7 @@
 //! What one epoch may cost a partition, and which items fail when it would cost more.
 
 use epochal_model::cost::{self, MAX_DOCUMENT_COST, Portion};
-use epochal_model::{Action, EpochHead, ErrorKind, Extras, Index, IndexId, Update};
+use epochal_model::{Action, EpochHead, ErrorKind, Extras, Grouping, Index, IndexId, Update};
 use epochal_platform::Host;
 use epochal_replica::messages::{Item, ItemRef};
 use epochal_replica::{Budget, Editor};
@@ -33,8 +33,16 @@ impl Partition {
         let store = Store::open(&host, host.dir().subdir("store").unwrap(), options).await.unwrap();
         let schema = epochal_source::parse_mapping(&json!({"dynamic": false, "properties": properties})).unwrap();
         let name = "shop".into();
-        let index =
-            Index { id: IndexId(1), name, shards: 8, groups: 4, schema, splits: vec![], splits_hot_terms: true };
+        let index = Index {
+            id: IndexId(1),
+            name,
+            shards: 8,
+            groups: Grouping::founding(4),
+            regrouping: None,
+            schema,
+            splits: vec![],
+            splits_hot_terms: true,
+        };
         Partition { store, index, head: EpochHead::default(), _directory: directory }
     }
 
@@ -59,7 +67,11 @@ impl Partition {
             return None;
         }
         let shown = edited.outcomes.iter().flatten().flat_map(|(_, shown)| shown);
-        let bytes = shown.chain(&edited.feeds).chain([&edited.documents]).map(|made| made.len()).sum();
+        let bytes = shown
+            .chain(edited.feeds.iter().map(|(_, changes)| changes))
+            .chain([&edited.documents])
+            .map(|made| made.len())
+            .sum();
         self.store.apply(&head, &[(self.index.id, edited.documents)]).unwrap();
         self.head = head;
         let mut outcomes = edited.outcomes.into_iter().map(|it| it.map(|it| it.0.version).map_err(|error| error.kind));

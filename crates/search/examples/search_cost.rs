@@ -13,8 +13,8 @@ use anyhow::{Context, Result};
 use epochal_heat::{Counter, Heat};
 use epochal_indexer::Indexer;
 use epochal_model::{
-    Account, Aggregation, Bool, BucketOrder, Epoch, EpochHead, Error, GroupId, Hit, Index, IndexId, LogTime, Placement,
-    Query, Search, SortBy, SortKey, SortMode, TermsAggregation,
+    Account, Aggregation, Bool, BucketOrder, Epoch, EpochHead, Error, GroupId, Grouping, Hit, Index, IndexId, LogTime,
+    Placement, Query, Search, SortBy, SortKey, SortMode, TermsAggregation,
 };
 use epochal_platform::Host;
 use epochal_search::{Answer, Estimates, Groups, Peers, Plan, Step, answer, search};
@@ -59,7 +59,8 @@ async fn main() -> Result<()> {
         id: IndexId(0),
         name: "listings".into(),
         shards: 240,
-        groups: argument(3)?.parse()?,
+        groups: Grouping::founding(argument(3)?.parse()?),
+        regrouping: None,
         schema,
         splits: Vec::new(),
         splits_hot_terms: true,
@@ -71,7 +72,7 @@ async fn main() -> Result<()> {
 
     let host = Host::real(Path::new(&argument(1)?))?;
     let mut stores = Vec::new();
-    for group in 0..index.groups {
+    for group in 0..index.groups.count {
         let options = Options { searched: true, memtable_bytes: 128 << 20, memtable_age: Duration::from_secs(3600) };
         stores.push(Store::open(&host, host.dir().subdir(&group.to_string())?, options).await?);
     }

@@ -79,6 +79,13 @@ landmarks! {
     NodeLost => "has fallen silent for too long",
     NodeRemoved => "has left, and is switched off",
     Settled => "checked that the cluster has settled",
+    GroupsChosen => "the terms will be shared among",
+    RegroupingPutOff => "the regrouping of",
+    GroupsSwitched => "is now searched in",
+    ReadWhileRegrouping => "checked a search while other groups were filled",
+    ReadInNewGroups => "checked a search in new groups",
+    ReadInFormerGroups => "checked a pinned search in groups that had been left",
+    GroupsDeleted => "checked that old groups are deleted",
 }
 
 impl Landmark {
@@ -86,6 +93,20 @@ impl Landmark {
     pub const OF_MOVES: [Landmark; 6] = {
         use Landmark::*;
         [TakenOver, MovedAway, StagerMoved, NodeLost, NodeRemoved, Settled]
+    };
+
+    /// Those that only a cluster whose groups change comes across.
+    pub const OF_REGROUPING: [Landmark; 7] = {
+        use Landmark::*;
+        [
+            GroupsChosen,
+            RegroupingPutOff,
+            GroupsSwitched,
+            ReadWhileRegrouping,
+            ReadInNewGroups,
+            ReadInFormerGroups,
+            GroupsDeleted,
+        ]
     };
 }
 

@@ -6,6 +6,7 @@ use crate::history::{Answer, Lookup, Question};
 use crate::listing::MAIN_INDEX;
 use crate::migration;
 use crate::operator::await_settled;
+use crate::regrouping::await_retirement;
 use epochal_gateway::Pin;
 use epochal_model::{Document, ErrorKind};
 use std::collections::BTreeMap;
@@ -24,7 +25,9 @@ pub(crate) async fn recover(simulation: &Simulation) -> Vec<Document> {
     tracing::info!("all faults are over");
     cluster.lift_all();
     cluster.await_serving().await;
-    if !cluster.shape.spares.is_empty() {
+    if cluster.shape.regroups() {
+        cluster.await_regrouped(cluster.shape.gateways()[0]).await;
+    } else if !cluster.shape.spares.is_empty() {
         await_settled(simulation).await;
     }
 
@@ -39,6 +42,10 @@ pub(crate) async fn recover(simulation: &Simulation) -> Vec<Document> {
             let read = client.read_pinned(gateway, pin).await.map(drop).map_err(|error| error.kind);
             assert!(matches!(read, Ok(()) | Err(ErrorKind::PinMissing)), "a healed cluster reads {pin:?}: {read:?}");
         }
+    }
+    if cluster.shape.regroups() {
+        close_pins(simulation).await;
+        await_retirement(simulation).await;
     }
     // Waiting for the leftovers takes as long as all the rest.
     if simulation.dice.one_in(4) {
@@ -65,8 +72,7 @@ fn pins(simulation: &Simulation) -> Vec<Pin> {
     history.calls.iter().filter_map(|call| opened(call.answer()?)).collect()
 }
 
-/// Under a trickle of writes, whatever is now in the logs must go, as must all that was kept for pins.
-async fn await_collection(simulation: &Simulation) {
+async fn close_pins(simulation: &Simulation) {
     let (cluster, mut client) = (&simulation.cluster, simulation.client());
     let gateway = cluster.shape.gateways()[0];
     let list = |gateway: epochal_gateway::Gateway| async move { gateway.pins(Duration::from_secs(5)).await };
@@ -74,6 +80,13 @@ async fn await_collection(simulation: &Simulation) {
     for info in open {
         client.ask(gateway, Question::ClosePin(info.pin)).await.expect("a healed cluster closes pins");
     }
+}
+
+/// Under a trickle of writes, whatever is now in the logs must go, as must all that was kept for pins.
+async fn await_collection(simulation: &Simulation) {
+    let (cluster, mut client) = (&simulation.cluster, simulation.client());
+    let gateway = cluster.shape.gateways()[0];
+    close_pins(simulation).await;
     migration::delete_abandoned(simulation, gateway).await;
 
     let (before, deadline) = (directories(simulation), Instant::now() + COLLECTION);

@@ -28,6 +28,7 @@ mod listing;
 mod migration;
 mod operator;
 mod reference;
+mod regrouping;
 mod shape;
 mod splits;
 mod sweep;
@@ -72,10 +73,16 @@ pub struct Report {
 
 /// From this seed on, nodes are also added, removed and rebuilt elsewhere while the faults go on.
 pub const FIRST_CHANGING_SEED: u64 = 1_000_000_000;
+/// From this one on, the number of groups changes too.
+pub const FIRST_REGROUPING_SEED: u64 = 2_000_000_000;
 
 /// Runs the shape, workload and faults that a seed stands for. Panics if a promise is broken.
 pub fn run_seed(seed: u64, log: bool) -> Report {
-    let draw = if seed < FIRST_CHANGING_SEED { Shape::draw } else { Shape::draw_changing };
+    let draw = match seed {
+        ..FIRST_CHANGING_SEED => Shape::draw,
+        FIRST_CHANGING_SEED..FIRST_REGROUPING_SEED => Shape::draw_changing,
+        FIRST_REGROUPING_SEED.. => Shape::draw_regrouping,
+    };
     Simulation::play(seed, log, draw, Simulation::random_script)
 }
 

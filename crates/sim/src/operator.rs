@@ -65,17 +65,18 @@ pub(crate) async fn await_settled(Simulation { cluster, .. }: &Simulation) {
     // Nodes hear of the last change when they next check in.
     sleep(Duration::from_secs(4)).await;
     cluster.await_serving().await;
-    let Status { nodes, .. } = cluster.await_status(cluster.shape.gateways()[0], is_settled).await;
+    let Status { nodes, groupings, .. } = cluster.await_status(cluster.shape.gateways()[0], is_settled).await;
+    let groups = if cluster.shape.regroups() { groupings[0].count.into() } else { cluster.shape.sets(|it| it.terms) };
 
     for zone in ["a", "b", "c"] {
-        let assert_even = |role: fn(Roles) -> bool, kind: fn(&&ReplicaSet) -> bool| {
+        let assert_even = |role: fn(Roles) -> bool, kind: fn(&&ReplicaSet) -> bool, sets: usize| {
             let able = nodes.iter().filter(|node| node.member.zone == zone && role(node.member.roles));
             let loads = Vec::from_iter(able.map(|node| node.holds.iter().filter(kind).count()));
             let is_even = loads.iter().all(|load| loads.iter().all(|other| *load <= other + 1));
-            assert!(is_even && loads.iter().sum::<usize>() == cluster.shape.sets(role), "zone {zone}: {nodes:#?}");
+            assert!(is_even && loads.iter().sum::<usize>() == sets, "zone {zone}: {nodes:#?}");
         };
-        assert_even(|roles| roles.documents, |set| matches!(set, ReplicaSet::Partition(_)));
-        assert_even(|roles| roles.terms, |set| matches!(set, ReplicaSet::Group(_)));
+        assert_even(|roles| roles.documents, |set| matches!(set, ReplicaSet::Partition(_)), cluster.shape.partitions());
+        assert_even(|roles| roles.terms, |set| matches!(set, ReplicaSet::Group(_)), groups);
     }
     for (node, member) in cluster.shape.members.iter().enumerate() {
         let holds = nodes.iter().filter(|it| it.member.name == member.name).flat_map(|it| &it.holds);

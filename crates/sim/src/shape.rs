@@ -13,6 +13,16 @@ pub struct Shape {
     /// The nodes that are switched off when the cluster is founded.
     pub(crate) spares: Vec<usize>,
     sets: Option<usize>,
+    groups: Groups,
+}
+
+/// Who changes the number of groups.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Groups {
+    Fixed,
+    Ordered,
+    /// The cluster itself, as well as the operator.
+    Chosen,
 }
 
 impl Shape {
@@ -28,12 +38,31 @@ impl Shape {
                 members.push(Member { address: format!("{name}:9300"), name, zone: zone.into(), roles });
             }
         }
-        Shape { members, spares, sets: None }
+        Shape { members, spares, sets: None, groups: Groups::Fixed }
     }
 
     /// With this many partitions and as many groups, whatever the number of nodes.
     pub fn with_sets(self, sets: usize) -> Shape {
         Shape { sets: Some(sets), ..self }
+    }
+
+    /// The cluster chooses the number of its groups, as nodes come and go.
+    pub fn choosing_groups(self) -> Shape {
+        Shape { groups: Groups::Chosen, ..self }
+    }
+
+    /// The number of groups changes only when the operator asks.
+    pub fn with_ordered_groups(self) -> Shape {
+        Shape { groups: Groups::Ordered, ..self }
+    }
+
+    pub(crate) fn regroups(&self) -> bool {
+        self.groups != Groups::Fixed
+    }
+
+    pub(crate) fn draw_regrouping(dice: &Dice) -> Shape {
+        let shape = if dice.one_in(2) { Shape::draw(dice) } else { Shape::draw_changing(dice) };
+        if dice.one_in(3) { shape.choosing_groups() } else { shape.with_ordered_groups() }
     }
 
     /// A shape with spares, and with nodes that can be removed.
@@ -83,6 +112,7 @@ impl Shape {
     pub(crate) fn size(&self) -> Size {
         let [partitions, groups] = [self.partitions(), self.sets(|roles| roles.terms)];
         let [partitions, groups] = [partitions, groups].map(|sets| NonZeroU16::new(sets as u16));
+        let groups = groups.filter(|_| self.groups != Groups::Chosen);
         Size { nodes: self.members.len() - self.spares.len(), partitions, groups, origin: Epoch(0) }
     }
 

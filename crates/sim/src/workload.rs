@@ -7,11 +7,12 @@ use crate::client::{DEFAULT_TIMEOUT, key};
 use crate::history::{Answer, Lookup, Question};
 use crate::listing::{Edit, Item, Listing};
 use crate::migration::keep_migrating;
+use crate::regrouping::keep_regrouping;
 use crate::splits::keep_placing;
 use crate::{Client, Simulation};
 use epochal_gateway::Pin;
 use epochal_model::{Error, ErrorKind};
-use futures::future::{join_all, join4};
+use futures::future::{join_all, join5};
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 use tokio::sync::Notify;
@@ -49,11 +50,12 @@ impl<'a> Workload<'a> {
         let dice = &self.simulation.dice;
         // Those who only read are not held up behind a write that cannot be made.
         let roles = [vec![true; dice.within(3..6)], vec![false; 3]].concat();
-        join4(
+        join5(
             join_all(roles.into_iter().map(|writes| self.keep_busy(writes))),
             self.cycle_side_index(),
             keep_migrating(self.simulation, self),
             keep_placing(self.simulation, self),
+            keep_regrouping(self.simulation, self),
         )
         .await;
     }

@@ -8,6 +8,7 @@
 //! | `rejoining` | That stays so as disks are lost and logs trimmed, and no replica is ever stuck. |
 //! | `moving` | And as a replica is handed over, though some go by the old roster. |
 //! | `standstill` | Before a poison epoch, what restarts may count without it only if no client has seen it. |
+//! | `regrouping` | Every epoch that can be read is whole in the groups it is searched in, as new ones succeed the old. |
 //! | `freshness` | A read sees all that any client was shown before it, whichever members restart. |
 //! | `staleness` | A gateway that is cut off gives no answer that is too old. |
 //! | `catalog` | A gateway knows the indexes of the epoch that it reads. |
@@ -28,6 +29,7 @@ mod collection;
 mod freshness;
 mod keys;
 mod moving;
+mod regrouping;
 mod rejoining;
 mod sealing;
 mod staleness;

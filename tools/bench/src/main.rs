@@ -9,6 +9,7 @@ mod fault;
 mod flash_sale;
 mod hot_group;
 mod resize;
+mod shares;
 mod stage;
 mod steady;
 mod surge;

@@ -1,12 +1,13 @@
-//! The cluster doubles and shrinks back under load, while a point in time is held.
+//! The cluster grows and shrinks under load, while a point in time is held.
 //!
 //! Traffic goes only to the gateways that stay, since nothing tells a client that one is about to be stopped.
 
 use crate::stage::{Recording, Stage, WARMUP};
-use crate::timeline;
-use anyhow::{Result, ensure};
+use crate::{shares, timeline};
+use anyhow::{Context, Result, ensure};
 use bench::cluster::Cluster;
 use referee::history::SECOND;
+use referee::http::Node;
 use referee::run::micros;
 use referee::stats::Stats;
 use referee::target::positive;
@@ -14,8 +15,12 @@ use std::process::Stdio;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-/// Before the growth, and between it and the shrinking.
+/// Before the growth.
 const CALM: Duration = Duration::from_secs(10);
+/// Shares are counted in segments, so the last of what has been written must be flushed first.
+const FLUSHED: Duration = Duration::from_secs(35);
+/// How far a node's share of the data may be from the mean.
+const MAX_UNEVENNESS: f64 = 0.25;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -24,26 +29,46 @@ pub struct Options {
     #[arg(long, value_parser = positive)]
     rate: f64,
     /// How long the traffic and the point in time last. Both changes must fit in
-    #[arg(long, default_value = "120", value_parser = positive)]
+    #[arg(long, default_value = "200", value_parser = positive)]
     seconds: f64,
+    /// How many nodes to grow to [default: twice as many]
+    #[arg(long, value_name = "NODES")]
+    grow_to: Option<usize>,
+    /// How many to shrink to [default: as many as at first]
+    #[arg(long, value_name = "NODES")]
+    shrink_to: Option<usize>,
+}
+
+/// One change of size, once it is over.
+struct Change {
+    /// In seconds.
+    began: f64,
+    ended: f64,
+    nodes: usize,
+    groups: u16,
+    /// The least and the most that a node holds, over the mean.
+    shares: [f64; 2],
 }
 
 pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
     let (cluster, mut traffic) = (stage.cluster()?, stage.traffic(options.rate, options.seconds)?);
     (traffic.pin_from, traffic.pin_seconds) = (Some(WARMUP), Some(options.seconds - 1.0));
     let end = Duration::from_secs_f64(WARMUP + options.seconds);
-    let mut played = Ok([0.0; 4]);
+    let mut played = Ok(Vec::new());
     let mut script = |start: Instant| {
-        played = grow_and_shrink(&cluster, start);
+        played = grow_and_shrink(&cluster, options, start, start + end);
         sleep(end.saturating_sub(start.elapsed()));
     };
     let Recording { history, .. } = stage.record(&traffic, Some(&mut script))?;
-    let [grows, grown, shrinks, shrunk] = played?;
+    let changes = played?;
 
-    let (verdicts, count) = (&mut stage.verdicts, cluster.nodes.len());
-    let times =
-        format!("grew from {count} nodes at {grows:.0} to {grown:.0} s, and shrank at {shrinks:.0} to {shrunk:.0} s");
-    verdicts.expect(shrunk < end.as_secs_f64() - 1.0, times);
+    let verdicts = &mut stage.verdicts;
+    for &Change { began, ended, nodes, groups, shares: [least, most] } in &changes {
+        let times = format!("came to {nodes} nodes and {groups} groups from {began:.0} to {ended:.0} s");
+        verdicts.expect(ended < end.as_secs_f64() - 1.0, times);
+        let is_even = 1.0 - least <= MAX_UNEVENNESS && most - 1.0 <= MAX_UNEVENNESS;
+        verdicts.expect(is_even, format!("each node held {least:.2} to {most:.2} times the mean"));
+    }
     let [searches, edits] = Stats::of(&history, 0..history.end, history.end).remove(0);
     let pinned = history.reads.iter().filter(|read| !read.trip.scheduled && read.result.is_err()).count();
     let (searches, edits) = (searches.failed(), edits.failed());
@@ -51,24 +76,33 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
     verdicts.expect(searches == 0 && edits == 0 && pinned == 0, failures);
     verdicts.expect(cluster.dead().is_empty(), format!("nodes that died: {:?}", cluster.dead()));
     verdicts.limits(&history, micros(WARMUP)..history.end, 10 * SECOND);
-    let plot = timeline::plot(stage.title("Resize", options.rate), &history, "changing", micros(grows)..micros(shrunk));
+    let changing = micros(changes[0].began)..micros(changes[1].ended);
+    let plot = timeline::plot(stage.title("Resize", options.rate), &history, "changing", changing);
     stage.save("resize.svg", plot)
 }
 
-/// The seconds at which each change began and ended.
-fn grow_and_shrink(cluster: &Cluster, start: Instant) -> Result<[f64; 4]> {
+fn grow_and_shrink(cluster: &Cluster, options: &Options, start: Instant, end: Instant) -> Result<Vec<Change>> {
+    let gateway = Node::new(cluster.nodes.iter().find_map(|node| node.url.as_ref()).context("there is no gateway")?)?;
     let change = |arguments: &[&str]| {
-        sleep(CALM);
         let began = start.elapsed().as_secs_f64();
         let status =
             cluster.command()?.args(arguments).arg("--dir").arg(&cluster.dir).stdout(Stdio::null()).status()?;
         ensure!(status.success(), "`epochal cluster {}` failed", arguments.join(" "));
-        Ok([began, start.elapsed().as_secs_f64()])
+        let groups = shares::await_groups(&gateway, end)?;
+        let ended = start.elapsed().as_secs_f64();
+        sleep(FLUSHED);
+        let nodes = Cluster::open(&cluster.dir)?.nodes;
+        let shares = shares::extremes(&gateway, groups, &Vec::from_iter(nodes.iter().map(|it| it.name.as_str())))?;
+        Ok(Change { began, ended, nodes: nodes.len(), groups: groups.count, shares })
     };
-    sleep(Duration::from_secs_f64(WARMUP));
-    let [grows, grown] = change(&["add", "--nodes", &cluster.nodes.len().to_string()])?;
-    let doubled = Cluster::open(&cluster.dir)?;
-    let added = doubled.nodes[cluster.nodes.len()..].iter().map(|node| node.name.as_str());
-    let [shrinks, shrunk] = change(&Vec::from_iter(["remove"].into_iter().chain(added)))?;
-    Ok([grows, grown, shrinks, shrunk])
+    let first = cluster.nodes.len();
+    let largest = options.grow_to.unwrap_or(2 * first);
+    let last = options.shrink_to.unwrap_or(first);
+    ensure!((first..largest).contains(&last), "only nodes that were added can be removed, and at least one must be");
+
+    sleep(Duration::from_secs_f64(WARMUP) + CALM);
+    let growth = change(&["add", "--nodes", &(largest - first).to_string()])?;
+    let grown = Cluster::open(&cluster.dir)?;
+    let leaving = grown.nodes[last..].iter().map(|node| node.name.as_str());
+    Ok(vec![growth, change(&Vec::from_iter(["remove"].into_iter().chain(leaving)))?])
 }

@@ -1,14 +1,14 @@
 //! The catalog: the indexes, their aliases and the open pins. It is the part of the state that gateways keep a copy of.
 
 mod names;
-mod splits;
+mod postings;
 
 pub(crate) use names::Link;
 pub use names::Target;
 
 use epochal_model::{Epoch, Index, IndexId};
+use postings::FormerPlaces;
 use serde::{Deserialize, Serialize};
-use splits::FormerSplits;
 use std::{sync::Arc, time::Duration};
 
 /// The indexes and pins as of some sealed epoch. It remembers deleted indexes and aliases for as long as an epoch that
@@ -33,7 +33,7 @@ pub(crate) struct Entry {
     /// Counts the changes to the rules for unknown fields.
     pub rules: u64,
     /// Oldest first.
-    pub former_splits: Vec<FormerSplits>,
+    pub former_places: Vec<FormerPlaces>,
 }
 
 impl Entry {

@@ -1,5 +1,6 @@
 //! Who is in the cluster, and who holds what.
 
+mod groups;
 mod moves;
 mod space;
 
@@ -7,22 +8,24 @@ pub use moves::Move;
 pub(crate) use moves::{Change, TALLY_AHEAD};
 
 use crate::Founding;
-use epochal_model::{Layout, Member, NodeId, Policy, ReplicaSet, Roles};
+use epochal_model::{Grouping, GroupingLayout, Layout, Member, NodeId, Policy, ReplicaSet, Roles};
 use epochal_platform::rpc::Address;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, num::NonZeroU16};
 
 /// A partition owns whole slots, and there are no more of those.
 const MOST_PARTITIONS: usize = 256;
-/// Unless told otherwise, a cluster has room to grow to this many data nodes a zone.
-const FEWEST_SETS: usize = 4;
+/// Unless told otherwise, a cluster has room to grow to this many document nodes a zone.
+const MIN_PARTITIONS: usize = 8;
+/// And to this many term nodes a zone, before it needs new groups.
+const MIN_GROUPS: usize = 4;
 
 /// The cluster's nodes and layout. A copy may be out of date; a higher `version` is newer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Roster {
     /// Grows with each change.
     pub version: u64,
-    /// Made once all the founding nodes have registered. Its sets stay the same from then on, but not their nodes.
+    /// Made once all the founding nodes have registered. Its partitions stay the same from then on, but not their nodes.
     pub layout: Option<Layout>,
     /// The replicas that are on their way from one node to another.
     pub moves: Vec<Move>,
@@ -32,6 +35,8 @@ pub struct Roster {
     pub policy: Policy,
     /// The members of the coordinator, by their place among the seeds.
     pub seats: BTreeMap<usize, NodeId>,
+    /// Whether the number of groups follows that of the term nodes.
+    chooses_groups: bool,
     nodes: Vec<Entry>,
     /// The nodes that are short of space in some set which has no majority without them. Mostly there are none.
     blocking_writes: Vec<NodeId>,
@@ -124,7 +129,7 @@ impl Roster {
         if known.is_none() && self.nodes.len() > usize::from(u16::MAX) {
             return Some("too many nodes".into());
         }
-        let zones = self.layout.as_ref()?.groups[0].iter().map(|&node| &self.member(node).zone).collect::<Vec<_>>();
+        let zones = self.layout.as_ref()?.partitions[0].iter().map(|&node| &self.member(node).zone).collect::<Vec<_>>();
         if let Some(&holder) = seat.and_then(|seat| self.seats.get(&seat)).filter(|&&holder| Some(holder) != known) {
             let holder = &self.member(holder).name;
             return Some(format!("that place among the seeds is {holder}'s; to replace it, take its name"));
@@ -181,12 +186,15 @@ impl Roster {
 
     /// Makes the layout, if as many zones as there are copies each have nodes for documents and for terms.
     pub(crate) fn lay_out(&mut self, Founding { copies, size, .. }: Founding) {
-        let partitions = self.spread(copies, size.partitions, |roles| roles.documents);
-        let groups = self.spread(copies, size.groups, |roles| roles.terms);
+        let partitions = self.spread(copies, size.partitions, MIN_PARTITIONS, |roles| roles.documents);
+        let groups = self.spread(copies, size.groups, MIN_GROUPS, |roles| roles.terms);
         match partitions.zip(groups) {
-            Some((mut partitions, groups)) => {
+            Some((mut partitions, replicas)) => {
                 partitions.truncate(MOST_PARTITIONS);
-                self.layout = Some(Layout { partitions, groups });
+                let groups = Grouping::founding(replicas.len() as u16);
+                let groupings = vec![GroupingLayout { groups, origin: size.origin, replicas }];
+                self.layout = Some(Layout { partitions, groupings });
+                self.chooses_groups = size.groups.is_none();
                 self.version += 1;
             }
             None => tracing::warn!("cannot lay the cluster out yet: exactly {copies} zones must each hold data"),
@@ -198,6 +206,7 @@ impl Roster {
         &self,
         copies: usize,
         sets: Option<NonZeroU16>,
+        min_sets: usize,
         willing: impl Fn(Roles) -> bool,
     ) -> Option<Vec<Vec<NodeId>>> {
         let mut members: Vec<_> = self.members().filter(|(_, member)| willing(member.roles)).collect();
@@ -207,7 +216,7 @@ impl Roster {
             zones.entry(&member.zone).or_default().push(node);
         }
         let largest = zones.values().map(Vec::len).max().filter(|_| zones.len() == copies)?;
-        let sets = sets.map_or(FEWEST_SETS.next_multiple_of(largest), |sets| sets.get().into());
+        let sets = sets.map_or(min_sets.next_multiple_of(largest), |sets| sets.get().into());
         Some((0..sets).map(|set| zones.values().map(|zone| zone[set % zone.len()]).collect()).collect())
     }
 }

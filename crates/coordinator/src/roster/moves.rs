@@ -163,10 +163,12 @@ impl Roster {
         self.moves = self.moves.iter().filter(wanted).copied().collect();
 
         let partitions: Vec<_> = layout.partition_ids().map(ReplicaSet::Partition).collect();
-        let groups: Vec<_> = layout.group_ids().map(ReplicaSet::Group).collect();
-        for zone in 0..layout.groups[0].len() {
+        // The groups of one grouping are alike in size and load, and those of different ones are not.
+        let groupings = layout.groupings.iter().rev().map(|it| Vec::from_iter(it.groups.ids().map(ReplicaSet::Group)));
+        let groupings = Vec::from_iter(groupings);
+        for zone in 0..layout.partitions[0].len() {
             while let Some(next) = (self.next_move(zone, &partitions, |roles| roles.documents))
-                .or_else(|| self.next_move(zone, &groups, |roles| roles.terms))
+                .or_else(|| groupings.iter().find_map(|groups| self.next_move(zone, groups, |roles| roles.terms)))
             {
                 self.moves.push(next);
             }
@@ -178,7 +180,7 @@ impl Roster {
         }
     }
 
-    fn is_fit(&self, node: NodeId) -> bool {
+    pub(super) fn is_fit(&self, node: NodeId) -> bool {
         self.entry(node).tenure == Tenure::Staying && !self.is_lost(node)
     }
 

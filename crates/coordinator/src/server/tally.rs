@@ -23,11 +23,12 @@ impl Tally {
 
     /// The newest epoch that a majority of every set holds, given each node's present life, if that is news.
     pub fn watermark_above(&mut self, known: Epoch, roster: &Roster, lives: &[u64]) -> Option<Epoch> {
-        let held = |set| self.held_by_majority(set, roster.replicas(set), lives);
-        if self.laggard.is_some_and(|set| held(set) <= known) {
+        let layout = roster.layout.as_ref()?;
+        let held = |set| self.held_by_majority(set, roster, lives);
+        if self.laggard.is_some_and(|set| !layout.is_retired(set) && held(set) <= known) {
             return None;
         }
-        let (watermark, laggard) = roster.layout.as_ref()?.sets().map(|set| (held(set), set)).min()?;
+        let (watermark, laggard) = layout.sets().map(|set| (held(set), set)).min()?;
         self.laggard = Some(laggard);
         (watermark > known).then_some(watermark)
     }
@@ -38,7 +39,10 @@ impl Tally {
         (from.number >= lives[usize::from(node.0)]).then_some(durable)
     }
 
-    pub fn held_by_majority(&self, set: ReplicaSet, replicas: &[NodeId], lives: &[u64]) -> Epoch {
+    /// A group has no part in the epochs up to its origin, so those do not wait for it.
+    pub fn held_by_majority(&self, set: ReplicaSet, roster: &Roster, lives: &[u64]) -> Epoch {
+        let replicas = roster.replicas(set);
+        let origin = roster.layout.as_ref().and_then(|layout| layout.origin_of_added(set));
         let counted = || {
             let reports = self.reports.get(&set).into_iter().flatten();
             reports
@@ -46,6 +50,6 @@ impl Tally {
                 .map(|&(_, durable)| durable)
         };
         let enough = |&epoch: &Epoch| counted().filter(|&durable| durable >= epoch).count() >= majority(replicas.len());
-        counted().filter(enough).max().unwrap_or_default()
+        counted().filter(enough).chain(origin).max().unwrap_or_default()
     }
 }

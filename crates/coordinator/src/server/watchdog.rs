@@ -72,7 +72,7 @@ impl Coordinator {
         let of_set = |set: ReplicaSet| {
             let replicas = roster.replicas(set);
             let reported = |&node| (roster.member(node).name.clone(), tally.reported(set, node, &state.lives));
-            let durable = tally.held_by_majority(set, replicas, &state.lives);
+            let durable = tally.held_by_majority(set, roster, &state.lives);
             SetProgress { set, durable: durable.max(watermark), replicas: replicas.iter().map(reported).collect() }
         };
         Progress {

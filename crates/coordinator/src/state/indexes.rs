@@ -32,19 +32,19 @@ impl State {
         if self.catalog.entries.len() >= MOST_INDEXES {
             return Err(ErrorKind::IllegalArgument.because(format!("a cluster holds at most {MOST_INDEXES} indexes")));
         }
-        let groups = self.roster.layout.as_ref().map_or(1, |layout| layout.groups.len() as u16);
         let aliases = aliases.into_iter().map(|alias| AliasChange::Add(name.clone(), alias)).collect();
         let index = Arc::new(Index {
             id: IndexId(self.last_index + 1),
             name,
             shards,
-            groups,
+            groups: self.groups_of_new_indexes(),
+            regrouping: None,
             schema,
             splits: Vec::new(),
             splits_hot_terms,
         });
         let mut catalog = Catalog::clone(&self.catalog);
-        catalog.entries.push(Entry { index, created: self.sealed, deleted: None, rules: 0, former_splits: Vec::new() });
+        catalog.entries.push(Entry { index, created: self.sealed, deleted: None, rules: 0, former_places: Vec::new() });
         catalog.change_aliases(aliases, self.sealed)?;
         self.last_index += 1;
         self.replace_catalog(catalog);
@@ -113,10 +113,10 @@ impl State {
         }
     }
 
-    pub(super) fn drop_unreadable_splits(&mut self, pinned: &BTreeSet<Epoch>) {
+    pub(super) fn drop_unreadable_places(&mut self, pinned: &BTreeSet<Epoch>) {
         for entry in 0..self.catalog.entries.len() {
-            while let Some(place) = self.catalog.entries[entry].needless_splits(self.horizon, pinned) {
-                self.prune_catalog().entries[entry].former_splits.remove(place);
+            while let Some(place) = self.catalog.entries[entry].needless_places(self.horizon, pinned) {
+                self.prune_catalog().entries[entry].former_places.remove(place);
             }
         }
     }

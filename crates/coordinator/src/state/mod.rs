@@ -6,6 +6,7 @@
 mod indexes;
 mod keys;
 mod pins;
+mod regrouping;
 mod writes;
 
 pub use keys::KEY_LIFE;
@@ -153,12 +154,14 @@ impl State {
             Arc::make_mut(&mut self.roster).release(self.horizon);
         }
 
+        self.begin_regrouping();
+
         let mut draft = Draft::default();
         let verdicts = proposals.into_iter().map(|proposal| self.judge(proposal, &mut draft)).collect();
 
         let pinned = self.pinned_epochs();
         self.drop_unreadable_aliases(&pinned);
-        self.drop_unreadable_splits(&pinned);
+        self.drop_unreadable_places(&pinned);
         let head = EpochHead {
             epoch: self.sealed,
             time: self.time(),
@@ -167,6 +170,7 @@ impl State {
             unpinned: pinned_before.difference(&pinned).copied().collect(),
             dropped: self.drop_unreadable_indexes(&pinned),
         };
+        self.retire_unreadable_groups();
         let allotments = self.allot(draft.shares);
         let indexes = draft.indexes.into_values().collect();
         self.history.push_back(Arc::new(Sealed { head, batches: draft.batches, indexes, allotments }));
@@ -196,6 +200,8 @@ impl State {
                 let epoch = self.sealed;
                 self.edit_catalog().settle_term(index, &term, below, epoch).map(|()| Outcome::Done)
             }
+            Intent::Regroup { after, count } => self.regroup(after, count),
+            Intent::SwitchGroups(index, to) => self.switch_groups(index, to),
             Intent::OpenPin { index, keep_alive, token } => self.open_pin(index.as_deref(), keep_alive, token),
             Intent::RefusePins(set) => {
                 self.pin_refusal = Some((set, self.time() + PIN_REFUSAL));

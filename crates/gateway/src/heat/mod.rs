@@ -18,7 +18,7 @@ use crate::status::ReadHealth;
 use crate::{Gateway, Shared, deadline};
 use epochal_coordinator::Intent;
 use epochal_model::{Error, IndexId, NodeState, Term};
-use futures::future::join;
+use futures::future::join3;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -64,7 +64,7 @@ impl Gateway {
             tokio::select! {
                 biased;
                 () = until(false) => {}
-                _ = join(watch::run(&self), sweep::run(&self)) => {}
+                _ = join3(watch::run(&self), sweep::run(&self), self.tend_groups()) => {}
             }
         }
     }

@@ -6,7 +6,7 @@
 use super::TIMEOUT;
 use crate::{Gateway, ReadOptions, Reader, deadline};
 use epochal_coordinator::Intent;
-use epochal_model::{Action, Error, Expect, Index, Seq, SourceFilter, Term, Write};
+use epochal_model::{Error, Index, Seq, SourceFilter, Term, Write};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -48,14 +48,7 @@ async fn sweep(gateway: &Gateway, index: &Index, term: &Term, below: Seq) -> Res
         let options = ReadOptions { min_epoch: None, pin: None, timeout: TIMEOUT };
         match gateway.read(options, |reader| holders(reader, index, term, unswept)).await?.value {
             Some((ids, oldest)) => {
-                let reissue = |id| Write {
-                    index: index.name.clone(),
-                    id: Some(id),
-                    action: Action::Reissue,
-                    if_seq: None,
-                    expect: Expect::Index,
-                    extras: None,
-                };
+                let reissue = |id| Write::reissue(&index.name, id);
                 gateway.write(ids.into_iter().map(reissue).collect(), None, TIMEOUT).await?;
                 unswept = oldest;
             }

@@ -51,7 +51,7 @@ pub(super) async fn run(gateway: &Gateway) {
 
 /// Within one group there is nothing to even out.
 fn is_watched(index: &Index) -> bool {
-    index.splits_hot_terms && index.groups > 1 && index.shards > 1
+    index.splits_hot_terms && index.groups.count > 1 && index.shards > 1
 }
 
 impl Watched {

@@ -292,20 +292,26 @@ impl Reader {
         self.catalog.aliases_at(self.epoch)
     }
 
+    pub(crate) fn has_index(&self, id: IndexId) -> bool {
+        self.catalog.indexes_at(self.epoch).any(|index| index.id == id)
+    }
+
     /// The index that the point in time was opened on, if this is one.
     pub fn pinned_index(&self) -> Option<Arc<Index>> {
         let index = self.catalog.indexes_at(self.epoch).find(|index| self.kind == Kind::Pinned(Some(index.id)));
         index.map(|index| self.as_it_was(index))
     }
 
-    /// Without the fields that were added after this epoch, and with the placements that it needs.
+    /// Without the fields that were added after this epoch, and with the groups and placements that it needs.
     fn as_it_was(&self, index: &Arc<Index>) -> Arc<Index> {
         let mut index = index.clone();
         if let Some(extent) = index.schema.extent_at(self.epoch) {
             Arc::make_mut(&mut index).schema.truncate(extent);
         }
-        if let Some(splits) = self.catalog.former_splits(index.id, self.epoch) {
-            Arc::make_mut(&mut index).splits = splits.to_vec();
+        if let Some((groups, splits)) = self.catalog.former_places(index.id, self.epoch) {
+            let index = Arc::make_mut(&mut index);
+            index.groups = groups;
+            index.splits = splits.to_vec();
         }
         index
     }

@@ -62,7 +62,7 @@ impl Gateway {
         };
         let healths = roster.members().map(|(node, _)| timeout(PATIENCE, health(roster.address(node))));
         let healths = join_all(healths.collect::<Vec<_>>());
-        let ((overviews, healths), (shards, split_terms)) =
+        let ((overviews, healths), (shards, split_terms, groups_of_indexes)) =
             join(join(gateway.coordinator.overviews(PATIENCE), healths), gateway.shards()).await;
 
         let watermark =
@@ -103,6 +103,9 @@ impl Gateway {
             let copied = healths.get(&it.to).and_then(|health| health.copied).filter(|_| !handed_over);
             MoveStatus { set: it.set, from: name(it.from), to: name(it.to), handed_over, copied }
         });
+        let groupings = Vec::from_iter(roster.layout.iter().flat_map(|layout| &layout.groupings).map(|it| it.groups));
+        let behind = groups_of_indexes.into_iter().filter(|(_, groups)| Some(groups) != groupings.last());
+        let regrouping = behind.map(|(index, _)| index).collect();
         let obstacles: BTreeSet<String> = overviews.iter().flatten().filter_map(|it| it.obstacle.clone()).collect();
         Status {
             watermark,
@@ -112,6 +115,9 @@ impl Gateway {
             obstacles: obstacles.into_iter().collect(),
             nodes: nodes.collect(),
             moves: moves.collect(),
+            groupings,
+            wanted_groups: roster.wanted_groups(),
+            regrouping,
             policy: roster.policy,
             progress: best_informed(overviews),
             shards,

@@ -2,14 +2,15 @@
 
 use super::PATIENCE;
 use crate::{Shared, heat::ReadWork};
-use epochal_model::{GroupId, Index, IndexId, ReplicaSet, ShardStatus, Split, SplitStatus};
+use epochal_model::{GroupId, Grouping, Index, IndexId, ReplicaSet, ShardStatus, Split, SplitStatus};
 use epochal_replica::{Hedge, messages::CountWritten};
 use futures::future::{join, join_all};
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::time::timeout;
 
 impl Shared {
-    pub(super) async fn shards(&self) -> (Vec<ShardStatus>, Vec<SplitStatus>) {
+    /// Also gives the groups that each index is searched in.
+    pub(super) async fn shards(&self) -> (Vec<ShardStatus>, Vec<SplitStatus>, Vec<(String, Grouping)>) {
         let Ok(Ok(view)) = timeout(PATIENCE, self.watermarks.fresh()).await else { return Default::default() };
         let (mut by_group, mut splits) = (BTreeMap::<GroupId, Vec<(&Arc<Index>, u32)>>::new(), Vec::new());
         for index in view.catalog.indexes_at(view.epoch) {
@@ -33,7 +34,8 @@ impl Shared {
         });
         let mut shards: Vec<ShardStatus> = shards.collect();
         shards.sort_by(|a, b| (&a.index, a.shard).cmp(&(&b.index, b.shard)));
-        (shards, splits)
+        let groups = view.catalog.indexes_at(view.epoch).map(|index| (index.name.clone(), index.groups));
+        (shards, splits, groups.collect())
     }
 
     async fn postings_read(&self) -> BTreeMap<(IndexId, u32), u64> {

@@ -47,6 +47,11 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
         "progress": status.progress.as_ref().map(describe_progress),
         "nodes": status.nodes.iter().map(describe_node).collect::<Json>(),
         "moves": status.moves.iter().map(describe_move).collect::<Json>(),
+        "groups": {
+            "groupings": status.groupings,
+            "wanted": status.wanted_groups,
+            "regrouping": status.regrouping,
+        },
         "policy": {"rebuild_after_ms": status.policy.rebuild_after.as_millis() as u64, "copy_rate": status.policy.copy_rate},
         "split_terms": status.split_terms.iter().map(describe_split).collect::<Json>(),
     }));

@@ -13,7 +13,7 @@ use crate::group::feeds::{Feeds, Gathered};
 use crate::messages::{PassOn, PassedOn, ReadRelayed, Refusal};
 use bytes::Bytes;
 use epochal_coordinator::{Report, Roster, majority};
-use epochal_model::{Epoch, GroupId, NodeId, PartitionId, ReplicaSet};
+use epochal_model::{Epoch, GroupId, Grouping, Layout, NodeId, PartitionId, ReplicaSet};
 use epochal_platform::rpc::Address;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
@@ -32,19 +32,29 @@ const MEMBER_PATIENCE: Duration = Duration::from_millis(100);
 pub(crate) fn relay_of(roster: &Roster, group: GroupId) -> Option<PartitionId> {
     let layout = roster.layout.as_ref()?;
     let apart = layout.replicas(ReplicaSet::Group(group)).iter().all(|&node| !roster.member(node).roles.documents);
-    (apart && layout.groups.len() >= 2 * layout.partitions.len()).then(|| place_of(roster, group).0)
+    let Seat { groups, partition, .. } = seat_of(layout, group)?;
+    (apart && usize::from(groups.count) >= 2 * layout.partitions.len()).then_some(partition)
 }
 
-/// The partition that a group is dealt to, and how many groups were dealt to it before.
-fn place_of(roster: &Roster, GroupId(group): GroupId) -> (PartitionId, usize) {
-    let partitions = roster.layout.as_ref().map_or(1, |layout| layout.partitions.len() as u16);
-    (PartitionId(group % partitions), usize::from(group / partitions))
+/// Where a group has been dealt. Each grouping is dealt out by itself.
+struct Seat {
+    groups: Grouping,
+    partition: PartitionId,
+    /// How many were dealt to that partition before.
+    place: usize,
+}
+
+fn seat_of(layout: &Layout, group: GroupId) -> Option<Seat> {
+    let groups = layout.grouping_of(ReplicaSet::Group(group))?.groups;
+    let (number, partitions) = (groups.place_of(group)?, layout.partitions.len());
+    Some(Seat { groups, partition: PartitionId((number % partitions) as u16), place: number / partitions })
 }
 
 /// One node's relaying. It costs nothing until a group asks.
 pub(crate) struct Relay {
     context: Arc<Context>,
-    blocks: Mutex<BTreeMap<PartitionId, Arc<Block>>>,
+    /// By the first of their groups.
+    blocks: Mutex<BTreeMap<GroupId, Arc<Block>>>,
     /// By member.
     bundles: Vec<Arc<Bundle>>,
 }
@@ -90,12 +100,16 @@ impl Relay {
 
     fn block_of(&self, group: GroupId) -> Option<(Arc<Block>, usize)> {
         let roster = self.context.coordinator.roster();
-        let (layout, (partition, place)) = (roster.layout.as_ref()?, place_of(&roster, group));
+        let layout = roster.layout.as_ref()?;
+        let Seat { groups, partition, place } = seat_of(layout, group)?;
+        let dealt = || groups.ids().skip(partition.0.into()).step_by(layout.partitions.len());
         let new = || {
-            let groups = layout.group_ids().filter(|&group| place_of(&roster, group).0 == partition).collect();
-            Arc::new(Block { feeds: Feeds::new(&self.context, groups).into(), recent: watch::Sender::default() })
+            let feeds = Feeds::new(&self.context, dealt().collect()).into();
+            Arc::new(Block { feeds, recent: watch::Sender::default() })
         };
-        Some((self.blocks.lock().entry(partition).or_insert_with(new).clone(), place))
+        let mut blocks = self.blocks.lock();
+        blocks.retain(|&first, _| !layout.is_retired(ReplicaSet::Group(first)));
+        Some((blocks.entry(dealt().next()?).or_insert_with(new).clone(), place))
     }
 
     pub async fn pass_on(self: Arc<Self>, PassOn(report): PassOn) -> Result<PassedOn, Refusal> {

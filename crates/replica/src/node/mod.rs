@@ -65,6 +65,7 @@ impl Replicas {
             |this, r: SampleWrites| async move { this.partition(r.partition)?.sample_writes(r).await },
         );
         rpc.serve_with(&this, |this, r: Scan| async move { this.partition(r.partition)?.scan(r).await });
+        rpc.serve_with(&this, |this, r: ListOld| async move { this.partition(r.partition)?.list_old(r).await });
         rpc.serve_with(&this, |this, ReadUsage| async move { this.usage() });
         rpc.serve_with(&this, |this, r: Unstage| async move { this.unstage(r) });
         rpc.serve_with(&this, |this, r: ReadSlice| async move { this.slice(r) });

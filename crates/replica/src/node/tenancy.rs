@@ -11,6 +11,8 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 const CHECK_IN: Duration = Duration::from_secs(3);
+/// A node with no replica sends no reports, so this is how it hears of new groups, which the watermark soon waits for.
+const IDLE_CHECK_IN: Duration = Duration::from_millis(100);
 /// A new replica has caught up when it holds all that was sealed this long ago.
 const CLOSE_BEHIND: Duration = Duration::from_millis(200);
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -40,7 +42,8 @@ impl<'a> Tenancy<'a> {
         let _checking_in = (roles.documents || roles.terms).then(|| {
             self.context.host.spawn(async move {
                 loop {
-                    tokio::join!(biased; coordinator.check_in(node, CHECK_IN), sleep(CHECK_IN));
+                    let pause = if coordinator.roster().sets_of(node).is_empty() { IDLE_CHECK_IN } else { CHECK_IN };
+                    tokio::join!(biased; coordinator.check_in(node, CHECK_IN), sleep(pause));
                 }
             })
         });
@@ -57,8 +60,8 @@ impl<'a> Tenancy<'a> {
         let (mut rosters, node) = (self.context.coordinator.rosters(), self.joined.incarnation.node);
         let mut roster = rosters.borrow_and_update().clone();
         self.open_missing(&roster, self.joined.sealed);
-        // Replicas may have moved away while the node was down.
-        let sets = roster.layout.iter().flat_map(Layout::sets);
+        // Replicas may have moved away, or been retired, while the node was down.
+        let sets = roster.layout.iter().flat_map(Layout::sets_ever);
         self.delete(sets.filter(|set| !self.running.contains_key(set)).collect()).await?;
         loop {
             if roster.is_removed(node) {
@@ -82,7 +85,9 @@ impl<'a> Tenancy<'a> {
     fn open_missing(&mut self, roster: &Roster, sealed: Epoch) {
         for set in roster.sets_of(self.joined.incarnation.node) {
             self.running.entry(set).or_insert_with(|| {
-                let life = Arc::new(Life::new(self.context, set, Joined { sealed, ..self.joined }, &self.ending));
+                let origin = roster.layout.as_ref().and_then(|layout| layout.origin_of_added(set));
+                let joined = Joined { sealed, origin: origin.unwrap_or(self.joined.origin), ..self.joined };
+                let life = Arc::new(Life::new(self.context, set, joined, &self.ending));
                 let (owned, (running, closed)) = (life.clone(), oneshot::channel());
                 let run = async move {
                     owned.run().await;

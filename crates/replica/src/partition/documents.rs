@@ -3,13 +3,13 @@
 //! A document is a row whose one term is its id. Its blob is the id, any routing, and then the source. A deleted
 //! document leaves a *tombstone*, a row with no blob, which remembers its version number for a while.
 
-use crate::messages::{Page, Wanted};
+use crate::messages::{OldDocuments, Page, Wanted};
 use bytes::Bytes;
 use epochal_model::{Change, ColumnId, Document, Epoch, LogTime, Seq, SourceFilter, Written};
 use epochal_platform::in_proportion_to;
 use epochal_source::Projection;
 use epochal_store::{ChangeWriter, Row, Snapshot};
-use std::{borrow::Cow, cell::Cell, time::Duration};
+use std::{borrow::Cow, cell::Cell, ops::Range, time::Duration};
 
 const VERSION: ColumnId = ColumnId(0);
 const EPOCH: ColumnId = ColumnId(1);
@@ -26,6 +26,8 @@ const COST: ColumnId = ColumnId(6);
 const TOMBSTONE_LIFE: Duration = Duration::from_secs(11 * 60);
 /// Costs are kept as multiples of this, so that the column takes few bits.
 const COST_STEP: u64 = 1024;
+/// Roughly, for a source of ordinary text. It tells the size of a document without reading it.
+const COST_OF_A_BYTE: usize = 64;
 const FULL_FETCH_BYTES: usize = 1 << 20;
 /// In bytes scanned: a few milliseconds. So a fetch ends soon after its read has, since the gateway asks for no more.
 const FULL_FETCH_WORK: usize = 2 << 20;
@@ -163,6 +165,28 @@ pub(super) fn scan(snapshot: &Snapshot, from: Seq, most_bytes: usize) -> Page {
         documents.extend(document);
     }
     Page { documents, next: None }
+}
+
+/// The first documents whose versions are among some seqs, until there are so many or they take about so many bytes.
+pub(super) fn list_old(snapshot: &Snapshot, seqs: Range<Seq>, max_ids: usize, max_bytes: usize) -> OldDocuments {
+    let work = Cell::new(0);
+    let mut read = reader(&SourceFilter::Nothing, &work);
+    let mut old = OldDocuments { ids: Vec::new(), next: None };
+    let mut bytes = 0;
+    for row in snapshot.rows_from(seqs.start).take_while(|row| row.seq() < seqs.end) {
+        let seq = row.seq();
+        if old.ids.len() >= max_ids || bytes > max_bytes {
+            old.next.get_or_insert(seq);
+            break;
+        }
+        // Tombstones count too, so that a long run of them does not make a slow page.
+        bytes += size_of::<Document>() + cost(&row) as usize / COST_OF_A_BYTE;
+        if let Some(document) = read(row) {
+            old.next.get_or_insert(seq);
+            old.ids.push(document.id);
+        }
+    }
+    old
 }
 
 /// Gives a row's document, unless it is a tombstone, and adds to `work` what that took.

@@ -9,9 +9,11 @@ use super::documents::{self, Stamp, Version, store, stored};
 use super::prices::{self, GroupRows};
 use crate::messages::ItemRef;
 use bytes::Bytes;
-use epochal_indexer::Indexer;
+use epochal_indexer::Indexers;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
-use epochal_model::{Action, Change, EpochHead, Error, ErrorKind, ExternalVersion, Index, Seq, Update, Written};
+use epochal_model::{
+    Action, Change, EpochHead, Error, ErrorKind, ExternalVersion, GroupId, Index, Seq, Update, Written,
+};
 use epochal_source::{Analysis, merge_metered};
 use epochal_store::{ChangeWriter, Row, Snapshot};
 use hashbrown::HashMap;
@@ -38,8 +40,8 @@ pub struct Edited {
     pub outcomes: Vec<Result<(Written, Option<Bytes>), Error>>,
     /// The changes to the partition's own store.
     pub documents: Bytes,
-    /// The changes for each group.
-    pub feeds: Vec<Bytes>,
+    /// The changes for each group that has any.
+    pub feeds: Vec<(GroupId, Bytes)>,
 }
 
 /// One epoch's writes to one index, so far.
@@ -51,7 +53,7 @@ struct Edit<'a> {
     budget: &'a mut Budget,
     group_rows: GroupRows,
     documents: ChangeWriter,
-    postings: Indexer,
+    postings: Indexers,
 }
 
 enum Effect<'a> {
@@ -80,7 +82,7 @@ impl Editor {
             budget,
             group_rows: GroupRows::new(index),
             documents,
-            postings: Indexer::new(index),
+            postings: Indexers::new(index),
         };
         let mut outcomes = Vec::with_capacity(items.len());
         for items in items.chunks(LOOKUPS) {

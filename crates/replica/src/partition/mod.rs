@@ -58,14 +58,14 @@ pub(crate) struct Partition {
 /// What applying one epoch made for others: feeds for the groups, and results for the gateways.
 struct Output {
     head: EpochHead,
-    /// By group. Those at the end that have no changes may be left out.
-    feeds: Vec<GroupChanges>,
+    /// Of the groups that have changes.
+    feeds: BTreeMap<GroupId, GroupChanges>,
     results: Vec<(ProposalId, Vec<ItemResult>)>,
 }
 
 impl Output {
-    fn changes_of(&self, GroupId(group): GroupId) -> GroupChanges {
-        self.feeds.get(usize::from(group)).cloned().unwrap_or_default()
+    fn changes_of(&self, group: GroupId) -> GroupChanges {
+        self.feeds.get(&group).cloned().unwrap_or_default()
     }
 }
 
@@ -147,7 +147,7 @@ impl Partition {
         }
         let horizon = self.digests.hold_back(head.horizon);
         self.replica.store.apply(&EpochHead { horizon, ..head.clone() }, &changes)?;
-        let postings = feeds.iter().flat_map(|(_, by_group)| by_group);
+        let postings = feeds.iter().flat_map(|(_, by_group)| by_group).map(|(_, changes)| changes);
         let made = changes.iter().map(|(_, documents)| documents).chain(postings);
         // What is replayed at a start is soon passed by the horizon, and must not keep new slices waiting.
         if self.replica.durable().is_some() {
@@ -171,12 +171,11 @@ impl Partition {
     }
 
     /// Takes each index's changes by group, and gives each group's.
-    fn sort_by_group(&self, by_index: Vec<(IndexId, Vec<Bytes>)>) -> Vec<GroupChanges> {
-        let groups = by_index.iter().map(|(_, by_group)| by_group.len()).max().unwrap_or(0);
-        let mut feeds = vec![GroupChanges::default(); groups];
+    fn sort_by_group(&self, by_index: Vec<(IndexId, Vec<(GroupId, Bytes)>)>) -> BTreeMap<GroupId, GroupChanges> {
+        let mut feeds = BTreeMap::<GroupId, GroupChanges>::new();
         for (index, by_group) in by_index {
-            for (feed, changes) in feeds.iter_mut().zip(by_group).filter(|(_, changes)| !changes.is_empty()) {
-                feed.push(index, self.replica.host.expose(changes));
+            for (group, changes) in by_group {
+                feeds.entry(group).or_default().push(index, self.replica.host.expose(changes));
             }
         }
         feeds
@@ -255,6 +254,16 @@ impl Partition {
         Ok(self.replica.store.read(|| documents::fetch(&snapshot, &request.wanted, &request.filter))?)
     }
 
+    pub async fn list_old(
+        &self,
+        ListOld { index, epoch, seqs, max_ids, .. }: ListOld,
+    ) -> Result<OldDocuments, Refusal> {
+        let (snapshot, host) = (self.snapshot(index, epoch).await?, &self.replica.host);
+        let max_bytes = host.limit(PAGE_BYTES);
+        let store = self.replica.store.clone();
+        Ok(host.blocking(move || store.read(|| documents::list_old(&snapshot, seqs, max_ids, max_bytes))).await?)
+    }
+
     pub async fn scan(&self, Scan { index, epoch, from, .. }: Scan) -> Result<Page, Refusal> {
         let (snapshot, host) = (self.snapshot(index, epoch).await?, &self.replica.host);
         // A whole index is not likely to be in memory.
@@ -264,7 +273,9 @@ impl Partition {
     }
 }
 
-fn digest_of(documents: &[(IndexId, Bytes)], feeds: &[GroupChanges]) -> u64 {
+fn digest_of(documents: &[(IndexId, Bytes)], feeds: &BTreeMap<GroupId, GroupChanges>) -> u64 {
     let digest = documents.iter().fold(0, |digest, (_, changes)| xxh3_64_with_seed(changes, digest));
-    feeds.iter().fold(digest, |digest, feed| xxh3_64_with_seed(&feed.checksum.to_le_bytes(), digest))
+    feeds.iter().fold(digest, |digest, (group, feed)| {
+        xxh3_64_with_seed(&feed.checksum.to_le_bytes(), digest ^ u64::from(group.0))
+    })
 }

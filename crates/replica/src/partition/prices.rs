@@ -23,7 +23,8 @@ const COLUMN_PLACE: usize = 10;
 
 /// Prices the rows of one epoch and index.
 pub(super) struct GroupRows {
-    groups: usize,
+    /// How many it is searched in, and how many are being filled.
+    groups: [usize; 2],
     rows: usize,
     /// By [`ColumnId`], whether some row has a value there.
     is_used: Vec<bool>,
@@ -42,12 +43,13 @@ pub(super) struct Quote {
 
 impl GroupRows {
     pub fn new(index: &Index) -> GroupRows {
-        GroupRows { groups: index.groups.into(), rows: 0, is_used: Vec::new(), columns: 0 }
+        let groups = [index.groups.count, index.regrouping.map_or(0, |it| it.to.count)].map(usize::from);
+        GroupRows { groups, rows: 0, is_used: Vec::new(), columns: 0 }
     }
 
     /// A version has a row, with all of its covered values, in each group that has its id or one of its terms.
     pub fn quote(&self, analysis: &Analysis) -> Quote {
-        let rows = self.groups.min(1 + analysis.term_count());
+        let rows = self.groups.iter().map(|&groups| groups.min(1 + analysis.term_count())).sum::<usize>();
         let mut row_cost = 0;
         let mut new_columns = 0;
         let mut last = None;

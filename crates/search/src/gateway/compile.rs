@@ -106,7 +106,7 @@ impl Compiler<'_> {
     fn compile(mut self, query: &Query, is_scored: bool) -> Result<(Compiled, Vec<TermRange>), Error> {
         let (mut condition, score) = self.query(query, is_scored.then_some(1.0), 0)?;
         if condition.cover(&|_| 1).is_none() {
-            let shards = 0..self.index.shards.min(self.index.groups.into());
+            let shards = 0..self.index.shards.min(self.index.groups.count.into());
             let pieces = shards.map(|shard| (Place::Whole(self.index.group_of_shard(shard)), Term::every_document()));
             condition = Condition::all([self.disjoint_lists(pieces), condition]);
         }

@@ -40,7 +40,7 @@ impl<G: Groups> Searcher<'_, G> {
     /// The terms in a range that some document has.
     pub(super) async fn expand(&self, range: &TermRange) -> Result<Vec<Term>, Error> {
         let found = AtomicUsize::new(0);
-        let shards = 0..self.index.shards.min(self.index.groups.into());
+        let shards = 0..self.index.shards.min(self.index.groups.count.into());
         let each = shards.map(|shard| self.expand_in(range, self.index.group_of_shard(shard), &found));
         Ok(try_join_all(each).await?.concat())
     }

@@ -5,8 +5,8 @@ use crate::{Answer, Estimates, Groups, Limits, Peers, Step, answer, holders, sea
 use bytes::Bytes;
 use epochal_indexer::Indexer;
 use epochal_model::{
-    Account, Epoch, EpochHead, Error, FieldKind, Found, GroupId, Hit, Index, IndexId, LogTime, Placement, Schema,
-    Search, Seq, Term, Value,
+    Account, Epoch, EpochHead, Error, FieldKind, Found, GroupId, Grouping, Hit, Index, IndexId, LogTime, Placement,
+    Schema, Search, Seq, Term, Value,
 };
 use epochal_platform::Task;
 use epochal_platform::sim::World;
@@ -58,7 +58,8 @@ impl Cluster {
             id: IndexId(3),
             name: "things".into(),
             shards,
-            groups,
+            groups: Grouping::founding(groups),
+            regrouping: None,
             schema,
             splits: Vec::new(),
             splits_hot_terms: true,

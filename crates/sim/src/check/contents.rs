@@ -66,9 +66,11 @@ fn check_fate(request: &Request, attempts: &[(usize, &Call)], witnesses: &Witnes
 fn replay(history: &History, witnesses: &Witnesses, reissues: &Reissues, seals: &Seals) -> Results {
     let mut parts = Vec::from_iter(witnesses);
     parts.sort_by_key(|(_, witness)| (witness.epoch, witness.seq));
+    let mut newest_groups = 0;
     let reads = history.calls.iter().enumerate().filter_map(|(number, call)| match (&call.question, call.answer()?) {
         (Question::Read { lookup, pin, .. }, Answer::Read(read)) if lookup.index == MAIN_INDEX => {
             note_splits(&read.value, pin.is_some());
+            note_groups(&read.value, pin.is_some(), &mut newest_groups);
             Some((number, lookup, read))
         }
         _ => None,
@@ -117,6 +119,23 @@ fn note_splits(Seen { index, found, .. }: &Seen, is_pinned: bool) {
         if is_pinned && split.unsettled() > 0 {
             tracing::debug!("checked a pinned search among unsettled terms");
         }
+    }
+}
+
+/// `newest` is the first of the newest groups that any earlier read was made in.
+fn note_groups(Seen { index, found, .. }: &Seen, is_pinned: bool, newest: &mut u16) {
+    *newest = index.groups.first.max(*newest);
+    if found.is_none() {
+        return;
+    }
+    if index.regrouping.is_some() {
+        tracing::debug!("checked a search while other groups were filled");
+    }
+    if index.groups.first > 0 {
+        tracing::debug!("checked a search in new groups");
+    }
+    if is_pinned && index.groups.first < *newest {
+        tracing::debug!("checked a pinned search in groups that had been left");
     }
 }
 

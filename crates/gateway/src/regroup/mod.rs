@@ -1,0 +1,29 @@
+//! Changes the number of groups when the term nodes can no longer share them evenly.
+//!
+//! [`Grouping`](epochal_model::Grouping) tells how that works. The gateway that tends hot terms does this too, and as there, no harm comes of
+//! two doing it or none: each step is one proposal, and the catalog says what is unfinished.
+//!
+//! - [`watch`] decides when to begin.
+//! - [`fill`] reissues each index's documents into the new groups, and has its searches switched to them.
+
+mod fill;
+mod watch;
+
+use crate::{Gateway, deadline, no_majority};
+use epochal_coordinator::Intent;
+use epochal_model::Error;
+use std::time::Duration;
+
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Gateway {
+    /// Begins to share all indexes among so many new groups. It is refused while an earlier change is under way.
+    pub async fn regroup(&self, count: u16) -> Result<(), Error> {
+        let after = self.0.coordinator.roster().layout.as_ref().ok_or_else(no_majority)?.newest().groups;
+        self.0.decide(Intent::Regroup { after, count }, deadline(TIMEOUT)).await.map(drop)
+    }
+
+    pub(crate) async fn tend_groups(&self) {
+        futures::future::join(watch::run(self), fill::run(self)).await;
+    }
+}

@@ -1,0 +1,69 @@
+//! How evenly the nodes share the data, once nothing is being moved or regrouped.
+
+use anyhow::{Context, Result, anyhow, bail};
+use referee::http::{Node, Request};
+use serde::Deserialize;
+use std::collections::BTreeMap;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+const PATIENCE: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(500);
+
+#[derive(Deserialize)]
+struct Status {
+    groups: Groups,
+}
+
+#[derive(Deserialize)]
+struct Groups {
+    groupings: Vec<Grouping>,
+    wanted: Option<u16>,
+    regrouping: Vec<String>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+pub struct Grouping {
+    first: u16,
+    pub count: u16,
+}
+
+/// Waits until every index is searched in groups that suit the nodes.
+pub fn await_groups(gateway: &Node, deadline: Instant) -> Result<Grouping> {
+    while Instant::now() < deadline {
+        let Status { groups } = serde_json::from_str(&get(gateway, "/_epochal/status")?)?;
+        if groups.wanted.is_none() && groups.regrouping.is_empty() {
+            return groups.groupings.last().copied().context("the cluster has no groups");
+        }
+        sleep(POLL);
+    }
+    bail!("the groups are still changing")
+}
+
+/// The least and the most that a node holds, over the mean. It counts the live bytes of segments, and not older groups,
+/// which only a point in time still needs.
+pub fn extremes(gateway: &Node, groups: Grouping, nodes: &[&str]) -> Result<[f64; 2]> {
+    let mut bytes = BTreeMap::from_iter(nodes.iter().map(|&node| (node, 0.0)));
+    for line in get(gateway, "/metrics")?.lines() {
+        let Some((name, rest)) = line.split_once('{') else { continue };
+        let sign = match name {
+            "epochal_store_segment_bytes" => 1.0,
+            "epochal_store_garbage_bytes" => -1.0,
+            _ => continue,
+        };
+        let label = |name: &str| rest.split_once(&format!("{name}=\""))?.1.split('"').next();
+        let (set, node) = label("set").zip(label("node")).context("a store's metric lacks a label")?;
+        let group = set.strip_prefix("group-").map(str::parse::<u16>).transpose()?;
+        if let Some(held) = bytes.get_mut(node).filter(|_| group.is_none_or(|group| group >= groups.first)) {
+            *held += sign * rest.rsplit(' ').next().unwrap_or_default().parse::<f64>()?;
+        }
+    }
+    let mean = bytes.values().sum::<f64>() / bytes.len() as f64;
+    Ok([f64::min, f64::max].map(|pick| bytes.values().copied().reduce(pick).unwrap_or(0.0) / mean))
+}
+
+fn get(gateway: &Node, path: &str) -> Result<String> {
+    let response =
+        gateway.call(&Request::new("GET", path, ""), PATIENCE).map_err(|failure| anyhow!("{path}: {failure:?}"))?;
+    Ok(String::from_utf8(response.body)?)
+}
