@@ -50,6 +50,19 @@ pub fn stdout(output: Output) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+/// Copies a directory, with all that is below it.
+pub fn copy_files(from: &Path, to: &Path) {
+    fs::create_dir_all(to).unwrap();
+    for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
+        let copy = to.join(entry.file_name());
+        if entry.path().is_dir() {
+            copy_files(&entry.path(), &copy);
+        } else {
+            fs::copy(entry.path(), copy).unwrap();
+        }
+    }
+}
+
 /// A child that is asked to stop when the test ends, however that happens.
 pub struct Stopping(pub Child);
 
@@ -78,7 +91,22 @@ pub struct Server {
 impl Server {
     /// Returns once it serves.
     pub fn start() -> Server {
-        let (ports, dir) = (Ports::claim(), TempDir::new().unwrap());
+        Server::start_in(TempDir::new().unwrap())
+    }
+
+    /// The same, on a copy of a data directory.
+    pub fn start_from(data: &Path) -> Server {
+        let dir = TempDir::new().unwrap();
+        copy_files(data, &dir.path().join("data"));
+        Server::start_in(dir)
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.dir.path().join("data")
+    }
+
+    fn start_in(dir: TempDir) -> Server {
+        let ports = Ports::claim();
         let mut server = Server { process: Server::spawn(&ports, dir.path()), ports, dir };
         server.wait_serving();
         server
@@ -110,7 +138,7 @@ impl Server {
         });
     }
 
-    fn kill(&mut self) {
+    pub fn kill(&mut self) {
         let _ = self.process.kill();
         let _ = self.process.wait();
     }

@@ -4,6 +4,7 @@
 mod harness;
 
 mod backup;
+mod formats;
 mod import;
 mod lost_disks;
 mod observe;

@@ -1,0 +1,72 @@
+//! A data directory that an earlier build wrote is still read.
+//!
+//! If this fails, the format has changed. Either undo that, or raise `DATA_FORMAT` and write a directory of the new format:
+//!
+//! ```text
+//! cargo test -p epochal --test operators -- --ignored write_a_directory_of_the_present_format
+//! ```
+
+use crate::harness::{Server, copy_files, wait_until};
+use serde_json::{Value, json};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+/// These are in segments, and the others only in the logs.
+const FLUSHED: Range<u64> = 0..300;
+const LOGGED: Range<u64> = 300..320;
+/// One of each.
+const DELETED: [u64; 2] = [7, 301];
+
+fn fixture() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/5")
+}
+
+fn listing(number: u64) -> Value {
+    let colour = ["red", "green", "blue"][number as usize % 3];
+    json!({"title": format!("{colour} lamp number {number}"), "colour": colour, "price": number})
+}
+
+#[test]
+fn a_directory_of_the_present_format_is_searched_and_written_to() {
+    let server = Server::start_from(&fixture());
+    let client = server.client();
+    let red_prices = || {
+        let search = json!({"query": {"match": {"title": "red"}}, "sort": ["price"], "size": 500});
+        let found = client.post("/current/_search", search).ok();
+        Vec::from_iter(
+            found["hits"]["hits"].as_array().unwrap().iter().map(|hit| hit["_source"]["price"].as_u64().unwrap()),
+        )
+    };
+    let expected = Vec::from_iter((FLUSHED.start..LOGGED.end).step_by(3));
+    assert_eq!(red_prices(), expected);
+    assert_eq!(client.get("/shop/_count").ok()["count"], LOGGED.end - DELETED.len() as u64);
+    assert_eq!(client.get("/shop/_doc/5").ok()["_source"], listing(5));
+    for number in DELETED {
+        client.get(&format!("/shop/_doc/{number}")).expect(404);
+    }
+
+    assert_eq!(client.put("/shop/_doc/0", listing(1)).ok()["_version"], 2);
+    assert_eq!(red_prices(), expected[1..]);
+}
+
+#[test]
+#[ignore = "it writes the fixture"]
+fn write_a_directory_of_the_present_format() {
+    let mut server = Server::start();
+    let client = server.client();
+    let properties = json!({"title": {"type": "text"}, "colour": {"type": "keyword"}, "price": {"type": "long"}});
+    client.put("/shop", json!({"mappings": {"properties": properties}, "aliases": {"current": {}}})).ok();
+    let write = |numbers: Range<u64>, deleted: u64| {
+        let lines = numbers.flat_map(|number| [json!({"index": {"_id": number.to_string()}}), listing(number)]);
+        assert_eq!(client.post_lines("/shop/_bulk", lines).ok()["errors"], false);
+        client.delete(&format!("/shop/_doc/{deleted}")).ok();
+    };
+    write(FLUSHED, DELETED[0]);
+    let is_flushed = |set: &str| server.data().join(set).join("store/manifest").exists();
+    wait_until("both stores have a checkpoint", || is_flushed("partition-0") && is_flushed("group-0"));
+    write(LOGGED, DELETED[1]);
+    server.kill();
+
+    let _ = std::fs::remove_dir_all(fixture());
+    copy_files(&server.data(), &fixture());
+}
