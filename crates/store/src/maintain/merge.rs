@@ -10,6 +10,11 @@ use epochal_model::IndexId;
 use std::io;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
+/// A commit saves the whole checkpoint, which lists every table. If each merge had its own, the work would grow with the
+/// square of their number. So small merges share one, up to this many bytes and this many merges.
+const MAX_BATCH_BYTES: u64 = 8 << 20;
+const MAX_BATCH_MERGES: usize = 256;
+
 /// Neighbouring segments that one lane is merging, with the rows to leave out.
 pub(super) struct Claim {
     store: Arc<Shared>,
@@ -20,22 +25,36 @@ pub(super) struct Claim {
 }
 
 impl Claim {
-    pub(super) fn next(store: &Arc<Shared>) -> Option<Claim> {
+    /// One merge of any size, or several small ones, each in another table.
+    pub(super) fn next(store: &Arc<Shared>) -> Option<Vec<Claim>> {
         let mut claimed = store.maintenance.claimed.lock();
         let checkpoint = store.state.read().checkpoint.clone();
         let is_tight = store.maintenance.is_tight.load(Relaxed);
-        checkpoint.tables.iter().find_map(|(&index, segments)| {
+        let mut batch = Vec::new();
+        let mut bytes = 0;
+        for (&index, segments) in &checkpoint.tables {
             let candidate = |it: &Settled| Candidate { claimed: claimed.contains(&it.segment.id), ..Candidate::of(it) };
             let table: Vec<Candidate> = segments.iter().map(candidate).collect();
-            let sources = segments[store.policy().choose(&table, is_tight)?].to_vec();
+            let Some(chosen) = store.policy().choose(&table, is_tight) else { continue };
+            let sources = segments[chosen].to_vec();
+            bytes += sources.iter().map(|source| source.segment.bytes()).sum::<u64>();
+            if !batch.is_empty() && (bytes > MAX_BATCH_BYTES || batch.len() == MAX_BATCH_MERGES) {
+                break;
+            }
             claimed.extend(sources.iter().map(|source| source.segment.id));
-            Some(Claim { store: store.clone(), index, sources, max_segments: store.policy().max_segments(&table) })
-        })
+            batch.push(Claim {
+                store: store.clone(),
+                index,
+                sources,
+                max_segments: store.policy().max_segments(&table),
+            });
+        }
+        (!batch.is_empty()).then_some(batch)
     }
 
     /// Whether the disk has room for the result, and a quarter more. A merge can wait, but a log that finds no room
     /// takes the node out of action.
-    pub(super) fn fits(&self) -> io::Result<bool> {
+    fn fits(&self) -> io::Result<bool> {
         let live_bytes = |Settled { segment, dead, .. }: &Settled| {
             segment.bytes() as f64 * (1.0 - f64::from(dead.len()) / f64::from(segment.rows.len().max(1)))
         };
@@ -45,6 +64,9 @@ impl Claim {
     }
 }
 
+/// A claim, and the segment that has been made of it.
+type Merged = (Claim, Arc<Segment>);
+
 impl Drop for Claim {
     fn drop(&mut self) {
         let mut claimed = self.store.maintenance.claimed.lock();
@@ -53,7 +75,19 @@ impl Drop for Claim {
 }
 
 impl Shared {
-    pub(super) fn merge(&self, claim: Claim) -> io::Result<(Claim, Arc<Segment>)> {
+    /// Stops at the first merge that the disk has no room for.
+    pub(super) fn merge_all(&self, batch: Vec<Claim>) -> io::Result<Vec<Merged>> {
+        let mut merged = Vec::new();
+        for claim in batch {
+            if !claim.fits()? {
+                break;
+            }
+            merged.push(self.merge(claim)?);
+        }
+        Ok(merged)
+    }
+
+    fn merge(&self, claim: Claim) -> io::Result<Merged> {
         let segments = || self.state.read().checkpoint.tables.get(&claim.index).map_or(0, Vec::len);
         let leisure = || self.policy().leisure_with(segments(), claim.max_segments);
         let breaks = Breaks::new(&self.host, &self.maintenance.closed, &leisure);
@@ -69,28 +103,34 @@ impl Shared {
         Ok((claim, merged))
     }
 
-    pub(super) fn commit_merge(&self, (claim, merged): (Claim, Arc<Segment>)) -> io::Result<()> {
+    pub(super) fn commit_merges(&self, batch: Vec<Merged>) -> io::Result<()> {
         let (manifest, mut checkpoint) = self.begin_commit();
-        let is_first = |settled: &Settled| settled.segment.id == claim.sources[0].segment.id;
-        let table = checkpoint.tables.get_mut(&claim.index);
-        let Some((start, table)) = table.and_then(|table| Some((table.iter().position(is_first)?, table))) else {
-            // The index was dropped meanwhile.
-            return segment::file_names(merged.id).iter().try_for_each(|name| self.dir.remove(name));
-        };
-        let (mut handovers, mut dead, mut first_row) = (Vec::new(), RowSet::default(), 0);
-        for (source, now) in claim.sources.iter().zip(&table[start..]) {
-            let mut handover = Handover::new(&source.dead, first_row);
-            handover.settled(&now.dead, &mut dead);
-            handovers.push(handover);
-            first_row += source.segment.rows.len() - source.dead.len();
+        let mut handovers = Vec::new();
+        for (claim, merged) in &batch {
+            let is_first = |settled: &Settled| settled.segment.id == claim.sources[0].segment.id;
+            let table = checkpoint.tables.get_mut(&claim.index);
+            let Some((start, table)) = table.and_then(|table| Some((table.iter().position(is_first)?, table))) else {
+                // The index was dropped meanwhile.
+                segment::file_names(merged.id).iter().try_for_each(|name| self.dir.remove(name))?;
+                continue;
+            };
+            let mut dead = RowSet::default();
+            let mut first_row = 0;
+            for (source, now) in claim.sources.iter().zip(&table[start..]) {
+                let mut handover = Handover::new(&source.dead, first_row);
+                handover.settled(&now.dead, &mut dead);
+                handovers.push((handover, &source.segment, merged));
+                first_row += source.segment.rows.len() - source.dead.len();
+            }
+            let settled = Settled::new(merged.clone(), Arc::new(dead), checkpoint.epoch);
+            table.splice(start..start + claim.sources.len(), [settled]);
         }
-        table.splice(
-            start..start + claim.sources.len(),
-            [Settled::new(merged.clone(), Arc::new(dead), checkpoint.epoch)],
-        );
+        if handovers.is_empty() {
+            return Ok(());
+        }
         self.commit(manifest, checkpoint, None, || {
-            for (handover, source) in handovers.iter_mut().zip(&claim.sources) {
-                handover.catch_up(&source.segment.deaths, &merged);
+            for (handover, source, merged) in &mut handovers {
+                handover.catch_up(&source.deaths, merged);
             }
         })
     }

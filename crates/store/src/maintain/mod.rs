@@ -96,9 +96,9 @@ impl Store {
 
     async fn merge_in(&self, lane: &Lane) -> io::Result<Infallible> {
         loop {
-            let write = |store: &Shared, claim: Claim| claim.fits()?.then(|| store.merge(claim)).transpose();
-            let commit = |store: &Shared, merged: Option<_>| merged.map(|it| store.commit_merge(it)).transpose();
-            if self.run(lane, || Claim::next(&self.0), |_| false, write, commit).await?.is_none() {
+            let commit =
+                |store: &Shared, merged: Vec<_>| (!merged.is_empty()).then(|| store.commit_merges(merged)).transpose();
+            if self.run(lane, || Claim::next(&self.0), |_| false, Shared::merge_all, commit).await?.is_none() {
                 tracing::debug!("a merge is put off for want of room");
                 tokio::time::sleep(WAIT_FOR_ROOM).await;
             }
