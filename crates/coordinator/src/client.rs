@@ -78,13 +78,18 @@ impl Client {
         self.roster.send_if_modified(|known| {
             let newer = roster.version > known.version;
             if newer {
-                for (member, seat) in self.members.iter().zip(0..) {
+                for (member, seat) in self.members.iter().zip(0..).filter(|_| !self.is_the_only_member()) {
                     roster.seats.get(&seat).inspect(|&&node| self.rpc.point(member, roster.address(node)));
                 }
                 *known = roster;
             }
             newer
         });
+    }
+
+    /// Then nobody can have replaced it, and another address in the roster is just the one that it had at its last start.
+    fn is_the_only_member(&self) -> bool {
+        matches!(&self.members[..], [only] if self.rpc.resolve(only) == *self.rpc.address())
     }
 
     /// The newest epoch known to be sealed. It tells a replica that hears nothing whether it is missing something.
