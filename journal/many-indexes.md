@@ -27,3 +27,14 @@ They stayed under 34,000 maps, and none failed. But the writes grew slower, and 
 
 By the code, each merge saves the whole checkpoint, which lists every segment of every index. So a flush of N indexes is followed by
 work that grows with N squared, and segments pile up.
+
+Small merges now share a commit, up to 256 of them (`store/maintain/merge.rs`). In the same run every write and search then
+succeeded, and the last round was as quick as the first, with 1.4 GB of memory in each node. The machine's load was about 130 that time, so
+the two runs are not strictly alike.
+
+## What is not done
+
+**10,000 indexes that are all written every 20 s are still too many for three nodes.** No node failed or passed 34,000 maps, but each took
+4 to 6 GB, and after two minutes 23 of 40 bulks failed with a 503 or 504. We did not find out why. The likely cause is that every flush makes two
+files for each index in each of 12 replicas, which one file for a flush's small segments would cure. Nothing refuses that many
+indexes beforehand.

@@ -56,7 +56,8 @@ at the epoch that it lists, and gives way when a whole batch fails.
 
 After that, seeds 2000000000 to 2000000399 passed. They switched an index 24,159 times, and checked 67,742 searches made while other
 groups were being filled and 10,957 pinned ones in groups that had been left. One check does not apply to these seeds, as it does
-not to those with moves: that a node which returns keeps every store it had.
+not to those with moves: that a node which returns keeps every store it had. A planted bug, which had the new groups replace
+versions that they never had, failed all of the first 8 seeds.
 
 ## From 3 nodes to 24, and back to 6
 
