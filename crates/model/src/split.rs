@@ -38,7 +38,7 @@ pub struct Mark(u8);
 impl Mark {
     /// Each row has room for all that are in use, so there are few.
     pub(crate) fn all() -> impl Iterator<Item = Mark> {
-        (0..16).map(Mark)
+        (0..32).map(Mark)
     }
 
     /// The number that has just this bit.

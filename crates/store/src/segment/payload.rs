@@ -23,7 +23,7 @@ use std::ops::Range;
 
 pub const SIGNATURE_PLANES: usize = u64::BITS as usize;
 /// The hottest terms are split first, and so have the lowest marks.
-const MAX_MARK_PLANES: usize = 16;
+const MAX_MARK_PLANES: usize = 32;
 /// A shorter list has its rows read in little more time than its planes would take to find.
 pub const MIN_LONG_POSTINGS: usize = 1024;
 /// A term that is in fewer than one of so many rows has so few postings, even in a table of hundreds of millions, that a
