@@ -300,6 +300,8 @@ pub struct StepReply {
     pub answer: Result<Answer, Error>,
     /// Where its time went.
     pub timing: Timing,
+    /// For how long it ran, together with all the steps that it asked for.
+    pub work: Duration,
 }
 
 /// Asks how many postings have been written to each of some shards.

@@ -266,6 +266,11 @@ impl Reader {
         self.attempt.timeline.timing()
     }
 
+    /// For how long its steps have run on replicas, all together.
+    pub fn work(&self) -> Duration {
+        self.attempt.timeline.work()
+    }
+
     /// Lets others go first, after about so many milliseconds of computing. Enough of that makes the read a long one.
     pub async fn give_way(&self, millis: u32) -> Result<(), Error> {
         self.attempt.turn.step(millis).await?;
@@ -461,7 +466,8 @@ impl Groups for IndexAtEpoch<'_> {
                 false => Hedge::Soon,
             };
             let reply = self.reader.gateway.routes.run_step(&mut request, hedge).await;
-            let StepReply { answer, timing } = reply.ok_or_else(|| self.reader.outlive())?;
+            let StepReply { answer, timing, work } = reply.ok_or_else(|| self.reader.outlive())?;
+            timeline.add_work(work);
             self.reader.gateway.work.note_step(self.index, group, &timing);
             timeline.extend(mark, if is_long { timing.fill(Phase::GatewayQueue, began.elapsed()) } else { timing });
             match answer {

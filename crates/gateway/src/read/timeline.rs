@@ -58,6 +58,8 @@ pub(crate) struct Timeline {
 struct State {
     /// Of the critical path, up to the end of the last call.
     timing: Timing,
+    /// Of all its steps, on the critical path or not.
+    work: Duration,
     is_search: bool,
     /// Those that ended after the search had become slow.
     plans: Vec<String>,
@@ -101,6 +103,14 @@ impl Timeline {
                 state.plans.push(plan.to_string().chars().take(MAX_PLAN_CHARS).collect());
             }
         }
+    }
+
+    pub fn add_work(&self, work: Duration) {
+        self.state.lock().work += work;
+    }
+
+    pub fn work(&self) -> Duration {
+        self.state.lock().work
     }
 
     pub fn timing(&self) -> Timing {

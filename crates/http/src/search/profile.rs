@@ -40,6 +40,7 @@ impl Searcher<'_> {
             "postings_scanned": postings_scanned,
             "postings_moved": postings_moved,
             "documents_checked": documents_checked,
+            "work_in_micros": self.reader.work().as_micros() as u64,
             "time_in_micros": Json::from_iter(micros),
             "shards": Vec::from_iter(shards.into_iter().map(shard)),
         }))

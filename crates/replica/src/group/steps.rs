@@ -57,7 +57,7 @@ pub(crate) async fn run_step(
     if state.slot.is_some() {
         scheduler.note_work(class, state.ran);
     }
-    Ok(StepReply { answer: answer?, timing: state.timing })
+    Ok(StepReply { answer: answer?, timing: state.timing, work: state.ran + state.others_ran })
 }
 
 /// One step on its way.
@@ -82,6 +82,8 @@ struct State<'a> {
     due: Instant,
     /// For how long it has run here. Its timing has the work of its ranges too.
     ran: Duration,
+    /// For how long the steps that it asked for have run, all together.
+    others_ran: Duration,
     /// The steps that it is waiting for.
     asked: usize,
     timing: Timing,
@@ -90,7 +92,15 @@ struct State<'a> {
 
 impl State<'_> {
     fn new(now: Instant) -> Self {
-        State { slot: None, due: now, ran: Duration::ZERO, asked: 0, timing: Timing::default(), phase_began: now }
+        State {
+            slot: None,
+            due: now,
+            ran: Duration::ZERO,
+            others_ran: Duration::ZERO,
+            asked: 0,
+            timing: Timing::default(),
+            phase_began: now,
+        }
     }
 
     /// Puts the time since the last phase down to this one, and tells how long that was.
@@ -197,12 +207,12 @@ impl Running<'_> {
         silent_nodes.iter().for_each(|&node| self.routes.shun(ReplicaSet::Group(group), node));
         let time_left = self.deadline.left();
         let mut request = RunStep { group, index, epoch, step, time_left, is_long, insistence, silent_nodes };
-        let StepReply { answer, timing } = self.routes.run_step(&mut request, hedge).await.unwrap_or_else(|| {
+        let reply = self.routes.run_step(&mut request, hedge).await.unwrap_or_else(|| {
             self.is_collected.store(true, Relaxed);
             let error = ErrorKind::Unavailable.because(format!("group {} has collected epoch {epoch}", group.0));
-            StepReply { answer: Err(error), timing: Timing::default() }
+            StepReply { answer: Err(error), timing: Timing::default(), work: Duration::ZERO }
         });
-        StepReply { answer, timing: if is_range { timing } else { timing.of_probe() } }
+        StepReply { timing: if is_range { reply.timing } else { reply.timing.of_probe() }, ..reply }
     }
 }
 
@@ -218,10 +228,11 @@ impl Peers for Running<'_> {
             }
             state.asked += 1;
         }
-        let StepReply { answer, timing } = self.send(group, step).await;
+        let StepReply { answer, timing, work } = self.send(group, step).await;
         let is_last = {
             let mut state = self.state.lock();
             state.asked -= 1;
+            state.others_ran += work;
             if state.asked == 0 || answer.is_err() {
                 state.end_asking(timing);
             }

@@ -31,9 +31,9 @@ impl Routes {
             // Where all are busy, even pings are late, and a second copy would take the place of another search.
             let hedge = if may_spill { hedge } else { Hedge::IfSilent };
             match self.ask_unless_busy(set, &*request, hedge, || async {}).await {
-                Ok((StepReply { answer, mut timing }, sent)) => {
+                Ok((StepReply { answer, mut timing, work }, sent)) => {
                     timing.add(Phase::Retries, sent - began);
-                    return Some(StepReply { answer, timing: timing.fill(Phase::Network, began.elapsed()) });
+                    return Some(StepReply { answer, timing: timing.fill(Phase::Network, began.elapsed()), work });
                 }
                 Err(Refusal::Busy(_)) if may_spill => declined += 1,
                 Err(Refusal::Busy(_)) => {
@@ -72,5 +72,5 @@ fn overloaded(GroupId(group): GroupId, began: Instant) -> StepReply {
     let reason =
         format!("group-{group}, which has a term of this search, is being sent more than it can do; slow down");
     let timing = Timing::default().fill(Phase::Retries, began.elapsed());
-    StepReply { answer: Err(ErrorKind::Overloaded.because(reason)), timing }
+    StepReply { answer: Err(ErrorKind::Overloaded.because(reason)), timing, work: Duration::ZERO }
 }

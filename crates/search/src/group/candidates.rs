@@ -186,15 +186,6 @@ pub fn places_where(flags: &[bool], wanted: bool) -> Vec<u32> {
     places
 }
 
-impl Values<bool> {
-    pub fn any(&self) -> bool {
-        match self {
-            Values::Same(value) => *value,
-            Values::Each(values) => values.contains(&true),
-        }
-    }
-}
-
 impl<T: Copy> Values<T> {
     #[inline]
     pub fn get(&self, place: usize) -> T {
@@ -221,6 +212,13 @@ impl<T: Copy> Values<T> {
         match self {
             Values::Same(value) => Values::Same(f(*value)),
             Values::Each(values) => Values::Each(values.iter().map(|&value| f(value)).collect()),
+        }
+    }
+
+    pub fn update(&mut self, f: impl Fn(&mut T)) {
+        match self {
+            Values::Same(value) => f(value),
+            Values::Each(values) => values.iter_mut().for_each(f),
         }
     }
 

@@ -28,7 +28,7 @@ use epochal_store::Snapshot;
 
 /// The share of its candidates that a first round expects to match.
 const FIRST_MATCH_RATE: f64 = 0.6;
-/// The second expects this much of the share that did, since to fall short again costs another round.
+/// Each later round expects less by this factor of the share that did so far, since to fall short again costs another.
 const CAUTION: f64 = 0.7;
 /// How many candidates the first ranking scan nominates for each of the top k.
 const NOMINEES_PER_HIT: usize = 4;
@@ -101,6 +101,8 @@ pub struct Execution<'a, P> {
     /// The other lists that are whole in this group, by their places. They are probed at once.
     local_lists: Vec<(usize, ListReader<'a>)>,
     by: &'a SortKey,
+    /// Whether some clause that names a list reads a column too.
+    lists_need_rows: bool,
     /// `None` if the order has no use for scores.
     score: Option<Score>,
     pub presence: Presence<'a>,
@@ -146,6 +148,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             reader,
             local_lists: local_lists.map(|(place, list)| (place, ListReader::new(snapshot, list))).collect(),
             by,
+            lists_need_rows: pass.condition.clauses().iter().any(|it| it.names_lists() && it.column_reads() > 0),
             score: is_scored.then(|| pass.score.clone()),
             presence: Presence::new(tests),
             pruner: Pruner::new(by, top_k.ceiling().unwrap_or(i128::MAX), &pass.score),
@@ -169,6 +172,8 @@ impl<'a, P: Peers> Execution<'a, P> {
         let mut nominees = [first_nominees, first_nominees.saturating_mul(NOMINEE_GROWTH)].into_iter();
         let mut cursor = Cursor::default();
         let mut match_rate = FIRST_MATCH_RATE;
+        let mut sampled = 0;
+        let mut counted = 0;
         let mut is_ranked = depth == 0;
 
         for round in 0.. {
@@ -183,11 +188,11 @@ impl<'a, P: Peers> Execution<'a, P> {
                 self.scan_to_rank(cursor).await?;
             }
 
-            let sampled = self.uncounted;
+            sampled += self.uncounted;
             let missing = self.counters.total.missing();
             self.verify().await?;
-            let counted = missing - self.counters.total.missing();
-            match_rate = if round == 0 { CAUTION * counted as f64 / sampled.max(1) as f64 } else { 0.0 };
+            counted += missing - self.counters.total.missing();
+            match_rate = CAUTION.powi(1 + 2 * round) * counted as f64 / sampled.max(1) as f64;
             is_ranked |= ranks && self.top_k.exact_threshold() >= self.nominees.threshold;
 
             let is_counted = self.counters.total.missing() == 0 || cursor.is_at_end(self.reader);
@@ -245,8 +250,11 @@ impl<'a, P: Peers> Execution<'a, P> {
         }
         self.add_work(self.driver, candidates.len() as u64);
         candidates.sort();
-        candidates.drop_deleted();
-        self.filter(&mut candidates);
+        // Most of a large sample fails its probes, so finding the rows can wait, unless they have something to decide.
+        if purpose != Purpose::Count || self.lists_need_rows || candidates.is_filtered != Values::Same(true) {
+            candidates.drop_deleted();
+            self.filter(&mut candidates);
+        }
         if purpose == Purpose::Nominate && !self.local_lists.is_empty() && order::is_led_by_score(&self.pass.goal.sort)
         {
             let threshold = self.ranking_threshold();
@@ -291,8 +299,20 @@ impl<'a, P: Peers> Execution<'a, P> {
         evaluate::all(self.pass.condition.clauses().iter().filter(|clause| clause.names_lists()), candidates)
     }
 
-    /// Takes matches whose frequencies are all known.
+    /// Takes candidates that match if they are alive, and whose frequencies are all known.
     pub fn collect(&mut self, mut matches: Candidates<'a>, purpose: Purpose) {
+        if matches.is_empty() {
+            return;
+        }
+        if matches.rows.is_empty() {
+            let ranks_by_codes = self.score.is_none() && evaluate::key_bounds(self.by, &matches).is_some();
+            if self.counters.need_rows(&matches) || self.pass.goal.depth > 0 && !ranks_by_codes {
+                matches.drop_deleted();
+            } else {
+                matches.frequencies.clear();
+                matches.drop_deleted_quickly();
+            }
+        }
         if purpose == Purpose::Count {
             self.counters.collect(&mut matches);
         }
@@ -310,7 +330,12 @@ impl<'a, P: Peers> Execution<'a, P> {
             let competitive = (0..end).rev().filter(|&place| threshold.admits(bound(place), matches.seqs[place]));
             let places: Vec<u32> = competitive.take(share).map(|place| place as u32).collect();
             end = if places.len() < share { 0 } else { places[share - 1] as usize };
-            self.top_k.collect(&matches.pick(&places));
+            let mut competitive = matches.pick(&places);
+            if competitive.rows.is_empty() {
+                competitive.sort();
+                competitive.drop_deleted();
+            }
+            self.top_k.collect(&competitive);
             share = share.saturating_mul(2);
         }
     }

@@ -1,6 +1,6 @@
 //! One round of a [pass](super::pass): probes the other groups for its candidates, all at once, and collects the matches.
 
-use super::candidates::{Candidates, Frequency, Values};
+use super::candidates::{Candidates, Frequency, Values, places_where};
 use super::evaluate::Truth;
 use super::pass::{Execution, Purpose};
 use super::{Peers, probe};
@@ -19,8 +19,27 @@ struct Questions {
     candidates: Vec<Address>,
 }
 
+impl Questions {
+    fn add(&mut self, list: usize, candidates: Vec<Address>) {
+        self.lists.push(list);
+        if self.candidates.is_empty() {
+            self.candidates = candidates;
+        } else {
+            self.candidates.extend(candidates);
+            // Many lists may well ask about the same candidates.
+            self.sort();
+        }
+    }
+
+    fn sort(&mut self) {
+        // The stable sort merges runs that are in order already.
+        self.candidates.sort_by_key(|&Address { seq, batch, place }| (seq, batch, place));
+        self.candidates.dedup();
+    }
+}
+
 /// Where a candidate is among the batches of a round.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct Address {
     seq: Seq,
     batch: u32,
@@ -72,7 +91,7 @@ impl<'a, P: Peers> Execution<'a, P> {
 
         for list in batches.iter_mut().flat_map(|batch| &mut batch.frequencies) {
             // What no group raises is as low as it can be.
-            *list = list.map(|frequency| Frequency::exactly(frequency.min));
+            list.update(|frequency| frequency.max = frequency.min);
         }
         for (&(group, lists, share, _), reply) in probes.iter().zip(replies) {
             let Reply::Probed { frequencies, statistics } = reply else { return Err(unexpected(group)) };
@@ -94,38 +113,22 @@ impl<'a, P: Peers> Execution<'a, P> {
     }
 
     fn questions(&self, batches: &[Candidates<'a>]) -> BTreeMap<GroupId, Questions> {
-        let mut lists_by_group = BTreeMap::<GroupId, Vec<usize>>::new();
-        for (place, list) in self.pass.lists.iter().enumerate() {
-            list.place.groups().into_iter().for_each(|group| lists_by_group.entry(group).or_default().push(place));
-        }
+        let mut all = BTreeMap::<GroupId, Questions>::new();
         // Batches come newest first, and seldom overlap. Taken in this order, their seqs hardly need sorting.
         let mut order: Vec<usize> = (0..batches.len()).collect();
         order.sort_by_key(|&batch| batches[batch].seqs.first());
 
-        let mut all = BTreeMap::new();
-        for (group, lists) in lists_by_group {
-            let is_unweighed = |list: &List| !self.is_weighed() && self.lacks_statistics(list, group);
-            let mut are_asked: Vec<bool> = lists.iter().map(|&list| is_unweighed(&self.pass.lists[list])).collect();
-            let mut candidates = Vec::new();
-            for &number in &order {
-                let batch = &batches[number];
-                let mut are_sent = Values::Same(false);
-                for (&list, is_asked) in lists.iter().zip(&mut are_asked) {
-                    let are_open = open_in_group(batch, list, group);
-                    *is_asked |= are_open.any();
-                    are_sent = are_sent.zip(&are_open, |a, b| a | b);
+        for (place, list) in self.pass.lists.iter().enumerate() {
+            let groups = list.place.groups();
+            let mut shares = vec![Vec::new(); groups.len()];
+            order.iter().for_each(|&number| deal_out(&batches[number], number as u32, place, &groups, &mut shares));
+            for (group, share) in groups.into_iter().zip(shares) {
+                if !share.is_empty() || !self.is_weighed() && self.lacks_statistics(list, group) {
+                    all.entry(group).or_default().add(place, share);
                 }
-                let addresses =
-                    (0..).zip(&batch.seqs).map(|(place, &seq)| Address { seq, batch: number as u32, place });
-                candidates.extend(addresses.filter(|address| are_sent.get(address.place as usize)));
-            }
-            candidates.sort_by_key(|address| address.seq);
-            let lists: Vec<usize> =
-                lists.into_iter().zip(are_asked).filter_map(|(list, is)| is.then_some(list)).collect();
-            if !lists.is_empty() {
-                all.insert(group, Questions { lists, candidates });
             }
         }
+        all.values_mut().for_each(Questions::sort);
         all
     }
 
@@ -146,16 +149,25 @@ async fn ask<P: Peers>(
     Ok(pass.peers.ask(group, Step(Request::Probe { lists, seqs: PackedSeqs::new(&seqs) })).await?.0)
 }
 
-/// Whether each candidate's frequency in a list is open, and for this group to tell.
-fn open_in_group(batch: &Candidates, place: usize, group: GroupId) -> Values<bool> {
-    let list = &batch.lists[place];
-    let mut are_open = batch.frequencies[place].map(|frequency| frequency.is_open(list));
-    if list.place.whole().is_none() && are_open.any() {
-        for (is_open, &seq) in are_open.each_mut(batch.len()).iter_mut().zip(&batch.seqs) {
-            *is_open &= list.place.group_at(seq) == Some(group);
+/// Adds each candidate whose frequency in a list is open to the share of the group that can tell it.
+fn deal_out(batch: &Candidates, number: u32, list: usize, groups: &[GroupId], shares: &mut [Vec<Address>]) {
+    let frequencies = &batch.frequencies[list];
+    let list = &batch.lists[list];
+    let places = match frequencies.map(|frequency| frequency.is_open(list)) {
+        Values::Same(false) => return,
+        Values::Same(true) => (0..batch.len() as u32).collect(),
+        Values::Each(are_open) => places_where(&are_open, true),
+    };
+    let addresses = places.into_iter().map(|place| Address { seq: batch.seqs[place as usize], batch: number, place });
+    if let [only] = shares {
+        return only.extend(addresses);
+    }
+    for address in addresses {
+        if let Some(group) = list.place.group_at(address.seq) {
+            // Pieces are few, and which one has a seq cannot be predicted, so this counts and does not branch.
+            shares[groups.iter().filter(|&&other| other < group).count()].push(address);
         }
     }
-    are_open
 }
 
 /// Takes in what a group found of one list. For a candidate whose piece of the list is elsewhere, it found nothing.
