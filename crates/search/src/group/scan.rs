@@ -188,7 +188,12 @@ impl<'a, P: Peers> Execution<'a, P> {
         out: &mut Candidates<'a>,
     ) {
         let wanted = self.select(source, blocks);
-        let wanted = self.pruner.skim(source.part, &mut source.superblock, least, wanted);
+        let mut wanted = self.pruner.skim(source.part, &mut source.superblock, least, wanted);
+        if !source.superblock.has_codes() && !source.superblock.has_signatures() {
+            // Its filters would read every row, whereas the threshold has the blocks' extremes to go by.
+            self.presence.forget();
+            wanted = self.pruner.competitive(source.part, &mut source.superblock, &mut self.presence, least, wanted);
+        }
         if wanted.is_empty() {
             return self.add_work(self.driver, 8);
         }
