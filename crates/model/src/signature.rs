@@ -35,7 +35,7 @@ impl Signature {
             if seen == MAX_WORDS {
                 return None;
             }
-            bits |= if frequency > 1 { Signature::of_repeated(term) } else { Signature::of_term(term) }.0;
+            bits |= Signature::of_term(term).0 | if frequency > 1 { Signature::of_repeated(term).0 } else { 0 };
             repeats = repeats.saturating_add(frequency - 1);
         }
         Some(Signature(if repeats > 1 { bits | Signature::REPEATS_OFTEN.0 } else { bits }))
@@ -47,10 +47,9 @@ impl Signature {
         Signature(filter_bits(xxh3_64(term) as u32))
     }
 
-    /// The bits that every text has in which this term's frequency is above 1.
+    /// The bits that a text has, beside those [of the term](Self::of_term), if the term's frequency is above 1.
     pub fn of_repeated(term: &[u8]) -> Signature {
-        let hash = xxh3_64(term);
-        Signature(filter_bits(hash as u32) | filter_bits((hash >> 32) as u32) | Signature::REPEATS.0)
+        Signature(filter_bits((xxh3_64(term) >> 32) as u32) | Signature::REPEATS.0)
     }
 }
 

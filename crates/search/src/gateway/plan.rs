@@ -23,8 +23,11 @@ const POSTINGS_PER_CANDIDATE: u64 = 8;
 const UNSIGNED_HANDICAP: u64 = 4;
 const SCORED_UNSIGNED_HANDICAP: u64 = 16;
 
-/// How many signatures are tested in the time that it takes to count a match.
-const SIGNATURES_PER_MATCH: u32 = 4;
+/// In the time that it takes to count a match, so many signatures are tested, or postings skipped by their blocks' scores.
+const SIGNATURES_PER_MATCH: u32 = 2;
+const SKIPPED_PER_MATCH: u32 = 8;
+/// So many matches are counted in the time that one candidate is probed for.
+const MATCHES_PER_CANDIDATE: u32 = 6;
 
 /// How a search is to be run.
 pub struct Plan<'a> {
@@ -154,14 +157,7 @@ impl<'a> Plan<'a> {
                 is_in_signature: signed_text.is_some() && list.field() == signed_text,
             }
         };
-        let range_postings = match count_limit >= HIGH_COUNT_LIMIT {
-            true => Some(self.limits.range_postings),
-            // The bounds of blocks know nothing of other words' frequencies, so every signature must be read.
-            false if query.is_scored && lists.len() > 1 => {
-                Some(self.limits.range_postings.saturating_mul(SIGNATURES_PER_MATCH))
-            }
-            false => None,
-        };
+        let range_postings = self.range_postings(driver, lists.len() > 1, &condition, count_limit);
         Some(Pass {
             driver,
             lists: lists.into_iter().map(list).collect(),
@@ -175,6 +171,21 @@ impl<'a> Plan<'a> {
             range_postings,
             limits: self.limits,
         })
+    }
+
+    /// How many of the driver's postings take about as long as a range should. `None` if nearly all will be skipped.
+    fn range_postings(&self, driver: ListId, has_probes: bool, condition: &Condition, count_limit: u64) -> Option<u32> {
+        let counted = self.limits.range_postings;
+        if has_probes && self.query.list(driver).signed_text.is_none() {
+            Some(counted.div_ceil(MATCHES_PER_CANDIDATE))
+        } else if count_limit >= HIGH_COUNT_LIMIT {
+            Some(counted)
+        } else if has_probes || *condition != Condition::TRUE {
+            // The bounds of blocks know nothing of other words or of filters, so most signatures and codes must be read.
+            Some(counted.saturating_mul(SIGNATURES_PER_MATCH))
+        } else {
+            self.query.is_scored.then(|| counted.saturating_mul(SKIPPED_PER_MATCH))
+        }
     }
 
     /// The cheapest test that a posting of the driver is not in an earlier list, unless it cannot be.
