@@ -19,7 +19,7 @@ No answer was a 500, every malformed request got a 4xx, and the bystander never 
 | 500 filters from 30 clients; 140 prefixes from 8 | The bystander got 503s | Filters did not count towards a step's effort |
 | A phrase of 500 words | No answer 20 s after the timeout | Its check never paused |
 | 200 bulks of 8 KB, each document with another of 400 fields | 2,037 MB, and the watermark stood for 3 s | Every column had a place for every row |
-| 30 bulks of 490 KB at one gateway | The bystander's writes there got 503s | See [what is open](#what-is-open) |
+| 30 bulks of 490 KB at one gateway | The bystander's writes there got 503s | They shared batches with its writes, and made slices that were paced as large |
 
 ## The cures, and the wrong guesses
 
@@ -40,10 +40,14 @@ keep one of the 16 turns of large requests for as long as its `timeout`, which m
 
 **That made a new finding: 1,380 MB, with little of it in use.** The first guess was a phrase's 100,000 candidates, which now come in pages. It did not help. Sent alone, the same
 input took 647 MB. After the long phrase, the node had 382 threads: each time that work leaves a worker, another thread is started unless one is idle, and the
-allocator keeps megabytes for each. A node now has at most one for each 16 MB of its budget.
+allocator keeps megabytes for each. A node now has at most one for each 16 MB of its budget. With those 64, 60 facets at once still took 1,223 MB, so a
+node of up to 2G also ends a thread that has been idle for 100 ms.
 
 **A column with fewer values than one row in 16 is sparse,** in feeds and memtables. It lists the row of each value. Raising the price of a place would have
 refused honest bulks, and would not have helped a memtable, whose rows come from many epochs. The 200 bulks then took 667 MB, and the watermark stood for 0.4 s.
+
+**A write goes in a batch of its own if its slices would be paced as large.** The first guess was that large slices counted too much against small ones. That is now
+bounded too, but was not the cause: only the bystander's writes at the flooded gateway failed.
 
 ## Holes that were known
 
@@ -60,5 +64,18 @@ more, after the first 65,536, and counts towards the pacing of writes. The price
 a table of all maps that is safe in a signal handler, and would compete with the runtime's own handler. A restart has the same effect, so
 [the manual](../docs/operations.md#when-a-file-is-damaged) says that.
 
+## What the fuzzer then found
+
+- **Signatures took time in the square of a document's texts** (`--seed 1 --first 51`, with 500 multi-fields), which no price covered. A version now signs 16 texts at most. That
+  bulk stood the watermark for over 2 s, and now for 0.3 s.
+- **Thousands of placed terms of 240 bytes took all three nodes past 1G** (`--first 83`), since an index's splits travel with every epoch. The bulk that was in hand was blamed first, and
+  then the resending of its slices. A profile showed terms being encoded. Only terms of up to 48 bytes are now placed, and the case peaks at about 500 MB.
+
 ## What is open
+
+- **The number of an index's splits is not bounded in bytes.** With 1,024 shards and short terms, they can still add hundreds of kilobytes to each epoch.
+- **A burst of 60 facets over a million values** cost a gateway its majority for a moment in one of the last two runs. Each is first tried as a short step, in its connection's task.
+- **A step pauses only between batches of rows,** so filters or aggregations over huge arrays can outlast a timeout by seconds.
+- **A node of 1G has little slack.** Half of it may be freed pages, and `--seed 1 --first 71` passed the budget after other cases, on a build before the last change to threads. Alone it takes 860 MB.
+- **The fuzzer has not run for an hour without a finding.** [The results](../docs/fault-results.md#hostile-requests) say how long it has.
 

@@ -67,6 +67,24 @@ Any web page could read and delete everything on loopback.** The tests of securi
 [The fixes](sharing-a-gateway.md) are tested by `one_key_cannot_take_all_the_connections`, `one_key_cannot_take_all_the_memory_for_bodies`,
 `tests/api/pins.rs` and `tests/api/browsers.rs`. **A search with an escaped path was never refused in an overload.** Test: `work_cannot_be_disguised_by_escapes`.
 
+## By an attack by hand
+
+[124 new inputs](an-attack-by-hand.md) were sent after requests had been given accounts. Earlier tests had few documents, and none watched a replica's memory during a search.
+
+**One search took a replica of 1G to 4 GB,** with aggregations or sort keys, since only gateways had accounts. Test: `a_search_without_memory_for_its_buckets_or_hits_fails_and_gives_all_of_it_back`.
+
+**One search cut a gateway off from the coordinator for minutes.** Its steps counted as short, and even a long one began in the task that reads its connection.
+**A burst of large requests left hundreds of threads behind,** each with megabytes. **A medium bulk kept small writes at its gateway waiting.** Only the inputs themselves guard these.
+
+**A long phrase ignored its timeout.** Test: `checking_a_long_phrase_stops_at_the_timeout`.
+
+**Small bulks with many rare fields took 2 GB,** as every column had a place for every row. Test: `a_column_that_turns_sparse_keeps_its_values_and_stays_small`. The cure had a bug of
+its own, which the simulation found: a column can now shrink, and a subtraction overflowed.
+
+**Costly requests could starve another's patch, distinct keywords were priced too low, and signatures took time in the square of the fields.** Tests: `replica/tests/budget.rs`.
+
+**Long terms that were placed made every epoch megabytes larger.** The fuzzer found it, and `amplify --seed 1 --first 83 --cases 1` guards it.
+
 ## By fuzzing
 
 **Valid requests that multiply** found [five more ways](requests-that-multiply.md#what-it-found) to take a node past its memory, after the

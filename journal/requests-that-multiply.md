@@ -55,12 +55,7 @@ That leaves 1.3 GB of room at 8G, but 170 MB at 1G. The same eleven cases, witho
 Threads now tidy within 512 MB of the budget, and not below half, which changes nothing from 3G up. The last row is better still, but it
 is a flag for the C compiler that would change every node, and what it costs a search was not measured.
 
-## What is still open
+## What came after
 
-It has not run for an hour without a finding.
-
-- **A long phrase ignores its timeout** (`--seed 1 --first 35`, and probably `--seed 3 --first 24`).
-- **The costliest write that is allowed takes about a second,** and on a crowded machine two. Three of four such standstills lasted 0.6 to 1.2 s when their
-  case was run alone. The fourth, a first bulk of 6.6 MB with 700,000 distinct terms (`--seed 1 --first 26`), stood for 2 s again.
-- **Distinct terms take more memory than the pacing of writes expects.** A bulk of 6 MB with 600,000 of them took a node from 554 to 976 MB, and the next
-  large write past its budget (`--seed 1 --first 71`).
+It left three findings open: a long phrase that ignored its timeout, and two bulks of distinct keywords. [The attack by hand](an-attack-by-hand.md) has
+their cures, what the fuzzer found next, and what is still open.

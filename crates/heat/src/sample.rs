@@ -12,7 +12,7 @@ const NAMED: f64 = 0.02;
 /// A counter that has more terms than this drops the lesser half.
 const MOST_TERMS: usize = 1 << 13;
 /// In bytes. Longer terms are never split, since a split travels with every epoch.
-const LONGEST_TERM: usize = 256;
+const LONGEST_TERM: usize = 48;
 /// A smaller sample is no evidence of a sudden change.
 const FEWEST_FOR_NEWCOMER: u64 = 200;
 
