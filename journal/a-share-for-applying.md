@@ -67,6 +67,16 @@ These were reasoned, and not built.
 times the capacity, three times too many steps got in before the first was 40 ms late, and the line swung to over 100 ms, where passes began to
 go before probes. The scheduler's test caught it. While a node is refusing, it now also multiplies the line's length by the mean work of a step.
 
+## The groups hid an overload from the gateway
+
+Once groups refused searches, the test that floods a node with searches and then with writes began to fail: 212,994 searches were
+refused, all by the group, and no write was. A gateway refuses writes when reads pile up in it, and now they did not. It also counted each
+refused search as finished work, which raised its limit further. So in a surge of both kinds, writes got all that they asked for.
+
+A refused search no longer counts as finished. And while groups refuse over a quarter of a gateway's reads, a write beyond the usual rate is
+refused if the last read was, which cuts both kinds by the same share. Without that threshold, one busy group would cost sellers their writes.
+The quarter is a judgment, and was not tuned. Making groups slower to refuse was not tried, since it would bring back the queues that they are there to prevent.
+
 ## Evening out the machines
 
 Hot terms were judged by shard, and a shard's searches had to be those of half a group before anything moved. So a group could have twice

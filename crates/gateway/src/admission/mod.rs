@@ -3,11 +3,14 @@
 //! Reads and writes each have a [`Backlog`]. They use the same cores, but writes travel in batches and get what they
 //! ask for, so it is reads that pile up when there is too much of either. A write is therefore refused whenever a read
 //! would be, which cuts both by the same share, unless writes are no more frequent than before the trouble began.
+//! That goes for the reads that groups refuse too, once those [`Refusals`] are widespread.
 
 mod backlog;
+mod refusals;
 pub mod turns;
 
 use crate::admission::backlog::Backlog;
+use crate::admission::refusals::Refusals;
 use epochal_model::{Error, ErrorKind, Quota};
 use epochal_platform::Host;
 use parking_lot::Mutex;
@@ -41,7 +44,14 @@ pub(crate) struct Admission {
 pub(crate) struct Ticket {
     admission: Arc<Admission>,
     work: Work,
-    finished: bool,
+    outcome: Outcome,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Outcome {
+    Unfinished,
+    Finished,
+    RefusedByGroup,
 }
 
 impl Admission {
@@ -68,7 +78,7 @@ impl Admission {
             return Err(ErrorKind::Overloaded.because(format!("{most} such requests are waiting at this gateway")));
         }
         backlog.enter();
-        Ok(Ticket { admission: self.clone(), work, finished: false })
+        Ok(Ticket { admission: self.clone(), work, outcome: Outcome::Unfinished })
     }
 }
 
@@ -86,22 +96,35 @@ impl Ticket {
         if is_too_late { Err(overloaded()) } else { Ok(reached) }
     }
 
-    /// Counts the request as work that got done.
+    /// Takes note that a group has refused a step of this read.
+    pub fn note_refusal(&mut self) {
+        self.outcome = Outcome::RefusedByGroup;
+    }
+
+    /// Counts the request as work that got done, unless a group refused it.
     pub fn finish(mut self) {
-        self.finished = true;
+        if self.outcome == Outcome::Unfinished {
+            self.outcome = Outcome::Finished;
+        }
     }
 }
 
 impl Drop for Ticket {
     fn drop(&mut self) {
         let mut door = self.admission.door.lock();
-        if self.finished { door.finish(self.work, self.admission.host.now()) } else { door.backlog(self.work).leave() }
+        let now = self.admission.host.now();
+        match self.outcome {
+            Outcome::Unfinished => door.backlog(self.work).leave(),
+            Outcome::Finished => door.finish(self.work, now),
+            Outcome::RefusedByGroup => door.end_refused_read(now),
+        }
     }
 }
 
 struct Door {
     reads: Backlog,
     writes: Backlog,
+    refusals: Refusals,
     /// Writes a second while reads were not piling up.
     usual_writes: f64,
     /// How many more writes that rate allows now.
@@ -112,7 +135,7 @@ struct Door {
 impl Door {
     fn new(now: Duration) -> Door {
         let (reads, writes) = (Backlog::new(READ_TARGET, now), Backlog::new(WRITE_TARGET, now));
-        Door { reads, writes, usual_writes: 0.0, allowance: 0.0, last_write: now }
+        Door { reads, writes, refusals: Refusals::default(), usual_writes: 0.0, allowance: 0.0, last_write: now }
     }
 
     fn backlog(&mut self, work: Work) -> &mut Backlog {
@@ -126,6 +149,14 @@ impl Door {
         self.backlog(work).finish(now);
         // Writes can starve reads altogether. If it is the other way round, a majority is missing.
         self.reads.see_progress(now);
+        if work == Work::Read {
+            self.refusals.note_read(false, now);
+        }
+    }
+
+    fn end_refused_read(&mut self, now: Duration) {
+        self.reads.leave();
+        self.refusals.note_read(true, now);
     }
 
     fn admits(&mut self, work: Work, now: Duration) -> bool {
@@ -133,16 +164,20 @@ impl Door {
             Work::Read => !self.reads.refuses(now),
             Work::Write => {
                 let is_usual = self.is_usual_write(now);
-                let admitted = !self.writes.refuses(now) && (is_usual || !self.reads.refuses(now));
+                let admitted = !self.writes.refuses(now) && (is_usual || !self.would_refuse_read(now));
                 self.allowance -= f64::from(admitted);
                 admitted
             }
         }
     }
 
+    fn would_refuse_read(&mut self, now: Duration) -> bool {
+        self.reads.refuses(now) || self.refusals.would_refuse(now)
+    }
+
     fn is_usual_write(&mut self, now: Duration) -> bool {
         let gap = now - std::mem::replace(&mut self.last_write, now);
-        if !self.reads.is_standing() && !self.reads.is_shedding(now) {
+        if !self.reads.is_standing() && !self.reads.is_shedding(now) && !self.refusals.are_widespread(now) {
             let kept = 1.0 / (1.0 + gap.div_duration_f64(USUAL_MEMORY));
             self.usual_writes = kept * (self.usual_writes + 1.0 / USUAL_MEMORY.as_secs_f64());
             self.allowance = 0.0;

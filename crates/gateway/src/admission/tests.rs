@@ -15,6 +15,8 @@ struct Model {
     random: u64,
     /// Processor time that has not been spent yet.
     credit: f64,
+    /// With more reads in hand than this, the groups refuse the next.
+    room_at_groups: usize,
 }
 
 /// By kind: the work that was finished, as a share of capacity, and how many requests were refused.
@@ -26,7 +28,13 @@ struct Tally {
 
 impl Model {
     fn at(load: f64) -> Model {
-        let mut model = Model { door: Door::new(Duration::ZERO), now: Duration::ZERO, random: 1, credit: 0.0 };
+        let mut model = Model {
+            door: Door::new(Duration::ZERO),
+            now: Duration::ZERO,
+            random: 1,
+            credit: 0.0,
+            room_at_groups: usize::MAX,
+        };
         assert_eq!(model.run(60.0, [load; 2], 1.0).refused, [0; 2]);
         model
     }
@@ -42,6 +50,10 @@ impl Model {
                     match self.door.admits(work, self.now) {
                         true => self.door.backlog(work).enter(),
                         false => tally.refused[kind] += 1,
+                    }
+                    if self.door.reads.in_hand() > self.room_at_groups {
+                        self.door.end_refused_read(self.now);
+                        tally.refused[kind] += 1;
                     }
                 }
             }
@@ -83,6 +95,31 @@ fn a_surge_leaves_both_kinds_their_share_and_is_soon_forgotten() {
         model.run(2.0, [0.7; 2], 1.0);
         assert_eq!(model.run(10.0, [0.7; 2], 1.0).refused, [0; 2]);
         assert!(!model.door.reads.is_shedding(model.now));
+    }
+}
+
+#[test]
+fn both_kinds_keep_their_share_when_groups_refuse_reads_before_they_pile_up() {
+    let mut model = Model::at(0.7);
+    model.room_at_groups = 50;
+    let tally = model.run(60.0, [3.0; 2], 1.0);
+    assert!(tally.finished.iter().all(|&share| share > 0.7), "{tally:?}");
+    model.run(2.0, [0.5; 2], 1.0);
+    assert_eq!(model.run(10.0, [0.5; 2], 1.0).refused, [0; 2]);
+}
+
+#[test]
+fn a_group_that_refuses_a_tenth_of_the_reads_costs_no_write() {
+    let mut door = Door::new(Duration::ZERO);
+    for number in 0..10_000 {
+        let now = STEP * number;
+        door.reads.enter();
+        if number % 10 == 0 {
+            door.end_refused_read(now);
+        } else {
+            door.finish(Work::Read, now);
+        }
+        assert!(door.admits(Work::Write, now));
     }
 }
 

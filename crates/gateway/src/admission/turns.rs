@@ -78,7 +78,14 @@ impl Turn {
         Ok(self.turns.long_steps.acquire().await.ok())
     }
 
-    /// Counts the read as work that got done.
+    /// Takes note that a group has refused a step.
+    pub fn note_refusal(&self) {
+        if let Some(ticket) = &mut self.held.lock().ticket {
+            ticket.note_refusal();
+        }
+    }
+
+    /// Counts the read as work that got done, unless a group refused it.
     pub fn finish(&self) {
         if let Some(ticket) = self.held.lock().ticket.take() {
             ticket.finish();

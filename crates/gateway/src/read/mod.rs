@@ -473,6 +473,10 @@ impl Groups for IndexAtEpoch<'_> {
             match answer {
                 // It has more buckets or hits than a short step may.
                 Err(error) if error.kind == ErrorKind::OverBudget && !is_long => effort = u32::MAX,
+                Err(error) if error.kind == ErrorKind::Overloaded => {
+                    turn.note_refusal();
+                    return Err(error);
+                }
                 answer => return self.replies.admit(answer?),
             }
         }
