@@ -66,8 +66,6 @@ pub enum Hedge {
     Late,
     /// The request is expensive, and is expected to be slow.
     IfSilent,
-    /// The same, and it is one of several that would crowd one replica, so any of them may be asked first.
-    Spread,
 }
 
 impl Routes {
@@ -134,17 +132,13 @@ impl Routes {
             }
             Hedge::SoonIfSilent => (PATIENCE, 3 * ROUNDS_FOR_THE_BUSY),
             Hedge::Late => (Duration::from_millis(50), 1),
-            Hedge::IfSilent | Hedge::Spread => (Duration::from_millis(50), 40),
+            Hedge::IfSilent => (Duration::from_millis(50), 40),
         };
         // There are only so many of the others for each epoch or gateway, whatever the load.
         let is_rationed = matches!(hedge, Hedge::Soon | Hedge::SoonAfter(_) | Hedge::SoonIfSilent);
         self.earn(is_rationed.into());
         let mut roster = self.coordinator.roster();
         let mut idle = self.best_first(&roster, set);
-        if matches!(hedge, Hedge::Spread) {
-            let sound = idle.iter().take_while(|&&node| self.doubt(&roster, set, node).is_none()).count();
-            idle[..sound].rotate_left(self.host.random() as usize % sound.max(1));
-        }
         let mut untried = idle.len();
         // Nearly always one replica is asked and answers, and that takes no allocation.
         let (mut waiting, mut calls) = (Replicas::new(), SmallVec::<[Call<R>; 2]>::new());
@@ -169,9 +163,7 @@ impl Routes {
             if !idle.is_empty() {
                 let node = idle.remove(0);
                 calls.push(match hedge {
-                    Hedge::Soon | Hedge::SoonIfSilent | Hedge::IfSilent | Hedge::Spread => {
-                        self.rpc.call(roster.address(node), request)
-                    }
+                    Hedge::Soon | Hedge::SoonIfSilent | Hedge::IfSilent => self.rpc.call(roster.address(node), request),
                     Hedge::SoonAfter(leaves) => self.rpc.call_by(roster.address(node), request, leaves),
                     Hedge::Late => self.rpc.call_bulk(roster.address(node), request),
                 });

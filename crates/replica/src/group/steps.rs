@@ -200,11 +200,7 @@ impl Running<'_> {
     async fn send(&self, group: GroupId, step: Step) -> StepReply {
         let RunStep { index, epoch, is_long, .. } = *self.request;
         let is_range = step.is_pass();
-        let hedge = match is_range {
-            true => Hedge::Spread,
-            false if is_long => Hedge::IfSilent,
-            false => Hedge::Soon,
-        };
+        let hedge = if is_long || is_range { Hedge::IfSilent } else { Hedge::Soon };
         // To refuse one range would waste the others.
         let insistence = if is_range { Insistence::Always } else { Insistence::UnlessOverloaded };
         let silent_nodes = self.request.silent_nodes.clone();
