@@ -73,9 +73,13 @@ Once groups refused searches, the test that floods a node with searches and then
 refused, all by the group, and no write was. A gateway refuses writes when reads pile up in it, and now they did not. It also counted each
 refused search as finished work, which raised its limit further. So in a surge of both kinds, writes got all that they asked for.
 
-A refused search no longer counts as finished. And while groups refuse over a quarter of a gateway's reads, a write beyond the usual rate is
-refused if the last read was, which cuts both kinds by the same share. Without that threshold, one busy group would cost sellers their writes.
-The quarter is a judgment, and was not tuned. Making groups slower to refuse was not tried, since it would bring back the queues that they are there to prevent.
+A refused search no longer counts as finished. And while groups refuse over three quarters of a gateway's reads of the last second, a write beyond the usual rate is
+refused if the last read was, which keeps searches from being shut out. Without that threshold, one busy group would cost sellers their writes.
+The first try, a quarter of the last 128 reads (90c1293), did just that in the simulator's story of an overloaded group, and so did a half:
+there the searches alone are over twice too many. So three quarters was chosen to fit the two tests, and not measured on a real cluster. Its price is that
+in a milder surge of both kinds, searches may lose more than writes.
+
+Making groups slower to refuse was not tried, since it would bring back the queues that they are there to prevent.
 
 ## Evening out the machines
 

@@ -5,32 +5,35 @@
 
 use std::time::Duration;
 
-/// The share is over about so many reads.
-const READS_REMEMBERED: f64 = 128.0;
-/// One busy group among many refuses less than this, and is no reason to refuse a write.
-const MAX_SHARE: f64 = 0.25;
-/// An older refusal says nothing of the present.
+/// A group refuses everything for a moment while its queue drains, so the reads of about this long are counted.
+const MEMORY: Duration = Duration::from_secs(1);
+/// Below this, the reads alone may be too many, and refusing writes would not help them. Above it they are being shut out.
+const MAX_SHARE: f64 = 0.75;
+/// A few refusals at a quiet gateway tell nothing of the cluster.
+const MIN_REFUSED: f64 = 64.0;
+/// An older read says nothing of the present.
 const MAX_AGE: Duration = Duration::from_millis(100);
 
 /// How the latest reads have fared at the groups.
 #[derive(Default)]
 pub(crate) struct Refusals {
-    share: f64,
-    last_refusal: Duration,
+    reads: f64,
+    refused: f64,
+    last_read: Duration,
     was_last_refused: bool,
 }
 
 impl Refusals {
     pub fn note_read(&mut self, is_refused: bool, now: Duration) {
-        self.share += (f64::from(is_refused) - self.share) / READS_REMEMBERED;
+        let kept = 1.0 / (1.0 + (now - self.last_read).div_duration_f64(MEMORY));
+        self.reads = kept * self.reads + 1.0;
+        self.refused = kept * self.refused + f64::from(is_refused);
+        self.last_read = now;
         self.was_last_refused = is_refused;
-        if is_refused {
-            self.last_refusal = now;
-        }
     }
 
     pub fn are_widespread(&self, now: Duration) -> bool {
-        self.share > MAX_SHARE && now < self.last_refusal + MAX_AGE
+        self.refused > MIN_REFUSED.max(MAX_SHARE * self.reads) && now < self.last_read + MAX_AGE
     }
 
     /// Whether a read that arrived now would be refused. The last one stands for it, which gives the right share.
