@@ -198,21 +198,12 @@ impl Watermarks {
             self.latest.send_replace(Latest { round, view: Some(view), ticks: 0, held: None });
             let _ = timeout(IDLE_ROUND, self.wanted.notified()).await;
 
-            let gap = self.waves.revise_gap(self.document_nodes());
+            let partitions = self.coordinator.roster().layout.as_ref().map_or(0, |layout| layout.partitions.len());
+            let gap = self.waves.revise_gap(partitions);
             if let Some(rest) = (asked + gap).checked_sub(self.host.now()).filter(|rest| !rest.is_zero()) {
                 sleep(rest).await;
             }
         }
-    }
-
-    /// Those of one zone. A page's fetches to the partitions of one node share a packet anyway.
-    fn document_nodes(&self) -> usize {
-        let roster = self.coordinator.roster();
-        let partitions = roster.layout.iter().flat_map(|layout| &layout.partitions);
-        let mut nodes: Vec<_> = partitions.filter_map(|replicas| replicas.first()).collect();
-        nodes.sort_unstable();
-        nodes.dedup();
-        nodes.len()
     }
 
     /// The newest epoch that some replica of every set holds, among the nodes that answer within a tick.

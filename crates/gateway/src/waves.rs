@@ -1,14 +1,14 @@
 //! Has a busy gateway's reads travel together, so that they share packets, system calls and wake-ups.
 //!
 //! Reads set out in *waves*, one for each round of the watermark. Their searches then take different times, so they
-//! are gathered again before their pages are fetched, which takes a call to nearly every document node for each of them.
+//! are gathered again before their pages are fetched, which takes a call to nearly every partition for each of them.
 
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// Up to this many fetches a second, no read waits for another. That is 300 reads of four nodes.
+/// Up to this many fetches a second, no read waits for another. That is 300 reads of four partitions.
 const CALM_FETCHES: f64 = 1200.0;
 /// The gap between waves grows by this for each fetch a second above that.
 const GAP_PER_FETCH: Duration = Duration::from_nanos(1250);
@@ -42,13 +42,13 @@ impl Waves {
     }
 
     /// Works out anew how far apart waves should be.
-    pub fn revise_gap(&self, document_nodes: usize) -> Duration {
+    pub fn revise_gap(&self, partitions: usize) -> Duration {
         let mut state = self.state.lock();
         let now = Instant::now();
         let elapsed = now - std::mem::replace(&mut state.rated_at, now);
         let reads = state.reads_per_second * RATE_SPAN.as_secs_f64() + f64::from(self.reads.swap(0, Relaxed));
         state.reads_per_second = reads / (RATE_SPAN + elapsed).as_secs_f64();
-        let fetches = state.reads_per_second * document_nodes as f64;
+        let fetches = state.reads_per_second * partitions as f64;
         state.gap = GAP_PER_FETCH.mul_f64((fetches - CALM_FETCHES).max(0.0)).min(MAX_GAP);
         state.gap
     }
