@@ -55,6 +55,70 @@ So the first version moved a quarter of the bytes, and was no cheaper. Its profi
    millions of candidates. The planner now handicaps a list without signatures, by more the longer it is.
 3. **Counting read each match's row** only to learn that it was alive. It now reads a bitmap.
 
+## At 400 million
+
+[docs/sizing.md](../docs/sizing.md#400-million-listings) has the commands and every run. **A search takes 6.2 ms of the nodes' CPU, where the aim
+was 3 and `2cfd397` took 12.** It sends 38 KB, against 227. At 2,000 a second its p99 is 36 ms, against 89 at 500.
+
+The first load at this size was a shock: 14 ms of the term nodes' CPU, and a p99 of 110 to 150 ms, which was no better than the old search.
+Neither cause can be seen at 20 million.
+
+1. **The commonest filters had no marks.** Marks had been cut from 32 to 16, since 4 million listings showed no loss. But 400 million split
+   38 terms, and tags that are much written and seldom searched took the marks first. "Handmade" got none, so a common word with that filter moved its
+   whole list, up to 23 million candidates. That was half of all candidates. There are 32 marks again, and an index may name its `common_filters`.
+2. **The segments did not fit.** On 252 cores a term node had 15.8 GB of them and 15 GB of page cache. A miss stops a worker, and the cluster had
+   100,000 a second. The later runs are on 360 cores, as those of `2cfd397` were, which have none. So **the format does not fit 256 cores** of 4 GiB.
+
+These followed, each from a profile or from the plans of the slowest searches:
+
+| Change | Candidates moved | Nodes' CPU, ms | p99 at 2,000 and 7,000 a second, ms |
+| --- | --: | --: | --- |
+| The first load, `992ef3b` | 25,000 | about 14 | 110 to 150; not run |
+| Marks and memory as above; rows found only after the probes; candidates dealt out to pieces in one go | 12,800 | 6.3 | 44; 59 |
+| Ranges for every long pass that can skip little; no plane read twice (`5979987`) | | 6.2 and 6.7 | 36; 47 and 54 |
+| The same for x86-64-v3, with whole-program optimization | | 6.2 | not run; 47 |
+| Ranges spread over all three replicas (`7bb36d0`, removed in the next commit) | | | 56 at 12,000, against 57 |
+| Shorter waves at the gateways (`f7af1ae`, likewise) | | 6.7 | 46 at 7,000, with a median of 13 against 17; 64 at 12,000 |
+
+### Where the 6.2 ms go
+
+Steps run for 4.5 ms, by `work_in_micros` over 12,000 searches, before the last change to ranges; 8,000 after it gave 5.2. The gateways and document nodes take 0.9, and the rest is the term nodes' system calls.
+The median search runs for 1.3 ms. The dearest 1% take a third of the work, and the dearest 5% over half.
+
+| Searches | Share of them | Share of the work |
+| --- | --: | --: |
+| All words, sorted or scored | 72% | 47% |
+| With a facet, which must count every match, at 7 ns each | 10% | 24% |
+| Any word, scored, without a facet | 1.4% | 12% |
+| Driven by a tag or a category, and the rest | 17% | 17% |
+
+Reckoned from the plans and rounds of 8,000 searches, 0.7% take more than 12 messages in a row, and the median takes 8.
+
+The profile is flat, and it waits for memory: wider instructions gained nothing. A search scans 590,000 postings and moves 12,800.
+
+| Part of the term nodes' CPU | |
+| --- | --: |
+| Testing signatures, codes and bounds. A third of this is copying and verifying their lines. | about 33% |
+| Probes, and preparing candidates for them | about 15% |
+| Counting: decoding seqs, the live bitmap, and codes | about 12% |
+| The kernel | 12% |
+| Reading rows | about 8% |
+| Allocating, sorting, and much else | about 20% |
+
+The prototype had promised 1 ms, with lists that were unpacked, unverified, in one segment and without dead postings. Ours are in 14 segments,
+and a search that finds almost nothing already takes 0.4 ms.
+
+### What to try next
+
+Tuning will not halve this again. Fewer postings must be scanned.
+
+1. **Order each segment's versions by static rank,** as Lucene's index sorting does, or keep a short first tier of each long list with its best
+   postings by rank, price and score. Most "all words" searches would then stop after their count of 1,000, whatever the list's length.
+2. **Keep each long list's facet counts with its segment,** less those of the rows that have died. That answers a facet over one word without a scan.
+3. **Split the commonest words from the start.** The busiest machine has 1.7 to 1.9 times the mean CPU, and it is the one that refuses searches at the
+   peak. A word of 30 million postings is split only once searches queue for it, and its old postings then take long to follow.
+4. **Give rows to fewer groups.** They are a third of a term node's bytes, and 89% of them are in every group. That is what keeps the data from fitting.
+
 ## Considered, and not built
 
 | | Why not |
@@ -69,5 +133,7 @@ So the first version moved a quarter of the bytes, and was no cheaper. Its profi
   cursor and the document appears twice. Such searches now exclude the earlier lists. The property test found it.
 - **That a word's test of signatures could be cached for a superblock.** It had been computed only for the postings wanted at the
   time, and a later, wider question got "absent" for the rest. The property test and seed 220 of the simulation both found it.
+- **That the cost for a posting would fall as lists grew.** It stayed near 7 ns. The lists of 20 million listings fit the processor's caches better.
+- **That ranges crowd their own machine.** Spreading them changed nothing, since a hot group's three replicas are equally busy.
 - **That six partitions are enough to load 400 million.** Each applies on one core, which held the load to 230,000 listings a second.
-  Eighteen took 500,000.
+  Eighteen took 480,000 on the same machines.

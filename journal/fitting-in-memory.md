@@ -23,6 +23,7 @@ A version has a row in 14 of the 15 groups, so one byte of a row is 17 of a list
   prices all end in 49 or 99, which saves nearly six bits. A record is 13 bytes. It is still a whole number of bytes, so a field has the
   same shift in every row, and reading it costs a shift and a multiplication more. Records that end anywhere would save 10 B more.
 - **There are 16 marks, not 32.** Long lists had planes for only 16 anyway. The 25 split terms of this run moved no more candidates.
+  That was [wrong at 400 million](driver-runs-the-pass.md#at-400-million), and there are 32 again, for about 50 B.
 - **A term that is in fewer than one of 2^18 rows has no signatures.** At 400 million it has at most 1,500 postings, which one round
   sends. This run's segments are mostly too small for the rule to apply, so it is not in the figure, and its cost is not measured.
   The title terms with fewer than 16 postings in a segment have 11 B of signatures here, which suggests the size of the gain.

@@ -22,7 +22,7 @@ use epochal_model::{ColumnId, Signature, Term};
 use std::ops::Range;
 
 pub const SIGNATURE_PLANES: usize = u64::BITS as usize;
-/// The hottest terms are split first, and so have the lowest marks.
+/// As many as there are marks. A segment has planes only up to the highest that is in use.
 const MAX_MARK_PLANES: usize = 32;
 /// A shorter list has its rows read in little more time than its planes would take to find.
 pub const MIN_LONG_POSTINGS: usize = 1024;
