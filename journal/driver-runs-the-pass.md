@@ -17,7 +17,7 @@ The other way to verify candidates, at the document partitions, is compared in [
 | Two more bits, and three for each repeated word | Probes for a frequency: most postings get a tight bound on their BM25 | Nothing more |
 | Codes of one or two bytes for each covered column, in lists of 1,024 postings or more | Reading rows to filter, sort and count | About 7 B a posting of those lists |
 | The 8 highest and lowest values of each block, in lists without codes | 15 of 16 rows when a tag drives a sorted search | Under 1 B a posting |
-| At most three rounds of probes, all groups at once | A chain of groups, and the candidates that cannot reach the page | The first round guesses how many will match |
+| Rounds of probes that grow, all groups at once: 99.8% of searches take three or fewer | A chain of groups, and the candidates that cannot reach the page | The first round guesses how many will match |
 | Document frequencies come back with the first round of probes | A round for statistics | That round cannot prune by score |
 | A long pass that can skip little is cut into ranges by seq | Its time, which other cores and replicas share | Each range has a threshold of its own |
 

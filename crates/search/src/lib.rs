@@ -24,8 +24,8 @@
 //! 2. Once the page is full, its last hit is the *threshold*. Blocks and postings whose upper bounds are below that are
 //!    skipped, as in Block-Max WAND (`group/pruning.rs`).
 //! 3. The *candidates* that are left are *probed* for at the other lists' groups, all at once. The first round takes just
-//!    enough to count to the limit and to fill the page, the second is sized by the share that passed, and the third takes
-//!    the rest. This is Fagin's threshold algorithm, with its random accesses batched (`group/pass.rs`).
+//!    enough to count to the limit and to fill the page, and later ones are sized by the share that passed, with
+//!    ever more to spare. This is Fagin's threshold algorithm, with its random accesses batched (`group/pass.rs`).
 //! 4. Matches go to the *collectors*: the top k, the total and the aggregations (`group/collect/`).
 //!
 //! The gateway merges the passes' results. It chooses drivers by [`Estimates`] of document frequencies that it has kept from
