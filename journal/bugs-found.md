@@ -164,6 +164,11 @@ office. Found by the availability check. Now a follower that passes a proposal o
 It kept the one turn for small batches through several proposals. Behind a leader with a slow network that took so long
 that an unrelated write timed out. Found by the availability check. Since `1980a67` it gives the turn up first. No test aims at it.
 
+**A gateway refused a write after the disks had room again** (seed 8050 of 12,000, at `d8076d0`). The coordinator had lifted the block
+over 100 ms before, but the gateway judged by its own copy of the roster, which it had yet to renew. Found by the availability check. Now a
+gateway whose roster blocks writes asks the members for a newer one before it refuses, and writes that arrive together share the question.
+The price: a refusal takes a round trip, or up to 0.5 s while a member is silent. Test: `a_gateway_that_has_yet_to_hear_of_room_refuses_no_write`.
+
 **A mistake in the checker** (2 in 1,000). It counted a gateway as on the minority side if at every moment of a call
 *some* two members were out of its reach. When cuts take turns, the gateway hears from one member and later from
 another, which is a majority, and its fresh answer was right. The check was [changed](#checks-that-were-changed).

@@ -3,7 +3,7 @@
 use epochal_gateway::{Gateway, PinUse, ReadOptions, Reader};
 use epochal_model::ErrorKind::DisksFull;
 use epochal_model::{Action, Error, Expect, NodeState, NodeStatus, PartitionId, Schema, UnknownFields, Write};
-use epochal_sim::Condition::DiskRoom;
+use epochal_sim::Condition::{DiskNearlyFull, DiskRoom, SlowNetwork};
 use epochal_sim::{Cluster, Landmark, Shape, Simulation};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -113,6 +113,32 @@ fn one_disk_that_fills_refuses_no_write_and_comes_back_once_an_index_is_deleted(
             call(cluster, |gateway| async move { gateway.delete_index(JUNK, TIMEOUT).await }).await.unwrap();
             let is_well = |node: &NodeStatus| node.state == NodeState::Serving && !node.short_of_space;
             cluster.await_status(GATEWAY, |status| status.nodes.iter().all(is_well)).await;
+        });
+    }
+}
+
+#[test]
+fn a_gateway_that_has_yet_to_hear_of_room_refuses_no_write() {
+    for seed in 0..4 {
+        Simulation::run(seed, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+            let mut client = simulation.client();
+            let slow_gateway = cluster.shape.gateways()[1];
+            client.write(GATEWAY).await.unwrap();
+            let full = cluster.impose(&cluster.shape.except(&[]), &[DiskNearlyFull]);
+            for gateway in [GATEWAY, slow_gateway] {
+                cluster.await_status(gateway, |status| status.write_block.is_some()).await;
+            }
+            let _slow = cluster.impose(&[slow_gateway], &[SlowNetwork(Duration::from_millis(80))]);
+            assert_eq!(client.write(slow_gateway).await.unwrap_err().kind, DisksFull);
+
+            cluster.lift(full);
+            let resume = async {
+                while client.write(GATEWAY).await.is_err() {
+                    sleep(Duration::from_millis(5)).await;
+                }
+            };
+            tokio::time::timeout(TIMEOUT, resume).await.expect("writes resume");
+            client.write(slow_gateway).await.unwrap();
         });
     }
 }

@@ -5,12 +5,14 @@
 
 mod batch;
 mod ids;
+mod space;
 mod targets;
 mod timing;
 
 use crate::admin::outcome_unknown;
 use crate::admission::Work;
 use crate::write::batch::Batch;
+use crate::write::space::LastRefresh;
 use crate::write::targets::Targets;
 use crate::write::timing::Timing;
 use crate::{Gateway, Shared, deadline, punctual};
@@ -44,6 +46,7 @@ pub(crate) struct Queue {
     /// before it, so the rest is kept back here, where small requests can pass it. A larger request goes alone.
     window_bytes: usize,
     window: Arc<Semaphore>,
+    last_refresh: LastRefresh,
 }
 
 /// One client's writes. They are applied in one epoch or not at all.
@@ -104,10 +107,8 @@ impl Gateway {
     ) -> Result<Vec<WriteOutcome>, Error> {
         let (Shared { queue, .. }, deadline) = (&*self.0, deadline(timeout));
         // Before anything is staged, as that takes space too.
-        if let Some(block) = self.0.coordinator.roster().write_block()
-            && !writes.iter().all(|write| matches!(write.action, Action::Delete | Action::Refuse(_)))
-        {
-            return Err(block);
+        if !writes.iter().all(|write| matches!(write.action, Action::Delete | Action::Refuse(_))) {
+            self.0.check_space(deadline).await?;
         }
         let size = queue.admit(writes.iter().map(size).sum())?;
         // Its batch may go on after the client has been answered.
@@ -157,7 +158,16 @@ impl Queue {
         let ((requests, arrived, unanswered_bytes), most_bytes) = (Default::default(), Quota::Bodies.of(memory));
         let window_bytes = Quota::Window.of(memory);
         let window = Arc::new(Semaphore::new(window_bytes));
-        Queue { requests, arrived, timing: Timing::default(), unanswered_bytes, most_bytes, window_bytes, window }
+        Queue {
+            requests,
+            arrived,
+            timing: Timing::default(),
+            unanswered_bytes,
+            most_bytes,
+            window_bytes,
+            window,
+            last_refresh: LastRefresh::default(),
+        }
     }
 
     /// Waits for at most half of the request's time, so that it is refused rather than left with an unknown outcome.
