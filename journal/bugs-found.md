@@ -169,6 +169,12 @@ over 100 ms before, but the gateway judged by its own copy of the roster, which 
 gateway whose roster blocks writes asks the members for a newer one before it refuses, and writes that arrive together share the question.
 The price: a refusal takes a round trip, or up to 0.5 s while a member is silent. Test: `a_gateway_that_has_yet_to_hear_of_room_refuses_no_write`.
 
+**The check for leftovers counted the files of living indexes** (seed 2000000759 of 12,000, at `d8076d0`). The first guess was that merges
+had stopped. But the store had ten tables of at most five segments each, as the policy wants, and no table of a deleted index. Eight were side indexes
+that the workload had abandoned after failed calls, while the limit of 79 files is reckoned for three indexes. Healing deleted the abandoned
+indexes of migrations but not these. It now deletes all but one of them too, so their files must be collected as well. The limit and the time allowed are
+unchanged. The seed replays line for line up to those deletions, and then passes. Nobody else has yet read this change to a check.
+
 **A mistake in the checker** (2 in 1,000). It counted a gateway as on the minority side if at every moment of a call
 *some* two members were out of its reach. When cuts take turns, the gateway hears from one member and later from
 another, which is a majority, and its fresh answer was right. The check was [changed](#checks-that-were-changed).

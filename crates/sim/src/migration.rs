@@ -27,11 +27,14 @@ pub(crate) async fn keep_migrating(simulation: &Simulation, workload: &Workload<
 }
 
 /// Deletes the indexes of the migrations that faults cut short, so that their files too must be collected.
+/// Faults leave any number of side indexes behind as well. One stays, as the limit on a store's files allows for.
 pub(crate) async fn delete_abandoned(simulation: &Simulation, node: usize) {
     let options = ReadOptions { min_epoch: None, pin: None, timeout: DEFAULT_TIMEOUT };
     let list = |gateway: Gateway| async move { gateway.read(options, async |reader| Ok(reader.indexes())).await };
     let indexes = simulation.cluster.run_on(node, list).expect("it serves").await.expect("it lives");
-    for index in indexes.expect("it lists indexes").value.iter().filter(|index| index.name.starts_with("shop-")) {
+    let indexes = indexes.expect("it lists indexes").value;
+    let named = |prefix: &'static str| indexes.iter().filter(move |index| index.name.starts_with(prefix));
+    for index in named("shop-").chain(named("side").skip(1)) {
         let deleted = simulation.client().ask(node, Question::DeleteIndex(index.name.clone())).await;
         deleted.expect("a healed cluster deletes indexes");
         tracing::debug!("deleted an abandoned index");
