@@ -80,9 +80,22 @@ fn a_busy_replicas_steps_go_to_its_peers_and_nothing_is_refused() {
 
 #[test]
 fn an_overloaded_group_refuses_searches_while_every_write_goes_through() {
+    let refused = overload_groups(SECOND / 50);
+    assert!((100..1500).contains(&refused), "refused {refused}");
+}
+
+#[test]
+fn groups_that_can_hardly_keep_up_refuse_few_searches() {
+    let refused = overload_groups(SECOND / 100);
+    assert!((1..500).contains(&refused), "refused {refused}");
+}
+
+/// Gives how many of 1,900 searches were refused while each step took this long. None is refused afterwards.
+fn overload_groups(step: Duration) -> usize {
+    let mut refused = 0;
     Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
         simulation.expect_overload();
-        let slow = cluster.impose(&[2, 5, 8], &[SlowSteps(SECOND / 50)]);
+        let slow = cluster.impose(&[2, 5, 8], &[SlowSteps(step)]);
         let writes = async {
             let mut client = simulation.client();
             client.timeout = SECOND;
@@ -91,11 +104,11 @@ fn an_overloaded_group_refuses_searches_while_every_write_goes_through() {
                 sleep(SECOND / 10).await;
             }
         };
-        let [reads, _] = join(offer(simulation, 400, 5), writes).await.0;
-        assert!((100..1500).contains(&reads), "refused {reads}");
+        [refused, _] = join(offer(simulation, 400, 5), writes).await.0;
         cluster.lift(slow);
         assert_eq!(offer(simulation, 400, 1).await, [0, 0]);
     });
+    refused
 }
 
 #[test]
