@@ -493,4 +493,23 @@ Somebody who wrote none of them read the changes to existing checks up to `a99bb
 | The test of reissues moved to `budget.rs` | Its limit was in bytes, and is now in cost. | Yes, it has the same outcomes. |
 | `thrift.rs`: a first search of three words takes 6 steps and not 4, and any of 42 words up to 126 and not 60 | They described the earlier plan. | **These are looser, since the new search does take more steps there.** They count cost and are no fault tests. The limits on postings moved are unchanged, and every answer is still compared. |
 
-Nobody else has yet read the three tightenings, the new premise of `a_damaged_log_costs_no_copy_…`, the witness's `rot`, or the test of stragglers that now ends idle time at the first starved piece.
+A second reader, who wrote none of them, then read those tightenings and the later changes, up to `4a1ef8b`. **One fault test had lost a case, which is back.
+One benchmark allows more time than it did.** The others are as strict as they were.
+
+| Change | What the second reader found |
+| --- | --- |
+| `probes.rs`, by link | Stricter for broken links, which are now judged from the first search on. A late step on a sound link no longer fails it, and rightly, since the simulation delays any packet. |
+| `DisksFull`, and a pin's 429 | Both only gained conditions. One leniency remains: a disk that was full once counts for the rest of the run, though it has long had room. |
+| The memory budget | It only adds an assertion. That looks for `--memory` in the answer to a `_msearch`, and not for the status or the type, as the old one for a single search did. |
+| `a_damaged_log_costs_no_copy_…` | The premise is the one in its name. The damage and the assertions are unchanged. |
+| The stragglers' unit test | As strict. The new one also fails if the wait for a core is taken for a pause between spells, and the limit of 30 s has its own test. |
+| The witness's `rot` | It only adds a fault. Unless it is named, the 17 are drawn as before. A bit that stays fails *recovers by itself*. |
+| `an_overloaded_group_refuses_…`: each step takes twice as long | **Its load was changed after it failed,** with 95 refusals where it wants 100. That floor was only its premise, and fewer refusals are no fault of the system's. The doubled load is harder on the writes and on the ceiling of 1,500. But nothing played a slight overload any more. `groups_that_can_hardly_keep_up_refuse_few_searches` now plays the old load, and wants some refusals and under 500. The reader added that, and nobody else has read it. |
+| Seeds that regroup skip `rot_while_lending` | No older seed regroups, so none loses it. Its assertion would be wrong where groups are deleted. A lender that goes bad during a regrouping is left to chance. |
+| `seeds.rs` does not ask for the landmarks of regrouping | All seven are new, and `every_promise_holds_while_faults_interrupt_regrouping` demands each. |
+| `changes.rs` expects 3 replicas on a node, and not 2 | As exact: 8 partitions and 4 groups on 4 nodes a zone. |
+| The benchmark `resize` | **Looser on time:** 200 s and not 120, of which 25 more go on waiting, and a change now includes its regrouping. The limits on failures and latency are unchanged, and even shares are new. |
+
+The same reader found no wrong answer in the search's changes `0110aa6`, `faadb6d` and `5979987`. Every way to the collectors still drops
+deleted versions, rows are found wherever a clause, a score or an aggregation reads one, and a smaller `of_repeated` only loosens a bound. Ranges begin at 170,000 postings or more, so
+the witness and the differential test never meet them. The random tests of `crates/search` do, with smaller limits.
