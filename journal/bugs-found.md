@@ -173,7 +173,7 @@ The price: a refusal takes a round trip, or up to 0.5 s while a member is silent
 had stopped. But the store had ten tables of at most five segments each, as the policy wants, and no table of a deleted index. Eight were side indexes
 that the workload had abandoned after failed calls, while the limit of 79 files is reckoned for three indexes. Healing deleted the abandoned
 indexes of migrations but not these. It now deletes all but one of them too, so their files must be collected as well. The limit and the time allowed are
-unchanged. The seed replays line for line up to those deletions, and then passes. Nobody else has yet read this change to a check.
+unchanged. The seed replays line for line up to those deletions, and then passes. A second reader [found it as strict](#since-2cfd397).
 
 **A mistake in the checker** (2 in 1,000). It counted a gateway as on the minority side if at every moment of a call
 *some* two members were out of its reach. When cuts take turns, the gateway hears from one member and later from
@@ -493,7 +493,7 @@ Somebody who wrote none of them read the changes to existing checks up to `a99bb
 | The test of reissues moved to `budget.rs` | Its limit was in bytes, and is now in cost. | Yes, it has the same outcomes. |
 | `thrift.rs`: a first search of three words takes 6 steps and not 4, and any of 42 words up to 126 and not 60 | They described the earlier plan. | **These are looser, since the new search does take more steps there.** They count cost and are no fault tests. The limits on postings moved are unchanged, and every answer is still compared. |
 
-A second reader, who wrote none of them, then read those tightenings and the later changes, up to `4a1ef8b`. **One fault test had lost a case, which is back.
+A second reader, who wrote none of them, then read those tightenings and the later changes, up to `47a823c`. **One fault test had lost a case, which is back.
 One benchmark allows more time than it did.** The others are as strict as they were.
 
 | Change | What the second reader found |
@@ -508,6 +508,8 @@ One benchmark allows more time than it did.** The others are as strict as they w
 | Seeds that regroup skip `rot_while_lending` | No older seed regroups, so none loses it. Its assertion would be wrong where groups are deleted. A lender that goes bad during a regrouping is left to chance. |
 | `seeds.rs` does not ask for the landmarks of regrouping | All seven are new, and `every_promise_holds_while_faults_interrupt_regrouping` demands each. |
 | `changes.rs` expects 3 replicas on a node, and not 2 | As exact: 8 partitions and 4 groups on 4 nodes a zone. |
+| Healing deletes all side indexes but one (`3304111`) | The old one was wrong: its limit is for three indexes, and faults leave any number. The limit and the time are unchanged, and the deleted indexes' files must go too. |
+| `in_a_flood_…` failed, and the gateway was changed (`90c1293`, `4a1ef8b`) | No existing test changed. **The promise did:** writes are now refused too once groups refuse over three quarters of a gateway's reads, and the manual says so. |
 | The benchmark `resize` | **Looser on time:** 200 s and not 120, of which 25 more go on waiting, and a change now includes its regrouping. The limits on failures and latency are unchanged, and even shares are new. |
 
 The same reader found no wrong answer in the search's changes `0110aa6`, `faadb6d` and `5979987`. Every way to the collectors still drops
