@@ -175,6 +175,12 @@ that the workload had abandoned after failed calls, while the limit of 79 files 
 indexes of migrations but not these. It now deletes all but one of them too, so their files must be collected as well. The limit and the time allowed are
 unchanged. The seed replays line for line up to those deletions, and then passes. A second reader [found it as strict](#since-2cfd397).
 
+**A late report of a full disk stopped writes again** (seed 2705, at `47a823c`). Nodes told a member that could not hear them that they
+were short of space, and then told another. When the cut healed 11 s later, the first copies arrived and overwrote the news that there was room,
+so writes were refused for a second. Found by the availability check. Now a node numbers its reports, and the roster keeps the highest.
+Demanding the roster's current version would also have done it, but disks fill together, and their reports would have turned each other away.
+Test: `a_late_report_of_a_full_disk_is_ignored`.
+
 **A mistake in the checker** (2 in 1,000). It counted a gateway as on the minority side if at every moment of a call
 *some* two members were out of its reach. When cuts take turns, the gateway hears from one member and later from
 another, which is a majority, and its fresh answer was right. The check was [changed](#checks-that-were-changed).

@@ -2,7 +2,7 @@
 
 use crate::messages::*;
 use crate::proposal::{Admission, Registration};
-use crate::roster::Change;
+use crate::roster::{Change, SpaceReport};
 use crate::{Founding, Incarnation, Joined, Move, Pin, Proposal, Roster, Sealed, Verdict};
 use epochal_model::{Epoch, Member, NodeId, Order};
 use epochal_platform::rpc::{self, Address, Rpc};
@@ -193,8 +193,8 @@ impl Client {
     }
 
     /// Has it recorded whether a node is short of space. The roster shows whether that was done.
-    pub async fn tell_of_space(&self, node: NodeId, is_short: bool, deadline: Instant) {
-        let _ = self.change(Change::ShortOfSpace(node, is_short), deadline).await;
+    pub async fn tell_of_space(&self, node: NodeId, report: SpaceReport, deadline: Instant) {
+        let _ = self.change(Change::Space(node, report), deadline).await;
     }
 
     async fn change(&self, change: Change, deadline: Instant) -> Result<Result<(), String>, Unanswered> {

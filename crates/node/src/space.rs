@@ -1,6 +1,7 @@
 //! Watches the node's disk, and tells the coordinator while less than a reserve is free.
 
 use crate::Node;
+use epochal_coordinator::SpaceReport;
 use epochal_model::{DiskSpace, NodeId, NodeState, ReplicaSet, Usage};
 use std::{io, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -17,6 +18,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 impl Node {
     pub(crate) async fn watch_space(self: Arc<Self>, node: NodeId) {
         let mut is_short = None;
+        let mut report = SpaceReport::default();
         loop {
             let Ok((space, slack_bytes)) = self.measure_disk().await else {
                 sleep(MAX_PAUSE).await;
@@ -26,8 +28,8 @@ impl Node {
             let DiskSpace { free_bytes, reserve_bytes } = space;
             let roster = self.client.roster();
             if roster.layout.is_some() && roster.members().any(|(member, _)| member == node) {
-                let on_record = roster.is_short_of_space(node);
-                let was_short = is_short.unwrap_or(on_record);
+                let on_record = roster.space_report(node);
+                let was_short = is_short.unwrap_or(on_record.is_short());
                 // Replicas that are closed count for nothing in the reserve. The margin keeps writes from flickering.
                 let has_room = free_bytes >= reserve_bytes + slack_bytes / 4;
                 *self.with_room.lock() = has_room.then_some(node);
@@ -38,8 +40,10 @@ impl Node {
                     (true, false) => tracing::info!(free_bytes, reserve_bytes, "the disk has space again"),
                     _ => {}
                 }
-                if is_short != on_record {
-                    self.client.tell_of_space(node, is_short, Instant::now() + PATIENCE).await;
+                // A report that is not on record may yet arrive, so it too has to be superseded.
+                report = report.max(on_record).updated(is_short);
+                if report != on_record {
+                    self.client.tell_of_space(node, report, Instant::now() + PATIENCE).await;
                 }
             }
             let seconds_left = free_bytes.saturating_sub(reserve_bytes) as f64 / FASTEST_FILLING;

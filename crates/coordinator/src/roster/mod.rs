@@ -6,6 +6,7 @@ mod space;
 
 pub use moves::Move;
 pub(crate) use moves::{Change, TALLY_AHEAD};
+pub use space::SpaceReport;
 
 use crate::Founding;
 use epochal_model::{Grouping, GroupingLayout, Layout, Member, NodeId, Policy, ReplicaSet, Roles};
@@ -50,7 +51,7 @@ struct Entry {
     /// It has been silent for so long that its replicas are wanted elsewhere.
     lost: bool,
     /// By its own account.
-    short_of_space: bool,
+    space: SpaceReport,
     /// Where the machines were that this one has replaced.
     replaced: Vec<Address>,
 }
@@ -167,7 +168,7 @@ impl Roster {
             address,
             tenure: Tenure::Staying,
             lost: false,
-            short_of_space: false,
+            space: SpaceReport::default(),
             replaced: Vec::new(),
         };
         match self.nodes.get_mut(usize::from(node.0)) {
@@ -175,7 +176,7 @@ impl Roster {
             Some(old) => {
                 entry.replaced = old.replaced.iter().chain(new.then_some(&old.address)).cloned().collect();
                 entry.replaced.retain(|former| *former != entry.address);
-                *old = Entry { tenure: old.tenure, ..entry };
+                *old = Entry { tenure: old.tenure, space: old.space.updated(false), ..entry };
             }
             None => self.nodes.push(entry),
         }

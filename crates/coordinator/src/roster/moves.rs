@@ -16,7 +16,7 @@
 //!
 //! Moves are planned here too, by the replicated state, so that a change of leader interrupts nothing.
 
-use super::{Roster, Tenure};
+use super::{Roster, SpaceReport, Tenure};
 use epochal_model::{Epoch, Member, NodeId, Order, Policy, ReplicaSet, Roles};
 use serde::{Deserialize, Serialize};
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
@@ -60,7 +60,7 @@ pub(crate) enum Change {
     /// Whether a node is lost, or has been heard from again.
     Lost(NodeId, bool),
     /// Whether a node is short of space, or no longer.
-    ShortOfSpace(NodeId, bool),
+    Space(NodeId, SpaceReport),
     /// The new node, in the life of this number, has caught up.
     TakeOver(Move, u64),
 }
@@ -90,8 +90,9 @@ impl Roster {
                 };
             }
             Change::Lost(node, lost) => self.nodes.get_mut(usize::from(node.0)).ok_or("no such node")?.lost = lost,
-            Change::ShortOfSpace(node, short) => {
-                self.nodes.get_mut(usize::from(node.0)).ok_or("no such node")?.short_of_space = short;
+            Change::Space(node, report) => {
+                let entry = self.nodes.get_mut(usize::from(node.0)).ok_or("no such node")?;
+                entry.space = entry.space.max(report);
             }
             Change::TakeOver(it, life) => {
                 // A later life may have lost what this one had copied.

@@ -6,11 +6,34 @@
 use super::Roster;
 use crate::majority;
 use epochal_model::{Error, ErrorKind, Layout, NodeId};
+use serde::{Deserialize, Serialize};
+
+/// Whether a node is short of space, as the number of times that this has changed. A report may be held up in the
+/// network until after later ones, and the number tells which is the latest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SpaceReport(u64);
+
+impl SpaceReport {
+    /// A node begins with room, so it is short after an odd number of changes.
+    pub fn is_short(self) -> bool {
+        self.0 % 2 == 1
+    }
+
+    /// This report if it is still true, or else the next.
+    pub fn updated(self, is_short: bool) -> SpaceReport {
+        SpaceReport(self.0 + u64::from(is_short != self.is_short()))
+    }
+}
 
 impl Roster {
     /// Whether a node has said that less than its reserve is free.
     pub fn is_short_of_space(&self, node: NodeId) -> bool {
-        self.entry(node).short_of_space
+        self.space_report(node).is_short()
+    }
+
+    /// The latest that a node has said of its space.
+    pub fn space_report(&self, node: NodeId) -> SpaceReport {
+        self.entry(node).space
     }
 
     /// The refusal for writes other than deletes, while there is one.
@@ -34,5 +57,21 @@ impl Roster {
             (short.len() >= majority(nodes.len())).then_some(short)
         });
         blocking.unwrap_or_default()
+    }
+}
+
+#[test]
+fn a_late_report_of_a_full_disk_is_ignored() {
+    use epochal_model::{Epoch, Member, Roles};
+
+    let roles = Roles { gateway: true, coordinator: true, documents: true, terms: true };
+    let member = Member { name: "a0".into(), zone: "a".into(), address: "a0:9300".into(), roles };
+    let mut roster = Roster::default();
+    let node = roster.enter(member, None, true);
+    let full = roster.space_report(node).updated(true);
+    let emptied = full.updated(false);
+    for (report, is_short) in [(full, true), (emptied, false), (full, false), (emptied.updated(true), true)] {
+        roster.change(super::Change::Space(node, report), Epoch(0), &[]).unwrap();
+        assert_eq!(roster.is_short_of_space(node), is_short);
     }
 }
