@@ -119,6 +119,12 @@ Tuning will not halve this again. Fewer postings must be scanned.
    peak. A word of 30 million postings is split only once searches queue for it, and its old postings then take long to follow.
 4. **Give rows to fewer groups.** They are a third of a term node's bytes, and 89% of them are in every group. That is what keeps the data from fitting.
 
+## What it cost at 10 million
+
+On one machine, every workload [took more CPU than before](../docs/benchmarks.md#against-the-search-before-this-one-on-one-machine): 1.1 to 1.4 times, and
+2.3 for scored searches for any of many words, which no longer have a strategy of their own. Those runs also had twice the partitions and checksums on every read,
+and the shares of the three are not known. This is open. We measured it last, and should have done so beside each change.
+
 ## Considered, and not built
 
 | | Why not |

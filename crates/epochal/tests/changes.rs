@@ -54,8 +54,8 @@ fn a_cluster_doubles_and_shrinks_back_without_a_failed_request() {
         let grown = loads(&clients[0]);
         assert_eq!(
             Vec::from_iter(grown.as_object().unwrap().values()),
-            [&json!(3); 12],
-            "two partitions and a group each"
+            [&json!(2); 12],
+            "a partition and a group each"
         );
         (6..12).for_each(|node| assert_eq!(pinned(&cluster.client(node)), hits));
 

@@ -17,7 +17,8 @@ use std::{collections::BTreeMap, num::NonZeroU16};
 /// A partition owns whole slots, and there are no more of those.
 const MOST_PARTITIONS: usize = 256;
 /// Unless told otherwise, a cluster has room to grow to this many document nodes a zone.
-const MIN_PARTITIONS: usize = 8;
+/// More would cost every edit, since each sends a feed to every group in every epoch.
+const MIN_PARTITIONS: usize = 4;
 /// And to this many term nodes a zone, before it needs new groups.
 const MIN_GROUPS: usize = 4;
 
