@@ -516,7 +516,7 @@ One benchmark allows more time than it did.** The others are as strict as they w
 | `changes.rs` expects 3 replicas on a node, and not 2 | As exact: 8 partitions and 4 groups on 4 nodes a zone. |
 | Healing deletes all side indexes but one (`3304111`) | The old one was wrong: its limit is for three indexes, and faults leave any number. The limit and the time are unchanged, and the deleted indexes' files must go too. |
 | `in_a_flood_…` failed, and the gateway was changed (`90c1293`, `4a1ef8b`) | No existing test changed. **The promise did:** writes are now refused too once groups refuse over three quarters of a gateway's reads, and the manual says so. |
-| The benchmark `resize` | **Looser on time:** 200 s and not 120, of which 25 more go on waiting, and a change now includes its regrouping. The limits on failures and latency are unchanged, and even shares are new. |
+| The benchmark `resize` | **Looser on time:** 200 s and not 120, of which 25 more go on waiting, and a change now includes its regrouping. The limits on failures and latency are unchanged, and even shares are new. The default is 120 s again, and has not been run since changes came to include regrouping. |
 
 The same reader found no wrong answer in the search's changes `0110aa6`, `faadb6d` and `5979987`. Every way to the collectors still drops
 deleted versions, rows are found wherever a clause, a score or an aggregation reads one, and a smaller `of_repeated` only loosens a bound. Ranges begin at 170,000 postings or more, so

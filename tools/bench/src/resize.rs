@@ -29,7 +29,7 @@ pub struct Options {
     #[arg(long, value_parser = positive)]
     rate: f64,
     /// How long the traffic and the point in time last. Both changes must fit in
-    #[arg(long, default_value = "200", value_parser = positive)]
+    #[arg(long, default_value = "120", value_parser = positive)]
     seconds: f64,
     /// How many nodes to grow to [default: twice as many]
     #[arg(long, value_name = "NODES")]
