@@ -123,12 +123,6 @@ impl Host {
         self.process.rest(time);
     }
 
-    /// Like [`Host::blocking`], on a core that nothing else wants. On a full machine the job gets only a few
-    /// milliseconds a second, so it must be that short, and hold no lock that a request waits for.
-    pub async fn when_idle<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        self.run(Priority::Idle, job).await
-    }
-
     async fn run<T: Send + 'static>(&self, priority: Priority, job: impl FnOnce() -> T + Send + 'static) -> T {
         let (done, outcome) = oneshot::channel();
         let process = self.process.clone();

@@ -45,7 +45,6 @@ pub(crate) enum Priority {
     Normal,
     Reduced,
     Low,
-    Idle,
 }
 
 pub(crate) trait Listener: Send {

@@ -30,12 +30,6 @@ impl Jobs {
         self.host.behind_reads(move || (job(), running).0).await
     }
 
-    /// See [`Host::when_idle`].
-    pub async fn run_when_idle<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let running = self.running.clone().read_owned().await;
-        self.host.when_idle(move || (job(), running).0).await
-    }
-
     /// Waits out the jobs that were left running, so that the files can be opened again or removed.
     pub async fn finish(&self) {
         drop(self.running.write().await);

@@ -13,7 +13,6 @@ use epochal_model::{Epoch, IndexId, ReplicaSet};
 use epochal_platform::{Dir, Host, Log};
 use epochal_store::{Damage, Options, Snapshot, Store, Unreadable};
 use parking_lot::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{io, time::Duration};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
@@ -37,9 +36,6 @@ pub(crate) struct Replica {
     pub loans: Loans,
     pub jobs: Jobs,
     pub pause: Pause,
-    /// Set while records are applied in idle time. That thread may go a long time without a core while it holds the
-    /// store's locks, so requests are sent elsewhere and do not wait for them.
-    pub is_straggling: AtomicBool,
     /// Of the epochs by which it is behind, while it is far behind.
     pub countdown: Countdown,
     /// Set while no replica of the set can get the next epoch. It says so in words for an operator.
@@ -98,7 +94,6 @@ impl Replica {
             pause: Pause::default(),
             countdown: Countdown::default(),
             gap: Mutex::default(),
-            is_straggling: AtomicBool::new(false),
             lineage,
             steps_aside: Semaphore::new(MOST_STEPS_ASIDE),
         })
@@ -120,17 +115,9 @@ impl Replica {
         self.progress.borrow().applied.0 + FAR < epoch.0
     }
 
-    /// Runs a job on the store in idle time, and refuses requests meanwhile.
-    pub async fn straggle<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        self.is_straggling.store(true, Relaxed);
-        let done = self.jobs.run_when_idle(job).await;
-        self.is_straggling.store(false, Relaxed);
-        done
-    }
-
     /// Whether it may answer at all.
     pub fn ready(&self) -> Result<(), Refusal> {
-        let is_fit = self.durable().is_some() && !self.is_straggling.load(Relaxed) && self.store.damage().is_none();
+        let is_fit = self.durable().is_some() && self.store.damage().is_none();
         if is_fit { Ok(()) } else { Err(Refusal::Behind) }
     }
 
@@ -224,25 +211,4 @@ fn open_log(dir: Dir, checkpoint: Epoch) -> io::Result<Log> {
     drop(log);
     dir.clear()?;
     Log::open(dir, LOG_FILE_BYTES)
-}
-
-#[test]
-fn a_replica_refuses_even_what_it_holds_while_it_works_in_idle_time() {
-    epochal_platform::sim::World::run(0, |world| async move {
-        let (host, set) = (world.machine("a").boot(), ReplicaSet::Group(epochal_model::GroupId(0)));
-        let replica = Replica::open(
-            &host,
-            &Home::make(&host, set).unwrap(),
-            set,
-            Lineage::default(),
-            Epoch(0),
-            Epoch(0),
-            1 << 20,
-        )
-        .await
-        .unwrap();
-        let read = async || replica.snapshot(IndexId(1), Epoch(0)).await.map(drop);
-        let ((), meanwhile) = futures::future::join(replica.straggle(|| ()), read()).await;
-        assert_eq!((meanwhile, read().await), (Err(Refusal::Behind), Ok(())));
-    });
 }

@@ -34,14 +34,12 @@ const LISTEN_BACKLOG: i32 = 4096;
 /// This leaves a thread a sixth of a normal one's share of a busy core: it gives way, but is never starved.
 const NICENESS: i32 = 8;
 
-/// Only their blocking threads are used. A thread cannot take back a priority that it gave up, so they are apart.
-static REDUCED: LazyLock<Runtime> = LazyLock::new(|| pool("reduced", lower_thread_priority));
-static IDLE: LazyLock<Runtime> = LazyLock::new(|| pool("idle", give_way_to_all));
-
-fn pool(name: &str, prepare_thread: fn()) -> Runtime {
-    let pool = runtime::Builder::new_current_thread().thread_name(name).on_thread_start(prepare_thread).build();
+/// Only its blocking threads are used. A thread cannot take back a priority that it gave up, so they are apart.
+static REDUCED: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut pool = runtime::Builder::new_current_thread();
+    let pool = pool.thread_name("reduced").on_thread_start(lower_thread_priority).build();
     pool.expect("a runtime without drivers needs nothing from the system")
-}
+});
 
 pub(crate) struct RealProcess {
     /// Remembered so that threads outside the runtime can spawn tasks too.
@@ -72,7 +70,6 @@ impl Process for RealProcess {
         match priority {
             Priority::Normal => drop(runtime.spawn_blocking(job)),
             Priority::Reduced => drop(REDUCED.spawn_blocking(job)),
-            Priority::Idle => drop(IDLE.spawn_blocking(job)),
             Priority::Low => {
                 let slot = Arc::new(Mutex::new(Some(job)));
                 let run = move || slot.lock().take().map_or((), |job| job());
@@ -134,16 +131,6 @@ fn lower_thread_priority() {
         && let Err(error) = rustix::process::nice(NICENESS)
     {
         tracing::debug!(%error, "could not lower a thread's priority");
-    }
-}
-
-/// Any other thread that wakes takes this one's core at once. With niceness alone it would wait out a time slice.
-#[allow(unsafe_code)]
-fn give_way_to_all() {
-    // SAFETY: the parameters are plain integers, for which zero is valid, and the call only reads them.
-    #[cfg(target_os = "linux")]
-    if unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) } != 0 {
-        tracing::debug!(error = %io::Error::last_os_error(), "could not choose idle scheduling");
     }
 }
 

@@ -231,7 +231,7 @@ impl Machine {
         *self.hardware.fail_point.lock() = fail_point;
     }
 
-    /// How long [`Host::take_time`] takes. The cores are then taken to be full, so a job in idle time takes a hundred times that.
+    /// How long [`Host::take_time`] takes.
     pub fn set_computing_time(&self, time: Duration) {
         *self.hardware.computing_time.lock() = time;
     }

@@ -156,7 +156,6 @@ impl Process for SimProcess {
         let work = match priority {
             Priority::Normal | Priority::Reduced => fate.latency(),
             Priority::Low => fate.millis(50),
-            Priority::Idle => fate.millis(10) + 100 * self.computing_time(),
         };
         let delay = work + slowness + fate.millis(slowness.as_millis() as usize);
         self.spawn(Box::pin(async move {

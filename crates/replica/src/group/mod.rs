@@ -22,7 +22,7 @@ use crate::replica::Replica;
 use crate::routes::Hedge;
 use bytes::Bytes;
 use epochal_model::{Epoch, GroupId, ReplicaSet, Term};
-use std::{io, sync::atomic::Ordering::Relaxed};
+use std::io;
 
 pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
     let GroupRecord::<Bytes> { head, changes } = decode(record)?;
@@ -30,7 +30,7 @@ pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
         let cause = format!("the changes of epoch {} do not match their checksum", head.epoch);
         return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
     }
-    let pauses = record.len() <= replica.host.limit(pause::PAUSING_BYTES) && !replica.is_straggling.load(Relaxed);
+    let pauses = record.len() <= replica.host.limit(pause::PAUSING_BYTES);
     replica.store.apply_with(&head, &changes.by_index, || pauses.then(|| replica.pause.begin()))
 }
 

@@ -39,8 +39,6 @@ const UNLOGGED_FETCHES: usize = 16;
 const INLINE_BYTES: usize = 24 << 10;
 /// So are those that turn out to cost more than this, which is a few milliseconds.
 const INLINE_COST: u64 = 8_000_000;
-/// A costlier record is not left to idle time.
-const IDLE_COST: u64 = 64_000_000;
 /// A partition stops giving way once so many more epochs are waiting, lest whatever else runs on the machine starve it.
 const LATE: u64 = 2;
 /// How long an epoch that is known to exist may fail to come from upstream, before the peers' logs are tried.
@@ -189,36 +187,26 @@ impl Keeper<'_> {
     }
 
     async fn apply_all(&self, records: Vec<Bytes>, schedule: &mut Option<Schedule>) -> Result<(), Halt> {
-        let mut rest = &records[..];
-        while let [record, ..] = rest {
+        let Context { host, stragglers, .. } = self.context;
+        for record in records {
             self.replica.store.room().await;
             let sealed = self.sealed();
-            let count = if self.may_straggle(sealed, schedule)
-                && !self.poison.is_suspected()
-                && let piece @ [_, ..] = stragglers::piece_of(rest)
-                && let Some(turn) = self.context.stragglers.turn(sealed, self.context.host.now()).await
-            {
-                let began = self.context.host.now();
-                let (count, failure) = self.apply_when_idle(piece.to_vec()).await;
-                turn.end(began, self.context.host.now());
-                if let Some(error) = failure {
-                    self.replica.progress.send_modify(|progress| progress.applied.0 += count as u64);
-                    return Err(self.fail_at(self.next_epoch(), error).await);
-                }
-                count
-            } else {
-                0
-            };
-            let count = if count > 0 { count } else { self.apply_guarded(record.clone(), sealed).await.map(|()| 1)? };
-            rest = &rest[count..];
-            self.replica.progress.send_modify(|progress| progress.applied.0 += count as u64);
-            tokio::task::yield_now().await;
+            let began = host.now();
+            self.apply_guarded(record, sealed).await?;
+            self.replica.progress.send_modify(|progress| progress.applied = progress.applied.next());
+            let mut rest = Duration::ZERO;
+            if self.may_rest(sealed, schedule) {
+                host.take_time().await;
+                let now = host.now();
+                rest = stragglers.rest_after(now.saturating_sub(began), sealed, now);
+            }
+            if rest.is_zero() { tokio::task::yield_now().await } else { sleep(rest).await }
         }
         Ok(())
     }
 
-    /// Takes note of how far behind the replica is, and tells whether the next records can be left to idle time.
-    fn may_straggle(&self, sealed: Epoch, schedule: &mut Option<Schedule>) -> bool {
+    /// Takes note of how far behind the replica is, and tells whether it is a straggler that is on schedule.
+    fn may_rest(&self, sealed: Epoch, schedule: &mut Option<Schedule>) -> bool {
         let applied = self.replica.progress.borrow().applied;
         let lag = sealed.0.saturating_sub(applied.0);
         if lag <= FAR {
@@ -238,22 +226,6 @@ impl Keeper<'_> {
         move |record, patience| {
             host.catch_panic(|| host.fail_point(&set, epoch.0).and_then(|()| apply(record, patience)))
         }
-    }
-
-    /// Tells how many it got through before one that is too costly or fails, and the error if there is one.
-    async fn apply_when_idle(&self, piece: Vec<Bytes>) -> (usize, Option<io::Error>) {
-        let appliers = (self.next_epoch().0..).map(|epoch| self.applier(Epoch(epoch)));
-        let piece = Vec::from_iter(piece.into_iter().zip(appliers));
-        let apply_all = move || {
-            for (count, (record, apply)) in piece.iter().enumerate() {
-                match apply(record, IDLE_COST) {
-                    Ok(true) => {}
-                    stopped => return (count, stopped.err()),
-                }
-            }
-            (piece.len(), None)
-        };
-        self.replica.straggle(apply_all).await
     }
 
     async fn apply_one(&self, record: Bytes, sealed: Epoch) -> io::Result<()> {

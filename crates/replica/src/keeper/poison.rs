@@ -72,12 +72,6 @@ impl Poison {
         ))
     }
 
-    /// Whether epochs must be applied one by one, through [`Keeper::apply_guarded`].
-    pub fn is_suspected(&self) -> bool {
-        let state = self.state.lock();
-        state.failure.is_some() || state.unapplied.is_some() || !state.deaths.is_empty()
-    }
-
     /// No life of the replica has reported a later epoch than this, unless its disk has lost something.
     pub fn max_reported(&self, applied: Epoch, logged: Epoch) -> Epoch {
         let unapplied = self.state.lock().unapplied.filter(|&epoch| epoch > applied);

@@ -1,29 +1,27 @@
-//! A *straggler* is a replica that is far behind. It catches up on idle cores, so that it does not slow the searches
+//! A *straggler* is a replica that is far behind. It rests between its records, so that it does not slow the searches
 //! that other replicas on its machine are serving. But its set has no spare copy meanwhile, so it does that only while it
-//! keeps to a [`Schedule`], and otherwise competes with requests.
+//! keeps to a [`Schedule`], and otherwise goes as fast as it can.
+//!
+//! It rests, rather than work at a low priority, since it then holds no lock while it gives way.
 
-use bytes::Bytes;
 use epochal_model::Epoch;
 use parking_lot::Mutex;
 use std::time::Duration;
-use tokio::sync::{Mutex as Turns, MutexGuard};
 
 /// The watermark is never this far behind the sealed epochs, so a replica that is holds nobody up.
 pub(crate) const FAR: u64 = 16;
-/// Even an idle core shares its caches with the others. For this long, a node's stragglers take only one.
-const ONE_AT_A_TIME: Duration = Duration::from_secs(15);
-/// Idle time may be too little to gain on heavy writes. After this long, catching up competes with requests.
-const LONGEST: Duration = Duration::from_secs(30);
-/// A piece that takes this long was starved, and may have held a lock that the workers wait for. There is no idle time, then.
-const STARVED: Duration = Duration::from_millis(200);
+/// While they rest, all of a node's stragglers together work for one part in so many of the time.
+const STRETCH: u32 = 2;
+/// Shorter rests are saved up, since a timer would prolong them.
+const MIN_REST: Duration = Duration::from_millis(4);
+/// After this, it is time to look again whether resting can be afforded.
+const MAX_REST: Duration = Duration::from_millis(200);
+/// With few writes any pace keeps to the schedule, however much there is to do. So rests end after this long.
+const MAX_SPELL: Duration = Duration::from_secs(15);
 /// If nothing is heard to be sealed for this long, writes may be waiting for one of these replicas.
 const STALL: Duration = Duration::from_millis(1200);
 /// After so long without a straggler, the next begins a new spell.
 const SPELL_ENDS: Duration = Duration::from_secs(5);
-/// A straggler applies about this much in one job: a few milliseconds' work.
-const PIECE_BYTES: usize = 64 << 10;
-/// A job in idle time cannot be hurried once it has begun, and on a full machine a larger record would take minutes.
-const LARGEST_RECORD_BYTES: usize = 1 << 20;
 
 /// A straggler is to apply so many epochs for each that is sealed. So it catches up in as long as it was behind.
 const SPEEDUP: u64 = 2;
@@ -45,11 +43,9 @@ impl Schedule {
     }
 }
 
+/// The pace that a node's stragglers share.
 #[derive(Default)]
-pub(crate) struct Stragglers {
-    turns: Turns<()>,
-    spell: Mutex<Option<Spell>>,
-}
+pub(crate) struct Stragglers(Mutex<Option<Spell>>);
 
 /// A time of catching up on one node.
 struct Spell {
@@ -57,54 +53,29 @@ struct Spell {
     last_seen: Duration,
     sealed: Epoch,
     sealed_since: Duration,
-    is_starved: bool,
-}
-
-/// To be held while one piece of catching up is done in idle time.
-pub(crate) struct Turn<'a> {
-    of: &'a Stragglers,
-    _alone: Option<MutexGuard<'a, ()>>,
+    /// When the work so far has been made up for.
+    rested_at: Duration,
 }
 
 impl Stragglers {
-    /// Waits for a turn, unless the piece cannot wait for an idle core.
-    pub async fn turn(&self, sealed: Epoch, now: Duration) -> Option<Turn<'_>> {
-        let (lasted, cannot_wait) = {
-            let mut spell = self.spell.lock();
-            spell.take_if(|spell| now >= spell.last_seen + SPELL_ENDS);
-            let spell =
-                spell.get_or_insert(Spell { began: now, last_seen: now, sealed, sealed_since: now, is_starved: false });
-            spell.last_seen = now;
-            if sealed > spell.sealed {
-                (spell.sealed, spell.sealed_since) = (sealed, now);
-            }
-            (now.saturating_sub(spell.began), spell.is_starved || now >= spell.sealed_since + STALL)
-        };
-        if cannot_wait || lasted >= LONGEST {
-            return None;
+    /// Takes note of some work that has just ended, and tells how long to rest after it.
+    pub fn rest_after(&self, worked: Duration, sealed: Epoch, now: Duration) -> Duration {
+        let began = now.saturating_sub(worked);
+        let mut spell = self.0.lock();
+        spell.take_if(|spell| began >= spell.last_seen + SPELL_ENDS);
+        let spell = spell.get_or_insert(Spell { began, last_seen: now, sealed, sealed_since: now, rested_at: began });
+        spell.last_seen = now;
+        if sealed > spell.sealed {
+            spell.sealed = sealed;
+            spell.sealed_since = now;
         }
-        Some(Turn { of: self, _alone: if lasted < ONE_AT_A_TIME { Some(self.turns.lock().await) } else { None } })
-    }
-}
-
-impl Turn<'_> {
-    /// However long the piece had to wait for a core, that was no pause between two spells.
-    pub fn end(self, began: Duration, now: Duration) {
-        if let Some(spell) = &mut *self.of.spell.lock() {
-            spell.last_seen = now;
-            spell.is_starved |= now >= began + STARVED;
+        if now >= spell.sealed_since + STALL || now >= spell.began + MAX_SPELL {
+            return Duration::ZERO;
         }
+        spell.rested_at = (spell.rested_at.max(began) + STRETCH * worked).min(now + MAX_REST);
+        let rest = spell.rested_at.saturating_sub(now);
+        if rest < MIN_REST { Duration::ZERO } else { rest }
     }
-}
-
-/// The first few records, as one job in idle time. None if the very first is too large for that.
-pub(crate) fn piece_of(records: &[Bytes]) -> &[Bytes] {
-    let mut bytes = 0;
-    let belongs = |record: &&Bytes| {
-        bytes += record.len();
-        bytes - record.len() < PIECE_BYTES && record.len() <= LARGEST_RECORD_BYTES
-    };
-    &records[..records.iter().take_while(belongs).count()]
 }
 
 #[test]
@@ -116,30 +87,29 @@ fn a_straggler_that_merely_keeps_pace_is_soon_behind_its_schedule() {
 }
 
 #[test]
-fn a_huge_record_is_never_left_to_idle_time() {
-    let records = [40 << 10, 40 << 10, 100, 2 << 20].map(|bytes| Bytes::from(vec![0; bytes]));
-    assert_eq!([0, 1, 2, 3].map(|first| piece_of(&records[first..]).len()), [2, 2, 1, 0]);
+fn a_nodes_stragglers_together_work_for_half_of_the_time() {
+    for (replicas, micros) in [(1, 100), (1, 20_000), (8, 100), (8, 5000)] {
+        let stragglers = Stragglers::default();
+        let work = Duration::from_micros(micros);
+        let mut ends = vec![work; replicas];
+        let mut worked = Duration::ZERO;
+        while let Some(end) = ends.iter_mut().min().filter(|end| end.as_secs() < 10) {
+            worked += work;
+            *end += stragglers.rest_after(work, Epoch(end.as_millis() as u64), *end) + work;
+        }
+        assert!((4500..5500).contains(&worked.as_millis()), "{replicas} of {micros} us: {worked:?}");
+    }
 }
 
-#[tokio::test]
-async fn a_piece_that_waits_long_for_a_core_is_the_last_in_idle_time() {
-    let (stragglers, at) = (Stragglers::default(), Duration::from_secs);
-    stragglers.turn(Epoch(0), at(0)).await.unwrap().end(at(0), at(0) + STARVED / 2);
-    stragglers.turn(Epoch(1), at(1)).await.unwrap().end(at(1), at(11));
-    assert!(stragglers.turn(Epoch(11), at(11)).await.is_none());
-}
-
-#[tokio::test]
-async fn catching_up_gives_way_only_while_the_cluster_goes_on_and_not_for_ever() {
+#[test]
+fn catching_up_gives_way_only_while_the_cluster_goes_on_and_not_for_ever() {
     let stragglers = Stragglers::default();
-    let is_alone = async |sealed, second| {
-        stragglers.turn(Epoch(sealed), Duration::from_secs(second)).await.map(|turn| turn._alone.is_some())
-    };
-    for second in 0..4 {
-        assert_eq!(is_alone(1, second).await, (second < 2).then_some(true));
+    let rests = |sealed, second| !stragglers.rest_after(MIN_REST, Epoch(sealed), Duration::from_secs(second)).is_zero();
+    for second in 1..5 {
+        assert_eq!(rests(1, second), second < 3);
     }
-    for second in 4..35 {
-        assert_eq!(is_alone(second, second).await, (second < 30).then_some(second < 15));
+    for second in 5..20 {
+        assert_eq!(rests(second, second), second < 16);
     }
-    assert_eq!(is_alone(40, 40).await, Some(true));
+    assert!(rests(40, 40));
 }

@@ -20,7 +20,7 @@ use epochal_coordinator::{Client, Joined};
 use epochal_model::{CatchUp, Epoch, NodeState, PartitionId, Pool, ReplicaSet, Usage};
 use epochal_platform::{Host, rpc::Rpc};
 use parking_lot::RwLock;
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 
 /// A replica this far behind the sealed epochs is no longer shown as serving.
 const FAR_BEHIND: u64 = 100;
@@ -128,8 +128,7 @@ impl Replicas {
     /// What the open replicas take up.
     pub fn usage(&self) -> Vec<(ReplicaSet, Usage)> {
         let sets: Vec<ReplicaSet> = self.lives.read().iter().flat_map(|lives| lives.keys()).copied().collect();
-        let open = |set| self.replica(set).ok().filter(|replica| !replica.is_straggling.load(Relaxed));
-        sets.into_iter().filter_map(|set| Some((set, open(set)?.store.usage()))).collect()
+        sets.into_iter().filter_map(|set| Some((set, self.replica(set).ok()?.store.usage()))).collect()
     }
 
     /// How the replica that is worst off is doing, and the epoch through which all are durable, if there are any.
