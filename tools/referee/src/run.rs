@@ -67,9 +67,11 @@ pub struct Options {
     pub clients: Option<usize>,
     #[arg(skip)]
     pub surge: Option<Surge>,
-    /// When a flash sale begins.
-    #[arg(skip)]
+    /// Begin a flash sale at this second, counted from the start of the warm-up. Give it to every referee of a run.
+    #[arg(long, value_name = "SECONDS", value_parser = |text: &str| not_negative(text).map(micros))]
     pub sale_from: Option<u64>,
+    #[command(flatten)]
+    pub sale_shares: sale::Shares,
 }
 
 /// A time in which both rates are multiplied.

@@ -7,30 +7,48 @@ use crate::history::Write;
 use crate::market::Word;
 use crate::random::Random;
 use crate::state::State;
+use crate::target::share;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 const EDIT_BITS: u32 = 24;
 /// The highest number of a sale, as `rev` is a signed field of 32 bits.
 pub const MOST: u32 = i32::MAX as u32 >> EDIT_BITS;
 const LISTING_SHARE: f64 = 0.3;
-const SEARCH_SHARE: f64 = 0.3;
 /// A prime above any number of listings, so that its multiples visit each once, out of order.
 const STRIDE: u128 = 2_654_435_761;
 
+/// How much of the traffic a sale takes.
+#[derive(Clone, Copy, clap::Args)]
+#[group(skip)]
+pub struct Shares {
+    /// The share of the edits that add the sale's tag to a listing, until 30% of the listings have it.
+    #[arg(long = "sale-edits", default_value = "1", value_parser = share, requires = "sale_from")]
+    pub edits: f64,
+    /// The share of the searches that filter on it.
+    #[arg(long = "sale-searches", default_value = "0.3", value_parser = share, requires = "sale_from")]
+    pub searches: f64,
+}
+
 pub struct Sale {
     pub from: u64,
+    shares: Shares,
+    edits_seen: AtomicU64,
     number: u32,
     tried: AtomicU64,
     left: AtomicU64,
 }
 
 impl Sale {
-    pub fn new(state: &State, from: u64) -> Sale {
-        Sale { from, number: state.header.sales, tried: 0.into(), left: size(state.header.listings).into() }
+    pub fn new(state: &State, from: u64, shares: Shares) -> Sale {
+        let left = size(state.header.listings).into();
+        Sale { from, shares, edits_seen: 0.into(), number: state.header.sales, tried: 0.into(), left }
     }
 
-    /// The edit that tags the next listing, until enough have been sent.
+    /// The edit that tags the next listing, if it is the sale's turn and not enough have been sent.
     pub fn claim(&self, state: &State) -> Option<Write> {
+        if !Random::keyed(&[self.edits_seen.fetch_add(1, Relaxed)]).chance(self.shares.edits) {
+            return None;
+        }
         self.left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).ok()?;
         let (listings, first) = (state.header.listings, Random::keyed(&[state.header.seed, self.number.into()]).bits());
         let turns = std::iter::repeat_with(|| self.tried.fetch_add(1, Relaxed)).take_while(|&turn| turn < listings);
@@ -40,7 +58,7 @@ impl Sale {
 
     /// The sale's tag, if the `n`th search filters on it.
     pub fn filter(&self, n: u64) -> Option<Word> {
-        Random::keyed(&[self.number.into(), n]).chance(SEARCH_SHARE).then(|| tag(self.number))
+        Random::keyed(&[self.number.into(), n]).chance(self.shares.searches).then(|| tag(self.number))
     }
 }
 
@@ -89,7 +107,7 @@ mod tests {
             state.release(write.id, write.after);
         }
         state.header.sales = 1;
-        let sale = Sale::new(&state, 0);
+        let sale = Sale::new(&state, 0, Shares { edits: 1.0, searches: 0.3 });
         let mut ids = HashSet::new();
         while let Some(write) = sale.claim(&state) {
             let mut expected = market.listing(write.id, write.before.unwrap()).unwrap();

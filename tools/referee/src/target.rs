@@ -49,6 +49,10 @@ pub fn not_negative(text: &str) -> Result<f64, String> {
     text.parse().ok().filter(|&x: &f64| x >= 0.0 && x.is_finite()).ok_or_else(|| "not zero or more".into())
 }
 
+pub fn share(text: &str) -> Result<f64, String> {
+    text.parse().ok().filter(|x| (0.0..=1.0).contains(x)).ok_or_else(|| "not from 0 to 1".into())
+}
+
 pub struct Target {
     pub options: Options,
     pub market: Market,

@@ -47,12 +47,12 @@ pub fn drive(target: &Target, state: &State, options: &Options, script: Option<S
         target,
         state,
         options,
-        sale: options.sale_from.map(|from| Sale::new(state, from)),
+        sale: options.sale_from.map(|from| Sale::new(state, from, options.sale_shares)),
         start: OnceLock::new(),
         end: options.end().into(),
         troubled_until: AtomicU64::new(0),
         kept: Default::default(),
-        histograms: options.histograms.is_some().then(Histograms::default),
+        histograms: options.histograms.is_some().then(|| Histograms::new(&target.nodes)),
     };
     let mut clients: Vec<Client> = Vec::new();
     for _ in 0..searches.clients {
@@ -170,6 +170,7 @@ impl Traffic<'_> {
         let mut log = History::default();
         let mut token = (session & 1 == 1 && !self.target.options.peer).then_some(self.state.header.epoch);
         while let Some(trip) = self.next_trip(lane) {
+            let node = trip.ok().map(|trip| trip.node);
             let read = match trip {
                 Err(trip) => Read { trip, session, ask: Ask::Fresh, result: Err(Failure::Backlog) },
                 Ok(trip) => {
@@ -179,7 +180,7 @@ impl Traffic<'_> {
                 }
             };
             if let Some(histograms) = &self.histograms {
-                histograms.add("search", &read.trip, std::iter::once(read.result.err()));
+                histograms.add("search", node, &read.trip, std::iter::once(read.result.err()));
             }
             log.reads.push(read);
         }
@@ -189,6 +190,7 @@ impl Traffic<'_> {
     fn seller(&self, lane: &Lane) -> History {
         let mut log = History::default();
         while let Some(trip) = self.next_trip(lane) {
+            let node = trip.ok().map(|trip| trip.node);
             let batch = match trip {
                 Err(trip) => Batch { trip, writes: Vec::new(), dropped: self.target.market.workload.edits.per_request },
                 Ok(trip) => {
@@ -198,7 +200,7 @@ impl Traffic<'_> {
                 }
             };
             if let Some(histograms) = &self.histograms {
-                histograms.add("edit", &batch.trip, batch.failures());
+                histograms.add("edit", node, &batch.trip, batch.failures());
             }
             log.batches.push(batch);
         }
