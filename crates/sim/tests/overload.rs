@@ -5,7 +5,7 @@ use epochal_sim::Condition::{Down, Frozen, SlowNetwork, SlowSteps};
 use epochal_sim::{Shape, Simulation};
 use futures::future::{join, join_all};
 use std::{cell::Cell, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const GATEWAY: usize = 0;
 const SECOND: Duration = Duration::from_secs(1);
@@ -69,11 +69,23 @@ fn requests_that_wait_together_do_not_each_fetch_the_catalog() {
     });
 }
 
+/// Were steps only hedged, and not declined, nothing would be refused either. But each would first wait at the busy replica.
 #[test]
 fn a_busy_replicas_steps_go_to_its_peers_and_nothing_is_refused() {
     Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
-        let slow = cluster.impose(&[2], &[SlowSteps(SECOND / 50)]);
-        assert_eq!(offer(simulation, 300, 3).await, [0, 0]);
+        let slow = cluster.impose(&[2], &[SlowSteps(SECOND / 100)]);
+        let timed_reads = join_all((0..300).map(|number| async move {
+            sleep(SECOND * number / 100).await;
+            let began = Instant::now();
+            simulation.client().read(GATEWAY).await.unwrap();
+            began.elapsed()
+        }));
+        let (refused, mut times) = join(offer(simulation, 300, 3), timed_reads).await;
+        assert_eq!(refused, [0, 0]);
+        times.sort();
+        // Over four seeds it is 22 to 28 ms, and 57 to 77 if no step is declined.
+        let p90 = times[times.len() * 9 / 10];
+        assert!(p90 < Duration::from_millis(40), "{p90:?}");
         cluster.lift(slow);
     });
 }
@@ -111,8 +123,9 @@ fn overload_groups(step: Duration) -> usize {
     refused
 }
 
+/// With its rests it would apply fewer epochs than are sealed, so only its schedule can save it.
 #[test]
-fn a_straggler_without_idle_time_catches_up_all_the_same_and_the_status_tells_of_it() {
+fn a_straggler_that_cannot_afford_to_rest_catches_up_all_the_same_and_the_status_tells_of_it() {
     Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
         const STRAGGLER: usize = 5;
         let catch_up = async || {
