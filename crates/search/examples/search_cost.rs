@@ -4,7 +4,8 @@
 //!
 //! `WORKLOAD` may name others of the referee's, with commas between them; the first gives the listings. Hot terms are split
 //! as a cluster would split them, unless they are to stay `whole`. A directory that was loaded by an earlier run is used
-//! as it is. `SLOWEST` may ask for the plans of so many of the dearest searches.
+//! as it is. `SLOWEST` may ask for the plans of so many of the dearest searches, and `CLASS` for only the searches whose
+//! class has that text in its name.
 //!
 //! Each cell is the mean, the p99 and the p99.9. The messages *in a row* include two for the watermark and two for fetching
 //! the page. The other figures leave those out. The CPU is that of searching and encoding, on the gateway and the groups.
@@ -30,6 +31,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
 
 const WORKLOADS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/referee/workloads");
 /// So many other searches come before each one that is measured.
@@ -113,6 +115,8 @@ async fn main() -> Result<()> {
 struct Cost {
     class: &'static str,
     plans: String,
+    /// Of its answer.
+    checksum: u64,
     cpu_micros: u64,
     postings_scanned: u64,
     candidates_moved: u64,
@@ -124,15 +128,20 @@ struct Cost {
 async fn measure(groups: &Meter, market: &Market, index: &Index, searches: u64) -> Result<Vec<Cost>> {
     let estimates = Estimates::default();
     let mut costs = Vec::new();
+    let only = std::env::var("CLASS").unwrap_or_default();
     for number in (0..(1 + WARM_UP) * searches).rev() {
         let wanted = market.search(number);
+        if !class(&wanted).contains(&only) {
+            continue;
+        }
         let request = translate(market, index, &wanted);
         let sent = Instant::now();
         let began = cpu_time();
-        search(groups, &estimates, index, &request).await?;
+        let found = search(groups, &estimates, index, &request).await?;
         let cost = Cost {
             class: class(&wanted),
             cpu_micros: (cpu_time() - began).as_micros() as u64,
+            checksum: xxh3_64(format!("{found:?}").as_bytes()),
             messages_in_a_row: sent.elapsed().div_duration_f64(ONE_WAY).round() as u64 + MESSAGES_AROUND_A_SEARCH,
             ..std::mem::take(&mut groups.cost.lock())
         };
@@ -168,6 +177,8 @@ fn report(workload: &str, mut costs: Vec<Cost>) -> Result<()> {
         };
         println!("| {class} | {} | {} |", costs.len(), figures.map(cell).join(" | "));
     }
+
+    println!("The answers' checksum is {:x}", costs.iter().map(|cost| cost.checksum).fold(0, u64::wrapping_add));
 
     costs.sort_by_key(|cost| std::cmp::Reverse(cost.cpu_micros));
     for cost in costs.iter().take(std::env::var("SLOWEST").map_or(Ok(0), |count| count.parse())?) {
