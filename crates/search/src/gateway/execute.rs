@@ -3,14 +3,11 @@
 use super::plan::{Overlap, Plan};
 use super::{Groups, Searcher};
 use crate::buckets::Buckets;
-use crate::order::{self, TopHits};
+use crate::order::TopHits;
 use crate::step::{ListStatistics, Pass, PassResults, Reply, Request, unexpected};
 use epochal_model::{Account, Error, Found, GroupId, Search, Seq, Total};
 use futures::future::try_join_all;
 
-/// Scored passes go so many at a time, so that the later ones start from a threshold, or are not needed.
-const SCORED_PASSES_AT_ONCE: usize = 5;
-const PASSES_AT_ONCE: usize = 64;
 /// Merging makes a copy, in a buffer that grows by doubling.
 const COPIES_IN_A_MERGE: usize = 3;
 
@@ -38,18 +35,14 @@ impl<G: Groups> Searcher<'_, G> {
 
     /// `None` if some pass reached its limit, and all together did not reach the plan's.
     async fn execute_counting_to(&self, plan: &Plan<'_>, limit: u64) -> Result<Option<Outcome>, Error> {
-        let is_scored = order::is_led_by_score(&plan.search.sort) && plan.overlap == Overlap::Merged;
-        let at_once = if is_scored { SCORED_PASSES_AT_ONCE } else { PASSES_AT_ONCE };
         let mut merged = Merged::new(plan);
         let account = self.groups.account().part();
         let mut is_cut_short = false;
-        for first in (0..plan.drivers.len()).step_by(at_once) {
+        for drivers in plan.stages() {
             let limit = if merged.count() >= plan.count_limit { 0 } else { limit };
             let threshold = merged.hits.last();
             let mut steps = Vec::new();
-            for pass in
-                (first..plan.drivers.len().min(first + at_once)).filter_map(|it| plan.pass(it, limit, threshold))
-            {
+            for pass in drivers.filter_map(|it| plan.pass(it, limit, threshold)) {
                 let mut groups = plan.query.list(pass.driver).place.groups();
                 let last = groups.pop().expect("every list is in some group");
                 steps.extend(groups.into_iter().map(|group| self.send(group, pass.clone(), &account)));

@@ -8,6 +8,7 @@ mod phrase;
 mod plan;
 mod profile;
 mod rewrite;
+mod stages;
 mod statistics;
 
 pub use estimates::Estimates;

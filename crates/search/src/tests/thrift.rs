@@ -141,6 +141,15 @@ fn when_any_word_will_do_the_longest_list_stays_where_it_is() {
 }
 
 #[test]
+fn a_word_too_common_to_reach_the_page_alone_is_never_scanned() {
+    with_cluster(async |cluster| {
+        let search = page(any([every(2), every(3), every(700)]), SortBy::Score);
+        let (_, Traffic { scanned, .. }) = cluster.check(LIMITS, cluster.latest(), &search).await;
+        assert!(scanned <= 2 * DOCUMENTS.div_ceil(700), "{scanned} postings were scanned");
+    });
+}
+
+#[test]
 fn any_of_many_rare_words_takes_a_few_steps_for_each() {
     with_cluster(async |cluster| {
         let words = (0..40).map(|n| Query::Term(TEXT, format!("only{}", 100 * n))).chain([every(2), every(700)]);
