@@ -12,7 +12,7 @@
 //! the collectors, so a search of one word and some filters takes no round at all.
 
 use super::candidates::{Candidates, Frequency, Values, places_where};
-use super::collect::{Collector, Counters, KthBest, Memory, TopK};
+use super::collect::{Collector, Counters, KthBest, Memory, TopK, is_foregone};
 use super::evaluate::{self, Truth};
 use super::prefilter::{ListTest, Presence};
 use super::probe::ListReader;
@@ -50,9 +50,9 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
     if pass.max_postings.is_some_and(|max| own.postings() > max) {
         return Ok(Reply::Declined(statistics));
     }
-    let known_count = count_from_statistics(pass, &pass.lists[driver], own);
 
     let reader = ListReader::new(snapshot, &pass.lists[driver]);
+    let known_count = count_from_statistics(pass, &pass.lists[driver], &reader, own);
     if known_count.is_none()
         && let Some(results) = ranges::run_side_by_side(group, pass, &reader, peers).await?
     {
@@ -62,7 +62,7 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
     let memory = Memory::new(peers.account());
     let mut execution = Execution::new(snapshot, group, pass, driver, by, &reader, &tests, peers, &memory);
     execution.results.statistics = statistics;
-    known_count.into_iter().for_each(|count| execution.counters.total.set(count));
+    known_count.into_iter().for_each(|count| execution.counters.set(count));
     memory.watch(execution.run()).await?;
     let results = execution.finish();
     memory.check()?;
@@ -70,8 +70,10 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
 }
 
 /// The count, if every posting is a match and their number tells all that is wanted.
-fn count_from_statistics(pass: &Pass, driver: &List, statistics: &ListStatistics) -> Option<u64> {
-    if pass.condition != Condition::TRUE || pass.seqs != (0..Seq::MAX) || !pass.goal.aggregations.is_empty() {
+fn count_from_statistics(pass: &Pass, driver: &List, reader: &ListReader, statistics: &ListStatistics) -> Option<u64> {
+    let is_one_bucket = |counted| driver.is_disjoint && reader.postings.iter().all(|&(part, _)| is_foregone(counted, part));
+    let has_buckets_to_count = !pass.goal.aggregations.iter().all(is_one_bucket);
+    if pass.condition != Condition::TRUE || pass.seqs != (0..Seq::MAX) || has_buckets_to_count {
         return None;
     }
     let at_least = if driver.is_disjoint { statistics.postings() } else { *statistics.documents.iter().max()? };

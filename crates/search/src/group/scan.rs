@@ -15,6 +15,8 @@ use std::ops::Range;
 const WORK_BETWEEN_PAUSES: u64 = 8 << 10;
 /// How many postings are judged by their codes in the time that it takes to read a row.
 const CODES_PER_ROW: u64 = 32;
+/// Likewise, how many are counted by their codes.
+const COUNTED_PER_ROW: u64 = 12;
 /// The ranking scan gathers so many candidates before it reads their rows, so that the cache misses overlap.
 const MIN_RANKED_BATCH: usize = 64;
 /// The share of postings that the counting scan expects to be alive.
@@ -106,6 +108,11 @@ impl<'a, P: Peers> Execution<'a, P> {
     fn count(&mut self, source: &mut Source<'a>, postings: Masks) {
         if postings.is_empty() || self.counters.total.missing() == 0 {
             return;
+        }
+        if self.counters.can_count_in_place(source.part, &source.superblock) {
+            self.add_work(self.driver, postings.len() as u64 / COUNTED_PER_ROW);
+            let matches = source.superblock.alive(postings);
+            return self.counters.count_in_place(source.part, &mut source.superblock, &matches);
         }
         let mut matches = Candidates::new(source.part, &self.pass.lists);
         source.superblock.append_seqs(&postings, &mut matches.seqs);

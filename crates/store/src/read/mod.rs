@@ -4,6 +4,7 @@
 //! during a callback, which therefore must not call the store.
 
 mod columns;
+mod counting;
 mod glossary;
 mod lookup;
 mod numbering;

@@ -4,8 +4,9 @@ use super::{Keywords, Numbers, Postings};
 use crate::column::ColumnKey;
 use crate::deaths::RowSet;
 use crate::memtable::{Contents, Extent, Memtable, offset};
-use crate::segment::Segment;
-use crate::{Key, RowId};
+use crate::rank::ones;
+use crate::segment::{LiveBitmap, RUN, Segment};
+use crate::{Key, RowId, mask};
 use epochal_model::{ColumnId, Epoch, Seq};
 use std::hint::select_unpredictable;
 use std::ops::{Bound, Range, RangeBounds};
@@ -63,20 +64,34 @@ impl<'a> Part<'a> {
         }
     }
 
-    /// Replaces `out` with whether each seq is in this part and alive. In a large segment, this takes under half of the
-    /// time of [`rows`](Self::rows).
+    /// Replaces `out` with whether each of some ascending seqs is in this part and alive. In a large segment, this takes
+    /// under half of the time of [`rows`](Self::rows).
     pub fn alive(&self, seqs: &[Seq], out: &mut Vec<bool>) {
+        out.clear();
+        let doubtful = self.with_live_bitmap(|bitmap| {
+            let base = self.seqs().start;
+            let mut runs = seqs.chunks(RUN).map(|seqs| {
+                let mut offsets = [0; RUN];
+                let offset_of = |seq: &Seq| seq.wrapping_sub(base).min(u32::MAX.into()) as u32;
+                offsets.iter_mut().zip(seqs).for_each(|(offset, seq)| *offset = offset_of(seq));
+                let wanted = mask::first(seqs.len()) as u64;
+                bitmap.prefetch_run(&offsets, wanted);
+                (offsets, wanted)
+            });
+            let mut doubtful = Vec::new();
+            let mut next = runs.next();
+            while let Some((offsets, wanted)) = std::mem::replace(&mut next, runs.next()) {
+                let fates = bitmap.look_up(&offsets, wanted);
+                doubtful.extend(ones(fates.doubtful).map(|place| out.len() + place as usize));
+                out.extend((0..wanted.count_ones()).map(|place| fates.alive >> place & 1 == 1));
+            }
+            doubtful
+        });
+        let doubtful = doubtful.unwrap_or_else(|| (0..seqs.len()).collect());
+        out.resize(seqs.len(), false);
         let mut rows = Vec::new();
-        if let Kind::Segment(Segment { census: Some(census), .. }, _) = self.kind
-            && let Some(open) = census.skim(seqs, self.epoch, out)
-        {
-            self.rows(&open.iter().map(|&place| seqs[place]).collect::<Vec<_>>(), &mut rows);
-            open.into_iter().zip(rows).for_each(|(place, row)| out[place] = row.is_some());
-        } else if !self.ask_census(seqs, |_, is_alive| is_alive, out) {
-            self.rows(seqs, &mut rows);
-            out.clear();
-            out.extend(rows.iter().map(Option::is_some));
-        }
+        self.rows(&doubtful.iter().map(|&place| seqs[place]).collect::<Vec<_>>(), &mut rows);
+        doubtful.into_iter().zip(rows).for_each(|(place, row)| out[place] = row.is_some());
     }
 
     /// A column of numbers, unless no row here has any in it.
@@ -147,6 +162,13 @@ impl<'a> Part<'a> {
             Kind::Memtable(memtable, _) => self.rows_in(&memtable.read(), seqs, &mut rows),
         }
         rows.into_iter().for_each(|row| each(row.expect("every posting has a row")));
+    }
+
+    /// What `look` finds in its live bitmap, if it has one that serves the snapshot's epoch.
+    #[inline]
+    pub(super) fn with_live_bitmap<T>(&self, look: impl FnOnce(&LiveBitmap) -> T) -> Option<T> {
+        let Kind::Segment(Segment { census: Some(census), .. }, _) = self.kind else { return None };
+        census.with_live_bitmap(self.epoch, look)
     }
 
     fn ask_census<T>(&self, seqs: &[Seq], make: impl Fn(RowId, bool) -> T, out: &mut Vec<T>) -> bool {

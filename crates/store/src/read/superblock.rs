@@ -15,11 +15,11 @@ use std::ops::{Range, RangeInclusive};
 
 /// Some consecutive blocks of one term's postings in one part. Each method looks only at the postings that are `wanted`.
 pub struct Superblock<'a> {
-    part: Part<'a>,
-    postings: Postings<'a>,
+    pub(super) part: Part<'a>,
+    pub(super) postings: Postings<'a>,
     /// That of the term.
     field: Option<FieldId>,
-    number: usize,
+    pub(super) number: usize,
     /// Each block's offsets, if its bit is set in `is_decoded`.
     offsets: Vec<Decoded>,
     is_decoded: u32,
@@ -212,9 +212,7 @@ impl<'a> Superblock<'a> {
     /// Appends the postings' seqs.
     pub fn append_seqs(&mut self, wanted: &Masks, seqs: &mut Vec<Seq>) {
         let postings = self.postings;
-        let first = self.blocks().start;
-        let undecoded = wanted.blocks().filter(|&(place, _)| self.is_decoded >> place & 1 == 0);
-        undecoded.for_each(|(place, _)| postings.prefetch_block(first + place));
+        self.prefetch_undecoded(wanted);
         seqs.reserve(wanted.len());
         for (place, mask) in wanted.blocks() {
             let offsets = self.decode(place);
@@ -275,7 +273,7 @@ impl<'a> Superblock<'a> {
 
     /// Shows the bytes that a slice has for each block with a wanted posting, with its place.
     #[inline]
-    fn each_block(&mut self, payload: &Payload<'a>, slice: Slice, wanted: &Masks, mut each: impl FnMut(usize, &[u8])) {
+    pub(super) fn each_block(&mut self, payload: &Payload<'a>, slice: Slice, wanted: &Masks, mut each: impl FnMut(usize, &[u8])) {
         let lines = slice.bytes_per_block / CONTENT_BYTES + 1;
         wanted.blocks().for_each(|(place, _)| payload.file.prefetch(slice.of_blocks(place..place).start, lines));
         let mut first = 0;
@@ -325,7 +323,14 @@ impl<'a> Superblock<'a> {
     }
 
     #[inline]
-    fn decode(&mut self, place: usize) -> &Decoded {
+    pub(super) fn prefetch_undecoded(&self, wanted: &Masks) {
+        let first = self.blocks().start;
+        let undecoded = wanted.blocks().filter(|&(place, _)| self.is_decoded >> place & 1 == 0);
+        undecoded.for_each(|(place, _)| self.postings.prefetch_block(first + place));
+    }
+
+    #[inline]
+    pub(super) fn decode(&mut self, place: usize) -> &Decoded {
         if self.is_decoded >> place & 1 == 0 {
             self.offsets.resize(self.offsets.len().max(self.blocks().len()), [0; BLOCK]);
             self.postings.offsets(self.number * SUPERBLOCK + place, &mut self.offsets[place]);

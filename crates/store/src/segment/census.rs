@@ -92,12 +92,11 @@ impl Census {
         self.serves(epoch).then_some(doubtful)
     }
 
-    /// Replaces `out` with whether each seq is alive, but for the places that it returns. Gives `None` if those would be
-    /// many, or the epoch is too old.
-    pub fn skim(&self, seqs: &[Seq], epoch: Epoch, out: &mut Vec<bool>) -> Option<Vec<usize>> {
-        let open =
-            (self.live.has_few_doubts() && self.serves(epoch)).then(|| self.live.look_up(self.base, seqs, out))?;
-        self.serves(epoch).then_some(open)
+    /// What `look` finds in the live bitmap, unless the epoch is too old for that.
+    #[inline]
+    pub fn with_live_bitmap<T>(&self, epoch: Epoch, look: impl FnOnce(&LiveBitmap) -> T) -> Option<T> {
+        let found = self.serves(epoch).then(|| look(&self.live))?;
+        self.serves(epoch).then_some(found)
     }
 
     /// Whether all the rows that were seen to be gone had died by an epoch.
@@ -128,10 +127,7 @@ impl Census {
             let (died, offsets) = recent.pop_front().expect("it has a front");
             self.gone_by.fetch_max(died.0, Relaxed);
             for offsets in offsets.chunks(AHEAD) {
-                for &offset in offsets {
-                    prefetch(&self.words, (offset / WORD_SPAN) as usize);
-                    self.live.prefetch(offset);
-                }
+                offsets.iter().for_each(|&offset| prefetch(&self.words, (offset / WORD_SPAN) as usize));
                 for &offset in offsets {
                     self.mark_gone((offset / WORD_SPAN) as usize, 1 << (offset % WORD_SPAN));
                     self.live.set_doubt(offset, self.has_doubt_near(offset));
@@ -141,7 +137,10 @@ impl Census {
         let (mut offsets, mut rows) = (std::mem::take(&mut *self.inherited.lock()), Vec::with_capacity(seqs.len()));
         offsets.reserve(seqs.len());
         for seqs in seqs.chunks(AHEAD) {
-            seqs.iter().for_each(|&seq| prefetch(&self.words, self.place(seq)));
+            for &seq in seqs {
+                prefetch(&self.words, self.place(seq));
+                self.live.prefetch(seq.wrapping_sub(self.base) as u32);
+            }
             for &seq in seqs {
                 let offset = seq.wrapping_sub(self.base) as u32;
                 if let Some(row) = rank::row_in_word(self.words[self.place(seq)].ranks, offset) {
@@ -174,6 +173,7 @@ impl Census {
             }
             let rows = ones(present).zip(0..);
             let gone = rows.fold(0, |gone, (bit, place)| gone | (news as u32 >> place & 1) << bit);
+            self.live.remove(word as u32 * WORD_SPAN, gone);
             self.mark_gone(word, gone);
         }
     }
@@ -181,16 +181,11 @@ impl Census {
     fn mark_doubtful(&self, offset: u32) {
         self.words[(offset / WORD_SPAN) as usize].fates.fetch_or(1 << (offset % WORD_SPAN), Release);
         self.live.set_doubt(offset, true);
+        self.live.remove(offset, 1);
     }
 
     fn mark_gone(&self, word: usize, bits: u32) {
-        let fates = &self.words[word].fates;
-        let gone = u64::from(bits) << WORD_SPAN;
-        if gone & !fates.load(Acquire) != 0 {
-            // In this order, because whoever finds a row gone may lift the bitmap's doubt.
-            self.live.remove(word as u32 * WORD_SPAN, bits);
-            fates.fetch_or(gone, Release);
-        }
+        self.words[word].fates.fetch_or(u64::from(bits) << WORD_SPAN, Release);
     }
 
     /// Whether a row is doubtful and not gone, in an offset's word of the bitmap.

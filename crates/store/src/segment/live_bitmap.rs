@@ -1,56 +1,73 @@
 //! A summary of a [`census`](super::census) in a quarter of its size, for those who count rows and do not read them.
 //!
-//! One cache line tells of 512 seqs, so a scan of a long list meets few lines. Deaths that some snapshots do not see yet
-//! are rare in a large table, so there is just one more bit for each word, which says that the census must be asked.
+//! One cache line tells of 512 seqs, so a scan of a long list meets few lines. A row's bit is cleared as it dies, so a bit
+//! that is set needs no second look. Deaths that some snapshots do not see yet are rare in a large table, so there is just
+//! one more bit for each word, which says that the census must be asked about its dead.
 
-use crate::codec::{prefetch, read_ahead};
+use crate::codec::{prefetch, prefetch_among_many};
 use crate::rank::ones;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 /// The offsets that one word covers.
 pub const LIVE_SPAN: u32 = u64::BITS;
-/// With doubts in more than one of so many words, it is quicker to ask the census about every seq.
-const MIN_WORDS_PER_DOUBT: usize = 8;
+/// So many offsets are looked up at a time, each with a bit in a word.
+pub const RUN: usize = u64::BITS as usize;
+/// If more of a run than this are wanted, to look them all up is quicker than to pick them out.
+const MAX_PICKED: u32 = 40;
+const WORDS_PER_LINE: usize = 8;
 
 pub struct LiveBitmap {
-    /// A bit for each offset that has a row which is not gone. The last word stands for all seqs outside the segment.
+    /// A bit for each offset that has a row which has not died. The last word stands for all seqs outside the segment.
     words: Vec<AtomicU64>,
     /// A bit for each word that may have a doubtful row. One thread changes these at a time.
     doubts: Vec<AtomicU64>,
-    doubt_count: AtomicUsize,
+}
+
+/// What the bitmap tells of a run of offsets. Those in neither set are gone, or never had a row.
+pub struct Fates {
+    pub alive: u64,
+    /// These may have died so lately that a snapshot does not see it.
+    pub doubtful: u64,
 }
 
 impl LiveBitmap {
     pub fn new(present: impl Iterator<Item = u64>) -> LiveBitmap {
         let words: Vec<AtomicU64> = present.chain([0]).map(AtomicU64::new).collect();
         let doubts = (0..words.len().div_ceil(64)).map(|_| AtomicU64::new(0)).collect();
-        LiveBitmap { words, doubts, doubt_count: 0.into() }
+        LiveBitmap { words, doubts }
     }
 
-    pub fn has_few_doubts(&self) -> bool {
-        self.doubt_count.load(Relaxed) * MIN_WORDS_PER_DOUBT <= self.words.len()
-    }
-
-    /// Replaces `out` with whether each seq has a row that is not gone. Returns the places where that may be too hopeful.
-    pub fn look_up(&self, base: u64, seqs: &[u64], out: &mut Vec<bool>) -> Vec<usize> {
+    /// Tells of the `wanted` places of a run.
+    #[inline]
+    pub fn look_up(&self, offsets: &[u32; RUN], wanted: u64) -> Fates {
+        // With these in registers, the loops need not read them again after each atomic load.
         let words = &self.words[..];
         let doubts = &self.doubts[..];
-        let place_of = move |seq: u64| (seq.wrapping_sub(base) / u64::from(LIVE_SPAN)) as usize;
-        let mut open = Vec::new();
-        out.clear();
-        out.reserve(seqs.len());
-        for run in read_ahead(seqs, words, place_of) {
-            let mut doubted = 0;
-            out.extend(seqs[run.clone()].iter().map(|&seq| {
-                let place = place_of(seq).min(words.len() - 1);
-                // First, because a doubt is lifted only after the row's own bit has been cleared.
-                doubted = doubted << 1 | doubts[place / 64].load(Acquire) >> (place % 64) & 1;
-                words[place].load(Acquire) >> (seq.wrapping_sub(base) % u64::from(LIVE_SPAN)) & 1 == 1
-            }));
-            open.extend(ones(doubted.reverse_bits() >> (64 - run.len())).map(|place| run.start + place as usize));
+        let last = words.len().checked_sub(1).expect("there is a word for the seqs outside");
+        let word_of = |offset: u32| last.min((offset / LIVE_SPAN) as usize);
+        let is_alive = |offset: u32| words[word_of(offset)].load(Acquire) >> (offset % LIVE_SPAN) & 1;
+        let is_doubted = |offset: u32| doubts[word_of(offset) / 64].load(Acquire) >> (word_of(offset) % 64) & 1;
+
+        let alive = match wanted.count_ones() > MAX_PICKED {
+            true => wanted & offsets.iter().rfold(0, |bits, &offset| 2 * bits + is_alive(offset)),
+            false => pick(offsets, wanted, is_alive),
+        };
+        // Second, because a doubt is raised before the row's own bit is cleared.
+        Fates { alive, doubtful: pick(offsets, wanted & !alive, is_doubted) }
+    }
+
+    /// Starts loading what the `wanted` places of a run will need. Their offsets ascend.
+    #[inline]
+    pub fn prefetch_run(&self, offsets: &[u32; RUN], wanted: u64) {
+        let Some(last) = wanted.checked_ilog2() else { return };
+        let word_at = |place: u32| (offsets[place as usize % RUN] / LIVE_SPAN) as usize;
+        let words = word_at(wanted.trailing_zeros())..word_at(last) + WORDS_PER_LINE;
+        if words.len() / WORDS_PER_LINE < wanted.count_ones() as usize {
+            words.step_by(WORDS_PER_LINE).for_each(|word| prefetch_among_many(&self.words, word));
+        } else {
+            ones(wanted).for_each(|place| prefetch_among_many(&self.words, word_at(place)));
         }
-        open
     }
 
     /// Clears some bits, which count from an offset and stay within its word.
@@ -69,8 +86,12 @@ impl LiveBitmap {
         let doubts = self.doubts[place / 64].load(Relaxed);
         if (doubts & bit != 0) != has_doubt {
             self.doubts[place / 64].store(doubts ^ bit, Release);
-            let count = self.doubt_count.load(Relaxed);
-            self.doubt_count.store(if has_doubt { count + 1 } else { count - 1 }, Relaxed);
         }
     }
+}
+
+/// The `wanted` places whose offsets have a `bit` of 1.
+#[inline]
+fn pick(offsets: &[u32; RUN], wanted: u64, bit: impl Fn(u32) -> u64) -> u64 {
+    ones(wanted).fold(0, |bits, place| bits | bit(offsets[place as usize % RUN]) << place)
 }

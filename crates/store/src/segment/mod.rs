@@ -33,6 +33,7 @@ pub use file::{check_file, copy_stored};
 pub use lines::CONTENT_BYTES;
 pub use list::List;
 pub use list_writer::{ListWriter, Posting};
+pub use live_bitmap::{LiveBitmap, RUN};
 pub use payload::{Payload, Slice};
 pub use rewinds::Rewinds;
 pub use rows::Cells;

@@ -164,7 +164,7 @@ impl History {
             for (part, postings) in lists {
                 assert_eq!(part.postings(Key::new(term)).map(|postings| postings.len()), Some(postings.len()));
                 found.extend(check_postings(postings, &seqs));
-                check_superblocks(part, postings, table);
+                check_superblocks(part, postings, table, &alive);
             }
             assert!(
                 found.iter().all(|(seq, _)| table.rows[seq].born <= epoch && table.rows[seq].terms.contains_key(term))
@@ -282,7 +282,7 @@ fn check_numberings(snapshot: &Snapshot) {
 }
 
 /// Compares what superblocks tell of a list's postings with their rows.
-fn check_superblocks(part: Part<'_>, postings: Postings<'_>, table: &Table) {
+fn check_superblocks(part: Part<'_>, postings: Postings<'_>, table: &Table, alive: &BTreeMap<Seq, &Row>) {
     let mut superblock = Superblock::new(part, postings, None);
     for number in 0..postings.blocks().div_ceil(SUPERBLOCK) {
         superblock.seek(number);
@@ -312,6 +312,7 @@ fn check_superblocks(part: Part<'_>, postings: Postings<'_>, table: &Table) {
             superblock.append_frequencies(&wanted, &mut chosen.1);
             let places = (0..seqs.len()).filter(|&place| is_wanted(place));
             assert_eq!(chosen, places.map(|place| (seqs[place], frequencies[place])).unzip());
+            assert_eq!(superblock.alive(wanted), wanted & masks(&|place| alive.contains_key(&seqs[place])));
             assert_eq!(superblock.repeating(wanted), wanted & masks(&|place| frequencies[place] > 1));
 
             for column in 0..NUMBER_COLUMNS {

@@ -7,7 +7,7 @@ use crate::buckets::Buckets;
 use crate::group::candidates::Candidates;
 use crate::step::{Counted, PassResults};
 use epochal_model::{Arithmetic, ColumnId, FieldKind, number};
-use epochal_store::{Keywords, Numbering, Numbers, Part, RowId, Snapshot};
+use epochal_store::{Keywords, Masks, Numbering, Numbers, Part, RowId, Snapshot, Superblock};
 
 /// Ordinals are counted in an array once there is a match for so many of its places. Until then they are gathered.
 const PLACES_PER_MATCH: usize = 16;
@@ -70,6 +70,25 @@ impl<'a> Aggregator<'a> {
         let Counted { column, .. } = *self.counted;
         let has_ordinals = candidates.part.keywords(column).is_some() && candidates.codes_of(column).is_some();
         !has_ordinals && !is_foregone(self.counted, candidates.part)
+    }
+
+    pub fn can_count_in_place(&self, part: Part<'a>, superblock: &Superblock<'a>) -> bool {
+        let has_ordinals = |keywords: Keywords<'a>| superblock.has_codes_of(keywords.ordinals());
+        is_foregone(self.counted, part) || part.keywords(self.counted.column).is_some_and(has_ordinals)
+    }
+
+    pub fn count_in_place(&mut self, part: Part<'a>, superblock: &mut Superblock<'a>, matches: &Masks) {
+        if is_foregone(self.counted, part) {
+            self.add_foregone(matches.len() as u64);
+        } else if let Some(keywords) = part.keywords(self.counted.column).filter(|_| !self.meter.is_refused()) {
+            self.ordinals(part, keywords).add_postings(superblock, matches);
+            self.charge();
+        }
+    }
+
+    /// Counts matches that have just the required keyword.
+    pub fn add_foregone(&mut self, matches: u64) {
+        self.with_required += matches;
     }
 
     /// Counts rows that have one number at most.
@@ -171,7 +190,7 @@ impl<'a> Collector<'a> for Aggregator<'a> {
             return;
         }
         if is_foregone(self.counted, part) {
-            self.with_required += matches.len() as u64;
+            self.add_foregone(matches.len() as u64);
         } else if let Some(keywords) = part.keywords(self.counted.column) {
             match matches.codes_of(self.counted.column) {
                 Some(codes) => self.ordinals(part, keywords).add(codes),
@@ -230,7 +249,7 @@ fn spelled(counts: impl IntoIterator<Item = (u32, u64)>, keywords: Keywords, met
 }
 
 /// Whether every match in the part has the required keyword and no other.
-fn is_foregone(counted: &Counted, part: Part) -> bool {
+pub fn is_foregone(counted: &Counted, part: Part) -> bool {
     counted.required.is_some() && part.keywords(counted.column).is_some_and(|it| !it.ordinals().is_multi_valued())
 }
 
@@ -240,16 +259,32 @@ fn run_lengths<T: Copy + Ord>(values: &mut [T]) -> impl Iterator<Item = (T, u64)
     values.chunk_by(|a, b| a == b).map(|run| (run[0], run.len() as u64))
 }
 
-impl Ordinals<'_> {
-    fn add(&mut self, codes: &[u32]) {
-        if self.counts.is_empty() {
-            let distinct = self.keywords.distinct();
-            if distinct > PLACES_PER_MATCH * (self.codes.len() + codes.len()) {
-                return self.codes.extend(codes);
-            }
-            self.counts = vec![0; distinct + 1];
+impl<'a> Ordinals<'a> {
+    /// The list must have their codes.
+    fn add_postings(&mut self, superblock: &mut Superblock<'a>, postings: &Masks) {
+        let ordinals = self.keywords.ordinals();
+        if self.has_array_for(postings.len()) {
+            superblock.count_codes(ordinals, postings, &mut self.counts);
+        } else {
+            assert!(superblock.append_codes(ordinals, postings, &mut self.codes), "the list has codes");
         }
-        let counts = &mut self.counts[..];
-        std::mem::take(&mut self.codes).iter().chain(codes).for_each(|&code| counts[code as usize] += 1);
+    }
+
+    fn add(&mut self, codes: &[u32]) {
+        if self.has_array_for(codes.len()) {
+            let counts = &mut self.counts[..];
+            codes.iter().for_each(|&code| counts[code as usize] += 1);
+        } else {
+            self.codes.extend(codes);
+        }
+    }
+
+    /// Makes the array of counts, if so many more matches are worth it.
+    fn has_array_for(&mut self, matches: usize) -> bool {
+        if self.counts.is_empty() && self.keywords.distinct() <= PLACES_PER_MATCH * (self.codes.len() + matches) {
+            self.counts = vec![0; self.keywords.distinct() + 1];
+            std::mem::take(&mut self.codes).into_iter().for_each(|code| self.counts[code as usize] += 1);
+        }
+        !self.counts.is_empty()
     }
 }

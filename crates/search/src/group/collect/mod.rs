@@ -5,6 +5,7 @@ mod meter;
 mod top_k;
 mod total;
 
+pub use aggregate::is_foregone;
 pub use meter::Memory;
 pub use top_k::{KthBest, TopK};
 
@@ -12,7 +13,7 @@ use super::candidates::Candidates;
 use crate::step::{Pass, PassResults};
 use aggregate::Aggregator;
 use epochal_model::ColumnId;
-use epochal_store::{Part, Snapshot};
+use epochal_store::{Masks, Part, Snapshot, Superblock};
 use total::TotalCount;
 
 /// Takes matches a batch at a time, in any order. Their rows have been found, if it needs them.
@@ -56,10 +57,26 @@ impl<'a> Counters<'a> {
     /// Counts matches, and drops those that were counted before.
     pub fn collect(&mut self, matches: &mut Candidates<'a>) {
         self.total.drop_duplicates(matches);
-        if !matches.is_empty() {
+        if !matches.is_empty() && !self.total.is_known {
             self.total.collect(matches);
             self.aggregators.iter_mut().for_each(|aggregator| aggregator.collect(matches));
         }
+    }
+
+    /// Whether the matches in a superblock can be counted without being made candidates.
+    pub fn can_count_in_place(&self, part: Part<'a>, superblock: &Superblock<'a>) -> bool {
+        !self.total.needs_seqs() && self.aggregators.iter().all(|it| it.can_count_in_place(part, superblock))
+    }
+
+    pub fn count_in_place(&mut self, part: Part<'a>, superblock: &mut Superblock<'a>, matches: &Masks) {
+        self.total.add(matches.len() as u64);
+        self.aggregators.iter_mut().for_each(|aggregator| aggregator.count_in_place(part, superblock, matches));
+    }
+
+    /// Ends the counting before it has begun. Any aggregation must be [foregone](is_foregone) in every part.
+    pub fn set(&mut self, count: u64) {
+        self.total.set(count);
+        self.aggregators.iter_mut().for_each(|aggregator| aggregator.add_foregone(count));
     }
 
     pub fn finish(self, results: &mut PassResults) {

@@ -12,7 +12,7 @@ pub struct TotalCount<'a> {
     count: u64,
     limit: u64,
     /// Whether the count came from the dictionary, so that no match is to be added to it.
-    is_known: bool,
+    pub is_known: bool,
     /// The matches, if the gateway wants them named.
     matches: Option<Vec<Seq>>,
     /// Likewise, if one may come twice.
@@ -44,6 +44,15 @@ impl<'a> TotalCount<'a> {
         if self.is_known { 0 } else { self.limit.saturating_sub(self.count) }
     }
 
+    pub fn needs_seqs(&self) -> bool {
+        self.matches.is_some() || self.seen.is_some()
+    }
+
+    pub fn add(&mut self, matches: u64) {
+        assert!(!self.is_known, "a count from the dictionary has every match already");
+        self.count += matches;
+    }
+
     pub fn drop_duplicates(&mut self, matches: &mut Candidates) {
         if let Some(seen) = &mut self.seen {
             matches.retain(&Values::Each(matches.seqs.iter().map(|&seq| seen.insert(seq)).collect()));
@@ -53,12 +62,10 @@ impl<'a> TotalCount<'a> {
 
 impl Collector<'_> for TotalCount<'_> {
     fn collect(&mut self, matches: &Candidates) {
-        if !self.is_known {
-            self.count += matches.len() as u64;
-            if let Some(named) = self.matches.as_mut().filter(|_| !self.meter.is_refused()) {
-                self.meter.add(size_of_val(&matches.seqs[..]));
-                named.extend(&matches.seqs);
-            }
+        self.add(matches.len() as u64);
+        if let Some(named) = self.matches.as_mut().filter(|_| !self.meter.is_refused()) {
+            self.meter.add(size_of_val(&matches.seqs[..]));
+            named.extend(&matches.seqs);
         }
     }
 
