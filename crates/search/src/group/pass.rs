@@ -71,7 +71,8 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
 
 /// The count, if every posting is a match and their number tells all that is wanted.
 fn count_from_statistics(pass: &Pass, driver: &List, reader: &ListReader, statistics: &ListStatistics) -> Option<u64> {
-    let is_one_bucket = |counted| driver.is_disjoint && reader.postings.iter().all(|&(part, _)| is_foregone(counted, part));
+    let is_one_bucket =
+        |counted| driver.is_disjoint && reader.postings.iter().all(|&(part, _)| is_foregone(counted, part));
     let has_buckets_to_count = !pass.goal.aggregations.iter().all(is_one_bucket);
     if pass.condition != Condition::TRUE || pass.seqs != (0..Seq::MAX) || has_buckets_to_count {
         return None;

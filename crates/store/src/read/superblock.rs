@@ -273,7 +273,13 @@ impl<'a> Superblock<'a> {
 
     /// Shows the bytes that a slice has for each block with a wanted posting, with its place.
     #[inline]
-    pub(super) fn each_block(&mut self, payload: &Payload<'a>, slice: Slice, wanted: &Masks, mut each: impl FnMut(usize, &[u8])) {
+    pub(super) fn each_block(
+        &mut self,
+        payload: &Payload<'a>,
+        slice: Slice,
+        wanted: &Masks,
+        mut each: impl FnMut(usize, &[u8]),
+    ) {
         let lines = slice.bytes_per_block / CONTENT_BYTES + 1;
         wanted.blocks().for_each(|(place, _)| payload.file.prefetch(slice.of_blocks(place..place).start, lines));
         let mut first = 0;
