@@ -49,6 +49,8 @@ pub enum Intent {
     ChangeAliases(Vec<AliasChange>),
     /// Share a term's postings out over these shards, from the versions of this epoch on.
     PlaceTerm(IndexId, Term, Vec<u32>),
+    /// Give a term that searches often filter on a mark, likewise.
+    MarkFilter(IndexId, Term),
     /// Forget a term's old placements. The sender has seen an epoch at which no version below this seq had the term.
     SettleTerm(IndexId, Term, Seq),
     /// Add empty groups, and soon write every index to them as well.

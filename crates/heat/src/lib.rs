@@ -15,6 +15,7 @@ pub use advice::Advice;
 pub use sample::{Counter, Sample};
 
 use advice::{FEWEST_SEARCHES, FEWEST_WRITES};
+use epochal_model::{Index, Term};
 use std::time::Duration;
 
 /// What is known of the traffic of one index.
@@ -45,6 +46,8 @@ const PERIOD: Duration = Duration::from_secs(30 * 60);
 const FULL_WRITES: u64 = 16_000;
 /// Lists read. Their lengths differ so much that it takes many.
 const FULL_SEARCHES: u64 = 400_000;
+/// In units of a mean shard's searches.
+const MIN_FILTER_LOAD: f64 = 2.0;
 
 impl Heat {
     /// Takes in the terms of some versions that were written lately.
@@ -76,6 +79,12 @@ impl Heat {
         if ended.searches < FEWEST_SEARCHES {
             self.searches = Sample::default();
         }
+    }
+
+    /// A split term that has no mark, though searches read so much of it that reissuing its documents for one would pay.
+    pub fn unmarked_filter<'a>(&self, index: &'a Index) -> Option<&'a Term> {
+        let is_known = self.searches.events >= FEWEST_SEARCHES;
+        index.unmarked_terms().find(|term| is_known && self.searches.share(term) >= MIN_FILTER_LOAD)
     }
 
     /// Whether more writes would no longer make the advice more precise.

@@ -99,6 +99,21 @@ fn only_hot_terms_are_split_and_then_they_are_left_alone() {
 }
 
 #[test]
+fn once_a_filter_is_known_other_keywords_are_marked_only_if_they_are_searched() {
+    let mut bench = Bench::new();
+    bench.index.mark_filter(&term("vintage"), 0);
+    bench.write(10, &[("new", 60), ("sale", 30), ("vintage", 5)]);
+    assert!(bench.index.unmarked_terms().eq(&[term("new"), term("sale")]));
+    assert_eq!(bench.heat.unmarked_filter(&bench.index), None);
+
+    let searches = bench.sample(30_000, &[("new", 1), ("sale", 80)]);
+    bench.heat.add_searches(searches);
+    assert_eq!(bench.heat.unmarked_filter(&bench.index), Some(&term("sale")));
+    bench.index.mark_filter(&term("sale"), 100);
+    assert_eq!(bench.heat.unmarked_filter(&bench.index), None);
+}
+
+#[test]
 fn a_flash_sale_is_split_widely_at_once_and_goes_home_when_it_ends() {
     let mut bench = Bench::new();
     bench.write(20, &[]);

@@ -1,6 +1,6 @@
 //! Indexes and their mappings.
 
-use crate::{Analyzers, Epoch, Extent, GroupId, Grouping, Mark, Regrouping, Split, Term};
+use crate::{Analyzers, Epoch, Extent, GroupId, Grouping, Mark, Regrouping, Seq, Split, Term};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
@@ -80,7 +80,7 @@ impl Index {
     pub fn edit_split(&mut self, term: &Term, edit: impl FnOnce(&mut Split)) {
         let mut split = self.split(term).map(|split| Split::clone(split)).unwrap_or_else(|| {
             let mut split = Split::whole(term.clone(), self.shard_of(term.as_bytes()));
-            split.mark = Mark::all().find(|&mark| self.splits.iter().all(|other| other.mark != Some(mark)));
+            split.mark = self.free_mark().filter(|_| self.may_be_filter(term));
             split
         });
         edit(&mut split);
@@ -88,6 +88,30 @@ impl Index {
         if !split.is_whole() {
             self.splits.insert(self.splits.partition_point(|other| other.term < *term), Arc::new(split));
         }
+    }
+
+    /// Takes note that searches often filter on a term, which so gets a mark from a seq on, if one is free.
+    pub fn mark_filter(&mut self, term: &Term, from: Seq) {
+        let free_mark = self.free_mark();
+        let neighbour = (self.shard_of(term.as_bytes()) + 1) % self.shards;
+        self.edit_split(term, |split| split.make_filter(from, free_mark, neighbour));
+    }
+
+    /// The split terms that have no mark, and that [`mark_filter`](Self::mark_filter) could give one now.
+    pub fn unmarked_terms(&self) -> impl Iterator<Item = &Term> {
+        let has_free_mark = self.free_mark().is_some();
+        let unmarked = self.splits.iter().filter(move |split| has_free_mark && split.mark.is_none());
+        unmarked.map(|split| &split.term).filter(|term| self.can_place(term, 0))
+    }
+
+    fn free_mark(&self) -> Option<Mark> {
+        Mark::all().find(|&mark| self.splits.iter().all(|other| other.mark != Some(mark)))
+    }
+
+    /// A word that is often written is often searched for. A keyword is taken to be only while no filter is known.
+    fn may_be_filter(&self, term: &Term) -> bool {
+        let field = Term::field_of(term.as_bytes()).and_then(|field| self.schema.fields.get(usize::from(field.0)));
+        field.is_some_and(|field| field.kind == FieldKind::Text) || self.splits.iter().all(|split| !split.is_filter)
     }
 
     /// The group of a term's home shard.

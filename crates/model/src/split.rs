@@ -12,6 +12,9 @@
 //!
 //! A version whose posting is placed away from home also carries the term's [`Mark`], in every group. So once the home
 //! placement is forgotten, any group can tell who has the term, and a filter on it takes no step.
+//!
+//! A mark costs a bit in every row of every group, and most hot keywords are only ever written. So once an index knows of
+//! some keyword that searches filter on, other keywords get no mark until the same is known of them.
 
 use crate::{Seq, Term};
 use serde::{Deserialize, Serialize};
@@ -24,8 +27,11 @@ pub struct Split {
     /// Oldest first. There is at least one, and the first is from seq 0.
     placements: Vec<Placement>,
     home: u32,
-    /// Unless all were taken when the term was split.
     pub(crate) mark: Option<Mark>,
+    /// Earlier versions lack the mark. It is 0, or where one of the placements starts.
+    marked_from: Seq,
+    /// Whether searches are known to filter on it often.
+    pub(crate) is_filter: bool,
 }
 
 /// A bit of the number in [`ColumnId::MARKS`](crate::ColumnId::MARKS).
@@ -73,7 +79,8 @@ impl Placement {
 impl Split {
     /// A term that is still whole on its home shard.
     pub fn whole(term: Term, home: u32) -> Split {
-        Split { term, placements: vec![Placement { from: 0, pieces: vec![home] }], home, mark: None }
+        let placements = vec![Placement { from: 0, pieces: vec![home] }];
+        Split { term, placements, home, mark: None, marked_from: 0, is_filter: false }
     }
 
     /// The shard that has a version's posting, if the version has the term.
@@ -86,12 +93,24 @@ impl Split {
     /// The mark that a version carries, if the version has the term.
     #[inline]
     pub fn mark_at(&self, seq: Seq) -> Option<Mark> {
-        self.mark.filter(|_| self.pieces_at(seq) != [self.home])
+        self.mark.filter(|_| seq >= self.marked_from && self.pieces_at(seq) != [self.home])
     }
 
     /// The mark, if the live versions that carry it are just those that have the term.
     pub fn mark(&self) -> Option<Mark> {
-        self.mark.filter(|_| self.placements.iter().all(|placement| placement.pieces != [self.home]))
+        let is_away = self.placements.iter().all(|placement| placement.pieces != [self.home]);
+        self.mark.filter(|_| is_away && self.marked_from == 0)
+    }
+
+    /// Gives it a mark from a seq on, unless it has one, and a place away from home. No such version may exist yet.
+    pub(crate) fn make_filter(&mut self, from: Seq, free_mark: Option<Mark>, neighbour: u32) {
+        self.is_filter = true;
+        if self.mark.is_none() && free_mark.is_some() {
+            self.mark = free_mark;
+            self.marked_from = from;
+        }
+        let pieces = Some(self.newest().pieces.clone()).filter(|pieces| *pieces != [self.home]);
+        self.place(Placement { from, pieces: pieces.unwrap_or(vec![neighbour]) });
     }
 
     /// Whether every posting is on the home shard.
@@ -122,7 +141,9 @@ impl Split {
     /// Adds a placement. No version at or above its `from` may exist yet.
     pub fn place(&mut self, placement: Placement) {
         self.placements.pop_if(|unused| unused.from == placement.from);
-        if self.placements.last().is_none_or(|last| last.pieces != placement.pieces) {
+        // Where the mark begins there is a placement in any case, so that the versions before it are reissued.
+        let begins_mark = placement.from == self.marked_from;
+        if begins_mark || self.placements.last().is_none_or(|last| last.pieces != placement.pieces) {
             self.placements.push(placement);
         }
     }
@@ -132,6 +153,9 @@ impl Split {
         let begun = self.placements.partition_point(|placement| placement.from <= below);
         self.placements.drain(..begun - 1);
         self.placements[0].from = 0;
+        if self.marked_from <= below {
+            self.marked_from = 0;
+        }
     }
 
     #[inline]

@@ -3,9 +3,9 @@
 //! `cargo run --release -p epochal-search --example search_cost -- <directory> <listings> <groups> <searches> [whole]`
 //!
 //! `WORKLOAD` may name others of the referee's, with commas between them; the first gives the listings. Hot terms are split
-//! as a cluster would split them, unless they are to stay `whole`. A directory that was loaded by an earlier run is used
-//! as it is. `SLOWEST` may ask for the plans of so many of the dearest searches, and `CLASS` for only the searches whose
-//! class has that text in its name.
+//! as a cluster would split them, unless they are to stay `whole`. With `COMMON_FILTERS` set, the hot tags are named as
+//! such. A directory that was loaded by an earlier run is used as it is. `SLOWEST` may ask for the plans of so many of the
+//! dearest searches, and `CLASS` for only the searches whose class has that text in its name.
 //!
 //! Each cell is the mean, the p99 and the p99.9. The messages *in a row* include two for the watermark and two for fetching
 //! the page. The other figures leave those out. The CPU is that of searching and encoding, on the gateway and the groups.
@@ -15,7 +15,7 @@ use epochal_heat::{Counter, Heat};
 use epochal_indexer::Indexer;
 use epochal_model::{
     Account, Aggregation, Bool, BucketOrder, Epoch, EpochHead, Error, GroupId, Grouping, Hit, Index, IndexId, LogTime,
-    Placement, Query, Search, SortBy, SortKey, SortMode, TermsAggregation,
+    Placement, Query, Search, SortBy, SortKey, SortMode, Term, TermsAggregation,
 };
 use epochal_platform::Host;
 use epochal_search::{Answer, Estimates, Groups, Peers, Plan, Step, answer, search};
@@ -191,6 +191,11 @@ fn report(workload: &str, mut costs: Vec<Cost>) -> Result<()> {
 }
 
 fn split_hot_terms(market: &Market, index: &mut Index) -> Result<()> {
+    let tags = index.schema.find("tags").expect("the benchmark's mapping has it").0;
+    let names_filters = std::env::var_os("COMMON_FILTERS").is_some();
+    for (tag, _) in market.workload.corpus.hot_tags.iter().filter(|_| names_filters) {
+        index.mark_filter(&Term::new(tags, tag.as_bytes()), 0);
+    }
     let (mut heat, mut analysis) = (Heat::default(), Analysis::default());
     for round in 0..20 {
         let mut counter = Counter::default();

@@ -50,6 +50,15 @@ impl Catalog {
         Ok(index.clone())
     }
 
+    pub(crate) fn mark_filter(&mut self, id: IndexId, term: &Term, from: Seq) -> Result<Arc<Index>, Error> {
+        let Entry { index, .. } = self.current_entry(id)?;
+        if !index.can_place(term, 0) {
+            return Err(ErrorKind::IllegalArgument.because(format!("{term:?} cannot be marked now")));
+        }
+        Arc::make_mut(index).mark_filter(term, from);
+        Ok(index.clone())
+    }
+
     pub(crate) fn settle_term(&mut self, id: IndexId, term: &Term, below: Seq, epoch: Epoch) -> Result<(), Error> {
         self.current_entry(id)?.move_postings(epoch).edit_split(term, |split| split.settle(below));
         Ok(())

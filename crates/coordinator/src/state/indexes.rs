@@ -91,6 +91,13 @@ impl State {
         Ok(Outcome::Done)
     }
 
+    pub(super) fn mark_filter(&mut self, id: IndexId, term: &Term, draft: &mut Draft) -> Result<Outcome, Error> {
+        let from = self.next_seqs.get(&id).copied().unwrap_or(0);
+        let index = self.edit_catalog().mark_filter(id, term, from)?;
+        draft.indexes.entry(id).and_modify(|written| *written = index);
+        Ok(Outcome::Done)
+    }
+
     pub(super) fn change_aliases(&mut self, changes: Vec<AliasChange>) -> Result<Outcome, Error> {
         let mut catalog = Catalog::clone(&self.catalog);
         catalog.change_aliases(changes, self.sealed)?;

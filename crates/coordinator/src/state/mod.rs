@@ -196,6 +196,7 @@ impl State {
             Intent::Remap(target, change) => self.remap(&target, change, draft),
             Intent::ChangeAliases(changes) => self.change_aliases(changes),
             Intent::PlaceTerm(index, term, pieces) => self.place_term(index, &term, pieces, draft),
+            Intent::MarkFilter(index, term) => self.mark_filter(index, &term, draft),
             Intent::SettleTerm(index, term, below) => {
                 let epoch = self.sealed;
                 self.edit_catalog().settle_term(index, &term, below, epoch).map(|()| Outcome::Done)

@@ -32,8 +32,13 @@ impl Gateway {
         self.0.decide(Intent::PlaceTerm(index, term, pieces), deadline(TIMEOUT)).await.map(drop)
     }
 
-    /// Moves some terms of a new index off their home shards. They so get the first [marks](epochal_model::Mark), before any
-    /// document would have to be reissued for that. It only saves searches time, so a failure is no more than logged.
+    /// Gives a term a [mark](epochal_model::Mark), from the next epoch on. Its earlier versions follow by and by.
+    pub async fn mark_filter(&self, index: IndexId, term: Term) -> Result<(), Error> {
+        self.0.decide(Intent::MarkFilter(index, term), deadline(TIMEOUT)).await.map(drop)
+    }
+
+    /// Marks some terms of a new index, before any document would have to be reissued for that. It only saves searches
+    /// time, so a failure is no more than logged.
     pub async fn mark_terms(&self, index: &str, terms: Vec<Term>, patience: Duration) {
         if terms.is_empty() {
             return;
@@ -42,8 +47,7 @@ impl Gateway {
             let view = self.0.watermarks.fresh().await?;
             let index = view.catalog.index_at(index, view.epoch)?;
             for term in terms {
-                let neighbour = (index.shard_of(term.as_bytes()) + 1) % index.shards;
-                self.place_term(index.id, term, vec![neighbour]).await?;
+                self.mark_filter(index.id, term).await?;
             }
             Ok(())
         };

@@ -67,7 +67,15 @@ impl Watched {
                 tracing::info!("a term stays where it is for now: {error}");
             }
         });
-        if !join_all(placements.collect::<Vec<_>>()).await.is_empty() {
+        let has_placed = !join_all(placements.collect::<Vec<_>>()).await.is_empty();
+        let filter = self.heat.unmarked_filter(index);
+        if let Some(term) = filter {
+            tracing::info!("marking {term:?} of [{}]", index.name);
+            if let Err(error) = gateway.mark_filter(index.id, term.clone()).await {
+                tracing::info!("a term stays unmarked for now: {error}");
+            }
+        }
+        if has_placed || filter.is_some() {
             // The next look must start from the placements just made.
             let _ = gateway.0.watermarks.fresh().await;
         }

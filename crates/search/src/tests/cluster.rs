@@ -120,6 +120,11 @@ impl Cluster {
         self.index.edit_split(term, |split| split.place(Placement { from: self.next_seq, pieces }));
     }
 
+    /// Gives a term a mark, from the next epoch on.
+    pub fn mark(&mut self, term: &Term) {
+        self.index.mark_filter(term, self.next_seq);
+    }
+
     /// Writes the documents that a term's old placements hold anew, and then forgets those placements.
     pub async fn settle(&mut self, term: &Term) {
         let Some(below) = self.index.split(term).map(|split| split.newest().from) else { return };

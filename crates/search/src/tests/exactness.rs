@@ -43,8 +43,9 @@ fn mislead(cluster: &Cluster, random: &mut Random, traffic: &Traffic) {
 async fn shuffle_terms(cluster: &mut Cluster, random: &mut Random, named: &[Term]) {
     for _ in 0..named.len().min(random.pick(&[0, 2, 12])) {
         let (term, shards) = (random.pick(named), cluster.index.shards);
-        match random.rng.usize(..8) {
+        match random.rng.usize(..9) {
             0 | 1 => cluster.settle(&term).await,
+            8 => cluster.mark(&term),
             2 => cluster.place(&term, vec![cluster.index.shard_of(term.as_bytes())]),
             _ => cluster.place(&term, (0..random.rng.usize(1..6)).map(|_| random.rng.u32(..shards)).collect()),
         }

@@ -60,3 +60,25 @@ fn a_filter_on_a_settled_split_takes_no_step_and_a_mark_can_pass_to_another_term
         assert!(matches!(marks[..], [first, second] if first == second));
     });
 }
+
+#[test]
+fn a_mark_that_comes_after_its_split_counts_only_once_the_versions_without_it_are_gone() {
+    World::run(1, async |world| {
+        let schema = Schema { fields: vec![field(0, FieldKind::Keyword, true, false)], ..Schema::default() };
+        let mut cluster = Cluster::start(&world, schema, 24, 24, 20_000).await;
+        let [new, sale, oak] = PERIODS.map(|(tag, _)| Term::new(TAGS, tag.as_bytes()));
+        let pieces = [1, 2].map(|ahead| (cluster.index.shard_of(oak.as_bytes()) + ahead) % 24).to_vec();
+        cluster.mark(&new);
+        cluster.place(&sale, pieces.clone());
+        write(&mut cluster, 0..700).await;
+        assert_eq!(check(&cluster).await, [1, 3]);
+
+        cluster.mark(&sale);
+        cluster.place(&sale, pieces);
+        write(&mut cluster, 500..900).await;
+        assert_eq!(check(&cluster).await, [1, 3]);
+        cluster.settle(&sale).await;
+        write(&mut cluster, 0..100).await;
+        assert_eq!(check(&cluster).await, [1, 1]);
+    });
+}
