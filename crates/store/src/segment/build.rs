@@ -3,6 +3,7 @@
 //! The sources' seqs ascend and do not overlap, so rows and postings are simply concatenated. Nothing is held in
 //! memory but one compressed list, the distinct keywords, and a few bytes for each row and term.
 
+use super::blobs::Codebook;
 use super::dictionary::{Dictionary, DictionaryWriter};
 use super::{
     Segment, file::Output, file_names, list_writer::ListWriter, payload::MIN_LONG_POSTINGS, rows::Rows, rows_writer,
@@ -20,8 +21,8 @@ pub trait Source {
     fn source_column(&self, key: ColumnKey) -> Option<impl SourceColumn>;
     fn has_blobs(&self) -> bool;
     fn append_blob(&self, row: RowId, out: &mut Vec<u8>);
-    /// Its rows, if their blobs are stored with these symbols.
-    fn stored_blobs(&self, _symbols: &[(u64, u8)]) -> Option<&Rows> {
+    /// Its rows, if their blobs are stored with this codebook.
+    fn stored_blobs(&self, _codebook: Option<&Codebook>) -> Option<&Rows> {
         None
     }
     fn source_terms(&self) -> impl SourceTerms;
@@ -73,12 +74,10 @@ pub fn build<S: Source>(
     breaks: &Breaks,
 ) -> io::Result<Segment> {
     let [rows_name, terms_name] = file_names(id);
-    rows_writer::write(
-        Output::create(dir, &rows_name, breaks)?,
-        inputs,
-        relative.map_or(&[], |it| it.rows.blob_symbols()),
-    )?;
-    let rows = Rows::open(dir, &rows_name)?;
+    let usual_codebook = relative.and_then(|it| it.rows.codebook());
+    rows_writer::write(Output::create(dir, &rows_name, breaks)?, inputs, usual_codebook)?;
+    let mut rows = Rows::open(dir, &rows_name)?;
+    rows.share_codebook(usual_codebook);
     let dictionary = DictionaryWriter::new(Output::create(dir, &terms_name, breaks)?);
     write_terms(ListWriter::new(&rows, dictionary, dir.limit(MIN_LONG_POSTINGS)), inputs)?;
     Ok(Segment::new(id, rows, Dictionary::open(dir, &terms_name)?))

@@ -10,7 +10,6 @@ mod build;
 mod census;
 mod codes;
 mod dictionary;
-mod encoder;
 mod extremes;
 mod file;
 mod lines;
@@ -43,13 +42,14 @@ use crate::deaths::{Deaths, RowSet};
 use crate::interner::Key;
 use crate::read::Renumberings;
 use crate::{BLOCK, RowId, SUPERBLOCK};
+use blobs::Codebook;
 use bytes::Bytes;
 use census::Census;
 use dictionary::{Cursor, Dictionary, LOOKUP_STEPS};
 use epochal_model::{Epoch, Seq, Signature};
 use epochal_platform::Dir;
 use rows::Rows;
-use std::io;
+use std::{io, sync::Arc};
 
 /// The most seqs whose offsets fit in postings. See [`Rows::is_vast`].
 const SPAN: u64 = u32::MAX as u64;
@@ -187,8 +187,8 @@ impl Source for Segment {
         self.rows.blob(row, out);
     }
 
-    fn stored_blobs(&self, symbols: &[(u64, u8)]) -> Option<&Rows> {
-        (self.rows.blob_symbols() == symbols).then_some(&self.rows)
+    fn stored_blobs(&self, codebook: Option<&Codebook>) -> Option<&Rows> {
+        (self.rows.codebook().map(Arc::as_ref) == codebook).then_some(&self.rows)
     }
 
     fn source_terms(&self) -> impl SourceTerms {

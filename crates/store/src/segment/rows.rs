@@ -12,7 +12,7 @@
 //! - If some row has several values, it holds the place of the row's first in an array of plain distances. The next
 //!   record tells where they end, so there is one record more than there are rows. Blobs are found in the same way.
 
-use super::blobs::{BlobReader, StoredSymbols};
+use super::blobs::{self, Codebook};
 use super::codes::Encoding;
 use super::file::{self, Array, Opened};
 use super::lines::{Lines, Window};
@@ -24,7 +24,7 @@ use crate::rank::{self, WORD_SPAN};
 use epochal_model::{ColumnId, Seq};
 use epochal_platform::Dir;
 use serde::{Deserialize, Serialize};
-use std::{io, ops::Range};
+use std::{io, ops::Range, sync::Arc};
 
 #[derive(Serialize, Deserialize)]
 pub struct Footer {
@@ -37,7 +37,8 @@ pub struct Footer {
     pub columns: Vec<Layout>,
     pub blob_field: Field,
     pub blobs_start: usize,
-    pub blob_symbols: StoredSymbols,
+    /// Without one, blobs are stored as they are.
+    pub codebook: Option<Arc<Codebook>>,
 }
 
 /// Some of the bits of each record. They lie within eight bytes, so that one load gets them.
@@ -101,7 +102,6 @@ pub struct Rows {
     pub file: Lines,
     pub checksum: u64,
     footer: Footer,
-    blobs: BlobReader,
     /// The places of the columns that are `bounded`.
     bounded: Vec<usize>,
     /// Likewise of those that have an `encoding`, and the bytes of all their codes.
@@ -119,8 +119,7 @@ impl Rows {
         let code_bytes = footer.columns.iter().flat_map(|layout| &layout.encoding).map(Encoding::width).sum();
         let marks = footer.columns.iter().find(|it| it.key == ColumnKey::Numbers(ColumnId::MARKS) && it.list.is_none());
         let mark_bits = marks.map_or(0, |marks| (i64::BITS - marks.bounds.max.leading_zeros()) as usize);
-        let blobs = BlobReader::new(&footer.blob_symbols);
-        Ok(Rows { file, checksum, blobs, footer, bounded, coded, code_bytes, mark_bits })
+        Ok(Rows { file, checksum, footer, bounded, coded, code_bytes, mark_bits })
     }
 
     pub fn len(&self) -> u32 {
@@ -242,19 +241,26 @@ impl Rows {
 
     /// Appends a row's blob.
     pub fn blob(&self, row: RowId, out: &mut Vec<u8>) {
-        self.stored_blob(row, |stored| {
-            if !stored.is_empty() {
-                self.blobs.append(stored, out);
-            }
-        });
+        let Some(codebook) = self.codebook() else { return self.stored_blob(row, |blob| out.extend_from_slice(blob)) };
+        let mut window = self.file.window();
+        let Range { start, end } = self.blob_range(row, |at, width| window.number(at, width));
+        // Records always follow the blobs.
+        self.file.read(start..end + blobs::OVERREAD, |stored| codebook.decode(stored, out));
     }
 
     pub fn has_blobs(&self) -> bool {
         self.footer.blob_field.width > 0
     }
 
-    pub fn blob_symbols(&self) -> &[(u64, u8)] {
-        &self.footer.blob_symbols
+    pub fn codebook(&self) -> Option<&Arc<Codebook>> {
+        self.footer.codebook.as_ref()
+    }
+
+    /// Takes another segment's copy of its codebook, if that is the same, so that only one need be in the cache.
+    pub fn share_codebook(&mut self, other: Option<&Arc<Codebook>>) {
+        if self.codebook() == other {
+            self.footer.codebook = other.cloned();
+        }
     }
 
     /// Shows a row's blob as it is stored.

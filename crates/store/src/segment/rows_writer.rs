@@ -1,6 +1,6 @@
 //! Writes the file that [`rows`](super::rows) describes.
 
-use super::blobs::BlobWriter;
+use super::blobs::{BlobWriter, Codebook};
 use super::codes::Encoding;
 use super::file::{Array, Output};
 use super::ranks::Ranks;
@@ -10,7 +10,7 @@ use crate::RowId;
 use crate::codec::put_fixed;
 use crate::column::{Bounds, ColumnKey};
 use epochal_model::{ColumnId, Seq};
-use std::{collections::BTreeSet, io};
+use std::{collections::BTreeSet, io, ops::RangeInclusive, sync::Arc};
 
 /// Each column that is bounded costs bytes in every block, and time for every posting written.
 const MOST_BOUNDED_COLUMNS: usize = 16;
@@ -19,19 +19,26 @@ const MAX_CODED_NUMBERS: usize = 6;
 const MAX_CODED_KEYWORDS: usize = 3;
 /// Enough to place each of 255 quantiles within a fraction of its width.
 const SAMPLED_VALUES: usize = 4096;
-const SAMPLED_BLOBS: usize = 256;
+/// Training takes several times as long as compressing, so a sample is this share of the blobs, within these bounds.
+const ROWS_PER_SAMPLED_BLOB: usize = 16;
+const SAMPLED_BLOBS: RangeInclusive<usize> = 256..=5000;
 const SAMPLED_BYTES_PER_BLOB: usize = 4 << 10;
 /// Records are filled a column at a time, so many at once.
 const RECORDS_AT_ONCE: u32 = 1024;
 
-pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symbols: &[(u64, u8)]) -> io::Result<()> {
+pub fn write<S: Source>(
+    mut out: Output<'_>,
+    inputs: &[Input<'_, S>],
+    usual_codebook: Option<&Arc<Codebook>>,
+) -> io::Result<()> {
     let rows: u32 = inputs.iter().map(Input::kept_len).sum();
     let start = kept_seqs(inputs).next().unwrap_or(inputs[0].base);
     let end = inputs.chunks(1).rev().find_map(|input| kept_seqs(input).last()).map_or(start, |last| last + 1);
 
     let blobs_start = out.position();
-    let mut blobs = BlobWriter::train(&sample_blobs(inputs, rows), usual_symbols);
     let has_blobs = inputs.iter().any(|input| input.source.has_blobs());
+    let sample = if has_blobs { sample_blobs(inputs, rows) } else { Vec::new() };
+    let mut blobs = BlobWriter::for_blobs(rows, &sample, usual_codebook);
     let blob_ends = if has_blobs { write_blobs(&mut out, inputs, &mut blobs)? } else { Vec::new() };
     let mut record_bits = 0;
     let blob_field = Field::append(&mut record_bits, (out.position() - blobs_start) as u64);
@@ -77,7 +84,7 @@ pub fn write<S: Source>(mut out: Output<'_>, inputs: &[Input<'_, S>], usual_symb
         columns: columns.into_iter().map(|column| column.layout).collect(),
         blob_field,
         blobs_start,
-        blob_symbols: blobs.symbols,
+        codebook: blobs.codebook,
     })
 }
 
@@ -161,7 +168,8 @@ fn runs<S>(inputs: &[Input<'_, S>]) -> impl Iterator<Item = (usize, Vec<RowId>)>
 
 fn sample_blobs<S: Source>(inputs: &[Input<'_, S>], rows: u32) -> Vec<Vec<u8>> {
     let all = inputs.iter().flat_map(|input| input.kept().map(|row| (input.source, row)));
-    let sample = all.step_by(rows as usize / SAMPLED_BLOBS + 1).map(|(source, row)| {
+    let wanted = (rows as usize / ROWS_PER_SAMPLED_BLOB).clamp(*SAMPLED_BLOBS.start(), *SAMPLED_BLOBS.end());
+    let sample = all.step_by(rows as usize / wanted + 1).map(|(source, row)| {
         let mut blob = Vec::new();
         source.append_blob(row, &mut blob);
         blob[..blob.len().min(SAMPLED_BYTES_PER_BLOB)].to_vec()
@@ -181,7 +189,7 @@ fn write_blobs<S: Source>(
         ends.push((out.position() - start) as u64);
     };
     for input @ Input { source, .. } in inputs {
-        let copyable = source.stored_blobs(&blobs.symbols);
+        let copyable = source.stored_blobs(blobs.codebook.as_deref());
         for row in input.kept() {
             match copyable {
                 Some(stored) => stored.stored_blob(row, |stored| put(out, stored)),
