@@ -58,7 +58,7 @@ and the batch leaves twice its longest recent staging before the end. In the sim
 and applying included, and without the timing it does not. The price is that a batch which misses its epoch is later than before, by that margin. On 12 overloaded nodes with 4,800 edits a second, the
 edits' p50 and p99 were 50, 94 and 46, 90 ms, against 52, 74 and a spoilt 91, 284 before. So **the median gains, and the p99 may lose where staging is erratic.**
 
-**A page's fetches wait for each other** (`gateway/waves.rs`, `Rpc::call_by`). Reads already [set out in waves](reads-in-waves.md), but their searches take different
+**A page's fetches wait for each other** (`gateway/waves.rs`; they have since come to [share their calls too](fixed-costs.md)). Reads already [set out in waves](reads-in-waves.md), but their searches take different
 times, so each then fetched alone. A fetch now has a time by which it must leave, the same for all of a wave, and its connection writes at that time or with the first
 request that cannot wait. The replica answers them in one write too. The gap is the one between rounds of the watermark: none at a calm gateway, and at most 5 ms.
 It now grows with reads times partitions, and not with reads alone. A busy search pays up to 5 ms for this, and 2.5 on average.

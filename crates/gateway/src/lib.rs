@@ -54,6 +54,7 @@ struct Shared {
     work: Arc<heat::Work>,
     admission: Arc<admission::Admission>,
     turns: Arc<Turns>,
+    joint_fetches: read::joint_fetch::JointFetches,
     pool: Arc<Pool>,
     recorder: Arc<read::timeline::Recorder>,
     /// The last renewal of each pin that is in use.
@@ -76,6 +77,7 @@ impl Gateway {
             work: heat::Work::start(rpc),
             admission: admission::Admission::new(host),
             turns: Turns::new(),
+            joint_fetches: Default::default(),
             pool: pool.clone(),
             recorder: Arc::default(),
             renewals: Mutex::default(),

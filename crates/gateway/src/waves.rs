@@ -1,7 +1,7 @@
 //! Has a busy gateway's reads travel together, so that they share packets, system calls and wake-ups.
 //!
 //! Reads set out in *waves*, one for each round of the watermark. Their searches then take different times, so they
-//! are gathered again before their pages are fetched, which takes a call to nearly every partition for each of them.
+//! are gathered again, and their pages are [fetched together](crate::read::joint_fetch).
 
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};

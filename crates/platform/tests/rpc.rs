@@ -276,23 +276,3 @@ fn delivery_is_at_most_once_through_faults_and_every_run_replays() {
     assert_eq!(digests, (0..30).map(storm).collect::<Vec<_>>());
     assert_ne!(digests[0], digests[1]);
 }
-
-#[test]
-fn a_request_that_can_wait_leaves_at_its_time_or_with_one_that_cannot() {
-    with_pair(async |world, a, b| {
-        let call_within = |wait| a.call_by(b.address(), &Echo::default(), tokio::time::Instant::now() + wait);
-        let began = world.elapsed();
-        let late = call_within(10 * SECOND);
-        sleep(SECOND / 10).await;
-        let early = call_within(SECOND / 5);
-        late.await.unwrap();
-        assert!((SECOND * 3 / 10..SECOND * 4 / 10).contains(&(world.elapsed() - began)));
-        early.await.unwrap();
-
-        let began = world.elapsed();
-        let held = call_within(10 * SECOND);
-        a.call(b.address(), &Echo::default()).await.unwrap();
-        held.await.unwrap();
-        assert!(world.elapsed() - began < SECOND / 10);
-    });
-}

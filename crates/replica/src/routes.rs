@@ -58,8 +58,6 @@ enum Doubt {
 pub enum Hedge {
     /// The request is small, and somebody is waiting for it.
     Soon,
-    /// The same, but it need not leave before this time, so that others can share its packet.
-    SoonAfter(Instant),
     /// Somebody is waiting for it, but it may be much work, which a second replica would only do again.
     SoonIfSilent,
     /// The reply may be large, or take a while to make.
@@ -126,16 +124,12 @@ impl Routes {
     {
         let (mut patience, rounds_for_the_busy) = match hedge {
             Hedge::Soon => (PATIENCE, ROUNDS_FOR_THE_BUSY),
-            // The wait is a few milliseconds, and a timer for it would wake every search once more.
-            Hedge::SoonAfter(leaves) => {
-                (PATIENCE + 2 * leaves.saturating_duration_since(Instant::now()), ROUNDS_FOR_THE_BUSY)
-            }
             Hedge::SoonIfSilent => (PATIENCE, 3 * ROUNDS_FOR_THE_BUSY),
             Hedge::Late => (Duration::from_millis(50), 1),
             Hedge::IfSilent => (Duration::from_millis(50), 40),
         };
         // There are only so many of the others for each epoch or gateway, whatever the load.
-        let is_rationed = matches!(hedge, Hedge::Soon | Hedge::SoonAfter(_) | Hedge::SoonIfSilent);
+        let is_rationed = matches!(hedge, Hedge::Soon | Hedge::SoonIfSilent);
         self.earn(is_rationed.into());
         let mut roster = self.coordinator.roster();
         let mut idle = self.best_first(&roster, set);
@@ -164,7 +158,6 @@ impl Routes {
                 let node = idle.remove(0);
                 calls.push(match hedge {
                     Hedge::Soon | Hedge::SoonIfSilent | Hedge::IfSilent => self.rpc.call(roster.address(node), request),
-                    Hedge::SoonAfter(leaves) => self.rpc.call_by(roster.address(node), request, leaves),
                     Hedge::Late => self.rpc.call_bulk(roster.address(node), request),
                 });
                 waiting.push(node);

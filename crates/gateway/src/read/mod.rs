@@ -1,6 +1,7 @@
 //! Reads: choose one epoch, and ask everything at it.
 
 mod backup;
+pub mod joint_fetch;
 mod metering;
 pub mod renewal;
 pub mod timeline;
@@ -344,8 +345,34 @@ impl Reader {
 
     /// The documents of some hits, in order.
     pub async fn fetch(&self, index: &Index, hits: &[Hit], filter: &SourceFilter) -> Result<Vec<Document>, Error> {
-        let hedge = self.gateway.watermarks.waves.next_fetches().map_or(Hedge::Soon, Hedge::SoonAfter);
-        self.fetch_for(self.account(), index, hits, filter, hedge).await
+        let waves = &self.gateway.watermarks.waves;
+        let Some(leaves) = joint_fetch::may_join(hits.len(), filter).then(|| waves.next_fetches()).flatten() else {
+            return self.fetch_for(self.account(), index, hits, filter).await;
+        };
+        let found = self.fetch_jointly(index, hits, filter, leaves).await?;
+        let missed = hits.iter().zip(&found).filter(|(_, document)| document.is_none());
+        let missed: Vec<Hit> = missed.map(|(hit, _)| hit.clone()).collect();
+        let rest =
+            if missed.is_empty() { Vec::new() } else { self.fetch_for(self.account(), index, &missed, filter).await? };
+        let mut rest = rest.into_iter();
+        Ok(found.into_iter().filter_map(|document| document.or_else(|| rest.next())).collect())
+    }
+
+    async fn fetch_jointly(
+        &self,
+        index: &Index,
+        hits: &[Hit],
+        filter: &SourceFilter,
+        leaves: Instant,
+    ) -> Result<Vec<Option<Document>>, Error> {
+        let roster = self.gateway.coordinator.roster();
+        let layout = roster.layout.as_ref().ok_or_else(crate::no_majority)?;
+        let versions = hits.iter().map(|hit| (layout.partition_of(hit.slot), hit.seq)).collect();
+        let _step = self.attempt.turn.step(1).await?;
+        let fetch = joint_fetch::fetch(&self.gateway, (index.id, self.epoch, filter), versions, leaves);
+        let found = self.attempt.timeline.during(Phase::Fetch, fetch).await;
+        self.account().charge(found.iter().flatten().map(Document::bytes).sum())?;
+        Ok(found)
     }
 
     async fn fetch_for(
@@ -354,10 +381,9 @@ impl Reader {
         index: &Index,
         hits: &[Hit],
         filter: &SourceFilter,
-        hedge: Hedge,
     ) -> Result<Vec<Document>, Error> {
         let wanted = hits.iter().map(|hit| (hit.slot, Wanted::Seq(hit.seq))).collect();
-        let documents = self.documents(account, index, wanted, filter, hedge);
+        let documents = self.documents(account, index, wanted, filter);
         let lost = || ErrorKind::Unavailable.because(format!("a hit at epoch {} has no document", self.epoch));
         documents.await?.into_iter().map(|document| document.ok_or_else(lost)).collect()
     }
@@ -370,7 +396,7 @@ impl Reader {
         filter: &SourceFilter,
     ) -> Result<Vec<Option<Document>>, Error> {
         let wanted = ids.iter().map(|id| (Slot::of(id), Wanted::Id(id.clone()))).collect();
-        self.documents(self.account(), index, wanted, filter, Hedge::Soon).await
+        self.documents(self.account(), index, wanted, filter).await
     }
 
     async fn documents(
@@ -379,7 +405,6 @@ impl Reader {
         index: &Index,
         wanted: Vec<(Slot, Wanted)>,
         filter: &SourceFilter,
-        hedge: Hedge,
     ) -> Result<Vec<Option<Document>>, Error> {
         let mut documents = vec![None; wanted.len()];
         let roster = self.gateway.coordinator.roster();
@@ -396,7 +421,7 @@ impl Reader {
                 let mut request =
                     Fetch { partition, index: index.id, epoch: self.epoch, wanted, filter: filter.clone() };
                 let _step = self.attempt.turn.step(1).await?;
-                let some = self.ask(ReplicaSet::Partition(partition), &request, hedge).await?;
+                let some = self.ask(ReplicaSet::Partition(partition), &request, Hedge::Soon).await?;
                 account.charge(some.iter().flatten().map(Document::bytes).sum())?;
                 rest.extend(request.wanted.drain(..).skip(some.len()).rev());
                 found.extend(some);
@@ -506,7 +531,7 @@ impl Groups for IndexAtEpoch<'_> {
         let filter = SourceFilter::Paths { includes: vec![path.into()], excludes: Vec::new() };
         // From here on, the search is charged for them.
         let part = self.reader.account().part();
-        let documents = self.reader.fetch_for(&part, self.index, hits, &filter, Hedge::Soon).await?;
+        let documents = self.reader.fetch_for(&part, self.index, hits, &filter).await?;
         Ok(documents.into_iter().map(|document| document.source.unwrap_or_default()).collect())
     }
 }

@@ -8,9 +8,8 @@ use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker, ready};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWrite};
-use tokio::time::Instant;
 
 use super::frame::{self, Header, KEPT_BUFFER_BYTES, Parsed};
 use crate::copying;
@@ -43,19 +42,13 @@ struct Queue {
     /// Large frames, and the small ones between them. These go first.
     earlier: VecDeque<Vec<u8>>,
     frames: Vec<u8>,
-    /// Set while all of the frames can wait, for others to share their write.
-    held_until: Option<Instant>,
-    /// Present only while the task is asleep with nothing due.
+    /// Present only while the task is asleep with nothing to write.
     task: Option<Waker>,
 }
 
 impl Queue {
     fn is_empty(&self) -> bool {
         self.frames.is_empty() && self.earlier.is_empty()
-    }
-
-    fn is_due(&self) -> bool {
-        !self.is_empty() && self.held_until.is_none()
     }
 
     fn len(&self) -> usize {
@@ -79,38 +72,9 @@ impl Outbox {
         });
     }
 
-    /// Like [`Outbox::push_or_take`], but a small frame is not due before `until`, unless another is.
-    pub fn push_and_hold(&self, frame: &mut Vec<u8>, until: Instant) {
-        let mut queue = self.0.lock();
-        let can_wait = !queue.is_due() && queue.len() + frame.len() <= KEPT_BUFFER_BYTES && until > Instant::now();
-        if !can_wait {
-            drop(queue);
-            return self.push_or_take(frame);
-        }
-        queue.frames.extend_from_slice(frame);
-        if queue.held_until.is_none_or(|later| later > until) {
-            queue.held_until = Some(until);
-            Self::wake(queue);
-        }
-    }
-
-    pub fn held_until(&self) -> Option<Instant> {
-        self.0.lock().held_until
-    }
-
-    /// Makes the frames due. It is for the task itself, which is not woken.
-    pub fn release(&self) {
-        self.0.lock().held_until = None;
-    }
-
     fn add(&self, frame: impl FnOnce(&mut Queue)) {
         let mut queue = self.0.lock();
         frame(&mut queue);
-        queue.held_until = None;
-        Self::wake(queue);
-    }
-
-    fn wake(mut queue: MutexGuard<Queue>) {
         let task = queue.task.take();
         drop(queue);
         if let Some(task) = task {
@@ -118,8 +82,8 @@ impl Outbox {
         }
     }
 
-    pub fn is_due(&self) -> bool {
-        self.0.lock().is_due()
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
     }
 
     /// Whether a frame of `len` bytes fits. Any frame fits if none is waiting.
@@ -237,7 +201,7 @@ impl Connection {
                     self.sending = Vec::new();
                 }
                 let mut queue = outbox.0.lock();
-                if !queue.is_due() {
+                if queue.is_empty() {
                     queue.task = Some(cx.waker().clone());
                     drop(queue);
                     // TLS accepts bytes that the socket has no room for, and passes them on only when it is asked to.
@@ -271,7 +235,7 @@ async fn large_and_small_frames_leave_in_the_order_in_which_they_were_queued() {
     let frames =
         [(1, 10), (2, 5 << 20), (3, 2 << 20), (4, 10), (5, 2 << 20), (6, 10)].map(|(byte, len)| vec![byte; len]);
     frames.iter().for_each(|frame| outbox.push_or_take(&mut frame.clone()));
-    while outbox.is_due() || !connection.sending.is_empty() {
+    while !outbox.is_empty() || !connection.sending.is_empty() {
         connection.flush(&mut Context::from_waker(Waker::noop()), &outbox).unwrap();
     }
     drop(connection);

@@ -60,7 +60,7 @@ impl Link {
         Link { peer, outbox, calls, next_call, responsive: AtomicBool::new(true) }
     }
 
-    pub fn call<R: Request>(self: Arc<Link>, cluster: Option<u64>, request: &R, leaves: Option<Instant>) -> Call<R> {
+    pub fn call<R: Request>(self: Arc<Link>, cluster: Option<u64>, request: &R) -> Call<R> {
         let id = self.next_call.fetch_add(1, Relaxed);
         let (sender, answer) = oneshot::channel();
         let mut sender = Some(sender);
@@ -76,10 +76,7 @@ impl Link {
             }
             calls.waiting.extend(sender.take().map(|sender| (id, sender)));
             calls.owed += 1;
-            match leaves {
-                Some(leaves) => self.outbox.push_and_hold(frame, leaves),
-                None => self.outbox.push_or_take(frame),
-            }
+            self.outbox.push_or_take(frame);
             Ok(())
         });
         if let (Err(cause), Some(sender)) = (queued.unwrap_or_else(|cause| Err(self.blame(cause))), sender) {
@@ -170,7 +167,6 @@ impl Link {
 
     async fn exchange(&self, mut connection: Connection) -> io::Result<Infallible> {
         let mut watchdog = Watchdog { timer: pin!(sleep(TICK)), armed: true, heard: false, silent_ticks: 0 };
-        let mut hold = pin!(sleep(Duration::ZERO));
         let mut is_yielding = false;
         poll_fn(|cx| {
             self.outbox.mark_awake();
@@ -181,22 +177,13 @@ impl Link {
                 }
             }
             // The tasks that are ready to run go first, once, so that their calls share the write.
-            is_yielding = !is_yielding && self.outbox.is_due();
+            is_yielding = !is_yielding && !self.outbox.is_empty();
             if is_yielding {
                 cx.waker().wake_by_ref();
                 return Poll::Pending;
             }
             connection.flush(cx, &self.outbox)?;
-            // After the flush, since from there on any new call that matters to these timers wakes this task.
-            if let Some(until) = self.outbox.held_until() {
-                if hold.deadline() != until {
-                    hold.as_mut().reset(until);
-                }
-                if hold.as_mut().poll(cx).is_ready() {
-                    self.outbox.release();
-                    connection.flush(cx, &self.outbox)?;
-                }
-            }
+            // After the flush, since from there on any new call that matters to its timer wakes this task.
             watchdog.watch(cx, self)?;
             Poll::Pending
         })

@@ -19,7 +19,6 @@ use foldhash::HashMap;
 use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
 
 pub use self::link::Call;
 use self::link::Link;
@@ -155,23 +154,17 @@ impl Rpc {
 
     /// Queues a request at once. It goes out even if the future is dropped, so this is also a one-way send.
     pub fn call<R: Request>(&self, to: &Address, request: &R) -> Call<R> {
-        self.call_on(&self.0.links, to, request, None)
-    }
-
-    /// Like [`Rpc::call`], but the request waits until `leaves` for others to share its write. It goes sooner with any
-    /// that cannot wait.
-    pub fn call_by<R: Request>(&self, to: &Address, request: &R, leaves: Instant) -> Call<R> {
-        self.call_on(&self.0.links, to, request, Some(leaves))
+        self.call_on(&self.0.links, to, request)
     }
 
     /// Like [`Rpc::call`], on a second connection, so that a large transfer does not delay small calls.
     pub fn call_bulk<R: Request>(&self, to: &Address, request: &R) -> Call<R> {
-        self.call_on(&self.0.bulk_links, to, request, None)
+        self.call_on(&self.0.bulk_links, to, request)
     }
 
-    fn call_on<R: Request>(&self, links: &Links, to: &Address, request: &R, leaves: Option<Instant>) -> Call<R> {
+    fn call_on<R: Request>(&self, links: &Links, to: &Address, request: &R) -> Call<R> {
         let cluster = *self.0.cluster.read();
-        self.link(links, to).call(cluster, request, leaves)
+        self.link(links, to).call(cluster, request)
     }
 
     /// How many requests have come in, from this process too.

@@ -53,8 +53,9 @@ pub(super) struct Stamp {
 
 impl Stamp {
     fn of(row: &Row) -> Stamp {
-        let seq = row.number(WRITTEN_SEQ).map_or(row.seq(), |seq| seq as Seq);
-        Stamp { number: number(row, VERSION), seq, epoch: Epoch(number(row, EPOCH)) }
+        let [version, written_seq, epoch] = row.numbers([VERSION, WRITTEN_SEQ, EPOCH]);
+        let seq = written_seq.map_or(row.seq(), |seq| seq as Seq);
+        Stamp { number: required(version), seq, epoch: Epoch(required(epoch)) }
     }
 
     pub(super) fn written(self, change: Change) -> Written {
@@ -223,5 +224,9 @@ fn project(whole: &[u8], projection: &Projection) -> Bytes {
 }
 
 fn number(row: &Row, column: ColumnId) -> u64 {
-    row.number(column).expect("every document's row has this column") as u64
+    required(row.number(column))
+}
+
+fn required(number: Option<i64>) -> u64 {
+    number.expect("every document's row has this column") as u64
 }

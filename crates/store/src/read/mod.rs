@@ -20,6 +20,7 @@ pub use part::Part;
 pub use postings::Postings;
 pub use superblock::{Interval, Superblock};
 
+use crate::column::ColumnKey;
 use crate::memtable::Extent;
 use crate::store::Table;
 use crate::{Key, RowId};
@@ -116,9 +117,27 @@ impl<'a> Row<'a> {
 
     /// Its first number in a column.
     pub fn number(&self, column: ColumnId) -> Option<i64> {
-        let mut first = None;
-        self.part.numbers(column)?.each(&[self.row], |_, value| first = first.or(Some(value)));
-        first
+        self.numbers([column])[0]
+    }
+
+    /// The same for several columns. Its record is verified, or its memtable locked, once for all of them.
+    #[inline]
+    pub fn numbers<const N: usize>(&self, columns: [ColumnId; N]) -> [Option<i64>; N] {
+        let keys = columns.map(ColumnKey::Numbers);
+        match self.part.kind {
+            Kind::Segment(segment, _) => {
+                let mut window = segment.rows.file.window();
+                keys.map(|key| {
+                    let mut first = None;
+                    segment.rows.column(key)?.each_value(&mut window, self.row, |value| first = first.or(Some(value)));
+                    first
+                })
+            }
+            Kind::Memtable(memtable, _) => {
+                let contents = memtable.read();
+                keys.map(|key| contents.columns[contents.column(key)?].of(self.row).first().copied())
+            }
+        }
     }
 
     /// Appends its blob.

@@ -26,6 +26,9 @@ use epochal_platform::Dir;
 use serde::{Deserialize, Serialize};
 use std::{io, ops::Range, sync::Arc};
 
+/// Among so many, a column is found sooner by looking at each than by bisecting.
+const FEW_COLUMNS: usize = 16;
+
 #[derive(Serialize, Deserialize)]
 pub struct Footer {
     pub seqs: Range<Seq>,
@@ -102,6 +105,8 @@ pub struct Rows {
     pub file: Lines,
     pub checksum: u64,
     footer: Footer,
+    /// Those of the columns, apart from the layouts so that finding one touches a single line of the cache.
+    keys: Box<[ColumnKey]>,
     /// The places of the columns that are `bounded`.
     bounded: Vec<usize>,
     /// Likewise of those that have an `encoding`, and the bytes of all their codes.
@@ -119,7 +124,8 @@ impl Rows {
         let code_bytes = footer.columns.iter().flat_map(|layout| &layout.encoding).map(Encoding::width).sum();
         let marks = footer.columns.iter().find(|it| it.key == ColumnKey::Numbers(ColumnId::MARKS) && it.list.is_none());
         let mark_bits = marks.map_or(0, |marks| (i64::BITS - marks.bounds.max.leading_zeros()) as usize);
-        Ok(Rows { file, checksum, footer, bounded, coded, code_bytes, mark_bits })
+        let keys = footer.columns.iter().map(|layout| layout.key).collect();
+        Ok(Rows { file, checksum, footer, keys, bounded, coded, code_bytes, mark_bits })
     }
 
     pub fn len(&self) -> u32 {
@@ -234,8 +240,12 @@ impl Rows {
         layouts.filter_map(|layout| Some((self.cells(layout), layout.encoding.as_ref()?)))
     }
 
+    #[inline]
     pub fn column(&self, key: ColumnKey) -> Option<Cells<'_>> {
-        let place = self.footer.columns.binary_search_by_key(&key, |layout| layout.key).ok()?;
+        let place = match self.keys.len() {
+            ..=FEW_COLUMNS => self.keys.iter().position(|&own| own == key)?,
+            _ => self.keys.binary_search(&key).ok()?,
+        };
         Some(self.cells(&self.footer.columns[place]))
     }
 

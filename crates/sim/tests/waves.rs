@@ -1,0 +1,93 @@
+//! A busy gateway, whose reads share their fetches.
+
+use epochal_gateway::{Gateway, ReadOptions, Reader};
+use epochal_model::{Action, Expect, Query, Schema, Search, SortBy, SortKey, SourceFilter, UnknownFields, Write};
+use epochal_sim::{Shape, Simulation};
+use futures::future::join_all;
+use std::time::Duration;
+use tokio::time::sleep;
+
+const GATEWAY: usize = 0;
+const INDEX: &str = "pages";
+const DOCUMENTS: usize = 12;
+const PAGE: usize = 6;
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// Enough to make the waves as long as they get.
+const READS_A_SECOND: u32 = 3000;
+
+fn source(id: &str, padding: usize) -> String {
+    format!(r#"{{"name":"{id}","padding":"{}"}}"#, "x".repeat(padding))
+}
+
+/// Runs a story on the gateway, with an index of its own whose documents have so much padding.
+fn with_documents<F: Future<Output = ()> + Send + 'static>(padding: usize, story: fn(Gateway) -> F) {
+    Simulation::run(0, Shape::new(["g c d t"; 3]).with_sets(2), async |simulation| {
+        let run = |gateway: Gateway| async move {
+            let schema = Schema { unknown_fields: UnknownFields::Ignore, ..Schema::default() };
+            gateway.create_index(INDEX, 1, schema, TIMEOUT).await.unwrap();
+            for id in (0..DOCUMENTS).map(|number| number.to_string()) {
+                let action = Action::Index(source(&id, padding).into());
+                let write = Write { action, expect: Expect::Index, ..Write::reissue(INDEX, id) };
+                gateway.write(vec![write], None, TIMEOUT).await.unwrap();
+            }
+            story(gateway.clone()).await;
+            gateway.delete_index(INDEX, TIMEOUT).await.unwrap();
+        };
+        simulation.cluster.run_on(GATEWAY, run).unwrap().await.unwrap();
+    });
+}
+
+/// The ids and sources of the page that begins with this document.
+async fn page(gateway: &Gateway, from: usize, filter: &SourceFilter) -> Vec<(String, String)> {
+    let sort = vec![SortKey { by: SortBy::Seq, descending: false, missing_first: false }];
+    let search =
+        &Search { query: Query::All, sort, after: None, from, size: PAGE, count_up_to: 0, aggregations: Vec::new() };
+    let read = |reader: Reader| async move {
+        let index = reader.index(INDEX)?;
+        reader.fetch(&index, &reader.search(&index, search).await?.hits, filter).await
+    };
+    let options = ReadOptions { min_epoch: None, pin: None, timeout: TIMEOUT };
+    let documents = gateway.read(options, read).await.unwrap().value;
+    let text = |source: Option<bytes::Bytes>| String::from_utf8(source.unwrap_or_default().into()).unwrap();
+    documents.into_iter().map(|document| (document.id, text(document.source))).collect()
+}
+
+/// Reads different pages for half a second, and checks each. One in so many wants whole sources, and the others only names.
+async fn read_pages(gateway: &Gateway, padding: usize, one_whole_in: u32) {
+    let names = SourceFilter::Paths { includes: vec!["name".into()], excludes: Vec::new() };
+    let read = async |number: u32| {
+        sleep(Duration::from_secs(1) * number / READS_A_SECOND).await;
+        let from = number as usize % (DOCUMENTS - PAGE + 1);
+        // In pairs, so that two of them meet in a wave.
+        let is_whole = number % one_whole_in < 2;
+        let expected = (from..from + PAGE).map(|id| id.to_string()).map(|id| {
+            let source = if is_whole { source(&id, padding) } else { format!(r#"{{"name":"{id}"}}"#) };
+            (id, source)
+        });
+        let found = page(gateway, from, if is_whole { &SourceFilter::All } else { &names }).await;
+        assert!(found == Vec::from_iter(expected), "read {number} got other documents than its own");
+    };
+    join_all((0..READS_A_SECOND / 2).map(read)).await;
+}
+
+#[test]
+fn the_pages_of_a_wave_share_their_calls() {
+    async fn calls_served(gateway: &Gateway) -> u64 {
+        let nodes = gateway.status().await.nodes;
+        nodes.iter().filter(|node| node.member.roles.documents).filter_map(|node| node.calls_served).sum()
+    }
+    with_documents(0, |gateway| async move {
+        let before = calls_served(&gateway).await;
+        read_pages(&gateway, 0, 4).await;
+        let calls = calls_served(&gateway).await - before;
+        // Alone, each would take a call to nearly both partitions.
+        let reads = u64::from(READS_A_SECOND / 2);
+        assert!(calls < reads, "{calls} calls for {reads} reads");
+    });
+}
+
+#[test]
+fn pages_are_whole_though_a_shared_reply_stops_short() {
+    const PADDING: usize = 200 << 10;
+    with_documents(PADDING, |gateway| async move { read_pages(&gateway, PADDING, 300).await });
+}
