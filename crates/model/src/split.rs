@@ -68,6 +68,11 @@ pub struct Placement {
 }
 
 impl Placement {
+    /// About how much it adds to a message.
+    pub fn bytes(&self) -> usize {
+        size_of::<Seq>() + size_of::<u16>() * self.pieces.len()
+    }
+
     /// Which of so many pieces has a version's posting.
     #[inline]
     pub fn piece_of(seq: Seq, pieces: usize) -> usize {
@@ -116,6 +121,11 @@ impl Split {
     /// Whether every posting is on the home shard.
     pub(crate) fn is_whole(&self) -> bool {
         self.unsettled() == 0 && self.newest().pieces == [self.home]
+    }
+
+    /// About how much it adds to a message.
+    pub fn bytes(&self) -> usize {
+        self.term.as_bytes().len() + self.placements.iter().map(Placement::bytes).sum::<usize>()
     }
 
     /// Every shard that may have a posting. Some may come twice.

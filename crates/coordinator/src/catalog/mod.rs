@@ -1,6 +1,7 @@
 //! The catalog: the indexes, their aliases and the open pins. It is the part of the state that gateways keep a copy of.
 
 mod names;
+mod placement_limits;
 mod postings;
 
 pub(crate) use names::Link;

@@ -13,7 +13,7 @@ pub(crate) struct FormerPlaces {
     /// The epoch of the change.
     until: Epoch,
     groups: Grouping,
-    splits: Vec<Arc<Split>>,
+    pub splits: Vec<Arc<Split>>,
 }
 
 impl Catalog {

@@ -7,7 +7,7 @@ use super::{Draft, State};
 use crate::catalog::{Catalog, Entry, Link, Target};
 use crate::proposal::Outcome;
 use epochal_model::{
-    Alias, AliasChange, Epoch, Error, ErrorKind, Index, IndexId, MappingChange, Placement, Schema, Sharding, Term,
+    Alias, AliasChange, Epoch, Error, ErrorKind, Index, IndexId, MappingChange, Placement, Schema, Seq, Sharding, Term,
 };
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -86,15 +86,26 @@ impl State {
     ) -> Result<Outcome, Error> {
         // This epoch's seqs are yet to be allotted, so the placement holds for its earlier batches too.
         let from = self.next_seqs.get(&id).copied().unwrap_or(0);
-        let index = self.edit_catalog().place_term(id, term, Placement { from, pieces })?;
+        let placement = Placement { from, pieces };
+        self.catalog.check_room_to_place(id, term, &placement)?;
+        let index = self.edit_catalog().place_term(id, term, placement)?;
         draft.indexes.entry(id).and_modify(|written| *written = index);
         Ok(Outcome::Done)
     }
 
     pub(super) fn mark_filter(&mut self, id: IndexId, term: &Term, draft: &mut Draft) -> Result<Outcome, Error> {
         let from = self.next_seqs.get(&id).copied().unwrap_or(0);
+        // It places no piece, but may make a split.
+        self.catalog.check_room_to_place(id, term, &Placement { from, pieces: Vec::new() })?;
         let index = self.edit_catalog().mark_filter(id, term, from)?;
         draft.indexes.entry(id).and_modify(|written| *written = index);
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn settle_term(&mut self, id: IndexId, term: &Term, below: Seq) -> Result<Outcome, Error> {
+        self.catalog.check_room_to_settle()?;
+        let epoch = self.sealed;
+        self.edit_catalog().settle_term(id, term, below, epoch)?;
         Ok(Outcome::Done)
     }
 

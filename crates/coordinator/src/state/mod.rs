@@ -197,10 +197,7 @@ impl State {
             Intent::ChangeAliases(changes) => self.change_aliases(changes),
             Intent::PlaceTerm(index, term, pieces) => self.place_term(index, &term, pieces, draft),
             Intent::MarkFilter(index, term) => self.mark_filter(index, &term, draft),
-            Intent::SettleTerm(index, term, below) => {
-                let epoch = self.sealed;
-                self.edit_catalog().settle_term(index, &term, below, epoch).map(|()| Outcome::Done)
-            }
+            Intent::SettleTerm(index, term, below) => self.settle_term(index, &term, below),
             Intent::Regroup { after, count } => self.regroup(after, count),
             Intent::SwitchGroups(index, to) => self.switch_groups(index, to),
             Intent::OpenPin { index, keep_alive, token } => self.open_pin(index.as_deref(), keep_alive, token),

@@ -4,7 +4,7 @@ use crate::Target;
 use crate::server::tally::Tally;
 use epochal_model::{
     Alias, Error, ErrorKind, GroupId, IdempotencyKey, MappingChange, Member, NodeId, PartitionId, Roles, Schema,
-    Sharding, Size,
+    Sharding, Size, Term,
 };
 use std::num::NonZeroU16;
 
@@ -210,4 +210,38 @@ fn all_the_writes_of_an_epoch_get_the_mapping_that_it_ends_with() {
     let proposal = |(intent, number)| Proposal { id: ProposalId { gateway: 2, number }, deadline: LogTime(9), intent };
     state.seal(Seal { proposals: intents.into_iter().zip(0..).map(proposal).collect(), ..Seal::default() });
     assert_eq!(state.history.back().unwrap().indexes[0].schema.objects, ["seller"]);
+}
+
+#[test]
+fn placements_and_what_settlements_leave_behind_are_bounded_in_bytes() {
+    let mut state = cluster();
+    let mut numbers = 1..;
+    let mut succeeds = |state: &mut State, intent| match decide(state, numbers.next().unwrap(), intent).outcome {
+        Ok(_) => true,
+        Err(error) if error.kind == ErrorKind::OverBudget => false,
+        Err(error) => panic!("{error}"),
+    };
+    let term = |number| Term::id(&format!("{number:048}"));
+    let terms_of = |state: &State, index| state.catalog.current().nth(index).unwrap().splits.len();
+    let catalog_bytes = |state: &State| postcard::to_stdvec(&state.catalog).unwrap().len();
+
+    for index in 2..20 {
+        let sharding = Sharding { shards: 1024, ..Sharding::default() };
+        assert!(succeeds(&mut state, Intent::CreateIndex(index.to_string(), sharding, Schema::default(), Vec::new())));
+        for number in 0..Index::MOST_SPLITS {
+            succeeds(&mut state, Intent::PlaceTerm(IndexId(index), term(number), (900..932).collect()));
+        }
+    }
+    assert!(terms_of(&state, 1) > 100 && terms_of(&state, 1) < Index::MOST_SPLITS);
+    assert_eq!(terms_of(&state, 18), 0);
+    assert!(catalog_bytes(&state) < 150 << 10, "{}", catalog_bytes(&state));
+
+    let settle = |number| Intent::SettleTerm(IndexId(2), term(number), 0);
+    let settled = (0..100).take_while(|&number| succeeds(&mut state, settle(number))).count();
+    assert!(settled < 100 && catalog_bytes(&state) < 1300 << 10, "{settled}: {}", catalog_bytes(&state));
+    pass(&mut state, Duration::ZERO);
+    assert!(succeeds(&mut state, settle(settled)));
+
+    let home = state.catalog.current().nth(1).unwrap().shard_of(term(0).as_bytes());
+    assert!(succeeds(&mut state, Intent::PlaceTerm(IndexId(2), term(0), vec![home])));
 }

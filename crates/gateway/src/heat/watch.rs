@@ -4,7 +4,7 @@ use super::PATIENCE;
 use super::work::TakeWork;
 use crate::{Gateway, Shared};
 use epochal_heat::Heat;
-use epochal_model::{Index, IndexId, PartitionId, ReplicaSet, Seq};
+use epochal_model::{ErrorKind, Index, IndexId, PartitionId, ReplicaSet, Seq};
 use epochal_replica::{Hedge, messages::SampleWrites};
 use futures::future::join_all;
 use std::collections::BTreeMap;
@@ -14,6 +14,8 @@ use tokio::time::{Instant, sleep, timeout};
 /// While little is known of an index, every posting that goes to the wrong shard may have to be written again.
 const EAGER: Duration = Duration::from_millis(100);
 const CALM: Duration = Duration::from_secs(1);
+/// Once placements have taken all their room, the same ones would only be refused again.
+const WHILE_FULL: Duration = Duration::from_secs(30);
 /// How long a new index is watched eagerly, even if nothing is written to it.
 const NEW_FOR: Duration = Duration::from_secs(10);
 const MOST_GATEWAYS_ASKED: usize = 16;
@@ -63,11 +65,13 @@ impl Watched {
 
         let placements = self.heat.advise(index).into_iter().map(|(term, pieces)| async move {
             tracing::info!("placing {term:?} of [{}] on shards {pieces:?}", index.name);
-            if let Err(error) = gateway.place_term(index.id, term, pieces).await {
-                tracing::info!("a term stays where it is for now: {error}");
-            }
+            let placed = gateway.place_term(index.id, term, pieces).await;
+            placed.inspect_err(|error| tracing::info!("a term stays where it is for now: {error}")).err()
         });
-        let has_placed = !join_all(placements.collect::<Vec<_>>()).await.is_empty();
+        let refusals = join_all(placements.collect::<Vec<_>>()).await;
+        if refusals.iter().flatten().any(|refusal| refusal.kind == ErrorKind::OverBudget) {
+            self.due = Instant::now() + WHILE_FULL;
+        }
         let filter = self.heat.unmarked_filter(index);
         if let Some(term) = filter {
             tracing::info!("marking {term:?} of [{}]", index.name);
@@ -75,7 +79,7 @@ impl Watched {
                 tracing::info!("a term stays unmarked for now: {error}");
             }
         }
-        if has_placed || filter.is_some() {
+        if !refusals.is_empty() || filter.is_some() {
             // The next look must start from the placements just made.
             let _ = gateway.0.watermarks.fresh().await;
         }
