@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 const LEAST_MEBIBYTES: usize = 768;
 const LEAST_FOR_HUGE_PAGES: usize = 2 << 30;
 const CHECK_EVERY: Duration = Duration::from_millis(100);
+/// `mi_option_purge_delay`, for which the bindings have no name.
+const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 
 /// A whole number of mebibytes, written like `768M` or `8G`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,16 +64,21 @@ pub fn spare_a_small_node_huge_pages(budget: usize) {
 /// A node frees a memtable every few seconds and soon needs as much again. The allocator would give those pages back
 /// from whichever thread is serving a request, and in pieces so small that they break the huge pages up.
 pub fn keep_freed_pages() {
-    /// `mi_option_purge_delay`, for which the bindings have no name.
-    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    set_purge_delay(usual_purge_delay());
+}
+
+/// In milliseconds.
+fn usual_purge_delay() -> i32 {
     // Nodes that do without huge pages are many to a machine, and one can use what another has freed.
     // The allocator has a value for "never", but with that it would not give pages back when told to either.
-    let millis = if huge_pages::are_allowed() { i32::MAX } else { 30_000 };
-    #[allow(unsafe_code)]
-    // SAFETY: options must not be set while other threads run, and none does yet.
-    unsafe {
-        libmimalloc_sys::mi_option_set(PURGE_DELAY, millis.into())
-    };
+    if huge_pages::are_allowed() { i32::MAX } else { 30_000 }
+}
+
+#[allow(unsafe_code)]
+fn set_purge_delay(millis: i32) {
+    // SAFETY: one thread at a time sets it. It is one aligned word, which the others read afresh for each page that they
+    // free, and either value suits them.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, millis.into()) };
 }
 
 /// Looks after the allocator for ever, and tells `report` how much memory the process has.
@@ -135,11 +142,12 @@ struct Thrift {
     budget: usize,
     /// Somebody has turned them off for good.
     never_huge: bool,
+    usual_purge_delay: i32,
 }
 
 impl Thrift {
     fn new(budget: usize) -> Thrift {
-        Thrift { budget, never_huge: !huge_pages::are_allowed() }
+        Thrift { budget, never_huge: !huge_pages::are_allowed(), usual_purge_delay: usual_purge_delay() }
     }
 
     /// Past this, threads give up what they keep for themselves. That is as much in a small node as in a large one, and
@@ -149,7 +157,19 @@ impl Thrift {
         self.budget - KEPT_BY_THREADS_BYTES.clamp(self.budget / 6, self.budget / 2)
     }
 
+    /// Past this, pages are given back the moment that they are freed. Between two looks, large requests can free some
+    /// hundred megabytes in pieces that the next ones cannot use, which a node this near its budget has no room for.
+    fn purging_mark(&self) -> usize {
+        const FREED_BETWEEN_LOOKS_BYTES: usize = 704 << 20;
+        self.budget.saturating_sub(FREED_BETWEEN_LOOKS_BYTES).max(self.budget / 4)
+    }
+
+    fn purge_delay(&self, bytes: usize) -> i32 {
+        if bytes > self.purging_mark() { 0 } else { self.usual_purge_delay }
+    }
+
     fn meet(&self, bytes: usize) {
+        set_purge_delay(self.purge_delay(bytes));
         // This slows down the threads that do the work, so it comes last.
         if bytes > self.tidying_mark() {
             crate::allocator::ask_threads_to_tidy();
@@ -210,6 +230,13 @@ fn a_node_that_is_short_of_memory_does_without_huge_pages_until_it_has_plenty() 
         huge_pages::are_allowed()
     });
     assert_eq!(allowed, [were_allowed, false, false, were_allowed]);
+}
+
+#[test]
+fn only_a_node_that_is_near_its_budget_gives_pages_back_at_once() {
+    let is_prompt = |budget: usize, mebibytes: usize| Thrift::new(budget << 20).purge_delay(mebibytes << 20) == 0;
+    assert!(is_prompt(1024, 400) && is_prompt(8192, 7600));
+    assert!(!is_prompt(1024, 200) && !is_prompt(8192, 6000));
 }
 
 #[test]
