@@ -71,11 +71,34 @@ a table of all maps that is safe in a signal handler, and would compete with the
 - **Thousands of placed terms of 240 bytes took all three nodes past 1G** (`--first 83`), since an index's splits travel with every epoch. The bulk that was in hand was blamed first, and
   then the resending of its slices. A profile showed terms being encoded. Only terms of up to 48 bytes are now placed, and the case peaks at about 500 MB.
 
+## What was left, and its cures
+
+**A burst of 60 facets cost a gateway its majority.** It had been seen once. Sent eight times in a row, it gave the bystander a 503 four times. Each search
+had 37 words, so a burst is some 2,000 passes. Each ran for about 15 ms, passed its 2 MB and ended, all without ever waiting. A step that does not wait never leaves the task that reads
+its connection, so they ran there one after another, with the calls for the watermark behind them. Steps also begin their time only when they are read, so
+the nodes went on for 9 s after the last answer. Now, for a second after any step has gone 5 ms without a pause, every step leaves that task first, and so
+takes its place in the scheduler's line. To do that always would cost every ordinary step a task.
+
+| Eight bursts | With a 503 for the bystander | Connections' time in stretches of over 10 ms | Busy afterwards |
+| --- | --: | --: | --: |
+| Before | 4 | 38 s | 3 to 8.8 s |
+| After | 0 | 1.3 s | under 1 s |
+
+Both ran at a raised priority. Without that, at a load of 70 to 190, a node of eleven workers got 1.4 cores, and both builds failed. After the change it was the watermark that stood, for up to 6.7 s, since every worker
+then has a step in hand. So steps still take more of a starved node than they should.
+
+**A step over huge arrays is abandoned by unwinding** (`store/read/time_limit.rs`), as one that meets damage is. Smaller batches would not have done, since one row
+can be read a thousand times, and a `Result` from every read of a column would have cost the hot path. The store counts the values of arrays, and looks at the clock after each 16,000. A short step
+gets 50 ms and is then sent again as a long one, which gets until its timeout.
+
+**Placements are bounded in bytes** by the coordinator (`catalog/placement_limits.rs`). Reading that code showed a worse product than the known one: each settlement keeps a copy of
+all its index's splits, so 256 of them within the horizon made 65,536 in the catalog. Those are bounded too. A term may always go home, since that is how room is made.
+
+**A node of 1G passed its budget** in `--seed 1 --first 131`, with 23 documents of 6 MB at once. A build that counted allocations showed 955 MB resident for 708 in use. Freed pages
+were given back only ten times a second. With the allocator's delay at zero it was 790 MB. That costs page faults, so it is now zero only within 704 MB of the budget.
+
 ## What is open
 
-- **The number of an index's splits is not bounded in bytes.** With 1,024 shards and short terms, they can still add hundreds of kilobytes to each epoch.
-- **A burst of 60 facets over a million values** cost a gateway its majority for a moment in one of the last two runs. Each is first tried as a short step, in its connection's task.
-- **A step pauses only between batches of rows,** so filters or aggregations over huge arrays can outlast a timeout by seconds.
-- **A node of 1G has little slack.** Half of it may be freed pages, and `--seed 1 --first 71` passed the budget after other cases, on a build before the last change to threads. Alone it takes 860 MB.
-- **The fuzzer has not run for an hour without a finding.** [The results](../docs/fault-results.md#hostile-requests) say how long it has.
-
+- **The node that was gone** before the first input of one run on `86cba73` is not explained. Its log was not kept, and the kernel's shows no kill. It has not happened again.
+- **The costliest document takes 0.6 s to refuse,** during which the watermark stands. A machine that is four times oversubscribed makes that 2 s.
+- [The results](../docs/fault-results.md#hostile-requests) say how long the fuzzer has run.

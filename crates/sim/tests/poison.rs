@@ -2,9 +2,11 @@
 //!
 //! Besides what a story asserts, every call in it is checked as in a random run.
 
-use epochal_model::{Epoch, ErrorKind::Unavailable, NodeState};
+use epochal_gateway::{Gateway, ReadOptions, Reader};
+use epochal_model::{Epoch, ErrorKind::Unavailable, NodeState, PartitionId};
 use epochal_platform::sim::{FailPoint, Mishap};
 use epochal_sim::{Client, Shape, Simulation};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -52,6 +54,27 @@ async fn assert_reads_stand_at(client: &mut Client<'_>, epoch: Epoch) {
     }
 }
 
+/// What a backup reads: the epoch that it may use without a pin, if there is one, and every document's id.
+async fn back_up(simulation: &Simulation) -> (Option<Epoch>, BTreeSet<String>) {
+    let scan = async |reader: Reader| {
+        let mut ids = BTreeSet::new();
+        for index in reader.indexes() {
+            let mut from = Some(0);
+            while let Some(seq) = from {
+                let page = reader.scan(&index, PartitionId(0), seq).await?;
+                ids.extend(page.documents.into_iter().map(|document| document.id));
+                from = page.next;
+            }
+        }
+        Ok(ids)
+    };
+    let read = move |gateway: Gateway| async move {
+        let options = ReadOptions { min_epoch: None, pin: None, timeout: PATIENCE };
+        (gateway.standstill().await, gateway.read(options, scan).await.unwrap().value)
+    };
+    simulation.cluster.run_on(0, read).unwrap().await.unwrap()
+}
+
 #[test]
 fn before_a_poison_epoch_reads_go_on_even_after_a_power_cut_and_a_fix_loses_nothing() {
     for (place, mishap, cause) in [
@@ -62,7 +85,11 @@ fn before_a_poison_epoch_reads_go_on_even_after_a_power_cut_and_a_fix_loses_noth
         ("group-0", Mishap::Panic, "a panic"),
     ] {
         play(async |simulation, client| {
+            while back_up(simulation).await.1.is_empty() {
+                client.write(0).await.unwrap();
+            }
             let last_good = Epoch(client.write(0).await.unwrap().0 + 2);
+            let (_, documents) = back_up(simulation).await;
             let poison = last_good.next();
             let cause = format!("{place} cannot apply epoch {poison}: {cause}");
             set_fail_points(simulation, &NODES, place, poison, mishap);
@@ -72,6 +99,7 @@ fn before_a_poison_epoch_reads_go_on_even_after_a_power_cut_and_a_fix_loses_noth
                 assert!(client.write(1).await.is_err());
                 let progress = simulation.cluster.status(2).await.unwrap().progress.unwrap();
                 assert_eq!((progress.watermark, progress.poison_epoch), (last_good, Some(poison)));
+                assert_eq!(back_up(simulation).await, (Some(last_good), documents.clone()));
                 NODES.iter().for_each(|&node| simulation.cluster.strike(node).power_cut());
             }
             upgrade(simulation);

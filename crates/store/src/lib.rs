@@ -75,6 +75,7 @@ pub use damage::Damage;
 pub use interner::Key;
 pub use mask::{Mask, Masks, Verdict};
 pub use read::{Interval, Keywords, Numbering, Numbers, Part, Postings, Renumbering, Row, Snapshot, Superblock};
+pub use read::{OutOfTime, read_within};
 pub use segment::check_file;
 pub use store::{Options, Store, Unreadable};
 

@@ -94,6 +94,30 @@ fn checking_a_long_phrase_stops_at_the_timeout() {
 }
 
 #[test]
+fn a_step_over_huge_arrays_stops_at_the_timeout_and_a_cheaper_one_is_exact() {
+    let (_cluster, client) = cramped_shop();
+    for id in 0..16 {
+        client.put(&format!("/shop/_doc/{id}?timeout=30s"), json!({"price": Vec::from_iter(0..100_000)})).ok();
+    }
+    let count_where = |clauses: u64, timeout: &str| {
+        let range = |n| json!({"range": {"price": {"gte": 2 * n, "lte": 2 * n + 1}}});
+        let filter =
+            json!({"bool": {"should": Vec::from_iter((0..clauses).map(range)), "minimum_should_match": clauses}});
+        client.post(&format!("/shop/_count?timeout={timeout}"), json!({"query": {"bool": {"filter": filter}}}))
+    };
+    // Each reads 1,600 million values, from rows so few that no pause comes between them. Only two at a time may
+    // run on a replica, so if they went on, the last count would not get its turn.
+    std::thread::scope(|scope| {
+        for _ in 0..12 {
+            scope.spawn(|| refused(count_where(1000, "500ms"), 503, "unavailable_exception", ""));
+        }
+    });
+    // This one is sent as a short step, is abandoned, and is sent again as a long one.
+    assert_eq!(count_where(20, "5s").ok()["count"], 16);
+    assert_still_serves(&client);
+}
+
+#[test]
 fn an_unread_answer_holds_its_memory_so_that_large_requests_wait_and_small_ones_pass() {
     let (_cluster, client) = cramped_shop();
     client.send("PUT", "/shop/_doc/1?timeout=30s", format!("{{{}}}", " ".repeat(500_000))).ok();

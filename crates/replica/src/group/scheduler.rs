@@ -37,6 +37,11 @@ const MAX_QUEUED_WORK: Duration = Duration::from_secs(1);
 /// The overload is over once nothing has been refused for this long.
 const RECOVERY: Duration = Duration::from_secs(1);
 
+/// A step is meant to pause twenty times as often.
+const SLOW_STRETCH: Duration = Duration::from_millis(5);
+/// One costly search is seldom alone, so for this long after a slow stretch others are expected.
+const SLOW_SPELL: Duration = Duration::from_secs(1);
+
 /// The mean work of a step is over about so many.
 const STEPS_REMEMBERED: u32 = 64;
 
@@ -60,6 +65,7 @@ struct State {
     /// Since when every step has had to wait for longer than [`OVERLOADED`].
     standing_since: Option<Instant>,
     refusing_until: Option<Instant>,
+    slow_until: Option<Instant>,
 }
 
 /// When a step is due, before any head start, and a number that breaks ties.
@@ -86,6 +92,7 @@ impl Scheduler {
             arrivals: 0,
             standing_since: None,
             refusing_until: None,
+            slow_until: None,
         }))
     }
 
@@ -114,6 +121,18 @@ impl Scheduler {
     pub fn note_work(&self, class: Class, ran: Duration) {
         let mean = &mut self.0.lock().mean_work[class as usize];
         *mean = (*mean * (STEPS_REMEMBERED - 1) + ran) / STEPS_REMEMBERED;
+    }
+
+    /// Is told for how long a step ran without a pause.
+    pub fn note_stretch(&self, stretch: Duration) {
+        if stretch > SLOW_STRETCH {
+            self.0.lock().slow_until = Some(Instant::now() + SLOW_SPELL);
+        }
+    }
+
+    /// Whether steps have lately gone for long without a pause.
+    pub fn are_steps_slow(&self, now: Instant) -> bool {
+        self.0.lock().slow_until.is_some_and(|until| now < until)
     }
 
     /// Waits for a slot.

@@ -12,6 +12,7 @@ use crate::timing::{Phase, Timing};
 use epochal_model::{Account, Error, ErrorKind, GroupId, Pool, ReplicaSet};
 use epochal_platform::{Deadline, off_the_workers};
 use epochal_search::{Answer, Peers, Step};
+use epochal_store::{OutOfTime, read_within};
 use parking_lot::Mutex;
 use std::future::poll_fn;
 use std::pin::pin;
@@ -34,6 +35,11 @@ pub(crate) async fn run_step(
     let arrived = Instant::now();
     let class = if request.step.is_pass() { Class::Pass } else { Class::Brief };
     scheduler.admit(class, request.insistence, arrived).map_err(Refusal::Busy)?;
+    if scheduler.are_steps_slow(arrived) {
+        // A handler first runs in the task that reads its connection. Sixty steps that each end at their first pause
+        // would never wait for a slot, and would keep the calls for the watermark behind them waiting for seconds.
+        tokio::task::yield_now().await;
+    }
 
     let running = Running {
         routes,
@@ -53,7 +59,7 @@ pub(crate) async fn run_step(
         return Err(Refusal::Collected);
     }
     let mut state = running.state.lock();
-    state.end(Phase::Working);
+    scheduler.note_stretch(state.end(Phase::Working));
     if state.slot.is_some() {
         scheduler.note_work(class, state.ran);
     }
@@ -141,10 +147,16 @@ impl Running<'_> {
         let snapshot = replica.snapshot(request.index, request.epoch).await?;
 
         let mut step = pin!(epochal_search::answer(&snapshot, request.group, &request.step, self));
-        // Each stretch of the step's work is a read of the store, which damage may cut short.
-        let mut advance = |cx: &mut Context| match replica.store.read(|| step.as_mut().poll(cx)) {
-            Ok(progress) => progress.map(Ok),
-            Err(damage) => Poll::Ready(Err(Refusal::from(damage))),
+        // Each stretch of the step's work is a read of the store, which damage or huge arrays may cut short.
+        let mut advance = |cx: &mut Context| {
+            let time = if self.is_long() { self.deadline.left() } else { MAX_SHORT_STRETCH };
+            match read_within(time, || replica.store.read(|| step.as_mut().poll(cx))) {
+                Ok(Ok(progress)) => progress.map(Ok),
+                Ok(Err(damage)) => Poll::Ready(Err(Refusal::from(damage))),
+                Err(OutOfTime) if self.deadline.has_passed() => Poll::Ready(Err(Refusal::Behind)),
+                // As if it needed too much memory, so the gateway sends it again as a long step.
+                Err(OutOfTime) => Poll::Ready(Ok(Err(ErrorKind::OverBudget.because("a short step took too long")))),
+            }
         };
         let while_short = poll_fn(|cx| if self.is_long() { Poll::Ready(None) } else { advance(cx).map(Some) });
         if let Some(answer) = while_short.await {
@@ -250,6 +262,7 @@ impl Peers for Running<'_> {
 
     async fn pause(&self) {
         let stretch = self.state.lock().end(Phase::Working);
+        self.scheduler.note_stretch(stretch);
         if stretch > MAX_SHORT_STRETCH {
             self.is_long.store(true, Relaxed);
         }

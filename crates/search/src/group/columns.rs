@@ -47,12 +47,22 @@ fn any_number(numbers: Numbers, rows: &[RowId], passes: impl Fn(i64) -> bool) ->
 }
 
 fn any_keyword(keywords: Keywords, rows: &[RowId], passes: impl Fn(&[u8]) -> bool) -> Vec<bool> {
-    let mut ordinals = Vec::with_capacity(rows.len());
-    keywords.ordinals().each(rows, |place, ordinal| ordinals.push((place, ordinal)));
     let mut verdict = once_for_each_keyword(keywords, passes);
     let mut passed = vec![false; rows.len()];
-    ordinals.into_iter().for_each(|(place, ordinal)| passed[place] |= verdict(ordinal));
+    let mut ordinals = Vec::new();
+    let at_once = rows_at_once(keywords);
+    for (rows, passed) in rows.chunks(at_once).zip(passed.chunks_mut(at_once)) {
+        keywords.ordinals().each(rows, |place, ordinal| ordinals.push((place, ordinal)));
+        ordinals.drain(..).for_each(|(place, ordinal)| passed[place] |= verdict(ordinal));
+    }
     passed
+}
+
+/// How many rows' ordinals may be gathered together. No account is charged for them, and a row may have every keyword.
+pub fn rows_at_once(keywords: Keywords) -> usize {
+    const MAX_ORDINALS: usize = 256 << 10;
+    let max_in_a_row = if keywords.ordinals().is_multi_valued() { keywords.distinct() } else { 1 };
+    (MAX_ORDINALS / max_in_a_row.max(1)).max(1)
 }
 
 /// Turns a function of keywords into one of ordinals that remembers its results.

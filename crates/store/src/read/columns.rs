@@ -1,6 +1,7 @@
 //! Gathering columns.
 
 use super::part::Kind;
+use super::time_limit::count_values;
 use crate::codec::prefetch_among_many;
 use crate::column::{Bounds, Column, ColumnKey};
 use crate::memtable::Memtable;
@@ -63,13 +64,20 @@ impl<'a> Numbers<'a> {
             Of::Segment(cells) => {
                 let mut window = cells.window();
                 for (place, row) in prefetched(cells, rows).enumerate() {
-                    cells.each_value(&mut window, row, |value| each(place, value));
+                    let mut values = 0;
+                    cells.each_value(&mut window, row, |value| {
+                        values += 1;
+                        each(place, value);
+                    });
+                    count_values(values);
                 }
             }
             Of::Memtable(memtable, column) => {
                 let column = &memtable.read().columns[column];
                 for (place, &row) in rows.iter().enumerate() {
-                    column.of(row).iter().for_each(|&value| each(place, value));
+                    let values = column.of(row);
+                    values.iter().for_each(|&value| each(place, value));
+                    count_values(values.len());
                 }
             }
         }

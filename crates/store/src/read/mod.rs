@@ -12,6 +12,7 @@ mod part;
 mod postings;
 mod scan;
 mod superblock;
+mod time_limit;
 
 pub use columns::{Keywords, Numbers};
 pub use glossary::Glossary;
@@ -19,6 +20,7 @@ pub use numbering::{Numbering, Renumbering, Renumberings};
 pub use part::Part;
 pub use postings::Postings;
 pub use superblock::{Interval, Superblock};
+pub use time_limit::{OutOfTime, read_within};
 
 use crate::column::ColumnKey;
 use crate::memtable::Extent;

@@ -115,3 +115,15 @@ fn a_step_that_is_given_up_takes_no_slot_with_it() {
         assert_eq!(scheduler.0.lock().free_slots, SLOTS_PER_WORKER);
     });
 }
+
+#[test]
+fn after_one_slow_stretch_steps_count_as_slow_for_a_while() {
+    play(async |scheduler| {
+        scheduler.note_stretch(MILLI);
+        assert!(!scheduler.are_steps_slow(Instant::now()));
+        scheduler.note_stretch(20 * MILLI);
+        scheduler.note_stretch(MILLI);
+        assert!(scheduler.are_steps_slow(Instant::now() + SLOW_SPELL / 2));
+        assert!(!scheduler.are_steps_slow(Instant::now() + SLOW_SPELL));
+    });
+}

@@ -5,6 +5,7 @@ use super::meter::{Memory, Meter};
 use crate::arithmetic::Summary;
 use crate::buckets::Buckets;
 use crate::group::candidates::Candidates;
+use crate::group::columns::rows_at_once;
 use crate::step::{Counted, PassResults};
 use epochal_model::{Arithmetic, ColumnId, FieldKind, number};
 use epochal_store::{Keywords, Masks, Numbering, Numbers, Part, RowId, Snapshot, Superblock};
@@ -196,8 +197,11 @@ impl<'a> Collector<'a> for Aggregator<'a> {
                 Some(codes) => self.ordinals(part, keywords).add(codes),
                 None => {
                     let mut codes = Vec::with_capacity(rows.len());
-                    keywords.ordinals().each_distinct(rows, |ordinal| codes.push(ordinal as u32 + 1));
-                    self.ordinals(part, keywords).add(&codes);
+                    for rows in rows.chunks(rows_at_once(keywords)) {
+                        codes.clear();
+                        keywords.ordinals().each_distinct(rows, |ordinal| codes.push(ordinal as u32 + 1));
+                        self.ordinals(part, keywords).add(&codes);
+                    }
                 }
             }
         } else if let Some(numbers) = part.numbers(self.counted.column) {
