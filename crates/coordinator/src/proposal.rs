@@ -3,10 +3,10 @@
 use crate::{Pin, Roster, Target};
 use epochal_model::{
     Alias, AliasChange, Epoch, EpochHead, Error, Grouping, IdempotencyKey, Index, IndexId, LogTime, MappingChange,
-    Member, NodeId, PartitionId, ReplicaSet, Schema, Seq, Sharding, Size, Term,
+    Member, NodeId, PartitionId, Partitioning, ReplicaSet, Schema, Seq, Sharding, Size, Term,
 };
 use serde::{Deserialize, Serialize};
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 /// How far ahead a proposal's deadline is set. Staged slices and past decisions are kept for this long.
 pub const PROPOSAL_LIFE: Duration = Duration::from_secs(30);
@@ -77,6 +77,35 @@ pub enum Intent {
     ClosePin(Pin),
     /// Refuse clients new pins for the next [`PIN_REFUSAL`](crate::PIN_REFUSAL): the old versions press on this set's space.
     RefusePins(ReplicaSet),
+    /// Add empty partitions, and soon begin to transfer the documents to them.
+    Repartition {
+        /// The newest partitions that the sender knows of.
+        after: Partitioning,
+        /// How many are to succeed them.
+        count: u16,
+    },
+    /// Transfer some older rows to the new partitions, or just tell where the next stride would begin.
+    AdvanceTransfer(Option<Stride>),
+}
+
+/// The first version of an index that has not been transferred to the new partitions.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// The index.
+    pub index: IndexId,
+    /// The version.
+    pub seq: Seq,
+}
+
+/// As many older rows as one epoch should transfer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stride {
+    /// Where they begin.
+    pub from: Cursor,
+    /// The seq after them, unless they are all that the index has left.
+    pub until: Option<Seq>,
+    /// The epoch at which their size was measured.
+    pub measured: Epoch,
 }
 
 /// Write requests that a gateway has staged under the proposal's id. They are numbered from 0.
@@ -149,13 +178,15 @@ pub enum Outcome {
     Done,
     /// The batch is applied, but for these requests.
     Written(Vec<(u32, Repeat)>),
-    /// Nothing was done, as a [`Target`] has changed. An alias may change back, so this is remembered like any
-    /// decision, lest a delayed copy of the proposal be applied after all.
+    /// Nothing was done, as a [`Target`] or the partitions have changed. An alias may change back, so this is remembered
+    /// like any decision, lest a delayed copy of the proposal be applied after all.
     Outdated,
     /// The pin that was opened.
     Opened(Pin),
     /// Whether each pin was open.
     Closed(Vec<bool>),
+    /// Where the next [`Stride`] is to begin, if one is wanted now.
+    Untransferred(Option<Cursor>),
 }
 
 /// Why a request with an idempotency key was left out.
@@ -178,6 +209,21 @@ pub struct Sealed {
     pub indexes: Vec<Arc<Index>>,
     /// The names for the new versions.
     pub allotments: Vec<Allotment>,
+    /// The partitions that own it.
+    pub partitions: Partitioning,
+    /// What they send to new partitions, while there are any to fill.
+    pub transfer: Option<Transfer>,
+}
+
+/// The rows that one epoch sends to new partitions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Transfer {
+    /// The new partitions.
+    pub to: Partitioning,
+    /// For each index that is written to or has its cursor moved, the seqs from where that was to where it is now.
+    pub seqs: Vec<(IndexId, Range<Seq>)>,
+    /// Whether some are of earlier epochs, and so may be any amount of work.
+    pub has_older_rows: bool,
 }
 
 /// A [`Batch`] in an epoch.

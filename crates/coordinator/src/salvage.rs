@@ -2,7 +2,7 @@
 
 use crate::Catalog;
 use crate::server::ledger::Ledger;
-use epochal_model::{Epoch, IndexId};
+use epochal_model::{Epoch, IndexId, Layout};
 use epochal_platform::Host;
 use std::{io, sync::Arc};
 
@@ -12,8 +12,8 @@ pub struct Remains {
     pub origin: Epoch,
     /// The last epoch in that log.
     pub sealed: Epoch,
-    /// How many partitions the cluster has.
-    pub partitions: u16,
+    /// The partitions, and the epochs that they own.
+    pub layout: Layout,
     /// The last index that was made, whether or not it has been deleted since.
     pub last_index: IndexId,
     /// The indexes and aliases.
@@ -29,7 +29,7 @@ impl Remains {
         Ok(state.founding.zip(state.roster.layout.as_ref()).map(|(founding, layout)| Remains {
             origin: founding.size.origin,
             sealed: state.sealed,
-            partitions: layout.partitions.len() as u16,
+            layout: layout.clone(),
             last_index: IndexId(state.last_index),
             catalog: state.catalog.clone(),
         }))

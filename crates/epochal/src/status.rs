@@ -28,10 +28,36 @@ pub struct Status {
     pub moves: Vec<Move>,
     /// A cluster of an older version does not say.
     #[serde(default)]
+    partitions: Partitions,
+    #[serde(default)]
     groups: Groups,
     pub policy: Policy,
     shards: Vec<Shard>,
     split_terms: Vec<SplitTerm>,
+}
+
+#[derive(Default, Deserialize)]
+struct Partitions {
+    /// Oldest first.
+    partitionings: Vec<epochal_model::Partitioning>,
+    wanted: Option<u16>,
+    repartitioning: bool,
+}
+
+impl Partitions {
+    /// How their number is changing, if it is.
+    fn change(&self) -> Option<String> {
+        let newest = self.partitionings.last()?.count;
+        match self.wanted {
+            _ if self.repartitioning => Some(format!("the documents are being sent to {newest} new partitions")),
+            Some(wanted) => {
+                Some(format!("{wanted} partitions will replace the {newest}, once every node serves and has room"))
+            }
+            None => {
+                (self.partitionings.len() > 1).then(|| "the old partitions are kept for older epochs and pins".into())
+            }
+        }
+    }
 }
 
 #[derive(Default, Deserialize)]
@@ -216,6 +242,7 @@ impl fmt::Display for Status {
         );
         table(f, ["NODE", "ZONE", "ROLES", "REPLICAS", "DURABLE EPOCH", "STATE"], nodes.collect())?;
         table(f, ["MOVING"], self.moves.iter().map(|it| [it.to_string()]).collect())?;
+        table(f, ["REPARTITIONING"], self.partitions.change().map(|change| [change]).into_iter().collect())?;
         table(f, ["REGROUPING"], self.groups.change().map(|change| [change]).into_iter().collect())?;
 
         let mut indexes = BTreeMap::<&str, Vec<u64>>::new();

@@ -198,7 +198,8 @@ impl Watermarks {
             self.latest.send_replace(Latest { round, view: Some(view), ticks: 0, held: None });
             let _ = timeout(IDLE_ROUND, self.wanted.notified()).await;
 
-            let partitions = self.coordinator.roster().layout.as_ref().map_or(0, |layout| layout.partitions.len());
+            let partitions =
+                self.coordinator.roster().layout.as_ref().map_or(0, |layout| layout.partitions().count.into());
             let gap = self.waves.revise_gap(partitions);
             if let Some(rest) = (asked + gap).checked_sub(self.host.now()).filter(|rest| !rest.is_zero()) {
                 sleep(rest).await;

@@ -5,7 +5,7 @@
 //! term        -> shard (of its index's) -> group     -> one replica in each zone
 //! ```
 
-use crate::{Epoch, Grouping};
+use crate::{Epoch, Grouping, Partitioning};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use xxhash_rust::xxh3::xxh3_64;
@@ -46,8 +46,8 @@ pub struct Slot(pub u8);
 
 impl Slot {
     /// The slot of a document id.
-    pub fn of(id: &str) -> Slot {
-        Slot(xxh3_64(id.as_bytes()) as u8)
+    pub fn of(id: impl AsRef<[u8]>) -> Slot {
+        Slot(xxh3_64(id.as_ref()) as u8)
     }
 }
 
@@ -80,10 +80,32 @@ pub struct Member {
 /// The nodes that hold each partition and each group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {
-    /// By [`PartitionId`].
-    pub partitions: Vec<Vec<NodeId>>,
+    /// Oldest first. There is just one, except while the number of partitions changes.
+    pub partitionings: Vec<PartitioningLayout>,
     /// Oldest first. There is just one, except while the number of groups changes.
     pub groupings: Vec<GroupingLayout>,
+}
+
+/// The nodes that hold the partitions of one [`Partitioning`], and the epochs that those own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitioningLayout {
+    /// Which they are.
+    pub partitions: Partitioning,
+    /// The epoch at which they are empty. They have no part in it, nor in any before.
+    pub origin: Epoch,
+    /// The first epoch that they own. There is none while they are being filled.
+    pub since: Option<Epoch>,
+    /// The first that their successors own.
+    pub until: Option<Epoch>,
+    /// For each of them in turn.
+    pub replicas: Vec<Vec<NodeId>>,
+}
+
+impl PartitioningLayout {
+    /// Whether an epoch's writes are applied by these, and its documents read from them.
+    pub fn owns(&self, epoch: Epoch) -> bool {
+        self.since.is_some_and(|since| since <= epoch) && self.until.is_none_or(|until| epoch < until)
+    }
 }
 
 /// The nodes that hold the groups of one [`Grouping`].
@@ -98,15 +120,34 @@ pub struct GroupingLayout {
 }
 
 impl Layout {
-    /// The partition that holds a slot's documents.
-    pub fn partition_of(&self, slot: Slot) -> PartitionId {
-        PartitionId(u16::from(slot.0) % self.partitions.len() as u16)
+    /// The partitions that take writes.
+    pub fn partitions(&self) -> Partitioning {
+        self.partitionings.iter().rfind(|it| it.since.is_some()).expect("the owners are never retired").partitions
     }
 
-    /// The nodes of a replica set, one in each zone. A group has none before it is added, or once it is retired.
+    /// The partitions that own an epoch, unless they have been retired. It is certain only for the epochs that were
+    /// sealed when this layout was the latest.
+    pub fn partitions_at(&self, epoch: Epoch) -> Option<Partitioning> {
+        self.partitionings.iter().find(|it| it.owns(epoch)).map(|it| it.partitions)
+    }
+
+    /// The partitions that were added last.
+    pub fn newest_partitions(&self) -> &PartitioningLayout {
+        self.partitionings.last().expect("the newest are never retired")
+    }
+
+    /// Those, if they do not own any epoch yet.
+    pub fn partitions_being_filled(&self) -> Option<Partitioning> {
+        Some(self.newest_partitions()).filter(|it| it.since.is_none()).map(|it| it.partitions)
+    }
+
+    /// The nodes of a replica set, one in each zone. It has none before it is added, or once it is retired.
     pub fn replicas(&self, set: ReplicaSet) -> &[NodeId] {
         match set {
-            ReplicaSet::Partition(id) => &self.partitions[usize::from(id.0)],
+            ReplicaSet::Partition(id) => {
+                let mut partitionings = self.partitionings.iter();
+                partitionings.find_map(|it| Some(&it.replicas[it.partitions.place_of(id)?][..])).unwrap_or_default()
+            }
             ReplicaSet::Group(id) => {
                 let mut groupings = self.groupings.iter();
                 groupings.find_map(|it| Some(&it.replicas[it.groups.place_of(id)?][..])).unwrap_or_default()
@@ -117,7 +158,10 @@ impl Layout {
     /// The same, in order to hand one over.
     pub fn replicas_mut(&mut self, set: ReplicaSet) -> &mut [NodeId] {
         match set {
-            ReplicaSet::Partition(id) => &mut self.partitions[usize::from(id.0)],
+            ReplicaSet::Partition(id) => {
+                let mut partitionings = self.partitionings.iter_mut();
+                partitionings.find_map(|it| Some(&mut it.replicas[it.partitions.place_of(id)?][..])).unwrap_or_default()
+            }
             ReplicaSet::Group(id) => {
                 let mut groupings = self.groupings.iter_mut();
                 groupings.find_map(|it| Some(&mut it.replicas[it.groups.place_of(id)?][..])).unwrap_or_default()
@@ -136,19 +180,29 @@ impl Layout {
         self.groupings.iter().find(|it| it.groups.place_of(id).is_some())
     }
 
-    /// The origin of a group that was added after the founding.
+    /// The origin of a set that was added after the founding.
     pub fn origin_of_added(&self, set: ReplicaSet) -> Option<Epoch> {
-        self.grouping_of(set).filter(|it| it.groups.first > 0).map(|it| it.origin)
+        match set {
+            ReplicaSet::Partition(id) => {
+                let mut added = self.partitionings.iter().filter(|it| it.partitions.first > 0);
+                added.find(|it| it.partitions.place_of(id).is_some()).map(|it| it.origin)
+            }
+            ReplicaSet::Group(_) => self.grouping_of(set).filter(|it| it.groups.first > 0).map(|it| it.origin),
+        }
     }
 
-    /// Whether a set is a group that is gone for good.
+    /// Whether a set is gone for good.
     pub fn is_retired(&self, set: ReplicaSet) -> bool {
-        matches!(set, ReplicaSet::Group(id) if id.0 < self.newest().groups.first) && self.grouping_of(set).is_none()
+        let is_older = match set {
+            ReplicaSet::Partition(id) => id.0 < self.newest_partitions().partitions.first,
+            ReplicaSet::Group(id) => id.0 < self.newest().groups.first,
+        };
+        is_older && self.replicas(set).is_empty()
     }
 
-    /// Every partition.
+    /// Every partition, whichever epochs it owns.
     pub fn partition_ids(&self) -> impl Iterator<Item = PartitionId> + use<> {
-        (0..self.partitions.len() as u16).map(PartitionId)
+        Vec::from_iter(self.partitionings.iter().map(|it| it.partitions)).into_iter().flat_map(Partitioning::ids)
     }
 
     /// Every group.
@@ -156,10 +210,11 @@ impl Layout {
         Vec::from_iter(self.groupings.iter().map(|it| it.groups)).into_iter().flat_map(Grouping::ids)
     }
 
-    /// Every partition, and every group that there has ever been.
+    /// Every partition and every group that there has ever been.
     pub fn sets_ever(&self) -> impl Iterator<Item = ReplicaSet> + use<> {
+        let partitions = (0..self.newest_partitions().partitions.end()).map(PartitionId);
         let groups = (0..self.newest().groups.end()).map(GroupId);
-        self.partition_ids().map(ReplicaSet::Partition).chain(groups.map(ReplicaSet::Group))
+        partitions.map(ReplicaSet::Partition).chain(groups.map(ReplicaSet::Group))
     }
 
     /// Every partition, then every group.

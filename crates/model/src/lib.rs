@@ -17,6 +17,7 @@ pub mod length;
 mod memory;
 mod names;
 mod orders;
+mod partitioning;
 mod pattern;
 mod query;
 mod schema;
@@ -34,10 +35,13 @@ pub use error::{Error, ErrorKind};
 pub use grouping::{Grouping, Regrouping};
 pub use growth::{Extent, MappingChange};
 pub use head::Head;
-pub use layout::{GroupId, GroupingLayout, Layout, Member, NodeId, PartitionId, ReplicaSet, Roles, Slot};
+pub use layout::{
+    GroupId, GroupingLayout, Layout, Member, NodeId, PartitionId, PartitioningLayout, ReplicaSet, Roles, Slot,
+};
 pub use memory::Quota;
 pub use names::{Alias, AliasChange, check_alias_name, check_index_name};
 pub use orders::{Order, Policy, Size};
+pub use partitioning::Partitioning;
 pub use pattern::Pattern;
 pub use query::{
     Bool, Bucket, BucketOrder, Effect, Factor, Found, Fuzzy, Hit, Modifier, Query, Search, SortBy, SortKey, SortMode,

@@ -1,6 +1,6 @@
 //! What an operator is shown.
 
-use crate::{Epoch, Grouping, IndexId, Member, Policy, ReplicaSet};
+use crate::{Epoch, Grouping, IndexId, Member, Partitioning, Policy, ReplicaSet};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -23,6 +23,12 @@ pub struct Status {
     pub nodes: Vec<NodeStatus>,
     /// The replicas that are on their way from one node to another.
     pub moves: Vec<MoveStatus>,
+    /// The partitions, oldest first. There are several partitionings only while their number changes.
+    pub partitionings: Vec<Partitioning>,
+    /// How many partitions there should be, if the newest do not suit the document nodes.
+    pub wanted_partitions: Option<u16>,
+    /// Whether the newest partitions are still being filled.
+    pub is_repartitioning: bool,
     /// The groups, oldest first. There are several groupings only while their number changes.
     pub groupings: Vec<Grouping>,
     /// How many groups there should be, if the newest do not suit the term nodes.

@@ -2,6 +2,7 @@
 
 use crate::keeper::lineage::Lineage;
 use crate::partition::digests::Testimony;
+use crate::partition::transfer::Parcel;
 use crate::timing::Timing;
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, ProposalId, Report, Roster};
@@ -9,7 +10,7 @@ use epochal_heat::Sample;
 use epochal_model::cost::Grant;
 use epochal_model::{
     Action, Document, Epoch, EpochHead, Error, Extras, GroupId, Index, IndexId, LogTime, NodeId, PartitionId,
-    ReplicaSet, Seq, SourceFilter, Usage, Written,
+    Partitioning, ReplicaSet, Seq, SourceFilter, Usage, Written,
 };
 use epochal_platform::requests;
 use epochal_search::{Answer, Step};
@@ -39,6 +40,8 @@ requests! {
     390 => ReadUsage -> Vec<(ReplicaSet, Usage)>,
     391 => Scan -> Result<Page, Refusal>,
     395 => ListOld -> Result<OldDocuments, Refusal>,
+    396 => MeasureRows -> Result<Option<Seq>, Refusal>,
+    397 => ReadParcels -> Result<Vec<Parcel>, Refusal>,
 }
 
 /// Tells a replica that a batch has never been proposed and never will be, so that it can drop its slice.
@@ -183,6 +186,8 @@ pub struct ReadKeptResults {
     pub partition: PartitionId,
     /// Where the request was applied.
     pub epoch: Epoch,
+    /// Where its retry was recognised. The partition owns this epoch, and may have been sent the results before it.
+    pub retried: Epoch,
     /// The key.
     pub key: u128,
 }
@@ -246,6 +251,29 @@ pub struct OldDocuments {
     pub ids: Vec<String>,
     /// No such document is below this seq, not even one of `ids`. Without it, there is none at all.
     pub next: Option<Seq>,
+}
+
+/// Asks for the seq below which the rows from some seq on take about so many bytes, unless all of them take less.
+#[derive(Serialize, Deserialize)]
+pub struct MeasureRows {
+    /// The partition.
+    pub partition: PartitionId,
+    /// The index.
+    pub index: IndexId,
+    /// The snapshot.
+    pub epoch: Epoch,
+    /// The first version that counts.
+    pub from: Seq,
+    /// The size that is wanted.
+    pub max_bytes: usize,
+}
+
+/// Asks an old partition for a new one's parcels from an epoch on, and waits a while for the first.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadParcels {
+    pub partition: PartitionId,
+    pub to: PartitionId,
+    pub first: Epoch,
 }
 
 /// Asks a node what its open replicas take up.
@@ -343,6 +371,8 @@ pub(crate) struct ReadFeed {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Feed {
     pub head: EpochHead,
+    /// Those that own the epoch. Their feeds together are all of it, and another partition's is none of it.
+    pub partitions: Partitioning,
     pub by_group: Vec<GroupChanges>,
 }
 

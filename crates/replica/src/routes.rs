@@ -145,7 +145,7 @@ impl Routes {
                 waiting.iter().for_each(|&silent| self.shun(set, silent));
                 return Err(busy);
             }
-            // Only a group that has been retired has no replicas, or one that this node has yet to hear of.
+            // Only a set that has been retired has no replicas, or one that this node has yet to hear of.
             while idle.is_empty() && waiting.is_empty() {
                 if roster.layout.as_ref().is_some_and(|layout| layout.is_retired(set)) {
                     return Err(Refusal::Collected);

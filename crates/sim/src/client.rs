@@ -5,7 +5,7 @@ use crate::history::{Answer, Lookup, Question, Seen};
 use crate::listing::{CATEGORY, Edit, Item, Listing, MAIN_INDEX, PRICE, Request, TITLE};
 use epochal_gateway::{Gateway, Pin, Read, ReadOptions, Reader};
 use epochal_model::{
-    Aggregation, Bool, BucketOrder, Epoch, Error, ErrorKind, IdempotencyKey, Query, Search, Seq, Slot, SortBy, SortKey,
+    Aggregation, Bool, BucketOrder, Epoch, Error, ErrorKind, IdempotencyKey, Query, Search, Seq, SortBy, SortKey,
     SortMode, TermsAggregation,
 };
 use std::collections::BTreeMap;
@@ -160,7 +160,7 @@ impl<'a> Client<'a> {
     pub(crate) fn compose(&self, finish: impl FnOnce(&mut Request)) -> Arc<Request> {
         let Simulation { cluster, dice, history, .. } = self.simulation;
         let number = history.lock().requests.len();
-        let partition_of = |id: &String| usize::from(Slot::of(id).0) % cluster.shape.partitions();
+        let partition_of = |id: &String| cluster.shape.neighbourhood_of(id);
         let witness = |id, part| {
             let listing = Listing { witnesses: Some((number, part)), ..self.draw_listing() };
             Item { id, edit: Edit::Index(listing), if_seq: None }

@@ -86,6 +86,13 @@ landmarks! {
     ReadInNewGroups => "checked a search in new groups",
     ReadInFormerGroups => "checked a pinned search in groups that had been left",
     GroupsDeleted => "checked that old groups are deleted",
+    PartitionsChosen => "the documents will be shared among",
+    TransferPutOff => "the transfer to",
+    ParcelSpoilt => "a parcel is spoilt",
+    PartitionsSwitched => "the documents are now kept in",
+    SlicedForFormerPartitions => "it was sliced for former partitions",
+    FormerOwnersAsked => "partitions that no longer own the epoch",
+    PartitionsDeleted => "checked that old partitions are deleted",
 }
 
 impl Landmark {
@@ -93,6 +100,20 @@ impl Landmark {
     pub const OF_MOVES: [Landmark; 6] = {
         use Landmark::*;
         [TakenOver, MovedAway, StagerMoved, NodeLost, NodeRemoved, Settled]
+    };
+
+    /// Those that only a cluster whose partitions change comes across.
+    pub const OF_REPARTITIONING: [Landmark; 7] = {
+        use Landmark::*;
+        [
+            PartitionsChosen,
+            TransferPutOff,
+            ParcelSpoilt,
+            PartitionsSwitched,
+            SlicedForFormerPartitions,
+            FormerOwnersAsked,
+            PartitionsDeleted,
+        ]
     };
 
     /// Those that only a cluster whose groups change comes across.

@@ -340,7 +340,7 @@ impl Nemesis<'_> {
         dice.pause(35_000..55_000).await;
         let zone = shape.zone_of(*dice.pick(&shape.except(&shape.zone_of(node))));
         // Replicas that move away or are retired are deleted with good reason.
-        if !cluster.may_forget(zone[0]) || !shape.spares.is_empty() || shape.regroups() {
+        if !cluster.may_forget(zone[0]) || !shape.spares.is_empty() || shape.changes_sets() {
             return cluster.lift(away);
         }
         let stores = || {

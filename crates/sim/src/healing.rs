@@ -25,7 +25,8 @@ pub(crate) async fn recover(simulation: &Simulation) -> Vec<Document> {
     tracing::info!("all faults are over");
     cluster.lift_all();
     cluster.await_serving().await;
-    if cluster.shape.regroups() {
+    if cluster.shape.changes_sets() {
+        cluster.await_repartitioned(cluster.shape.gateways()[0]).await;
         cluster.await_regrouped(cluster.shape.gateways()[0]).await;
     } else if !cluster.shape.spares.is_empty() {
         await_settled(simulation).await;
@@ -43,7 +44,7 @@ pub(crate) async fn recover(simulation: &Simulation) -> Vec<Document> {
             assert!(matches!(read, Ok(()) | Err(ErrorKind::PinMissing)), "a healed cluster reads {pin:?}: {read:?}");
         }
     }
-    if cluster.shape.regroups() {
+    if cluster.shape.changes_sets() {
         close_pins(simulation).await;
         await_retirement(simulation).await;
     }

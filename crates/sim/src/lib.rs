@@ -29,6 +29,7 @@ mod migration;
 mod operator;
 mod reference;
 mod regrouping;
+mod repartitioning;
 mod shape;
 mod splits;
 mod sweep;
@@ -75,13 +76,16 @@ pub struct Report {
 pub const FIRST_CHANGING_SEED: u64 = 1_000_000_000;
 /// From this one on, the number of groups changes too.
 pub const FIRST_REGROUPING_SEED: u64 = 2_000_000_000;
+/// From this one on, the number of partitions changes, with or without all of that.
+pub const FIRST_REPARTITIONING_SEED: u64 = 3_000_000_000;
 
 /// Runs the shape, workload and faults that a seed stands for. Panics if a promise is broken.
 pub fn run_seed(seed: u64, log: bool) -> Report {
     let draw = match seed {
         ..FIRST_CHANGING_SEED => Shape::draw,
         FIRST_CHANGING_SEED..FIRST_REGROUPING_SEED => Shape::draw_changing,
-        FIRST_REGROUPING_SEED.. => Shape::draw_regrouping,
+        FIRST_REGROUPING_SEED..FIRST_REPARTITIONING_SEED => Shape::draw_regrouping,
+        FIRST_REPARTITIONING_SEED.. => Shape::draw_repartitioning,
     };
     Simulation::play(seed, log, draw, Simulation::random_script)
 }

@@ -65,7 +65,10 @@ pub(crate) async fn await_settled(Simulation { cluster, .. }: &Simulation) {
     // Nodes hear of the last change when they next check in.
     sleep(Duration::from_secs(4)).await;
     cluster.await_serving().await;
-    let Status { nodes, groupings, .. } = cluster.await_status(cluster.shape.gateways()[0], is_settled).await;
+    let Status { nodes, partitionings, groupings, .. } =
+        cluster.await_status(cluster.shape.gateways()[0], is_settled).await;
+    let partitions =
+        if cluster.shape.repartitions() { partitionings[0].count.into() } else { cluster.shape.partitions() };
     let groups = if cluster.shape.regroups() { groupings[0].count.into() } else { cluster.shape.sets(|it| it.terms) };
 
     for zone in ["a", "b", "c"] {
@@ -75,7 +78,7 @@ pub(crate) async fn await_settled(Simulation { cluster, .. }: &Simulation) {
             let is_even = loads.iter().all(|load| loads.iter().all(|other| *load <= other + 1));
             assert!(is_even && loads.iter().sum::<usize>() == sets, "zone {zone}: {nodes:#?}");
         };
-        assert_even(|roles| roles.documents, |set| matches!(set, ReplicaSet::Partition(_)), cluster.shape.partitions());
+        assert_even(|roles| roles.documents, |set| matches!(set, ReplicaSet::Partition(_)), partitions);
         assert_even(|roles| roles.terms, |set| matches!(set, ReplicaSet::Group(_)), groups);
     }
     for (node, member) in cluster.shape.members.iter().enumerate() {

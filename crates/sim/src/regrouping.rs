@@ -1,6 +1,7 @@
 //! Changes the number of groups, with no regard for the faults that are going on. The cluster does the rest.
 
 use crate::operator::await_settled;
+use crate::repartitioning::is_repartitioned;
 use crate::workload::Workload;
 use crate::{Cluster, Simulation};
 use epochal_model::{Error, Status};
@@ -34,11 +35,15 @@ pub(crate) async fn keep_regrouping(Simulation { cluster, dice, .. }: &Simulatio
     }
 }
 
-/// With no pin open, the old groups must go, and leave no file behind.
+/// With no pin open, the old groups and partitions must go, and leave no file behind.
 pub(crate) async fn await_retirement(simulation: &Simulation) {
     let cluster = &simulation.cluster;
     let is_over = |status: &Status| is_regrouped(status) && status.groupings.len() == 1;
+    let is_over = |status: &Status| is_over(status) && is_repartitioned(status) && status.partitionings.len() == 1;
     cluster.await_status(cluster.shape.gateways()[0], is_over).await;
     await_settled(simulation).await;
     tracing::debug!("checked that old groups are deleted");
+    if cluster.shape.repartitions() {
+        tracing::debug!("checked that old partitions are deleted");
+    }
 }

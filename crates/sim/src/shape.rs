@@ -1,7 +1,7 @@
 //! Which nodes a cluster has.
 
 use crate::dice::Dice;
-use epochal_model::{Epoch, Member, Roles, Size};
+use epochal_model::{Epoch, Member, Roles, Size, Slot};
 use std::num::NonZeroU16;
 
 const ZONES: [char; 3] = ['a', 'b', 'c'];
@@ -13,12 +13,13 @@ pub struct Shape {
     /// The nodes that are switched off when the cluster is founded.
     pub(crate) spares: Vec<usize>,
     sets: Option<usize>,
-    groups: Groups,
+    partitions: Count,
+    groups: Count,
 }
 
-/// Who changes the number of groups.
+/// Who changes the number of partitions, or of groups.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Groups {
+enum Count {
     Fixed,
     Ordered,
     /// The cluster itself, as well as the operator.
@@ -38,7 +39,7 @@ impl Shape {
                 members.push(Member { address: format!("{name}:9300"), name, zone: zone.into(), roles });
             }
         }
-        Shape { members, spares, sets: None, groups: Groups::Fixed }
+        Shape { members, spares, sets: None, partitions: Count::Fixed, groups: Count::Fixed }
     }
 
     /// With this many partitions and as many groups, whatever the number of nodes.
@@ -48,16 +49,41 @@ impl Shape {
 
     /// The cluster chooses the number of its groups, as nodes come and go.
     pub fn choosing_groups(self) -> Shape {
-        Shape { groups: Groups::Chosen, ..self }
+        Shape { groups: Count::Chosen, ..self }
     }
 
     /// The number of groups changes only when the operator asks.
     pub fn with_ordered_groups(self) -> Shape {
-        Shape { groups: Groups::Ordered, ..self }
+        Shape { groups: Count::Ordered, ..self }
+    }
+
+    /// The cluster chooses the number of its partitions, as nodes come and go.
+    pub fn choosing_partitions(self) -> Shape {
+        Shape { partitions: Count::Chosen, ..self }
+    }
+
+    /// The number of partitions changes only when the operator asks.
+    pub fn with_ordered_partitions(self) -> Shape {
+        Shape { partitions: Count::Ordered, ..self }
+    }
+
+    pub(crate) fn repartitions(&self) -> bool {
+        self.partitions != Count::Fixed
+    }
+
+    /// Whether replica sets are added and retired.
+    pub(crate) fn changes_sets(&self) -> bool {
+        self.repartitions() || self.regroups()
+    }
+
+    pub(crate) fn draw_repartitioning(dice: &Dice) -> Shape {
+        let draw: fn(&Dice) -> Shape = *dice.pick(&[Shape::draw, Shape::draw_changing, Shape::draw_regrouping]);
+        let shape = draw(dice);
+        if dice.one_in(3) { shape.choosing_partitions() } else { shape.with_ordered_partitions() }
     }
 
     pub(crate) fn regroups(&self) -> bool {
-        self.groups != Groups::Fixed
+        self.groups != Count::Fixed
     }
 
     pub(crate) fn draw_regrouping(dice: &Dice) -> Shape {
@@ -112,8 +138,15 @@ impl Shape {
     pub(crate) fn size(&self) -> Size {
         let [partitions, groups] = [self.partitions(), self.sets(|roles| roles.terms)];
         let [partitions, groups] = [partitions, groups].map(|sets| NonZeroU16::new(sets as u16));
-        let groups = groups.filter(|_| self.groups != Groups::Chosen);
+        let partitions = partitions.filter(|_| self.partitions != Count::Chosen);
+        let groups = groups.filter(|_| self.groups != Count::Chosen);
         Size { nodes: self.members.len() - self.spares.len(), partitions, groups, origin: Epoch(0) }
+    }
+
+    /// Ids with the same number here are in one partition, at every epoch.
+    pub(crate) fn neighbourhood_of(&self, id: &str) -> usize {
+        let slot = usize::from(Slot::of(id).0);
+        if self.repartitions() { slot } else { slot % self.partitions() }
     }
 
     pub(crate) fn partitions(&self) -> usize {

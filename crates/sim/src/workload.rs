@@ -8,11 +8,12 @@ use crate::history::{Answer, Lookup, Question};
 use crate::listing::{Edit, Item, Listing};
 use crate::migration::keep_migrating;
 use crate::regrouping::keep_regrouping;
+use crate::repartitioning::keep_repartitioning;
 use crate::splits::keep_placing;
 use crate::{Client, Simulation};
 use epochal_gateway::Pin;
 use epochal_model::{Error, ErrorKind};
-use futures::future::{join_all, join5};
+use futures::future::{join, join_all, join5};
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 use tokio::sync::Notify;
@@ -55,7 +56,7 @@ impl<'a> Workload<'a> {
             self.cycle_side_index(),
             keep_migrating(self.simulation, self),
             keep_placing(self.simulation, self),
-            keep_regrouping(self.simulation, self),
+            join(keep_regrouping(self.simulation, self), keep_repartitioning(self.simulation, self)),
         )
         .await;
     }

@@ -2,6 +2,8 @@
 
 mod groups;
 mod moves;
+mod partitions;
+mod placement;
 mod space;
 
 pub use moves::Move;
@@ -9,34 +11,34 @@ pub(crate) use moves::{Change, TALLY_AHEAD};
 pub use space::SpaceReport;
 
 use crate::Founding;
-use epochal_model::{Grouping, GroupingLayout, Layout, Member, NodeId, Policy, ReplicaSet, Roles};
+use epochal_model::{
+    Grouping, GroupingLayout, Layout, Member, NodeId, Partitioning, PartitioningLayout, Policy, ReplicaSet, Roles,
+};
 use epochal_platform::rpc::Address;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, num::NonZeroU16};
 
-/// A partition owns whole slots, and there are no more of those.
-const MOST_PARTITIONS: usize = 256;
-/// Unless told otherwise, a cluster has room to grow to this many document nodes a zone.
-/// More would cost every edit, since each sends a feed to every group in every epoch.
-const MIN_PARTITIONS: usize = 4;
-/// And to this many term nodes a zone, before it needs new groups.
-const MIN_GROUPS: usize = 4;
+/// Unless told otherwise, a cluster has room to grow to this many nodes a zone before it needs new partitions or groups.
+/// More would cost every edit, since each partition sends a feed to every group in every epoch.
+const MIN_SETS: usize = 4;
 
 /// The cluster's nodes and layout. A copy may be out of date; a higher `version` is newer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Roster {
     /// Grows with each change.
     pub version: u64,
-    /// Made once all the founding nodes have registered. Its partitions stay the same from then on, but not their nodes.
+    /// Made once all the founding nodes have registered.
     pub layout: Option<Layout>,
     /// The replicas that are on their way from one node to another.
     pub moves: Vec<Move>,
-    /// The version in which a partition was last handed over. Slices staged by an older one are not sealed.
+    /// The version in which a partition was last handed over or retired. Slices staged by an older one are not sealed.
     pub stagers_since: u64,
     /// When and how fast replicas are moved.
     pub policy: Policy,
     /// The members of the coordinator, by their place among the seeds.
     pub seats: BTreeMap<usize, NodeId>,
+    /// Whether the number of partitions follows that of the document nodes.
+    chooses_partitions: bool,
     /// Whether the number of groups follows that of the term nodes.
     chooses_groups: bool,
     nodes: Vec<Entry>,
@@ -131,7 +133,7 @@ impl Roster {
         if known.is_none() && self.nodes.len() > usize::from(u16::MAX) {
             return Some("too many nodes".into());
         }
-        let zones = self.layout.as_ref()?.partitions[0].iter().map(|&node| &self.member(node).zone).collect::<Vec<_>>();
+        let zones = self.layout.as_ref().map(|_| self.zones())?;
         if let Some(&holder) = seat.and_then(|seat| self.seats.get(&seat)).filter(|&&holder| Some(holder) != known) {
             let holder = &self.member(holder).name;
             return Some(format!("that place among the seeds is {holder}'s; to replace it, take its name"));
@@ -148,7 +150,7 @@ impl Roster {
                 let is_replaced = !new && old.replaced.iter().any(|former| **former == **address);
                 is_replaced.then(|| format!("{name} has been replaced by the node at {}", old.address))
             }
-            _ if (roles.documents || roles.terms) && !zones.contains(&zone) => {
+            _ if (roles.documents || roles.terms) && !zones.contains(&zone.as_str()) => {
                 Some(format!("the data is kept in the zones {zones:?}, and {zone} is not one of them"))
             }
             _ => None,
@@ -188,14 +190,22 @@ impl Roster {
 
     /// Makes the layout, if as many zones as there are copies each have nodes for documents and for terms.
     pub(crate) fn lay_out(&mut self, Founding { copies, size, .. }: Founding) {
-        let partitions = self.spread(copies, size.partitions, MIN_PARTITIONS, |roles| roles.documents);
-        let groups = self.spread(copies, size.groups, MIN_GROUPS, |roles| roles.terms);
+        let partitions = self.spread(copies, size.partitions, |roles| roles.documents);
+        let groups = self.spread(copies, size.groups, |roles| roles.terms);
         match partitions.zip(groups) {
             Some((mut partitions, replicas)) => {
-                partitions.truncate(MOST_PARTITIONS);
+                partitions.truncate(Partitioning::MAX_COUNT.into());
+                let partitionings = vec![PartitioningLayout {
+                    partitions: Partitioning::founding(partitions.len() as u16),
+                    origin: size.origin,
+                    since: Some(size.origin),
+                    until: None,
+                    replicas: partitions,
+                }];
                 let groups = Grouping::founding(replicas.len() as u16);
                 let groupings = vec![GroupingLayout { groups, origin: size.origin, replicas }];
-                self.layout = Some(Layout { partitions, groupings });
+                self.layout = Some(Layout { partitionings, groupings });
+                self.chooses_partitions = size.partitions.is_none();
                 self.chooses_groups = size.groups.is_none();
                 self.version += 1;
             }
@@ -208,7 +218,6 @@ impl Roster {
         &self,
         copies: usize,
         sets: Option<NonZeroU16>,
-        min_sets: usize,
         willing: impl Fn(Roles) -> bool,
     ) -> Option<Vec<Vec<NodeId>>> {
         let mut members: Vec<_> = self.members().filter(|(_, member)| willing(member.roles)).collect();
@@ -218,7 +227,7 @@ impl Roster {
             zones.entry(&member.zone).or_default().push(node);
         }
         let largest = zones.values().map(Vec::len).max().filter(|_| zones.len() == copies)?;
-        let sets = sets.map_or(min_sets.next_multiple_of(largest), |sets| sets.get().into());
+        let sets = sets.map_or(MIN_SETS.next_multiple_of(largest), |sets| sets.get().into());
         Some((0..sets).map(|set| zones.values().map(|zone| zone[set % zone.len()]).collect()).collect())
     }
 }

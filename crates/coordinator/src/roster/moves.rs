@@ -163,13 +163,15 @@ impl Roster {
         let wanted = |it: &&Move| it.handed_over.is_some() || self.is_fit(it.to);
         self.moves = self.moves.iter().filter(wanted).copied().collect();
 
-        let partitions: Vec<_> = layout.partition_ids().map(ReplicaSet::Partition).collect();
-        // The groups of one grouping are alike in size and load, and those of different ones are not.
-        let groupings = layout.groupings.iter().rev().map(|it| Vec::from_iter(it.groups.ids().map(ReplicaSet::Group)));
-        let groupings = Vec::from_iter(groupings);
-        for zone in 0..layout.partitions[0].len() {
-            while let Some(next) = (self.next_move(zone, &partitions, |roles| roles.documents))
-                .or_else(|| groupings.iter().find_map(|groups| self.next_move(zone, groups, |roles| roles.terms)))
+        // The sets of one partitioning or grouping are alike in size and load, and those of different ones are not.
+        let partitionings = layout.partitionings.iter().rev().map(|it| it.partitions.ids().map(ReplicaSet::Partition));
+        let partitionings = Vec::from_iter(partitionings.map(Vec::from_iter));
+        let groupings = layout.groupings.iter().rev().map(|it| it.groups.ids().map(ReplicaSet::Group));
+        let groupings = Vec::from_iter(groupings.map(Vec::from_iter));
+        for zone in 0..self.zones().len() {
+            while let Some(next) =
+                (partitionings.iter().find_map(|sets| self.next_move(zone, sets, |roles| roles.documents)))
+                    .or_else(|| groupings.iter().find_map(|sets| self.next_move(zone, sets, |roles| roles.terms)))
             {
                 self.moves.push(next);
             }

@@ -32,7 +32,7 @@ pub(crate) struct Breadth {
 impl Breadth {
     pub fn of(roster: &Roster) -> Breadth {
         let count = |role: fn(Roles) -> bool| roster.members().filter(|(_, member)| role(member.roles)).count() as u32;
-        let partitions = roster.layout.as_ref().map_or(0, |layout| layout.partitions.len() as u32);
+        let partitions = roster.layout.as_ref().map_or(0, |layout| layout.partitions().count.into());
         Breadth {
             data_nodes: count(|roles| roles.documents || roles.terms),
             slices: count(|roles| roles.gateway) * partitions,

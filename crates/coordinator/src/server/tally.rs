@@ -39,7 +39,7 @@ impl Tally {
         (from.number >= lives[usize::from(node.0)]).then_some(durable)
     }
 
-    /// A group has no part in the epochs up to its origin, so those do not wait for it.
+    /// A set has no part in the epochs up to its origin, so those do not wait for it.
     pub fn held_by_majority(&self, set: ReplicaSet, roster: &Roster, lives: &[u64]) -> Epoch {
         let replicas = roster.replicas(set);
         let origin = roster.layout.as_ref().and_then(|layout| layout.origin_of_added(set));

@@ -7,6 +7,7 @@ mod indexes;
 mod keys;
 mod pins;
 mod regrouping;
+mod repartitioning;
 mod writes;
 
 pub use keys::KEY_LIFE;
@@ -18,6 +19,7 @@ use crate::roster::{Change, Roster};
 use bytes::Bytes;
 use epochal_model::{AliasChange, Epoch, EpochHead, Index, IndexId, LogTime, ReplicaSet, Seq};
 use keys::Keys;
+use repartitioning::Repartitioning;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::{sync::Arc, time::Duration};
@@ -63,6 +65,7 @@ pub(crate) struct State {
     renewals: BTreeMap<Pin, Duration>,
     /// The set that is short of space, and until when.
     pin_refusal: Option<(ReplicaSet, LogTime)>,
+    repartitioning: Option<Repartitioning>,
 }
 
 /// The epoch being sealed.
@@ -155,6 +158,7 @@ impl State {
         }
 
         self.begin_regrouping();
+        self.begin_repartitioning();
 
         let mut draft = Draft::default();
         let verdicts = proposals.into_iter().map(|proposal| self.judge(proposal, &mut draft)).collect();
@@ -171,9 +175,13 @@ impl State {
             dropped: self.drop_unreadable_indexes(&pinned),
         };
         self.retire_unreadable_groups();
+        self.retire_unreadable_partitions(&pinned);
         let allotments = self.allot(draft.shares);
+        let partitions = self.partitions();
+        let transfer = self.transfer(&allotments);
         let indexes = draft.indexes.into_values().collect();
-        self.history.push_back(Arc::new(Sealed { head, batches: draft.batches, indexes, allotments }));
+        let sealed = Sealed { head, batches: draft.batches, indexes, allotments, partitions, transfer };
+        self.history.push_back(Arc::new(sealed));
         verdicts
     }
 
@@ -200,6 +208,8 @@ impl State {
             Intent::SettleTerm(index, term, below) => self.settle_term(index, &term, below),
             Intent::Regroup { after, count } => self.regroup(after, count),
             Intent::SwitchGroups(index, to) => self.switch_groups(index, to),
+            Intent::Repartition { after, count } => self.repartition(after, count),
+            Intent::AdvanceTransfer(stride) => Ok(self.advance_transfer(stride)),
             Intent::OpenPin { index, keep_alive, token } => self.open_pin(index.as_deref(), keep_alive, token),
             Intent::RefusePins(set) => {
                 self.pin_refusal = Some((set, self.time() + PIN_REFUSAL));

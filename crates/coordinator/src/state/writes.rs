@@ -7,6 +7,11 @@ use std::collections::BTreeSet;
 
 impl State {
     pub(super) fn write(&mut self, id: ProposalId, batch: Batch, draft: &mut Draft) -> Result<Outcome, Verdict> {
+        let owners = self.partitions();
+        if batch.shares.iter().any(|share| owners.place_of(share.partition).is_none()) {
+            tracing::debug!(?id, "a batch is turned away, as it was sliced for former partitions");
+            return Ok(Outcome::Outdated);
+        }
         // A stager that has restarted may have lost its slice, and will not fetch it as it catches up.
         if batch.stagers.iter().any(|stager| self.lives.get(usize::from(stager.node.0)) != Some(&stager.number)) {
             tracing::debug!(?id, "a batch is turned away, as a stager has restarted");

@@ -6,6 +6,7 @@
 mod archive;
 pub mod restore;
 pub mod salvage;
+mod survivors;
 
 use crate::client::{Gateways, Target, segment};
 use anyhow::{Context, Result, ensure};

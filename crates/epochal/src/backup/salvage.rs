@@ -5,15 +5,16 @@
 
 use super::archive::{Archive, FORMAT, Manifest, SavedIndex};
 use super::copy;
+use super::survivors::{self, Source};
 use anyhow::{Context, Result, ensure};
 use epochal_coordinator::Remains;
-use epochal_model::{Epoch, Index, IndexId, PartitionId, ReplicaSet};
-use epochal_platform::{Host, is_damage};
+use epochal_model::{Epoch, Index, IndexId, Slot};
+use epochal_platform::Host;
 use epochal_replica::Survivor;
 use indicatif::ProgressBar;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Write, stdout};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 /// Nobody knows how far the cluster got without the survivors. But to seal this many epochs takes it 95 years.
@@ -42,26 +43,21 @@ async fn salvage(Options { to, from, accept_loss }: &Options) -> Result<()> {
     let remains = Remains::read(&hosts).await?;
     let remains = remains.context("no directory has the coordinator's log, without which no index has a name")?;
     writeln!(stdout(), "The coordinator's log reaches epoch {}.", remains.sealed)?;
-    let mut survivors = Vec::new();
-    for partition in (0..remains.partitions).map(PartitionId) {
-        survivors.extend(newest_copy(partition, from, &hosts, remains.origin).await?);
-    }
+    let (sources, whole_through) = survivors::choose(&remains, from, &hosts).await?;
+    let survivors = Vec::from_iter(sources.iter().map(|source| &source.survivor));
     let indexes = newest_indexes(&remains, &survivors).await?;
     report_nameless(&remains, &survivors, &indexes)?;
 
-    let epochs = || survivors.iter().map(Survivor::epoch).chain([remains.sealed]);
-    let is_complete = survivors.len() == usize::from(remains.partitions);
-    let whole_through = epochs().min().filter(|_| is_complete).unwrap_or(remains.origin);
     writeln!(
         stdout(),
         "All that was acknowledged through epoch {whole_through} is left. Later writes may be lost, or kept in part."
     )?;
     ensure!(*accept_loss, "nothing was written. If no lost disk can be put back, run this again with --accept-loss");
 
-    let after_epoch = epochs().max().unwrap_or_default().0 + EPOCH_LEAP;
+    let after_epoch = survivors.iter().map(|it| it.epoch()).fold(remains.sealed, Epoch::max).0 + EPOCH_LEAP;
     let mut manifest =
         Manifest { format: FORMAT, epoch: whole_through.0, after_epoch: Some(after_epoch), indexes: BTreeMap::new() };
-    let saved = save(&Archive::create(to)?, &mut manifest, &remains, &indexes, survivors).await;
+    let saved = save(&Archive::create(to)?, &mut manifest, &remains, &indexes, sources).await;
     saved.with_context(|| format!("the backup in {} is unfinished", to.display()))?;
     writeln!(stdout(), "Salvaged {}.", manifest.summary())?;
     Ok(writeln!(stdout(), "Found a new cluster with `--after-epoch {after_epoch}`, and restore this into it.")?)
@@ -81,28 +77,8 @@ async fn open_directories(paths: &[PathBuf]) -> Result<Vec<Host>> {
     Ok(hosts)
 }
 
-async fn newest_copy(id: PartitionId, paths: &[PathBuf], hosts: &[Host], origin: Epoch) -> Result<Option<Survivor>> {
-    let set = ReplicaSet::Partition(id);
-    let mut newest: Option<(Survivor, &Path)> = None;
-    for (path, host) in paths.iter().zip(hosts).filter(|(path, _)| path.join(set.to_string()).exists()) {
-        match Survivor::open(host, id, origin).await {
-            Ok(copy) if newest.as_ref().is_none_or(|(best, _)| copy.epoch() > best.epoch()) => {
-                newest = Some((copy, path))
-            }
-            Ok(_) => {}
-            Err(error) if is_damage(&error) => writeln!(stdout(), "{set} is damaged in {}: {error}", path.display())?,
-            Err(error) => return Err(error).with_context(|| format!("reading {set} in {}", path.display())),
-        }
-    }
-    match &newest {
-        Some((copy, path)) => writeln!(stdout(), "{set} reaches epoch {}, in {}.", copy.epoch(), path.display())?,
-        None => writeln!(stdout(), "{set} is in none of the directories, so all of its documents are lost.")?,
-    }
-    Ok(newest.map(|(copy, _)| copy))
-}
-
 /// A partition that is ahead of the coordinator's log knows of later indexes and mappings.
-async fn newest_indexes(remains: &Remains, survivors: &[Survivor]) -> Result<Vec<Arc<Index>>> {
+async fn newest_indexes(remains: &Remains, survivors: &[&Survivor]) -> Result<Vec<Arc<Index>>> {
     let mut mentions = Vec::from_iter(remains.catalog.current().map(|index| (remains.sealed, index.clone())));
     for survivor in survivors {
         mentions.extend(survivor.indexes_after(remains.sealed).await?.into_values());
@@ -112,10 +88,10 @@ async fn newest_indexes(remains: &Remains, survivors: &[Survivor]) -> Result<Vec
     Ok(by_name.into_values().collect())
 }
 
-fn report_nameless(remains: &Remains, survivors: &[Survivor], indexes: &[Arc<Index>]) -> Result<()> {
+fn report_nameless(remains: &Remains, survivors: &[&Survivor], indexes: &[Arc<Index>]) -> Result<()> {
     let is_nameless = |id: &IndexId| *id > remains.last_index && indexes.iter().all(|index| index.id != *id);
     for IndexId(number) in
-        survivors.iter().flat_map(Survivor::stored_indexes).filter(is_nameless).collect::<BTreeSet<_>>()
+        survivors.iter().flat_map(|it| it.stored_indexes()).filter(is_nameless).collect::<BTreeSet<_>>()
     {
         writeln!(stdout(), "Index number {number} was made later than any log tells, and is left out.")?;
     }
@@ -127,7 +103,7 @@ async fn save(
     manifest: &mut Manifest,
     remains: &Remains,
     indexes: &[Arc<Index>],
-    survivors: Vec<Survivor>,
+    sources: Vec<Source>,
 ) -> Result<()> {
     for index in indexes {
         // A later index may have taken the name of an alias.
@@ -139,11 +115,12 @@ async fn save(
     }
     let mut sums = BTreeMap::new();
     // Each is dropped before the next is replayed, so that only one log is in memory at a time.
-    for (place, survivor) in survivors.into_iter().enumerate() {
+    for (place, Source { survivor, slots }) in sources.into_iter().enumerate() {
         survivor.replay().await?;
         for (number, (index, saved)) in indexes.iter().zip(manifest.indexes.values_mut()).enumerate() {
             let page_from = |from| {
-                let page = survivor.scan(index.id, from)?;
+                let mut page = survivor.scan(index.id, from)?;
+                page.documents.retain(|document| slots.contains(&Slot::of(&document.id)));
                 Ok(epochal_http::backup_page(index, &page.documents, page.next))
             };
             let name = format!("{number}-{place}.ndjson.gz");

@@ -68,7 +68,7 @@ impl Gateway {
             tokio::select! {
                 biased;
                 () = until(false) => {}
-                _ = join3(watch::run(&self), sweep::run(&self), self.tend_groups()) => {}
+                _ = join3(watch::run(&self), sweep::run(&self), self.tend_sets()) => {}
             }
         }
     }

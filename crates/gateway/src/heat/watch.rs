@@ -4,7 +4,7 @@ use super::PATIENCE;
 use super::work::TakeWork;
 use crate::{Gateway, Shared};
 use epochal_heat::Heat;
-use epochal_model::{ErrorKind, Index, IndexId, PartitionId, ReplicaSet, Seq};
+use epochal_model::{ErrorKind, Index, IndexId, ReplicaSet, Seq};
 use epochal_replica::{Hedge, messages::SampleWrites};
 use futures::future::join_all;
 use std::collections::BTreeMap;
@@ -87,8 +87,8 @@ impl Watched {
 
     /// Documents are spread by a hash, so any one partition has a fair sample. Gives its size.
     async fn sample_writes(&mut self, gateway: &Shared, index: &Arc<Index>) -> Option<u64> {
-        let partitions = gateway.coordinator.roster().layout.as_ref()?.partitions.len();
-        let partition = PartitionId((gateway.host.random() % partitions as u64) as u16);
+        let partitions = gateway.coordinator.roster().layout.as_ref()?.partitions();
+        let partition = partitions.deal(gateway.host.random() as usize);
         let request = SampleWrites { partition, index: index.clone(), since: self.unsampled };
         let sample = gateway.routes.ask(ReplicaSet::Partition(partition), &request, Hedge::Late);
         let (sample, end) = timeout(PATIENCE, sample).await.ok()??;

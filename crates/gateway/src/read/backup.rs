@@ -1,6 +1,6 @@
 //! Reading the whole collection at one epoch.
 
-use crate::{Gateway, Pin, Reader, deadline, no_majority};
+use crate::{Gateway, Pin, Reader, deadline};
 use epochal_coordinator::Intent;
 use epochal_model::{Epoch, Error, Index, PartitionId, ReplicaSet, Seq};
 use epochal_replica::Hedge;
@@ -29,11 +29,6 @@ impl Gateway {
 }
 
 impl Reader {
-    /// How many partitions the documents are spread over.
-    pub fn partitions(&self) -> Result<usize, Error> {
-        Ok(self.gateway.coordinator.roster().layout.as_ref().ok_or_else(no_majority)?.partitions.len())
-    }
-
     /// Some of one partition's documents, from a version on. Any replica can give the next page.
     pub async fn scan(&self, index: &Index, partition: PartitionId, from: Seq) -> Result<Page, Error> {
         let request = Scan { partition, index: index.id, epoch: self.epoch, from };

@@ -15,8 +15,8 @@ use crate::{Gateway, Pin, Shared, deadline, punctual};
 use bytes::Bytes;
 use epochal_coordinator::{Catalog, Intent};
 use epochal_model::{
-    Account, Alias, Document, Epoch, Error, ErrorKind, Found, GroupId, Hit, Index, IndexId, PartitionId, ReplicaSet,
-    Search, Seq, Slot, SourceFilter, Term,
+    Account, Alias, Document, Epoch, Error, ErrorKind, Found, GroupId, Hit, Index, IndexId, PartitionId, Partitioning,
+    ReplicaSet, Search, Seq, Slot, SourceFilter, Term,
 };
 use epochal_platform::Deadline;
 use epochal_replica::messages::{Fetch, Insistence, Refusal, RunStep, StepReply, Wanted};
@@ -308,6 +308,12 @@ impl Reader {
         index.map(|index| self.as_it_was(index))
     }
 
+    /// The partitions that have the documents of this epoch. The answer that told of the epoch brought any newer roster.
+    pub fn partitions(&self) -> Result<Partitioning, Error> {
+        let roster = self.gateway.coordinator.roster();
+        roster.layout.as_ref().ok_or_else(crate::no_majority)?.partitions_at(self.epoch).ok_or_else(|| self.outlive())
+    }
+
     /// Without the fields that were added after this epoch, and with the groups and placements that it needs.
     fn as_it_was(&self, index: &Arc<Index>) -> Arc<Index> {
         let mut index = index.clone();
@@ -365,9 +371,8 @@ impl Reader {
         filter: &SourceFilter,
         leaves: Instant,
     ) -> Result<Vec<Option<Document>>, Error> {
-        let roster = self.gateway.coordinator.roster();
-        let layout = roster.layout.as_ref().ok_or_else(crate::no_majority)?;
-        let versions = hits.iter().map(|hit| (layout.partition_of(hit.slot), hit.seq)).collect();
+        let partitions = self.partitions()?;
+        let versions = hits.iter().map(|hit| (partitions.partition_of(hit.slot), hit.seq)).collect();
         let _step = self.attempt.turn.step(1).await?;
         let fetch = joint_fetch::fetch(&self.gateway, (index.id, self.epoch, filter), versions, leaves);
         let found = self.attempt.timeline.during(Phase::Fetch, fetch).await;
@@ -407,11 +412,10 @@ impl Reader {
         filter: &SourceFilter,
     ) -> Result<Vec<Option<Document>>, Error> {
         let mut documents = vec![None; wanted.len()];
-        let roster = self.gateway.coordinator.roster();
-        let layout = roster.layout.as_ref().ok_or_else(crate::no_majority)?;
+        let partitions = self.partitions()?;
         let mut shares = BTreeMap::<PartitionId, (Vec<usize>, Vec<Wanted>)>::new();
         for (place, (slot, wanted)) in wanted.into_iter().enumerate() {
-            shares.entry(layout.partition_of(slot)).or_default().extend([(place, wanted)]);
+            shares.entry(partitions.partition_of(slot)).or_default().extend([(place, wanted)]);
         }
         let fetches = shares.into_iter().map(|(partition, (places, mut rest))| async move {
             let mut found = Vec::new();

@@ -45,8 +45,8 @@ pub(super) async fn run(gateway: &Gateway) {
 }
 
 fn every_partition(gateway: &Gateway) -> Result<Unfinished, Error> {
-    let partitions = gateway.0.coordinator.roster().layout.as_ref().ok_or_else(no_majority)?.partition_ids();
-    Ok(partitions.map(|partition| (partition, 0)).collect())
+    let partitions = gateway.0.coordinator.roster().layout.as_ref().ok_or_else(no_majority)?.partitions();
+    Ok(partitions.ids().map(|partition| (partition, 0)).collect())
 }
 
 async fn fill(
@@ -59,13 +59,11 @@ async fn fill(
         let began = Instant::now();
         let options = ReadOptions { min_epoch: Some(regrouping.since), pin: None, timeout: TIMEOUT };
         let lists = gateway.read(options, |reader| list_old(reader, index.id, regrouping, unfinished)).await?.value;
+        unfinished.clear();
         let mut ids_to_reissue = Vec::new();
         for (partition, OldDocuments { ids, next }) in lists {
             ids_to_reissue.extend(ids);
-            match next {
-                Some(next) => unfinished.insert(partition, next),
-                None => unfinished.remove(&partition),
-            };
+            unfinished.extend(next.map(|next| (partition, next)));
         }
         if !ids_to_reissue.is_empty() {
             reissue(gateway, index, ids_to_reissue).await?;
@@ -108,6 +106,14 @@ async fn list_old(
     if !reader.has_index(index) {
         return Err(Error::no_such_index(&format!("number {}", index.0)));
     }
+    let partitions = reader.partitions()?;
+    let unfinished = match unfinished.values().min() {
+        // Versions keep their seqs in new partitions, so what was true of all the old ones still is.
+        Some(&from) if unfinished.keys().any(|&partition| partitions.place_of(partition).is_none()) => {
+            &partitions.ids().map(|partition| (partition, from)).collect()
+        }
+        _ => unfinished,
+    };
     let max_ids = MAX_BATCH.min(BATCH_FOR_A_GROUP * usize::from(to.count)).div_ceil(unfinished.len());
     let reader = &reader;
     let lists = unfinished.iter().map(|(&partition, &from)| async move {

@@ -1,12 +1,15 @@
-//! Changes the number of groups when the term nodes can no longer share them evenly.
+//! Changes the number of groups or of partitions when the nodes can no longer share them evenly.
 //!
-//! [`Grouping`](epochal_model::Grouping) tells how that works. The gateway that tends hot terms does this too, and as there, no harm comes of
-//! two doing it or none: each step is one proposal, and the catalog says what is unfinished.
+//! [`Grouping`](epochal_model::Grouping) and [`Partitioning`](epochal_model::Partitioning) tell how that works. The
+//! gateway that tends hot terms does this too, and as there, no harm comes of two doing it or none: each step is one
+//! proposal, and the coordinator knows what is unfinished.
 //!
 //! - [`watch`] decides when to begin.
 //! - [`fill`] reissues each index's documents into the new groups, and has its searches switched to them.
+//! - [`transfer`] has the documents sent to the new partitions.
 
 mod fill;
+mod transfer;
 mod watch;
 
 use crate::{Gateway, deadline, no_majority};
@@ -23,7 +26,13 @@ impl Gateway {
         self.0.decide(Intent::Regroup { after, count }, deadline(TIMEOUT)).await.map(drop)
     }
 
-    pub(crate) async fn tend_groups(&self) {
-        futures::future::join(watch::run(self), fill::run(self)).await;
+    /// Begins to share all documents among so many new partitions. It is refused while an earlier change is under way.
+    pub async fn repartition(&self, count: u16) -> Result<(), Error> {
+        let after = self.0.coordinator.roster().layout.as_ref().ok_or_else(no_majority)?.partitions();
+        self.0.decide(Intent::Repartition { after, count }, deadline(TIMEOUT)).await.map(drop)
+    }
+
+    pub(crate) async fn tend_sets(&self) {
+        futures::future::join3(watch::run(self), fill::run(self), transfer::run(self)).await;
     }
 }

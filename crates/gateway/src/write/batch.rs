@@ -10,7 +10,7 @@ use epochal_coordinator::{
 };
 use epochal_model::cost::{self, Portion};
 use epochal_model::{
-    Action, Epoch, Error, IndexId, LogTime, NodeId, PartitionId, ReplicaSet, Slot, Write, WriteOutcome,
+    Action, Epoch, Error, IndexId, LogTime, NodeId, PartitionId, Partitioning, ReplicaSet, Slot, Write, WriteOutcome,
 };
 use epochal_replica::Hedge;
 use epochal_replica::messages::{
@@ -43,6 +43,7 @@ pub(crate) struct Batch {
 struct Sliced {
     id: ProposalId,
     deadline: LogTime,
+    partitions: Partitioning,
     slices: BTreeMap<PartitionId, Bytes>,
     shares: Vec<Share>,
     allowance: u64,
@@ -123,8 +124,7 @@ impl Batch {
     async fn slice(&self) -> Result<Sliced, Error> {
         let view =
             timeout_at(self.deadline, self.gateway.watermarks.good_enough()).await.map_err(|_| no_majority())??;
-        let roster = self.gateway.coordinator.roster();
-        let layout = roster.layout.as_ref().ok_or_else(no_majority)?;
+        let partitions = self.gateway.coordinator.roster().layout.as_ref().ok_or_else(no_majority)?.partitions();
         let mut slices = BTreeMap::<PartitionId, Slice>::new();
         let mut counts = BTreeMap::<(IndexId, PartitionId), u32>::new();
         for (request, number) in self.requests.iter().zip(0..) {
@@ -132,7 +132,7 @@ impl Batch {
             let mut items = BTreeMap::<PartitionId, Vec<Item>>::new();
             for (write, position) in request.writes.iter().zip(0..) {
                 let item = request.item(write, position);
-                let partition = layout.partition_of(Slot::of(&item.id));
+                let partition = partitions.partition_of(Slot::of(&item.id));
                 *counts.entry((item.index, partition)).or_default() += 1;
                 items.entry(partition).or_default().push(item);
             }
@@ -141,7 +141,7 @@ impl Batch {
                 bytes: items.iter().map(|item| item.action.bytes()).sum(),
             };
             let portions = Vec::from_iter(items.values().map(portion));
-            let grants = cost::grants(&portions, layout.partitions.len(), self.gateway.host.memory());
+            let grants = cost::grants(&portions, partitions.count.into(), self.gateway.host.memory());
             for ((partition, items), grant) in items.into_iter().zip(grants) {
                 slices.entry(partition).or_default().requests.push(SliceRequest { number, keep, grant, items });
                 if keep.is_some() {
@@ -156,6 +156,7 @@ impl Batch {
             id: self.gateway.new_id(),
             allowance: slices.values().flat_map(|slice| &slice.requests).map(|request| request.grant.allowance).sum(),
             deadline: proposal_deadline(view.time),
+            partitions,
             slices: slices.into_iter().map(|(partition, slice)| (partition, slice.encode())).collect(),
             shares: counts.into_iter().map(|((index, partition), writes)| Share { index, partition, writes }).collect(),
         })
@@ -247,12 +248,17 @@ impl Batch {
             by_request.get_mut(result.request as usize)?.push(result);
         }
         let mut repeats: BTreeMap<u32, Repeat> = repeats.into_iter().collect();
+        let partitions = sliced.partitions;
         let replies = self.requests.into_iter().zip(by_request).zip(0..).map(|((request, results), number)| {
             let repeat = repeats.remove(&number);
             async move {
                 let (epoch, Kept { id_seed, results }) = match repeat {
                     None => (epoch, Kept { id_seed: request.id_seed, results }),
-                    Some(Repeat::Of(first)) => (first, kept_results(gateway, request.key?.key, first).await?),
+                    Some(Repeat::Of(first)) => {
+                        let key = request.key?.key;
+                        let ask = |partition| ReadKeptResults { partition, epoch: first, retried: epoch, key };
+                        (first, kept_results(gateway, partitions.ids().map(ask)).await?)
+                    }
                     Some(Repeat::Refused(error)) => return request.reply.send(Err(error)).ok(),
                 };
                 request.answer(epoch, id_seed, results)
@@ -264,11 +270,9 @@ impl Batch {
 }
 
 /// Every partition is asked, which saves working out where the request had writes.
-async fn kept_results(gateway: &Shared, key: u128, epoch: Epoch) -> Option<Kept> {
-    let partitions = gateway.coordinator.roster().layout.as_ref()?.partition_ids();
-    let results = partitions.map(|partition| async move {
-        let request = ReadKeptResults { partition, epoch, key };
-        gateway.routes.ask(ReplicaSet::Partition(partition), &request, Hedge::Late).await
+async fn kept_results(gateway: &Shared, requests: impl Iterator<Item = ReadKeptResults>) -> Option<Kept> {
+    let results = requests.map(|request| async move {
+        gateway.routes.ask(ReplicaSet::Partition(request.partition), &request, Hedge::Late).await
     });
     let mut all: Kept = Kept::default();
     for answer in join_all(results.collect::<Vec<_>>()).await {

@@ -148,7 +148,8 @@ impl Gateway {
 impl Shared {
     /// Whether a request would hold up the others in a batch: by its size, or by making a slice that has to wait.
     fn goes_alone(&self, writes: usize, bytes: usize) -> bool {
-        let partitions = || self.coordinator.roster().layout.as_ref().map_or(1, |layout| layout.partitions.len());
+        let partitions =
+            || self.coordinator.roster().layout.as_ref().map_or(1, |layout| layout.partitions().count.into());
         bytes >= FULL_BATCH_BYTES || bytes >= LARGE_SLICE_BYTES && bytes >= LARGE_SLICE_BYTES * writes.min(partitions())
     }
 }

@@ -8,9 +8,7 @@ use crate::reply::{Quoted, Reply, emit};
 use crate::request::Request;
 use crate::{in_proportion_to, pins, search};
 use epochal_gateway::{PinUse, Reader};
-use epochal_model::{
-    Alias, Document, Epoch, Error, ErrorKind, Index, IndexId, PartitionId, Schema, Seq, UnknownFields,
-};
+use epochal_model::{Alias, Document, Epoch, Error, ErrorKind, Index, IndexId, Schema, Seq, UnknownFields};
 use serde_json::{Map, Value as Json, json};
 use std::{collections::BTreeMap, time::Duration};
 
@@ -78,13 +76,13 @@ pub async fn describe(mut request: Request<'_>, id: &str) -> Result<Reply> {
             let documents = search::count_documents(reader, &index.name).await?;
             all.insert(index.name.clone(), json!({"definition": definition, "documents": documents}));
         }
-        Ok(json!({"partitions": reader.partitions()?, "indexes": all}))
+        Ok(json!({"partitions": reader.partitions()?.count, "indexes": all}))
     };
     let read = request.gateway.read(options, |reader| async move { own_fault(describe_all(&reader).await) }).await?;
     Ok(Reply::of_read(read, |body, _| Reply::ok(&body)))
 }
 
-/// Some documents of one partition.
+/// Some documents of one partition, which is named by its place among those of the epoch.
 pub async fn page(mut request: Request<'_>, id: &str, index: &str, partition: &str) -> Result<Reply> {
     let from = request.params.number("from")?.unwrap_or(0);
     let source = Source::parse(id)?;
@@ -93,11 +91,11 @@ pub async fn page(mut request: Request<'_>, id: &str, index: &str, partition: &s
     let scan = |reader: Reader| async move {
         source.check(&reader)?;
         let partitions = reader.partitions()?;
-        let Some(number) = partition.parse().ok().filter(|&number| usize::from(number) < partitions) else {
-            return Ok(Err(Failure::illegal(format!("there is no partition [{partition}], of {partitions}"))));
+        let Some(id) = partition.parse().ok().and_then(|place| partitions.ids().nth(place)) else {
+            return Ok(Err(Failure::illegal(format!("there is no partition [{partition}], of {}", partitions.count))));
         };
         let index = reader.index(index)?;
-        Ok::<_, Error>(Ok((reader.scan(&index, PartitionId(number), from).await?, index)))
+        Ok::<_, Error>(Ok((reader.scan(&index, id, from).await?, index)))
     };
     Ok(Reply::of_read(request.gateway.read(options, scan).await?, |(page, index), _| {
         Reply::typed("application/x-ndjson", render_page(&index, &page.documents, page.next))

@@ -47,6 +47,11 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
         "progress": status.progress.as_ref().map(describe_progress),
         "nodes": status.nodes.iter().map(describe_node).collect::<Json>(),
         "moves": status.moves.iter().map(describe_move).collect::<Json>(),
+        "partitions": {
+            "partitionings": status.partitionings,
+            "wanted": status.wanted_partitions,
+            "repartitioning": status.is_repartitioning,
+        },
         "groups": {
             "groupings": status.groupings,
             "wanted": status.wanted_groups,

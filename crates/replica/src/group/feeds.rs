@@ -5,14 +5,19 @@ use crate::encode;
 use crate::messages::{Feed, GroupRecord, ReadFeed};
 use crate::routes::Hedge;
 use bytes::Bytes;
-use epochal_model::{Epoch, EpochHead, GroupId, PartitionId, ReplicaSet};
+use epochal_model::{Epoch, EpochHead, GroupId, Partitioning, ReplicaSet};
 use futures::future::try_join_all;
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
+use tokio::time::sleep;
+
+const RETRY: Duration = Duration::from_millis(2);
 
 /// Pulls the feeds of some groups, so that a replica that stops costs the partitions no queue.
 pub(crate) struct Feeds {
     groups: Vec<GroupId>,
-    /// By partition: what it has sent that the others have not yet matched.
+    /// Those that it last asked.
+    partitions: Option<Partitioning>,
+    /// For each of them in turn: what it has sent that the others have not yet matched.
     unmatched: Vec<VecDeque<Feed>>,
 }
 
@@ -24,15 +29,35 @@ pub(crate) struct Gathered {
 }
 
 impl Feeds {
-    pub fn new(context: &Context, groups: Vec<GroupId>) -> Feeds {
-        let partitions = context.coordinator.roster().layout.as_ref().map_or(0, |layout| layout.partitions.len());
-        Feeds { groups, unmatched: vec![VecDeque::new(); partitions] }
+    pub fn new(groups: Vec<GroupId>) -> Feeds {
+        Feeds { groups, partitions: None, unmatched: Vec::new() }
     }
 
     /// Waits for some epochs from `first` on. `None` if a partition no longer has that one.
     pub async fn gather(&mut self, context: &Context, first: Epoch) -> Option<Vec<Gathered>> {
+        loop {
+            let partitions = context.coordinator.roster().layout.as_ref()?.partitions_at(first)?;
+            let gathered = self.gather_from(partitions, context, first).await?;
+            if !gathered.is_empty() {
+                return Some(gathered);
+            }
+            tracing::debug!("a group has asked partitions that no longer own the epoch");
+            tokio::join!(biased; context.coordinator.refresh_roster(), sleep(RETRY));
+        }
+    }
+
+    /// Only the epochs that these partitions own. The roster may be too old to tell, but their feeds do.
+    async fn gather_from(
+        &mut self,
+        partitions: Partitioning,
+        context: &Context,
+        first: Epoch,
+    ) -> Option<Vec<Gathered>> {
+        if self.partitions.replace(partitions) != Some(partitions) {
+            self.unmatched = vec![VecDeque::new(); partitions.count.into()];
+        }
         let groups = &self.groups;
-        let fills = (0..).map(PartitionId).zip(&mut self.unmatched).map(|(partition, feeds)| async move {
+        let fills = partitions.ids().zip(&mut self.unmatched).map(|(partition, feeds)| async move {
             feeds.retain(|feed| feed.head.epoch >= first);
             if feeds.front().is_none_or(|feed| feed.head.epoch > first) {
                 let (set, request) =
@@ -45,10 +70,11 @@ impl Feeds {
         });
         try_join_all(fills.map(|fill| async { fill.await.ok_or(()) }).collect::<Vec<_>>()).await.ok()?;
 
-        let complete = self.unmatched.iter().map(VecDeque::len).min()?;
+        let owned = |feeds: &VecDeque<Feed>| feeds.iter().take_while(|feed| feed.partitions == partitions).count();
+        let complete = self.unmatched.iter().map(owned).min()?;
         let join = |_| {
             let parts = self.unmatched.iter_mut().filter_map(VecDeque::pop_front);
-            let Feed { head, mut by_group } = parts.reduce(|mut whole, part| {
+            let Feed { head, mut by_group, .. } = parts.reduce(|mut whole, part| {
                 whole.by_group.iter_mut().zip(part.by_group).for_each(|(whole, part)| whole.append(part));
                 whole
             })?;

@@ -50,7 +50,7 @@ pub(crate) struct Records<'a> {
 
 impl<'a> Records<'a> {
     pub fn new(context: &'a Context, group: GroupId) -> Records<'a> {
-        Records { context, group, feeds: Feeds::new(context, vec![group]) }
+        Records { context, group, feeds: Feeds::new(vec![group]) }
     }
 
     async fn fetch_unchecked(&mut self, first: Epoch) -> Option<Vec<Bytes>> {

@@ -33,7 +33,7 @@ pub(crate) fn relay_of(roster: &Roster, group: GroupId) -> Option<PartitionId> {
     let layout = roster.layout.as_ref()?;
     let apart = layout.replicas(ReplicaSet::Group(group)).iter().all(|&node| !roster.member(node).roles.documents);
     let Seat { groups, partition, .. } = seat_of(layout, group)?;
-    (apart && usize::from(groups.count) >= 2 * layout.partitions.len()).then_some(partition)
+    (apart && groups.count >= 2 * layout.partitions().count).then_some(partition)
 }
 
 /// Where a group has been dealt. Each grouping is dealt out by itself.
@@ -46,15 +46,16 @@ struct Seat {
 
 fn seat_of(layout: &Layout, group: GroupId) -> Option<Seat> {
     let groups = layout.grouping_of(ReplicaSet::Group(group))?.groups;
-    let (number, partitions) = (groups.place_of(group)?, layout.partitions.len());
-    Some(Seat { groups, partition: PartitionId((number % partitions) as u16), place: number / partitions })
+    let number = groups.place_of(group)?;
+    let partitions = layout.partitions();
+    Some(Seat { groups, partition: partitions.deal(number), place: number / usize::from(partitions.count) })
 }
 
 /// One node's relaying. It costs nothing until a group asks.
 pub(crate) struct Relay {
     context: Arc<Context>,
-    /// By the first of their groups.
-    blocks: Mutex<BTreeMap<GroupId, Arc<Block>>>,
+    /// By their partition, and the first of their groups.
+    blocks: Mutex<BTreeMap<(PartitionId, GroupId), Arc<Block>>>,
     /// By member.
     bundles: Vec<Arc<Bundle>>,
 }
@@ -102,14 +103,18 @@ impl Relay {
         let roster = self.context.coordinator.roster();
         let layout = roster.layout.as_ref()?;
         let Seat { groups, partition, place } = seat_of(layout, group)?;
-        let dealt = || groups.ids().skip(partition.0.into()).step_by(layout.partitions.len());
+        let partitions = layout.partitions();
+        let first_dealt = partitions.place_of(partition)?;
+        let dealt = || groups.ids().skip(first_dealt).step_by(partitions.count.into());
         let new = || {
-            let feeds = Feeds::new(&self.context, dealt().collect()).into();
+            let feeds = Feeds::new(dealt().collect()).into();
             Arc::new(Block { feeds, recent: watch::Sender::default() })
         };
         let mut blocks = self.blocks.lock();
-        blocks.retain(|&first, _| !layout.is_retired(ReplicaSet::Group(first)));
-        Some((blocks.entry(dealt().next()?).or_insert_with(new).clone(), place))
+        blocks.retain(|&(partition, first), _| {
+            partitions.place_of(partition).is_some() && !layout.is_retired(ReplicaSet::Group(first))
+        });
+        Some((blocks.entry((partition, dealt().next()?)).or_insert_with(new).clone(), place))
     }
 
     pub async fn pass_on(self: Arc<Self>, PassOn(report): PassOn) -> Result<PassedOn, Refusal> {

@@ -66,6 +66,8 @@ impl Replicas {
         );
         rpc.serve_with(&this, |this, r: Scan| async move { this.partition(r.partition)?.scan(r).await });
         rpc.serve_with(&this, |this, r: ListOld| async move { this.partition(r.partition)?.list_old(r).await });
+        rpc.serve_with(&this, |this, r: MeasureRows| async move { this.partition(r.partition)?.measure_rows(r).await });
+        rpc.serve_with(&this, |this, r: ReadParcels| async move { this.partition(r.partition)?.read_parcels(r).await });
         rpc.serve_with(&this, |this, ReadUsage| async move { this.usage() });
         rpc.serve_with(&this, |this, r: Unstage| async move { this.unstage(r) });
         rpc.serve_with(&this, |this, r: ReadSlice| async move { this.slice(r) });

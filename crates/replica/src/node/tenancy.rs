@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 const CHECK_IN: Duration = Duration::from_secs(3);
-/// A node with no replica sends no reports, so this is how it hears of new groups, which the watermark soon waits for.
+/// A node with no replica sends no reports, so this is how it hears of new sets, which the watermark soon waits for.
 const IDLE_CHECK_IN: Duration = Duration::from_millis(100);
 /// A new replica has caught up when it holds all that was sealed this long ago.
 const CLOSE_BEHIND: Duration = Duration::from_millis(200);

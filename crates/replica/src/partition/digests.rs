@@ -193,7 +193,8 @@ impl Digests {
     async fn listen(&self, context: &Context, partition: PartitionId, me: NodeId, place: usize) {
         loop {
             let roster = context.coordinator.roster();
-            let node = roster.replicas(ReplicaSet::Partition(partition))[place];
+            // A partition that has been retired is about to be closed.
+            let Some(&node) = roster.replicas(ReplicaSet::Partition(partition)).get(place) else { return };
             if node == me {
                 self.stop_awaiting(place);
                 sleep(DIGEST_WAIT).await;

@@ -1,7 +1,7 @@
 //! How a partition's store holds documents, and how they are read back.
 //!
 //! A document is a row whose one term is its id. Its blob is the id, any routing, and then the source. A deleted
-//! document leaves a *tombstone*, a row with no blob, which remembers its version number for a while.
+//! document leaves a *tombstone*, a row with no source, which remembers its version number for a while.
 
 use crate::messages::{OldDocuments, Page, Wanted};
 use bytes::Bytes;
@@ -21,6 +21,11 @@ const ROUTING_LENGTH: ColumnId = ColumnId(4);
 const WRITTEN_SEQ: ColumnId = ColumnId(5);
 /// What it [cost](epochal_model::cost) to make the version, which tells what an edit will cost before the blob is read.
 const COST: ColumnId = ColumnId(6);
+
+/// All of those.
+pub(super) fn columns() -> impl Iterator<Item = ColumnId> {
+    (0..=COST.0).map(ColumnId)
+}
 
 /// The ten minutes promised, and some slack.
 const TOMBSTONE_LIFE: Duration = Duration::from_secs(11 * 60);
@@ -73,10 +78,10 @@ pub(super) fn store(rows: &mut ChangeWriter, id: &str, version: &Version, now: L
         rows.number(WRITTEN_SEQ, version.stamp.seq as i64);
     }
     rows.number(ID_LENGTH, id.len() as i64);
+    rows.blob(id.as_bytes());
     match &version.source {
         Some(source) => {
             rows.number(COST, (version.cost / COST_STEP) as i64);
-            rows.blob(id.as_bytes());
             if let Some(routing) = &version.routing {
                 rows.number(ROUTING_LENGTH, routing.len() as i64);
                 rows.blob(routing);
@@ -113,6 +118,10 @@ pub(super) fn stored<'a>(row: &Row, id: &str, now: LogTime, blob: &'a mut Vec<u8
     })
 }
 
+pub(super) fn id_length(row: &Row) -> usize {
+    number(row, ID_LENGTH) as usize
+}
+
 pub(super) fn cost(row: &Row) -> u64 {
     row.number(COST).map_or(0, |steps| steps as u64 * COST_STEP)
 }
@@ -122,7 +131,7 @@ pub(super) fn written_source<'a>(row: &Row, blob: &'a mut Vec<u8>) -> Option<&'a
     (row.number(DELETED_UNTIL).is_none() && row.number(WRITTEN_SEQ).is_none()).then(|| {
         blob.clear();
         row.blob(blob);
-        split(row, &blob[number(row, ID_LENGTH) as usize..]).1
+        split(row, &blob[id_length(row)..]).1
     })
 }
 
@@ -200,7 +209,7 @@ fn reader(filter: &SourceFilter, work: &Cell<usize>) -> impl FnMut(Row) -> Optio
         }
         blob.clear();
         row.blob(&mut blob);
-        let (id, rest) = blob.split_at(number(&row, ID_LENGTH) as usize);
+        let (id, rest) = blob.split_at(id_length(&row));
         let (routing, whole) = split(&row, rest);
         let routing = routing.map(|routing| String::from_utf8_lossy(routing).into());
         let cost = whole.len() * scans;

@@ -1,13 +1,14 @@
 //! Keeps the results of requests that had an idempotency key, so that a retry is given the same answer.
 //!
 //! They are rows of a hidden index, [`RESULTS`](epochal_coordinator::RESULTS), and so are logged, copied and expired
-//! like any others.
+//! like any others. A row's blob begins with its term, so that it can be transferred to a new partition too.
 
-use crate::encode;
 use crate::messages::{ItemResult, Keep, Kept};
+use crate::{decode, encode};
 use epochal_coordinator::KEY_LIFE;
 use epochal_model::{Epoch, EpochHead, Seq};
-use epochal_store::ChangeWriter;
+use epochal_store::{ChangeWriter, Snapshot};
+use std::io;
 
 /// The rows that one epoch adds.
 pub(super) struct KeptResults {
@@ -16,17 +17,33 @@ pub(super) struct KeptResults {
 }
 
 impl KeptResults {
+    pub const TERM_BYTES: usize = size_of::<Epoch>() + size_of::<u128>();
+
     /// The epoch tells apart the uses of a key that has expired in between.
-    pub fn term(key: u128, epoch: Epoch) -> Vec<u8> {
+    fn term(key: u128, epoch: Epoch) -> Vec<u8> {
         [&epoch.0.to_be_bytes()[..], &key.to_be_bytes()].concat()
     }
 
     pub fn add(&mut self, Keep { key, id_seed }: Keep, head: &EpochHead, results: &[ItemResult]) {
+        let term = Self::term(key, head.epoch);
         self.rows.row(self.next_seq);
-        self.rows.term(&Self::term(key, head.epoch), 1);
+        self.rows.term(&term, 1);
+        self.rows.blob(&term);
         self.rows.blob(&encode(&Kept { id_seed, results }));
         // Well after the coordinator forgets the key, so that a retry that it recognises always finds its results.
         self.rows.expires(head.time + 2 * KEY_LIFE);
         self.next_seq += 1;
+    }
+
+    /// What a partition has of a request. It may have been sent the rows of several older partitions.
+    pub fn find(snapshot: &Snapshot, key: u128, epoch: Epoch) -> io::Result<Option<Kept>> {
+        let mut all: Option<Kept> = None;
+        for row in snapshot.find_every(&Self::term(key, epoch)) {
+            let mut blob = Vec::new();
+            row.blob(&mut blob);
+            let Kept::<Vec<ItemResult>> { id_seed, results } = decode(&blob[Self::TERM_BYTES..])?;
+            all.get_or_insert(Kept { id_seed, results: Vec::new() }).results.extend(results);
+        }
+        Ok(all)
     }
 }

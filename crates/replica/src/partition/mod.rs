@@ -3,7 +3,7 @@
 //! Gateways first send it slices, which wait in [`staging`]. Once their epoch is sealed, [`records`] joins them with it,
 //! and [`Partition::apply`] runs each write through [`edit`], within a [`budget`]. That stores the new [`documents`], and
 //! leaves in memory what others come to ask for: the groups their feeds, and the gateways their results. Both wait until
-//! [`digests`] show that a peer has come to the same.
+//! [`digests`] show that a peer has come to the same. When the number of partitions changes, they [`transfer`] their rows.
 
 mod budget;
 pub mod digests;
@@ -16,6 +16,7 @@ mod records;
 mod salvage;
 mod sampling;
 pub mod staging;
+pub mod transfer;
 
 pub use budget::{Budget, Payer};
 pub use edit::{Edited, Editor};
@@ -29,7 +30,9 @@ use bytes::Bytes;
 use digests::Digests;
 use epochal_coordinator::{Incarnation, ProposalId, RESULTS, Sealed, SealedBatch};
 use epochal_heat::Sample;
-use epochal_model::{Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, PartitionId, Seq, cost};
+use epochal_model::{
+    Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, PartitionId, Partitioning, Seq, cost,
+};
 use epochal_store::{ChangeWriter, Snapshot};
 use kept::KeptResults;
 use parking_lot::Mutex;
@@ -37,6 +40,7 @@ use records::Record;
 use staging::Staging;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{io, sync::Arc, time::Duration};
+use transfer::{Packer, Parcel};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const FEED_WAIT: Duration = Duration::from_secs(2);
@@ -58,9 +62,13 @@ pub(crate) struct Partition {
 /// What applying one epoch made for others: feeds for the groups, and results for the gateways.
 struct Output {
     head: EpochHead,
+    /// Those that own the epoch.
+    partitions: Partitioning,
     /// Of the groups that have changes.
     feeds: BTreeMap<GroupId, GroupChanges>,
     results: Vec<(ProposalId, Vec<ItemResult>)>,
+    /// One for each new partition, while there are any to fill.
+    parcels: BTreeMap<PartitionId, Parcel>,
 }
 
 impl Output {
@@ -85,9 +93,17 @@ impl Partition {
         sealed.batches.iter().filter(move |batch| batch.partitions.contains(&id))
     }
 
+    fn is_filled_by(&self, sealed: &Sealed) -> bool {
+        sealed.transfer.as_ref().is_some_and(|transfer| transfer.to.place_of(self.id).is_some())
+    }
+
     /// False, with nothing changed, if that would cost more than `patience`.
     pub fn apply(&self, record: &[u8], patience: u64) -> io::Result<bool> {
-        let Record { sealed, slices } = decode::<Record<&[u8]>>(record)?;
+        let Record { sealed, slices, parcels } = decode::<Record<&[u8]>>(record)?;
+        let outgoing = sealed.transfer.as_ref().filter(|_| sealed.partitions.place_of(self.id).is_some());
+        if outgoing.is_some_and(|transfer| transfer.has_older_rows) && patience < u64::MAX {
+            return Ok(false);
+        }
         let (head, largest_slice) = (&sealed.head, slices.iter().map(|slice| slice.len()).max().unwrap_or(0));
         let first_seq = |index| {
             let allotment = sealed.allotments.iter().find(|at| (at.index, at.partition) == (index, self.id));
@@ -145,10 +161,15 @@ impl Partition {
         if !kept.rows.is_empty() {
             changes.push((RESULTS, kept.rows.finish()));
         }
+        let own_changes = changes.len();
+        changes.extend(transfer::unpack(&parcels)?);
+        let ids = |index| items.get(&index).into_iter().flatten().map(|(item, _)| item.id);
+        let packer = outgoing.map(|transfer| Packer::before(&self.replica, transfer, head.time, ids)).transpose()?;
         let horizon = self.digests.hold_back(head.horizon);
         self.replica.store.apply(&EpochHead { horizon, ..head.clone() }, &changes)?;
+        let parcels = packer.map(Packer::pack).transpose()?.unwrap_or_default();
         let postings = feeds.iter().flat_map(|(_, by_group)| by_group).map(|(_, changes)| changes);
-        let made = changes.iter().map(|(_, documents)| documents).chain(postings);
+        let made = changes[..own_changes].iter().map(|(_, documents)| documents).chain(postings);
         // What is replayed at a start is soon passed by the horizon, and must not keep new slices waiting.
         if self.replica.durable().is_some() {
             let shown = results.iter().flat_map(|(_, results)| results).flat_map(|result| &result.shown);
@@ -157,14 +178,14 @@ impl Partition {
             self.staging.pace.charge(made.chain(shown).map(Bytes::len).sum::<usize>() + of_keywords, largest_slice);
         }
         let feeds = self.sort_by_group(feeds);
-        let output = digest_of(&changes, &feeds);
+        let output = digest_of(&changes, &feeds, &parcels);
 
         let mut recent = self.recent.lock();
         let passed = recent.iter().take_while(|old| old.head.epoch <= head.horizon).count();
         for old in recent.drain(..passed) {
             self.staging.release(old.results.iter().map(|(batch, _)| *batch), old.head.time);
         }
-        recent.push_back(Output { head: head.clone(), feeds, results });
+        recent.push_back(Output { head: head.clone(), partitions: sealed.partitions, feeds, results, parcels });
         drop(recent);
         self.digests.record(head.epoch, xxh3_64(record), output);
         Ok(true)
@@ -202,13 +223,30 @@ impl Partition {
             let mut bytes = 0;
             let feeds = outputs.take_while(|output| output.head.epoch < unconfirmed).map_while(|output| {
                 let by_group = || groups.iter().map(|&group| output.changes_of(group)).collect();
-                let feed = (bytes < self.replica.host.limit(FEED_BYTES))
-                    .then(|| Feed { head: output.head.clone(), by_group: by_group() })?;
+                let feed = (bytes < self.replica.host.limit(FEED_BYTES)).then(|| Feed {
+                    head: output.head.clone(),
+                    partitions: output.partitions,
+                    by_group: by_group(),
+                })?;
                 let changes = feed.by_group.iter().flat_map(|of_group| &of_group.by_index);
                 bytes += changes.map(|(_, changes)| changes.len()).sum::<usize>();
                 Some(feed)
             });
             feeds.collect()
+        })
+    }
+
+    pub async fn read_parcels(&self, ReadParcels { to, first, .. }: ReadParcels) -> Result<Vec<Parcel>, Refusal> {
+        self.replica.reach(first, FEED_WAIT).await?;
+        let unconfirmed = self.digests.await_confirmed(first, FEED_WAIT).await?;
+        self.recall(first, |outputs| {
+            let mut room = self.replica.host.limit(FEED_BYTES);
+            let parcels = outputs.take_while(|output| output.head.epoch < unconfirmed).map_while(|output| {
+                let parcel = output.parcels.get(&to).filter(|_| room > 0)?;
+                room = room.saturating_sub(parcel.bytes());
+                Some(parcel.clone().exposed(&self.replica.host))
+            });
+            parcels.collect()
         })
     }
 
@@ -226,14 +264,10 @@ impl Partition {
 
     /// `None` if the request had nothing for this partition.
     pub async fn read_kept_results(&self, request: ReadKeptResults) -> Result<Option<Kept>, Refusal> {
-        self.replica.reach(request.epoch, RESULTS_WAIT).await?;
-        self.digests.check_undisputed(request.epoch)?;
-        let term = KeptResults::term(request.key, request.epoch);
-        let mut blob = Vec::new();
-        if self.replica.read_latest(RESULTS, |kept| kept.find(&term).map(|row| row.blob(&mut blob)))?.is_none() {
-            return Ok(None);
-        }
-        decode(&blob).map(Some).map_err(|_| Refusal::Behind)
+        self.replica.reach(request.retried, RESULTS_WAIT).await?;
+        self.digests.check_undisputed(request.retried)?;
+        let kept = self.replica.read_latest(RESULTS, |kept| KeptResults::find(kept, request.key, request.epoch))?;
+        kept.map_err(|_| Refusal::Behind)
     }
 
     pub async fn sample_writes(&self, request: SampleWrites) -> Result<(Sample, Seq), Refusal> {
@@ -264,6 +298,13 @@ impl Partition {
         Ok(host.blocking(move || store.read(|| documents::list_old(&snapshot, seqs, max_ids, max_bytes))).await?)
     }
 
+    pub async fn measure_rows(&self, request: MeasureRows) -> Result<Option<Seq>, Refusal> {
+        let snapshot = self.snapshot(request.index, request.epoch).await?;
+        let store = self.replica.store.clone();
+        let measure = move || store.read(|| transfer::measure(&snapshot, request.from, request.max_bytes));
+        Ok(self.replica.host.blocking(measure).await?)
+    }
+
     pub async fn scan(&self, Scan { index, epoch, from, .. }: Scan) -> Result<Page, Refusal> {
         let (snapshot, host) = (self.snapshot(index, epoch).await?, &self.replica.host);
         // A whole index is not likely to be in memory.
@@ -273,8 +314,13 @@ impl Partition {
     }
 }
 
-fn digest_of(documents: &[(IndexId, Bytes)], feeds: &BTreeMap<GroupId, GroupChanges>) -> u64 {
+fn digest_of(
+    documents: &[(IndexId, Bytes)],
+    feeds: &BTreeMap<GroupId, GroupChanges>,
+    parcels: &BTreeMap<PartitionId, Parcel>,
+) -> u64 {
     let digest = documents.iter().fold(0, |digest, (_, changes)| xxh3_64_with_seed(changes, digest));
+    let digest = parcels.values().fold(digest, |digest, it| xxh3_64_with_seed(&it.checksum.to_le_bytes(), digest));
     feeds.iter().fold(digest, |digest, (group, feed)| {
         xxh3_64_with_seed(&feed.checksum.to_le_bytes(), digest ^ u64::from(group.0))
     })

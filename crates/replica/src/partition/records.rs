@@ -1,6 +1,8 @@
-//! Where a partition's records come from: each sealed epoch is joined with the slices that gateways staged for it.
+//! Where a partition's records come from: each sealed epoch is joined with the slices that gateways staged for it, or
+//! while a new partition is being filled, with the parcels that the old ones have for it.
 
 use super::Partition;
+use super::transfer::{self, Parcel};
 use crate::context::Context;
 use crate::encode;
 use crate::keeper::Upstream;
@@ -21,6 +23,8 @@ pub(super) struct Record<B> {
     pub sealed: Sealed,
     /// One for each of the epoch's batches that touch this partition.
     pub slices: Vec<B>,
+    /// One from each of the epoch's owners, if it transfers rows to this partition.
+    pub parcels: Vec<Parcel<B>>,
 }
 
 /// Makes a partition's records from the coordinator's epochs and the staged slices.
@@ -39,7 +43,17 @@ impl Upstream for SealedEpochs<'_> {
             self.in_hand = self.context.coordinator.follow(first).await?;
         }
         let mut records = Vec::new();
+        let next = self.in_hand.first()?;
+        if self.partition.is_filled_by(next) {
+            let parcels = transfer::fetch(self.context, next.partitions, self.partition.id, first).await?;
+            for (sealed, parcels) in self.in_hand.iter().zip(parcels) {
+                self.partition.digests.note_first_hand(sealed.head.epoch);
+                records.push(encode(&Record { sealed: Sealed::clone(sealed), slices: Vec::new(), parcels }));
+            }
+            return Some(records);
+        }
         for sealed in &self.in_hand {
+            assert!(!self.partition.is_filled_by(sealed), "a partition is filled only in its first epochs");
             let batches = || self.partition.batches(sealed);
             let staged: Option<Vec<Bytes>> = batches().map(|batch| self.partition.staging.slice(batch.id)).collect();
             let slices = match staged {
@@ -53,7 +67,7 @@ impl Upstream for SealedEpochs<'_> {
             if batches().all(|batch| self.partition.staging.slice(batch.id).is_some()) {
                 self.partition.digests.note_first_hand(sealed.head.epoch);
             }
-            records.push(encode(&Record { sealed: Sealed::clone(sealed), slices }));
+            records.push(encode(&Record { sealed: Sealed::clone(sealed), slices, parcels: Vec::new() }));
         }
         Some(records)
     }

@@ -9,7 +9,7 @@ use crate::home::Home;
 use crate::messages::Page;
 use crate::replica::Replica;
 use epochal_coordinator::Incarnation;
-use epochal_model::{Epoch, Index, IndexId, NodeId, PartitionId, Quota, ReplicaSet, Seq};
+use epochal_model::{Epoch, Index, IndexId, NodeId, PartitionId, Partitioning, Quota, ReplicaSet, Seq};
 use epochal_platform::Host;
 use std::{collections::BTreeMap, io, sync::Arc};
 
@@ -32,6 +32,12 @@ impl Survivor {
     /// The last epoch that it has.
     pub fn epoch(&self) -> Epoch {
         self.0.replica.progress.borrow().logged
+    }
+
+    /// The partitions that own that epoch, unless its log is empty.
+    pub async fn last_owners(&self) -> io::Result<Option<Partitioning>> {
+        let records = self.0.replica.records(self.epoch()).await?;
+        records.first().map(|record| Ok(decode::<Record<&[u8]>>(record)?.sealed.partitions)).transpose()
     }
 
     /// The indexes that were written to after an epoch, as far as its log tells, each as of its last such write.

@@ -26,7 +26,7 @@ use crate::column::ColumnKey;
 use crate::memtable::Extent;
 use crate::store::Table;
 use crate::{Key, RowId};
-use epochal_model::{ColumnId, Epoch, Seq};
+use epochal_model::{ColumnId, Epoch, LogTime, Seq};
 use part::Kind;
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -93,6 +93,18 @@ impl Snapshot {
         self.parts().rev().find_map(|part| part.postings(key)?.find_last(|seq| Row::find(part, seq)))
     }
 
+    /// Every living row that has a term, newest first.
+    pub fn find_every(&self, term: &[u8]) -> Vec<Row<'_>> {
+        let mut rows = Vec::new();
+        for (part, postings) in self.parts().rev().filter_map(|part| Some((part, part.postings(Key::new(term))?))) {
+            postings.find_last(|seq| {
+                rows.extend(Row::find(part, seq));
+                None::<()>
+            });
+        }
+        rows
+    }
+
     /// A row, if it is alive.
     pub fn row(&self, seq: Seq) -> Option<Row<'_>> {
         Row::find(self.parts().find(|part| part.seqs().contains(&seq))?, seq)
@@ -125,7 +137,16 @@ impl<'a> Row<'a> {
     /// The same for several columns. Its record is verified, or its memtable locked, once for all of them.
     #[inline]
     pub fn numbers<const N: usize>(&self, columns: [ColumnId; N]) -> [Option<i64>; N] {
-        let keys = columns.map(ColumnKey::Numbers);
+        self.firsts(columns.map(ColumnKey::Numbers))
+    }
+
+    /// When it [expires](crate::ChangeWriter::expires), if it does.
+    pub fn expiry(&self) -> Option<LogTime> {
+        self.firsts([ColumnKey::Expiry])[0].map(|time| LogTime(time as u64))
+    }
+
+    #[inline]
+    fn firsts<const N: usize>(&self, keys: [ColumnKey; N]) -> [Option<i64>; N] {
         match self.part.kind {
             Kind::Segment(segment, _) => {
                 let mut window = segment.rows.file.window();

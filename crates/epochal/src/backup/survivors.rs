@@ -1,0 +1,104 @@
+//! Chooses which of the surviving partitions a salvage takes each slot's documents from.
+//!
+//! Around a change of their number there are old partitions and new ones, and the coordinator's log may be ahead of
+//! either or know of neither. A slot comes from the newest partition that had been filled, as far as its own disk goes.
+
+use anyhow::{Context, Result};
+use epochal_coordinator::Remains;
+use epochal_model::{Epoch, PartitionId, Partitioning, ReplicaSet, Slot};
+use epochal_platform::{Host, is_damage};
+use epochal_replica::Survivor;
+use std::collections::BTreeSet;
+use std::io::{Write, stdout};
+use std::path::{Path, PathBuf};
+
+/// A partition, and the slots that are taken from it.
+pub struct Source {
+    pub survivor: Survivor,
+    pub slots: BTreeSet<Slot>,
+}
+
+/// The sources, and the epoch through which they have everything.
+pub async fn choose(remains: &Remains, paths: &[PathBuf], hosts: &[Host]) -> Result<(Vec<Source>, Epoch)> {
+    let layouts = &remains.layout.partitionings;
+    let mut partitionings = BTreeSet::from_iter(layouts.iter().filter(|it| it.since.is_some()).map(|it| it.partitions));
+    let mut survivors = Vec::new();
+    for id in partitions_on_disk(paths)? {
+        let Some(survivor) = newest_copy(id, remains, paths, hosts).await? else { continue };
+        let last_owners = survivor.last_owners().await?;
+        partitionings.extend(last_owners);
+        survivors.push((id, survivor, last_owners));
+    }
+
+    let newest = *partitionings.last().context("the cluster has no partitions")?;
+    let mut missing = BTreeSet::from_iter((0..=u8::MAX).map(Slot));
+    let mut whole_through = remains.sealed;
+    let mut sources = Vec::new();
+    for (id, survivor, last_owners) in survivors.into_iter().rev() {
+        let Some(&partitions) = partitionings.iter().find(|it| it.place_of(id).is_some()) else { continue };
+        let layout = layouts.iter().find(|it| it.partitions == partitions);
+        let since = layout.and_then(|it| it.since);
+        let is_filled = last_owners >= Some(partitions) || since.is_some_and(|since| since <= survivor.epoch().next());
+        let slots =
+            BTreeSet::from_iter(missing.extract_if(.., |&slot| is_filled && partitions.partition_of(slot) == id));
+        if slots.is_empty() {
+            continue;
+        }
+        whole_through = whole_through.min(survivor.epoch());
+        if partitions != newest {
+            writeln!(stdout(), "{} stands in for newer partitions.", ReplicaSet::Partition(id))?;
+            // If the log does not tell where they ended, they were either retired long ago or ended after it.
+            let unknown_end = if partitions < remains.layout.partitions() { remains.origin } else { remains.sealed };
+            whole_through = whole_through.min(layout.and_then(|it| it.until).map_or(unknown_end, |it| Epoch(it.0 - 1)));
+        }
+        sources.push(Source { survivor, slots });
+    }
+    report_lost(newest, &missing)?;
+    sources.reverse();
+    Ok((sources, if missing.is_empty() { whole_through } else { remains.origin }))
+}
+
+fn report_lost(partitions: Partitioning, slots: &BTreeSet<Slot>) -> Result<()> {
+    for id in BTreeSet::from_iter(slots.iter().map(|&slot| partitions.partition_of(slot))) {
+        let set = ReplicaSet::Partition(id);
+        writeln!(stdout(), "{set} is whole in none of the directories, so its documents are lost.")?;
+    }
+    Ok(())
+}
+
+fn partitions_on_disk(paths: &[PathBuf]) -> Result<BTreeSet<PartitionId>> {
+    let mut ids = BTreeSet::new();
+    for path in paths {
+        for entry in path.read_dir().with_context(|| format!("reading {}", path.display()))? {
+            let name = entry?.file_name();
+            let number = name.to_str().and_then(|name| name.strip_prefix("partition-")?.parse().ok());
+            ids.extend(number.map(PartitionId));
+        }
+    }
+    Ok(ids)
+}
+
+async fn newest_copy(
+    id: PartitionId,
+    remains: &Remains,
+    paths: &[PathBuf],
+    hosts: &[Host],
+) -> Result<Option<Survivor>> {
+    let set = ReplicaSet::Partition(id);
+    let origin = remains.layout.origin_of_added(set).unwrap_or(remains.origin);
+    let mut newest: Option<(Survivor, &Path)> = None;
+    for (path, host) in paths.iter().zip(hosts).filter(|(path, _)| path.join(set.to_string()).exists()) {
+        match Survivor::open(host, id, origin).await {
+            Ok(copy) if newest.as_ref().is_none_or(|(best, _)| copy.epoch() > best.epoch()) => {
+                newest = Some((copy, path))
+            }
+            Ok(_) => {}
+            Err(error) if is_damage(&error) => writeln!(stdout(), "{set} is damaged in {}: {error}", path.display())?,
+            Err(error) => return Err(error).with_context(|| format!("reading {set} in {}", path.display())),
+        }
+    }
+    if let Some((copy, path)) = &newest {
+        writeln!(stdout(), "{set} reaches epoch {}, in {}.", copy.epoch(), path.display())?;
+    }
+    Ok(newest.map(|(copy, _)| copy))
+}

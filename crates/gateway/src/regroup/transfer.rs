@@ -1,0 +1,58 @@
+//! Has the older rows transferred to new partitions, a stride at a time.
+//!
+//! This only sets the pace. The coordinator knows what is left, and makes the switch by itself.
+
+use super::TIMEOUT;
+use crate::{Gateway, ReadOptions, Reader, deadline};
+use epochal_coordinator::{Cursor, Intent, Outcome, Stride};
+use epochal_model::{Error, Partitioning, ReplicaSet};
+use epochal_replica::Hedge;
+use epochal_replica::messages::MeasureRows;
+use futures::future::try_join_all;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// For each partition, old or new. It adds a few milliseconds to an epoch.
+const STRIDE_BYTES: usize = 512 << 10;
+const IDLE: Duration = Duration::from_millis(200);
+
+pub(super) async fn run(gateway: &Gateway) {
+    loop {
+        sleep(IDLE).await;
+        let roster = gateway.0.coordinator.roster();
+        let Some(to) = roster.layout.as_ref().and_then(|layout| layout.partitions_being_filled()) else { continue };
+        if let Err(error) = fill(gateway, to).await {
+            tracing::debug!("the transfer to {to} is put off: {error}");
+        }
+    }
+}
+
+/// Returns when nothing is left, or nothing can be transferred yet.
+async fn fill(gateway: &Gateway, to: Partitioning) -> Result<(), Error> {
+    let mut stride = None;
+    loop {
+        let began = Instant::now();
+        let outcome = gateway.0.decide(Intent::AdvanceTransfer(stride), deadline(TIMEOUT)).await?;
+        let Outcome::Untransferred(Some(from)) = outcome else { return Ok(()) };
+        let options = ReadOptions { min_epoch: None, pin: None, timeout: TIMEOUT };
+        stride = Some(gateway.read(options, |reader| measure(reader, from, to)).await?.value);
+
+        // A busy cluster takes longer over a stride, and so gets fewer.
+        let copy_rate = gateway.0.coordinator.roster().policy.copy_rate.get();
+        let allowed = Duration::from_micros(gateway.0.host.limit(STRIDE_BYTES) as u64) / copy_rate;
+        sleep_until(began + allowed.max(2 * began.elapsed())).await;
+    }
+}
+
+async fn measure(reader: Reader, from: Cursor, to: Partitioning) -> Result<Stride, Error> {
+    let old = reader.partitions()?;
+    let share = STRIDE_BYTES * usize::from(to.count.min(old.count)) / usize::from(old.count);
+    let max_bytes = reader.gateway.host.limit(share);
+    let reader = &reader;
+    let ends = old.ids().map(|partition| async move {
+        let request = MeasureRows { partition, index: from.index, epoch: reader.epoch(), from: from.seq, max_bytes };
+        reader.ask(ReplicaSet::Partition(partition), &request, Hedge::Late).await
+    });
+    let until = try_join_all(Vec::from_iter(ends)).await?.into_iter().flatten().min();
+    Ok(Stride { from, until, measured: reader.epoch() })
+}
