@@ -46,7 +46,7 @@ pub struct Options {
 /// What a new cluster's data is cut into, and where its epochs begin.
 #[derive(Clone, Copy, Default, PartialEq, clap::Args, Serialize, Deserialize)]
 pub struct Sets {
-    /// A new cluster's partitions: the most document nodes that a zone can ever use [default: enough for the first nodes, and at least 4]
+    /// Keep a new cluster at this many partitions [default: as many as suit its document nodes, as those come and go]
     #[arg(long, value_name = "N", value_parser = parse_partitions)]
     pub partitions: Option<NonZeroU16>,
     /// Keep to this many groups: the most term nodes that a zone can then use [default: their number follows the nodes']

@@ -73,7 +73,7 @@ fn a_cluster_doubles_and_shrinks_back_without_a_failed_request() {
 }
 
 #[test]
-fn a_cluster_that_outgrows_its_groups_makes_more_without_a_failed_request() {
+fn a_cluster_that_outgrows_its_partitions_and_groups_makes_more_without_a_failed_request() {
     let cluster = Cluster::start(3);
     let clients = [cluster.client(0), cluster.client(1)];
     let ledger = Ledger::create(&clients[0]);
@@ -85,9 +85,11 @@ fn a_cluster_that_outgrows_its_groups_makes_more_without_a_failed_request() {
 
     let groupings = json!([{"first": 0, "count": 4}, {"first": 4, "count": 6}]);
     let regrouped = json!({"groupings": groupings, "wanted": null, "regrouping": []});
+    let repartitioned = json!({"partitionings": groupings, "wanted": null, "repartitioning": false});
     under_load(&ledger, &clients, || {
         stdout(cluster.run(&["cluster", "add", "--nodes", "6"]));
         wait_until("there are new groups", || clients[0].get("/_epochal/status").ok()["groups"] == regrouped);
+        assert_eq!(clients[0].get("/_epochal/status").ok()["partitions"], repartitioned);
     });
     for client in (0..9).map(|node| cluster.client(node)) {
         assert_eq!(pinned(&client), hits);

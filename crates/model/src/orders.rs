@@ -10,7 +10,7 @@ use std::time::Duration;
 pub struct Size {
     /// The layout is made once this many nodes have registered.
     pub nodes: usize,
-    /// How many partitions it has for good, which is the most document nodes that a zone can use.
+    /// How many partitions it keeps. Otherwise their number follows the document nodes.
     pub partitions: Option<NonZeroU16>,
     /// How many groups it keeps. Without this, their number follows that of the term nodes.
     pub groups: Option<NonZeroU16>,

@@ -16,6 +16,22 @@ impl Simulation {
         self.write_twice_without_id(|number| key(number, number)).await;
     }
 
+    /// Sends so many requests with keys, and each of them again once something else is done.
+    pub async fn write_with_keys_before_and_after(&self, count: usize, meanwhile: impl Future<Output = ()>) {
+        let mut client = self.client();
+        let compose = |_| client.compose(|request| request.key = key(request.number, request.number));
+        let requests = Vec::from_iter((0..count).map(compose));
+        let mut send_all = async || {
+            for request in &requests {
+                let gateway = *self.dice.pick(&self.cluster.shape.gateways());
+                client.send(gateway, request).await.expect("a healthy cluster takes writes, and their retries");
+            }
+        };
+        send_all().await;
+        meanwhile.await;
+        send_all().await;
+    }
+
     /// Waits until every key has expired, and then uses the last few again. The cluster must be healthy.
     pub async fn reuse_expired_keys(&self) {
         let mut earlier = self.history.lock().requests.clone();

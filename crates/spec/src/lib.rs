@@ -9,6 +9,7 @@
 //! | `moving` | And as a replica is handed over, though some go by the old roster. |
 //! | `standstill` | Before a poison epoch, what restarts may count without it only if no client has seen it. |
 //! | `regrouping` | Every epoch that can be read is whole in the groups it is searched in, as new ones succeed the old. |
+//! | `repartitioning` | And in the partitions that own it, as new ones succeed the old. |
 //! | `freshness` | A read sees all that any client was shown before it, whichever members restart. |
 //! | `staleness` | A gateway that is cut off gives no answer that is too old. |
 //! | `catalog` | A gateway knows the indexes of the epoch that it reads. |
@@ -31,6 +32,7 @@ mod keys;
 mod moving;
 mod regrouping;
 mod rejoining;
+mod repartitioning;
 mod sealing;
 mod staleness;
 mod standstill;
