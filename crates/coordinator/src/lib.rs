@@ -24,8 +24,8 @@ pub use client::{Client, Unanswered};
 pub use epochal_consensus::Config as Seat;
 pub use messages::{Overview, ReadWatermark, Receipt, Report, Watermark};
 pub use proposal::{
-    Allotment, Batch, Cursor, Decision, Founding, Incarnation, Intent, Joined, Outcome, PROPOSAL_LIFE, Proposal,
-    ProposalId, RESULTS, Repeat, Sealed, SealedBatch, Share, Stride, Transfer, Verdict,
+    Allotment, Batch, Decision, Founding, Incarnation, Intent, Joined, Outcome, PROPOSAL_LIFE, Proposal, ProposalId,
+    RESULTS, Repeat, Sealed, SealedBatch, Share, Stride, Transfer, Verdict,
 };
 pub use roster::{Move, Roster, SpaceReport};
 pub use salvage::Remains;

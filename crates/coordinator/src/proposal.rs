@@ -88,20 +88,13 @@ pub enum Intent {
     AdvanceTransfer(Option<Stride>),
 }
 
-/// The first version of an index that has not been transferred to the new partitions.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Cursor {
-    /// The index.
-    pub index: IndexId,
-    /// The version.
-    pub seq: Seq,
-}
-
 /// As many older rows as one epoch should transfer.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Stride {
-    /// Where they begin.
-    pub from: Cursor,
+    /// Their index.
+    pub index: IndexId,
+    /// Its cursor.
+    pub from: Seq,
     /// The seq after them, unless they are all that the index has left.
     pub until: Option<Seq>,
     /// The epoch at which their size was measured.
@@ -185,8 +178,8 @@ pub enum Outcome {
     Opened(Pin),
     /// Whether each pin was open.
     Closed(Vec<bool>),
-    /// Where the next [`Stride`] is to begin, if one is wanted now.
-    Untransferred(Option<Cursor>),
+    /// The index in which the next [`Stride`] is wanted, if one is now, with the seqs from its cursor to its newest.
+    Untransferred(Option<(IndexId, Range<Seq>)>),
 }
 
 /// Why a request with an idempotency key was left out.

@@ -45,6 +45,7 @@ struct Change {
     began: f64,
     ended: f64,
     nodes: usize,
+    partitions: u16,
     groups: u16,
     /// The least and the most that a node holds, over the mean.
     shares: [f64; 2],
@@ -63,8 +64,10 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
     let changes = played?;
 
     let verdicts = &mut stage.verdicts;
-    for &Change { began, ended, nodes, groups, shares: [least, most] } in &changes {
-        let times = format!("came to {nodes} nodes and {groups} groups from {began:.0} to {ended:.0} s");
+    for &Change { began, ended, nodes, partitions, groups, shares: [least, most] } in &changes {
+        let times = format!(
+            "came to {nodes} nodes, {partitions} partitions and {groups} groups from {began:.0} to {ended:.0} s"
+        );
         verdicts.expect(ended < end.as_secs_f64() - 1.0, times);
         let is_even = 1.0 - least <= MAX_UNEVENNESS && most - 1.0 <= MAX_UNEVENNESS;
         verdicts.expect(is_even, format!("each node held {least:.2} to {most:.2} times the mean"));
@@ -88,12 +91,13 @@ fn grow_and_shrink(cluster: &Cluster, options: &Options, start: Instant, end: In
         let status =
             cluster.command()?.args(arguments).arg("--dir").arg(&cluster.dir).stdout(Stdio::null()).status()?;
         ensure!(status.success(), "`epochal cluster {}` failed", arguments.join(" "));
-        let groups = shares::await_groups(&gateway, end)?;
+        let sets = shares::await_sets(&gateway, end)?;
         let ended = start.elapsed().as_secs_f64();
         sleep(FLUSHED);
         let nodes = Cluster::open(&cluster.dir)?.nodes;
-        let shares = shares::extremes(&gateway, groups, &Vec::from_iter(nodes.iter().map(|it| it.name.as_str())))?;
-        Ok(Change { began, ended, nodes: nodes.len(), groups: groups.count, shares })
+        let shares = shares::extremes(&gateway, sets, &Vec::from_iter(nodes.iter().map(|it| it.name.as_str())))?;
+        let [partitions, groups] = sets.map(|sets| sets.count);
+        Ok(Change { began, ended, nodes: nodes.len(), partitions, groups, shares })
     };
     let first = cluster.nodes.len();
     let largest = options.grow_to.unwrap_or(2 * first);

@@ -6,7 +6,7 @@
 //! says, nothing is left out.
 
 use super::State;
-use crate::proposal::{Allotment, Cursor, Outcome, RESULTS, Stride, Transfer};
+use crate::proposal::{Allotment, Outcome, RESULTS, Stride, Transfer};
 use epochal_model::{Epoch, Error, ErrorKind, IndexId, Partitioning, PartitioningLayout, Seq};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,17 +47,17 @@ impl State {
         let Some(Repartitioning { cursors, moved, .. }) = &mut self.repartitioning else {
             return Outcome::Untransferred(None);
         };
+        let next_seq = |index| self.next_seqs.get(&index).copied().unwrap_or(0);
         // What has been written since a stride was measured comes on top, so that must not be much.
-        let is_usable = |it: &Stride| cursors.get(&it.from.index) == Some(&it.from.seq) && it.measured >= self.horizon;
-        if let Some(Stride { from: Cursor { index, seq }, until, .. }) = stride.filter(is_usable) {
-            moved.entry(index).or_insert(seq);
-            let next_seq = self.next_seqs.get(&index).copied().unwrap_or(0);
-            match until.filter(|&until| until < next_seq) {
-                Some(until) => cursors.insert(index, until.max(seq)),
+        let is_usable = |it: &Stride| cursors.get(&it.index) == Some(&it.from) && it.measured >= self.horizon;
+        if let Some(Stride { index, from, until, .. }) = stride.filter(is_usable) {
+            moved.entry(index).or_insert(from);
+            match until.filter(|&until| until < next_seq(index)) {
+                Some(until) => cursors.insert(index, until.max(from)),
                 None => cursors.remove(&index),
             };
         }
-        Outcome::Untransferred(cursors.first_key_value().map(|(&index, &seq)| Cursor { index, seq }))
+        Outcome::Untransferred(cursors.first_key_value().map(|(&index, &cursor)| (index, cursor..next_seq(index))))
     }
 
     /// What the epoch being sealed transfers, given the seqs that it has allotted. If that is all that was left, the next
