@@ -89,14 +89,14 @@ impl PackedFrequencies {
         PackedFrequencies(bytes.into())
     }
 
-    /// Those of so many candidates.
-    pub fn unpack(&self, len: usize) -> Result<Vec<u32>, Error> {
+    /// Appends those of so many candidates.
+    pub fn unpack(&self, len: usize, out: &mut Vec<u32>) -> Result<(), Error> {
         let mut bytes = &self.0[..];
-        let mut blocks = vec![[0; BLOCK]; len.div_ceil(BLOCK)];
-        blocks.iter_mut().try_for_each(|block| unpack(&mut bytes, block))?;
-        let mut frequencies = blocks.into_flattened();
-        frequencies.truncate(len);
-        Ok(frequencies)
+        let start = out.len();
+        out.resize(start + len.next_multiple_of(BLOCK), 0);
+        out[start..].as_chunks_mut().0.iter_mut().try_for_each(|block| unpack(&mut bytes, block))?;
+        out.truncate(start + len);
+        Ok(())
     }
 }
 
@@ -137,7 +137,9 @@ mod tests {
         ) {
             seqs.sort_unstable();
             let frequencies: Vec<u32> = seqs.iter().map(|&seq| seq as u32).collect();
-            prop_assert_eq!(PackedFrequencies::new(&frequencies).unpack(seqs.len()), Ok(frequencies));
+            let mut unpacked = Vec::new();
+            prop_assert_eq!(PackedFrequencies::new(&frequencies).unpack(seqs.len(), &mut unpacked), Ok(()));
+            prop_assert_eq!(unpacked, frequencies);
             prop_assert_eq!(PackedSeqs::new(&seqs).unpack(), Ok(seqs));
         }
     }

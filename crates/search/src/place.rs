@@ -43,6 +43,26 @@ impl Place {
         groups
     }
 
+    /// Gives each of its [`groups`](Self::groups) the seqs that it could have. If there are several, it also tells which of
+    /// them got each seq.
+    pub fn deal_out(&self, seqs: Vec<Seq>) -> (Vec<(GroupId, Vec<Seq>)>, Vec<u16>) {
+        let groups = self.groups();
+        if let [only] = groups[..] {
+            return (vec![(only, seqs)], Vec::new());
+        }
+        let mut shares: Vec<_> = groups.iter().map(|&group| (group, Vec::new())).collect();
+        let pieces = seqs.into_iter().filter(|_| !groups.is_empty()).map(|seq| {
+            // A seq from before every placement is in no piece, as any group will say.
+            let group = self.group_at(seq).unwrap_or(groups[0]);
+            // Pieces are few, and which one has a seq cannot be predicted, so this counts and does not branch.
+            let piece = groups.iter().filter(|&&other| other < group).count();
+            shares[piece].1.push(seq);
+            piece as u16
+        });
+        let pieces = pieces.collect();
+        (shares, pieces)
+    }
+
     /// The group that has a version's posting, if the version is in the list.
     #[inline]
     pub fn group_at(&self, seq: Seq) -> Option<GroupId> {

@@ -78,11 +78,14 @@ pub enum Request {
         budget: u32,
     },
     Pass(Box<Pass>),
-    /// Which of some versions each of these lists has, dead or alive.
-    Probe {
-        lists: Vec<ProbedList>,
-        seqs: PackedSeqs,
-    },
+    Probe(Vec<Probe>),
+}
+
+/// Asks which of some versions each of some lists has, dead or alive.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    pub lists: Vec<ProbedList>,
+    pub seqs: PackedSeqs,
 }
 
 impl Request {
@@ -91,7 +94,9 @@ impl Request {
             Request::Measure { lists, .. } => Box::new(lists.iter().flat_map(|(_, terms)| terms)),
             Request::Expand { .. } => Box::new([].into_iter()),
             Request::Pass(pass) => Box::new(pass.lists.iter().flat_map(|list| &list.terms)),
-            Request::Probe { lists, .. } => Box::new(lists.iter().flat_map(|list| &list.terms)),
+            Request::Probe(probes) => {
+                Box::new(probes.iter().flat_map(|probe| &probe.lists).flat_map(|list| &list.terms))
+            }
         }
     }
 }
@@ -110,7 +115,7 @@ pub enum Reply {
     /// The driver is longer than [`Pass::max_postings`], so nothing was done but to measure the group's lists.
     Declined(Vec<ListStatistics>),
     Probed {
-        /// For each list, in order.
+        /// For each list of each probe, in order.
         frequencies: Vec<PackedFrequencies>,
         statistics: Vec<ListStatistics>,
     },

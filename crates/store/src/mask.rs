@@ -85,7 +85,7 @@ impl Masks {
     }
 
     /// Those of its postings that pass, given whether each does, in order.
-    pub(crate) fn filter(&self, mut passes: impl Iterator<Item = bool>) -> Masks {
+    pub fn filter(&self, mut passes: impl Iterator<Item = bool>) -> Masks {
         let mut passing = Masks::NONE;
         for (block, mask) in self.blocks() {
             for (mut word, start) in [(mask as u64, 0), ((mask >> 64) as u64, 64)] {

@@ -3,6 +3,7 @@
 mod candidates;
 mod collect;
 mod columns;
+mod deferred;
 mod dictionary;
 mod evaluate;
 mod pass;
@@ -39,7 +40,7 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, step: &Step, peers: &im
         Request::Expand { from, to, near, budget } => {
             dictionary::expand(snapshot, from, to, near.as_ref(), *budget as usize)
         }
-        Request::Probe { lists, seqs } => probe::answer(snapshot, group, lists, &seqs.unpack()?),
+        Request::Probe(probes) => probe::answer(snapshot, group, probes)?,
         // Its state is large, and the other steps should not have to make room for it.
         Request::Pass(pass) => Box::pin(pass::answer(snapshot, group, pass, peers)).await?,
     }))

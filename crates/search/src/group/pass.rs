@@ -5,7 +5,7 @@
 //! 1. While the count is short of its limit, the *counting scan* goes on from the newest postings towards the oldest, until
 //!    it has enough candidates that their matches should reach the limit. These are ranked too.
 //! 2. The *ranking scan* covers all older postings, and *nominates* those with the highest upper bounds.
-//! 3. Both kinds of candidates are probed for together.
+//! 3. Both kinds of candidates are probed for together. Most of the first kind stay in [their superblocks](super::deferred).
 //!
 //! The top k are final once their threshold is at least the bound of every candidate that was not nominated. Otherwise the
 //! next round nominates more, and the one after it all that are competitive. Candidates that need no probe go straight to
@@ -13,6 +13,7 @@
 
 use super::candidates::{Candidates, Frequency, Values, places_where};
 use super::collect::{Collector, Counters, KthBest, Memory, TopK, is_foregone};
+use super::deferred::Deferred;
 use super::evaluate::{self, Truth};
 use super::prefilter::{ListTest, Presence};
 use super::probe::ListReader;
@@ -102,7 +103,7 @@ pub struct Execution<'a, P> {
     pub driver: usize,
     pub reader: &'a ListReader<'a>,
     /// The other lists that are whole in this group, by their places. They are probed at once.
-    local_lists: Vec<(usize, ListReader<'a>)>,
+    pub local_lists: Vec<(usize, ListReader<'a>)>,
     by: &'a SortKey,
     /// Whether some clause that names a list reads a column too.
     lists_need_rows: bool,
@@ -114,7 +115,9 @@ pub struct Execution<'a, P> {
     pub top_k: TopK<'a>,
     /// From the counting scan, and waiting for probes.
     pub sample: Vec<(Purpose, Candidates<'a>)>,
-    /// How many candidates those are, and how many of them are to be counted.
+    /// Likewise, the superblocks that it has put aside. The newest comes first.
+    pub deferred: Vec<Deferred<'a>>,
+    /// How many candidates and postings those are, and how many of them are to be counted.
     pub sample_len: usize,
     pub uncounted: usize,
     /// Likewise from the ranking scan.
@@ -158,6 +161,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             counters: Counters::new(snapshot, pass, !pass.lists[driver].is_disjoint, memory),
             top_k,
             sample: Vec::new(),
+            deferred: Vec::new(),
             sample_len: 0,
             uncounted: 0,
             nominees: KthBest::new(0, by, &pass.goal.sort, None),
@@ -235,6 +239,10 @@ impl<'a, P: Peers> Execution<'a, P> {
         if score.is_weighed() {
             self.pruner.set_score(self.pass, score, &self.presence);
         }
+    }
+
+    pub fn is_scored(&self) -> bool {
+        self.score.is_some()
     }
 
     pub fn is_weighed(&self) -> bool {

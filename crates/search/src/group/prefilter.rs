@@ -25,6 +25,7 @@ pub struct ListTest {
     /// Among the pass's lists.
     pub place: usize,
     pub id: ListId,
+    pub is_scored: bool,
     mark: Option<Mark>,
     /// One for each of its terms, if signatures cover them.
     terms: SmallVec<[Signature; 1]>,
@@ -33,26 +34,28 @@ pub struct ListTest {
 }
 
 impl ListTest {
-    /// For those of a pass's lists that its driver's postings tell anything of.
+    /// For a pass's other lists. If they are too many, it is only for some that its driver's postings tell of.
     pub fn all(pass: &Pass) -> Vec<ListTest> {
         let others = pass.lists.iter().enumerate().filter(|(_, list)| list.id != pass.driver);
-        others.filter_map(|(place, list)| ListTest::new(place, list)).take(MAX_TESTED_LISTS).collect()
+        let are_few = pass.lists.len() <= 1 + MAX_TESTED_LISTS;
+        let tests = others.map(|(place, list)| ListTest::new(place, list));
+        tests.filter(|test| are_few || test.mark.is_some() || !test.terms.is_empty()).take(MAX_TESTED_LISTS).collect()
     }
 
-    fn new(place: usize, list: &List) -> Option<ListTest> {
+    fn new(place: usize, list: &List) -> ListTest {
         let terms = if list.is_in_signature && list.terms.len() <= MAX_TESTED_TERMS { &list.terms[..] } else { &[] };
         let repeated = match terms {
             [word] if list.is_scored => Some(Signature::of_repeated(word.as_bytes())),
             _ => None,
         };
         let terms: SmallVec<_> = terms.iter().map(|term| Signature::of_term(term.as_bytes())).collect();
-        let is_useful = list.mark.is_some() || !terms.is_empty();
-        is_useful.then_some(ListTest { place, id: list.id, mark: list.mark, terms, repeated })
+        ListTest { place, id: list.id, is_scored: list.is_scored, mark: list.mark, terms, repeated }
     }
 
     fn presence(&self, superblock: &mut Superblock, wanted: Masks) -> Verdict {
         match self.mark {
             Some(mark) => Verdict::exactly(superblock.marked(mark, wanted)),
+            None if self.terms.is_empty() => Verdict::at_most(wanted),
             None => {
                 let passing = self.terms.iter().map(|&term| superblock.signed_with(term, wanted));
                 Verdict::at_most(passing.fold(Masks::NONE, |any, passing| any | passing))
@@ -62,20 +65,40 @@ impl ListTest {
 }
 
 /// What is known of which lists one superblock's postings are in, so that no posting is tested twice.
+#[derive(Clone)]
 pub struct Presence<'t> {
     pub tests: &'t [ListTest],
     /// For each test, the postings that have been tested, and the outcome.
     verdicts: Vec<Option<(Masks, Verdict)>>,
+    /// The scored lists that have been probed: each one's test, the postings that were asked about, and their frequencies.
+    probed: Vec<(usize, Masks, Vec<u32>)>,
 }
 
 impl<'t> Presence<'t> {
     pub fn new(tests: &'t [ListTest]) -> Presence<'t> {
-        Presence { tests, verdicts: vec![None; tests.len()] }
+        Presence { tests, verdicts: vec![None; tests.len()], probed: Vec::new() }
     }
 
     /// Before another superblock.
     pub fn forget(&mut self) {
         self.verdicts.iter_mut().for_each(|verdict| *verdict = None);
+        self.probed.clear();
+    }
+
+    /// Takes in the frequencies that a probe has found in a test's list. The postings must have been tested.
+    pub fn learn(&mut self, test: usize, asked: Masks, frequencies: &[u32]) {
+        let Some((_, known)) = self.verdicts[test].as_mut().filter(|_| !asked.is_empty()) else { return };
+        let present = asked.filter(frequencies.iter().map(|&frequency| frequency > 0));
+        *known =
+            Verdict { certain: known.certain | present, possible: (known.possible - asked) | known.certain | present };
+        if self.tests[test].is_scored {
+            self.probed.push((test, asked, frequencies.to_vec()));
+        }
+    }
+
+    /// Whether a scored list has been probed for some postings.
+    pub fn is_probed(&self, test: usize) -> bool {
+        self.probed.iter().any(|(probed, ..)| *probed == test)
     }
 
     pub fn of(&mut self, test: usize, superblock: &mut Superblock, wanted: Masks) -> Verdict {
@@ -99,10 +122,12 @@ impl<'t> Presence<'t> {
     ) {
         for (number, test) in self.tests.iter().enumerate() {
             let Verdict { certain, possible } = self.of(number, superblock, wanted);
-            let repeating = test.repeated.map_or(possible, |repeated| superblock.signed_with(repeated, possible));
+            let probed = self.probed.iter().find(|(probed, ..)| *probed == number);
+            let unprobed = probed.map_or(possible, |&(_, asked, _)| possible - asked);
+            let repeating = test.repeated.map_or(unprobed, |repeated| superblock.signed_with(repeated, unprobed));
             let unbounded = match test.repeated {
                 Some(_) => superblock.signed_with(Signature::REPEATS_OFTEN, repeating),
-                None => possible,
+                None => unprobed,
             };
             let frequencies = &mut frequencies[test.place];
             if certain.is_empty() && unbounded == wanted && *frequencies == Values::Same(Frequency::UNKNOWN) {
@@ -114,6 +139,13 @@ impl<'t> Presence<'t> {
             certain.each_among(&wanted, |place| appended[place].min = 1);
             repeating.each_among(&wanted, |place| appended[place].max = 2);
             unbounded.each_among(&wanted, |place| appended[place].max = u32::MAX);
+            if let Some((_, asked, found)) = probed {
+                let mut exact = Vec::new();
+                (possible & *asked).each_among(asked, |place| exact.push(Frequency::exactly(found[place])));
+                let mut exact = exact.into_iter();
+                (possible & *asked)
+                    .each_among(&wanted, |place| appended[place] = exact.next().expect("each was asked about"));
+            }
         }
     }
 }
@@ -152,21 +184,28 @@ impl<'a> Prefilter<'a> {
 
     pub fn apply(&self, superblock: &mut Superblock<'a>, presence: &mut Presence, wanted: Masks) -> Prefiltered {
         // Signatures go first, since they take the fewest bytes and rule out the most.
-        let mut narrow = |tests: &[Test<'a>], wanted: Masks| {
-            let mut all = Verdict::exactly(wanted);
-            for test in tests {
-                if all.possible.is_empty() {
-                    break;
-                }
-                let Verdict { certain, possible } = test.apply(superblock, presence, all.possible);
-                all = Verdict { certain: all.certain & certain, possible };
-            }
-            all
-        };
-        let by_lists = narrow(&self.with_lists, wanted);
-        let Verdict { certain: filtered, possible } = narrow(&self.filters, by_lists.possible);
+        let by_lists = self.apply_lists(superblock, presence, wanted);
+        let Verdict { certain: filtered, possible } = narrow(&self.filters, superblock, presence, by_lists.possible);
         Prefiltered { matching: Verdict { certain: by_lists.certain & filtered, possible }, filtered }
     }
+
+    /// Tests only the clauses that name some list.
+    pub fn apply_lists(&self, superblock: &mut Superblock<'a>, presence: &mut Presence, wanted: Masks) -> Verdict {
+        narrow(&self.with_lists, superblock, presence, wanted)
+    }
+}
+
+/// Applies tests that must all pass, each to the postings that the earlier ones have left.
+fn narrow<'a>(tests: &[Test<'a>], superblock: &mut Superblock<'a>, presence: &mut Presence, wanted: Masks) -> Verdict {
+    let mut all = Verdict::exactly(wanted);
+    for test in tests {
+        if all.possible.is_empty() {
+            break;
+        }
+        let Verdict { certain, possible } = test.apply(superblock, presence, all.possible);
+        all = Verdict { certain: all.certain & certain, possible };
+    }
+    all
 }
 
 impl<'a> Test<'a> {

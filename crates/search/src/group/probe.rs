@@ -1,9 +1,10 @@
 //! Looks candidates up in a list.
 
 use super::dictionary;
+use crate::condition::ListId;
 use crate::packing::PackedFrequencies;
-use crate::step::{ProbedList, Reply};
-use epochal_model::{GroupId, Seq};
+use crate::step::{Probe, ProbedList, Reply};
+use epochal_model::{Error, GroupId, Seq};
 use epochal_store::{Part, Postings, Snapshot};
 
 /// A list's postings in a snapshot.
@@ -23,25 +24,51 @@ impl<'a> ListReader<'a> {
 
     /// The frequency of each of some ascending seqs, dead or alive. It is at most 1 unless the list is scored.
     pub fn probe(&self, seqs: &[Seq]) -> Vec<u32> {
-        let (Some(&first), Some(&last)) = (seqs.first(), seqs.last()) else { return Vec::new() };
-        let reached = self.postings.iter().filter(|(part, _)| part.seqs().start <= last && first < part.seqs().end);
-        reached.clone().for_each(|(_, postings)| postings.prefetch());
-        if self.is_scored {
-            let mut frequencies = vec![0; seqs.len()];
-            reached.for_each(|(_, postings)| postings.probe(seqs, &mut frequencies));
-            return frequencies;
+        if !self.is_scored {
+            return self.contains(seqs).into_iter().map(u32::from).collect();
         }
+        let mut frequencies = vec![0; seqs.len()];
+        self.reached_by(seqs).for_each(|postings| postings.probe(seqs, &mut frequencies));
+        frequencies
+    }
+
+    /// Whether each is in the list.
+    fn contains(&self, seqs: &[Seq]) -> Vec<bool> {
         let mut are_present = vec![false; seqs.len()];
-        reached.for_each(|(_, postings)| postings.contains(seqs, &mut are_present));
-        are_present.into_iter().map(u32::from).collect()
+        self.reached_by(seqs).for_each(|postings| postings.contains(seqs, &mut are_present));
+        are_present
+    }
+
+    /// The postings that may have some of the seqs. It starts loading them.
+    fn reached_by(&self, seqs: &[Seq]) -> impl Iterator<Item = &Postings<'a>> {
+        let ends = seqs.first().copied().zip(seqs.last().copied());
+        let is_reached =
+            move |part: &Part| ends.is_some_and(|(first, last)| part.seqs().start <= last && first < part.seqs().end);
+        let reached = self.postings.iter().filter(move |(part, _)| is_reached(part)).map(|(_, postings)| postings);
+        reached.clone().for_each(Postings::prefetch);
+        reached
     }
 }
 
-pub fn answer(snapshot: &Snapshot, group: GroupId, lists: &[ProbedList], seqs: &[Seq]) -> Reply {
-    let probe = |list| PackedFrequencies::new(&ListReader::new(snapshot, list).probe(seqs));
-    let measure = |list: &ProbedList| dictionary::measure(snapshot, group, list.id, &list.terms);
-    Reply::Probed {
-        frequencies: lists.iter().map(probe).collect(),
-        statistics: lists.iter().filter(|list| list.measure).map(measure).collect(),
+pub fn answer(snapshot: &Snapshot, group: GroupId, probes: &[Probe]) -> Result<Reply, Error> {
+    let mut frequencies = Vec::new();
+    let mut statistics = Vec::new();
+    // Several probes may name a list, and to find its postings costs as much as to look up dozens of seqs.
+    let mut readers: Vec<(ListId, ListReader)> = Vec::new();
+    for Probe { lists, seqs } in probes {
+        let seqs = seqs.unpack()?;
+        for list in lists {
+            let found = match readers.iter().position(|(id, _)| *id == list.id) {
+                _ if seqs.is_empty() => Vec::new(),
+                Some(known) => readers[known].1.probe(&seqs),
+                None => {
+                    readers.push((list.id, ListReader::new(snapshot, list)));
+                    readers[readers.len() - 1].1.probe(&seqs)
+                }
+            };
+            frequencies.push(PackedFrequencies::new(&found));
+            statistics.extend(list.measure.then(|| dictionary::measure(snapshot, group, list.id, &list.terms)));
+        }
     }
+    Ok(Reply::Probed { frequencies, statistics })
 }

@@ -23,6 +23,8 @@ const MIN_RANKED_BATCH: usize = 64;
 const LIVE_SHARE: f64 = 0.8;
 /// With more lists than this, a round holds fewer candidates, since each has a frequency for every list.
 const FEW_LISTS: usize = 4;
+/// A superblock that waits for probes takes about as much memory as so many candidates.
+const CANDIDATES_PER_DEFERRED: usize = 128;
 
 /// How far the counting scan has come. All that is newer has been counted and ranked, or is in the sample.
 #[derive(Clone, Copy, Default)]
@@ -40,12 +42,14 @@ impl Cursor {
 }
 
 /// One term's postings in one part, ready to be scanned.
-struct Source<'a> {
+pub struct Source<'a> {
+    /// Among the [`ListReader`]'s postings.
+    pub place: usize,
     part: Part<'a>,
     postings: Postings<'a>,
     /// The blocks that are to be scanned.
     blocks: Range<usize>,
-    superblock: Superblock<'a>,
+    pub superblock: Superblock<'a>,
     prefilter: Option<Prefilter<'a>>,
 }
 
@@ -60,7 +64,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         while !cursor.is_at_end(self.reader) && missing(self) > 0.0 {
             let mut source = self.source(*cursor);
             while !source.blocks.is_empty() && missing(self) > 0.0 {
-                if self.sample_len >= self.round_candidates() {
+                if self.sample_len + self.deferred.len() * CANDIDATES_PER_DEFERRED >= self.round_candidates() {
                     return true;
                 }
                 source.blocks.end = self.count_superblock(&mut source, missing(self), match_rate);
@@ -92,6 +96,20 @@ impl<'a, P: Peers> Execution<'a, P> {
         certain.0[..taken - first].fill(0);
         possible.0[..taken - first].fill(0);
 
+        let mut prefiltered = Prefiltered { matching: Verdict { certain, possible }, filtered };
+        if self.can_defer() {
+            prefiltered = self.defer(source, prefiltered);
+        }
+        self.count_and_rank(source, prefiltered);
+        taken
+    }
+
+    /// Takes those of a superblock's postings that are certain to match, and makes candidates of the others.
+    pub fn count_and_rank(&mut self, source: &mut Source<'a>, prefiltered: Prefiltered) {
+        let Prefiltered { matching: Verdict { certain, possible }, filtered } = prefiltered;
+        if possible.is_empty() {
+            return;
+        }
         self.count(source, certain);
         if self.pass.goal.depth > 0 {
             let mut candidates = self.no_candidates(source.part);
@@ -101,7 +119,6 @@ impl<'a, P: Peers> Execution<'a, P> {
         let mut candidates = self.no_candidates(source.part);
         self.append(source, possible - certain, filtered, Purpose::Count, &mut candidates);
         self.refine(candidates, Purpose::Count);
-        taken
     }
 
     /// Counts postings that are sure to match if they are alive.
@@ -208,6 +225,10 @@ impl<'a, P: Peers> Execution<'a, P> {
         self.rank(source, matching.possible, filtered, Purpose::Nominate, out);
     }
 
+    pub fn whole_source(&self, place: usize) -> Source<'a> {
+        self.source(Cursor { postings: place, block: None })
+    }
+
     fn source(&self, cursor: Cursor) -> Source<'a> {
         let (part, postings) = self.reader.postings[cursor.postings];
         let field = self.pass.lists[self.driver].terms.first().and_then(|term| Term::field_of(term.as_bytes()));
@@ -218,7 +239,8 @@ impl<'a, P: Peers> Execution<'a, P> {
             None => postings.blocks().min(postings.seek(seqs.end) + 1),
         };
         let blocks = postings.seek(seqs.start).min(end)..end;
-        Source { part, postings, blocks, superblock: Superblock::new(part, postings, field), prefilter: None }
+        let superblock = Superblock::new(part, postings, field);
+        Source { place: cursor.postings, part, postings, blocks, superblock, prefilter: None }
     }
 
     /// Turns to the superblock that has the last of some blocks, and gives their postings in it.
@@ -237,6 +259,15 @@ impl<'a, P: Peers> Execution<'a, P> {
         let prefilter =
             source.prefilter.get_or_insert_with(|| Prefilter::new(&self.pass.condition, tests, source.part));
         prefilter.apply(&mut source.superblock, &mut self.presence, wanted)
+    }
+
+    /// For postings that have passed it before, now that probes have told more of them.
+    pub fn prefilter_again(&mut self, source: &mut Source<'a>, postings: Masks, filtered: Masks) -> Prefiltered {
+        let tests = self.presence.tests;
+        let prefilter =
+            source.prefilter.get_or_insert_with(|| Prefilter::new(&self.pass.condition, tests, source.part));
+        let Verdict { certain, possible } = prefilter.apply_lists(&mut source.superblock, &mut self.presence, postings);
+        Prefiltered { matching: Verdict { certain: certain & filtered, possible }, filtered }
     }
 
     fn no_candidates(&self, part: Part<'a>) -> Candidates<'a> {

@@ -5,21 +5,42 @@ use super::evaluate::Truth;
 use super::pass::{Execution, Purpose};
 use super::{Peers, probe};
 use crate::packing::PackedSeqs;
-use crate::step::{List, ProbedList, Reply, Request, Step, unexpected};
-use epochal_model::{Error, GroupId, Seq};
+use crate::step::{List, Probe, ProbedList, Reply, Request, Step, unexpected};
+use epochal_model::{Error, ErrorKind, GroupId, Seq};
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
 
-/// What one group is to be asked.
+/// Asks one group about some ascending seqs, however many.
+pub struct Question {
+    pub group: GroupId,
+    /// By their places in the pass.
+    pub lists: Vec<usize>,
+    pub seqs: Vec<Seq>,
+}
+
+/// For each list of a [`Question`], the frequency of each seq.
+pub type Answers = Vec<Vec<u32>>;
+
+/// The probes of one step.
 #[derive(Default)]
-struct Questions {
+struct Parcel {
+    probes: Vec<Probe>,
+    /// For each, the place of the question that it is a share of, and how many seqs it has. A probe that is only for
+    /// statistics has none of these.
+    shares: Vec<(usize, usize)>,
+    seqs: usize,
+}
+
+/// The candidates that one group is to be asked about.
+#[derive(Default)]
+struct Addresses {
     /// By their places in the pass.
     lists: Vec<usize>,
     /// Ascending by seq.
     candidates: Vec<Address>,
 }
 
-impl Questions {
+impl Addresses {
     fn add(&mut self, list: usize, candidates: Vec<Address>) {
         self.lists.push(list);
         if self.candidates.is_empty() {
@@ -47,18 +68,37 @@ struct Address {
 }
 
 impl<'a, P: Peers> Execution<'a, P> {
+    /// Decides all the candidates and superblocks that wait for probes.
     pub async fn verify(&mut self) -> Result<(), Error> {
         // The nominees go first, since they raise the threshold most.
         let nominees = self.nominees.take(self.top_k.threshold()).into_iter().map(|batch| (Purpose::Nominate, batch));
         let (purposes, mut batches): (Vec<_>, Vec<_>) = nominees.chain(std::mem::take(&mut self.sample)).unzip();
+        let deferred = std::mem::take(&mut self.deferred);
         self.sample_len = 0;
         self.uncounted = 0;
-        if batches.is_empty() {
+        if batches.is_empty() && deferred.is_empty() {
             return Ok(());
         }
-        self.probe(&mut batches).await?;
+
+        let addresses = self.addresses(&batches);
+        let question = |(&group, Addresses { lists, candidates }): (&GroupId, &Addresses)| Question {
+            group,
+            lists: lists.clone(),
+            seqs: candidates.iter().map(|address| address.seq).collect(),
+        };
+        let mut questions = addresses.iter().map(question).collect();
+        let routes = self.ask_about(&deferred, &mut questions);
+        let mut answers = self.ask(&questions).await?;
         if !self.is_weighed() {
             self.weigh();
+        }
+
+        for list in batches.iter_mut().flat_map(|batch| &mut batch.frequencies) {
+            // What no group raises is as low as it can be.
+            list.update(|frequency| frequency.max = frequency.min);
+        }
+        for (Addresses { lists, candidates }, answers) in addresses.values().zip(&answers) {
+            lists.iter().zip(answers).for_each(|(&list, found)| raise(&mut batches, list, candidates, found));
         }
         for (purpose, mut batch) in purposes.into_iter().zip(batches) {
             batch.retain(&self.truths(&batch).map(|truth| truth == Truth::Yes));
@@ -66,54 +106,70 @@ impl<'a, P: Peers> Execution<'a, P> {
             self.collect(batch, purpose);
             self.pause_if_due().await;
         }
-        Ok(())
+        self.resume(deferred, &routes, &mut answers).await;
+        match self.sample.is_empty() {
+            true => Ok(()),
+            false => Err(ErrorKind::IllegalArgument.because("a pass lacks a list that its condition names")),
+        }
     }
 
-    /// Makes every frequency of the candidates exact, and has the statistics of all scored lists fetched.
-    async fn probe(&mut self, batches: &mut [Candidates<'a>]) -> Result<(), Error> {
-        let questions = self.questions(batches);
-        let max_len = self.pass.limits.probe_candidates.max(1) as usize;
-        let mut probes = Vec::new();
-        for (&group, Questions { lists, candidates }) in &questions {
-            // A group that is asked only for statistics gets a probe without candidates.
-            let shares = candidates.chunks(max_len).chain(candidates.is_empty().then_some(&[][..]));
-            probes.extend(shares.enumerate().map(|(number, share)| (group, &lists[..], share, number == 0)));
-        }
-        let asked = probes.iter().map(|&(group, lists, share, is_first)| {
-            let list = |&place: &usize| {
-                let list = &self.pass.lists[place];
-                ProbedList { measure: is_first && self.lacks_statistics(list, group), ..list.probed.clone() }
-            };
-            let seqs: Vec<Seq> = share.iter().map(|address| address.seq).collect();
-            ask(self, group, lists.iter().map(list).collect(), seqs)
-        });
-        let replies = try_join_all(asked.collect::<Vec<_>>()).await?;
+    /// Has the questions answered, and the statistics of all scored lists fetched.
+    async fn ask(&mut self, questions: &[Question]) -> Result<Vec<Answers>, Error> {
+        let mut parcels = self.parcels(questions);
+        let steps = parcels.iter_mut().map(|(group, parcel)| send(self, *group, std::mem::take(&mut parcel.probes)));
+        let replies = try_join_all(steps.collect::<Vec<_>>()).await?;
 
-        for list in batches.iter_mut().flat_map(|batch| &mut batch.frequencies) {
-            // What no group raises is as low as it can be.
-            list.update(|frequency| frequency.max = frequency.min);
-        }
-        for (&(group, lists, share, _), reply) in probes.iter().zip(replies) {
+        let mut answers: Vec<Answers> = questions.iter().map(|it| vec![Vec::new(); it.lists.len()]).collect();
+        for (&(group, ref parcel), reply) in parcels.iter().zip(replies) {
             let Reply::Probed { frequencies, statistics } = reply else { return Err(unexpected(group)) };
-            if frequencies.len() != lists.len() {
-                return Err(unexpected(group));
-            }
             self.results.statistics.extend(statistics);
-            for (&list, frequencies) in lists.iter().zip(frequencies) {
-                raise(batches, list, share, &frequencies.unpack(share.len())?);
-                self.results.cost.work.push((self.pass.lists[list].id, group, share.len() as u64));
+            let mut frequencies = frequencies.iter();
+            for &(question, len) in &parcel.shares {
+                for (&list, answer) in questions[question].lists.iter().zip(&mut answers[question]) {
+                    frequencies.next().ok_or_else(|| unexpected(group))?.unpack(len, answer)?;
+                    self.results.cost.work.push((self.pass.lists[list].id, group, len as u64));
+                }
             }
             if group != self.group {
-                self.results.cost.candidates_moved += share.len() as u64;
+                self.results.cost.candidates_moved += parcel.seqs as u64;
                 self.results.cost.steps += 1;
             }
         }
-        self.results.cost.rounds += u32::from(questions.keys().any(|&group| group != self.group));
-        Ok(())
+        self.results.cost.rounds += u32::from(parcels.iter().any(|&(group, _)| group != self.group));
+        Ok(answers)
     }
 
-    fn questions(&self, batches: &[Candidates<'a>]) -> BTreeMap<GroupId, Questions> {
-        let mut all = BTreeMap::<GroupId, Questions>::new();
+    /// Packs the questions into as few steps as their size allows.
+    fn parcels(&self, questions: &[Question]) -> Vec<(GroupId, Parcel)> {
+        let max_len = self.pass.limits.probe_candidates.max(1) as usize;
+        let mut open = BTreeMap::<GroupId, Parcel>::new();
+        let mut full = Vec::new();
+        for (number, Question { group, lists, seqs }) in questions.iter().enumerate() {
+            for share in seqs.chunks(max_len) {
+                let parcel = open.entry(*group).or_default();
+                if parcel.seqs + share.len() > max_len {
+                    full.push((*group, std::mem::take(parcel)));
+                }
+                let lists =
+                    lists.iter().map(|&list| ProbedList { measure: false, ..self.pass.lists[list].probed.clone() });
+                parcel.probes.push(Probe { lists: lists.collect(), seqs: PackedSeqs::new(share) });
+                parcel.shares.push((number, share.len()));
+                parcel.seqs += share.len();
+            }
+        }
+        for list in &self.pass.lists {
+            for group in list.place.groups().into_iter().filter(|&group| self.lacks_statistics(list, group)) {
+                // A gateway likes to learn the length of any list, but only a weight is worth a step.
+                let parcel =
+                    if self.is_weighed() { open.get_mut(&group) } else { Some(open.entry(group).or_default()) };
+                parcel.into_iter().for_each(|parcel| parcel.measure(list));
+            }
+        }
+        full.into_iter().chain(open).collect()
+    }
+
+    fn addresses(&self, batches: &[Candidates<'a>]) -> BTreeMap<GroupId, Addresses> {
+        let mut all = BTreeMap::<GroupId, Addresses>::new();
         // Batches come newest first, and seldom overlap. Taken in this order, their seqs hardly need sorting.
         let mut order: Vec<usize> = (0..batches.len()).collect();
         order.sort_by_key(|&batch| batches[batch].seqs.first());
@@ -122,13 +178,11 @@ impl<'a, P: Peers> Execution<'a, P> {
             let groups = list.place.groups();
             let mut shares = vec![Vec::new(); groups.len()];
             order.iter().for_each(|&number| deal_out(&batches[number], number as u32, place, &groups, &mut shares));
-            for (group, share) in groups.into_iter().zip(shares) {
-                if !share.is_empty() || !self.is_weighed() && self.lacks_statistics(list, group) {
-                    all.entry(group).or_default().add(place, share);
-                }
+            for (group, share) in groups.into_iter().zip(shares).filter(|(_, share)| !share.is_empty()) {
+                all.entry(group).or_default().add(place, share);
             }
         }
-        all.values_mut().for_each(Questions::sort);
+        all.values_mut().for_each(Addresses::sort);
         all
     }
 
@@ -137,16 +191,21 @@ impl<'a, P: Peers> Execution<'a, P> {
     }
 }
 
-async fn ask<P: Peers>(
-    pass: &Execution<'_, P>,
-    group: GroupId,
-    lists: Vec<ProbedList>,
-    seqs: Vec<Seq>,
-) -> Result<Reply, Error> {
-    if group == pass.group {
-        return Ok(probe::answer(pass.snapshot, group, &lists, &seqs));
+impl Parcel {
+    /// Asks for a list's statistics too.
+    fn measure(&mut self, list: &List) {
+        match self.probes.iter_mut().flat_map(|probe| &mut probe.lists).find(|probed| probed.id == list.id) {
+            Some(probed) => probed.measure = true,
+            None => self.probes.push(Probe { lists: vec![list.probed.clone()], seqs: PackedSeqs::default() }),
+        }
     }
-    Ok(pass.peers.ask(group, Step(Request::Probe { lists, seqs: PackedSeqs::new(&seqs) })).await?.0)
+}
+
+async fn send<P: Peers>(pass: &Execution<'_, P>, group: GroupId, probes: Vec<Probe>) -> Result<Reply, Error> {
+    if group == pass.group {
+        return probe::answer(pass.snapshot, group, &probes);
+    }
+    Ok(pass.peers.ask(group, Step(Request::Probe(probes))).await?.0)
 }
 
 /// Adds each candidate whose frequency in a list is open to the share of the group that can tell it.

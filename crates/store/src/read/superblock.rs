@@ -78,6 +78,11 @@ impl<'a> Superblock<'a> {
         }
     }
 
+    /// Which of the list's superblocks it is.
+    pub fn number(&self) -> usize {
+        self.number
+    }
+
     /// The numbers in the list of its blocks.
     #[inline]
     pub fn blocks(&self) -> Range<usize> {

@@ -24,8 +24,9 @@ use epochal_model::Seq;
 use smallvec::SmallVec;
 use std::ops::Range;
 
-/// How many blocks a search finds, and starts loading, before it reads any.
-const BLOCKS_AHEAD: usize = 16;
+/// How far ahead a search starts loading the blocks that it will read, and the last offsets that will lead to them.
+const BLOCKS_AHEAD: usize = 8;
+const OFFSETS_AHEAD: usize = 8;
 /// How much of its start is loaded when a list is opened. A posting takes about two bytes.
 const PREFETCHED_BYTES: usize = 512;
 /// The last offset, the start and the highest frequency.
@@ -211,33 +212,54 @@ impl<'a> List<'a> {
         out: &mut [T],
         report: impl Fn(&mut T, bool, &Block, usize),
     ) {
-        let (mut decoded, mut block, mut next) = ([0; BLOCK], 0, 0);
-        let mut lasts = self.file.window();
-        while next < out.len() {
-            let mut stretches = SmallVec::<[(usize, Range<usize>); BLOCKS_AHEAD]>::new();
-            while next < out.len() && stretches.len() < BLOCKS_AHEAD {
-                let first = next;
-                block = gallop(block, self.blocks() - 1, |block| self.word_near(&mut lasts, block) < offset(first));
-                next = match block + 1 < self.blocks() {
-                    true => {
-                        let last = self.word_near(&mut lasts, block);
-                        gallop(first + 1, out.len(), |place| offset(place) <= last)
-                    }
-                    false => out.len(),
-                };
-                self.prefetch_block(block);
-                stretches.push((block, first..next));
-            }
-            for (block, places) in stretches {
-                self.decode_with(block, &mut decoded, |decoded, packed| {
-                    let finder = Finder::new(decoded, packed.len);
-                    for (wanted, out) in places.clone().map(offset).zip(&mut out[places]) {
-                        let (at, is_present) = finder.find(wanted);
-                        report(out, is_present, packed, at.min(packed.len - 1));
-                    }
-                });
-            }
+        let stretches = self.stretches(offset, out.len());
+        let mut ahead = stretches.iter().map(|&(block, _)| block);
+        ahead.by_ref().take(BLOCKS_AHEAD).for_each(|block| self.prefetch_block(block));
+        let mut decoded = [0; BLOCK];
+        let mut first = 0;
+        for &(block, end) in &stretches {
+            ahead.next().inspect(|&block| self.prefetch_block(block));
+            self.decode_with(block, &mut decoded, |decoded, packed| {
+                let finder = Finder::new(decoded, packed.len);
+                for (wanted, out) in (first..end).map(offset).zip(&mut out[first..end]) {
+                    let (at, is_present) = finder.find(wanted);
+                    report(out, is_present, packed, at.min(packed.len - 1));
+                }
+            });
+            first = end;
         }
+    }
+
+    /// The blocks that could have some of so many ascending offsets, each with the place after the last of those. It
+    /// starts loading where each block is.
+    fn stretches(&self, offset: impl Fn(usize) -> u32, len: usize) -> SmallVec<[(usize, usize); BLOCKS_AHEAD]> {
+        let mut stretches = SmallVec::new();
+        let mut lasts = self.file.window();
+        let last_block = self.blocks() - 1;
+        let mut block = 0;
+        let mut next = 0;
+        // A search for each offset would wait for its lines one by one. The offsets are spread about evenly, and so are the
+        // list's, so where each will end can be guessed.
+        let seqs = self.rows.seqs();
+        let blocks_per_offset = self.blocks() as f32 / (seqs.end - seqs.start) as f32;
+        let prefetch_near = |place: usize, block: usize, from: usize| {
+            let guess = block + ((offset(place.min(len - 1)) - offset(from)) as f32 * blocks_per_offset) as usize;
+            self.file.prefetch(self.start + 4 * guess.min(last_block), 1);
+        };
+        while next < len {
+            block = gallop(block, last_block, |block| self.word_near(&mut lasts, block) < offset(next));
+            prefetch_near(next + OFFSETS_AHEAD, block, next);
+            self.file.prefetch(self.start + 4 * (self.blocks() + block), 1);
+            next = match block < last_block {
+                true => {
+                    let last = self.word_near(&mut lasts, block);
+                    gallop(next + 1, len, |place| offset(place) <= last)
+                }
+                false => len,
+            };
+            stretches.push((block, next));
+        }
+        stretches
     }
 
     pub fn prefetch(&self) {
