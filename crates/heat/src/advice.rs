@@ -1,9 +1,11 @@
 //! Which terms to place anew, and where.
 
+mod forecast;
 mod groups;
 
 use crate::{FULL_SEARCHES, Heat, Sample};
 use epochal_model::{Index, Term};
+use forecast::Forecast;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
@@ -20,6 +22,8 @@ const MOST_PIECES: usize = 32;
 /// Smaller samples count for nothing.
 pub(crate) const FEWEST_WRITES: u64 = 1000;
 pub(crate) const FEWEST_SEARCHES: u64 = 20_000;
+/// In a larger index, a forecast is too weak a reason to reissue the documents of a common word.
+const MAX_VERSIONS_FOR_FORECAST: u64 = 4_000_000;
 
 /// New pieces for some terms. A term that is to go home has just its home shard.
 pub type Advice = BTreeMap<Term, Vec<u32>>;
@@ -35,6 +39,7 @@ struct Draft<'a> {
     terms: BTreeMap<&'a Term, (Load, Vec<u32>)>,
     /// The most that a piece should have.
     piece: Load,
+    forecast: Forecast<'a>,
     advice: Advice,
 }
 
@@ -45,25 +50,29 @@ impl Heat {
         let weight =
             |sample: &Sample, fewest, weight| if sample.events >= fewest && sample.mean() > 0.0 { weight } else { 0.0 };
         let samples = [
-            (writes, weight(writes, FEWEST_WRITES, 1.0)),
+            (writes, if self.is_unwritten { 0.0 } else { weight(writes, FEWEST_WRITES, 1.0) }),
             (searches, weight(searches, FEWEST_SEARCHES, search_weight(index))),
         ];
-        let mut draft = Draft::new(index, samples);
+        let forecast = if writes.events >= FEWEST_WRITES { Forecast::new(index, writes) } else { Forecast::default() };
+        let mut draft = Draft::new(index, samples, forecast);
         if self.is_sure() || self.is_unwritten {
             draft.shrink();
         }
         // A shard must be over the limit by more than chance would put one of some hundreds.
         let lists_a_shard = searches.events as f64 / f64::from(index.shards);
         draft.relieve([4.0 / writes.mean().sqrt(), 6.0 / lists_a_shard.sqrt()].map(|chance| OVERLOADED + chance));
+        let is_being_filled = !self.is_unwritten && self.versions < MAX_VERSIONS_FOR_FORECAST;
         if searches.events >= FULL_SEARCHES / 2 {
             searches.busy_groups(index).for_each(|group| draft.relieve_group(group));
+        } else if searches.events < FEWEST_SEARCHES && self.is_sure() && is_being_filled {
+            draft.follow_forecast();
         }
         draft.advice
     }
 }
 
 impl<'a> Draft<'a> {
-    fn new(index: &'a Index, samples: [(&'a Sample, f64); 2]) -> Draft<'a> {
+    fn new(index: &'a Index, samples: [(&'a Sample, f64); 2], forecast: Forecast<'a>) -> Draft<'a> {
         let at_home = |shard: usize| {
             samples.map(|(sample, weight)| match sample.by_home.get(shard) {
                 Some(&count) if weight > 0.0 => weight * count as f64 / sample.mean(),
@@ -71,13 +80,15 @@ impl<'a> Draft<'a> {
             })
         };
         let shards = (0..index.shards as usize).map(at_home).collect();
-        let mut draft = Draft { index, shards, terms: BTreeMap::new(), piece: [0.0; 2], advice: Advice::new() };
-        for term in
-            samples.iter().flat_map(|(sample, _)| sample.terms.keys()).chain(index.splits.iter().map(|it| &it.term))
-        {
+        let named = samples.iter().flat_map(|(sample, _)| sample.terms.keys());
+        let terms = Vec::from_iter(named.chain(index.splits.iter().map(|it| &it.term)).chain(forecast.words()));
+        let mut draft =
+            Draft { index, shards, terms: BTreeMap::new(), piece: [0.0; 2], forecast, advice: Advice::new() };
+        for term in terms {
             let load = samples.map(|(sample, weight)| weight * sample.share(term));
+            let is_warm = peak(load) >= LEAST_MOVED || draft.forecast.is_heavy(term);
             // Only words and keywords can be split.
-            if term.field_and_value().is_some() && (peak(load) >= LEAST_MOVED || index.split(term).is_some()) {
+            if term.field_and_value().is_some() && (is_warm || index.split(term).is_some()) {
                 draft.terms.insert(term, (load, vec![index.shard_of(term.as_bytes())]));
             }
         }
@@ -99,11 +110,11 @@ impl<'a> Draft<'a> {
         for split in index.splits.iter().filter(|split| index.can_place(&split.term, 0)) {
             let (term, home) = (&split.term, vec![self.index.shard_of(split.term.as_bytes())]);
             let (load, pieces) = &self.terms[term];
-            if peak(*load) < LEAST_MOVED / 2.0 && *pieces != home {
+            if peak(*load) < LEAST_MOVED / 2.0 && !self.forecast.is_heavy(term) && *pieces != home {
                 self.lift(term);
                 self.put(term, home.clone());
                 self.advice.insert(term.clone(), home);
-            } else if 2 * self.pieces_for(load.map(|load| 1.25 * load)) <= pieces.len() {
+            } else if 2 * self.pieces_for(term, load.map(|load| 1.25 * load)) <= pieces.len() {
                 self.spread(term);
             }
         }
@@ -118,14 +129,14 @@ impl<'a> Draft<'a> {
             let overloaded = cells.filter(|cell| excess(cell) > 0.0 && !hopeless.contains(cell));
             let Some((shard, kind)) = overloaded.max_by(|a, b| excess(a).total_cmp(&excess(b))) else { return };
 
-            let newcomers = self.advice.keys().filter(|term| self.index.split(term).is_none()).count();
+            let newcomers = self.newcomers();
             let may_move = |term: &Term| !self.advice.contains_key(term) && self.index.can_place(term, newcomers);
             let here = self.terms.iter().filter(|(term, (_, pieces))| pieces.contains(&shard) && may_move(term));
             let sizes = here.map(|(&term, (load, pieces))| (term, load[kind] / pieces.len() as f64));
             let idlest = self.shards.iter().map(|load| load[kind]).fold(f64::INFINITY, f64::min);
             let helps = |&(term, size): &(&Term, f64)| {
                 let (load, _) = self.terms[term];
-                let new_size = load[kind] / self.pieces_for(load) as f64;
+                let new_size = load[kind] / self.pieces_for(term, load) as f64;
                 size >= LEAST_MOVED
                     && idlest + new_size + LEAST_MOVED < self.shards[shard as usize][kind]
                     && (new_size <= self.piece[kind] || 2.0 * new_size <= size)
@@ -137,33 +148,50 @@ impl<'a> Draft<'a> {
         }
     }
 
-    fn pieces_for(&self, load: Load) -> usize {
-        let pieces = peak([0, 1].map(|kind| load[kind] / self.piece[kind])).ceil() as usize;
-        pieces.clamp(1, MOST_PIECES.min(self.shards.len()))
+    /// How many terms the advice so far would split that are not split yet.
+    fn newcomers(&self) -> usize {
+        self.advice.keys().filter(|term| self.index.split(term).is_none()).count()
     }
 
-    /// Cuts a term into pieces, for the shards that they would leave least loaded.
-    fn spread(&mut self, term: &Term) {
-        let load = self.lift(term);
-        let count = self.pieces_for(load);
+    fn pieces_for(&self, term: &Term, load: Load) -> usize {
+        let pieces = peak([0, 1].map(|kind| load[kind] / self.piece[kind])).ceil() as usize;
+        pieces.max(self.forecast.pieces_for(term)).clamp(1, MOST_PIECES.min(self.shards.len()))
+    }
+
+    /// Cuts a term that has been lifted into pieces, for the shards that they would leave least loaded.
+    fn choose_pieces(&self, term: &Term) -> Vec<u32> {
+        let (load, _) = self.terms[term];
+        let count = self.pieces_for(term, load);
         let with_piece = |shard: u32| {
             let after = [0, 1].map(|kind| self.shards[shard as usize][kind] + load[kind] / count as f64);
             peak(after)
         };
         let mut pieces: Vec<u32> = (0..self.index.shards).collect();
         pieces.sort_by(|&a, &b| with_piece(a).total_cmp(&with_piece(b)));
+        if self.forecast.is_heavy(term) {
+            let work = |shard| self.forecast.work_of(self.index.group_of_shard(shard));
+            let with_room = pieces.partition_point(|&shard| with_piece(shard) <= FILLED);
+            pieces[..with_room].sort_by(|&a, &b| work(a).total_cmp(&work(b)));
+        }
         // Each group costs a search a step, so a term goes to no more of them than it needs. Searches are relieved only
         // by other machines, and so need as many as there are pieces.
         let mean_group = f64::from(self.index.shards) / f64::from(self.index.groups.count);
         let needed =
             if load[1] > load[0] { count } else { (load[0] / (SHARE_OF_A_GROUP * mean_group)).ceil() as usize };
+        let needed = if self.forecast.is_heavy(term) { count } else { needed.max(2) };
         let mut groups = BTreeSet::new();
         pieces.sort_by_cached_key(|&shard| {
             let group = self.index.group_of_shard(shard);
-            (!(groups.len() < needed.max(2) && groups.insert(group)), !groups.contains(&group))
+            (!(groups.len() < needed && groups.insert(group)), !groups.contains(&group))
         });
         pieces.truncate(count);
         pieces.sort_unstable();
+        pieces
+    }
+
+    fn spread(&mut self, term: &Term) {
+        self.lift(term);
+        let pieces = self.choose_pieces(term);
         self.put(term, pieces.clone());
         let home = [self.index.shard_of(term.as_bytes())];
         if pieces != self.index.split(term).map_or(&home[..], |split| &split.newest().pieces) {
@@ -175,9 +203,8 @@ impl<'a> Draft<'a> {
     }
 
     /// Takes a term's load off its shards.
-    fn lift(&mut self, term: &Term) -> Load {
+    fn lift(&mut self, term: &Term) {
         self.charge(term, -1.0);
-        self.terms[term].0
     }
 
     fn put(&mut self, term: &Term, pieces: Vec<u32>) {
@@ -189,6 +216,9 @@ impl<'a> Draft<'a> {
         let (load, pieces) = &self.terms[term];
         for (&shard, kind) in pieces.iter().flat_map(|shard| [(shard, 0), (shard, 1)]) {
             self.shards[shard as usize][kind] += sign * load[kind] / pieces.len() as f64;
+        }
+        for &shard in pieces {
+            self.forecast.charge(term, self.index.group_of_shard(shard), sign / pieces.len() as f64);
         }
     }
 }

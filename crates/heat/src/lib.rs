@@ -2,7 +2,8 @@
 //!
 //! A [`Counter`] makes a [`Sample`] of some writes or some searches. [`Heat`] adds samples up, and [`Heat::advise`]
 //! says which terms should be placed anew. It starts from the shards: a term is split only if its shard is overloaded,
-//! and into as few pieces as will do, since each piece can cost its searches a step.
+//! and into as few pieces as will do, since each piece can cost its searches a step. In a new index, the commonest words
+//! are also dealt out among the groups by the work that their searches are expected to be.
 //!
 //! Nothing here can make an answer wrong, and nothing does I/O. The gateway takes the samples and acts on the advice.
 
@@ -27,8 +28,10 @@ pub struct Heat {
     writes: Sample,
     searches: Sample,
     period: Period,
-    /// Whether there are no writes to speak of, rather than none known yet.
+    /// Whether there are no writes to speak of. Their sample then still tells which words are common.
     is_unwritten: bool,
+    /// How many have ever been written.
+    versions: u64,
 }
 
 /// The events that have been sampled since some age.
@@ -50,8 +53,9 @@ const FULL_SEARCHES: u64 = 400_000;
 const MIN_FILTER_LOAD: f64 = 2.0;
 
 impl Heat {
-    /// Takes in the terms of some versions that were written lately.
-    pub fn add_writes(&mut self, sample: Sample) {
+    /// Takes in the terms of some versions that were written lately, and how many the index has had in all.
+    pub fn add_writes(&mut self, sample: Sample, versions: u64) {
+        self.versions = self.versions.max(versions);
         self.period.writes += sample.events;
         self.is_unwritten &= self.period.writes < FEWEST_WRITES;
         // After a sudden change, what came before would only make the first split too small.
@@ -74,7 +78,7 @@ impl Heat {
         }
         let ended = std::mem::replace(&mut self.period, Period { began: age, ..Period::default() });
         if ended.writes < FEWEST_WRITES {
-            (self.writes, self.is_unwritten) = (Sample::default(), true);
+            self.is_unwritten = true;
         }
         if ended.searches < FEWEST_SEARCHES {
             self.searches = Sample::default();

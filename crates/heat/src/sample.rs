@@ -2,7 +2,7 @@
 //!
 //! It takes no account of splits, so a sample stays true when placements change.
 
-use epochal_model::{GroupId, Index, Term};
+use epochal_model::{FieldKind, GroupId, Index, Term};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -26,7 +26,9 @@ pub struct Sample {
     pub events: u64,
     /// The postings of all terms.
     pub(crate) by_home: Vec<u64>,
-    /// The postings of those that have many.
+    /// Those of them that are of words.
+    pub(crate) words: u64,
+    /// The postings of the terms that have many.
     pub(crate) terms: BTreeMap<Term, u64>,
     /// How many steps each group has kept waiting.
     pub(crate) delays: BTreeMap<GroupId, u64>,
@@ -37,6 +39,7 @@ pub struct Sample {
 pub struct Counter {
     events: u64,
     by_home: Vec<u64>,
+    words: u64,
     terms: HashMap<Term, u64>,
     delays: BTreeMap<GroupId, u64>,
 }
@@ -56,6 +59,7 @@ impl Counter {
     pub fn add(&mut self, index: &Index, term: &[u8], postings: u64) {
         self.by_home.resize(index.shards as usize, 0);
         self.by_home[index.shard_of(term) as usize] += postings;
+        self.words += if is_word(index, term) { postings } else { 0 };
         if term.len() <= LONGEST_TERM {
             *self.terms.entry(Term::from_bytes(term)).or_default() += postings;
         }
@@ -68,10 +72,10 @@ impl Counter {
 
     /// All that was counted.
     pub fn finish(self) -> Sample {
-        let mut sample =
-            Sample { events: self.events, by_home: self.by_home, terms: BTreeMap::new(), delays: self.delays };
+        let Counter { events, by_home, words, terms, delays } = self;
+        let mut sample = Sample { events, by_home, words, terms: BTreeMap::new(), delays };
         let least = NAMED * sample.mean();
-        sample.terms.extend(self.terms.into_iter().filter(|&(_, count)| count as f64 >= least));
+        sample.terms.extend(terms.into_iter().filter(|&(_, count)| count as f64 >= least));
         sample
     }
 }
@@ -103,6 +107,7 @@ impl Sample {
     pub(crate) fn absorb(&mut self, newer: Sample, full: u64) {
         if self.events >= full {
             self.events /= 2;
+            self.words /= 2;
             self.by_home
                 .iter_mut()
                 .chain(self.terms.values_mut())
@@ -110,6 +115,7 @@ impl Sample {
                 .for_each(|count| *count /= 2);
         }
         self.events += newer.events;
+        self.words += newer.words;
         self.by_home.resize(self.by_home.len().max(newer.by_home.len()), 0);
         self.by_home.iter_mut().zip(newer.by_home).for_each(|(sum, count)| *sum += count);
         newer.terms.into_iter().for_each(|(term, count)| *self.terms.entry(term).or_default() += count);
@@ -117,4 +123,10 @@ impl Sample {
         let least = NAMED / 4.0 * self.mean();
         self.terms.retain(|_, count| *count as f64 >= least);
     }
+}
+
+/// Whether a term is of a text, and not a keyword.
+pub(crate) fn is_word(index: &Index, term: &[u8]) -> bool {
+    let field = Term::field_of(term).and_then(|field| index.schema.fields.get(usize::from(field.0)));
+    field.is_some_and(|field| field.kind == FieldKind::Text)
 }

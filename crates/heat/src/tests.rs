@@ -1,5 +1,5 @@
 use crate::{Counter, Heat, Sample};
-use epochal_model::{FieldId, GroupId, Grouping, Index, IndexId, Placement, Schema, Term};
+use epochal_model::{Field, FieldId, FieldKind, GroupId, Grouping, Index, IndexId, Placement, Schema, Term};
 use std::time::Duration;
 
 const SHARDS: u32 = 64;
@@ -57,6 +57,7 @@ impl Bench {
             sample.by_home[self.index.shard_of(term.as_bytes()) as usize] += postings;
             sample.terms.insert(term, postings);
         }
+        sample.words = sample.by_home.iter().sum();
         sample.delays = self.index.groups.ids().map(|group| (group, events)).collect();
         sample
     }
@@ -73,7 +74,7 @@ impl Bench {
     fn write(&mut self, rounds: usize, hot: &[(&str, u64)]) -> usize {
         let round = |_| {
             let sample = self.sample(2000, hot);
-            self.heat.add_writes(sample);
+            self.heat.add_writes(sample, 0);
             self.follow_advice()
         };
         (0..rounds).map(round).sum()
@@ -170,6 +171,62 @@ fn a_busy_group_gives_up_its_short_much_searched_lists_whole_and_an_uneven_one_n
     assert_eq!(bench.write(10, &[]), 0);
 }
 
+/// Texts in which the word of each rank is in one of 10 + rank, on 15 groups. Gives the most work that searches would be for a
+/// group, over the mean, if each word's went with the square of its documents.
+fn load_texts(bench: &mut Bench, language: u64, versions: u64) -> f64 {
+    let words = Vec::from_iter((0..60).map(|rank| (term(&format!("word{rank}of{language}")), 10 + rank)));
+    for _ in 0..8 {
+        let mut counter = Counter::default();
+        for _ in 0..2000 {
+            counter.event();
+            let mut terms = Vec::from_iter((0..40).map(|_| Term::new(FieldId(1), &bench.random().to_le_bytes())));
+            terms.extend((0..8).map(|_| term(&bench.random().to_string())));
+            terms.extend(words.iter().filter(|it| bench.random().is_multiple_of(it.1)).map(|it| it.0.clone()));
+            terms.iter().for_each(|term| counter.add(&bench.index, term.as_bytes(), 1));
+        }
+        bench.heat.add_writes(counter.finish(), versions);
+        bench.follow_advice();
+    }
+    let index = &bench.index;
+    let mut groups = [0.0; 15];
+    for (word, rarity) in &words {
+        let pieces = index.split(word).map_or(vec![index.shard_of(word.as_bytes())], |it| it.newest().pieces.clone());
+        for &shard in &pieces {
+            groups[usize::from(index.group_of_shard(shard).0)] += (*rarity as f64).powi(-2) / pieces.len() as f64;
+        }
+    }
+    groups.into_iter().fold(0.0, f64::max) * 15.0 / groups.iter().sum::<f64>()
+}
+
+fn bench_of_texts() -> Bench {
+    let mut bench = Bench::new();
+    bench.index.shards = 240;
+    bench.index.groups.count = 15;
+    bench.index.schema.fields = vec![Field::new("title", FieldKind::Text), Field::new("tag", FieldKind::Keyword)];
+    bench
+}
+
+#[test]
+fn the_commonest_words_of_a_new_index_are_dealt_out_before_any_search_and_those_of_a_large_one_are_not() {
+    let mean_unevenness =
+        |versions| (0..4).map(|language| load_texts(&mut bench_of_texts(), language, versions)).sum::<f64>() / 4.0;
+    let [new, large] = [16_000, 400_000_000].map(mean_unevenness);
+    assert!(new < 1.3 && large > 1.45, "{new} and {large}");
+}
+
+#[test]
+fn common_words_stay_where_they_were_dealt_when_writes_cease() {
+    let mut bench = bench_of_texts();
+    load_texts(&mut bench, 0, 16_000);
+    let placed = bench.index.splits.len();
+    for minutes in [30, 60] {
+        bench.heat.reach_age(Duration::from_secs(60 * minutes));
+    }
+    assert!(bench.heat.is_unwritten && placed > 5);
+    assert!((0..5).any(|_| bench.follow_advice() == 0));
+    assert_eq!(bench.index.splits.len(), placed);
+}
+
 #[test]
 fn a_term_that_no_split_could_even_out_is_not_moved_for_ever() {
     let mut bench = Bench::new();
@@ -177,7 +234,7 @@ fn a_term_that_no_split_could_even_out_is_not_moved_for_ever() {
         let mut counter = Counter::default();
         (0..2000).for_each(|_| counter.event());
         counter.add(&bench.index, term("active").as_bytes(), 2000);
-        bench.heat.add_writes(counter.finish());
+        bench.heat.add_writes(counter.finish(), 0);
         assert_eq!(bench.follow_advice(), usize::from(round == 0));
     }
 }
@@ -189,7 +246,7 @@ fn terms_go_home_some_time_after_their_writes_or_searches_have_ceased() {
     let searches = bench.sample(30_000, &[("oak", 80)]);
     let mut splits_after = |minutes: u64, is_searched| {
         let trickle = bench.sample(10, &[("sale", 30)]);
-        bench.heat.add_writes(trickle);
+        bench.heat.add_writes(trickle, 0);
         if is_searched {
             bench.heat.add_searches(searches.clone());
         }
@@ -224,6 +281,7 @@ fn advice_comes_to_rest_whatever_the_traffic() {
         let mut bench = Bench { state: seed, ..Bench::new() };
         bench.index.shards = [2, 4, 8, 16, 64, 240][seed as usize % 6];
         bench.index.groups.count = [2, 4, 32][bench.random() as usize % 3];
+        bench.index.schema.fields.extend((seed % 12 < 6).then(|| Field::new("title", FieldKind::Text)));
         let hot = 1 + bench.random() % 30;
         for _ in 0..3 {
             let searches = bench.random() % 2 * 400_000;

@@ -204,7 +204,7 @@ fn split_hot_terms(market: &Market, index: &mut Index) -> Result<()> {
             counter.event();
             analysis.terms().for_each(|(term, _)| counter.add(index, term, 1));
         }
-        heat.add_writes(counter.finish());
+        heat.add_writes(counter.finish(), 0);
         for (term, pieces) in heat.advise(index) {
             index.edit_split(&term, |split| split.place(Placement { from: 0, pieces }));
         }

@@ -19,12 +19,16 @@ use crate::{Gateway, Shared, deadline};
 use epochal_coordinator::Intent;
 use epochal_model::{Error, IndexId, NodeState, Term};
 use futures::future::join3;
-use std::time::Duration;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, time::Duration};
 use tokio::time::{sleep, timeout};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const ELECT_EVERY: Duration = Duration::from_secs(5);
 const PATIENCE: Duration = Duration::from_secs(1);
+
+/// How many versions a second are being written to each index that is watched.
+type WriteRates = Mutex<BTreeMap<IndexId, f64>>;
 
 impl Gateway {
     /// Shares a term out over these shards, from the next epoch on. Its earlier postings follow by and by.
@@ -65,10 +69,11 @@ impl Gateway {
         };
         loop {
             until(true).await;
+            let rates = WriteRates::default();
             tokio::select! {
                 biased;
                 () = until(false) => {}
-                _ = join3(watch::run(&self), sweep::run(&self), self.tend_sets()) => {}
+                _ = join3(watch::run(&self, &rates), sweep::run(&self, &rates), self.tend_sets()) => {}
             }
         }
     }

@@ -3,21 +3,24 @@
 //! A posting never moves. Its document is reissued, through the ordinary path of a write, and the new version's
 //! posting goes where the newest placement says. So every epoch on the way is exact, and pins keep what they need.
 
-use super::TIMEOUT;
+use super::{TIMEOUT, WriteRates};
 use crate::{Gateway, ReadOptions, Reader, deadline};
 use epochal_coordinator::Intent;
 use epochal_model::{Error, Index, Seq, SourceFilter, Term, Write};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 
-/// At most 5,000 documents a second, which is a twelfth of Tallyhall's peak.
-const BATCH: usize = 250;
+/// With few other writes, that is at most 5,000 documents a second.
+const MIN_BATCH: usize = 250;
+const MAX_BATCH: usize = 5000;
+/// Among many other writes, each batch takes long. They are then made larger, until reissues are this share of all.
+const SHARE_OF_WRITES: f64 = 0.04;
 const BETWEEN_BATCHES: Duration = Duration::from_millis(50);
 /// Then it is the next term's turn, so that a long sweep does not hold up a short one.
 const BATCHES_A_TURN: usize = 100;
 const IDLE: Duration = Duration::from_millis(500);
 
-pub(super) async fn run(gateway: &Gateway) {
+pub(super) async fn run(gateway: &Gateway, rates: &WriteRates) {
     loop {
         sleep(IDLE).await;
         let Ok(view) = gateway.0.watermarks.good_enough().await else { continue };
@@ -28,7 +31,7 @@ pub(super) async fn run(gateway: &Gateway) {
         gateway.0.watermarks.confirm(view.sealed).await;
         for index in view.catalog.current() {
             for split in index.splits.iter().filter(|split| split.unsettled() > 0) {
-                if let Err(error) = sweep(gateway, index, &split.term, split.newest().from).await {
+                if let Err(error) = sweep(gateway, rates, index, &split.term, split.newest().from).await {
                     tracing::debug!("the sweep of {:?} is put off: {error}", split.term);
                     sleep(IDLE).await;
                 }
@@ -41,12 +44,13 @@ pub(super) async fn run(gateway: &Gateway) {
 ///
 /// All of those were written before the placement that starts at that seq, which is visible. So a fresh read sees
 /// them, and if it sees none, then no later epoch has any.
-async fn sweep(gateway: &Gateway, index: &Index, term: &Term, below: Seq) -> Result<(), Error> {
+async fn sweep(gateway: &Gateway, rates: &WriteRates, index: &Index, term: &Term, below: Seq) -> Result<(), Error> {
     let mut unswept = below;
+    let mut batch = MIN_BATCH;
     for _ in 0..BATCHES_A_TURN {
         let began = Instant::now();
         let options = ReadOptions { min_epoch: None, pin: None, timeout: TIMEOUT };
-        match gateway.read(options, |reader| holders(reader, index, term, unswept)).await?.value {
+        match gateway.read(options, |reader| holders(reader, index, term, unswept, batch)).await?.value {
             Some((ids, oldest)) => {
                 let reissue = |id| Write::reissue(&index.name, id);
                 gateway.write(ids.into_iter().map(reissue).collect(), None, TIMEOUT).await?;
@@ -62,15 +66,23 @@ async fn sweep(gateway: &Gateway, index: &Index, term: &Term, below: Seq) -> Res
         }
         // A busy cluster takes longer over a batch, and so gets fewer.
         sleep_until(began + BETWEEN_BATCHES.max(3 * began.elapsed())).await;
+        let written = rates.lock().get(&index.id).map_or(0.0, |rate| rate * began.elapsed().as_secs_f64());
+        batch = ((SHARE_OF_WRITES * written) as usize).clamp(MIN_BATCH, MAX_BATCH);
     }
     Ok(())
 }
 
 /// The ids of the newest such versions and the oldest seq among them, unless there are none.
-async fn holders(reader: Reader, index: &Index, term: &Term, below: Seq) -> Result<Option<(Vec<String>, Seq)>, Error> {
+async fn holders(
+    reader: Reader,
+    index: &Index,
+    term: &Term,
+    below: Seq,
+    max: usize,
+) -> Result<Option<(Vec<String>, Seq)>, Error> {
     let index =
         reader.indexes().into_iter().find(|it| it.id == index.id).ok_or_else(|| Error::no_such_index(&index.name))?;
-    let hits = reader.holders(&index, term, below, BATCH).await?;
+    let hits = reader.holders(&index, term, below, max).await?;
     let documents = reader.fetch(&index, &hits, &SourceFilter::Nothing).await?;
     Ok(hits.last().map(|oldest| (documents.into_iter().map(|document| document.id).collect(), oldest.seq)))
 }

@@ -1,7 +1,7 @@
 //! Samples the newest writes and the gateways' searches, and proposes the placements that `epochal-heat` advises.
 
-use super::PATIENCE;
 use super::work::TakeWork;
+use super::{PATIENCE, WriteRates};
 use crate::{Gateway, Shared};
 use epochal_heat::Heat;
 use epochal_model::{ErrorKind, Index, IndexId, ReplicaSet, Seq};
@@ -24,11 +24,14 @@ struct Watched {
     heat: Heat,
     /// Versions from this one on have not been sampled.
     unsampled: Seq,
+    sampled_at: Instant,
+    /// Versions a second, between the last two samples.
+    write_rate: f64,
     since: Instant,
     due: Instant,
 }
 
-pub(super) async fn run(gateway: &Gateway) {
+pub(super) async fn run(gateway: &Gateway, rates: &WriteRates) {
     let mut watched = BTreeMap::<IndexId, Watched>::new();
     let mut searches_due = Instant::now();
     loop {
@@ -42,12 +45,20 @@ pub(super) async fn run(gateway: &Gateway) {
             gateway.0.sample_searches(&mut watched).await;
         }
         for index in indexes {
-            let new = || Watched { heat: Heat::default(), unsampled: 0, since: now, due: now };
+            let new = || Watched {
+                heat: Heat::default(),
+                unsampled: 0,
+                sampled_at: now,
+                write_rate: 0.0,
+                since: now,
+                due: now,
+            };
             let watched = watched.entry(index.id).or_insert_with(new);
             if now >= watched.due {
                 watched.look(gateway, index).await;
             }
         }
+        *rates.lock() = watched.iter().map(|(&id, watched)| (id, watched.write_rate)).collect();
     }
 }
 
@@ -93,8 +104,11 @@ impl Watched {
         let sample = gateway.routes.ask(ReplicaSet::Partition(partition), &request, Hedge::Late);
         let (sample, end) = timeout(PATIENCE, sample).await.ok()??;
         let versions = sample.events;
+        let written = if self.unsampled == 0 { 0 } else { end.saturating_sub(self.unsampled) };
+        self.write_rate = written as f64 / self.sampled_at.elapsed().max(EAGER).as_secs_f64();
+        self.sampled_at = Instant::now();
         self.unsampled = self.unsampled.max(end);
-        self.heat.add_writes(sample);
+        self.heat.add_writes(sample, end);
         Some(versions)
     }
 }

@@ -33,7 +33,7 @@ impl<'a> Draft<'a> {
             if loads.get(&group).is_none_or(|&load| load <= MAX_GROUP_LOAD * mean) {
                 return;
             }
-            let newcomers = self.advice.keys().filter(|term| self.index.split(term).is_none()).count();
+            let newcomers = self.newcomers();
             let may_move = |term: &&Term| !self.advice.contains_key(term) && self.index.can_place(term, newcomers);
             let reliefs =
                 self.terms.keys().copied().filter(may_move).filter_map(|term| self.relief(term, group, &loads));
