@@ -122,3 +122,14 @@ made up its arrears goes back to idle time.
 
 **That was not enough.** With it, the same seed had four late answers, from a stall of about 1 s just as catching up began. Two designs are left to try: to test for idle time with a job that takes no
 lock, before the first piece; or to give up idle scheduling for turns and rests at an ordinary priority.
+
+## No more idle scheduling
+
+The second design is what there is now. A test for idle time could pass a moment before the machine filled. And the store's locks are not the only ones: such a thread also
+takes the allocator's, the runtime's when it wakes a task, and the kernel's on the address space. No care in our own code removes those.
+
+So a straggler applies each record as any replica does, and then **rests, holding nothing.** A node's stragglers share one account, and together work for half of the time. Since
+work is measured by the clock, they rest longer where cores are short. The schedule is as it was. The turns, the pieces, the watch for starvation and the flag that kept requests away from a
+straggler's locks are all gone.
+
+The story of a straggler in the simulation had passed with the schedule disabled, because the watch for starvation did its job too. It now fails without it.

@@ -11,6 +11,9 @@ use std::ops::RangeInclusive;
 
 /// A shard with more load than this is relieved. All loads are in units of a mean shard's writes.
 const OVERLOADED: f64 = 1.25;
+/// In a large index, a shard may have so many more writes. Else chance would now and then start to
+/// reissue a tenth of the documents, for next to no gain.
+const TOLERATED_IF_LARGE: f64 = 0.1;
 /// A piece is cut so that it brings an idle shard to this load, which leaves room for chance.
 const FILLED: f64 = 1.18;
 const PIECE: RangeInclusive<f64> = 0.15..=0.6;
@@ -22,8 +25,6 @@ const MOST_PIECES: usize = 32;
 /// Smaller samples count for nothing.
 pub(crate) const FEWEST_WRITES: u64 = 1000;
 pub(crate) const FEWEST_SEARCHES: u64 = 20_000;
-/// In a larger index, a forecast is too weak a reason to reissue the documents of a common word.
-const MAX_VERSIONS_FOR_FORECAST: u64 = 4_000_000;
 
 /// New pieces for some terms. A term that is to go home has just its home shard.
 pub type Advice = BTreeMap<Term, Vec<u32>>;
@@ -60,11 +61,13 @@ impl Heat {
         }
         // A shard must be over the limit by more than chance would put one of some hundreds.
         let lists_a_shard = searches.events as f64 / f64::from(index.shards);
-        draft.relieve([4.0 / writes.mean().sqrt(), 6.0 / lists_a_shard.sqrt()].map(|chance| OVERLOADED + chance));
-        let is_being_filled = !self.is_unwritten && self.versions < MAX_VERSIONS_FOR_FORECAST;
+        let tolerated = if self.is_large() { TOLERATED_IF_LARGE } else { 0.0 };
+        draft.relieve(
+            [tolerated + 4.0 / writes.mean().sqrt(), 6.0 / lists_a_shard.sqrt()].map(|slack| OVERLOADED + slack),
+        );
         if searches.events >= FULL_SEARCHES / 2 {
             searches.busy_groups(index).for_each(|group| draft.relieve_group(group));
-        } else if searches.events < FEWEST_SEARCHES && self.is_sure() && is_being_filled {
+        } else if searches.events < FEWEST_SEARCHES && self.is_sure() && self.is_being_filled() {
             draft.follow_forecast();
         }
         draft.advice

@@ -8,6 +8,7 @@
 //! Nothing here can make an answer wrong, and nothing does I/O. The gateway takes the samples and acts on the advice.
 
 mod advice;
+mod filters;
 mod sample;
 #[cfg(test)]
 mod tests;
@@ -16,7 +17,6 @@ pub use advice::Advice;
 pub use sample::{Counter, Sample};
 
 use advice::{FEWEST_SEARCHES, FEWEST_WRITES};
-use epochal_model::{Index, Term};
 use std::time::Duration;
 
 /// What is known of the traffic of one index.
@@ -30,8 +30,11 @@ pub struct Heat {
     period: Period,
     /// Whether there are no writes to speak of. Their sample then still tells which words are common.
     is_unwritten: bool,
-    /// How many have ever been written.
+    /// How many have ever been written, and how many had been at the first sample.
     versions: u64,
+    first_versions: Option<u64>,
+    /// How many of them have been sampled.
+    sampled: u64,
 }
 
 /// The events that have been sampled since some age.
@@ -49,13 +52,15 @@ const PERIOD: Duration = Duration::from_secs(30 * 60);
 const FULL_WRITES: u64 = 16_000;
 /// Lists read. Their lengths differ so much that it takes many.
 const FULL_SEARCHES: u64 = 400_000;
-/// In units of a mean shard's searches.
-const MIN_FILTER_LOAD: f64 = 2.0;
+/// In a larger index, a forecast is too weak a reason to reissue the documents of a common term.
+const MAX_SMALL_VERSIONS: u64 = 4_000_000;
 
 impl Heat {
     /// Takes in the terms of some versions that were written lately, and how many the index has had in all.
     pub fn add_writes(&mut self, sample: Sample, versions: u64) {
         self.versions = self.versions.max(versions);
+        self.first_versions.get_or_insert(versions);
+        self.sampled += sample.events;
         self.period.writes += sample.events;
         self.is_unwritten &= self.period.writes < FEWEST_WRITES;
         // After a sudden change, what came before would only make the first split too small.
@@ -85,10 +90,15 @@ impl Heat {
         }
     }
 
-    /// A split term that has no mark, though searches read so much of it that reissuing its documents for one would pay.
-    pub fn unmarked_filter<'a>(&self, index: &'a Index) -> Option<&'a Term> {
-        let is_known = self.searches.events >= FEWEST_SEARCHES;
-        index.unmarked_terms().find(|term| is_known && self.searches.share(term) >= MIN_FILTER_LOAD)
+    /// Whether the index is still small and being written, so that a guess about its searches is cheap to act on.
+    fn is_being_filled(&self) -> bool {
+        self.writes.events >= FEWEST_WRITES && !self.is_unwritten && !self.is_large()
+    }
+
+    /// A fast load makes a new index large before enough of it has been sampled. It counts as small until then.
+    fn is_large(&self) -> bool {
+        let began_small = self.first_versions.is_some_and(|versions| versions < MAX_SMALL_VERSIONS);
+        self.versions >= MAX_SMALL_VERSIONS && !(began_small && self.sampled <= FULL_WRITES)
     }
 
     /// Whether more writes would no longer make the advice more precise.

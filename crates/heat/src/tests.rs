@@ -105,13 +105,29 @@ fn once_a_filter_is_known_other_keywords_are_marked_only_if_they_are_searched() 
     bench.index.mark_filter(&term("vintage"), 0);
     bench.write(10, &[("new", 60), ("sale", 30), ("vintage", 5)]);
     assert!(bench.index.unmarked_terms().eq(&[term("new"), term("sale")]));
-    assert_eq!(bench.heat.unmarked_filter(&bench.index), None);
+    assert_eq!(bench.heat.unmarked_filters(&bench.index), []);
 
     let searches = bench.sample(30_000, &[("new", 1), ("sale", 80)]);
     bench.heat.add_searches(searches);
-    assert_eq!(bench.heat.unmarked_filter(&bench.index), Some(&term("sale")));
+    assert_eq!(bench.heat.unmarked_filters(&bench.index), [term("sale")]);
+    bench.heat.versions = 400_000_000;
+    assert_eq!(bench.heat.unmarked_filters(&bench.index), []);
     bench.index.mark_filter(&term("sale"), 100);
-    assert_eq!(bench.heat.unmarked_filter(&bench.index), None);
+    assert_eq!(bench.heat.unmarked_filters(&bench.index), []);
+}
+
+#[test]
+fn a_new_index_takes_its_few_commonest_keywords_for_filters() {
+    let mut bench = Bench::new();
+    let hot = [("a", 90), ("b", 80), ("c", 70), ("d", 60), ("e", 50), ("f", 40), ("g", 30)];
+    let sample = bench.sample(2000, &hot);
+    bench.heat.add_writes(sample, 10_000);
+    let filters = bench.heat.unmarked_filters(&bench.index);
+    assert_eq!(filters, ["a", "b", "c", "d", "e", "f"].map(term));
+    filters.iter().for_each(|filter| bench.index.mark_filter(filter, 0));
+    bench.write(10, &hot);
+    assert!(bench.index.unmarked_terms().eq(&[term("g")]));
+    assert_eq!(bench.heat.unmarked_filters(&bench.index), []);
 }
 
 #[test]

@@ -10,6 +10,8 @@ pub enum Quota {
     Documents,
     /// Likewise of its groups. The more seldom they are flushed, the fewer parts a search meets, and the less is merged.
     Postings,
+    /// A node's copies of the lists that its searches filter on most.
+    Filters,
     /// The partitions' slices above the horizon, and the rows and feeds made from them. In the memtables of partitions
     /// and groups, and with the allocator's slack, they take about five times this.
     Recent,
@@ -40,7 +42,7 @@ impl Quota {
             Quota::Window => (budget / 512).min(16 << 20),
             Quota::Accounts => budget / 3,
             Quota::Connections => budget / 8,
-            Quota::Requests | Quota::Bodies => budget / 16,
+            Quota::Requests | Quota::Bodies | Quota::Filters => budget / 16,
             Quota::Amplified => budget / 4 * 3,
             Quota::Body => (budget / 32).min(100 << 20),
         }

@@ -4,7 +4,8 @@
 //!
 //! `WORKLOAD` may name others of the referee's, with commas between them; the first gives the listings. Hot terms are split
 //! as a cluster would split them, unless they are to stay `whole`. With `COMMON_FILTERS` set, the hot tags are named as
-//! such. A directory that was loaded by an earlier run is used as it is. `SLOWEST` may ask for the plans of so many of the
+//! such, and only with `FORECAST` are the commonest words dealt out by their expected work.
+//! A directory that was loaded by an earlier run is used as it is. `SLOWEST` may ask for the plans of so many of the
 //! dearest searches, and `CLASS` for only the searches whose class has that text in its name.
 //!
 //! Each cell is the mean, the p99 and the p99.9. The messages *in a row* include two for the watermark and two for fetching
@@ -15,10 +16,10 @@ use epochal_heat::{Counter, Heat};
 use epochal_indexer::Indexer;
 use epochal_model::{
     Account, Aggregation, Bool, BucketOrder, Epoch, EpochHead, Error, GroupId, Grouping, Hit, Index, IndexId, LogTime,
-    Placement, Query, Search, SortBy, SortKey, SortMode, Term, TermsAggregation,
+    Placement, Query, Schema, Search, SortBy, SortKey, SortMode, Term, TermsAggregation,
 };
 use epochal_platform::Host;
-use epochal_search::{Answer, Estimates, Groups, Peers, Plan, Step, answer, search};
+use epochal_search::{Answer, Estimates, FilterCache, Groups, Peers, Plan, Step, answer, search};
 use epochal_source::{Analysis, parse_mapping};
 use epochal_store::{Options, Snapshot, Store};
 use futures::future::BoxFuture;
@@ -96,6 +97,7 @@ async fn main() -> Result<()> {
     let snapshots = stores.iter().map(|store| store.snapshot(index.id, epoch).ok()).collect::<Option<_>>();
     let groups = Meter {
         snapshots: snapshots.context("the load was cut short")?,
+        filters: FilterCache::new(256 << 20),
         cost: Mutex::default(),
         account: Account::unlimited(),
     };
@@ -205,7 +207,9 @@ fn split_hot_terms(market: &Market, index: &mut Index) -> Result<()> {
             analysis.terms().for_each(|(term, _)| counter.add(index, term, 1));
         }
         heat.add_writes(counter.finish(), 0);
-        for (term, pieces) in heat.advise(index) {
+        // Without a mapping, no term is known to be a word.
+        let schema = if std::env::var_os("FORECAST").is_some() { index.schema.clone() } else { Schema::default() };
+        for (term, pieces) in heat.advise(&Index { schema, ..index.clone() }) {
             index.edit_split(&term, |split| split.place(Placement { from: 0, pieces }));
         }
     }
@@ -331,6 +335,8 @@ fn translate(market: &Market, index: &Index, search: &market::Search) -> Search 
 /// Answers steps on the spot, but encodes and decodes them as a network would, and has them take its time.
 struct Meter {
     snapshots: Vec<Snapshot>,
+    /// All groups share one, as on one node. It so fills in fewer searches than many would.
+    filters: FilterCache,
     cost: Mutex<Cost>,
     account: Account,
 }
@@ -360,6 +366,14 @@ impl Peers for Meter {
 
     fn account(&self) -> &Account {
         &self.account
+    }
+
+    fn index(&self) -> IndexId {
+        IndexId(0)
+    }
+
+    fn filters(&self) -> &FilterCache {
+        &self.filters
     }
 
     async fn pause(&self) {}

@@ -34,7 +34,7 @@
 //! A query with phrases, fuzzy words or synonyms is first *rewritten* into one without, by searches of its own.
 //!
 //! Steps speak only of terms and [`Seq`](epochal_model::Seq)s, which mean the same on every replica, and no state outlives
-//! one. So any step may go to any replica, or to two, and the result is the same.
+//! one but the [`FilterCache`], which only spares probes. So any step may go to any replica, or to two, and the result is the same.
 //!
 //! This crate does no I/O, and knows nothing of JSON, nodes or retries.
 
@@ -54,7 +54,7 @@ mod step;
 mod tests;
 
 pub use gateway::{Estimates, Groups, Plan, Profile, Watched, holders, occurrences, search};
-pub use group::{Peers, answer};
+pub use group::{FilterCache, Peers, answer};
 pub use limits::Limits;
 pub use spelling::Speller;
 pub use step::{Answer, Step};

@@ -17,6 +17,10 @@ pub struct Limits {
     pub probe_candidates: u32,
     /// How many terms of a dictionary one step may return.
     pub expanded_terms: u32,
+    /// How many of about the last thousand filters must be on a keyword, for its list to be copied.
+    pub filter_uses: u32,
+    /// How many postings are copied at once, which takes about a millisecond.
+    pub chunk_postings: u32,
 }
 
 impl Limits {
@@ -28,6 +32,8 @@ impl Limits {
         round_candidates: 256 << 10,
         probe_candidates: 16 << 10,
         expanded_terms: 2 << 10,
+        filter_uses: 16,
+        chunk_postings: 128 << 10,
     };
 
     /// Other limits, so that a small collection takes the paths of a large one.
@@ -40,6 +46,8 @@ impl Limits {
             round_candidates: change(self.round_candidates),
             probe_candidates: change(self.probe_candidates),
             expanded_terms: change(self.expanded_terms),
+            filter_uses: change(self.filter_uses),
+            chunk_postings: change(self.chunk_postings),
         }
     }
 }

@@ -79,6 +79,12 @@ pub enum Request {
     },
     Pass(Box<Pass>),
     Probe(Vec<Probe>),
+    /// The group's first postings of a term in a range, up to about so many.
+    List {
+        term: Term,
+        seqs: Range<Seq>,
+        max: u32,
+    },
 }
 
 /// Asks which of some versions each of some lists has, dead or alive.
@@ -97,6 +103,7 @@ impl Request {
             Request::Probe(probes) => {
                 Box::new(probes.iter().flat_map(|probe| &probe.lists).flat_map(|list| &list.terms))
             }
+            Request::List { term, .. } => Box::new([term].into_iter()),
         }
     }
 }
@@ -119,6 +126,11 @@ pub enum Reply {
         frequencies: Vec<PackedFrequencies>,
         statistics: Vec<ListStatistics>,
     },
+    Listed {
+        postings: PackedSeqs,
+        /// The group has no others below this.
+        end: Seq,
+    },
 }
 
 impl Reply {
@@ -131,6 +143,7 @@ impl Reply {
                 let hits = results.hits.iter().map(Hit::bytes);
                 hits.chain(results.buckets.iter().map(Buckets::bytes)).fold(named, usize::saturating_add)
             }
+            Reply::Listed { postings, .. } => postings.unpacked_bytes(),
             Reply::Measured { .. } | Reply::Declined(_) | Reply::Probed { .. } => 0,
         }
     }

@@ -72,6 +72,7 @@ landmarks! {
     PinnedSplitRead => "checked a pinned search among unsettled terms",
     TermsSettled => "checked that every placement settles",
     GroupProbed => "a pass asks another group",
+    ListCopied => "copied a chunk of a filter's list",
     StepOverdue => "a silent replica held up a request to its group",
     TakenOver => "asks to take over",
     MovedAway => "no longer needed here",

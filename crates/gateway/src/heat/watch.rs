@@ -6,7 +6,7 @@ use crate::{Gateway, Shared};
 use epochal_heat::Heat;
 use epochal_model::{ErrorKind, Index, IndexId, ReplicaSet, Seq};
 use epochal_replica::{Hedge, messages::SampleWrites};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
@@ -74,23 +74,23 @@ impl Watched {
         let is_eager = !self.heat.is_sure() && (versions > 0 || self.since.elapsed() < NEW_FOR);
         self.due = Instant::now() + if is_eager { Duration::ZERO } else { CALM };
 
+        // Marks go first, or else whichever keywords were placed first would take them.
+        let markings = self.heat.unmarked_filters(index).into_iter().map(|term| async move {
+            tracing::info!("marking {term:?} of [{}]", index.name);
+            if let Err(error) = gateway.mark_filter(index.id, term).await {
+                tracing::info!("a term stays unmarked for now: {error}");
+            }
+        });
         let placements = self.heat.advise(index).into_iter().map(|(term, pieces)| async move {
             tracing::info!("placing {term:?} of [{}] on shards {pieces:?}", index.name);
             let placed = gateway.place_term(index.id, term, pieces).await;
             placed.inspect_err(|error| tracing::info!("a term stays where it is for now: {error}")).err()
         });
-        let refusals = join_all(placements.collect::<Vec<_>>()).await;
+        let (marked, refusals) = join(join_all(Vec::from_iter(markings)), join_all(Vec::from_iter(placements))).await;
         if refusals.iter().flatten().any(|refusal| refusal.kind == ErrorKind::OverBudget) {
             self.due = Instant::now() + WHILE_FULL;
         }
-        let filter = self.heat.unmarked_filter(index);
-        if let Some(term) = filter {
-            tracing::info!("marking {term:?} of [{}]", index.name);
-            if let Err(error) = gateway.mark_filter(index.id, term.clone()).await {
-                tracing::info!("a term stays unmarked for now: {error}");
-            }
-        }
-        if !refusals.is_empty() || filter.is_some() {
+        if !marked.is_empty() || !refusals.is_empty() {
             // The next look must start from the placements just made.
             let _ = gateway.0.watermarks.fresh().await;
         }

@@ -9,9 +9,9 @@ use crate::messages::{Insistence, Refusal, RunStep, StepReply};
 use crate::replica::Replica;
 use crate::routes::{Hedge, Routes};
 use crate::timing::{Phase, Timing};
-use epochal_model::{Account, Error, ErrorKind, GroupId, Pool, ReplicaSet};
+use epochal_model::{Account, Error, ErrorKind, GroupId, IndexId, Pool, ReplicaSet};
 use epochal_platform::{Deadline, off_the_workers};
-use epochal_search::{Answer, Peers, Step};
+use epochal_search::{Answer, FilterCache, Peers, Step};
 use epochal_store::{OutOfTime, read_within};
 use parking_lot::Mutex;
 use std::future::poll_fn;
@@ -28,6 +28,7 @@ const MAX_SHORT_STRETCH: Duration = Duration::from_millis(50);
 pub(crate) async fn run_step(
     routes: &Routes,
     scheduler: &Scheduler,
+    filters: &FilterCache,
     pool: &Arc<Pool>,
     replica: &Replica,
     request: RunStep,
@@ -44,6 +45,7 @@ pub(crate) async fn run_step(
     let running = Running {
         routes,
         scheduler,
+        filters,
         replica,
         request: &request,
         class,
@@ -70,6 +72,7 @@ pub(crate) async fn run_step(
 struct Running<'a> {
     routes: &'a Routes,
     scheduler: &'a Scheduler,
+    filters: &'a FilterCache,
     replica: &'a Replica,
     request: &'a RunStep,
     class: Class,
@@ -258,6 +261,14 @@ impl Peers for Running<'_> {
 
     fn account(&self) -> &Account {
         &self.account
+    }
+
+    fn index(&self) -> IndexId {
+        self.request.index
+    }
+
+    fn filters(&self) -> &FilterCache {
+        self.filters
     }
 
     async fn pause(&self) {

@@ -17,8 +17,9 @@ use crate::replica::Replica;
 use crate::routes::Routes;
 use bytes::Bytes;
 use epochal_coordinator::{Client, Joined};
-use epochal_model::{CatchUp, Epoch, NodeState, PartitionId, Pool, ReplicaSet, Usage};
+use epochal_model::{CatchUp, Epoch, NodeState, PartitionId, Pool, Quota, ReplicaSet, Usage};
 use epochal_platform::{Host, rpc::Rpc};
+use epochal_search::FilterCache;
 use parking_lot::RwLock;
 use std::sync::Arc;
 
@@ -31,6 +32,7 @@ pub struct Replicas {
     lives: Lives,
     pool: Arc<Pool>,
     scheduler: Scheduler,
+    filters: FilterCache,
 }
 
 impl Replicas {
@@ -51,8 +53,14 @@ impl Replicas {
             counted_try: Default::default(),
         };
         let scheduler = Scheduler::new(host.workers());
-        let this =
-            Arc::new(Replicas { context: Arc::new(context), pool: pool.clone(), lives: RwLock::default(), scheduler });
+        let filters = FilterCache::new(Quota::Filters.of(host.memory()));
+        let this = Arc::new(Replicas {
+            context: Arc::new(context),
+            pool: pool.clone(),
+            lives: RwLock::default(),
+            scheduler,
+            filters,
+        });
         rpc.serve_with(&this, |this, r: Stage| async move { this.partition(r.partition)?.stage(r).await });
         rpc.serve_with(&this, |this, r: ReadFeed| async move { this.partition(r.partition)?.read_feed(r).await });
         rpc.serve_with(&this, |this, r: ReadResults| async move { this.partition(r.partition)?.read_results(r).await });
@@ -75,6 +83,7 @@ impl Replicas {
             group::run_step(
                 &this.context.routes,
                 &this.scheduler,
+                &this.filters,
                 &this.pool,
                 &*this.replica(ReplicaSet::Group(r.group))?,
                 r,

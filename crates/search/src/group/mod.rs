@@ -6,6 +6,7 @@ mod columns;
 mod deferred;
 mod dictionary;
 mod evaluate;
+mod filter_cache;
 mod pass;
 mod prefilter;
 mod probe;
@@ -14,8 +15,10 @@ mod ranges;
 mod scan;
 mod verify;
 
+pub use filter_cache::FilterCache;
+
 use crate::step::{Answer, Reply, Request, Step};
-use epochal_model::{Account, Error, GroupId};
+use epochal_model::{Account, Error, GroupId, IndexId};
 use epochal_store::Snapshot;
 
 /// The surroundings of a replica that runs a pass.
@@ -25,6 +28,12 @@ pub trait Peers: Sync {
 
     /// What the step's results are charged to.
     fn account(&self) -> &Account;
+
+    /// The index that the step is of.
+    fn index(&self) -> IndexId;
+
+    /// The node's copies of other groups' lists.
+    fn filters(&self) -> &FilterCache;
 
     /// Is awaited after about every quarter of a millisecond of work, to let other work run.
     fn pause(&self) -> impl Future<Output = ()> + Send;
@@ -41,6 +50,7 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, step: &Step, peers: &im
             dictionary::expand(snapshot, from, to, near.as_ref(), *budget as usize)
         }
         Request::Probe(probes) => probe::answer(snapshot, group, probes)?,
+        Request::List { term, seqs, max } => filter_cache::postings_in(snapshot, term, seqs, *max as usize),
         // Its state is large, and the other steps should not have to make room for it.
         Request::Pass(pass) => Box::pin(pass::answer(snapshot, group, pass, peers)).await?,
     }))

@@ -59,7 +59,7 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &im
     {
         return Ok(Reply::Passed(Box::new(results)));
     }
-    let tests = ListTest::all(pass);
+    let tests = ListTest::all(pass, |list| peers.filters().look_up(peers.index(), list, snapshot.epoch()));
     let memory = Memory::new(peers.account());
     let mut execution = Execution::new(snapshot, group, pass, driver, by, &reader, &tests, peers, &memory);
     execution.results.statistics = statistics;

@@ -4,6 +4,7 @@
 //! So under a `Not` it can make a posting certain, but never rules one out.
 
 use super::candidates::{Frequency, Values};
+use super::filter_cache::CachedList;
 use crate::condition::{Condition, ListId, Predicate};
 use crate::step::{List, Pass};
 use epochal_model::{ColumnId, Mark, Signature};
@@ -27,6 +28,7 @@ pub struct ListTest {
     pub id: ListId,
     pub is_scored: bool,
     mark: Option<Mark>,
+    cached: Option<CachedList>,
     /// One for each of its terms, if signatures cover them.
     terms: SmallVec<[Signature; 1]>,
     /// Set if signatures cover its word, and that is scored.
@@ -35,28 +37,29 @@ pub struct ListTest {
 
 impl ListTest {
     /// For a pass's other lists. If they are too many, it is only for some that its driver's postings tell of.
-    pub fn all(pass: &Pass) -> Vec<ListTest> {
+    pub fn all(pass: &Pass, cached: impl Fn(&List) -> Option<CachedList>) -> Vec<ListTest> {
         let others = pass.lists.iter().enumerate().filter(|(_, list)| list.id != pass.driver);
         let are_few = pass.lists.len() <= 1 + MAX_TESTED_LISTS;
-        let tests = others.map(|(place, list)| ListTest::new(place, list));
+        let tests = others.map(|(place, list)| ListTest::new(place, list, are_few.then(|| cached(list)).flatten()));
         tests.filter(|test| are_few || test.mark.is_some() || !test.terms.is_empty()).take(MAX_TESTED_LISTS).collect()
     }
 
-    fn new(place: usize, list: &List) -> ListTest {
+    fn new(place: usize, list: &List, cached: Option<CachedList>) -> ListTest {
         let terms = if list.is_in_signature && list.terms.len() <= MAX_TESTED_TERMS { &list.terms[..] } else { &[] };
         let repeated = match terms {
             [word] if list.is_scored => Some(Signature::of_repeated(word.as_bytes())),
             _ => None,
         };
         let terms: SmallVec<_> = terms.iter().map(|term| Signature::of_term(term.as_bytes())).collect();
-        ListTest { place, id: list.id, is_scored: list.is_scored, mark: list.mark, terms, repeated }
+        ListTest { place, id: list.id, is_scored: list.is_scored, mark: list.mark, cached, terms, repeated }
     }
 
     fn presence(&self, superblock: &mut Superblock, wanted: Masks) -> Verdict {
-        match self.mark {
-            Some(mark) => Verdict::exactly(superblock.marked(mark, wanted)),
-            None if self.terms.is_empty() => Verdict::at_most(wanted),
-            None => {
+        match (self.mark, &self.cached) {
+            (Some(mark), _) => Verdict::exactly(superblock.marked(mark, wanted)),
+            (None, Some(cached)) => cached.test(superblock, wanted),
+            (None, None) if self.terms.is_empty() => Verdict::at_most(wanted),
+            (None, None) => {
                 let passing = self.terms.iter().map(|&term| superblock.signed_with(term, wanted));
                 Verdict::at_most(passing.fold(Masks::NONE, |any, passing| any | passing))
             }
@@ -179,7 +182,10 @@ impl<'a> Prefilter<'a> {
             let clauses = condition.clauses().iter().filter(|clause| clause.names_lists() == names_lists);
             clauses.map(|clause| Test::new(clause, lists, part)).collect()
         };
-        Prefilter { with_lists: tests(true), filters: tests(false) }
+        let mut with_lists: Vec<_> = tests(true);
+        // The test of a copied list decodes every posting that is left.
+        with_lists.sort_by_key(|test| matches!(test, Test::In(list) if lists[*list].cached.is_some()));
+        Prefilter { with_lists, filters: tests(false) }
     }
 
     pub fn apply(&self, superblock: &mut Superblock<'a>, presence: &mut Presence, wanted: Masks) -> Prefiltered {

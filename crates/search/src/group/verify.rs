@@ -7,7 +7,7 @@ use super::{Peers, probe};
 use crate::packing::PackedSeqs;
 use crate::step::{List, Probe, ProbedList, Reply, Request, Step, unexpected};
 use epochal_model::{Error, ErrorKind, GroupId, Seq};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use std::collections::BTreeMap;
 
 /// Asks one group about some ascending seqs, however many.
@@ -117,7 +117,7 @@ impl<'a, P: Peers> Execution<'a, P> {
     async fn ask(&mut self, questions: &[Question]) -> Result<Vec<Answers>, Error> {
         let mut parcels = self.parcels(questions);
         let steps = parcels.iter_mut().map(|(group, parcel)| send(self, *group, std::mem::take(&mut parcel.probes)));
-        let replies = try_join_all(steps.collect::<Vec<_>>()).await?;
+        let (replies, ()) = try_join(try_join_all(steps.collect::<Vec<_>>()), self.copy_a_chunk(questions)).await?;
 
         let mut answers: Vec<Answers> = questions.iter().map(|it| vec![Vec::new(); it.lists.len()]).collect();
         for (&(group, ref parcel), reply) in parcels.iter().zip(replies) {

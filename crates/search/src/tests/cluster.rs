@@ -1,7 +1,7 @@
 //! Groups of two replicas that hold the same epochs in different shapes.
 
 use super::naive::{self, Collection, Fields};
-use crate::{Answer, Estimates, Groups, Limits, Peers, Step, answer, holders, search};
+use crate::{Answer, Estimates, FilterCache, Groups, Limits, Peers, Step, answer, holders, search};
 use bytes::Bytes;
 use epochal_indexer::Indexer;
 use epochal_model::{
@@ -27,6 +27,7 @@ pub struct Cluster {
     pub index: Index,
     /// Shared by the searches of all epochs.
     pub estimates: Estimates,
+    pub filters: FilterCache,
     /// By group.
     replicas: Vec<[Store; 2]>,
     _maintenance: Vec<Task>,
@@ -69,6 +70,7 @@ impl Cluster {
             indexes: vec![index.clone()],
             index,
             estimates: Estimates::default(),
+            filters: FilterCache::new(1 << 20),
             replicas,
             _maintenance: maintenance,
             history: vec![Collection::new()],
@@ -241,6 +243,14 @@ impl Peers for Wire<'_> {
 
     fn account(&self) -> &Account {
         &self.on_replicas
+    }
+
+    fn index(&self) -> IndexId {
+        self.cluster.index.id
+    }
+
+    fn filters(&self) -> &FilterCache {
+        &self.cluster.filters
     }
 
     async fn pause(&self) {}

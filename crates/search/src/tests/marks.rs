@@ -6,6 +6,8 @@ use crate::Limits;
 use epochal_model::{Bool, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, Term, Value};
 use epochal_platform::sim::World;
 
+/// A copy of a list would spare the same steps.
+const WITHOUT_COPIES: Limits = Limits { filter_uses: u32::MAX, ..Limits::NORMAL };
 const TAGS: FieldId = FieldId(0);
 /// Document `n` has each of these tags whose period divides `n`.
 const PERIODS: [(&str, usize); 3] = [("new", 2), ("sale", 3), ("oak", 5)];
@@ -21,7 +23,7 @@ async fn check(cluster: &Cluster) -> [usize; 2] {
             let (query, aggregations) = (Query::Bool(query), Vec::new());
             let search = Search { query, sort, after: None, from: 0, size: 10, count_up_to: 999, aggregations };
             for epoch in cluster.readable_epochs().into_iter().chain([cluster.latest()]) {
-                *steps = cluster.check(Limits::NORMAL, epoch, &search).await.1.steps.len();
+                *steps = cluster.check(WITHOUT_COPIES, epoch, &search).await.1.steps.len();
             }
         }
     }

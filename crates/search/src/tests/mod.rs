@@ -4,6 +4,7 @@ mod bounds;
 mod cluster;
 mod exactness;
 mod facets;
+mod filter_cache;
 mod marks;
 mod naive;
 mod random;

@@ -68,6 +68,8 @@ impl Random {
             round_candidates: shrunk(usual.round_candidates),
             probe_candidates: shrunk(usual.probe_candidates).max(7),
             expanded_terms: shrunk(usual.expanded_terms),
+            filter_uses: shrunk(usual.filter_uses),
+            chunk_postings: shrunk(usual.chunk_postings),
         }
     }
 

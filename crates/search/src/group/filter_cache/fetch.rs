@@ -1,0 +1,51 @@
+//! How a pass fetches a chunk for the cache, in the round in which it probes for the same list.
+
+use super::{Chunk, Fetch, postings_in};
+use crate::group::Peers;
+use crate::group::pass::Execution;
+use crate::group::verify::Question;
+use crate::step::{List, Reply, Request, Step, unexpected};
+use epochal_model::{Error, GroupId, Seq};
+use futures::future::try_join_all;
+use std::collections::BTreeMap;
+
+impl<'a, P: Peers> Execution<'a, P> {
+    /// Fetches the next chunk of one of the lists that some questions are about, if the cache wants any.
+    pub async fn copy_a_chunk(&self, questions: &[Question]) -> Result<(), Error> {
+        let Some((list, fetch, end)) = self.chunk_to_copy(questions) else { return Ok(()) };
+        let seqs = fetch.from..end;
+        let term = &list.terms[0];
+        let groups = list.place.groups();
+        let max = self.pass.limits.chunk_postings.div_ceil(groups.len() as u32);
+        let share = async |group: GroupId| {
+            let reply = if group == self.group {
+                postings_in(self.snapshot, term, &seqs, max as usize)
+            } else {
+                self.peers.ask(group, Step(Request::List { term: term.clone(), seqs: seqs.clone(), max })).await?.0
+            };
+            let Reply::Listed { postings, end } = reply else { return Err(unexpected(group)) };
+            Ok((postings.unpack()?, end))
+        };
+        let shares = try_join_all(groups.into_iter().map(share).collect::<Vec<_>>()).await?;
+        tracing::trace!("copied a chunk of a filter's list");
+        self.peers.filters().add(fetch, Chunk::new(seqs, self.snapshot.epoch(), &shares));
+        Ok(())
+    }
+
+    fn chunk_to_copy(&self, questions: &[Question]) -> Option<(&'a List, Fetch, Seq)> {
+        let mut probed = BTreeMap::<usize, u64>::new();
+        for Question { lists, seqs, .. } in questions {
+            let copied = lists.iter().filter(|&&list| super::is_copied(&self.pass.lists[list]));
+            copied.for_each(|&list| *probed.entry(list).or_default() += seqs.len() as u64);
+        }
+        probed.into_iter().find_map(|(place, candidates)| {
+            // Seqs grow with the epoch, so every version before one that the snapshot shows is in some group by now.
+            let (_, newest) = self.reader.postings.first()?;
+            let end = newest.last(newest.blocks() - 1) + 1;
+            let list = &self.pass.lists[place];
+            let fetch =
+                self.peers.filters().note_probes(self.peers.index(), list, candidates, end, self.pass.limits)?;
+            Some((list, fetch, end))
+        })
+    }
+}

@@ -1,0 +1,175 @@
+//! A node's copies of the keywords' lists that its passes filter on most, so that those filters need no probes.
+//!
+//! A version never gains or loses a term. So what a list holds among the seqs that existed at some epoch is true at every later
+//! one, but for dead versions, which nobody asks about. Nothing is ever invalidated: a copy only grows, a [`Chunk`] at a time, from
+//! the oldest versions to the newest. What it does not cover yet is probed for as ever.
+//!
+//! Passes fetch the chunks beside their probes. A filter must be in frequent use to get any, and each is paid for by probes that it
+//! would have spared. So a small collection copies nothing.
+
+mod chunk;
+mod fetch;
+
+pub use chunk::{Chunk, postings_in};
+
+use crate::Limits;
+use crate::step::List;
+use epochal_model::{Epoch, IndexId, Seq, Term};
+use epochal_store::{Masks, Superblock, Verdict};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+/// After so many uses of any filters, the count of each is halved.
+const USES_REMEMBERED: u32 = 1024;
+/// A chunk is fetched once candidates as many as this part of its postings have been probed for.
+const POSTINGS_PER_CANDIDATE: u64 = 32;
+/// A last chunk with less than this part of the postings that it may have is fetched again, and not followed by another.
+const SHORT_CHUNK: usize = 4;
+
+/// The copies that one node has, for all of its groups and indexes.
+pub struct FilterCache {
+    max_bytes: usize,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    filters: BTreeMap<Key, Filter>,
+    /// Since the counts were last halved.
+    uses: u32,
+}
+
+type Key = (IndexId, Term);
+
+#[derive(Default)]
+struct Filter {
+    /// Each begins where the one before it ends, and the first at seq 0.
+    chunks: Arc<[Arc<Chunk>]>,
+    bytes: usize,
+    uses: u32,
+    /// Candidates, since the last chunk was asked for.
+    probed: u64,
+    /// Alive while a pass is fetching the next chunk.
+    fetch: Weak<()>,
+}
+
+/// What a pass at one epoch can be sure of about a list.
+pub struct CachedList {
+    chunks: Arc<[Arc<Chunk>]>,
+    /// How many of them were fetched at that epoch or before. A later one may lack a version that was still alive.
+    usable: usize,
+}
+
+/// The right to fetch a filter's next chunk.
+pub struct Fetch {
+    key: Key,
+    pub from: Seq,
+    _token: Arc<()>,
+}
+
+impl FilterCache {
+    /// An empty one, which may grow to so many bytes.
+    pub fn new(max_bytes: usize) -> FilterCache {
+        FilterCache { max_bytes, state: Mutex::default() }
+    }
+
+    /// Counts a use of a list, if it is of the kind that is copied, and gives what there is of it.
+    pub(super) fn look_up(&self, index: IndexId, list: &List, epoch: Epoch) -> Option<CachedList> {
+        let key = key(index, list)?;
+        let mut state = self.state.lock();
+        state.uses += 1;
+        if state.uses == USES_REMEMBERED {
+            state.uses = 0;
+            state.filters.values_mut().for_each(|filter| filter.uses /= 2);
+            state.filters.retain(|_, filter| filter.uses > 0);
+        }
+        let filter = state.filters.entry(key).or_default();
+        filter.uses += 1;
+        let usable = filter.chunks.iter().take_while(|chunk| chunk.epoch <= epoch).count();
+        (usable > 0).then(|| CachedList { chunks: filter.chunks.clone(), usable })
+    }
+
+    /// Is told that a pass probes for so many candidates, and decides whether it is also to fetch some seqs below `end`.
+    pub(super) fn note_probes(
+        &self,
+        index: IndexId,
+        list: &List,
+        candidates: u64,
+        end: Seq,
+        limits: Limits,
+    ) -> Option<Fetch> {
+        let key = key(index, list)?;
+        let mut state = self.state.lock();
+        let filter = state.filters.get_mut(&key)?;
+        filter.probed += candidates;
+        let is_earned =
+            filter.uses >= limits.filter_uses && filter.probed * POSTINGS_PER_CANDIDATE >= limits.chunk_postings.into();
+        let last = filter.chunks.last();
+        if !is_earned || filter.fetch.strong_count() > 0 || last.is_some_and(|chunk| chunk.seqs.end >= end) {
+            return None;
+        }
+        let is_short = |chunk: &Chunk| chunk.is_newest && chunk.postings < limits.chunk_postings as usize / SHORT_CHUNK;
+        let from = last.map_or(0, |chunk| if is_short(chunk) { chunk.seqs.start } else { chunk.seqs.end });
+        let token = Arc::new(());
+        filter.fetch = Arc::downgrade(&token);
+        filter.probed = 0;
+        let uses = filter.uses;
+        state.make_room(self.max_bytes, uses).then_some(Fetch { key, from, _token: token })
+    }
+
+    pub(super) fn add(&self, fetch: Fetch, chunk: Chunk) {
+        assert_eq!(chunk.seqs.start, fetch.from, "the chunk is the one that was asked for");
+        let mut state = self.state.lock();
+        let Some(filter) = state.filters.get_mut(&fetch.key) else { return };
+        let earlier = &filter.chunks[..filter.chunks.partition_point(|old| old.seqs.end <= fetch.from)];
+        // The filter may have been dropped meanwhile, and have begun anew.
+        if earlier.last().map_or(0, |old| old.seqs.end) == fetch.from {
+            filter.chunks = earlier.iter().cloned().chain([Arc::new(chunk)]).collect();
+            filter.bytes = filter.chunks.iter().map(|chunk| chunk.bytes()).sum();
+        }
+    }
+}
+
+impl State {
+    /// Drops the copies of filters that are used far less often than this, until there is room. Tells whether there is.
+    fn make_room(&mut self, max_bytes: usize, uses: u32) -> bool {
+        while self.filters.values().map(|filter| filter.bytes).sum::<usize>() >= max_bytes {
+            let rivals = self.filters.values_mut().filter(|filter| filter.bytes > 0 && 2 * filter.uses < uses);
+            let Some(least_used) = rivals.min_by_key(|filter| filter.uses) else { return false };
+            *least_used = Filter::default();
+        }
+        true
+    }
+}
+
+/// A word has the signatures to go by, and a marked term needs nothing.
+fn is_copied(list: &List) -> bool {
+    let is_one_term = matches!(&list.terms[..], [term] if term.field_and_value().is_some());
+    is_one_term && list.mark.is_none() && !list.is_in_signature && !list.is_scored
+}
+
+fn key(index: IndexId, list: &List) -> Option<Key> {
+    is_copied(list).then(|| (index, list.terms[0].clone()))
+}
+
+impl CachedList {
+    /// Which of some postings of another list are in this one.
+    pub fn test(&self, superblock: &mut Superblock, wanted: Masks) -> Verdict {
+        let mut seqs = Vec::new();
+        superblock.append_seqs(&wanted, &mut seqs);
+        let mut are_present = Vec::with_capacity(seqs.len());
+        let mut chunks = &self.chunks[..self.usable];
+        while let Some(&next) = seqs.get(are_present.len()) {
+            chunks = &chunks[chunks.partition_point(|chunk| chunk.seqs.end <= next)..];
+            let Some(chunk) = chunks.first() else { break };
+            let rest = &seqs[are_present.len()..];
+            chunk.test(&rest[..rest.partition_point(|&seq| seq < chunk.seqs.end)], &mut are_present);
+        }
+        let certain = wanted.filter(are_present.iter().copied());
+        if are_present.len() == seqs.len() {
+            return Verdict::exactly(certain);
+        }
+        Verdict { certain, possible: wanted.filter(are_present.into_iter().chain(std::iter::repeat(true))) }
+    }
+}

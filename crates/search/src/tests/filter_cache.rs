@@ -1,0 +1,91 @@
+//! A copied list stands in for probes, at just the epochs and for just the versions of which it tells the truth.
+
+use super::cluster::Cluster;
+use super::random::field;
+use crate::{FilterCache, Limits};
+use epochal_model::{Bool, Epoch, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, Term, Value};
+use epochal_platform::sim::World;
+use std::ops::Range;
+
+const TAGS: FieldId = FieldId(0);
+const LIMITS: Limits = Limits { filter_uses: 4, chunk_postings: 256, ..Limits::NORMAL };
+/// Document `n` has each of these tags whose period divides `n`, or `n` plus its revision. The last one drives.
+const PERIODS: [(&str, usize); 4] = [("new", 2), ("sale", 3), ("rare", 101), ("oak", 5)];
+
+async fn start(world: &World) -> Cluster {
+    let schema = Schema { fields: vec![field(0, FieldKind::Keyword, true, false)], ..Schema::default() };
+    let mut cluster = Cluster::start(world, schema, 24, 24, 20_000).await;
+    write(&mut cluster, 0..3000, 0).await;
+    cluster
+}
+
+async fn write(cluster: &mut Cluster, ids: Range<usize>, revision: usize) {
+    let tags = |n: usize| PERIODS.iter().filter(move |(_, period)| (n + revision).is_multiple_of(*period));
+    let document = |n| vec![tags(n).map(|&(tag, _)| Value::Keyword(tag.into())).collect()];
+    cluster.write(ids.map(|n| (n.to_string(), Some(document(n)))), revision == 0).await;
+}
+
+/// Checks a search that leaves a tag out, so many times, and gives how many candidates each moved.
+async fn moved(cluster: &Cluster, limits: Limits, epoch: Epoch, tag: &str, times: usize) -> Vec<usize> {
+    let [filter, must_not] = ["oak", tag].map(|tag| vec![Query::Term(TAGS, tag.into())]);
+    let sort = vec![SortKey { by: SortBy::Seq, descending: true, missing_first: false }];
+    let query = Query::Bool(Bool { filter, must_not, ..Bool::default() });
+    let search = Search { query, sort, after: None, from: 0, size: 10, count_up_to: 9999, aggregations: Vec::new() };
+    let mut moved = Vec::new();
+    for _ in 0..times {
+        moved.push(cluster.check(limits, epoch, &search).await.1.moved);
+    }
+    moved
+}
+
+#[test]
+fn a_frequent_filter_comes_to_need_probes_only_for_the_newest_versions() {
+    World::run(1, async |world| {
+        let mut cluster = start(&world).await;
+        for tag in ["new", "rare"] {
+            let moved = moved(&cluster, LIMITS, cluster.latest(), tag, 20).await;
+            assert!(moved[..4] == [600; 4] && moved.is_sorted_by(|a, b| a >= b) && moved[19] == 0, "{moved:?}");
+        }
+        write(&mut cluster, 0..100, 1).await;
+        assert_eq!(moved(&cluster, LIMITS, cluster.latest(), "new", 2).await, [20, 0]);
+    });
+}
+
+#[test]
+fn a_pin_does_not_trust_chunks_that_lack_its_versions_and_pieces_are_put_together() {
+    World::run(1, async |world| {
+        let mut cluster = start(&world).await;
+        let pinned = cluster.latest();
+        // With every mark taken, the tag gets none.
+        (0..32).for_each(|number| cluster.place(&Term::new(TAGS, &[b'0' + number]), vec![0, 1]));
+        cluster.place(&Term::new(TAGS, b"new"), (0..7).collect());
+        for revision in 1..12 {
+            write(&mut cluster, 0..2500, revision).await;
+        }
+        assert_eq!(moved(&cluster, LIMITS, cluster.latest(), "new", 200).await.last(), Some(&0));
+        assert!(moved(&cluster, LIMITS, pinned, "new", 1).await[0] > 0);
+    });
+}
+
+#[test]
+fn few_probes_earn_no_chunk() {
+    World::run(1, async |world| {
+        let cluster = start(&world).await;
+        let limits = Limits { chunk_postings: 1 << 20, ..LIMITS };
+        assert_eq!(moved(&cluster, limits, cluster.latest(), "new", 20).await, [600; 20]);
+    });
+}
+
+#[test]
+fn a_full_cache_gives_way_only_to_a_filter_that_is_used_far_more() {
+    World::run(1, async |world| {
+        let mut cluster = start(&world).await;
+        cluster.filters = FilterCache::new(1);
+        let limits = Limits { chunk_postings: 4096, ..LIMITS };
+        let last_moved = async |tag, times| moved(&cluster, limits, cluster.latest(), tag, times).await[times - 1];
+        assert_eq!(last_moved("new", 10).await, 0);
+        assert_eq!(last_moved("sale", 15).await, 600);
+        assert_eq!(last_moved("sale", 10).await, 0);
+        assert_eq!(last_moved("new", 1).await, 600);
+    });
+}
