@@ -44,6 +44,6 @@ A flash sale's tag is covered the same way, within a second or so, though the ne
 
 ## Left
 
-- Words are not copied. Their signatures do most of that work.
+- Words are not copied where the driver has signatures. Those do most of that work.
 - A chunk keeps the bits of versions that have died since. A copy is made anew only once it has gone out of use, or has had to give way.
 - Postings travel as gaps, even for a list so dense that its bitmap would be smaller.
