@@ -229,6 +229,15 @@ pub struct List {
     pub is_in_signature: bool,
 }
 
+impl Pass {
+    /// About how much memory a copy takes. Each list comes with a clause of the condition, and often one of the score.
+    pub fn bytes(&self) -> usize {
+        const FOR_A_LIST: usize = size_of::<List>() + size_of::<Condition>() + size_of::<Score>();
+        let of_term = |term: &Term| size_of::<Term>() + term.as_bytes().len();
+        self.lists.iter().map(|list| FOR_A_LIST + list.terms.iter().map(of_term).sum::<usize>()).sum()
+    }
+}
+
 impl std::ops::Deref for List {
     type Target = ProbedList;
 

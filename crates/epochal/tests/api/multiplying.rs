@@ -70,6 +70,17 @@ fn buckets_and_sort_values_are_charged_for_where_they_are_collected() {
 }
 
 #[test]
+fn passes_that_wait_for_their_turns_are_charged_for() {
+    let (_cluster, client) = cramped_shop();
+    client.put("/shop/_doc/0", json!({"title": "oak"})).ok();
+    // Each list of ids drives a pass in each group, and each pass carries all the lists.
+    let ids = json!({"ids": {"values": Vec::from_iter((0..1000).map(|id| id.to_string()))}});
+    let search = |clauses| json!({"query": {"bool": {"should": vec![&ids; clauses]}}, "aggs": {"a": {"terms": {"field": "tags"}}}});
+    assert_eq!(hits(&client.post("/shop/_search?timeout=30s", search(2)).ok()).len(), 1);
+    never_fits(client.post("/shop/_search?timeout=30s", search(100)));
+}
+
+#[test]
 fn a_phrase_finds_its_matches_among_several_pages_of_candidates() {
     let (_cluster, client) = cramped_shop();
     let title = |n: usize| if n.is_multiple_of(3) { "elm ash" } else { "ash elm" };

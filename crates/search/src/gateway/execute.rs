@@ -44,6 +44,8 @@ impl<G: Groups> Searcher<'_, G> {
             let mut steps = Vec::new();
             for pass in drivers.filter_map(|it| plan.pass(it, limit, threshold)) {
                 let mut groups = plan.query.list(pass.driver).place.groups();
+                // All of a stage's passes are made at once, and those of a long search then wait for their turns.
+                account.charge(groups.len() * pass.bytes())?;
                 let last = groups.pop().expect("every list is in some group");
                 steps.extend(groups.into_iter().map(|group| self.send(group, pass.clone(), &account)));
                 steps.push(self.send(last, pass, &account));
