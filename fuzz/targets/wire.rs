@@ -72,6 +72,6 @@ fn call<R: Request>(bytes: &[u8]) {
 /// What can be read can be passed on, and read again.
 fn value<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
     if let Ok(value) = body::decode::<T>(bytes) {
-        body::decode::<T>(&postcard::to_stdvec(&value).unwrap()).unwrap();
+        body::decode::<T>(&epochal_compat::encode(&value)).unwrap();
     }
 }

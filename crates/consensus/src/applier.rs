@@ -62,12 +62,13 @@ impl<S: StateMachine> Applier<S> {
             self.machine.restore(&snapshot.state)?;
             (self.applied, self.tail_bytes) = (snapshot.last, 0);
         }
+        self.machine.check()?;
         while self.applied.index < committed
             && let Some(entry) = image.entry(self.applied.index + 1)
         {
             let position = Position { term: entry.term, index: self.applied.index + 1 };
             if let Some(bytes) = &entry.command {
-                let command = postcard::from_bytes(bytes).map_err(|error| {
+                let command = epochal_compat::decode(bytes).map_err(|error| {
                     io::Error::other(format!("entry {} is not a command of this version: {error}", position.index))
                 })?;
                 let output = self.machine.apply(command);
@@ -81,6 +82,7 @@ impl<S: StateMachine> Applier<S> {
             }
             self.tail_bytes += ENTRY_BYTES;
             self.applied = position;
+            self.machine.check()?;
         }
         Ok(())
     }

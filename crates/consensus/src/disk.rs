@@ -239,7 +239,8 @@ impl Disk {
         let mut image = saved.map(|saved| saved.image);
         while next < held.end {
             for bytes in self.log.read(next, LOG_FILE_BYTES as usize)? {
-                let record = postcard::from_bytes(&bytes).map_err(|error| damage(format!("record {next}: {error}")))?;
+                let record =
+                    epochal_compat::decode(&bytes).map_err(|error| damage(format!("record {next}: {error}")))?;
                 match (record, &mut image) {
                     (Record::Ballot(ballot), Some(image)) => image.ballot = ballot,
                     (Record::Entries { first, entries }, Some(image)) => image.write(first, entries)?,

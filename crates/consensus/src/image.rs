@@ -179,7 +179,7 @@ impl Entry {
 impl Snapshot {
     pub fn from_raft(snapshot: &eraftpb::Snapshot) -> Self {
         let metadata = snapshot.get_metadata();
-        let parts: Vec<&[u8]> = postcard::from_bytes(&snapshot.data).expect("the library has it from `to_raft`");
+        let parts: Vec<&[u8]> = epochal_compat::decode(&snapshot.data).expect("the library has it from `to_raft`");
         let state = parts.into_iter().map(|part| snapshot.data.slice_ref(part)).collect();
         Self { last: Position { term: metadata.term, index: metadata.index }, state }
     }

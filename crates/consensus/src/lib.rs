@@ -52,6 +52,11 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Applies the next committed command. No command is applied twice in one process.
     fn apply(&self, command: Self::Command) -> Self::Output;
 
+    /// Fails if this build must not apply any more, as after a command that changes the rules. The replica then stops.
+    fn check(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Encodes the effect of everything applied, in any number of parts. A part that the machine holds anyway is not copied.
     fn snapshot(&self) -> Vec<Bytes>;
 

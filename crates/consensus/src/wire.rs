@@ -139,5 +139,5 @@ pub fn peer_of(raft_id: u64) -> Option<usize> {
 }
 
 pub fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("plain data always encodes").into()
+    epochal_compat::encode(value).into()
 }

@@ -4,6 +4,7 @@ use crate::messages::*;
 use crate::proposal::{Admission, Registration};
 use crate::roster::{Change, SpaceReport};
 use crate::{Founding, Incarnation, Joined, Move, Pin, Proposal, Roster, Sealed, Verdict};
+use epochal_compat::Supported;
 use epochal_model::{Epoch, Member, NodeId, Order};
 use epochal_platform::rpc::{self, Address, Rpc};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
@@ -81,6 +82,7 @@ impl Client {
                 for (member, seat) in self.members.iter().zip(0..).filter(|_| !self.is_the_only_member()) {
                     roster.seats.get(&seat).inspect(|&&node| self.rpc.point(member, roster.address(node)));
                 }
+                self.rpc.require_version(roster.cluster_version);
                 *known = roster;
             }
             newer
@@ -116,12 +118,15 @@ impl Client {
         seat: Option<usize>,
         new: bool,
         founding: Option<Founding>,
+        versions: Supported,
     ) -> Result<Joined, String> {
         let mut replaces = 0;
         loop {
-            let matter = Matter::Registration(Registration { member: member.clone(), seat, new, replaces, founding });
+            let matter =
+                Matter::Registration(Registration { member: member.clone(), seat, new, replaces, founding, versions });
             match self.petition(matter, Instant::now() + Duration::from_secs(10)).await {
                 Ok((Answer::Admission(Admission::Joined(joined)), _)) => {
+                    self.rpc.require_version(joined.cluster_version);
                     self.learn_sealed(joined.sealed);
                     return Ok(joined);
                 }
@@ -134,6 +139,9 @@ impl Client {
     }
 
     async fn why_unanswered(&self) -> String {
+        if let Some(mismatch) = self.members.iter().find_map(|member| self.rpc.version_mismatch(member)) {
+            return mismatch.to_string();
+        }
         let overviews = self.overviews(CALM_RETRY).await;
         let silent = self.members.iter().zip(&overviews).filter(|(_, overview)| overview.is_none());
         let silent = Vec::from_iter(silent.map(|(member, _)| self.rpc.resolve(member).to_string()));

@@ -1,6 +1,7 @@
 //! What the coordinator is asked to decide, and what it decides.
 
 use crate::{Pin, Roster, Target};
+use epochal_compat::{ClusterVersion, Supported};
 use epochal_model::{
     Alias, AliasChange, Epoch, EpochHead, Error, Grouping, IdempotencyKey, Index, IndexId, LogTime, MappingChange,
     Member, NodeId, PartitionId, Partitioning, ReplicaSet, Schema, Seq, Sharding, Size, Term,
@@ -265,6 +266,7 @@ pub(crate) struct Registration {
     /// cannot end the present life.
     pub replaces: u64,
     pub founding: Option<Founding>,
+    pub versions: Supported,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -290,4 +292,6 @@ pub struct Joined {
     pub sealed: Epoch,
     /// The version of the roster then. Earlier lives knew no later one.
     pub roster: u64,
+    /// The cluster version then.
+    pub cluster_version: ClusterVersion,
 }

@@ -6,6 +6,7 @@
 use crate::memory::{Memory, give_back_freed_pages, keep_freed_pages, spare_a_small_node_huge_pages};
 use crate::settings::{LogFormat, Settled};
 use anyhow::{Context, Result};
+use epochal_compat::{ClusterVersion, Supported};
 use epochal_model::Pool;
 use epochal_node::Node;
 use epochal_platform::{Host, tls::Tls};
@@ -74,18 +75,28 @@ async fn start(
         warn!("running insecurely, as told: whoever reaches this node can read, change and delete everything");
     }
     let host = take_over(&dir, protection.nodes).await?.with_memory(budget).with_own_cores(has_own_cores);
+    let host = host.with_versions(supported_versions()?);
     let listener = match &http {
         Some(address) => Some(listen(address).await.with_context(|| format!("listening for clients on {address}"))?),
         None => None,
     };
     let member = config.member.clone();
     let node = Node::start(&host, config).await.with_context(|| format!("starting {}", member.name))?;
-    info!(member.name, member.zone, member.address, dir = %dir.display(), "started");
+    info!(member.name, member.zone, member.address, dir = %dir.display(), supports = %host.versions(), "started");
     if let Some((listener, gateway)) = listener.zip(node.gateway()) {
         info!("listening on {}", security.url(&listener.local_addr()?.to_string()));
         tokio::spawn(epochal_http::serve(listener, gateway, member.name, protection.clients));
     }
     Ok(node)
+}
+
+/// With `EPOCHAL_MAX_VERSION`, the node passes for an older build, so that an upgrade can be rehearsed with one binary.
+fn supported_versions() -> Result<Supported> {
+    let Ok(max) = std::env::var("EPOCHAL_MAX_VERSION") else { return Ok(Supported::BUILD) };
+    let newest = max.parse().ok().map(ClusterVersion).filter(|&max| Supported::BUILD.check("it", max).is_ok());
+    let newest =
+        newest.with_context(|| format!("EPOCHAL_MAX_VERSION is {max}, and this build has {}", Supported::BUILD))?;
+    Ok(Supported { newest, ..Supported::BUILD })
 }
 
 /// A predecessor that was killed a moment ago may still hold the directory's lock.

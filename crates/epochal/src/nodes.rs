@@ -42,12 +42,19 @@ pub enum Command {
         #[command(flatten)]
         gateways: Target,
     },
+    /// Once every node runs the new build, have the cluster use what is new in it. No node can go back after this
+    FinishUpgrade(Target),
 }
 
 pub fn run(command: Command) -> Result<()> {
     match command {
         Command::Wait { names, gateways } => wait(&gateways.urls()?, &names, || Ok(())),
         Command::Remove { names, gateways } => remove(&gateways.urls()?, &names),
+        Command::FinishUpgrade(gateways) => {
+            let url = order(&gateways.urls()?, "POST", "/_epochal/upgrade/finish")?;
+            println!("the cluster is at version {}", Status::from_any(&[url])?.cluster_version);
+            Ok(())
+        }
         Command::Set { rebuild_after, copy_rate, gateways } => {
             let delay = rebuild_after.map(|delay| format!("rebuild_after={delay}"));
             let settings = Vec::from_iter(delay.into_iter().chain(copy_rate.map(|rate| format!("copy_rate={rate}"))));

@@ -2,6 +2,7 @@
 
 use crate::client::{Client, Target, is_distrust};
 use anyhow::{Result, anyhow};
+use epochal_compat::{ClusterVersion, Supported};
 use serde::Deserialize;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -20,6 +21,9 @@ pub struct Status {
     pub watermark: u64,
     progress: Option<Progress>,
     pub leader: Option<String>,
+    #[serde(default)]
+    pub cluster_version: ClusterVersion,
+    next_version: Option<ClusterVersion>,
     /// A cluster of an older version names none.
     #[serde(default)]
     pub obstacles: Vec<String>,
@@ -125,6 +129,8 @@ pub struct Node {
     pub name: String,
     pub zone: String,
     roles: Vec<String>,
+    #[serde(default)]
+    versions: Supported,
     pub state: String,
     pub reason: Option<String>,
     durable_epoch: u64,
@@ -198,6 +204,18 @@ impl Status {
         self.nodes.iter().find(|node| node.name == name)
     }
 
+    /// What an upgrade is waiting for, if one is under way.
+    fn upgrade(&self) -> Option<String> {
+        let next = self.next_version?;
+        let behind =
+            Vec::from_iter(self.nodes.iter().filter(|node| node.versions.newest < next).map(|node| &*node.name));
+        let step = match &behind[..] {
+            [] => "every node is ready; run `epochal nodes finish-upgrade`".into(),
+            names => format!("the old build is still on {}", names.join(", ")),
+        };
+        Some(format!("from version {} to {next}: {step}", self.cluster_version))
+    }
+
     /// As the first gateway that answers sees it.
     pub fn from_any(urls: &[String]) -> Result<Status> {
         let mut failure = anyhow!("there is no gateway to ask");
@@ -215,7 +233,8 @@ impl Status {
 
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "watermark {}, leader {}", self.watermark, self.leader.as_deref().unwrap_or("unknown"))?;
+        let leader = self.leader.as_deref().unwrap_or("unknown");
+        writeln!(f, "watermark {}, leader {leader}, cluster version {}", self.watermark, self.cluster_version)?;
         self.obstacles.iter().chain(&self.write_block).try_for_each(|trouble| writeln!(f, "{trouble}"))?;
         let mut nodes: Vec<&Node> = self.nodes.iter().collect();
         nodes.sort_by_key(|node| (&node.zone, node.name.len(), &node.name)); // So a9 comes before a10.
@@ -232,6 +251,7 @@ impl fmt::Display for Status {
                  leaving,
                  lost,
                  short_of_space,
+                 ..
              }| {
                 let state = reason.as_ref().map_or(state.clone(), |reason| format!("{state}: {reason}"));
                 let state = catch_up.as_ref().map_or(state.clone(), |catch_up| format!("{state}, {catch_up}"));
@@ -241,6 +261,7 @@ impl fmt::Display for Status {
             },
         );
         table(f, ["NODE", "ZONE", "ROLES", "REPLICAS", "DURABLE EPOCH", "STATE"], nodes.collect())?;
+        table(f, ["UPGRADING"], self.upgrade().map(|step| [step]).into_iter().collect())?;
         table(f, ["MOVING"], self.moves.iter().map(|it| [it.to_string()]).collect())?;
         table(f, ["REPARTITIONING"], self.partitions.change().map(|change| [change]).into_iter().collect())?;
         table(f, ["REGROUPING"], self.groups.change().map(|change| [change]).into_iter().collect())?;

@@ -2,34 +2,9 @@
 
 mod harness;
 
-use harness::{Client, Cluster, Ledger, assert_refused, stdout, wait_until};
+use harness::{Client, Cluster, Ledger, assert_refused, stdout, under_load, wait_until};
 use serde_json::{Value, json};
 use std::fs;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
-
-/// Runs `change` while each client writes and finds. No request may fail.
-fn under_load(ledger: &Ledger, clients: &[Client], change: impl FnOnce()) {
-    struct Finish<'a>(&'a AtomicBool);
-    impl Drop for Finish<'_> {
-        fn drop(&mut self) {
-            self.0.store(true, Relaxed);
-        }
-    }
-    let finished = AtomicBool::new(false);
-    std::thread::scope(|scope| {
-        let _finish = Finish(&finished);
-        for client in clients {
-            scope.spawn(|| {
-                while !finished.load(Relaxed) {
-                    ledger.write_and_find(client);
-                    std::thread::sleep(Duration::from_millis(200));
-                }
-            });
-        }
-        change();
-    });
-}
 
 /// How many replicas each node holds, by name.
 fn loads(client: &Client) -> Value {

@@ -17,7 +17,8 @@ use std::time::Duration;
 use tempfile::TempDir;
 
 const HOSTS: [&str; 3] = ["127.0.0.1", "127.0.0.2", "127.0.0.3"];
-const HELLO: &[u8; 12] = b"EPOCHRPC\x04\0\0\0";
+/// Of a node that supports every version.
+const HELLO: &[u8; 12] = b"EPOCHRPC\xff\xff\0\0";
 
 /// What `epochal secrets` makes.
 struct Secrets(TempDir);

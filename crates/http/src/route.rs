@@ -69,6 +69,7 @@ pub async fn route(
         ("GET", None, ["_cluster", "health", index]) => cluster::health(request, Some(indexes::single(index)?)).await,
         ("GET", None, ["_epochal", "status"]) => cluster::status(request).await,
         ("DELETE", None, ["_epochal", "nodes", names]) => orders::remove_nodes(request, names).await,
+        ("POST", None, ["_epochal", "upgrade", "finish"]) => orders::finish_upgrade(request).await,
         ("PUT", None, ["_epochal", "policy"]) => orders::set_policy(request).await,
         ("GET" | "HEAD", None, ["_epochal", "live"]) => observe::live(request),
         ("GET" | "HEAD", None, ["_epochal", "ready"]) => observe::ready(request),

@@ -46,4 +46,6 @@ pub enum Order {
         /// See [`Policy::copy_rate`].
         copy_rate: Option<NonZeroU32>,
     },
+    /// Raise the cluster version to what the nodes have been upgraded for. No node can go back after that.
+    FinishUpgrade,
 }

@@ -1,6 +1,7 @@
 //! What an operator is shown.
 
 use crate::{Epoch, Grouping, IndexId, Member, Partitioning, Policy, ReplicaSet};
+use epochal_compat::{ClusterVersion, Supported};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -11,6 +12,10 @@ pub struct Status {
     pub watermark: Epoch,
     /// The name of the node that leads the coordinator, if one is known.
     pub leader: Option<String>,
+    /// The version at which the nodes work together.
+    pub cluster_version: ClusterVersion,
+    /// A later one that some node supports, until the upgrade to that is finished.
+    pub next_version: Option<ClusterVersion>,
     /// Whether the coordinator, every partition and every group each have a majority serving.
     pub available: bool,
     /// What members of the coordinator are waiting for before they take part, each with its cure.
@@ -123,6 +128,8 @@ pub struct TableUsage {
 pub struct NodeStatus {
     /// Who it is.
     pub member: Member,
+    /// The cluster versions that it supported when it last started.
+    pub versions: Supported,
     /// How it is doing.
     pub state: NodeState,
     /// The epoch through which all of its replicas are synced. For a node without any, the watermark.

@@ -7,6 +7,7 @@
 
 mod space;
 
+use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Client, Coordinator, Founding, Seat};
 use epochal_gateway::{Gateway, Health, ReadHealth};
 use epochal_model::{DiskSpace, Member, NodeId, NodeState, Pool, Roles, Size};
@@ -16,11 +17,9 @@ use epochal_replica::{Replicas, Routes, Stopped};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const IDENTITY_FILE: &str = "identity";
-/// Raised whenever what the logs and checkpoints hold changes its form or its meaning.
-const DATA_FORMAT: u32 = 5;
 const BETWEEN_LIVES: Duration = Duration::from_secs(1);
 /// Then a life is tried anyway, as it may free some room, or have something to lend.
 const MOST_DISK_PROBES: usize = 10;
@@ -53,6 +52,8 @@ pub struct Node {
     replicas: Arc<Replicas>,
     gateway: Option<Gateway>,
     pool: Arc<Pool>,
+    /// The newest that it knows the cluster to have reached.
+    cluster_version: Mutex<ClusterVersion>,
     /// Why the last life ended, and until when that explains the node's state.
     failure: Mutex<Option<(String, Duration)>>,
     /// As it was last measured.
@@ -64,7 +65,8 @@ pub struct Node {
 /// Whose data directory this is, so that it is never mistaken for another node's or another cluster's.
 #[derive(Serialize, Deserialize)]
 struct Identity {
-    format: u32,
+    /// The files may be of this version, so an older build must not open them. It comes first in every version.
+    version: ClusterVersion,
     cluster: u64,
     name: String,
 }
@@ -78,6 +80,7 @@ impl Node {
         let rpc = Rpc::bind(host, &listen, &member.address).await?;
         if let Some(identity) = &identity {
             rpc.set_cluster(identity.cluster);
+            rpc.require_version(identity.version);
         }
         // A directory that has been in a cluster founds no other, whatever the flags say.
         let found = found.filter(|_| identity.is_none());
@@ -96,6 +99,7 @@ impl Node {
             }),
             replicas: Replicas::new(host, &rpc, &client, &routes, &pool),
             gateway: member.roles.gateway.then(|| Gateway::start(host, &rpc, &client, &routes, &pool)),
+            cluster_version: Mutex::new(identity.as_ref().map_or(ClusterVersion::FIRST, |identity| identity.version)),
             failure: Mutex::default(),
             disk: Mutex::default(),
             with_room: Mutex::default(),
@@ -146,10 +150,11 @@ impl Node {
         let Roles { coordinator, documents, terms, .. } = self.member.roles;
         let mut watching_space = None;
         let reason = loop {
-            let joined = match self.client.register(&self.member, seat, !has_identity, founding).await {
-                Ok(joined) => joined,
-                Err(reason) => break reason,
-            };
+            let joined =
+                match self.client.register(&self.member, seat, !has_identity, founding, self.host.versions()).await {
+                    Ok(joined) => joined,
+                    Err(reason) => break reason,
+                };
             tracing::info!(life = joined.incarnation.number, sealed = joined.sealed.0, "registered");
             self.rpc.set_cluster(joined.cluster);
             if let Some(coordinator) = &self.coordinator {
@@ -160,13 +165,14 @@ impl Node {
                     .get_or_insert_with(|| self.host.spawn(self.clone().watch_space(joined.incarnation.node)));
             }
             let cluster = joined.cluster;
-            let saved = if has_identity { Ok(()) } else { self.save_identity(cluster).await };
-            has_identity = saved.is_ok();
+            let has_risen = self.learn_version(joined.cluster_version);
+            let saved = if has_identity && !has_risen { Ok(()) } else { self.save_identity(cluster).await };
+            has_identity |= saved.is_ok();
             let stopped = match saved {
                 Ok(()) => tokio::select! {
                     biased;
                     stopped = self.replicas.live(joined) => stopped,
-                    never = self.scrub_identity(cluster) => match never {},
+                    never = self.keep_identity(cluster) => match never {},
                 },
                 Err(error) => Stopped::Disk(error.to_string()),
             };
@@ -181,12 +187,32 @@ impl Node {
 
     async fn save_identity(&self, cluster: u64) -> io::Result<()> {
         let (dir, name) = (self.host.dir(), self.member.name.clone());
-        self.host.blocking(move || dir.save(IDENTITY_FILE, &Identity { format: DATA_FORMAT, cluster, name })).await
+        let identity = Identity { version: *self.cluster_version.lock(), cluster, name };
+        self.host.blocking(move || dir.save(IDENTITY_FILE, &identity)).await
     }
 
-    async fn scrub_identity(&self, cluster: u64) -> Infallible {
+    /// Tells whether that is news.
+    fn learn_version(&self, version: ClusterVersion) -> bool {
+        let mut known = self.cluster_version.lock();
+        let has_risen = version > *known;
+        if has_risen {
+            tracing::info!("the cluster is at version {version}");
+            *known = version;
+        }
+        has_risen
+    }
+
+    /// Scrubs the identity, and has it follow the cluster version. Until it does, an older build is turned away later: by
+    /// its peers, and by each value that it cannot read.
+    async fn keep_identity(&self, cluster: u64) -> Infallible {
+        let mut rosters = self.client.rosters();
         loop {
-            sleep(VERIFY_IDENTITY_EVERY).await;
+            let risen = rosters.wait_for(|roster| self.learn_version(roster.cluster_version));
+            if timeout(VERIFY_IDENTITY_EVERY, risen).await.is_ok() {
+                while self.save_identity(cluster).await.is_err() {
+                    sleep(VERIFY_IDENTITY_EVERY).await;
+                }
+            }
             let dir = self.host.dir();
             let verify = move || {
                 // It is saved so seldom that a draft would lie there for ever. If this fails, the next round tries again.
@@ -268,10 +294,10 @@ async fn read_identity(host: &Host, name: &str) -> io::Result<Option<Identity>> 
 async fn load_identity(host: &Host) -> io::Result<Option<Identity>> {
     let dir = host.dir();
     match host.blocking(move || dir.load::<Identity>(IDENTITY_FILE)).await {
-        Ok(Some(Identity { format, .. })) if format != DATA_FORMAT => {
-            let problem = format!("the data directory has format {format}, and this build reads format {DATA_FORMAT}");
-            Err(io::Error::new(io::ErrorKind::Unsupported, problem))
-        }
+        Ok(Some(identity)) => match host.versions().check("the data directory", identity.version) {
+            Ok(()) => Ok(Some(identity)),
+            Err(problem) => Err(io::Error::new(io::ErrorKind::Unsupported, problem)),
+        },
         Err(error) if is_damage(&error) => {
             tracing::warn!("the identity will be written anew: {error}");
             Ok(None)

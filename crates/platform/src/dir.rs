@@ -168,8 +168,7 @@ impl Dir {
 
     /// Stores a value atomically and durably. A crash may leave `<name>.new` behind.
     pub fn save<T: Serialize>(&self, name: &str, value: &T) -> io::Result<()> {
-        let body = self.at(name, |_| postcard::to_stdvec(value).map_err(io::Error::other))?;
-        self.replace(name, &SAVED.wrap(&body))
+        self.replace(name, &SAVED.wrap(&epochal_compat::encode(value)))
     }
 
     /// The value last saved under this name, if any.
@@ -182,8 +181,10 @@ impl Dir {
         // could still take back.
         self.sync()?;
         self.at(name, |_| {
-            let value = postcard::from_bytes(SAVED.open(&bytes)?);
-            value.map(Some).map_err(|error| damage(format!("the value cannot be decoded: {error}")))
+            let value = epochal_compat::decode(SAVED.open(&bytes)?);
+            value
+                .map(Some)
+                .map_err(|error| io::Error::new(error.kind(), format!("the value cannot be decoded: {error}")))
         })
     }
 

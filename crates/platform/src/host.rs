@@ -11,6 +11,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
+use epochal_compat::Supported;
 use tokio::sync::{oneshot, watch};
 use tokio::task::AbortHandle;
 
@@ -26,6 +27,7 @@ pub struct Host {
     pub(crate) dir: Dir,
     pub(crate) memory: usize,
     pub(crate) has_own_cores: bool,
+    pub(crate) versions: Supported,
     /// Each job of [`Host::background`] holds a receiver.
     pub(crate) in_background: watch::Sender<()>,
     pub(crate) damage_found: Arc<AtomicU64>,
@@ -50,6 +52,7 @@ impl Host {
             dir,
             memory: Host::USUAL_MEMORY,
             has_own_cores: false,
+            versions: Supported::BUILD,
             in_background: Default::default(),
             damage_found: Arc::default(),
         })
@@ -63,6 +66,16 @@ impl Host {
     /// The same host, told whether it has a worker for every core, and so presumably the machine to itself.
     pub fn with_own_cores(self, has_own_cores: bool) -> Host {
         Host { has_own_cores, ..self }
+    }
+
+    /// The same host, for a process that is to pass for an older build.
+    pub fn with_versions(self, versions: Supported) -> Host {
+        Host { versions, ..self }
+    }
+
+    /// The cluster versions that the process supports.
+    pub fn versions(&self) -> Supported {
+        self.versions
     }
 
     /// How many bytes the process should keep to. It is up to the host's users to do so.

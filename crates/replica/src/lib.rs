@@ -39,11 +39,18 @@ use std::io;
 
 fn encode(value: &impl Serialize) -> Bytes {
     // A record is mostly a few long runs of bytes, so measuring it costs less than growing its buffer.
-    let write = |size| copying(size, || postcard::to_extend(value, Vec::with_capacity(size)));
-    postcard::experimental::serialized_size(value).and_then(write).expect("records are plain data").into()
+    let write = |bytes: &mut Vec<u8>| {
+        let size = postcard::experimental::serialized_size(value)?;
+        bytes.reserve_exact(size);
+        *bytes = copying(size, || postcard::to_extend(value, std::mem::take(bytes)))?;
+        Ok(())
+    };
+    let mut bytes = Vec::new();
+    epochal_compat::encode_with(&mut bytes, write).expect("records are plain data");
+    bytes.into()
 }
 
 fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> io::Result<T> {
     let undecodable = |error| format!("cannot decode a {}: {error}", std::any::type_name::<T>());
-    postcard::from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, undecodable(error)))
+    epochal_compat::decode(bytes).map_err(|error| io::Error::new(error.kind(), undecodable(error)))
 }

@@ -2,6 +2,7 @@
 
 use crate::Shape;
 use crate::timeline::{Plight, Timeline};
+use epochal_compat::Supported;
 use epochal_gateway::Gateway;
 use epochal_model::NodeState;
 use epochal_node::{Config, Node};
@@ -85,6 +86,9 @@ struct State {
     off: BTreeSet<usize>,
     /// Nodes that the operator has at some time asked to have removed. No other may leave.
     dismissed: BTreeSet<usize>,
+    /// The builds that have been installed since the founding.
+    builds: BTreeMap<usize, Supported>,
+    last_install: Option<Duration>,
 }
 
 #[derive(Clone)]
@@ -123,7 +127,8 @@ impl Cluster {
             found,
             without: None,
         };
-        let host = machine.boot();
+        let build = self.state.lock().builds.get(&node).copied();
+        let host = machine.boot().with_versions(build.unwrap_or(self.shape.versions));
         let has_own_cores = host.random().is_multiple_of(2);
         let process = Process { host: host.with_own_cores(has_own_cores), node: Arc::default() };
         self.state.lock().processes.insert(node, process.clone());
@@ -179,6 +184,14 @@ impl Cluster {
         self.machines[node].wipe();
         self.state.lock().off.remove(&node);
         self.enforce();
+    }
+
+    /// Restarts a node as a build that supports these versions.
+    pub fn install(&self, node: usize, build: Supported) {
+        tracing::info!("node {node} gets a build that supports {build}");
+        self.state.lock().builds.insert(node, build);
+        self.state.lock().last_install = Some(self.world.elapsed());
+        self.strike(node).kill();
     }
 
     pub(crate) fn dismiss(&self, node: usize) {
@@ -349,7 +362,13 @@ impl Cluster {
     /// Waits until every node has got over its faults, and tells whether they did in good time.
     pub(crate) async fn recovers(&self) -> bool {
         let is_well = |node| !self.timeline().holds(Plight::Out, node) && self.does_its_part(node);
-        within(RECOVERY, || self.shape.nodes().all(is_well)).await
+        let mut began = self.world.elapsed();
+        while !within(began + RECOVERY - self.world.elapsed(), || self.shape.nodes().all(is_well)).await {
+            // An operator who restarts a node meanwhile starts the clock anew.
+            let Some(restarted) = self.state.lock().last_install.filter(|&at| at > began) else { return false };
+            began = restarted;
+        }
+        true
     }
 
     /// Waits until every node has got over its faults. Panics if one does not.

@@ -2,6 +2,7 @@
 
 use crate::reference::{Seal, Seals};
 use crate::splits::{Reissue, Reissues};
+use epochal_compat::{ClusterVersion, take_newest_written};
 use epochal_model::{Epoch, LogTime};
 use epochal_platform::sim::World;
 use parking_lot::Mutex;
@@ -28,6 +29,7 @@ macro_rules! landmarks {
 
 landmarks! {
     Sealed => "sealed an epoch",
+    VersionSet => "the cluster version is set",
     Checkpoint => "saved a checkpoint",
     Merge => "merged segments",
     LogTrimmed => "trimmed a log",
@@ -157,6 +159,7 @@ impl Coverage {
 pub(crate) struct Lookout {
     world: World,
     coverage: Arc<Mutex<Coverage>>,
+    cluster_version: Arc<Mutex<Option<ClusterVersion>>>,
     pub reissues: Arc<Mutex<Reissues>>,
     pub seals: Arc<Mutex<Seals>>,
     /// For each overdue step, the addresses of the node that sent it and of the one that was silent.
@@ -166,8 +169,8 @@ pub(crate) struct Lookout {
 impl Lookout {
     /// Reads for as long as the guard is held, and if `print` passes the log on to standard output.
     pub fn start(world: &World, print: bool) -> (Lookout, DefaultGuard) {
-        let (coverage, reissues, seals, overdue_steps) = Default::default();
-        let lookout = Lookout { world: world.clone(), coverage, reissues, seals, overdue_steps };
+        let (coverage, cluster_version, reissues, seals, overdue_steps) = Default::default();
+        let lookout = Lookout { world: world.clone(), coverage, cluster_version, reissues, seals, overdue_steps };
         let printer = print.then(|| tracing_subscriber::fmt::layer().with_timer(SimulatedTime(world.clone())));
         let subscriber = tracing_subscriber::registry().with(lookout.clone()).with(printer);
         (lookout, tracing::subscriber::set_default(subscriber))
@@ -175,6 +178,17 @@ impl Lookout {
 
     pub fn coverage(&self) -> Coverage {
         self.coverage.lock().clone()
+    }
+
+    /// Until the first member raises the version, any node may go back to a build that cannot read the next.
+    fn note_version(&self, event: &Event) {
+        let version = ClusterVersion(fields_of(event)["version"].parse().expect("it is a number"));
+        let mut known = self.cluster_version.lock();
+        if *known < Some(version) {
+            let written = take_newest_written();
+            assert!(known.is_none_or(|known| written <= known), "version {written} was written before its time");
+            *known = Some(version);
+        }
     }
 
     /// Each member tells of an epoch, and does so again whenever it replays its log.
@@ -202,6 +216,7 @@ impl<S: Subscriber> Layer<S> for Lookout {
             if let Some(&(landmark, _)) = LANDMARKS.iter().find(|(_, words)| message.contains(words)) {
                 *self.coverage.lock().0.entry(landmark).or_default() += 1;
                 match landmark {
+                    Landmark::VersionSet => self.note_version(event),
                     Landmark::Sealed => self.note_seal(event),
                     Landmark::Reissued => self.reissues.lock().extend(Reissue::of_main_index(event)),
                     Landmark::StepOverdue => {

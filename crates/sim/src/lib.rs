@@ -34,6 +34,7 @@ mod shape;
 mod splits;
 mod sweep;
 mod timeline;
+mod upgrade;
 mod workload;
 
 pub use client::Client;
@@ -41,6 +42,7 @@ pub use cluster::{Cluster, Condition, Imposed};
 pub use coverage::{Coverage, Landmark};
 pub use shape::Shape;
 pub use sweep::{Sweep, sweep};
+pub use upgrade::PREVIOUS_BUILD;
 
 use coverage::Lookout;
 use dice::Dice;

@@ -28,7 +28,7 @@ impl Cluster {
         self.order(self.shape.gateways()[0], order).await.expect("it serves").expect("it takes a policy");
     }
 
-    async fn order(&self, gateway: usize, order: Order) -> Option<Result<(), Error>> {
+    pub(crate) async fn order(&self, gateway: usize, order: Order) -> Option<Result<(), Error>> {
         tracing::info!("the operator orders {order:?}");
         let patience = Duration::from_secs(1);
         let given = self.run_on(gateway, |gateway| async move { gateway.order(order, patience).await })?;

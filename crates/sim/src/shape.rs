@@ -1,6 +1,8 @@
 //! Which nodes a cluster has.
 
 use crate::dice::Dice;
+use crate::upgrade::PREVIOUS_BUILD;
+use epochal_compat::Supported;
 use epochal_model::{Epoch, Member, Roles, Size, Slot};
 use std::num::NonZeroU16;
 
@@ -15,6 +17,8 @@ pub struct Shape {
     sets: Option<usize>,
     partitions: Count,
     groups: Count,
+    /// Of the build that the nodes begin with.
+    pub(crate) versions: Supported,
 }
 
 /// Who changes the number of partitions, or of groups.
@@ -39,7 +43,14 @@ impl Shape {
                 members.push(Member { address: format!("{name}:9300"), name, zone: zone.into(), roles });
             }
         }
-        Shape { members, spares, sets: None, partitions: Count::Fixed, groups: Count::Fixed }
+        Shape {
+            members,
+            spares,
+            sets: None,
+            partitions: Count::Fixed,
+            groups: Count::Fixed,
+            versions: Supported::BUILD,
+        }
     }
 
     /// With this many partitions and as many groups, whatever the number of nodes.
@@ -80,6 +91,11 @@ impl Shape {
         let draw: fn(&Dice) -> Shape = *dice.pick(&[Shape::draw, Shape::draw_changing, Shape::draw_regrouping]);
         let shape = draw(dice);
         if dice.one_in(3) { shape.choosing_partitions() } else { shape.with_ordered_partitions() }
+    }
+
+    /// The cluster is founded by nodes that pass for the previous build.
+    pub fn of_previous_build(self) -> Shape {
+        Shape { versions: PREVIOUS_BUILD, ..self }
     }
 
     pub(crate) fn regroups(&self) -> bool {

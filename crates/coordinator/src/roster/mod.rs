@@ -5,12 +5,14 @@ mod moves;
 mod partitions;
 mod placement;
 mod space;
+mod versions;
 
 pub use moves::Move;
 pub(crate) use moves::{Change, TALLY_AHEAD};
 pub use space::SpaceReport;
 
 use crate::Founding;
+use epochal_compat::{ClusterVersion, Supported};
 use epochal_model::{
     Grouping, GroupingLayout, Layout, Member, NodeId, Partitioning, PartitioningLayout, Policy, ReplicaSet, Roles,
 };
@@ -27,6 +29,8 @@ const MIN_SETS: usize = 4;
 pub struct Roster {
     /// Grows with each change.
     pub version: u64,
+    /// Every node supports it, and it never falls.
+    pub cluster_version: ClusterVersion,
     /// Made once all the founding nodes have registered.
     pub layout: Option<Layout>,
     /// The replicas that are on their way from one node to another.
@@ -55,6 +59,7 @@ struct Entry {
     lost: bool,
     /// By its own account.
     space: SpaceReport,
+    versions: Supported,
     /// Where the machines were that this one has replaced.
     replaced: Vec<Address>,
 }
@@ -172,6 +177,7 @@ impl Roster {
             tenure: Tenure::Staying,
             lost: false,
             space: SpaceReport::default(),
+            versions: Supported { oldest: self.cluster_version, newest: self.cluster_version },
             replaced: Vec::new(),
         };
         match self.nodes.get_mut(usize::from(node.0)) {

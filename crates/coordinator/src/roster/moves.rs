@@ -89,6 +89,7 @@ impl Roster {
                     copy_rate: copy_rate.unwrap_or(self.policy.copy_rate),
                 };
             }
+            Change::Order(Order::FinishUpgrade) => self.finish_upgrade()?,
             Change::Lost(node, lost) => self.nodes.get_mut(usize::from(node.0)).ok_or("no such node")?.lost = lost,
             Change::Space(node, report) => {
                 let entry = self.nodes.get_mut(usize::from(node.0)).ok_or("no such node")?;

@@ -5,6 +5,7 @@ use crate::Verdict;
 use crate::messages::Answer;
 use crate::state::{Command, State};
 use bytes::Bytes;
+use epochal_compat::Supported;
 use epochal_consensus::StateMachine;
 use epochal_model::Epoch;
 use parking_lot::Mutex;
@@ -16,6 +17,7 @@ use tokio::{sync::watch, time::timeout};
 pub(crate) struct Ledger {
     pub state: Mutex<State>,
     pub progress: watch::Sender<Reached>,
+    pub versions: Supported,
 }
 
 /// The epochs that this member has reached.
@@ -99,13 +101,18 @@ impl StateMachine for Ledger {
         applied
     }
 
+    /// A member takes part before it registers. So one that went back just as an upgrade was finished gets here.
+    fn check(&self) -> io::Result<()> {
+        let checked = self.versions.check_replay("the coordinator's log", self.state.lock().roster.cluster_version);
+        checked.map_err(|reason| io::Error::new(io::ErrorKind::Unsupported, reason))
+    }
+
     fn snapshot(&self) -> Vec<Bytes> {
         self.state.lock().snapshot()
     }
 
     fn restore(&self, snapshot: &[Bytes]) -> io::Result<()> {
-        let restored = State::restore(snapshot)
-            .ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, "the snapshot cannot be decoded"))?;
+        let restored = State::restore(snapshot)?;
         let mut state = self.state.lock();
         *state = restored;
         self.advance(state.sealed, state.horizon);

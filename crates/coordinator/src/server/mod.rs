@@ -61,7 +61,7 @@ impl Coordinator {
     /// Starts a member.
     pub fn start(host: &Host, rpc: &Rpc, seat: Seat) -> Arc<Coordinator> {
         let (members, me) = (seat.peers.clone(), seat.me);
-        let ledger = Arc::new(Ledger::default());
+        let ledger = Arc::new(Ledger { versions: host.versions(), ..Ledger::default() });
         let consensus = Consensus::start(host, rpc, seat, ledger.clone());
         let sealer = Sealer::start(host, &consensus, &ledger);
         let (standing, (tally, vigil, watchdog, life)) = (consensus.standing(), Default::default());

@@ -22,7 +22,7 @@ use keys::Keys;
 use repartitioning::Repartitioning;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
-use std::{sync::Arc, time::Duration};
+use std::{fmt::Display, io, sync::Arc, time::Duration};
 
 /// One entry of the log.
 #[derive(Debug, Serialize, Deserialize)]
@@ -83,15 +83,18 @@ impl State {
 
     /// The first part is all but the records of the keys, which can be a thousand times as large, and are not copied.
     pub fn snapshot(&self) -> Vec<Bytes> {
-        let encoded = postcard::to_stdvec(self).expect("the state is plain data");
+        let encoded = epochal_compat::encode(self);
         std::iter::once(encoded.into()).chain(self.keys.records()).collect()
     }
 
-    pub fn restore(snapshot: &[Bytes]) -> Option<State> {
-        let (encoded, records) = snapshot.split_first()?;
-        let mut state: State = postcard::from_bytes(encoded).ok()?;
-        state.keys.restore(records)?;
-        Some(state)
+    pub fn restore(snapshot: &[Bytes]) -> io::Result<State> {
+        let undecodable =
+            |kind, cause: &dyn Display| io::Error::new(kind, format!("the snapshot cannot be decoded: {cause}"));
+        let incomplete = || undecodable(io::ErrorKind::InvalidData, &"a part is missing");
+        let (encoded, records) = snapshot.split_first().ok_or_else(incomplete)?;
+        let mut state: State = epochal_compat::decode(encoded).map_err(|error| undecodable(error.kind(), &error))?;
+        state.keys.restore(records).ok_or_else(incomplete)?;
+        Ok(state)
     }
 
     /// Whether the log has got as far as the beginning of this life.
@@ -105,11 +108,13 @@ impl State {
         Some(self.history.iter().skip(skipped as usize))
     }
 
-    pub fn register(&mut self, Registration { member, seat, new, replaces, founding }: Registration) -> Admission {
+    pub fn register(&mut self, registration: Registration) -> Admission {
+        let Registration { member, seat, new, replaces, founding, versions } = registration;
         if let (None, Some(Founding { size, .. })) = (self.founding, founding) {
             self.founding = founding;
             self.sealed = size.origin;
             self.horizon = size.origin;
+            Arc::make_mut(&mut self.roster).set_cluster_version(versions.newest);
         }
         let Some(founding) = self.founding else { return Admission::NotFounded };
         let known = self.roster.find(&member.name);
@@ -117,10 +122,15 @@ impl State {
         if life != replaces {
             return Admission::Replace(life);
         }
-        if let Some(reason) = self.roster.objection(&member, seat, new) {
+        let cluster_version = self.roster.cluster_version;
+        let unsupported = versions.check("the cluster", cluster_version).err();
+        if let Some(reason) = unsupported.or_else(|| self.roster.objection(&member, seat, new)) {
             return Admission::Refused(reason);
         }
         let node = self.roster.has(&member).unwrap_or_else(|| Arc::make_mut(&mut self.roster).enter(member, seat, new));
+        if self.roster.versions(node) != versions {
+            Arc::make_mut(&mut self.roster).note_versions(node, versions);
+        }
         self.lives.resize(self.lives.len().max(usize::from(node.0) + 1), 0);
         self.lives[usize::from(node.0)] = life + 1;
         if self.roster.layout.is_none() && self.lives.len() >= founding.size.nodes {
@@ -134,6 +144,7 @@ impl State {
             incarnation,
             sealed: self.sealed,
             roster,
+            cluster_version,
         })
     }
 

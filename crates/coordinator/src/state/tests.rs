@@ -2,8 +2,9 @@ use super::pins::{MOST_EPOCHS_PINNED, MOST_PINS};
 use super::*;
 use crate::Target;
 use crate::server::tally::Tally;
+use epochal_compat::{ClusterVersion, Supported};
 use epochal_model::{
-    Alias, Error, ErrorKind, GroupId, IdempotencyKey, MappingChange, Member, NodeId, PartitionId, Roles, Schema,
+    Alias, Error, ErrorKind, GroupId, IdempotencyKey, MappingChange, Member, NodeId, Order, PartitionId, Roles, Schema,
     Sharding, Size, Term,
 };
 use std::num::NonZeroU16;
@@ -14,7 +15,8 @@ fn registration(node: u16, replaces: u64) -> Registration {
     let roles = Roles { documents: true, terms: true, ..Roles::default() };
     let member = Member { name: format!("n{node}"), zone: format!("z{node}"), roles, address: format!("n{node}:1") };
     let size = Size { nodes: 3, partitions: NonZeroU16::new(1), groups: NonZeroU16::new(1), origin: Epoch(0) };
-    Registration { member, seat: None, new: false, replaces, founding: Some(Founding { cluster: 7, size, copies: 3 }) }
+    let founding = Some(Founding { cluster: 7, size, copies: 3 });
+    Registration { member, seat: None, new: false, replaces, founding, versions: Supported::BUILD }
 }
 
 /// Three nodes in their first life, and one index, made in epoch 1.
@@ -223,7 +225,7 @@ fn placements_and_what_settlements_leave_behind_are_bounded_in_bytes() {
     };
     let term = |number| Term::id(&format!("{number:048}"));
     let terms_of = |state: &State, index| state.catalog.current().nth(index).unwrap().splits.len();
-    let catalog_bytes = |state: &State| postcard::to_stdvec(&state.catalog).unwrap().len();
+    let catalog_bytes = |state: &State| epochal_compat::encode(&state.catalog).len();
 
     for index in 2..20 {
         let sharding = Sharding { shards: 1024, ..Sharding::default() };
@@ -244,4 +246,32 @@ fn placements_and_what_settlements_leave_behind_are_bounded_in_bytes() {
 
     let home = state.catalog.current().nth(1).unwrap().shard_of(term(0).as_bytes());
     assert!(succeeds(&mut state, Intent::PlaceTerm(IndexId(2), term(0), vec![home])));
+}
+
+#[test]
+fn the_cluster_version_rises_only_when_every_node_supports_the_next_and_then_none_can_go_back() {
+    let mut state = cluster();
+    let [now, next, later] = [0, 1, 2].map(|step| ClusterVersion(ClusterVersion::NEWEST.0 + step));
+    let restart = |state: &mut State, node, oldest, newest| {
+        let registration = registration(node, state.lives[usize::from(node)]);
+        match state.register(Registration { versions: Supported { oldest, newest }, ..registration }) {
+            Admission::Joined(joined) => Ok(joined.cluster_version),
+            Admission::Refused(reason) => Err(reason),
+            other => panic!("{other:?}"),
+        }
+    };
+    let finish = |state: &mut State| state.change(Change::Order(Order::FinishUpgrade)).map(|it| it.cluster_version);
+
+    assert_eq!(finish(&mut state), Ok(now));
+    assert!(restart(&mut state, 0, next, later).unwrap_err().contains("too new"));
+    for node in 0..3 {
+        assert_eq!(restart(&mut state, node, now, next), Ok(now));
+    }
+    assert_eq!(restart(&mut state, 1, now, now), Ok(now));
+    assert!(finish(&mut state).unwrap_err().ends_with("upgrade or remove n1"));
+
+    assert_eq!(restart(&mut state, 1, now, next), Ok(now));
+    assert_eq!(finish(&mut state), Ok(next));
+    assert!(restart(&mut state, 1, now, now).unwrap_err().contains("too old"));
+    assert_eq!(restart(&mut state, 0, next, later), Ok(next));
 }

@@ -2,7 +2,8 @@
 
 use super::Client;
 use serde_json::json;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 /// An index of numbered documents, none of which may be missing.
 pub struct Ledger {
@@ -31,10 +32,39 @@ impl Ledger {
     }
 
     pub fn verify(&self, client: &Client) {
-        let search = json!({"query": {"match": {"text": "entry"}}, "sort": ["number"], "size": 10_000});
-        let answer = client.post("/ledger/_search", search).ok();
-        let hits = answer["hits"]["hits"].as_array().unwrap();
-        let numbers: Vec<u64> = hits.iter().map(|hit| hit["_source"]["number"].as_u64().unwrap()).collect();
+        const PAGE: usize = 10_000;
+        let mut search = json!({"query": {"match": {"text": "entry"}}, "sort": ["number"], "size": PAGE});
+        let mut numbers = Vec::new();
+        loop {
+            let answer = client.post("/ledger/_search", search.clone()).ok();
+            let hits = answer["hits"]["hits"].as_array().unwrap();
+            numbers.extend(hits.iter().map(|hit| hit["_source"]["number"].as_u64().unwrap()));
+            let Some(last) = hits.get(PAGE - 1) else { break };
+            search["search_after"] = last["sort"].clone();
+        }
         assert_eq!(numbers, Vec::from_iter(0..self.written.load(Relaxed)));
     }
+}
+
+/// Runs `change` while each client writes and finds. No request may fail.
+pub fn under_load(ledger: &Ledger, clients: &[Client], change: impl FnOnce()) {
+    struct Finish<'a>(&'a AtomicBool);
+    impl Drop for Finish<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, Relaxed);
+        }
+    }
+    let finished = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let _finish = Finish(&finished);
+        for client in clients {
+            scope.spawn(|| {
+                while !finished.load(Relaxed) {
+                    ledger.write_and_find(client);
+                    std::thread::sleep(Duration::from_millis(200));
+                }
+            });
+        }
+        change();
+    });
 }

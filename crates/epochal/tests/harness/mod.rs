@@ -10,10 +10,11 @@ mod ledger;
 mod ports;
 
 pub use client::{Client, Reply};
-pub use ledger::Ledger;
+pub use ledger::{Ledger, under_load};
 pub use ports::Ports;
 pub use rustix::process::Signal;
 
+use epochal_compat::ClusterVersion;
 use serde::Deserialize;
 use serde_json::Value;
 use std::fs::{self, File};
@@ -27,6 +28,13 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// The binary under test.
 pub fn epochal() -> Command {
     Command::new(env!("CARGO_BIN_EXE_epochal"))
+}
+
+/// The same, passing for the build whose newest version is this.
+pub fn epochal_at(version: ClusterVersion) -> Command {
+    let mut command = epochal();
+    command.env("EPOCHAL_MAX_VERSION", version.to_string());
+    command
 }
 
 /// Polls until the condition holds, and panics if it never does.
@@ -86,28 +94,34 @@ pub struct Server {
     process: Child,
     ports: Ports,
     dir: TempDir,
+    version: ClusterVersion,
 }
 
 impl Server {
     /// Returns once it serves.
     pub fn start() -> Server {
-        Server::start_in(TempDir::new().unwrap())
+        Server::start_at(ClusterVersion::NEWEST)
+    }
+
+    /// The same, passing for the build whose newest version is this.
+    pub fn start_at(version: ClusterVersion) -> Server {
+        Server::start_in(TempDir::new().unwrap(), version)
     }
 
     /// The same, on a copy of a data directory.
     pub fn start_from(data: &Path) -> Server {
         let dir = TempDir::new().unwrap();
         copy_files(data, &dir.path().join("data"));
-        Server::start_in(dir)
+        Server::start_in(dir, ClusterVersion::NEWEST)
     }
 
     pub fn data(&self) -> PathBuf {
         self.dir.path().join("data")
     }
 
-    fn start_in(dir: TempDir) -> Server {
+    fn start_in(dir: TempDir, version: ClusterVersion) -> Server {
         let ports = Ports::claim();
-        let mut server = Server { process: Server::spawn(&ports, dir.path()), ports, dir };
+        let mut server = Server { process: Server::spawn(&ports, dir.path(), version), ports, dir, version };
         server.wait_serving();
         server
     }
@@ -119,13 +133,13 @@ impl Server {
     /// Kills it, starts it on the same data, and returns once it serves.
     pub fn restart(&mut self) {
         self.kill();
-        self.process = Server::spawn(&self.ports, self.dir.path());
+        self.process = Server::spawn(&self.ports, self.dir.path(), self.version);
         self.wait_serving();
     }
 
-    fn spawn(ports: &Ports, dir: &Path) -> Child {
+    fn spawn(ports: &Ports, dir: &Path, version: ClusterVersion) -> Child {
         let log = File::options().create(true).append(true).open(dir.join("log")).unwrap();
-        let mut command = epochal();
+        let mut command = epochal_at(version);
         command.args(["serve", "--port", &ports.first.to_string(), "--dir"]).arg(dir.join("data"));
         command.args(["--threads", "2"]).stderr(log).spawn().unwrap()
     }

@@ -86,6 +86,7 @@ impl Gateway {
             let damage_found = healths.get(&node).map(|health| health.damage_found);
             NodeStatus {
                 member: member.clone(),
+                versions: roster.versions(node),
                 state,
                 durable_epoch,
                 catch_up: healths.get(&node).and_then(|health| health.catch_up),
@@ -110,6 +111,8 @@ impl Gateway {
         Status {
             watermark,
             leader: leader.and_then(|seat| Some(name(*roster.seats.get(&seat)?))),
+            cluster_version: roster.cluster_version,
+            next_version: roster.next_version(),
             available: leader.is_some() && has_majorities(&roster, &healths),
             write_block: roster.write_block().map(|block| block.reason),
             obstacles: obstacles.into_iter().collect(),

@@ -17,6 +17,10 @@ pub async fn set_policy(mut request: Request<'_>) -> Result<Reply> {
     give(request, Order::Set { rebuild_after, copy_rate }).await
 }
 
+pub async fn finish_upgrade(request: Request<'_>) -> Result<Reply> {
+    give(request, Order::FinishUpgrade).await
+}
+
 async fn give(request: Request<'_>, order: Order) -> Result<Reply> {
     request.finish_without_body()?;
     request.gateway.order(order, request.deadline.left()).await?;

@@ -41,6 +41,8 @@ pub async fn status(request: Request<'_>) -> Result<Reply> {
     let summary = Reply::ok(&json!({
         "watermark": status.watermark,
         "leader": status.leader,
+        "cluster_version": status.cluster_version,
+        "next_version": status.next_version,
         "available": status.available,
         "obstacles": status.obstacles,
         "write_block": status.write_block,
@@ -99,6 +101,7 @@ fn describe_node(status: &NodeStatus) -> Json {
         "name": member.name,
         "zone": member.zone,
         "roles": role_names(member.roles),
+        "versions": status.versions,
         "state": state_name(state),
         "durable_epoch": durable_epoch,
         "catch_up": catch_up,

@@ -1,5 +1,6 @@
 //! Decoding what a peer sent, however deeply it is nested.
 
+use epochal_compat::DecodeError;
 use postcard::de_flavors::{Flavor, Slice};
 use serde::de::DeserializeOwned;
 
@@ -8,12 +9,15 @@ const MAX_STACK_BYTES: usize = 512 << 10;
 
 /// Decodes a frame's body, or says why it cannot.
 pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, String> {
-    let source = ShallowSlice { slice: Slice::new(body), stack_start: stack_position() };
-    let mut decoder = postcard::Deserializer::from_flavor(source);
-    let cause = match T::deserialize(&mut decoder).and_then(|value| Ok((value, decoder.finalize()?))) {
+    let read = |value| {
+        let source = ShallowSlice { slice: Slice::new(value), stack_start: stack_position() };
+        let mut decoder = postcard::Deserializer::from_flavor(source);
+        Ok((T::deserialize(&mut decoder)?, decoder.finalize()?))
+    };
+    let cause = match epochal_compat::decode_with(body, read) {
         Ok((value, [])) => return Ok(value),
         Ok((_, rest)) => format!("{} bytes are left over", rest.len()),
-        Err(TOO_DEEP) => "it is nested too deeply".to_string(),
+        Err(DecodeError::Malformed(TOO_DEEP)) => "it is nested too deeply".to_string(),
         Err(error) => error.to_string(),
     };
     Err(format!("a {} cannot be decoded: {cause}", std::any::type_name::<T>()))

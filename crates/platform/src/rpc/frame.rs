@@ -1,7 +1,7 @@
 //! The bytes on a connection. Each side sends a hello, and then frames.
 //!
 //! ```text
-//! hello:  "EPOCHRPC" | version: u32
+//! hello:  "EPOCHRPC" | newest cluster version: u16 | oldest: u16
 //! frame:  body length: u32 | kind: u8 | has cluster: u8 | method: u16 | call: u64 | cluster: u64
 //!         | body checksum: u32 | header checksum: u32 | body                              (little-endian)
 //! ```
@@ -12,6 +12,7 @@ use std::cell::Cell;
 use std::io;
 
 use bytes::{Buf, BufMut};
+use epochal_compat::{ClusterVersion, Supported};
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -22,23 +23,38 @@ use crate::dir::damage;
 use crate::system::Stream;
 
 const MAGIC: [u8; 8] = *b"EPOCHRPC";
-const VERSION: u32 = 4;
 const HEADER_BYTES: usize = 32;
 const MAX_BODY_BYTES: usize = 1 << 30;
 /// Buffers that grew past this for a large frame are given back.
 pub const KEPT_BUFFER_BYTES: usize = 64 << 10;
 
 /// Exchanges hellos, which shows that the peer speaks our protocol and that its process, not only its kernel, is awake.
-pub async fn greet(stream: &mut dyn Stream) -> io::Result<()> {
-    stream.write_all(&[&MAGIC[..], &VERSION.to_le_bytes()].concat()).await?;
+/// Gives the peer's versions.
+pub async fn greet(stream: &mut dyn Stream, ours: Supported) -> io::Result<Supported> {
+    stream.write_all(&[&MAGIC[..], &ours.newest.0.to_le_bytes(), &ours.oldest.0.to_le_bytes()].concat()).await?;
     stream.flush().await?;
     let mut hello = [0; 12];
     stream.read_exact(&mut hello).await?;
-    let mut version = hello.strip_prefix(&MAGIC).ok_or_else(|| damage("the peer does not speak Epochal's protocol"))?;
-    match version.get_u32_le() {
-        VERSION => Ok(()),
-        other => Err(damage(format!("the peer speaks protocol version {other}, and this build version {VERSION}"))),
+    let mut rest = hello.strip_prefix(&MAGIC).ok_or_else(|| damage("the peer does not speak Epochal's protocol"))?;
+    let theirs = Supported { newest: ClusterVersion(rest.get_u16_le()), oldest: ClusterVersion(rest.get_u16_le()) };
+    check_overlap(ours, theirs).map(|()| theirs)
+}
+
+/// Fails unless two nodes have a cluster version in common.
+pub fn check_overlap(ours: Supported, theirs: Supported) -> io::Result<()> {
+    if ours.overlaps(theirs) {
+        return Ok(());
     }
+    let (older, newer) =
+        if ours.newest < theirs.newest { ("this node", "the peer") } else { ("the peer", "this node") };
+    Err(io::Error::new(
+        io::ErrorKind::Unsupported,
+        format!(
+            "{older}'s build is too old: it supports cluster versions up to {}, and {newer} needs {} or later",
+            ours.newest.min(theirs.newest),
+            ours.oldest.max(theirs.oldest),
+        ),
+    ))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -98,8 +114,8 @@ pub fn encode<T>(header: Header, body: &impl Serialize, send: impl FnOnce(&mut V
     thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
     let mut frame = SCRATCH.take();
     frame.resize(HEADER_BYTES, 0);
-    let mut frame =
-        postcard::serialize_with_flavor(body, Sink(frame)).map_err(|error| format!("it cannot be encoded: {error}"))?;
+    epochal_compat::encode_with(&mut frame, |frame| postcard::serialize_with_flavor(body, Sink(frame)))
+        .map_err(|error| format!("it cannot be encoded: {error}"))?;
     let (head, body) = frame.split_at_mut(HEADER_BYTES);
     if body.len() > MAX_BODY_BYTES {
         return Err(format!("its {} bytes are over the limit of {MAX_BODY_BYTES}", body.len()));
@@ -113,10 +129,10 @@ pub fn encode<T>(header: Header, body: &impl Serialize, send: impl FnOnce(&mut V
 }
 
 /// Copies the long runs of a large frame off the workers.
-struct Sink(Vec<u8>);
+struct Sink<'a>(&'a mut Vec<u8>);
 
-impl Flavor for Sink {
-    type Output = Vec<u8>;
+impl Flavor for Sink<'_> {
+    type Output = ();
 
     #[inline]
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
@@ -134,8 +150,8 @@ impl Flavor for Sink {
         Ok(())
     }
 
-    fn finalize(self) -> postcard::Result<Vec<u8>> {
-        Ok(self.0)
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
     }
 }
 

@@ -43,6 +43,7 @@ pub struct Link {
     calls: Mutex<Calls>,
     next_call: AtomicU64,
     responsive: AtomicBool,
+    pub version_mismatch: Mutex<Option<Arc<str>>>,
 }
 
 #[derive(Default)]
@@ -57,7 +58,7 @@ struct Calls {
 impl Link {
     pub fn new(peer: Address) -> Link {
         let (outbox, calls, next_call) = Default::default();
-        Link { peer, outbox, calls, next_call, responsive: AtomicBool::new(true) }
+        Link { peer, outbox, calls, next_call, responsive: AtomicBool::new(true), version_mismatch: Mutex::default() }
     }
 
     pub fn call<R: Request>(self: Arc<Link>, cluster: Option<u64>, request: &R) -> Call<R> {
@@ -125,7 +126,10 @@ impl Link {
             loop {
                 let started = Instant::now();
                 let pause = RETRY_PAUSE.mul_f64(1.0 + rpc.0.host.random() as f64 / u64::MAX as f64);
-                match link.connect(&rpc).await {
+                let connected = link.connect(&rpc).await;
+                let mismatch = connected.as_ref().err().filter(|error| error.kind() == io::ErrorKind::Unsupported);
+                *link.version_mismatch.lock() = mismatch.map(|error| link.blame(error));
+                match connected {
                     Ok(stream) => {
                         link.responsive.store(true, Relaxed);
                         let Err(error) = link.exchange(Connection::new(stream)).await;
@@ -161,7 +165,9 @@ impl Link {
                 .await
                 .map_err(|_| late("connecting timed out"))??
         };
-        timeout(HELLO_TIMEOUT, frame::greet(&mut *stream)).await.map_err(|_| late("connected, but got no hello"))??;
+        timeout(HELLO_TIMEOUT, frame::greet(&mut *stream, rpc.versions()))
+            .await
+            .map_err(|_| late("connected, but got no hello"))??;
         Ok(stream)
     }
 

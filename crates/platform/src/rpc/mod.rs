@@ -13,8 +13,9 @@ mod server;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
 
+use epochal_compat::{ClusterVersion, Supported};
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use serde::Serialize;
@@ -69,6 +70,8 @@ struct Shared {
     host: Host,
     address: Address,
     cluster: RwLock<Option<u64>>,
+    /// The oldest cluster version that a peer may stop at.
+    oldest_version: AtomicU16,
     handlers: RwLock<BTreeMap<u16, (&'static str, Handler)>>,
     calls_served: AtomicU64,
     aliases: RwLock<BTreeMap<Address, Address>>,
@@ -93,6 +96,7 @@ impl Rpc {
             host: host.clone(),
             address,
             cluster,
+            oldest_version: AtomicU16::new(host.versions.oldest.0),
             handlers,
             calls_served,
             aliases,
@@ -111,6 +115,15 @@ impl Rpc {
     /// From now on, calls to and from a process of another cluster are refused.
     pub fn set_cluster(&self, id: u64) {
         *self.0.cluster.write() = Some(id);
+    }
+
+    /// From now on, a process that does not support this cluster version or a later one gets no answer.
+    pub fn require_version(&self, version: ClusterVersion) {
+        self.0.oldest_version.fetch_max(version.min(self.0.host.versions.newest).0, Relaxed);
+    }
+
+    fn versions(&self) -> Supported {
+        Supported { oldest: ClusterVersion(self.0.oldest_version.load(Relaxed)), ..self.0.host.versions }
     }
 
     /// From now on, calls to `alias` go to this address.
@@ -182,6 +195,11 @@ impl Rpc {
         self.0.links.read().get(peer).is_none_or(|link| link.is_responsive())
     }
 
+    /// Why the last attempt to connect to a peer failed, if that was for want of a cluster version in common.
+    pub fn version_mismatch(&self, peer: &Address) -> Option<Arc<str>> {
+        self.0.links.read().get(peer)?.version_mismatch.lock().clone()
+    }
+
     /// Whether a call to this peer would need no new connection, other than in place of one that has failed.
     pub fn has_called(&self, peer: &Address) -> bool {
         self.0.links.read().contains_key(peer)
@@ -209,7 +227,9 @@ impl Rpc {
 /// Logs why a connection ended or could not be made. Peers come and go, but garbage and silence deserve attention.
 fn report(peer: &str, error: &io::Error) {
     match error.kind() {
-        io::ErrorKind::InvalidData | io::ErrorKind::TimedOut => tracing::warn!(peer, %error, "dropped a connection"),
+        io::ErrorKind::InvalidData | io::ErrorKind::Unsupported | io::ErrorKind::TimedOut => {
+            tracing::warn!(peer, %error, "dropped a connection")
+        }
         _ => tracing::debug!(peer, %error, "a connection failed"),
     }
 }

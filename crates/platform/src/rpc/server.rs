@@ -90,16 +90,20 @@ impl Drop for UnserveOnDrop {
 /// An accepted connection's task.
 pub async fn serve(rpc: Rpc, stream: Box<dyn Stream>, peer: String) {
     let Err(error) = exchange(&rpc, stream, &peer).await;
-    super::report(&peer, &error);
+    // A build that does not fit tries again and again, and says why itself.
+    if error.kind() != io::ErrorKind::Unsupported {
+        super::report(&peer, &error);
+    }
 }
 
 async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Result<Infallible> {
-    tokio::time::timeout(HELLO_TIMEOUT, frame::greet(&mut *stream)).await??;
+    let versions = tokio::time::timeout(HELLO_TIMEOUT, frame::greet(&mut *stream, rpc.versions())).await??;
     let host = &rpc.0.host;
     let mut connection = Connection::new(stream);
     let outbox = Arc::new(Outbox::default());
     let mut progress_sent = host.now();
     poll_fn(|cx| {
+        frame::check_overlap(rpc.versions(), versions)?;
         // The last poll's handlers may have used up the task's budget before it could write.
         connection.flush(cx, &outbox)?;
         outbox.mark_awake();

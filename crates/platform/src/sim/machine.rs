@@ -111,6 +111,7 @@ impl Machine {
             dir,
             memory: Host::USUAL_MEMORY,
             has_own_cores: false,
+            versions: epochal_compat::Supported::BUILD,
             in_background: Default::default(),
             damage_found: Arc::default(),
         }

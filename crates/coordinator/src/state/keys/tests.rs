@@ -16,7 +16,7 @@ fn claim(keys: &mut Keys, key: IdempotencyKey, epoch: u64, now: LogTime) -> Resu
 }
 
 fn by_way_of_a_snapshot(keys: &Keys) -> Keys {
-    let mut restored: Keys = postcard::from_bytes(&postcard::to_stdvec(keys).unwrap()).unwrap();
+    let mut restored: Keys = epochal_compat::decode(&epochal_compat::encode(keys)).unwrap();
     restored.restore(&Vec::from_iter(keys.records())).unwrap();
     restored
 }
@@ -79,7 +79,7 @@ fn twelve_thousand_keys_a_second_fit_in_22_bytes_each_and_a_snapshot_copies_none
         }
     }
     assert_eq!(keys.records().map(|records| records.len() as u64).sum::<u64>(), 22 * keys.len());
-    assert!(postcard::to_stdvec(&keys).unwrap().len() < 10_000);
+    assert!(epochal_compat::encode(&keys).len() < 10_000);
     assert!(keys.records().zip(&keys.chunks).all(|(shared, chunk)| shared.as_ptr() == chunk.records.as_ptr()));
 
     let mut keys = by_way_of_a_snapshot(&keys);

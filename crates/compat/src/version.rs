@@ -1,0 +1,79 @@
+//! The versions that there have been, and those that this build supports.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+/// One state of the protocol, of the formats, and of the rules by which commands and epochs are applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClusterVersion(pub u16);
+
+impl ClusterVersion {
+    /// The first that a cluster can be upgraded from. Data of an earlier one is brought over by a backup.
+    pub const FIRST: ClusterVersion = ClusterVersion(5);
+
+    /// The last of those above.
+    pub const NEWEST: ClusterVersion = ClusterVersion::FIRST;
+}
+
+impl Default for ClusterVersion {
+    fn default() -> ClusterVersion {
+        ClusterVersion::FIRST
+    }
+}
+
+impl fmt::Display for ClusterVersion {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The cluster versions at which a node can take part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Supported {
+    /// The first of them.
+    pub oldest: ClusterVersion,
+    /// The last.
+    pub newest: ClusterVersion,
+}
+
+impl Supported {
+    /// Those of this build.
+    pub const BUILD: Supported = Supported { oldest: ClusterVersion::FIRST, newest: ClusterVersion::NEWEST };
+
+    /// Whether there is a version that both have.
+    pub fn overlaps(self, other: Supported) -> bool {
+        self.oldest.max(other.oldest) <= self.newest.min(other.newest)
+    }
+
+    /// Unless these include a version, says so of whatever is at it, such as "the cluster", and says what to do.
+    pub fn check(self, what: &str, version: ClusterVersion) -> Result<(), String> {
+        let cure = if version > self.newest {
+            "is too old: run a newer one, since there is no way back once an upgrade is finished".into()
+        } else if version < ClusterVersion::FIRST {
+            "is too new: back the data up with the build that wrote it, and restore it into a new cluster".into()
+        } else if version < self.oldest {
+            format!("is too new: first upgrade to version {}, and finish that upgrade", version.0 + 1)
+        } else {
+            return Ok(());
+        };
+        Err(format!("{what} is at cluster version {version}, and this node's build, which supports {self}, {cure}"))
+    }
+
+    /// Like [`Supported::check`], for what is in a log. That may go back beyond the oldest version at which a node can join.
+    pub fn check_replay(self, what: &str, version: ClusterVersion) -> Result<(), String> {
+        Supported { oldest: ClusterVersion::FIRST, ..self }.check(what, version)
+    }
+}
+
+impl Default for Supported {
+    fn default() -> Supported {
+        Supported::BUILD
+    }
+}
+
+impl fmt::Display for Supported {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Supported { oldest, newest } = self;
+        if oldest == newest { write!(f, "version {newest}") } else { write!(f, "versions {oldest} to {newest}") }
+    }
+}

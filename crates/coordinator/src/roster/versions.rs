@@ -1,0 +1,52 @@
+//! The cluster version, and the nodes' part in raising it.
+//!
+//! ```text
+//!   at 5, with builds of 5  --restart each node-->  at 5, with builds of 5 and 6  --finish-->  at 6
+//!                           <------go back--------
+//! ```
+//!
+//! Each node says what it supports whenever it registers. Registering and finishing are both entries of the log, so one
+//! comes first: either a node that has gone back keeps the upgrade from being finished, or it is refused.
+
+use super::Roster;
+use epochal_compat::{ClusterVersion, Supported};
+use epochal_model::NodeId;
+
+/// How many nodes a refusal names.
+const MAX_NAMED: usize = 10;
+
+impl Roster {
+    /// What a node supported when it last registered.
+    pub fn versions(&self, node: NodeId) -> Supported {
+        self.entry(node).versions
+    }
+
+    /// The version that some node has been upgraded for, if the cluster is not at that yet.
+    pub fn next_version(&self) -> Option<ClusterVersion> {
+        self.members().map(|(node, _)| self.versions(node).newest).max().filter(|&next| next > self.cluster_version)
+    }
+
+    pub(crate) fn note_versions(&mut self, node: NodeId, versions: Supported) {
+        self.entry_mut(node).versions = versions;
+        self.version += 1;
+    }
+
+    /// A node that is down counts too, since it may hold the only other copy of something.
+    pub(super) fn finish_upgrade(&mut self) -> Result<(), String> {
+        let Some(next) = self.next_version() else { return Ok(()) };
+        let behind = self.members().filter(|&(node, _)| self.versions(node).newest < next);
+        let names = Vec::from_iter(behind.map(|(_, member)| member.name.as_str()));
+        if !names.is_empty() {
+            let more = if names.len() > MAX_NAMED { " and more" } else { "" };
+            let names = names[..names.len().min(MAX_NAMED)].join(", ");
+            return Err(format!("not every node supports cluster version {next}: upgrade or remove {names}{more}"));
+        }
+        self.set_cluster_version(next);
+        Ok(())
+    }
+
+    pub(crate) fn set_cluster_version(&mut self, version: ClusterVersion) {
+        tracing::debug!(version = version.0, "the cluster version is set");
+        self.cluster_version = version;
+    }
+}
