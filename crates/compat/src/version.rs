@@ -10,9 +10,11 @@ pub struct ClusterVersion(pub u16);
 impl ClusterVersion {
     /// The first that a cluster can be upgraded from. Data of an earlier one is brought over by a backup.
     pub const FIRST: ClusterVersion = ClusterVersion(5);
+    /// An epoch's head names the version by whose rules it is applied, and a cluster holds fewer indexes.
+    pub const V6: ClusterVersion = ClusterVersion(6);
 
     /// The last of those above.
-    pub const NEWEST: ClusterVersion = ClusterVersion::FIRST;
+    pub const NEWEST: ClusterVersion = ClusterVersion::V6;
 }
 
 impl Default for ClusterVersion {

@@ -1,6 +1,7 @@
 //! The cluster's three ways of counting: epochs, versions and log time.
 
 use crate::IndexId;
+use epochal_compat::{ClusterVersion, Since};
 use serde::{Deserialize, Serialize};
 use std::{fmt, ops::Add, time::Duration};
 
@@ -48,6 +49,8 @@ impl Add<Duration> for LogTime {
 pub struct EpochHead {
     /// The epoch described.
     pub epoch: Epoch,
+    /// By whose rules it is applied. Replicas hear of an upgrade at different times, but all see it begin with one epoch.
+    pub cluster_version: Since<6, ClusterVersion>,
     /// When it was sealed.
     pub time: LogTime,
     /// The oldest epoch that must stay readable without a pin. It never passes the watermark and never goes back.

@@ -9,7 +9,7 @@ use crate::keeper::loans::Loans;
 use crate::keeper::stragglers::FAR;
 use crate::messages::{BeginCopy, CopyOffer, ReadCopy, ReadLog, Refusal};
 use bytes::Bytes;
-use epochal_model::{Epoch, IndexId, ReplicaSet};
+use epochal_model::{Epoch, EpochHead, IndexId, ReplicaSet};
 use epochal_platform::{Dir, Host, Log};
 use epochal_store::{Damage, Options, Snapshot, Store, Unreadable};
 use parking_lot::Mutex;
@@ -58,6 +58,12 @@ pub(crate) struct Progress {
 }
 
 impl Replica {
+    /// A node that has been replaced may still be running, with a build that would apply newer epochs by older rules.
+    pub fn check_version(&self, head: &EpochHead) -> io::Result<()> {
+        let checked = self.host.versions().check_replay("the epoch", head.cluster_version.0);
+        checked.map_err(|reason| io::Error::new(io::ErrorKind::Unsupported, reason))
+    }
+
     /// Opens the last checkpoint. The log's records after it are still to be applied.
     pub async fn open(
         host: &Host,

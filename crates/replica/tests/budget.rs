@@ -1,96 +1,14 @@
 //! What one epoch may cost a partition, and which items fail when it would cost more.
 
-use epochal_model::cost::{self, MAX_DOCUMENT_COST, Portion};
-use epochal_model::{Action, EpochHead, ErrorKind, Extras, Grouping, Index, IndexId, Update};
-use epochal_platform::Host;
-use epochal_replica::messages::{Item, ItemRef};
-use epochal_replica::{Budget, Editor};
-use epochal_store::{Options, Store};
+mod partition;
+
+use epochal_model::cost::MAX_DOCUMENT_COST;
+use epochal_model::{Action, ErrorKind, Extras};
+use epochal_replica::messages::Item;
+use partition::{Applied, Partition, item, patch, put};
 use serde_json::{Map, Value as Json, json};
-use std::time::Duration;
 
 const REFUSED: Result<u64, ErrorKind> = Err(ErrorKind::OverBudget);
-
-struct Partition {
-    store: Store,
-    index: Index,
-    head: EpochHead,
-    _directory: tempfile::TempDir,
-}
-
-struct Applied {
-    /// By request and item: the version, or the error.
-    outcomes: Vec<Vec<Result<u64, ErrorKind>>>,
-    /// All that was made: rows, feeds, and sources to be shown.
-    bytes: usize,
-}
-
-impl Partition {
-    async fn new(properties: Json) -> Partition {
-        let directory = tempfile::tempdir().unwrap();
-        let host = Host::real(directory.path()).unwrap();
-        let options = Options { searched: false, memtable_bytes: 1 << 30, memtable_age: Duration::from_secs(3600) };
-        let store = Store::open(&host, host.dir().subdir("store").unwrap(), options).await.unwrap();
-        let schema = epochal_source::parse_mapping(&json!({"dynamic": false, "properties": properties})).unwrap();
-        let name = "shop".into();
-        let index = Index {
-            id: IndexId(1),
-            name,
-            shards: 8,
-            groups: Grouping::founding(4),
-            regrouping: None,
-            schema,
-            splits: vec![],
-            splits_hot_terms: true,
-        };
-        Partition { store, index, head: EpochHead::default(), _directory: directory }
-    }
-
-    fn apply(&mut self, requests: &[Vec<Item>]) -> Applied {
-        self.try_to_apply(requests, u64::MAX).expect("patience is unlimited")
-    }
-
-    fn try_to_apply(&mut self, requests: &[Vec<Item>], patience: u64) -> Option<Applied> {
-        let slice = postcard::to_stdvec(requests).unwrap();
-        let requests: Vec<Vec<ItemRef>> = postcard::from_bytes(&slice).unwrap();
-        let mut budget = Budget::new(cost::reserve(1), patience);
-        let mut items = Vec::new();
-        for request in &requests {
-            let portion = Portion { items: request.len(), bytes: request.iter().map(|it| it.action.bytes()).sum() };
-            let payer = budget.admit(cost::grants(&[portion], 1, Host::USUAL_MEMORY).next().unwrap());
-            items.extend(request.iter().map(|item| (item, payer)));
-        }
-        let before = self.store.snapshot(self.index.id, self.head.epoch).unwrap();
-        let head = EpochHead { epoch: self.head.epoch.next(), ..EpochHead::default() };
-        let edited = Editor::default().edit(&self.index, &head, &before, head.epoch.0 << 20, &items, &mut budget);
-        if budget.has_given_up() {
-            return None;
-        }
-        let shown = edited.outcomes.iter().flatten().flat_map(|(_, shown)| shown);
-        let bytes = shown
-            .chain(edited.feeds.iter().map(|(_, changes)| changes))
-            .chain([&edited.documents])
-            .map(|made| made.len())
-            .sum();
-        self.store.apply(&head, &[(self.index.id, edited.documents)]).unwrap();
-        self.head = head;
-        let mut outcomes = edited.outcomes.into_iter().map(|it| it.map(|it| it.0.version).map_err(|error| error.kind));
-        let outcomes = requests.iter().map(|request| outcomes.by_ref().take(request.len()).collect()).collect();
-        Some(Applied { outcomes, bytes })
-    }
-}
-
-fn item(id: &str, action: Action) -> Item {
-    Item { position: 0, index: IndexId(1), id: id.into(), action, if_seq: None, extras: None, aliased: None }
-}
-
-fn put(id: &str, source: &Json) -> Item {
-    item(id, Action::Index(source.to_string().into()))
-}
-
-fn patch(id: &str, patch: Json) -> Item {
-    item(id, Action::Update(Update { patch: patch.to_string().into(), upsert: None, detect_noop: true }))
-}
 
 fn picture(bytes: usize) -> Json {
     json!({"n": 0, "picture": "x".repeat(bytes)})
@@ -111,7 +29,7 @@ async fn patches_of_a_large_document_stop_at_the_budget_and_leave_some_for_the_n
         let mut partition = Partition::new(json!({"n": {"type": "long"}, "codes": {"type": "long"}})).await;
         partition.apply(&[vec![put("a", &document), put("b", &document)]]);
         let flood = Vec::from_iter((1..=3000).map(|n| patch("a", json!({"n": n}))));
-        let Applied { outcomes, bytes } = partition.apply(&[flood, vec![patch("b", json!({"n": 1}))]]);
+        let Applied { outcomes, bytes, .. } = partition.apply(&[flood, vec![patch("b", json!({"n": 1}))]]);
         let applied = applied_prefix(&outcomes[0]) as u64;
         assert!(applied >= 10 && bytes < 64 << 20, "{applied} patches made {bytes} bytes");
         assert_eq!(outcomes[1], [Ok(2)]);
@@ -126,7 +44,7 @@ async fn many_requests_share_one_reserve_and_cannot_touch_the_allowance_of_anoth
     partition.apply(&[vec![put("large", &picture(1_000_000)), put("small", &picture(10_000))]]);
     let mut requests = Vec::from_iter((1..=1000).map(|n| vec![patch("large", json!({"n": n}))]));
     requests.push(vec![patch("small", json!({"n": 1}))]);
-    let Applied { outcomes, bytes } = partition.apply(&requests);
+    let Applied { outcomes, bytes, .. } = partition.apply(&requests);
     assert!(applied_prefix(&outcomes[..1000].concat()) >= 10 && bytes < 100 << 20, "{bytes}");
     assert_eq!(outcomes[1000], [Ok(2)]);
 }
@@ -161,7 +79,7 @@ async fn updates_that_change_nothing_pay_for_what_they_read_and_show() {
     for show in [false, true] {
         let noop =
             |_| Item { extras: Some(Extras { show, ..Extras::default() }.into()), ..patch("a", json!({"n": 0})) };
-        let Applied { outcomes, bytes } = partition.apply(&[(0..1000).map(noop).collect()]);
+        let Applied { outcomes, bytes, .. } = partition.apply(&[(0..1000).map(noop).collect()]);
         assert!(applied_prefix(&outcomes[0]) >= 10 && bytes < 64 << 20, "{bytes}");
     }
 }
@@ -210,7 +128,7 @@ async fn columns_that_few_rows_have_are_paid_for_in_all() {
         Partition::new(Map::from_iter(names().map(|name| (name, json!({"type": "long"})))).into()).await;
     let wide = put("wide", &Map::from_iter(names().map(|name| (name, json!(1)))).into());
     let empty = Vec::from_iter((0..60_000).map(|n| put(&n.to_string(), &json!({}))));
-    let Applied { outcomes, bytes } = partition.apply(&[empty, vec![wide]]);
+    let Applied { outcomes, bytes, .. } = partition.apply(&[empty, vec![wide]]);
     assert!(outcomes[1] == [REFUSED] && bytes < 8 << 20, "{bytes}");
 }
 

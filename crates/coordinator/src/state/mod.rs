@@ -17,6 +17,7 @@ use crate::catalog::{Catalog, Pin};
 use crate::proposal::*;
 use crate::roster::{Change, Roster};
 use bytes::Bytes;
+use epochal_compat::Since;
 use epochal_model::{AliasChange, Epoch, EpochHead, Index, IndexId, LogTime, ReplicaSet, Seq};
 use keys::Keys;
 use repartitioning::Repartitioning;
@@ -179,6 +180,7 @@ impl State {
         self.drop_unreadable_places(&pinned);
         let head = EpochHead {
             epoch: self.sealed,
+            cluster_version: Since(self.roster.cluster_version),
             time: self.time(),
             horizon: self.horizon,
             pinned: pinned.contains(&self.sealed),

@@ -275,3 +275,15 @@ fn the_cluster_version_rises_only_when_every_node_supports_the_next_and_then_non
     assert!(restart(&mut state, 1, now, now).unwrap_err().contains("too old"));
     assert_eq!(restart(&mut state, 0, next, later), Ok(next));
 }
+
+#[test]
+fn the_lower_limit_on_indexes_holds_from_version_6_on() {
+    let mut state = cluster();
+    let mut create = |version, number: usize| {
+        Arc::make_mut(&mut state.roster).cluster_version = version;
+        let intent = Intent::CreateIndex(number.to_string(), Sharding::default(), Schema::default(), Vec::new());
+        decide(&mut state, number as u64, intent).outcome.is_ok()
+    };
+    assert!((1..indexes::MAX_INDEXES).all(|number| create(ClusterVersion::V6, number)));
+    assert!(!create(ClusterVersion::V6, 5000) && create(ClusterVersion::FIRST, 5001));
+}

@@ -1,12 +1,10 @@
-//! A data directory that an earlier build wrote is still read.
+//! A data directory of each cluster version that this build supports is still read.
 //!
-//! If this fails, the format has changed. Either undo that, or raise `DATA_FORMAT` and write a directory of the new format:
-//!
-//! ```text
-//! cargo test -p epochal --test operators -- --ignored write_a_directory_of_the_present_format
-//! ```
+//! If this fails, a format has changed: see `docs/changing-formats.md`. `tools/formats record` writes the directories of the
+//! versions that have not been released.
 
 use crate::harness::{Server, copy_files, wait_until};
+use epochal_compat::{ClusterVersion, Supported};
 use serde_json::{Value, json};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -17,8 +15,18 @@ const LOGGED: Range<u64> = 300..320;
 /// One of each.
 const DELETED: [u64; 2] = [7, 301];
 
-fn fixture() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/5")
+fn fixture(version: ClusterVersion) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/formats/{version}"))
+}
+
+fn supported_versions() -> impl Iterator<Item = ClusterVersion> {
+    (Supported::BUILD.oldest.0..=Supported::BUILD.newest.0).map(ClusterVersion)
+}
+
+fn last_release() -> Option<ClusterVersion> {
+    let record = Path::new(env!("CARGO_MANIFEST_DIR")).join("../compat/schema/released.txt");
+    let text = std::fs::read_to_string(record).ok()?;
+    Some(ClusterVersion(text.lines().next()?.rsplit(' ').next()?.parse().unwrap()))
 }
 
 fn listing(number: u64) -> Value {
@@ -27,9 +35,15 @@ fn listing(number: u64) -> Value {
 }
 
 #[test]
-fn a_directory_of_the_present_format_is_searched_and_written_to() {
-    let server = Server::start_from(&fixture());
+fn a_directory_of_each_version_is_searched_written_to_and_upgraded() {
+    supported_versions().for_each(search_write_and_upgrade);
+}
+
+fn search_write_and_upgrade(version: ClusterVersion) {
+    let mut server = Server::start_from(&fixture(version));
     let client = server.client();
+    let cluster_version = || client.get("/_epochal/status").ok()["cluster_version"].take();
+    assert_eq!(cluster_version(), version.0);
     let red_prices = || {
         let search = json!({"query": {"match": {"title": "red"}}, "sort": ["price"], "size": 500});
         let found = client.post("/current/_search", search).ok();
@@ -47,12 +61,26 @@ fn a_directory_of_the_present_format_is_searched_and_written_to() {
 
     assert_eq!(client.put("/shop/_doc/0", listing(1)).ok()["_version"], 2);
     assert_eq!(red_prices(), expected[1..]);
+
+    client.send("POST", "/_epochal/upgrade/finish", "").ok();
+    client.put("/shop/_doc/3", listing(1)).ok();
+    server.restart();
+    assert_eq!(cluster_version(), ClusterVersion::NEWEST.0);
+    assert_eq!(red_prices(), expected[2..]);
 }
 
 #[test]
-#[ignore = "it writes the fixture"]
-fn write_a_directory_of_the_present_format() {
-    let mut server = Server::start();
+#[ignore = "it writes the fixtures"]
+fn write_a_directory_of_each_unreleased_version() {
+    std::thread::scope(|scope| {
+        for version in supported_versions().filter(|&version| Some(version) > last_release()) {
+            scope.spawn(move || write_directory(version));
+        }
+    });
+}
+
+fn write_directory(version: ClusterVersion) {
+    let mut server = Server::start_at(version);
     let client = server.client();
     let properties = json!({"title": {"type": "text"}, "colour": {"type": "keyword"}, "price": {"type": "long"}});
     client.put("/shop", json!({"mappings": {"properties": properties}, "aliases": {"current": {}}})).ok();
@@ -67,6 +95,6 @@ fn write_a_directory_of_the_present_format() {
     write(LOGGED, DELETED[1]);
     server.kill();
 
-    let _ = std::fs::remove_dir_all(fixture());
-    copy_files(&server.data(), &fixture());
+    let _ = std::fs::remove_dir_all(fixture(version));
+    copy_files(&server.data(), &fixture(version));
 }

@@ -26,6 +26,7 @@ use std::io;
 
 pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
     let GroupRecord::<Bytes> { head, changes } = decode(record)?;
+    replica.check_version(&head)?;
     if !changes.is_intact() {
         let cause = format!("the changes of epoch {} do not match their checksum", head.epoch);
         return Err(io::Error::new(io::ErrorKind::InvalidData, cause));

@@ -100,6 +100,7 @@ impl Partition {
     /// False, with nothing changed, if that would cost more than `patience`.
     pub fn apply(&self, record: &[u8], patience: u64) -> io::Result<bool> {
         let Record { sealed, slices, parcels } = decode::<Record<&[u8]>>(record)?;
+        self.replica.check_version(&sealed.head)?;
         let outgoing = sealed.transfer.as_ref().filter(|_| sealed.partitions.place_of(self.id).is_some());
         if outgoing.is_some_and(|transfer| transfer.has_older_rows) && patience < u64::MAX {
             return Ok(false);
