@@ -85,7 +85,7 @@ impl Trial<'_> {
             }
             story += &line;
             if let Some(finding) = self.watch.finding() {
-                let Request { method, path, body } = &shot.request;
+                let Request { method, path, body, .. } = &shot.request;
                 return Some(format!("{finding}\n{story}    {method} {}\n    {}", abridged(path), abridged(body)));
             }
         }

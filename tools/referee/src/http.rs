@@ -11,11 +11,12 @@ pub struct Request {
     pub method: &'static str,
     pub path: String,
     pub body: String,
+    pub idempotency_key: Option<String>,
 }
 
 impl Request {
     pub fn new(method: &'static str, path: impl Into<String>, body: impl Into<String>) -> Self {
-        Request { method, path: path.into(), body: body.into() }
+        Request { method, path: path.into(), body: body.into(), idempotency_key: None }
     }
 
     pub fn with(mut self, parameter: &str) -> Self {
@@ -97,11 +98,13 @@ impl Connection {
     }
 
     /// Returns the response, and whether the connection can carry another.
-    fn exchange(&mut self, host: &str, Request { method, path, body }: &Request) -> io::Result<(Response, bool)> {
+    fn exchange(&mut self, host: &str, request: &Request) -> io::Result<(Response, bool)> {
+        let Request { method, path, body, idempotency_key } = request;
+        let key = idempotency_key.as_ref().map_or(String::new(), |key| format!("Idempotency-Key: {key}\r\n"));
         let format = if path.contains("/_bulk") { "x-ndjson" } else { "json" };
         let message = format!(
             "{method} {path} HTTP/1.1\r\nHost: {host}\r\nContent-Type: application/{format}\r\n\
-             Content-Length: {}\r\n\r\n{body}",
+             {key}Content-Length: {}\r\n\r\n{body}",
             body.len()
         );
         self.stream.get_mut().write_all(message.as_bytes())?;

@@ -62,6 +62,9 @@ pub struct Options {
     /// Send edits with refresh=wait_for, so that the peer too acknowledges only what is visible.
     #[arg(long)]
     pub wait_for_refresh: bool,
+    /// Send each request of edits with an Idempotency-Key of its own, as a client that retries would.
+    #[arg(long)]
+    pub idempotency_keys: bool,
     /// The most searches, and the most edit requests, in flight. [default: by the rate, 64 to 4096]
     #[arg(long)]
     pub clients: Option<usize>,

@@ -37,6 +37,12 @@ type Client<'a> = Box<dyn FnOnce(u32) -> History + Send + 'a>;
 /// Runs beside the traffic, and is told when that started. The traffic ends early if it returns.
 pub type Script<'a> = &'a mut dyn FnMut(Instant);
 
+/// The cluster remembers keys for minutes, so those of one run must differ from the last run's too.
+fn new_idempotency_key() -> String {
+    static COUNT: AtomicU64 = AtomicU64::new(0);
+    format!("{}-{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos(), COUNT.fetch_add(1, Relaxed))
+}
+
 pub fn drive(target: &Target, state: &State, options: &Options, script: Option<Script>) -> History {
     let workload = &target.market.workload;
     let edit_rate = options.edit_rate.unwrap_or(options.rate * workload.edits.per_search);
@@ -309,6 +315,7 @@ impl Traffic<'_> {
         if self.options.wait_for_refresh {
             request = request.with("refresh=wait_for");
         }
+        request.idempotency_key = self.options.idempotency_keys.then(new_idempotency_key);
         let outcomes = wire::outcomes(self.call(&mut trip, &request), writes.len(), self.target.options.peer);
         for (write, outcome) in writes.iter_mut().zip(outcomes) {
             write.outcome = outcome;
