@@ -77,6 +77,16 @@ pub struct Member {
     pub address: String,
 }
 
+impl Member {
+    /// Whether another node runs on the same machine, as far as their addresses tell.
+    pub fn shares_machine_with(&self, other: &Member) -> bool {
+        fn host(address: &str) -> &str {
+            address.rsplit_once(':').map_or(address, |(host, _port)| host)
+        }
+        host(&self.address) == host(&other.address)
+    }
+}
+
 /// The nodes that hold each partition and each group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Layout {

@@ -6,7 +6,7 @@ use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -31,11 +31,14 @@ pub struct Host {
     /// Each job of [`Host::background`] holds a receiver.
     pub(crate) in_background: watch::Sender<()>,
     pub(crate) damage_found: Arc<AtomicU64>,
+    pub(crate) nodes_on_machine: Arc<AtomicUsize>,
 }
 
 impl Host {
     /// The memory budget of a process that has not been given another.
     pub const USUAL_MEMORY: usize = 8 << 30;
+    /// So many nodes on one machine are a crowd, in which what each takes just by running comes to much.
+    pub const CROWD: usize = 32;
 
     /// The real world. Creates `data_dir`, and locks it for as long as the host or any [`Dir`] from it lives.
     pub fn real(data_dir: &Path) -> io::Result<Host> {
@@ -55,6 +58,7 @@ impl Host {
             versions: Supported::BUILD,
             in_background: Default::default(),
             damage_found: Arc::default(),
+            nodes_on_machine: Arc::default(),
         })
     }
 
@@ -76,6 +80,22 @@ impl Host {
     /// The cluster versions that the process supports.
     pub fn versions(&self) -> Supported {
         self.versions
+    }
+
+    /// Tells the host how many nodes run on its machine, its own included.
+    pub fn set_nodes_on_machine(&self, count: usize) {
+        self.nodes_on_machine.store(count, Relaxed);
+    }
+
+    /// The pause of a scrub that would rest for this long on a machine of its own.
+    ///
+    /// A crowd of nodes shares one node's pace. At full pace each, 67 of them read a gigabyte a second, and left
+    /// nothing of the searches' in the processor's cache.
+    pub fn scrub_pause(&self, usual: Duration) -> Duration {
+        match self.nodes_on_machine.load(Relaxed) {
+            ..Host::CROWD => usual,
+            crowd => usual * crowd as u32,
+        }
     }
 
     /// How many bytes the process should keep to. It is up to the host's users to do so.

@@ -7,13 +7,11 @@ use crate::security::Credentials;
 use crate::settings::{Role, Sets, Settings};
 use crate::status::Status;
 use anyhow::{Context, Result, bail, ensure};
+use epochal_platform::Host;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::time::{Duration, Instant};
 
-/// Huge pages make a node faster, and 10 to 15 MB larger however little it holds. With them it also keeps the pages that
-/// it has freed, from its neighbours too. So many on one machine do without.
-const CROWD: usize = 32;
 const SERVE_TIMEOUT: Duration = Duration::from_secs(600);
 
 impl Cluster {
@@ -119,7 +117,9 @@ impl Cluster {
         let mut command = std::process::Command::new(std::env::current_exe()?);
         command.arg("node").arg("--config").arg(config);
         command.arg("--dir").arg(dir.unwrap_or_else(|| self.dir.data(&node.name)));
-        if self.nodes.len() >= CROWD {
+        // Huge pages make a node faster, and 10 to 15 MB larger however little it holds. With them it also keeps the pages
+        // that it has freed, from its neighbours too.
+        if self.nodes.len() >= Host::CROWD {
             command.env("MIMALLOC_ALLOW_THP", "0");
         }
         if self.dir.is_founding() && node.roles.contains(&Role::Coordinator) {

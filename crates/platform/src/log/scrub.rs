@@ -24,7 +24,9 @@ impl Log {
             for first in firsts {
                 let log = self.clone();
                 match host.background(move || log.verify(first)).await {
-                    Ok(bytes) => sleep(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND)).await,
+                    Ok(bytes) => {
+                        sleep(host.scrub_pause(Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND))).await
+                    }
                     Err(error) => return error,
                 }
             }

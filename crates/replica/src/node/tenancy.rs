@@ -67,6 +67,8 @@ impl<'a> Tenancy<'a> {
             if roster.is_removed(node) {
                 self.ending.end(Stopped::Removed);
             }
+            let neighbours = roster.members().filter(|(_, other)| other.shares_machine_with(roster.member(node)));
+            self.context.host.set_nodes_on_machine(neighbours.count());
             // It is asked for here, after the deletions, so that it never speaks for files that are about to go.
             let arriving = roster.arriving_at(node).copied();
             tokio::select! {

@@ -39,7 +39,7 @@ impl Store {
             checks.retain(|check| export.files().iter().any(|(_, bytes)| bytes.as_ptr() == check.bytes.as_ptr()));
             drop(export);
             checks = self.0.host.background(|| step(checks)).await.inspect_err(|damage| self.0.note(damage))?;
-            sleep(pause).await;
+            sleep(self.0.host.scrub_pause(pause)).await;
         }
         Ok(())
     }
