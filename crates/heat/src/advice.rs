@@ -22,6 +22,9 @@ const LEAST_MOVED: f64 = 0.08;
 /// The most of a mean group's writes that one term should bring to it.
 const SHARE_OF_A_GROUP: f64 = 0.03;
 const MOST_PIECES: usize = 32;
+/// More groups than this are taken to be small ones that share machines. Several times the searching of such a group is
+/// still little for a core, and one that does have to wait is relieved in any case.
+const MAX_GROUPS_TO_WEIGH: u16 = 16;
 /// Smaller samples count for nothing.
 pub(crate) const FEWEST_WRITES: u64 = 1000;
 pub(crate) const FEWEST_SEARCHES: u64 = 20_000;
@@ -229,7 +232,8 @@ impl<'a> Draft<'a> {
 /// What a mean shard's searching counts for. Splitting a term makes each search of it dearer, so that is done only once
 /// its searches weigh on the machine: when they are those of two mean shards, and half of a mean group besides.
 fn search_weight(index: &Index) -> f64 {
-    OVERLOADED / (2.0 + f64::from(index.shards) / f64::from(index.groups.count) / 2.0)
+    let groups = index.groups.count.min(MAX_GROUPS_TO_WEIGH);
+    OVERLOADED / (2.0 + f64::from(index.shards) / f64::from(groups) / 2.0)
 }
 
 fn peak([writes, searches]: Load) -> f64 {
