@@ -21,8 +21,10 @@ impl<G: Groups> Searcher<'_, G> {
         let mut unknown = query.driving_lists();
         let has_choice = unknown.len() > cover.len() || !query.are_disjoint(&cover) && is_exhaustive(search);
         unknown.retain(|&list| query.list(list).estimate.is_none());
-        // One unknown list may as well be tried, since it can be declined in the time that measuring it would take.
-        let is_guess = unknown.len() > 1 || !unknown.is_empty() && !is_one_pass;
+        // An unknown list may as well be tried. It is likely to be short, and can be declined in the time that measuring
+        // it would take. After one wrong guess, the others are measured together.
+        let was_declined = query.lists.iter().any(|list| list.is_measured);
+        let is_guess = unknown.len() > 1 && was_declined || !unknown.is_empty() && !is_one_pass;
         let is_short = |postings: u64| postings <= limits.short_list.into();
         let has_short_cover = || {
             let known = query.condition.cover(&|list| query.list(list).estimate.unwrap_or(u64::MAX));

@@ -79,11 +79,15 @@ async fn cost(cluster: &Cluster, search: Search) -> (usize, usize) {
 #[test]
 fn the_rarest_required_term_drives() {
     with_cluster(async |cluster| {
-        // All three are measured. Then the rare word drives, and the other two are probed for its 20 postings.
+        // The first is tried, and is too long. The others are measured. Then the rare word drives, and the other two are
+        // probed for its 20 postings.
         let words = || page(all([every(1), every(1000), every(2)]), SortBy::Score);
-        assert_eq!(cost(cluster, words()).await, (6, 2 * 20));
+        assert_eq!(cost(cluster, words()).await, (7, 2 * 20));
         assert_eq!(cost(cluster, words()).await, (3, 2 * 20), "the lengths are recalled");
         assert_eq!(cost(cluster, page(all([every(1), every(5)]), SortBy::Score)).await.1, 0, "a word is missing");
+
+        let rare = ["only7", "only8"].map(|word| Query::Term(TEXT, word.into()));
+        assert_eq!(cost(cluster, page(all(rare), by(TIME))).await, (1, 0), "unknown words are taken to be rare");
 
         let keyword = || Query::Term(KEYWORD, "k0".into());
         assert_eq!(cost(cluster, page(all([every(1), keyword()]), by(TIME))).await.1, 40, "the keyword drives");
