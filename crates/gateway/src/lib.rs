@@ -12,6 +12,7 @@ mod heat;
 mod punctual;
 mod read;
 mod regroup;
+mod relay;
 mod status;
 mod watermark;
 mod waves;
@@ -23,6 +24,7 @@ pub use epochal_replica::{Phase, Timing};
 pub use epochal_search::{Profile, Speller, occurrences};
 pub use read::timeline::{SearchTimes, TimeSums};
 pub use read::{PinUse, Read, ReadOptions, Reader};
+pub use relay::serve_as_relay;
 pub use status::{Health, Queues, ReadHealth, ReplicaUsage};
 
 use admission::turns::Turns;
@@ -32,7 +34,9 @@ use epochal_platform::{Host, rpc::Rpc};
 use epochal_replica::Routes;
 use epochal_search::Estimates;
 use parking_lot::Mutex;
+use read::joint_fetch::JointFetches;
 use read::renewal::Renewal;
+use relay::Relay;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{collections::BTreeMap, time::Duration};
@@ -48,13 +52,14 @@ struct Shared {
     rpc: Rpc,
     coordinator: Arc<Client>,
     routes: Arc<Routes>,
+    relay: Arc<Relay>,
     watermarks: Arc<Watermarks>,
     queue: write::Queue,
     estimates: Estimates,
     work: Arc<heat::Work>,
     admission: Arc<admission::Admission>,
     turns: Arc<Turns>,
-    joint_fetches: read::joint_fetch::JointFetches,
+    joint_fetches: Arc<JointFetches>,
     pool: Arc<Pool>,
     recorder: Arc<read::timeline::Recorder>,
     /// The last renewal of each pin that is in use.
@@ -66,18 +71,20 @@ struct Shared {
 impl Gateway {
     /// Starts a gateway, which runs for as long as its process does.
     pub fn start(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>, routes: &Arc<Routes>, pool: &Arc<Pool>) -> Gateway {
+        let relay = Relay::new(host, rpc, coordinator);
         let gateway = Gateway(Arc::new(Shared {
             host: host.clone(),
             rpc: rpc.clone(),
             coordinator: coordinator.clone(),
             routes: routes.clone(),
-            watermarks: Watermarks::start(host, rpc, coordinator, routes.zone()),
+            watermarks: Watermarks::start(host, rpc, coordinator, routes.zone(), Some(relay.clone())),
+            relay,
             queue: write::Queue::new(host.memory()),
             estimates: Estimates::default(),
             work: heat::Work::start(rpc),
             admission: admission::Admission::new(host),
             turns: Turns::new(),
-            joint_fetches: Default::default(),
+            joint_fetches: JointFetches::new(host, routes),
             pool: pool.clone(),
             recorder: Arc::default(),
             renewals: Mutex::default(),

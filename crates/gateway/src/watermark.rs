@@ -8,6 +8,7 @@
 //!
 //! One such *round* serves all the reads that arrived before it began.
 
+use crate::relay::{READ_PATIENCE, ReadHeld, ReadView, Relay};
 use crate::{no_majority, status::ReadHealth, waves::Waves};
 use epochal_coordinator::{Catalog, Client, ReadWatermark, Roster, Watermark, majority};
 use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet};
@@ -16,6 +17,7 @@ use futures::future::{join, join_all};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::convert::identity;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -44,6 +46,8 @@ pub(crate) struct Watermarks {
     rpc: Rpc,
     coordinator: Arc<Client>,
     zone: String,
+    /// It makes the rounds, while it can. A relay has none.
+    relay: Option<Arc<Relay>>,
     heard: Mutex<Heard>,
     /// A member, and until when.
     shunned: Mutex<Option<(usize, Duration)>>,
@@ -94,7 +98,13 @@ struct Latest {
 }
 
 impl Watermarks {
-    pub fn start(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>, zone: &str) -> Arc<Watermarks> {
+    pub fn start(
+        host: &Host,
+        rpc: &Rpc,
+        coordinator: &Arc<Client>,
+        zone: &str,
+        relay: Option<Arc<Relay>>,
+    ) -> Arc<Watermarks> {
         let (heard, shunned, rounds_begun, wanted, latest) = Default::default();
         let (rpc, coordinator) = (rpc.clone(), coordinator.clone());
         let this = Arc::new(Watermarks {
@@ -102,6 +112,7 @@ impl Watermarks {
             rpc,
             coordinator,
             zone: zone.into(),
+            relay,
             heard,
             shunned,
             rounds_begun,
@@ -175,7 +186,7 @@ impl Watermarks {
             let count_ticks = async {
                 loop {
                     if matches!(self.latest.borrow().ticks + 1, FEWEST_TICKS_UNTIL_CUT_OFF | TICKS_UNTIL_CUT_OFF) {
-                        let (epoch, ()) = join(self.held_within_reach(), sleep(TICK)).await;
+                        let (epoch, ()) = join(self.learn_held(), sleep(TICK)).await;
                         let held = recent.iter().rfind(|view| Some(view.epoch) <= epoch).cloned();
                         self.latest.send_modify(|latest| latest.held = held);
                     } else {
@@ -207,8 +218,15 @@ impl Watermarks {
         }
     }
 
+    async fn learn_held(&self) -> Option<Epoch> {
+        match &self.relay {
+            Some(relay) => relay.ask_or(|| ReadHeld, identity, READ_PATIENCE, self.held_within_reach()).await,
+            None => self.held_within_reach().await,
+        }
+    }
+
     /// The newest epoch that some replica of every set holds, among the nodes that answer within a tick.
-    async fn held_within_reach(&self) -> Option<Epoch> {
+    pub async fn held_within_reach(&self) -> Option<Epoch> {
         let roster = self.coordinator.roster();
         let layout = roster.layout.as_ref()?;
         let ask =
@@ -239,11 +257,7 @@ impl Watermarks {
 
     async fn round(&self) -> Heard {
         loop {
-            let held_by_majority = self.ask_majority(Epoch(0), HEDGE).await;
-            let epoch = self.heard.lock().epoch;
-            if held_by_majority < epoch {
-                self.ask_majority(epoch, HEDGE).await;
-            }
+            let epoch = self.learn_confirmed().await;
             // One of any two members has the epoch in its log, and will soon have applied it.
             while self.heard.lock().sealed < epoch {
                 sleep(CATALOG_RETRY).await;
@@ -256,6 +270,27 @@ impl Watermarks {
             }
             sleep(TICK).await;
         }
+    }
+
+    /// An epoch that a majority holds, and that is no older than any which one held when this was called.
+    async fn learn_confirmed(&self) -> Epoch {
+        let directly = async {
+            let held_by_majority = self.ask_majority(Epoch(0), HEDGE).await;
+            let epoch = self.heard.lock().epoch;
+            if held_by_majority < epoch {
+                self.ask_majority(epoch, HEDGE).await;
+            }
+            epoch
+        };
+        let Some(relay) = &self.relay else { return directly.await };
+        let request =
+            || ReadView { roster: self.coordinator.roster().version, catalog: self.heard.lock().catalog.version };
+        let take = |watermark: Watermark| {
+            let epoch = watermark.epoch;
+            self.hear(watermark);
+            epoch
+        };
+        relay.ask_or(request, take, READ_PATIENCE, directly).await
     }
 
     async fn ask_majority(&self, least: Epoch, patience: Duration) -> Epoch {

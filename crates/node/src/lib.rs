@@ -9,7 +9,7 @@ mod space;
 
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Client, Coordinator, Founding, Seat};
-use epochal_gateway::{Gateway, Health, ReadHealth};
+use epochal_gateway::{Gateway, Health, ReadHealth, serve_as_relay};
 use epochal_model::{DiskSpace, Member, NodeId, NodeState, Pool, Roles, Size};
 use epochal_platform::rpc::Rpc;
 use epochal_platform::{Host, is_damage};
@@ -89,6 +89,9 @@ impl Node {
         let client = Client::new(&rpc, &seeds);
         let routes = Routes::new(host, &rpc, &client, &member.zone);
         let pool = Pool::new(host.memory());
+        if member.roles.documents {
+            serve_as_relay(host, &rpc, &client, &routes, &pool);
+        }
         let node = Arc::new(Node {
             coordinator: seat.map(|me| {
                 Coordinator::start(

@@ -236,14 +236,19 @@ impl Cluster {
 
     /// Starts one more gateway by hand, at the far end of the ports, and returns once it serves.
     pub fn start_gateway(&self) -> (Stopping, Client) {
-        let [http, listen] = [29, 30].map(|offset| format!("127.0.0.1:{}", self.ports.first + offset));
+        self.start_gateway_at("extra", self.ports.first + 29)
+    }
+
+    /// Likewise in zone a, under any name, on a port and the next.
+    pub fn start_gateway_at(&self, name: &str, port: u16) -> (Stopping, Client) {
+        let [http, listen] = [port, port + 1].map(|port| format!("127.0.0.1:{port}"));
         let mut command = epochal();
-        command.args(["node", "--name", "extra", "--roles", "gateway", "--http", &http, "--listen", &listen]);
+        command.args(["node", "--name", name, "--roles", "gateway", "--http", &http, "--listen", &listen]);
         command.arg("--config").arg(self.dir.path().join("config/a1.toml"));
-        command.arg("--dir").arg(self.dir.path().join("extra"));
-        let log = File::create(self.dir.path().join("logs/extra.log")).unwrap();
+        command.arg("--dir").arg(self.dir.path().join(name));
+        let log = File::create(self.dir.path().join(format!("logs/{name}.log"))).unwrap();
         let process = Stopping(command.stderr(log).spawn().unwrap());
-        stdout(self.run(&["nodes", "wait", "extra"]));
+        stdout(self.run(&["nodes", "wait", name]));
         (process, Client::new(&format!("http://{http}")))
     }
 

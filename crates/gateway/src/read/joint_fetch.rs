@@ -7,10 +7,10 @@
 //! read's large documents cost the others no more than one full reply, and every error is found by the read that it concerns.
 
 use super::MOST_DOCUMENTS_IN_A_FETCH;
-use crate::Shared;
 use epochal_model::{Document, Epoch, IndexId, PartitionId, ReplicaSet, Seq, SourceFilter};
-use epochal_replica::Hedge;
+use epochal_platform::Host;
 use epochal_replica::messages::{Fetch, Wanted};
+use epochal_replica::{Hedge, Routes};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -24,8 +24,17 @@ use tokio::time::{Instant, sleep_until};
 const MAX_HITS: usize = 128;
 
 /// The joint fetches that have yet to leave.
-#[derive(Default)]
-pub(crate) struct JointFetches(Mutex<Vec<(Subject, Vec<Page>)>>);
+pub(crate) struct JointFetches {
+    host: Host,
+    routes: Arc<Routes>,
+    waiting: Mutex<Vec<(Subject, Vec<Page>)>>,
+}
+
+impl JointFetches {
+    pub fn new(host: &Host, routes: &Arc<Routes>) -> Arc<JointFetches> {
+        Arc::new(JointFetches { host: host.clone(), routes: routes.clone(), waiting: Mutex::default() })
+    }
+}
 
 /// What all the pages of a joint fetch have in common.
 #[derive(Clone)]
@@ -57,8 +66,8 @@ pub(super) fn may_join(hits: usize, filter: &SourceFilter) -> bool {
 }
 
 /// The documents of some versions, in order, as far as one call to each partition gives them.
-pub(super) async fn fetch(
-    gateway: &Arc<Shared>,
+pub(crate) async fn fetch(
+    fetches: &Arc<JointFetches>,
     (index, epoch, filter): (IndexId, Epoch, &SourceFilter),
     versions: Vec<(PartitionId, Seq)>,
     leaves: Instant,
@@ -67,13 +76,13 @@ pub(super) async fn fetch(
     let (reader, documents) = oneshot::channel();
     let page = Page { versions, documents: vec![None; len], awaited: len, reader: Some(reader) };
     {
-        let mut waiting = gateway.joint_fetches.0.lock();
+        let mut waiting = fetches.waiting.lock();
         match waiting.iter_mut().find(|(subject, _)| subject.is(index, epoch, filter)) {
             Some((_, pages)) => pages.push(page),
             None => {
                 let subject = Subject { index, epoch, filter: filter.clone() };
                 waiting.push((subject.clone(), vec![page]));
-                gateway.host.spawn(run(gateway.clone(), subject, leaves)).detach();
+                fetches.host.spawn(run(fetches.clone(), subject, leaves)).detach();
             }
         }
     }
@@ -87,10 +96,10 @@ impl Subject {
 }
 
 /// The task of one joint fetch. It ends once no read is waiting for it.
-async fn run(gateway: Arc<Shared>, Subject { index, epoch, filter }: Subject, leaves: Instant) {
+async fn run(fetches: Arc<JointFetches>, Subject { index, epoch, filter }: Subject, leaves: Instant) {
     sleep_until(leaves).await;
     let mut pages = {
-        let mut waiting = gateway.joint_fetches.0.lock();
+        let mut waiting = fetches.waiting.lock();
         let place = waiting.iter().position(|(subject, _)| subject.is(index, epoch, &filter));
         waiting.swap_remove(place.expect("only its task removes a joint fetch")).1
     };
@@ -101,7 +110,7 @@ async fn run(gateway: Arc<Shared>, Subject { index, epoch, filter }: Subject, le
         for addresses in share.chunks(MOST_DOCUMENTS_IN_A_FETCH) {
             let wanted = addresses.iter().map(|at| Wanted::Seq(pages[at.page].versions[at.hit].1)).collect();
             let request = Fetch { partition, index, epoch, wanted, filter: filter.clone() };
-            let routes = &gateway.routes;
+            let routes = &fetches.routes;
             calls.push(async move {
                 (addresses, routes.ask(ReplicaSet::Partition(partition), &request, Hedge::Soon).await)
             });

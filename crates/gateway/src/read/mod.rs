@@ -10,6 +10,7 @@ use crate::admission::turns::Turn;
 use crate::admission::{Ticket, Work};
 use crate::read::metering::Replies;
 use crate::read::timeline::Timeline;
+use crate::relay::{FetchPage, READ_PATIENCE};
 use crate::watermark::View;
 use crate::{Gateway, Pin, Shared, deadline, punctual};
 use bytes::Bytes;
@@ -351,11 +352,9 @@ impl Reader {
 
     /// The documents of some hits, in order.
     pub async fn fetch(&self, index: &Index, hits: &[Hit], filter: &SourceFilter) -> Result<Vec<Document>, Error> {
-        let waves = &self.gateway.watermarks.waves;
-        let Some(leaves) = joint_fetch::may_join(hits.len(), filter).then(|| waves.next_fetches()).flatten() else {
+        let Some(found) = self.fetch_jointly(index, hits, filter).await? else {
             return self.fetch_for(self.account(), index, hits, filter).await;
         };
-        let found = self.fetch_jointly(index, hits, filter, leaves).await?;
         let missed = hits.iter().zip(&found).filter(|(_, document)| document.is_none());
         let missed: Vec<Hit> = missed.map(|(hit, _)| hit.clone()).collect();
         let rest =
@@ -364,19 +363,33 @@ impl Reader {
         Ok(found.into_iter().filter_map(|document| document.or_else(|| rest.next())).collect())
     }
 
+    /// Some of the documents, if the page is to be fetched with others: those of this gateway's wave, or of its relay's.
     async fn fetch_jointly(
         &self,
         index: &Index,
         hits: &[Hit],
         filter: &SourceFilter,
-        leaves: Instant,
-    ) -> Result<Vec<Option<Document>>, Error> {
+    ) -> Result<Option<Vec<Option<Document>>>, Error> {
+        let Shared { watermarks, relay, joint_fetches, .. } = &*self.gateway;
+        if !joint_fetch::may_join(hits.len(), filter) {
+            return Ok(None);
+        }
+        let leaves = watermarks.waves.next_fetches();
+        if leaves.is_none() && !relay.is_usable() {
+            return Ok(None);
+        }
         let partitions = self.partitions()?;
-        let versions = hits.iter().map(|hit| (partitions.partition_of(hit.slot), hit.seq)).collect();
+        let versions = Vec::from_iter(hits.iter().map(|hit| (partitions.partition_of(hit.slot), hit.seq)));
         let _step = self.attempt.turn.step(1).await?;
-        let fetch = joint_fetch::fetch(&self.gateway, (index.id, self.epoch, filter), versions, leaves);
-        let found = self.attempt.timeline.during(Phase::Fetch, fetch).await;
-        self.account().charge(found.iter().flatten().map(Document::bytes).sum())?;
+        let fetch = async {
+            let Some(leaves) = leaves else {
+                let page = || FetchPage { index: index.id, epoch: self.epoch, filter: filter.clone(), versions };
+                return relay.ask_or(page, Some, READ_PATIENCE, async { None }).await;
+            };
+            Some(joint_fetch::fetch(joint_fetches, (index.id, self.epoch, filter), versions, leaves).await)
+        };
+        let found = self.attempt.timeline.during(Phase::Fetch, fetch).await.filter(|found| found.len() == hits.len());
+        self.account().charge(found.iter().flatten().flatten().map(Document::bytes).sum())?;
         Ok(found)
     }
 

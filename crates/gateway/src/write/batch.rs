@@ -1,32 +1,37 @@
 //! The life of a batch of write requests: slice, stage, propose, wait for the watermark, answer.
 
 use crate::admin::{not_sealed, outcome_unknown};
+use crate::relay::{ReadAllResults, StageAll};
+use crate::write::staging::stage_all;
 use crate::write::{Request, ids};
 use crate::{Shared, no_majority, proposal_deadline};
 use bytes::Bytes;
 use epochal_coordinator::{
     Decision, Incarnation, Intent, Outcome, Proposal, ProposalId, RESULTS, Repeat, Roster, Share, Target, Unanswered,
-    Verdict, majority,
+    Verdict,
 };
 use epochal_model::cost::{self, Portion};
 use epochal_model::{
-    Action, Epoch, Error, IndexId, LogTime, NodeId, PartitionId, Partitioning, ReplicaSet, Slot, Write, WriteOutcome,
+    Action, Epoch, Error, IndexId, LogTime, PartitionId, Partitioning, ReplicaSet, Slot, Write, WriteOutcome,
 };
 use epochal_replica::Hedge;
 use epochal_replica::messages::{
-    Item, ItemResult, Keep, Kept, ReadKeptResults, ReadResults, Slice, SliceRequest, Stage, Unstage,
+    Item, ItemResult, Keep, Kept, LARGE_SLICE_BYTES, ReadKeptResults, ReadResults, Slice, SliceRequest, Stage, Unstage,
 };
+use futures::FutureExt;
 use futures::future::{join, join_all};
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::identity,
     sync::Arc,
     time::Duration,
 };
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout_at};
 
-const STAGE_AGAIN: Duration = Duration::from_millis(25);
+/// How long a batch waits for a silent relay. Half of each is more than the usual wait, so few batches ping it.
+const STAGING_PATIENCE: Duration = Duration::from_millis(50);
+const RESULTS_PATIENCE: Duration = Duration::from_millis(140);
 /// A slice may wait this long at a replica before it is let in, and must not come in after the word to drop it.
 const UNSTAGE_AFTER: Duration = Duration::from_secs(1);
 
@@ -177,36 +182,19 @@ impl Batch {
     }
 
     async fn stage_by(&self, roster: &Roster, sliced: &Sliced) -> Vec<Incarnation> {
-        let stages = sliced.slices.iter().map(|(&partition, slice)| {
-            self.stage_slice(
-                roster,
-                Stage { partition, batch: sliced.id, deadline: sliced.deadline, slice: slice.clone() },
-            )
-        });
-        let mut stagers = join_all(stages.collect::<Vec<_>>()).await.concat();
-        stagers.sort();
-        stagers.dedup();
-        stagers
-    }
-
-    async fn stage_slice(&self, roster: &Roster, stage: Stage) -> Vec<Incarnation> {
-        let Shared { rpc, coordinator, .. } = &*self.gateway;
-        let (set, stage) = (ReplicaSet::Partition(stage.partition), &stage);
-        let replicas = roster.replicas(set);
-        // They could not keep up if they had to fetch every slice.
-        roster.moves_of(set).for_each(|it| drop(rpc.call_bulk(roster.address(it.bystander()), stage)));
-        let stage_on = |node: NodeId| async move {
-            for attempt in 1.. {
-                let call = rpc.call_bulk(coordinator.roster().address(node), stage);
-                if let Ok(Ok(stager)) = call.await {
-                    return stager;
-                }
-                sleep(STAGE_AGAIN * attempt.min(8)).await;
-            }
-            unreachable!("the batch's deadline comes first")
-        };
-        let attempts: FuturesUnordered<_> = replicas.iter().copied().map(stage_on).collect();
-        attempts.take(majority(replicas.len())).collect().await
+        let Shared { rpc, coordinator, relay, .. } = &*self.gateway;
+        let stages = Vec::from_iter(sliced.slices.iter().map(|(&partition, slice)| Stage {
+            partition,
+            batch: sliced.id,
+            deadline: sliced.deadline,
+            slice: slice.clone(),
+        }));
+        let directly = stage_all(rpc, coordinator, roster, &stages);
+        if !sliced.is_small() {
+            return directly.await;
+        }
+        let request = || StageAll { roster: roster.version, stages: stages.clone() };
+        relay.ask_or(request, identity, STAGING_PATIENCE, directly).await
     }
 
     fn proposal(&mut self, sliced: &Sliced, roster: u64, stagers: Vec<Incarnation>) -> Proposal {
@@ -232,19 +220,10 @@ impl Batch {
     async fn answer(self, sliced: Sliced, Decision { epoch, outcome }: Decision) -> Option<()> {
         let Ok(Outcome::Written(repeats)) = outcome else { return None };
         let gateway = &*self.gateway;
-        // Until then a partition may well be applying the epoch, and is not late.
-        let confirmed = &gateway.watermarks.confirm(epoch).shared();
-        let results = sliced.slices.into_keys().map(|partition| async move {
-            let request = ReadResults { partition, epoch, batch: sliced.id };
-            gateway
-                .routes
-                .ask_when_due(ReplicaSet::Partition(partition), &request, Hedge::Late, || confirmed.clone())
-                .await
-        });
-        let (results, ()) = join(join_all(results.collect::<Vec<_>>()), confirmed.clone()).await;
+        let results = gateway.results(&sliced, epoch).await?;
 
         let mut by_request: Vec<Vec<ItemResult>> = vec![Vec::new(); self.requests.len()];
-        for result in results.into_iter().collect::<Option<Vec<_>>>()?.into_iter().flatten() {
+        for result in results {
             by_request.get_mut(result.request as usize)?.push(result);
         }
         let mut repeats: BTreeMap<u32, Repeat> = repeats.into_iter().collect();
@@ -266,6 +245,36 @@ impl Batch {
         });
         join_all(replies.collect::<Vec<_>>()).await;
         Some(())
+    }
+}
+
+impl Sliced {
+    /// A larger batch fills its packets by itself, and would hold up the calls behind it on the way to a relay.
+    fn is_small(&self) -> bool {
+        self.slices.values().map(Bytes::len).sum::<usize>() < LARGE_SLICE_BYTES
+    }
+}
+
+impl Shared {
+    /// Waits until a batch's epoch is confirmed, and gives its results unless they have been collected.
+    async fn results(&self, sliced: &Sliced, epoch: Epoch) -> Option<Vec<ItemResult>> {
+        let batch = sliced.id;
+        let directly = async {
+            // Until then a partition may well be applying the epoch, and is not late.
+            let confirmed = &self.watermarks.confirm(epoch).shared();
+            let results = sliced.slices.keys().map(|&partition| async move {
+                let request = ReadResults { partition, epoch, batch };
+                let set = ReplicaSet::Partition(partition);
+                self.routes.ask_when_due(set, &request, Hedge::Late, || confirmed.clone()).await
+            });
+            let (results, ()) = join(join_all(results.collect::<Vec<_>>()), confirmed.clone()).await;
+            Some(results.into_iter().collect::<Option<Vec<_>>>()?.into_iter().flatten().collect())
+        };
+        if !sliced.is_small() {
+            return directly.await;
+        }
+        let request = || ReadAllResults { epoch, batch, partitions: sliced.slices.keys().copied().collect() };
+        self.relay.ask_or(request, Some, RESULTS_PATIENCE, directly).await
     }
 }
 

@@ -6,6 +6,7 @@
 mod batch;
 mod ids;
 mod space;
+pub mod staging;
 mod targets;
 mod timing;
 
