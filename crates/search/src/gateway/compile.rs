@@ -23,6 +23,8 @@ pub struct Compiled {
     /// Zero unless it `is_scored`.
     pub score: Score,
     pub is_scored: bool,
+    /// How many documents have the fullest of the scored fields. It is zero until they have been measured.
+    pub documents: u64,
     /// By [`ListId`].
     pub lists: Vec<CompiledList>,
 }
@@ -110,7 +112,7 @@ impl Compiler<'_> {
             let pieces = shards.map(|shard| (Place::Whole(self.index.group_of_shard(shard)), Term::every_document()));
             condition = Condition::all([self.disjoint_lists(pieces), condition]);
         }
-        Ok((Compiled { condition, score, is_scored, lists: self.lists }, self.ranges))
+        Ok((Compiled { condition, score, is_scored, documents: 0, lists: self.lists }, self.ranges))
     }
 
     /// The score holds for documents that meet the condition. Without a `boost`, none is wanted.

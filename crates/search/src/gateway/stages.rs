@@ -18,9 +18,9 @@ const MAX_SCORED_PASSES_AT_ONCE: usize = 8;
 const FEW_ESSENTIAL: usize = 3;
 const RAREST: usize = 2;
 
-/// The last hit of a page is expected to have this share of the highest score of the rarest word that could fill it,
-const SHARE_OF_RAREST: f32 = 0.6;
-/// and this share of each commoner word's. One search in ten then finds that it needs another list.
+/// The last hit of a page is taken to have this share of the highest score of each word that it is expected to have,
+const SHARE_OF_EXPECTED: f32 = 0.55;
+/// and this share of each other word's, since words go together. One search in ten then finds that it needs another list.
 const SHARE_OF_OTHERS: f32 = 0.15;
 
 impl Plan<'_> {
@@ -48,13 +48,22 @@ impl Plan<'_> {
     }
 
     fn estimated_threshold(&self) -> f64 {
-        let fills_page = |list| self.query.list(list).estimate.is_some_and(|postings| postings >= self.depth() as u64);
-        let rarest = self.drivers.iter().copied().find(|&list| fills_page(list));
-        self.query.score.bound(&|term| match term.list {
-            list if Some(list) == rarest => SHARE_OF_RAREST * term.max_score(),
-            list if fills_page(list) => SHARE_OF_OTHERS * term.max_score(),
-            _ => 0.0,
-        })
+        let mut shares = vec![0.0; self.query.lists.len()];
+        // Those with all of the words that the page is expected to have, were words independent of each other.
+        let mut documents = self.query.documents as f64;
+        for &driver in &self.drivers {
+            let postings = self.query.list(driver).estimate.unwrap_or(0) as f64;
+            let with_it = documents * postings / self.query.documents.max(1) as f64;
+            shares[driver.0 as usize] = if with_it >= self.depth() as f64 {
+                documents = with_it;
+                SHARE_OF_EXPECTED
+            } else if postings >= self.depth() as f64 {
+                SHARE_OF_OTHERS
+            } else {
+                0.0
+            };
+        }
+        self.query.score.bound(&|term| shares[term.list.0 as usize] * term.max_score())
     }
 }
 

@@ -92,6 +92,7 @@ impl<G: Groups> Searcher<'_, G> {
             list.estimate = Some(postings);
             list.is_measured = true;
         }
+        query.documents = fields.iter().map(|(_, totals)| totals.documents).fold(query.documents, u64::max);
         let totals = |field| fields.iter().find(|(id, _)| *id == field).map(|(_, totals)| *totals);
         query.score.weigh(&|term| sums.get(&term.list).copied().zip(totals(term.field)));
 
