@@ -8,6 +8,7 @@ mod dictionary;
 mod evaluate;
 mod filter_cache;
 mod pass;
+mod posting_bounds;
 mod prefilter;
 mod probe;
 mod pruning;
