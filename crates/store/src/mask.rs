@@ -41,13 +41,6 @@ impl Masks {
         self.0.iter().copied().enumerate().filter(|&(_, mask)| mask != 0)
     }
 
-    /// Whether it has the posting at a place of the superblock.
-    #[inline]
-    pub fn contains(&self, place: usize) -> bool {
-        let mask = self.0[place / BLOCK % SUPERBLOCK];
-        [mask as u64, (mask >> 64) as u64][place / 64 % 2] >> (place % 64) & 1 == 1
-    }
-
     /// Its last whole blocks, as few as have at least so many postings.
     pub fn newest(mut self, postings: usize) -> Masks {
         let mut taken = 0;
@@ -69,7 +62,7 @@ impl Masks {
 
     /// Visits its postings in order, by their places in the superblock.
     #[inline]
-    pub fn each_place(&self, mut each: impl FnMut(usize)) {
+    pub(crate) fn each_place(&self, mut each: impl FnMut(usize)) {
         for (block, mask) in self.blocks() {
             for (word, start) in [(mask as u64, 0), ((mask >> 64) as u64, 64)] {
                 ones(word).for_each(|bit| each(block * BLOCK + start + bit as usize));

@@ -8,7 +8,6 @@ mod dictionary;
 mod evaluate;
 mod filter_cache;
 mod pass;
-mod posting_bounds;
 mod prefilter;
 mod probe;
 mod pruning;

@@ -4,7 +4,6 @@
 //! Block-Max WAND (Ding and Suel, 2011), BM25 at the block's highest frequency and shortest length. Signatures then sort
 //! the postings into classes by which words they may have and repeat, and each class has a longest competitive length.
 
-use super::posting_bounds::{Occurrences, PostingBounds};
 use super::prefilter::Presence;
 use crate::condition::ListId;
 use crate::order::{self, NormalizedKey, Threshold};
@@ -162,7 +161,6 @@ struct ScoreBounds {
     driver_repeated: Option<Signature>,
     /// The other scored words that signatures cover.
     words: SmallVec<[Word; 4]>,
-    postings: PostingBounds,
     bounds: HashMap<(Class, u8), f64>,
     /// For each class, the key that was last asked about, and the longest text that reaches it.
     longest: HashMap<Class, (NormalizedKey, Option<u8>)>,
@@ -211,9 +209,7 @@ impl ScoreBounds {
             }
         });
         let highest = score.bound(&Bm25::max_score);
-        let lists = words.iter().map(|word: &Word| word.id).chain(driver_repeated.map(|_| pass.driver));
         ScoreBounds {
-            postings: PostingBounds::new(score, lists.collect()),
             score: score.clone(),
             highest,
             driver: pass.driver,
@@ -274,12 +270,9 @@ impl ScoreBounds {
         let mut repeating = Masks::NONE;
         // At each place, the postings that may have more than so many optional words.
         let mut more_than = [Masks::NONE; COUNTED_WORDS];
-        let mut occurrences = Vec::with_capacity(self.words.len() + 1);
         for word in &self.words {
             let present = presence.of(word.test, superblock, wanted).possible;
-            let repeated = superblock.signed_with(word.repeated, present);
-            occurrences.push(Occurrences { present, repeated });
-            repeating = repeating | repeated;
+            repeating = repeating | superblock.signed_with(word.repeated, present);
             if !word.is_required {
                 for count in (1..COUNTED_WORDS).rev() {
                     more_than[count] = more_than[count] | more_than[count - 1] & present;
@@ -288,12 +281,11 @@ impl ScoreBounds {
             }
         }
         if let Some(repeated) = self.driver_repeated {
-            let repeated = match superblock.has_codes() {
-                true => superblock.signed_with(repeated, wanted),
-                false => superblock.repeating(wanted - repeating),
-            };
-            occurrences.push(Occurrences { present: wanted, repeated });
-            repeating = repeating | repeated;
+            repeating = repeating
+                | match superblock.has_codes() {
+                    true => superblock.signed_with(repeated, wanted - repeating),
+                    false => superblock.repeating(wanted - repeating),
+                };
         }
         let often = superblock.signed_with(Signature::REPEATS_OFTEN, repeating);
 
@@ -316,12 +308,11 @@ impl ScoreBounds {
                 rest = more;
             }
         }
-        let competitive = by_length.into_iter().fold(Masks::NONE, |competitive, (longest, postings)| {
+        by_length.into_iter().fold(Masks::NONE, |competitive, (longest, postings)| {
             // A document without the text may score by its other fields.
             let interval = Interval { values: i64::MIN..=longest.into(), or_missing: true };
             competitive | superblock.within(lengths, &interval, postings).possible
-        });
-        self.postings.competitive(by, least, superblock, lengths, &occurrences, &often, competitive)
+        })
     }
 
     /// The highest length code at which a class is competitive, if it is at any.
