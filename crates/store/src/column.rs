@@ -1,5 +1,6 @@
 //! Columns that are still growing, in a change writer or a memtable.
 
+use crate::codec::prefetch_among_many;
 use crate::{RowId, interner::Interner};
 use epochal_model::ColumnId;
 use serde::{Deserialize, Serialize};
@@ -41,6 +42,8 @@ impl Bounds {
 /// A column is sparse once it has more rows than this for each value, not counting the first few.
 const MAX_ROWS_FOR_A_VALUE: usize = 16;
 const FEW_ROWS: usize = 256;
+/// How many rows ahead a gather starts its cache misses.
+const AHEAD: usize = 48;
 
 /// The values of one column, by row.
 pub struct Column {
@@ -129,6 +132,25 @@ impl Column {
         }
         let start = |row: usize| self.starts.get(row).map_or(self.values.len(), |&start| start as usize);
         &self.values[start(row)..start(row + 1)]
+    }
+
+    /// Visits the values of some rows, whose cache misses overlap.
+    #[inline]
+    pub fn gather(&self, rows: &[RowId]) -> impl Iterator<Item = &[i64]> {
+        // If some rows have no value, it takes one miss to learn where the other will be.
+        let load_start = |&row: &RowId| prefetch_among_many(&self.starts, row as usize);
+        let load_values = |&row: &RowId| {
+            let start = self.starts.get(row as usize).unwrap_or(&row);
+            prefetch_among_many(&self.values, *start as usize);
+        };
+        let has_starts = !self.starts.is_empty();
+        rows.iter().take(2 * AHEAD).filter(|_| has_starts).for_each(load_start);
+        rows.iter().take(AHEAD).for_each(load_values);
+        rows.iter().enumerate().map(move |(place, &row)| {
+            rows.get(place + 2 * AHEAD).filter(|_| has_starts).map(load_start);
+            rows.get(place + AHEAD).map(load_values);
+            self.of(row)
+        })
     }
 
     fn of_sparse(&self, row: RowId) -> &[i64] {

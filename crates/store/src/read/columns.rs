@@ -2,7 +2,6 @@
 
 use super::part::Kind;
 use super::time_limit::count_values;
-use crate::codec::prefetch_among_many;
 use crate::column::{Bounds, Column, ColumnKey};
 use crate::memtable::Memtable;
 use crate::segment::{Cells, Encoding, SourceColumn};
@@ -74,8 +73,7 @@ impl<'a> Numbers<'a> {
             }
             Of::Memtable(memtable, column) => {
                 let column = &memtable.read().columns[column];
-                for (place, &row) in rows.iter().enumerate() {
-                    let values = column.of(row);
+                for (place, values) in column.gather(rows).enumerate() {
                     values.iter().for_each(|&value| each(place, value));
                     count_values(values.len());
                 }
@@ -132,11 +130,7 @@ impl<'a> Numbers<'a> {
             }
             Of::Memtable(memtable, column) => {
                 let column = &memtable.read().columns[column];
-                let values = rows.iter().enumerate().map(|(place, &row)| {
-                    prefetch_among_many(&column.values, rows[(place + AHEAD).min(rows.len() - 1)] as usize);
-                    column.of(row)
-                });
-                rows.iter().take(AHEAD).for_each(|&row| prefetch_among_many(&column.values, row as usize));
+                let values = column.gather(rows);
                 out.extend(values.map(|values| if last { values.last() } else { values.first() }.copied()));
             }
         }
