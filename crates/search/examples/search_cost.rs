@@ -7,6 +7,8 @@
 //! such, and only with `FORECAST` are the commonest words dealt out by their expected work.
 //! A directory that was loaded by an earlier run is used as it is. `SLOWEST` may ask for the plans of so many of the
 //! dearest searches, and `CLASS` for only the searches whose class has that text in its name.
+//! With `EDITS`, so many listings are edited for each search. At the peak a replica sees 7, since it has all of the edits
+//! and a third of the searches.
 //!
 //! Each cell is the mean, the p99 and the p99.9. The messages *in a row* include two for the watermark and two for fetching
 //! the page. The other figures leave those out. The CPU is that of searching and encoding, on the gateway and the groups.
@@ -40,6 +42,7 @@ const WARM_UP: u64 = 2;
 /// Of simulated time, in which work takes none.
 const ONE_WAY: Duration = Duration::from_millis(1);
 const MESSAGES_AROUND_A_SEARCH: u64 = 4;
+const SEARCHES_AN_EPOCH: u64 = 100;
 /// About what the peak writes between two flushes.
 const MAX_UNFLUSHED_EDITS: u64 = 1_000_000;
 
@@ -93,10 +96,10 @@ async fn main() -> Result<()> {
     let step = (listings / MAX_UNFLUSHED_EDITS).max(10).next_multiple_of(5) as usize;
     let edits = (1..listings).step_by(step).map(|id| (id, 1)).zip(listings + listings.div_ceil(5)..);
     write(market, &index, &stores, edits.collect(), false).await?;
-    let epoch = Epoch(stores[0].applied().0.0.saturating_sub(4));
-    let snapshots = stores.iter().map(|store| store.snapshot(index.id, epoch).ok()).collect::<Option<_>>();
-    let groups = Meter {
-        snapshots: snapshots.context("the load was cut short")?,
+    let first_seq = listings + listings.div_ceil(5) + listings.div_ceil(step as u64);
+    let mut editor = Editor { market, index: &index, stores: &stores, first_seq, edits: 0 };
+    let mut groups = Meter {
+        snapshots: editor.snapshots()?,
         filters: FilterCache::new(256 << 20),
         cost: Mutex::default(),
         account: Account::unlimited(),
@@ -104,7 +107,7 @@ async fn main() -> Result<()> {
     let searches = argument(4)?.parse()?;
     let measure_all = async {
         for (name, market) in &markets {
-            report(name, measure(&groups, market, &index, searches).await?)?;
+            report(name, measure(&mut groups, &mut editor, market, searches).await?)?;
         }
         Ok(())
     };
@@ -127,11 +130,46 @@ struct Cost {
     messages_in_a_row: u64,
 }
 
-async fn measure(groups: &Meter, market: &Market, index: &Index, searches: u64) -> Result<Vec<Cost>> {
+/// Goes on editing between the searches, so that nothing which a search keeps stays right for long.
+struct Editor<'a> {
+    market: &'a Market,
+    index: &'a Index,
+    stores: &'a [Store],
+    first_seq: u64,
+    /// So far.
+    edits: u64,
+}
+
+impl Editor<'_> {
+    /// Edits so many listings that nothing has edited before.
+    async fn edit(&mut self, count: u64) -> Result<()> {
+        const SCATTERING_PRIME: u64 = 2_654_435_761;
+        let listings = self.market.workload.listings;
+        let edit = |number| ((number * SCATTERING_PRIME % (listings / 5) * 5 + 2, 1), self.first_seq + number);
+        let edits = (self.edits..self.edits + count).map(edit).collect();
+        self.edits += count;
+        write(self.market, self.index, self.stores, edits, false).await
+    }
+
+    /// A little behind the last epoch.
+    fn snapshots(&self) -> Result<Vec<Snapshot>> {
+        let epoch = Epoch(self.stores[0].applied().0.0.saturating_sub(4));
+        let snapshots = self.stores.iter().map(|store| store.snapshot(self.index.id, epoch).ok());
+        snapshots.collect::<Option<_>>().context("the load was cut short")
+    }
+}
+
+async fn measure(groups: &mut Meter, editor: &mut Editor<'_>, market: &Market, searches: u64) -> Result<Vec<Cost>> {
+    let edits_per_search: u64 = std::env::var("EDITS").map_or(Ok(0), |edits| edits.parse())?;
+    let index = editor.index;
     let estimates = Estimates::default();
     let mut costs = Vec::new();
     let only = std::env::var("CLASS").unwrap_or_default();
     for number in (0..(1 + WARM_UP) * searches).rev() {
+        if edits_per_search > 0 && number % SEARCHES_AN_EPOCH == 0 {
+            editor.edit(edits_per_search * SEARCHES_AN_EPOCH).await?;
+            groups.snapshots = editor.snapshots()?;
+        }
         let wanted = market.search(number);
         if !class(&wanted).contains(&only) {
             continue;

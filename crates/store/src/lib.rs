@@ -74,7 +74,9 @@ pub use column::Bounds;
 pub use damage::Damage;
 pub use interner::Key;
 pub use mask::{Mask, Masks, Verdict};
-pub use read::{Interval, Keywords, Numbering, Numbers, Part, Postings, Renumbering, Row, Snapshot, Superblock};
+pub use read::{
+    Interval, Keywords, Liveness, Numbering, Numbers, Part, Postings, Renumbering, Row, Snapshot, Superblock,
+};
 pub use read::{OutOfTime, read_within};
 pub use segment::check_file;
 pub use store::{Options, Store, Unreadable};

@@ -8,7 +8,7 @@ use crate::maintain::{Maintenance, Policy};
 use crate::memtable::{self, Memtable};
 use crate::past::Rewind;
 use crate::read::{Glossary, Snapshot};
-use crate::segment;
+use crate::segment::{self, Allowance};
 use bytes::Bytes;
 use epochal_model::{Epoch, EpochHead, IndexId, LogTime, Seq};
 use epochal_platform::{Dir, Host};
@@ -26,7 +26,8 @@ const IDLE_AGES: u32 = 4;
 pub struct Options {
     /// Whether its lists are searched. If rows are only looked up, it keeps no counts, and merges less.
     pub searched: bool,
-    /// The active memtables are frozen once they take this much memory together.
+    /// The active memtables are frozen once they take this much memory together. Half as much again may go to remembering
+    /// which postings of long lists are alive.
     pub memtable_bytes: usize,
     /// They are also frozen at this age, in log time.
     pub memtable_age: Duration,
@@ -55,6 +56,7 @@ pub(crate) struct Shared {
     pub host: Host,
     pub dir: Dir,
     options: Options,
+    allowance: Arc<Allowance>,
     /// Held while an epoch is applied, and while parts are replaced, so that no kill falls between the two.
     pub writer: Mutex<Writer>,
     /// Only ever held for a moment.
@@ -155,6 +157,7 @@ impl Store {
             host: host.clone(),
             dir,
             options,
+            allowance: Allowance::new(options.memtable_bytes / 2),
             writer: Mutex::new(Writer {
                 active: Generation::default(),
                 active_since: applied.1,
@@ -246,7 +249,7 @@ impl Store {
             drop(state);
             self.read(|| past?.table(index, epoch)).map_err(|_| Unreadable::Damaged)?.ok_or(Unreadable::Collected)?
         };
-        Ok(Snapshot::new(table, epoch))
+        Ok(Snapshot::new(table, epoch, self.0.allowance.clone()))
     }
 
     /// The files of the last checkpoint and of the pins before it.

@@ -8,7 +8,7 @@ use super::probe::ListReader;
 use super::pruning::Run;
 use crate::order::{NormalizedKey, Threshold};
 use epochal_model::{ColumnId, Error, Term};
-use epochal_store::{Masks, Part, Postings, SUPERBLOCK, Superblock, Verdict};
+use epochal_store::{Liveness, Masks, Part, Postings, SUPERBLOCK, Superblock, Verdict};
 use std::ops::Range;
 
 /// About a quarter of a millisecond, in rows read.
@@ -51,6 +51,7 @@ pub struct Source<'a> {
     blocks: Range<usize>,
     pub superblock: Superblock<'a>,
     prefilter: Option<Prefilter<'a>>,
+    liveness: Liveness<'a>,
 }
 
 impl<'a, P: Peers> Execution<'a, P> {
@@ -112,8 +113,10 @@ impl<'a, P: Peers> Execution<'a, P> {
         }
         self.count(source, certain);
         if self.pass.goal.depth > 0 {
+            let least = least_key(source, self.top_k.threshold(), source.superblock.blocks().end);
+            let skimmed = self.pruner.skim(source.part, &mut source.superblock, least, certain);
             let mut candidates = self.no_candidates(source.part);
-            self.rank(source, certain, filtered, Purpose::Rank, &mut candidates);
+            self.rank(source, skimmed, filtered, Purpose::Rank, &mut candidates);
             self.refine(candidates, Purpose::Rank);
         }
         let mut candidates = self.no_candidates(source.part);
@@ -128,7 +131,11 @@ impl<'a, P: Peers> Execution<'a, P> {
         }
         if self.counters.can_count_in_place(source.part, &source.superblock) {
             self.add_work(self.driver, postings.len() as u64 / COUNTED_PER_ROW);
-            let matches = source.superblock.alive(postings);
+            // Only a search that may count the whole list can afford to bring all of its live postings up to date.
+            let matches = match self.counters.total.missing() >= source.postings.len() as u64 {
+                true => source.liveness.alive(&mut source.superblock, postings),
+                false => source.superblock.alive(postings),
+            };
             return self.counters.count_in_place(source.part, &mut source.superblock, &matches);
         }
         let mut matches = Candidates::new(source.part, &self.pass.lists);
@@ -240,7 +247,15 @@ impl<'a, P: Peers> Execution<'a, P> {
         };
         let blocks = postings.seek(seqs.start).min(end)..end;
         let superblock = Superblock::new(part, postings, field);
-        Source { place: cursor.postings, part, postings, blocks, superblock, prefilter: None }
+        Source {
+            place: cursor.postings,
+            part,
+            postings,
+            blocks,
+            superblock,
+            prefilter: None,
+            liveness: Liveness::new(self.snapshot),
+        }
     }
 
     /// Turns to the superblock that has the last of some blocks, and gives their postings in it.

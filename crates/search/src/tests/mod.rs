@@ -2,6 +2,7 @@
 
 mod bounds;
 mod cluster;
+mod counting;
 mod exactness;
 mod facets;
 mod filter_cache;

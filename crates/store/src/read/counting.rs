@@ -1,10 +1,64 @@
 //! Counts a superblock's postings by their places, without making a seq or finding a row for each.
 
-use super::{Numbers, Superblock};
+use super::part::Kind;
+use super::{Numbers, Snapshot, Superblock};
 use crate::mask::Masks;
 use crate::rank::ones;
-use crate::segment::RUN;
-use crate::{BLOCK, Mask};
+use crate::segment::{LiveList, RUN};
+use crate::{BLOCK, Mask, SUPERBLOCK};
+use epochal_model::Seq;
+use std::sync::Arc;
+
+/// To count all of a run and take back up to so many is quicker than to pick out the others.
+const MAX_TAKEN_BACK: u32 = 14;
+/// With fewer of a superblock's postings wanted than this, it is not worth finding out about the others for later searches.
+const MIN_WANTED_TO_REMEMBER: usize = SUPERBLOCK * BLOCK / 4;
+/// With fewer than this, it is not even worth bringing up to date what earlier searches have found.
+const MIN_WANTED_TO_RECALL: usize = SUPERBLOCK * BLOCK / 16;
+
+/// Tells which of one list's postings in one part are alive, for a search that will ask about all of its superblocks.
+/// What it finds is [kept](crate::segment::LiveList) for later ones.
+pub struct Liveness<'a> {
+    snapshot: &'a Snapshot,
+    /// Set once a superblock has been worth it.
+    known: Option<Option<Arc<LiveList>>>,
+}
+
+impl<'a> Liveness<'a> {
+    /// It must be given only superblocks of this snapshot, and of one list.
+    pub fn new(snapshot: &'a Snapshot) -> Liveness<'a> {
+        Liveness { snapshot, known: None }
+    }
+
+    /// As [`Superblock::alive`].
+    pub fn alive(&mut self, superblock: &mut Superblock<'a>, wanted: Masks) -> Masks {
+        // The last superblock may be short.
+        let weight = wanted.len() * SUPERBLOCK / superblock.blocks().len();
+        if self.known.is_none() && weight >= MIN_WANTED_TO_RECALL {
+            self.known = Some(self.recall(superblock));
+        }
+        let Some(Some(known)) = &self.known else { return superblock.alive(wanted) };
+        if let Some(alive) = known.get(superblock.number, self.snapshot.epoch) {
+            return alive & wanted;
+        } else if weight < MIN_WANTED_TO_REMEMBER {
+            return superblock.alive(wanted);
+        }
+        let all = superblock.select(superblock.blocks(), &(0..Seq::MAX));
+        let alive = superblock.alive(all);
+        known.put(superblock.number, self.snapshot.epoch, alive);
+        alive & wanted
+    }
+
+    fn recall(&self, superblock: &Superblock<'a>) -> Option<Arc<LiveList>> {
+        let Snapshot { epoch, ref allowance, .. } = *self.snapshot;
+        let Kind::Segment(segment, _) = superblock.part.kind else { return None };
+        // An epoch that the census serves sees all the deaths that the segment was opened with, which are in no log.
+        let is_served = segment.census.as_ref().is_some_and(|census| census.serves(epoch));
+        let list =
+            superblock.postings.whole_list().filter(|list| is_served && !list.rows.is_vast() && list.len > BLOCK)?;
+        segment.live_postings.of(&list, epoch, allowance)
+    }
+}
 
 impl<'a> Superblock<'a> {
     /// The postings whose rows are alive.
@@ -72,6 +126,12 @@ fn runs<T>(items: &[T; BLOCK], mask: Mask) -> impl Iterator<Item = (&[T; RUN], u
 fn count<const WIDTH: usize>(codes: &[u8], wanted: Mask, counts: &mut [u32], decode: impl Fn([u8; WIDTH]) -> usize) {
     let codes = codes.as_chunks().0.try_into().expect("each posting of a block has a code");
     for (codes, wanted, _) in runs(codes, wanted) {
-        ones(wanted).for_each(|place| counts[decode(codes[place as usize % RUN])] += 1);
+        let code_at = |place: u32| decode(codes[place as usize % RUN]);
+        if wanted.count_zeros() <= MAX_TAKEN_BACK {
+            codes.iter().for_each(|&code| counts[decode(code)] += 1);
+            ones(!wanted).for_each(|place| counts[code_at(place)] -= 1);
+        } else {
+            ones(wanted).for_each(|place| counts[code_at(place)] += 1);
+        }
     }
 }

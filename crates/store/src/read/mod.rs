@@ -15,6 +15,7 @@ mod superblock;
 mod time_limit;
 
 pub use columns::{Keywords, Numbers};
+pub use counting::Liveness;
 pub use glossary::Glossary;
 pub use numbering::{Numbering, Renumbering, Renumberings};
 pub use part::Part;
@@ -24,6 +25,7 @@ pub use time_limit::{OutOfTime, read_within};
 
 use crate::column::ColumnKey;
 use crate::memtable::Extent;
+use crate::segment::Allowance;
 use crate::store::Table;
 use crate::{Key, RowId};
 use epochal_model::{ColumnId, Epoch, LogTime, Seq};
@@ -37,12 +39,13 @@ pub struct Snapshot {
     epoch: Epoch,
     /// Of each of the table's memtables.
     extents: SmallVec<[Extent; 6]>,
+    allowance: Arc<Allowance>,
 }
 
 impl Snapshot {
-    pub(crate) fn new(table: Arc<Table>, epoch: Epoch) -> Snapshot {
+    pub(crate) fn new(table: Arc<Table>, epoch: Epoch, allowance: Arc<Allowance>) -> Snapshot {
         let extents = table.memtables.iter().map(|memtable| memtable.read().extent(epoch)).collect();
-        Snapshot { table, epoch, extents }
+        Snapshot { table, epoch, extents, allowance }
     }
 
     /// The epoch shown.

@@ -47,6 +47,12 @@ impl<'a> Postings<'a> {
         (len > 0).then_some(Postings { end, len, ..self })
     }
 
+    /// Its list, if that is in a segment and has no posting that is too new for the snapshot.
+    pub(super) fn whole_list(&self) -> Option<List<'a>> {
+        let Of::Segment(list) = self.of else { return None };
+        (self.len == list.len).then_some(list)
+    }
+
     /// A memtable's lists have none.
     #[inline]
     pub(super) fn payload(&self) -> Option<Payload<'a>> {

@@ -100,7 +100,7 @@ impl Census {
     }
 
     /// Whether all the rows that were seen to be gone had died by an epoch.
-    fn serves(&self, epoch: Epoch) -> bool {
+    pub fn serves(&self, epoch: Epoch) -> bool {
         self.gone_by.load(Relaxed) <= epoch.0
     }
 

@@ -151,7 +151,7 @@ impl<'a> List<'a> {
     /// Like `contains`, but raises the places to the frequencies.
     pub fn probe(&self, seqs: &[Seq], out: &mut [u32]) {
         let raise = |out: &mut u32, is_present: bool, block: &Block, at: usize| {
-            *out = (u32::from(is_present) * block.frequency(at)).max(*out);
+            *out = (u32::from(is_present) * block.frequency(at % BLOCK)).max(*out);
         };
         let Some(map) = self.map() else { return self.search(seqs, out, raise) };
         map::probe(self.file, map, self.rows.seqs().start, seqs, out, |out, code| *out = code.max(*out));
@@ -159,6 +159,29 @@ impl<'a> List<'a> {
         let mut frequencies = vec![0; saturated.len()];
         self.search(&saturated.iter().map(|&place| seqs[place]).collect::<Vec<_>>(), &mut frequencies, raise);
         saturated.into_iter().zip(frequencies).for_each(|(place, frequency)| out[place] = frequency.max(out[place]));
+    }
+
+    /// The places of those of some seqs that are in the list. They may come in any order.
+    pub fn places_of(&self, mut seqs: Vec<Seq>) -> Vec<usize> {
+        assert!(!self.rows.is_vast(), "its postings are offsets");
+        let range = self.rows.seqs();
+        seqs.retain(|seq| range.contains(seq));
+        if let Some(map) = self.map() {
+            // That needs no order, and leaves few to be sorted.
+            let mut are_present = vec![false; seqs.len()];
+            map::probe(self.file, map, range.start, &seqs, &mut are_present, |out, code| *out = code > 0);
+            seqs =
+                seqs.into_iter().zip(are_present).filter_map(|(seq, is_present)| is_present.then_some(seq)).collect();
+        }
+        seqs.sort_unstable();
+        let mut places = vec![None; seqs.len()];
+        self.search(&seqs, &mut places, |out, is_present, _, place| *out = is_present.then_some(place));
+        places.into_iter().flatten().collect()
+    }
+
+    /// Where it is in the file, which tells it from the segment's other lists of more than one posting.
+    pub fn position(&self) -> usize {
+        self.start
     }
 
     /// A column's extremes, if they are stored.
@@ -190,7 +213,7 @@ impl<'a> List<'a> {
     }
 
     /// Looks for seqs. Whether one is present cannot be predicted, so the absent may be reported too, with the block
-    /// and some place in it.
+    /// and the place in the list of some posting of that.
     fn search<T>(&self, seqs: &[Seq], out: &mut [T], report: impl Fn(&mut T, bool, &Block, usize)) {
         if !self.rows.is_vast() {
             let base = self.rows.seqs().start;
@@ -223,7 +246,7 @@ impl<'a> List<'a> {
                 let finder = Finder::new(decoded, packed.len);
                 for (wanted, out) in (first..end).map(offset).zip(&mut out[first..end]) {
                     let (at, is_present) = finder.find(wanted);
-                    report(out, is_present, packed, at.min(packed.len - 1));
+                    report(out, is_present, packed, block * BLOCK + at.min(packed.len - 1));
                 }
             });
             first = end;

@@ -16,6 +16,7 @@ mod lines;
 mod list;
 mod list_writer;
 mod live_bitmap;
+mod live_postings;
 mod map;
 mod payload;
 mod ranks;
@@ -33,6 +34,7 @@ pub use lines::CONTENT_BYTES;
 pub use list::List;
 pub use list_writer::{ListWriter, Posting};
 pub use live_bitmap::{LiveBitmap, RUN};
+pub use live_postings::{Allowance, LiveList};
 pub use payload::{Payload, Slice};
 pub use rewinds::Rewinds;
 pub use rows::Cells;
@@ -48,6 +50,7 @@ use census::Census;
 use dictionary::{Cursor, Dictionary, LOOKUP_STEPS};
 use epochal_model::{Epoch, Seq, Signature};
 use epochal_platform::Dir;
+use live_postings::LivePostings;
 use rows::Rows;
 use std::{io, sync::Arc};
 
@@ -60,6 +63,7 @@ pub struct Segment {
     pub deaths: Deaths,
     /// Unless the rows are very far apart.
     pub census: Option<Census>,
+    pub live_postings: LivePostings,
     pub renumberings: Renumberings,
     dictionary: Dictionary,
 }
@@ -81,7 +85,15 @@ impl Segment {
         let mut deaths = Deaths::default();
         deaths.grow(rows.len());
         let census = rows.rank_words().map(|words| Census::new(rows.seqs().start, words));
-        Segment { id, renumberings: Renumberings::default(), rows, deaths, census, dictionary }
+        Segment {
+            id,
+            live_postings: LivePostings::default(),
+            renumberings: Renumberings::default(),
+            rows,
+            deaths,
+            census,
+            dictionary,
+        }
     }
 
     /// The names and contents of its files.
@@ -111,11 +123,13 @@ impl Segment {
             None => seqs.iter().filter_map(|&seq| self.rows.find(seq)).collect(),
         };
         self.deaths.kill_all(&rows, epoch);
+        self.live_postings.kill(seqs, epoch, self.rows.len() as usize);
     }
 
     /// Takes over a death from a part that this segment replaces.
     pub fn inherit_death(&self, row: RowId, epoch: Epoch) {
         self.deaths.kill(row, epoch);
+        self.live_postings.inherit_death(epoch);
         self.census.iter().for_each(|census| census.doubt(row));
     }
 

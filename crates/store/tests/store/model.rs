@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use epochal_model::{ColumnId, Epoch, EpochHead, IndexId, LogTime, Seq};
 use epochal_store::{
-    BLOCK, Bounds, ChangeWriter, Interval, Key, Mask, Masks, Numbers, Part, Postings, SUPERBLOCK, Snapshot, Superblock,
+    BLOCK, Bounds, ChangeWriter, Interval, Key, Liveness, Mask, Masks, Numbers, Part, Postings, SUPERBLOCK, Snapshot,
+    Superblock,
 };
 use fastrand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
@@ -164,7 +165,7 @@ impl History {
             for (part, postings) in lists {
                 assert_eq!(part.postings(Key::new(term)).map(|postings| postings.len()), Some(postings.len()));
                 found.extend(check_postings(postings, &seqs));
-                check_superblocks(part, postings, table, &alive);
+                check_superblocks(snapshot, part, postings, table, &alive);
             }
             assert!(
                 found.iter().all(|(seq, _)| table.rows[seq].born <= epoch && table.rows[seq].terms.contains_key(term))
@@ -282,8 +283,15 @@ fn check_numberings(snapshot: &Snapshot) {
 }
 
 /// Compares what superblocks tell of a list's postings with their rows.
-fn check_superblocks(part: Part<'_>, postings: Postings<'_>, table: &Table, alive: &BTreeMap<Seq, &Row>) {
+fn check_superblocks<'a>(
+    snapshot: &'a Snapshot,
+    part: Part<'a>,
+    postings: Postings<'a>,
+    table: &Table,
+    alive: &BTreeMap<Seq, &Row>,
+) {
     let mut superblock = Superblock::new(part, postings, None);
+    let mut liveness = Liveness::new(snapshot);
     for number in 0..postings.blocks().div_ceil(SUPERBLOCK) {
         superblock.seek(number);
         let mut seqs = Vec::new();
@@ -313,6 +321,7 @@ fn check_superblocks(part: Part<'_>, postings: Postings<'_>, table: &Table, aliv
             let places = (0..seqs.len()).filter(|&place| is_wanted(place));
             assert_eq!(chosen, places.map(|place| (seqs[place], frequencies[place])).unzip());
             assert_eq!(superblock.alive(wanted), wanted & masks(&|place| alive.contains_key(&seqs[place])));
+            assert_eq!(liveness.alive(&mut superblock, wanted), superblock.alive(wanted));
             assert_eq!(superblock.repeating(wanted), wanted & masks(&|place| frequencies[place] > 1));
 
             for column in 0..NUMBER_COLUMNS {

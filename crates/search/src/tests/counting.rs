@@ -1,0 +1,119 @@
+//! Searches that count every match of long lists, again and again while a few listings are edited.
+//!
+//! They count by the places of postings, put superblocks aside for their probes, and recall from earlier searches which
+//! postings were alive. `planted/hunt` shows what this catches.
+
+use super::cluster::Cluster;
+use super::naive::Fields;
+use super::random::{Random, field};
+use crate::Limits;
+use epochal_model::{
+    Aggregation, Bool, BucketOrder, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, SortMode, Term,
+    TermsAggregation, Value,
+};
+use epochal_platform::sim::World;
+
+const TITLE: FieldId = FieldId(0);
+/// It has so many values that a code takes two bytes.
+const CATEGORY: FieldId = FieldId(1);
+/// Its codes are rounded.
+const PRICE: FieldId = FieldId(2);
+/// No signature tells of it.
+const TAG: FieldId = FieldId(3);
+/// Its codes take one byte, and some listings have two.
+const COLOUR: FieldId = FieldId(4);
+
+/// The commonest word then has several superblocks in a segment.
+const LISTINGS: usize = 9000;
+/// Each word, and how many titles in a hundred have it.
+const WORDS: [(&str, usize); 4] = [("oak", 95), ("elm", 40), ("ash", 15), ("yew", 2)];
+
+fn schema() -> Schema {
+    use FieldKind::*;
+    let kinds =
+        [(Text, false), (Keyword, true), (Long, true), (Keyword, false), (Keyword, true)].into_iter().enumerate();
+    let fields = kinds.map(|(number, (kind, doc_values))| field(number, kind, true, doc_values));
+    Schema { fields: fields.collect(), ..Schema::default() }
+}
+
+fn listing(random: &mut Random, has_two_colours: bool) -> Fields {
+    let rng = &mut random.rng;
+    let mut title = Vec::new();
+    for (word, percent) in WORDS {
+        let frequency = if rng.usize(..100) < percent { 1 + rng.usize(..40).saturating_sub(36) } else { 0 };
+        title.extend(vec![word.to_string(); frequency]);
+    }
+    // These fill the signature, so that it often passes for a word that is absent.
+    title.extend((0..rng.usize(12..16)).map(|_| format!("pad{}", rng.usize(..300))));
+    let category = (rng.u8(..20) > 0).then(|| if rng.bool() { "c0".into() } else { format!("c{}", rng.usize(..400)) });
+    let tag = rng.bool().then(|| "sale".to_string());
+    let colours = (0..1 + usize::from(has_two_colours)).map(|_| format!("k{}", rng.usize(..3))).collect();
+    let keywords = |keywords: Vec<String>| Vec::from_iter(keywords.into_iter().map(Value::Keyword));
+    let price = vec![Value::Number(rng.i64(0..5000))];
+    vec![keywords(title), keywords(Vec::from_iter(category)), price, keywords(Vec::from_iter(tag)), keywords(colours)]
+}
+
+fn search(random: &mut Random) -> Search {
+    let skipped = random.pick(&[0, 0, 1]);
+    let words = WORDS.iter().skip(skipped).take(random.pick(&[0, 1, 1, 1, 2, 2, 3, 4]));
+    let words: Vec<Query> = words.map(|(word, _)| Query::Term(TITLE, word.to_string())).collect();
+    let mut query = match random.rng.bool() || words.is_empty() {
+        true => Bool { must: words, ..Bool::default() },
+        false => Bool { should: words, minimum_should_match: 1, ..Bool::default() },
+    };
+    let sale = Query::Term(TAG, "sale".into());
+    match if query.must.is_empty() && query.should.is_empty() { random.rng.u8(..3) } else { random.rng.u8(..12) } {
+        0 => query.filter.push(Query::Term(COLOUR, "k0".into())),
+        1 => query.filter.push(Query::Term(CATEGORY, "c0".into())),
+        2 => query.filter.push(sale),
+        3 => query.must_not.push(sale),
+        4 | 5 => query.filter.push(Query::NumberRange(PRICE, random.rng.i64(0..2000), random.rng.i64(3000..5000))),
+        _ => {}
+    }
+    let facet = |&field| TermsAggregation { field, size: 1000, min_count: 1, order: BucketOrder::ValueAscending };
+    let facets: &[FieldId] = random.pick(&[&[CATEGORY][..], &[CATEGORY], &[COLOUR], &[CATEGORY, COLOUR], &[]]);
+    let by = random.pick(&[SortBy::Score, SortBy::Field(PRICE, SortMode::Max)]);
+    Search {
+        query: Query::Bool(query),
+        sort: vec![SortKey { by, descending: true, missing_first: false }],
+        after: None,
+        from: 0,
+        size: random.pick(&[0, 5, 40]),
+        count_up_to: random.pick(&[500, u64::MAX]),
+        aggregations: facets.iter().map(facet).map(Aggregation::Terms).collect(),
+    }
+}
+
+fn check_history(seed: u64) {
+    World::run(seed, async |world| {
+        let mut random = Random::new(seed, LISTINGS);
+        let mut cluster = Cluster::start(&world, schema(), 2 + seed as u16, 240, 100_000).await;
+        if seed % 2 == 1 {
+            cluster.place(&Term::new(TITLE, b"elm"), vec![0, 1, 2]);
+        }
+        let stock = Vec::from_iter((0..LISTINGS).map(|id| (id.to_string(), Some(listing(&mut random, false)))));
+        cluster.write(stock, false).await;
+
+        for round in 0..24 {
+            if round == 12 {
+                // It gets no mark yet, so its pieces are probed.
+                cluster.place(&Term::new(TAG, b"sale"), vec![0, 1, 2]);
+            }
+            // The most are more than a segment's log of deaths holds.
+            let edits = random.pick(&[0, 10, 40, 40, 300, 900]);
+            let edit = |_| (random.id(), (random.rng.u8(..4) > 0).then(|| listing(&mut random, round > 16)));
+            cluster.write(Vec::from_iter((0..edits).map(edit)), round % 7 == 3).await;
+            for _ in 0..8 {
+                let epoch = if random.rng.bool() { cluster.latest() } else { random.pick(&cluster.readable_epochs()) };
+                let limits = if random.rng.bool() { Limits::NORMAL } else { random.limits() };
+                cluster.check(limits, epoch, &search(&mut random)).await;
+            }
+        }
+    });
+}
+
+/// The seeds are fixed, so that what `planted/hunt` has seen caught stays caught.
+#[test]
+fn counts_of_long_lists_stay_exact_while_listings_die() {
+    std::thread::scope(|scope| (0..4).for_each(|seed| _ = scope.spawn(move || check_history(seed))));
+}
