@@ -51,3 +51,10 @@ impl Limits {
         }
     }
 }
+
+/// How far each of so many even shares of a list is counted at first: a little over its part of the limit. If that leaves
+/// the total short, they are counted again. A count that has no limit has none in its shares.
+pub(crate) fn share_of_limit(limit: u64, shares: u64) -> u64 {
+    let share = limit / shares;
+    if limit == u64::MAX { limit } else { share.saturating_add(share / 4 + 32).min(limit) }
+}

@@ -2,13 +2,17 @@
 
 use crate::rank::ones;
 use crate::{BLOCK, SUPERBLOCK};
-use std::ops::{BitAnd, BitOr, Sub};
+use std::num::NonZero;
+use std::ops::{BitAnd, BitOr, Range, Sub};
 
 /// A bit for each posting of a block.
 pub type Mask = u128;
 
 /// A bit for each posting of a [`Superblock`](crate::Superblock). Subtraction is that of sets.
+///
+/// What touches all of it is never inlined. The compiler would take it apart into 64 numbers, and spill them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(align(64))]
 pub struct Masks(pub [Mask; SUPERBLOCK]);
 
 /// What a test could tell of some postings. Those that are `certain` to pass are `possible` too.
@@ -24,13 +28,13 @@ impl Masks {
     pub const NONE: Masks = Masks([0; SUPERBLOCK]);
 
     /// Whether no bit is set.
-    #[inline]
+    #[inline(never)]
     pub fn is_empty(&self) -> bool {
         self.0.iter().fold(0, |any, mask| any | mask) == 0
     }
 
     /// How many bits are set.
-    #[inline]
+    #[inline(never)]
     pub fn len(&self) -> usize {
         self.0.iter().map(|mask| mask.count_ones() as usize).sum()
     }
@@ -38,7 +42,29 @@ impl Masks {
     /// The blocks that have a bit set, each with its place and its mask.
     #[inline]
     pub fn blocks(&self) -> impl DoubleEndedIterator<Item = (usize, Mask)> {
-        self.0.iter().copied().enumerate().filter(|&(_, mask)| mask != 0)
+        // Which blocks are empty cannot be predicted, so the loop over them has no branch.
+        Places(self.occupied()).map(|place| (place, self.0[place % SUPERBLOCK]))
+    }
+
+    /// A bit for each block that has a bit set.
+    #[inline(never)]
+    pub(crate) fn occupied(&self) -> u32 {
+        self.0.iter().rfold(0, |bits, &mask| bits << 1 | u32::from(mask != 0))
+    }
+
+    /// Clears the bits that some masks lack, which are those of the blocks from a place on.
+    #[inline(never)]
+    pub(crate) fn keep(&mut self, first: usize, masks: &[Mask]) {
+        self.0[first..].iter_mut().zip(masks).for_each(|(ours, theirs)| *ours &= theirs);
+    }
+
+    /// Clears the blocks whose bits are not set.
+    #[inline]
+    pub(crate) fn keep_blocks(&mut self, kept: u32) {
+        match kept {
+            0 => *self = Masks::NONE,
+            _ => Places(!kept).for_each(|place| self.0[place] = 0),
+        }
     }
 
     /// Its last whole blocks, as few as have at least so many postings.
@@ -108,10 +134,49 @@ impl Masks {
     }
 }
 
+/// The places of some blocks in their superblock.
+#[derive(Clone, Copy)]
+pub(crate) struct Places(pub u32);
+
+impl Places {
+    #[inline]
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    /// Each stretch of neighbours.
+    #[inline]
+    pub fn runs(self) -> impl Iterator<Item = Range<usize>> {
+        let firsts = Places(self.0 & !(self.0 << 1));
+        let lasts = Places(self.0 & !(self.0 >> 1));
+        firsts.zip(lasts).map(|(first, last)| first..last + 1)
+    }
+}
+
+impl Iterator for Places {
+    type Item = usize;
+
+    #[inline]
+    fn next(&mut self) -> Option<usize> {
+        let place = NonZero::new(self.0)?.trailing_zeros();
+        self.0 &= self.0 - 1;
+        Some(place as usize)
+    }
+}
+
+impl DoubleEndedIterator for Places {
+    #[inline]
+    fn next_back(&mut self) -> Option<usize> {
+        let place = self.0.checked_ilog2()?;
+        self.0 ^= 1 << place;
+        Some(place as usize)
+    }
+}
+
 impl BitAnd for Masks {
     type Output = Masks;
 
-    #[inline]
+    #[inline(never)]
     fn bitand(self, other: Masks) -> Masks {
         self.combine(other, |ours, theirs| ours & theirs)
     }
@@ -120,7 +185,7 @@ impl BitAnd for Masks {
 impl BitOr for Masks {
     type Output = Masks;
 
-    #[inline]
+    #[inline(never)]
     fn bitor(self, other: Masks) -> Masks {
         self.combine(other, |ours, theirs| ours | theirs)
     }
@@ -129,7 +194,7 @@ impl BitOr for Masks {
 impl Sub for Masks {
     type Output = Masks;
 
-    #[inline]
+    #[inline(never)]
     fn sub(self, other: Masks) -> Masks {
         self.combine(other, |ours, theirs| ours & !theirs)
     }

@@ -74,7 +74,7 @@ pub fn next_offset(len: usize, word: impl Fn(usize) -> u64, from: u32) -> Option
 }
 
 /// The positions of a word's set bits, ascending.
-pub fn ones(mut word: u64) -> impl Iterator<Item = u32> {
+pub fn ones(mut word: u64) -> impl Iterator<Item = u32> + Clone {
     std::iter::from_fn(move || {
         let bit = word.trailing_zeros();
         word &= word.checked_sub(1)?;

@@ -3,6 +3,7 @@
 use super::plan::{Overlap, Plan};
 use super::{Groups, Searcher};
 use crate::buckets::Buckets;
+use crate::limits::share_of_limit;
 use crate::order::TopHits;
 use crate::step::{ListStatistics, Pass, PassResults, Reply, Request, unexpected};
 use epochal_model::{Account, Error, Found, GroupId, Search, Seq, Total};
@@ -19,13 +20,11 @@ pub enum Outcome {
 
 impl<G: Groups> Searcher<'_, G> {
     pub(super) async fn execute(&self, plan: &Plan<'_>) -> Result<Outcome, Error> {
-        // A hash deals a list's postings out evenly, so each of its pieces need count only a little over its share. If
-        // that leaves the total short, they count again.
+        // A hash deals a list's postings out evenly, so each of its pieces need count only its share.
         let pieces =
             plan.drivers.iter().map(|&driver| plan.query.list(driver).place.groups().len() as u64).sum::<u64>();
         if plan.overlap == Overlap::Impossible && pieces > 1 && plan.search.aggregations.is_empty() {
-            let share = plan.count_limit / pieces;
-            let limit = share.saturating_add(share / 4 + 32).min(plan.count_limit);
+            let limit = share_of_limit(plan.count_limit, pieces);
             if let Some(outcome) = self.execute_counting_to(plan, limit).await? {
                 return Ok(outcome);
             }

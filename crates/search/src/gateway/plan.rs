@@ -24,7 +24,7 @@ const UNSIGNED_HANDICAP: u64 = 4;
 const SCORED_UNSIGNED_HANDICAP: u64 = 16;
 
 /// In the time that it takes to count a match, so many signatures are tested, or postings skipped by their blocks' scores.
-const SIGNATURES_PER_MATCH: u32 = 2;
+const SIGNATURES_PER_MATCH: u32 = 3;
 const SKIPPED_PER_MATCH: u32 = 8;
 /// So many matches are counted in the time that one candidate is probed for.
 const MATCHES_PER_CANDIDATE: u32 = 6;
@@ -283,7 +283,12 @@ impl Compiled {
         let list = self.list(id);
         let short = u64::from(limits.short_list);
         // A term that no search has named lately may well be rare, but a list that is known to be short is a safer choice.
-        let postings = list.estimate.unwrap_or(short + 1);
+        self.cost_at_length(list, list.estimate.unwrap_or(short + 1), limits)
+    }
+
+    /// What driving by a list would cost if it had so many postings.
+    fn cost_at_length(&self, list: &CompiledList, postings: u64, limits: Limits) -> u64 {
+        let short = u64::from(limits.short_list);
         if list.signed_text.is_none() && list.keywords.is_none() {
             // Without signatures, its candidates can be neither ruled out nor scored before they are probed for. And the
             // longer it is, the more of another driver's candidates are in it, so the fewer of those need to be.
@@ -305,8 +310,11 @@ impl Compiled {
         let list = self.list(driver);
         let cost = |id| if id == driver { u64::MAX } else { self.cost_of_driving(id, limits) };
         let (other, _) = self.condition.cover(&cost).filter(|&(other, _)| other < u64::MAX)?;
-        let other = if list.signed_text.is_some() { other } else { other / UNSIGNED_HANDICAP };
-        let max = other.max(list.estimate.unwrap_or(0).saturating_mul(2)).saturating_add(limits.short_list.into());
+        let is_as_cheap = |postings| self.cost_at_length(list, postings, limits) <= other;
+        let bits = (0..u64::BITS - other.leading_zeros()).rev();
+        let as_cheap = bits.fold(0, |postings, bit| postings | u64::from(is_as_cheap(postings | 1 << bit)) << bit);
+        // To decline costs a round, which a slightly better driver would not repay.
+        let max = as_cheap.max(list.estimate.unwrap_or(0)).saturating_mul(2).saturating_add(limits.short_list.into());
         (!list.is_measured && list.place.whole().is_some()).then_some(max)
     }
 }

@@ -27,14 +27,20 @@ use crate::step::{List, ListStatistics, Pass, PassResults, Reply};
 use epochal_model::{Error, ErrorKind, GroupId, Seq, SortBy, SortKey};
 use epochal_store::Snapshot;
 
-/// The share of its candidates that a first round expects to match.
-const FIRST_MATCH_RATE: f64 = 0.6;
-/// Each later round expects less by this factor of the share that did so far, since to fall short again costs another.
-const CAUTION: f64 = 0.7;
-/// How many candidates the first ranking scan nominates for each of the top k.
+/// The share of its candidates that a first round expects to be live matches.
+const FIRST_MATCH_RATE: f64 = 0.55;
+/// The second expects the share that were, less so many standard errors, since to fall short costs another round.
+const STANDARD_ERRORS: f64 = 2.0;
+/// If that was not enough, the matches are not spread evenly. So each later round expects less by this factor.
+const CAUTION: f64 = 0.4;
+/// A ranking scan nominates so many candidates for each of the top k, unless a sample has shown what share of them match.
 const NOMINEES_PER_HIT: usize = 4;
-/// How many times as many the second does.
+/// If one has, it nominates enough to expect so many matches for each.
+const MATCHES_PER_HIT: f64 = 2.0;
+/// How many times as many the second scan does.
 const NOMINEE_GROWTH: usize = 32;
+/// With more than so many short lists' postings to rank, a round costs less than a scan that may have to be repeated.
+const SHORT_LISTS_PER_ROUND: usize = 8;
 /// While the weights are unknown nothing can be pruned. So the round that fetches them probes for about so many matches,
 /// which gives the next a threshold to start from.
 const FIRST_MATCHES: u64 = 256;
@@ -80,6 +86,12 @@ fn count_from_statistics(pass: &Pass, driver: &List, reader: &ListReader, statis
     }
     let at_least = if driver.is_disjoint { statistics.postings() } else { *statistics.documents.iter().max()? };
     (at_least >= pass.count_limit || driver.is_disjoint && !pass.goal.names_matches).then_some(at_least)
+}
+
+/// How many matches another sample of the same size can be trusted to have. The count that is still missing varies too.
+fn at_least_expected(matches: u64) -> f64 {
+    let matches = matches as f64;
+    0.9 * (matches - STANDARD_ERRORS * matches.sqrt()).max(matches / 2.0)
 }
 
 /// What some candidates are wanted for.
@@ -157,7 +169,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             lists_need_rows: pass.condition.clauses().iter().any(|it| it.names_lists() && it.column_reads() > 0),
             score: is_scored.then(|| pass.score.clone()),
             presence: Presence::new(tests),
-            pruner: Pruner::new(by, top_k.ceiling().unwrap_or(i128::MAX), &pass.score),
+            pruner: Pruner::new(by, top_k.ceiling().unwrap_or(i128::MAX), pass),
             counters: Counters::new(snapshot, pass, !pass.lists[driver].is_disjoint, memory),
             top_k,
             sample: Vec::new(),
@@ -174,9 +186,7 @@ impl<'a, P: Peers> Execution<'a, P> {
     async fn run(&mut self) -> Result<(), Error> {
         self.weigh();
         let depth = self.pass.goal.depth;
-        let first_nominees =
-            depth.saturating_mul(NOMINEES_PER_HIT).saturating_add(self.pass.limits.spare_nominees as usize);
-        let mut nominees = [first_nominees, first_nominees.saturating_mul(NOMINEE_GROWTH)].into_iter();
+        let mut ranking_scans = 0;
         let mut cursor = Cursor::default();
         let mut match_rate = FIRST_MATCH_RATE;
         let mut sampled = 0;
@@ -189,9 +199,12 @@ impl<'a, P: Peers> Execution<'a, P> {
             let is_sample_full = self.scan_to_count(&mut cursor, wanted, match_rate).await;
             is_ranked |= cursor.is_at_end(self.reader);
             // A full sample means that the counting scan has far to go, and may well leave nothing to be ranked.
-            let ranks = !is_ranked && was_weighed && !is_sample_full;
+            let must_wait = is_sample_full || round == 0 && self.should_sample_first(cursor);
+            let ranks = !is_ranked && was_weighed && !must_wait;
             if ranks {
-                self.nominees = self.new_nominees(nominees.next().unwrap_or(usize::MAX));
+                let matching = (sampled > 0).then(|| (counted + 1) as f64 / (sampled + 1) as f64);
+                self.nominees = self.new_nominees(self.nominees_wanted(ranking_scans, matching));
+                ranking_scans += 1;
                 self.scan_to_rank(cursor).await?;
             }
 
@@ -199,7 +212,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             let missing = self.counters.total.missing();
             self.verify().await?;
             counted += missing - self.counters.total.missing();
-            match_rate = CAUTION.powi(1 + 2 * round) * counted as f64 / sampled.max(1) as f64;
+            match_rate = CAUTION.powi(round) * at_least_expected(counted) / sampled.max(1) as f64;
             is_ranked |= ranks && self.top_k.exact_threshold() >= self.nominees.threshold;
 
             let is_counted = self.counters.total.missing() == 0 || cursor.is_at_end(self.reader);
@@ -210,6 +223,28 @@ impl<'a, P: Peers> Execution<'a, P> {
             }
         }
         Ok(())
+    }
+
+    /// Whether ranking is to wait for the first probes. They may show that few candidates match, so that the count will
+    /// take all the rest of the list, or else they tell how many nominees it takes to fill the page.
+    fn should_sample_first(&self, cursor: Cursor) -> bool {
+        let worth_a_round = SHORT_LISTS_PER_ROUND * self.pass.limits.short_list as usize;
+        self.uncounted as u64 > self.counters.total.missing() / 2 && cursor.postings_left(self.reader) > worth_a_round
+    }
+
+    /// How many candidates a ranking scan nominates, after so many others, if this share of the sample has matched.
+    fn nominees_wanted(&self, earlier_scans: usize, matching: Option<f64>) -> usize {
+        let depth = self.pass.goal.depth;
+        let first = match matching {
+            Some(share) => (depth as f64 * MATCHES_PER_HIT / share) as usize,
+            None => depth.saturating_mul(NOMINEES_PER_HIT),
+        };
+        let first = first.saturating_add(self.pass.limits.spare_nominees as usize);
+        match earlier_scans {
+            0 => first,
+            1 => first.saturating_mul(NOMINEE_GROWTH),
+            _ => usize::MAX,
+        }
     }
 
     fn finish(mut self) -> PassResults {
@@ -223,7 +258,8 @@ impl<'a, P: Peers> Execution<'a, P> {
     fn new_nominees(&self, k: usize) -> KthBest<'a> {
         // A score that is only a bound may yet fall below the ceiling.
         let ceiling = self.top_k.ceiling().filter(|_| self.by.by != SortBy::Score);
-        KthBest::new(k, self.by, &self.pass.goal.sort, ceiling)
+        let nominees = KthBest::new(k, self.by, &self.pass.goal.sort, ceiling);
+        if self.pass.lists[self.driver].is_disjoint { nominees.without_duplicates() } else { nominees }
     }
 
     /// Gives the score's terms their weights, as far as the statistics so far allow.

@@ -59,6 +59,7 @@ impl ListTest {
             (Some(mark), _) => Verdict::exactly(superblock.marked(mark, wanted)),
             (None, Some(cached)) => cached.test(superblock, wanted),
             (None, None) if self.terms.is_empty() => Verdict::at_most(wanted),
+            (None, None) if self.terms.len() == 1 => Verdict::at_most(superblock.signed_with(self.terms[0], wanted)),
             (None, None) => {
                 let passing = self.terms.iter().map(|&term| superblock.signed_with(term, wanted));
                 Verdict::at_most(passing.fold(Masks::NONE, |any, passing| any | passing))
@@ -105,7 +106,11 @@ impl<'t> Presence<'t> {
     }
 
     pub fn of(&mut self, test: usize, superblock: &mut Superblock, wanted: Masks) -> Verdict {
-        let (tested, known) = self.verdicts[test].get_or_insert((Masks::NONE, Verdict::exactly(Masks::NONE)));
+        let Some((tested, known)) = &mut self.verdicts[test] else {
+            let verdict = self.tests[test].presence(superblock, wanted);
+            self.verdicts[test] = Some((wanted, verdict));
+            return verdict;
+        };
         let untested = wanted - *tested;
         if !untested.is_empty() {
             let Verdict { certain, possible } = self.tests[test].presence(superblock, untested);

@@ -5,7 +5,7 @@
 //! the postings into classes by which words they may have and repeat, and each class has a longest competitive length.
 
 use super::prefilter::Presence;
-use crate::condition::ListId;
+use crate::condition::{Condition, ListId, Predicate};
 use crate::order::{self, NormalizedKey, Threshold};
 use crate::score::{Bm25, Score};
 use crate::step::Pass;
@@ -14,7 +14,7 @@ use epochal_store::{Bounds, Interval, Masks, Numbers, Part, Postings, SUPERBLOCK
 use foldhash::HashMap;
 use smallvec::SmallVec;
 use std::collections::BinaryHeap;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 /// Postings are told apart by how many optional words they may have, up to so many.
 const COUNTED_WORDS: usize = 4;
@@ -34,6 +34,8 @@ pub struct Pruner<'a> {
     by: &'a SortKey,
     /// A match with a higher key comes before `search_after`.
     ceiling: NormalizedKey,
+    /// The values that a filter requires of the field that is sorted by.
+    allowed: Option<RangeInclusive<i64>>,
     /// Set if the best scores come first, once the terms have their weights.
     scores: Option<ScoreBounds>,
     /// The first text that is scored.
@@ -41,10 +43,17 @@ pub struct Pruner<'a> {
 }
 
 impl<'a> Pruner<'a> {
-    pub fn new(by: &'a SortKey, ceiling: NormalizedKey, score: &Score) -> Pruner<'a> {
+    pub fn new(by: &'a SortKey, ceiling: NormalizedKey, pass: &Pass) -> Pruner<'a> {
+        let allowed = pass.condition.clauses().iter().find_map(|clause| match (clause, by.by) {
+            (Condition::Column { column, predicate, .. }, SortBy::Field(field, _)) if *column == field.column() => {
+                let Predicate::NumberRange(low, high) = **predicate else { return None };
+                Some(low..=high)
+            }
+            _ => None,
+        });
         let mut text = None;
-        score.for_each_term(&mut |term| text = text.or(term.is_text.then_some(term.field)));
-        Pruner { by, ceiling, scores: None, text }
+        pass.score.for_each_term(&mut |term| text = text.or(term.is_text.then_some(term.field)));
+        Pruner { by, ceiling, allowed, scores: None, text }
     }
 
     pub fn set_score(&mut self, pass: &Pass, score: &Score, presence: &Presence) {
@@ -58,10 +67,12 @@ impl<'a> Pruner<'a> {
             .map(|Range { start, end }| Run { best_key: NormalizedKey::MIN, end, start })
             .collect();
         match self.sorted_numbers(part) {
-            Some(numbers) => postings.each_bounds(numbers, blocks.clone(), |block, bounds| {
-                let best = &mut runs[block / SUPERBLOCK - blocks.start / SUPERBLOCK].best_key;
-                *best = self.best_within(bounds).max(*best);
-            }),
+            Some(numbers) => {
+                let best_allowed = self.best_allowed(numbers);
+                for run in &mut runs {
+                    run.best_key = self.best_within(postings.bounds(numbers, run.start..run.end)).min(best_allowed);
+                }
+            }
             None => runs.iter_mut().for_each(|run| run.best_key = self.best_of_run(part, postings, run)),
         }
         runs.into()
@@ -76,7 +87,7 @@ impl<'a> Pruner<'a> {
         wanted: Masks,
     ) -> Masks {
         match (self.sorted_numbers(part), &mut self.scores) {
-            (Some(numbers), _) => superblock.skim(numbers, &self.interval(least), wanted).possible,
+            (Some(numbers), _) => superblock.skim(numbers, &self.interval(least), wanted),
             (None, Some(scores)) => scores.skim(self.by, part, superblock, least, wanted),
             (None, None) if self.by.by == SortBy::Seq => {
                 let seqs = self.interval(least).values;
@@ -117,6 +128,17 @@ impl<'a> Pruner<'a> {
     fn sorted_numbers(&self, part: Part<'a>) -> Option<Numbers<'a>> {
         let SortBy::Field(field, _) = self.by.by else { return None };
         part.numbers(field.column())
+    }
+
+    /// No match in a column's part has a higher key. Without this, a page of the cheapest from some price on would read the
+    /// row of every posting whose code is that of the price.
+    fn best_allowed(&self, numbers: Numbers<'a>) -> NormalizedKey {
+        // Of a row's several values, one may pass the filter and another be sorted by.
+        let Some(allowed) = self.allowed.as_ref().filter(|_| !numbers.is_multi_valued()) else {
+            return NormalizedKey::MAX;
+        };
+        let allowed = numbers.tighten(allowed);
+        order::number_key(self.by, Some(if self.by.descending { *allowed.end() } else { *allowed.start() }))
     }
 
     /// The values whose keys are from this one up to the ceiling.

@@ -2,11 +2,13 @@
 
 use super::Peers;
 use super::probe::ListReader;
+use crate::limits::share_of_limit;
 use crate::packing::PackedSeqs;
 use crate::step::{Pass, PassResults, Reply, Request, Step, unexpected};
 use epochal_model::{Error, GroupId, Seq};
 use epochal_store::BLOCK;
 use futures::future::try_join_all;
+use std::ops::Range;
 
 /// Beyond this, one search would take more cores than a group's machine has.
 const MAX_RANGES: usize = 8;
@@ -31,23 +33,34 @@ pub async fn run_side_by_side(
     bounds.sort_unstable();
     bounds.dedup();
 
-    let steps = bounds.windows(2).map(|range| {
-        let share = Pass { seqs: range[0]..range[1], range_postings: None, max_postings: None, ..pass.clone() };
+    let ranges: Vec<Range<Seq>> = bounds.windows(2).map(|ends| ends[0]..ends[1]).collect();
+    let run = |seqs: Range<Seq>, count_limit: u64| {
+        let share = Pass { seqs, count_limit, range_postings: None, max_postings: None, ..pass.clone() };
         async move {
             let answer = peers.ask(group, Step(Request::Pass(Box::new(share)))).await?;
             // Merging makes a copy.
-            peers.account().charge(2 * answer.0.bytes()).map(|()| answer)
+            peers.account().charge(2 * answer.0.bytes())?;
+            let Reply::Passed(results) = answer.0 else { return Err(unexpected(group)) };
+            Ok(results)
         }
-    });
+    };
+    let limit = share_of_limit(pass.count_limit, ranges.len() as u64);
+    let mut shares = try_join_all(ranges.iter().map(|seqs| run(seqs.clone(), limit)).collect::<Vec<_>>()).await?;
     let mut all = PassResults::default();
+    if limit < pass.count_limit && shares.iter().map(|share| share.count).sum::<u64>() < pass.count_limit {
+        let cut_short = Vec::from_iter((0..shares.len()).filter(|&range| shares[range].count >= limit));
+        let again = Vec::from_iter(cut_short.iter().map(|&range| run(ranges[range].clone(), pass.count_limit)));
+        all.cost.steps += cut_short.len() as u32;
+        cut_short.iter().zip(try_join_all(again).await?).for_each(|(&range, share)| shares[range] = share);
+    }
+
     let mut matches = Vec::new();
-    for answer in try_join_all(steps.collect::<Vec<_>>()).await? {
-        let Reply::Passed(mut results) = answer.0 else { return Err(unexpected(group)) };
+    for mut results in shares {
         matches.extend(results.matches.take().unwrap_or_default().unpack()?);
         all.merge(*results);
         all.cost.steps += 1;
     }
-    // The ranges ascend, and each has named its matches unless it has reached the limit alone.
+    // The ranges ascend, and each has named its matches unless the limit has been reached.
     all.matches = (pass.goal.names_matches && all.count < pass.count_limit).then(|| PackedSeqs::new(&matches));
     Ok(Some(all))
 }

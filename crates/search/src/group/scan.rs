@@ -8,7 +8,7 @@ use super::probe::ListReader;
 use super::pruning::Run;
 use crate::order::{NormalizedKey, Threshold};
 use epochal_model::{ColumnId, Error, Term};
-use epochal_store::{Liveness, Masks, Part, Postings, SUPERBLOCK, Superblock, Verdict};
+use epochal_store::{BLOCK, Liveness, Masks, Part, Postings, SUPERBLOCK, Superblock, Verdict};
 use std::ops::Range;
 
 /// About a quarter of a millisecond, in rows read.
@@ -39,6 +39,13 @@ impl Cursor {
     pub fn is_at_end(&self, reader: &ListReader) -> bool {
         self.postings == reader.postings.len()
     }
+
+    /// About how many postings are older.
+    pub fn postings_left(&self, reader: &ListReader) -> usize {
+        let mut lengths = reader.postings[self.postings..].iter().map(|(_, postings)| postings.len());
+        let current = lengths.next().map_or(0, |len| self.block.map_or(len, |block| block * BLOCK));
+        current + lengths.sum::<usize>()
+    }
 }
 
 /// One term's postings in one part, ready to be scanned.
@@ -68,6 +75,9 @@ impl<'a, P: Peers> Execution<'a, P> {
                 if self.sample_len + self.deferred.len() * CANDIDATES_PER_DEFERRED >= self.round_candidates() {
                     return true;
                 }
+                if let Some(next) = ((source.blocks.end - 1) / SUPERBLOCK).checked_sub(1) {
+                    source.superblock.prefetch(next);
+                }
                 source.blocks.end = self.count_superblock(&mut source, missing(self), match_rate);
                 cursor.block = Some(source.blocks.end);
                 self.pause_if_due().await;
@@ -88,7 +98,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         let mut taken = first.max(source.blocks.start);
         for (place, mask) in possible.blocks().rev() {
             let certain = f64::from(certain.0[place].count_ones());
-            missing -= LIVE_SHARE * (certain + match_rate * (f64::from(mask.count_ones()) - certain));
+            missing -= LIVE_SHARE * certain + match_rate * (f64::from(mask.count_ones()) - certain);
             if missing <= 0.0 {
                 taken = first + place;
                 break;
@@ -195,6 +205,9 @@ impl<'a, P: Peers> Execution<'a, P> {
                 }
                 let least = least_key(&source, threshold, end);
                 if best_key >= least {
+                    if let Some(next) = runs.peek() {
+                        source.superblock.prefetch(next.start / SUPERBLOCK);
+                    }
                     self.rank_run(&mut source, start..end, least, &mut candidates);
                 }
                 if candidates.len() >= MIN_RANKED_BATCH {

@@ -42,6 +42,21 @@ impl<'a> Numbers<'a> {
         }
     }
 
+    /// A range that has the same of its numbers as this one, and whose ends are closer to them. Prices may go in steps of 50.
+    pub fn tighten(&self, range: &RangeInclusive<i64>) -> RangeInclusive<i64> {
+        let Bounds { min, max, .. } = self.bounds();
+        let low = min.max(*range.start());
+        let high = max.min(*range.end());
+        match self.0 {
+            Of::Segment(Cells { layout, .. }) if low <= high && layout.list.is_none() => {
+                let step = layout.divisor.max(1);
+                let first = min.wrapping_add_unsigned(low.abs_diff(min).next_multiple_of(step));
+                first..=min.wrapping_add_unsigned(high.abs_diff(min) / step * step)
+            }
+            _ => low..=high,
+        }
+    }
+
     /// Whether a row may have several numbers. If not, [`lowest`](Self::lowest) tells everything.
     pub fn is_multi_valued(&self) -> bool {
         self.either(|cells| cells.layout.list.is_some(), Column::is_multi_valued)

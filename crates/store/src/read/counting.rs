@@ -76,13 +76,12 @@ impl<'a> Superblock<'a> {
 
     /// Whether the list has a column's codes beside its postings.
     pub fn has_codes_of(&self, numbers: Numbers<'a>) -> bool {
-        self.postings.payload().is_some_and(|payload| payload.codes(self.number, numbers.key()).is_some())
+        self.codes(numbers).is_some()
     }
 
     /// Adds one to the count of each posting's [code](Self::append_codes) in a column. The list must have those.
     pub fn count_codes(&mut self, numbers: Numbers<'a>, wanted: &Masks, counts: &mut [u32]) {
-        let payload = self.postings.payload().expect("a list with codes has a payload");
-        let slice = payload.codes(self.number, numbers.key()).expect("the list has these codes");
+        let (payload, slice) = self.codes(numbers).expect("the list has these codes");
         self.each_block(&payload, slice, wanted, |place, codes| match slice.bytes_per_block {
             BLOCK => count(codes, wanted.0[place], counts, |[code]| code.into()),
             _ => count(codes, wanted.0[place], counts, |code| u16::from_le_bytes(code).into()),

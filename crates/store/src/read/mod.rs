@@ -13,6 +13,7 @@ mod postings;
 mod scan;
 mod superblock;
 mod time_limit;
+mod values;
 
 pub use columns::{Keywords, Numbers};
 pub use counting::Liveness;
@@ -20,8 +21,9 @@ pub use glossary::Glossary;
 pub use numbering::{Numbering, Renumbering, Renumberings};
 pub use part::Part;
 pub use postings::Postings;
-pub use superblock::{Interval, Superblock};
+pub use superblock::Superblock;
 pub use time_limit::{OutOfTime, read_within};
+pub use values::Interval;
 
 use crate::column::ColumnKey;
 use crate::memtable::Extent;

@@ -5,7 +5,7 @@ use crate::codec::{bisect, gallop, prefetch};
 use crate::column::Bounds;
 use crate::memtable::{Extent, Memtable, is_repeated, offset};
 use crate::segment::{Decoded, Extremes, List, Payload};
-use crate::{BLOCK, Key, Mask, mask};
+use crate::{BLOCK, Key, Mask, SUPERBLOCK, mask};
 use epochal_model::Seq;
 use std::hint::select_unpredictable;
 use std::ops::{Range, RangeInclusive};
@@ -115,6 +115,13 @@ impl<'a> Postings<'a> {
         }
     }
 
+    /// Starts loading what it takes to find the blocks of a superblock.
+    pub(super) fn prefetch_skips(&self, superblock: usize) {
+        if let Of::Segment(list) = self.of {
+            list.prefetch_skips(superblock * SUPERBLOCK..self.blocks().min((superblock + 1) * SUPERBLOCK));
+        }
+    }
+
     /// Starts loading a block.
     #[inline]
     pub(super) fn prefetch_block(&self, block: usize) {
@@ -187,6 +194,15 @@ impl<'a> Postings<'a> {
         }
         let of_part = numbers.bounds();
         blocks.for_each(|block| each(block, of_part));
+    }
+
+    /// The bounds of some blocks together.
+    pub fn bounds(&self, numbers: Numbers<'a>, blocks: Range<usize>) -> Bounds {
+        let mut all = Bounds::EMPTY;
+        self.each_bounds(numbers, blocks, |_, Bounds { min, max, missing }| {
+            all = Bounds { min: all.min.min(min), max: all.max.max(max), missing: all.missing | missing };
+        });
+        all
     }
 
     /// For each of these ascending seqs that is in the list, dead or alive, raises the same place of `out` to its

@@ -1,17 +1,17 @@
 //! Tests up to 4,096 postings of one list at once, by the cheapest means that the list has.
 //!
-//! A column is judged by the bounds of the whole part, then by those of each block, and then by the codes in the list's
-//! payload. A list without codes has the extremes of its blocks, and only what those leave open has its rows read. Tests know nothing of deletions.
+//! Those of columns are in [`values`](super::values). Tests know nothing of deletions.
 
 use super::columns::Numbers;
 use super::{Part, Postings};
-use crate::column::{Bounds, ColumnKey};
-use crate::mask::{self, Masks, Verdict};
+use crate::column::ColumnKey;
+use crate::mask::{self, Masks};
 use crate::rank::ones;
-use crate::segment::{CONTENT_BYTES, CodeRanges, Decoded, Payload, Slice};
+use crate::segment::{CONTENT_BYTES, Decoded, Payload, Slice};
 use crate::{BLOCK, Mask, RowId, SUPERBLOCK};
 use epochal_model::{ColumnId, FieldId, Mark, Seq, Signature};
-use std::ops::{Range, RangeInclusive};
+use smallvec::SmallVec;
+use std::ops::Range;
 
 /// Some consecutive blocks of one term's postings in one part. Each method looks only at the postings that are `wanted`.
 pub struct Superblock<'a> {
@@ -26,30 +26,11 @@ pub struct Superblock<'a> {
     /// Those of the postings in `are_signatures_read`, if they are not in planes.
     signatures: Vec<u64>,
     are_signatures_read: Masks,
-    buffer: Vec<u8>,
-}
-
-/// The values that a column is tested for.
-#[derive(Clone, Debug)]
-pub struct Interval {
-    /// A posting passes if any of its values is in this range,
-    pub values: RangeInclusive<i64>,
-    /// or, if this is set, if it has none.
-    pub or_missing: bool,
-}
-
-impl Interval {
-    /// Whether all rows within these bounds pass, or none does. `None` if some may and some may not.
-    #[inline]
-    pub fn judge(&self, Bounds { min, max, missing }: Bounds) -> Option<bool> {
-        let overlaps = min.max(*self.values.start()) <= max.min(*self.values.end());
-        let covers = *self.values.start() <= min && max <= *self.values.end();
-        match missing {
-            _ if !(overlaps || missing && self.or_missing) => Some(false),
-            _ if covers && (self.or_missing || !missing) => Some(true),
-            _ => None,
-        }
-    }
+    /// The planes that have been read whole.
+    planes: Vec<(Slice, Masks)>,
+    pub(super) buffer: Vec<u8>,
+    /// What this superblock has had read of its payload, and so what the next is likely to.
+    slices_read: SmallVec<[Slice; 16]>,
 }
 
 impl<'a> Superblock<'a> {
@@ -64,7 +45,9 @@ impl<'a> Superblock<'a> {
             is_decoded: 0,
             signatures: Vec::new(),
             are_signatures_read: Masks::NONE,
+            planes: Vec::new(),
             buffer: Vec::new(),
+            slices_read: SmallVec::new(),
         }
     }
 
@@ -74,6 +57,7 @@ impl<'a> Superblock<'a> {
         if number != self.number {
             self.number = number;
             self.is_decoded = 0;
+            self.planes.clear();
             self.are_signatures_read = Masks::NONE;
         }
     }
@@ -81,6 +65,16 @@ impl<'a> Superblock<'a> {
     /// Which of the list's superblocks it is.
     pub fn number(&self) -> usize {
         self.number
+    }
+
+    /// Starts loading as much of another superblock as has been read since the last call. A scan would otherwise wait
+    /// for memory several times in each, since what it reads depends on what it has just read.
+    pub fn prefetch(&mut self, number: usize) {
+        self.postings.prefetch_skips(number);
+        let Some(payload) = self.postings.payload() else { return };
+        for slice in self.slices_read.drain(..) {
+            payload.prefetch_like(slice, number);
+        }
     }
 
     /// The numbers in the list of its blocks.
@@ -93,8 +87,10 @@ impl<'a> Superblock<'a> {
     pub fn select(&mut self, blocks: Range<usize>, seqs: &Range<Seq>) -> Masks {
         let own = self.blocks();
         let mut selected = Masks::NONE;
-        for block in own.start.max(blocks.start)..own.end.min(blocks.end) {
-            selected.0[block - own.start] = mask::first(self.postings.places(block).len());
+        let chosen = own.start.max(blocks.start)..own.end.min(blocks.end);
+        if let Some(last) = chosen.clone().next_back() {
+            selected.0[chosen.start - own.start..last - own.start].fill(Mask::MAX);
+            selected.0[last - own.start] = mask::first(self.postings.places(last).len());
         }
         let part = self.part.seqs();
         if seqs.start <= part.start && part.end <= seqs.end {
@@ -133,9 +129,8 @@ impl<'a> Superblock<'a> {
         }
         if let Some(payload) = self.postings.payload().filter(|payload| payload.contents.is_long) {
             let number = self.number;
-            let planes = || ones(bits).map(|bit| payload.signature_plane(number, bit as usize));
-            planes().for_each(|plane| prefetch(&payload, plane, &wanted));
-            return planes().fold(wanted, |wanted, plane| self.in_plane(&payload, plane, wanted));
+            let planes = ones(bits).map(|bit| payload.signature_plane(number, bit as usize));
+            return self.in_planes(&payload, planes, wanted);
         }
         self.read_signatures(wanted - self.are_signatures_read);
         let mut passing = wanted;
@@ -149,18 +144,11 @@ impl<'a> Superblock<'a> {
     pub fn marked(&mut self, mark: Mark, wanted: Masks) -> Masks {
         let plane = |payload: Payload<'a>| Some((payload, payload.mark_plane(self.number, mark.place())?));
         if let Some((payload, plane)) = self.postings.payload().and_then(plane) {
-            return self.in_plane(&payload, plane, wanted);
+            return self.in_planes(&payload, [plane].into_iter(), wanted);
         }
         let Some(marks) = self.part.numbers(ColumnId::MARKS) else { return Masks::NONE };
         let values = self.read_rows(marks, &wanted);
         wanted.filter(values.into_iter().map(|marks| marks.unwrap_or(0) & mark.bit() != 0))
-    }
-
-    /// Visits each block's bounds in a column, with its place. Memtables and short lists have only those of the part.
-    #[inline]
-    pub fn each_bounds(&self, numbers: Numbers<'a>, mut each: impl FnMut(usize, Bounds)) {
-        let first = self.blocks().start;
-        self.postings.each_bounds(numbers, self.blocks(), |block, bounds| each(block - first, bounds));
     }
 
     /// No frequency in each block is higher than this.
@@ -168,42 +156,6 @@ impl<'a> Superblock<'a> {
         let mut highest = [0; SUPERBLOCK];
         self.postings.max_frequencies(self.blocks(), &mut highest);
         highest
-    }
-
-    /// What the bounds of the blocks tell of a column. It takes a few bytes for each block.
-    pub fn skim(&self, numbers: Numbers<'a>, interval: &Interval, wanted: Masks) -> Verdict {
-        let mut verdict = Verdict::at_most(wanted);
-        match interval.judge(numbers.bounds()) {
-            Some(true) => verdict.certain = wanted,
-            Some(false) => verdict.possible = Masks::NONE,
-            None if wanted.is_empty() => {}
-            None => self.each_bounds(numbers, |place, bounds| match interval.judge(bounds) {
-                Some(true) => verdict.certain.0[place] = wanted.0[place],
-                Some(false) => verdict.possible.0[place] = 0,
-                None => {}
-            }),
-        }
-        verdict
-    }
-
-    /// Tests a column. Quantized codes leave a few postings open, and a column with several values in a row leaves many.
-    pub fn within(&mut self, numbers: Numbers<'a>, interval: &Interval, wanted: Masks) -> Verdict {
-        let skimmed = self.skim(numbers, interval, wanted);
-        let open = skimmed.possible - skimmed.certain;
-        if open.is_empty() || numbers.is_multi_valued() {
-            return skimmed;
-        }
-        let Verdict { certain, possible } = self.within_by_codes(numbers, interval, open).unwrap_or_else(|| {
-            let mut open = open;
-            if let Some(extremes) = self.postings.extremes(numbers)
-                && !(interval.or_missing && numbers.bounds().missing)
-            {
-                extremes.narrow(self.blocks(), &interval.values, &mut open.0);
-            }
-            let passes = |value: Option<i64>| value.map_or(interval.or_missing, |it| interval.values.contains(&it));
-            Verdict::exactly(open.filter(self.read_rows(numbers, &open).into_iter().map(passes)))
-        });
-        Verdict { certain: certain | skimmed.certain, possible: possible | skimmed.certain }
     }
 
     /// The postings whose frequency is above 1.
@@ -235,70 +187,49 @@ impl<'a> Superblock<'a> {
         wanted.blocks().for_each(|(place, mask)| self.postings.frequencies(first + place, mask, frequencies));
     }
 
-    /// Appends the postings' codes in a column, and tells whether the list has any. The code of a keyword is one more than
-    /// its ordinal, and that of no value is 0.
-    pub fn append_codes(&mut self, numbers: Numbers<'a>, wanted: &Masks, out: &mut Vec<u32>) -> bool {
-        let slice = |payload: Payload<'a>| Some((payload, payload.codes(self.number, numbers.key())?));
-        let Some((payload, slice)) = self.postings.payload().and_then(slice) else { return false };
-        out.reserve(wanted.len());
-        self.each_block(&payload, slice, wanted, |place, codes| match (slice.bytes_per_block, wanted.0[place]) {
-            (BLOCK, mask) => mask::extend(out, mask, |at| codes[at].into()),
-            (_, Mask::MAX) => out.extend(codes.as_chunks().0.iter().map(|&code| u32::from(u16::from_le_bytes(code)))),
-            (_, mask) => mask::extend(out, mask, |at| u16::from_le_bytes(codes.as_chunks().0[at]).into()),
-        });
-        true
-    }
-
-    fn within_by_codes(&mut self, numbers: Numbers<'a>, interval: &Interval, wanted: Masks) -> Option<Verdict> {
-        let payload = self.postings.payload()?;
-        let slice = payload.codes(self.number, numbers.key())?;
-        let CodeRanges { certain, possible } = numbers.encoding()?.codes(numbers.bounds(), &interval.values);
-        let takes_missing = interval.or_missing && numbers.bounds().missing;
-        let mut verdict = Verdict::exactly(Masks::NONE);
-        self.each_block(&payload, slice, &wanted, |place, codes| {
-            let missing = if takes_missing { codes_within(codes, &(0..1)) } else { 0 };
-            let passing = wanted.0[place] & (missing | codes_within(codes, &possible));
-            verdict.possible.0[place] = passing;
-            verdict.certain.0[place] = match passing == 0 || certain == possible {
-                true => passing,
-                false => passing & (missing | codes_within(codes, &certain)),
-            };
-        });
-        Some(verdict)
-    }
-
-    fn in_plane(&mut self, payload: &Payload<'a>, plane: Slice, mut wanted: Masks) -> Masks {
-        let blocks = span(&wanted);
-        let bytes = payload.file.read_into(plane.of_blocks(blocks.clone()), &mut self.buffer);
-        for (mask, &bits) in wanted.0[blocks].iter_mut().zip(bytes.as_chunks().0) {
-            *mask &= Mask::from_le_bytes(bits);
-        }
-        wanted
-    }
-
-    /// Shows the bytes that a slice has for each block with a wanted posting, with its place.
-    #[inline]
-    pub(super) fn each_block(
+    /// The postings that have their bits set in all of some planes.
+    fn in_planes(
         &mut self,
         payload: &Payload<'a>,
-        slice: Slice,
-        wanted: &Masks,
-        mut each: impl FnMut(usize, &[u8]),
-    ) {
-        let lines = slice.bytes_per_block / CONTENT_BYTES + 1;
-        wanted.blocks().for_each(|(place, _)| payload.file.prefetch(slice.of_blocks(place..place).start, lines));
-        let mut first = 0;
-        for run in wanted.0.chunk_by(|&a, &b| (a == 0) == (b == 0)) {
-            if run[0] != 0 {
-                let bytes = payload.file.read_into(slice.of_blocks(first..first + run.len()), &mut self.buffer);
-                bytes.chunks(slice.bytes_per_block).zip(first..).for_each(|(bytes, place)| each(place, bytes));
+        planes: impl Iterator<Item = Slice> + Clone,
+        wanted: Masks,
+    ) -> Masks {
+        let mut passing = wanted;
+        let mut blocks = span(&wanted);
+        // A plane may well be asked for again, about other postings.
+        let is_kept = blocks.len() >= self.blocks().len() / 2;
+        if is_kept {
+            blocks = 0..self.blocks().len();
+        }
+        for plane in planes.clone().filter(|plane| self.planes.iter().all(|(kept, _)| kept != plane)) {
+            let range = plane.of_blocks(blocks.clone());
+            payload.file.prefetch(range.start, range.len() / CONTENT_BYTES + 1);
+        }
+        for plane in planes {
+            if let Some((_, kept)) = self.planes.iter().find(|(kept, _)| *kept == plane) {
+                passing.keep(0, &kept.0);
+                continue;
             }
-            first += run.len();
+            self.note_read(plane);
+            let bytes = payload.file.read_into(plane.of_blocks(blocks.clone()), &mut self.buffer);
+            self.planes.push((plane, Masks::NONE));
+            let (_, read) = self.planes.last_mut().expect("it was just added");
+            read.0.iter_mut().zip(bytes.as_chunks().0).for_each(|(mask, &bits)| *mask = Mask::from_le_bytes(bits));
+            passing.keep(blocks.start, &read.0[..blocks.len()]);
+            self.planes.pop_if(|_| !is_kept);
+        }
+        passing
+    }
+
+    #[inline]
+    pub(super) fn note_read(&mut self, slice: Slice) {
+        if self.slices_read.len() < self.slices_read.inline_size() && !self.slices_read.contains(&slice) {
+            self.slices_read.push(slice);
         }
     }
 
     /// Each posting's value in a column where no row has several.
-    fn read_rows(&mut self, numbers: Numbers<'a>, wanted: &Masks) -> Vec<Option<i64>> {
+    pub(super) fn read_rows(&mut self, numbers: Numbers<'a>, wanted: &Masks) -> Vec<Option<i64>> {
         let mut seqs = Vec::new();
         self.append_seqs(wanted, &mut seqs);
         let mut rows: Vec<RowId> = Vec::with_capacity(seqs.len());
@@ -354,25 +285,6 @@ impl<'a> Superblock<'a> {
 /// The places from the first block with a wanted posting to the last.
 #[inline]
 fn span(wanted: &Masks) -> Range<usize> {
-    let first = wanted.blocks().next().map_or(0, |(place, _)| place);
-    first..wanted.blocks().next_back().map_or(0, |(place, _)| place + 1)
-}
-
-#[inline]
-fn prefetch(payload: &Payload<'_>, plane: Slice, wanted: &Masks) {
-    let range = plane.of_blocks(span(wanted));
-    payload.file.prefetch(range.start, range.len() / CONTENT_BYTES + 1);
-}
-
-/// The postings of a block whose codes, of one byte or two, are in a range.
-#[inline]
-fn codes_within(codes: &[u8], range: &Range<u32>) -> Mask {
-    let Some(last) = (range.len() as u32).checked_sub(1) else { return 0 };
-    match <&[u8; BLOCK]>::try_from(codes) {
-        Ok(codes) => mask::passing(codes, |code| code.wrapping_sub(range.start as u8) <= last as u8),
-        Err(_) => {
-            let codes: &[[u8; 2]; BLOCK] = codes.as_chunks().0.try_into().expect("a code has one byte or two");
-            mask::passing(codes, |code| u16::from_le_bytes(code).wrapping_sub(range.start as u16) <= last as u16)
-        }
-    }
+    let occupied = wanted.occupied();
+    (occupied.trailing_zeros() % u32::BITS) as usize..(u32::BITS - occupied.leading_zeros()) as usize
 }

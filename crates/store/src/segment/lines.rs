@@ -107,6 +107,13 @@ impl Lines {
         (0..lines).for_each(|line| prefetch(&self.stored, (first + line).wrapping_mul(LINE_BYTES)));
     }
 
+    /// Starts loading the lines that have a range, which is not wanted at once.
+    #[inline]
+    pub fn prefetch_range(&self, range: Range<usize>) {
+        let lines = range.start / CONTENT_BYTES..range.end.div_ceil(CONTENT_BYTES);
+        lines.for_each(|line| prefetch_among_many(&self.stored, line.wrapping_mul(LINE_BYTES)));
+    }
+
     /// See [`prefetch_among_many`].
     #[inline]
     pub fn prefetch_among_many(&self, at: usize) {

@@ -289,6 +289,14 @@ impl<'a> List<'a> {
         self.file.prefetch(self.start, (self.end - self.start).min(PREFETCHED_BYTES).div_ceil(64) + 1);
     }
 
+    /// Starts loading where some blocks are, and the offsets that they count from.
+    #[inline]
+    pub fn prefetch_skips(&self, blocks: Range<usize>) {
+        for array in [self.start, self.start + 4 * self.blocks()] {
+            self.file.prefetch_range(array + 4 * blocks.start..array + 4 * blocks.end);
+        }
+    }
+
     #[inline]
     pub fn prefetch_block(&self, block: usize) {
         let start = if self.len > BLOCK { self.file.guess(self.start + 4 * (self.blocks() + block), 4) } else { 0 };

@@ -61,9 +61,11 @@ pub struct Payload<'a> {
 }
 
 /// Where the same item is for each block of one superblock.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Slice {
     pub start: usize,
+    /// The bytes of each block that come before it in the superblock.
+    before: usize,
     pub bytes_per_block: usize,
 }
 
@@ -132,7 +134,15 @@ impl Payload<'_> {
     #[inline]
     fn slice(&self, superblock: usize, before: usize, bytes_per_block: usize) -> Slice {
         let start = self.start + superblock * SUPERBLOCK * self.bytes_per_block();
-        Slice { start: start + self.blocks_in(superblock) * before, bytes_per_block }
+        Slice { start: start + self.blocks_in(superblock) * before, before, bytes_per_block }
+    }
+
+    /// Starts loading the same item of another superblock.
+    #[inline]
+    pub fn prefetch_like(&self, slice: Slice, superblock: usize) {
+        let range =
+            self.slice(superblock, slice.before, slice.bytes_per_block).of_blocks(0..self.blocks_in(superblock));
+        self.file.prefetch_range(range);
     }
 
     #[inline]

@@ -22,6 +22,8 @@ pub struct KthBest<'a> {
     ceiling: Option<NormalizedKey>,
     /// It is false for keywords, of which a key is only the start.
     ties_go_by_seq: bool,
+    /// Whether a version may be offered more than once.
+    has_duplicates: bool,
     /// What it takes to be among them. It rises only now and then, and one that lags is merely lenient.
     pub threshold: Threshold,
     leaders: Vec<(NormalizedKey, Seq)>,
@@ -37,11 +39,17 @@ impl<'a> KthBest<'a> {
             by,
             ceiling,
             ties_go_by_seq: order::ties_go_by_seq(sort),
+            has_duplicates: true,
             threshold: Threshold::NONE,
             leaders: Vec::new(),
             entrants: Vec::new(),
             held: 0,
         }
+    }
+
+    /// For one that is offered no version twice, which spares it sorting.
+    pub fn without_duplicates(self) -> KthBest<'a> {
+        KthBest { has_duplicates: false, ..self }
     }
 
     /// How many more candidates it takes to have a threshold.
@@ -80,14 +88,16 @@ impl<'a> KthBest<'a> {
         if self.k == 0 || self.leaders.len() < self.k {
             return;
         }
-        // A version may have come twice, so a few more than k are sorted to find k distinct ones.
-        let sorted = self.k.saturating_mul(2);
-        if sorted < self.leaders.len() {
-            self.leaders.select_nth_unstable_by(sorted, |a, b| b.cmp(a));
-            self.leaders.truncate(sorted);
+        // If a version may have come twice, a few more than k are sorted to find k distinct ones.
+        let kept = if self.has_duplicates { self.k.saturating_mul(2) } else { self.k };
+        if kept <= self.leaders.len() {
+            self.leaders.select_nth_unstable_by(kept - 1, |a, b| b.cmp(a));
+            self.leaders.truncate(kept);
         }
-        self.leaders.sort_unstable_by(|a, b| b.cmp(a));
-        self.leaders.dedup();
+        if self.has_duplicates {
+            self.leaders.sort_unstable_by(|a, b| b.cmp(a));
+            self.leaders.dedup();
+        }
         self.leaders.truncate(self.k);
         if let Some(&(key, seq)) = self.leaders.get(self.k - 1) {
             self.threshold = self.threshold.max(Threshold { key, seq: if self.ties_go_by_seq { seq } else { 0 } });
