@@ -15,13 +15,16 @@ use xxhash_rust::xxh3::xxh3_64;
 type Draws = fn(u32, u32) -> u32;
 
 /// A class is the logarithm of how many listings in 16,384 have a term.
-const DESIGNS: [(&str, u32, Draws); 13] = [
+const DESIGNS: [(&str, u32, Draws); 16] = [
     ("plain, 62 bits", 62, |_, _| 3),
     ("plain, 126 bits", 126, |_, _| 6),
     ("weighted, 1 to 6", 62, |word, _| [1, 2, 3, 4, 4, 5, 5, 6][word.min(7) as usize]),
     ("weighted, 1 to 5", 62, |word, _| [1, 2, 2, 3, 3, 4, 4, 5][word.min(7) as usize]),
-    ("weighted, 2 to 5", 62, |word, _| [2, 2, 3, 3, 4, 4, 5, 5][word.min(7) as usize]),
-    ("weighted, 1 to 4", 62, |word, _| [1, 2, 3, 3, 4, 4, 4, 4][word.min(7) as usize]),
+    ("1 bit, and 5 from 1 in 2,048", 62, |word, _| if word >= 4 { 5 } else { 1 }),
+    ("2 bits, and 5 from 1 in 2,048", 62, |word, _| if word >= 4 { 5 } else { 2 }),
+    ("2 bits, and 5 from 1 in 1,024", 62, |word, _| if word >= 5 { 5 } else { 2 }),
+    ("2 bits, and 4 from 1 in 2,048", 62, |word, _| if word >= 4 { 4 } else { 2 }),
+    ("1 bit, and 5 from 1 in 4,096", 62, |word, _| if word >= 3 { 5 } else { 1 }),
     ("ranked, 3", 62, |word, own| if word >= own { 3 } else { 0 }),
     ("ranked, 4", 62, |word, own| if word >= own { 4 } else { 0 }),
     ("ranked, 4, and 1 for rarer words", 62, |word, own| if word >= own { 4 } else { 1 }),
@@ -102,5 +105,5 @@ fn passes(search: &Search, listing: &Listing) -> bool {
 
 fn bits(word: Word, width: u32, draws: u32) -> u128 {
     let hash = xxh3_64(&word.to_le_bytes());
-    (0..draws).fold(0, |bits, draw| bits | 1 << ((hash >> (10 * draw) & 1023) as u32 * width >> 10))
+    (0..draws).fold(0, |bits, draw| bits | 1 << (((hash >> (10 * draw) & 1023) as u32 * width) >> 10))
 }
