@@ -145,7 +145,11 @@ pub fn strings(name: &str, json: Json) -> Result<Vec<String>> {
 }
 
 pub fn flag(name: &str, json: Json) -> Result<bool> {
-    json.as_bool().or_else(|| json.as_str()?.parse().ok()).ok_or_else(|| expected(name, "true or false", &json))
+    as_flag(&json).ok_or_else(|| expected(name, "true or false", &json))
+}
+
+pub fn as_flag(json: &Json) -> Option<bool> {
+    json.as_bool().or_else(|| json.as_str()?.parse().ok())
 }
 
 pub fn count(name: &str, json: Json) -> Result<u64> {

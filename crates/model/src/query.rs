@@ -2,6 +2,7 @@
 
 use crate::{Aggregated, Aggregation, FieldId, Seq, Slot, Stretch};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use std::ops::Bound;
 
 /// Which documents match, and how well.
@@ -257,8 +258,8 @@ pub struct Hit {
     pub seq: Seq,
     /// Where its document is.
     pub slot: Slot,
-    /// Its value for each sort key.
-    pub sort: Vec<Option<Value>>,
+    /// Its value for each sort key. Most orders have one, and then a hit takes no allocation.
+    pub sort: SmallVec<[Option<Value>; 1]>,
 }
 
 impl Hit {

@@ -186,7 +186,7 @@ impl SearchBody {
 }
 
 fn count_up_to(name: &str, json: Json) -> Result<Option<u64>> {
-    match json::flag(name, json.clone()).ok() {
+    match json::as_flag(&json) {
         Some(all) => Ok(all.then_some(COUNT_ALL)),
         None if json == -1 || json == "-1" => Ok(None),
         None => json::count(name, json).map(|limit| Some(limit.min(COUNT_ALL))),

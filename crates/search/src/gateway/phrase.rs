@@ -109,7 +109,7 @@ async fn candidates(searcher: &Searcher<'_, impl Groups>, query: Query, account:
         let is_last = page.len() < search.size;
         // Their buffer grows by doubling.
         account.charge(2 * size_of_val(&page[..]))?;
-        candidates.extend(page.into_iter().map(|hit| Hit { sort: Vec::new(), ..hit }));
+        candidates.extend(page.into_iter().map(|hit| Hit { sort: Default::default(), ..hit }));
         if is_last || candidates.len() > MAX_CANDIDATES {
             return Ok(candidates);
         }

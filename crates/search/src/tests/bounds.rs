@@ -217,7 +217,7 @@ fn check_shop(seed: u64) {
                 let search = shop.search();
                 let (found, _) = cluster.check(shop.random.limits(), epoch, &search).await;
                 if let Some(last) = found.hits.last().filter(|_| shop.one_in(4)) {
-                    let next = Search { after: Some(last.sort.clone()), ..search };
+                    let next = Search { after: Some(last.sort.to_vec()), ..search };
                     cluster.check(shop.random.limits(), epoch, &next).await;
                 }
             }

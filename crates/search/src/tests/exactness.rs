@@ -78,7 +78,7 @@ fn check_history(seed: u64, ids: usize, epochs: usize, searches_an_epoch: usize)
                     cluster.check(random.limits(), epoch, &Search { query, ..search.clone() }).await;
                 }
                 if !found.hits.is_empty() && random.rng.bool() {
-                    let next = Search { after: Some(random.pick(&found.hits).sort), ..search };
+                    let next = Search { after: Some(random.pick(&found.hits).sort.into_vec()), ..search };
                     cluster.check(random.limits(), epoch, &next).await;
                 }
             }

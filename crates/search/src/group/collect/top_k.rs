@@ -10,6 +10,7 @@ use crate::group::{columns, evaluate};
 use crate::order::{self, NormalizedKey, Threshold, TopHits};
 use crate::step::{Goal, Pass, PassResults};
 use epochal_model::{ColumnId, Hit, Seq, Slot, SortBy, SortKey, SortMode, Value, number};
+use smallvec::SmallVec;
 
 /// Many matches may tie on their keys. Once so many more than k are held, they are told apart as hits.
 const MAX_SPARE_ENTRANTS: usize = 16 << 10;
@@ -201,7 +202,7 @@ fn hits(sort: &[SortKey], matches: &Candidates, meter: &Meter) -> Vec<Hit> {
     let hit = |(&seq, slot): (&Seq, Option<i64>)| Hit {
         seq,
         slot: Slot(slot.unwrap_or(0) as u8),
-        sort: Vec::with_capacity(sort.len()),
+        sort: SmallVec::with_capacity(sort.len()),
     };
     let mut hits: Vec<Hit> = seqs.iter().zip(slots).map(hit).collect();
     for key in sort {
