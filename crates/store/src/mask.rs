@@ -241,3 +241,10 @@ pub(crate) fn passing<T: Copy>(items: &[T; BLOCK], passes: impl Fn(T) -> bool) -
     let byte = |eight: [u8; 8]| (u64::from_le_bytes(eight).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
     Mask::from_le_bytes(std::array::from_fn(|place| byte(flags.as_chunks().0[place])))
 }
+
+/// The places of the bits that are set, ascending.
+#[inline]
+pub fn places(mask: Mask) -> impl Iterator<Item = usize> {
+    let rest = std::iter::successors(Some(mask), |mask| Some(mask & mask.wrapping_sub(1)));
+    rest.take_while(|&mask| mask != 0).map(|mask| mask.trailing_zeros() as usize)
+}

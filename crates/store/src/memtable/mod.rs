@@ -4,6 +4,7 @@
 //! is invisible, and the writer is free to let readers in when it is halfway through an epoch.
 
 mod flush;
+pub mod gathered;
 mod terms;
 
 pub use terms::{is_repeated, offset};
@@ -18,6 +19,7 @@ use crate::rank::RankWords;
 use crate::read::Renumberings;
 use bytes::Bytes;
 use epochal_model::{Epoch, Seq};
+use gathered::Gathered;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::ops::Range;
 use terms::{FREQUENCY_BITS, Selection, TERMS_PER_LOCK, Terms};
@@ -28,6 +30,7 @@ pub const SPAN: u64 = (1 << (u32::BITS - FREQUENCY_BITS)) - 1;
 pub struct Memtable {
     pub base: Seq,
     pub renumberings: Renumberings,
+    pub gathered: Gathered,
     contents: RwLock<Contents>,
 }
 
@@ -58,7 +61,7 @@ impl Memtable {
     /// The one before it, if any, tells how large it is likely to grow.
     pub fn new(base: Seq, previous: Option<&Memtable>) -> Memtable {
         let contents = previous.map(|previous| previous.read().successor()).unwrap_or_default();
-        Memtable { base, renumberings: Renumberings::default(), contents: RwLock::new(contents) }
+        Memtable { base, renumberings: Renumberings::default(), gathered: Gathered::default(), contents: RwLock::new(contents) }
     }
 
     pub fn read(&self) -> RwLockReadGuard<'_, Contents> {
@@ -95,8 +98,10 @@ impl Memtable {
         let extent = Extent { span, undos: contents.terms.undos() };
         contents.extents.pop_if(|(last, _)| *last == epoch);
         contents.extents.push((epoch, extent));
+        let bytes = contents.bytes();
+        self.gathered.follow(bytes);
         // A column that turns sparse shrinks.
-        contents.bytes().saturating_sub(bytes_before)
+        bytes.saturating_sub(bytes_before)
     }
 
     /// Enlarges what so many more would be likely to outgrow. Growing in place would keep readers waiting for the copy.

@@ -128,6 +128,13 @@ impl<'a> Numbers<'a> {
         cells.layout.encoding.as_ref()
     }
 
+    /// The memtable and the column's place there, if the part is one.
+    #[inline]
+    pub(super) fn in_memtable(&self) -> Option<(&'a Memtable, usize)> {
+        let Of::Memtable(memtable, place) = self.0 else { return None };
+        Some((memtable, place))
+    }
+
     pub(super) fn key(&self) -> ColumnKey {
         self.either(|cells| cells.layout.key, |column| column.key)
     }

@@ -5,6 +5,7 @@
 
 mod columns;
 mod counting;
+mod gathered;
 mod glossary;
 mod lookup;
 mod numbering;

@@ -60,6 +60,13 @@ impl<'a> Postings<'a> {
         Some(list.payload())
     }
 
+    /// The term's number, if the part is a memtable.
+    #[inline]
+    pub(super) fn term_in_memtable(&self) -> Option<u32> {
+        let Of::Memtable { term, .. } = self.of else { return None };
+        Some(term)
+    }
+
     pub(super) fn of_memtable(memtable: &'a Memtable, extent: Extent, key: Key<'_>) -> Option<Postings<'a>> {
         let terms = &memtable.read().terms;
         let term = terms.dictionary.find(key)?;

@@ -147,8 +147,7 @@ impl<'a> Superblock<'a> {
             return self.in_planes(&payload, [plane].into_iter(), wanted);
         }
         let Some(marks) = self.part.numbers(ColumnId::MARKS) else { return Masks::NONE };
-        let values = self.read_rows(marks, &wanted);
-        wanted.filter(values.into_iter().map(|marks| marks.unwrap_or(0) & mark.bit() != 0))
+        self.test_rows(marks, wanted, |marks| marks.unwrap_or(0) & mark.bit() != 0)
     }
 
     /// No frequency in each block is higher than this.
@@ -255,12 +254,21 @@ impl<'a> Superblock<'a> {
             self.signatures.resize(len, 0);
             self.are_signatures_read = Masks([Mask::MAX; SUPERBLOCK]);
         } else if let Some(column) = self.signature_column() {
-            let mut values = self.read_rows(column, &unread).into_iter();
-            self.signatures.resize(len, 0);
-            unread.each_place(|place| {
-                self.signatures[place] = values.next().flatten().map_or(Signature::FULL.0, |bits| bits as u64);
+            let mut signatures = std::mem::take(&mut self.signatures);
+            signatures.resize(len, 0);
+            let mut read = unread;
+            let rest = self.each_gathered(column, unread, |place, block| {
+                let out = &mut signatures[place * BLOCK..][..BLOCK];
+                out.iter_mut().zip(&block.values).for_each(|(out, &bits)| *out = bits as u64);
+                mask::places(!block.present).for_each(|at| out[at] = Signature::FULL.0);
+                read.0[place] = Mask::MAX;
             });
-            self.are_signatures_read = self.are_signatures_read | unread;
+            let mut values = self.read_rows(column, &rest).into_iter();
+            rest.each_place(|place| {
+                signatures[place] = values.next().flatten().map_or(Signature::FULL.0, |bits| bits as u64);
+            });
+            self.signatures = signatures;
+            self.are_signatures_read = self.are_signatures_read | read;
         }
     }
 

@@ -187,7 +187,7 @@ impl<'a> Superblock<'a> {
             extremes.narrow(self.blocks(), &interval.values, &mut open.0);
         }
         let passes = |value: Option<i64>| value.map_or(interval.or_missing, |it| interval.values.contains(&it));
-        open.filter(self.read_rows(numbers, &open).into_iter().map(passes))
+        self.test_rows(numbers, open, passes)
     }
 }
 
