@@ -61,7 +61,12 @@ impl Memtable {
     /// The one before it, if any, tells how large it is likely to grow.
     pub fn new(base: Seq, previous: Option<&Memtable>) -> Memtable {
         let contents = previous.map(|previous| previous.read().successor()).unwrap_or_default();
-        Memtable { base, renumberings: Renumberings::default(), gathered: Gathered::default(), contents: RwLock::new(contents) }
+        Memtable {
+            base,
+            renumberings: Renumberings::default(),
+            gathered: Gathered::default(),
+            contents: RwLock::new(contents),
+        }
     }
 
     pub fn read(&self) -> RwLockReadGuard<'_, Contents> {
