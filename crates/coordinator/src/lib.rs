@@ -27,7 +27,7 @@ pub use proposal::{
     Allotment, Batch, Decision, Founding, Incarnation, Intent, Joined, Outcome, PROPOSAL_LIFE, Proposal, ProposalId,
     RESULTS, Repeat, Sealed, SealedBatch, Share, Stride, Transfer, Verdict,
 };
-pub use roster::{Move, Roster, SpaceReport};
+pub use roster::{Move, Room, Roster, SpaceReport};
 pub use salvage::Remains;
 pub use server::Coordinator;
 pub use state::{KEY_LIFE, PIN_GRACE, PIN_REFUSAL};

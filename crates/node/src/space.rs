@@ -1,7 +1,8 @@
-//! Watches the node's disk, and tells the coordinator while less than a reserve is free.
+//! Watches the node's disk, and tells the coordinator while less than a reserve is free, or would be with a replica that is
+//! being moved here.
 
 use crate::Node;
-use epochal_coordinator::SpaceReport;
+use epochal_coordinator::{Room, SpaceReport};
 use epochal_model::{DiskSpace, NodeId, NodeState, ReplicaSet, Usage};
 use std::{io, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -18,6 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 impl Node {
     pub(crate) async fn watch_space(self: Arc<Self>, node: NodeId) {
         let mut is_short = None;
+        let mut declined_bytes = 0;
         let mut report = SpaceReport::default();
         loop {
             let Ok((space, slack_bytes)) = self.measure_disk().await else {
@@ -29,7 +31,7 @@ impl Node {
             let roster = self.client.roster();
             if roster.layout.is_some() && roster.members().any(|(member, _)| member == node) {
                 let on_record = roster.space_report(node);
-                let was_short = is_short.unwrap_or(on_record.is_short());
+                let was_short = is_short.unwrap_or(on_record.room() == Room::Short);
                 // Replicas that are closed count for nothing in the reserve. The margin keeps writes from flickering.
                 let has_room = free_bytes >= reserve_bytes + slack_bytes / 4;
                 *self.with_room.lock() = has_room.then_some(node);
@@ -40,8 +42,14 @@ impl Node {
                     (true, false) => tracing::info!(free_bytes, reserve_bytes, "the disk has space again"),
                     _ => {}
                 }
+                let fits = self.has_room_for_arrival(space, &mut declined_bytes);
+                let room = match (is_short, fits) {
+                    (true, _) => Room::Short,
+                    (false, false) => Room::NotForAReplica,
+                    (false, true) => Room::Enough,
+                };
                 // A report that is not on record may yet arrive, so it too has to be superseded.
-                report = report.max(on_record).updated(is_short);
+                report = report.max(on_record).updated(room);
                 if report != on_record {
                     self.client.tell_of_space(node, report, Instant::now() + PATIENCE).await;
                 }
@@ -49,6 +57,27 @@ impl Node {
             let seconds_left = free_bytes.saturating_sub(reserve_bytes) as f64 / FASTEST_FILLING;
             sleep(Duration::from_secs_f64(seconds_left).clamp(MIN_PAUSE, MAX_PAUSE)).await;
         }
+    }
+
+    /// Whether the replica that is being moved here leaves the reserve free. One that did not is remembered, with a
+    /// margin for its merges, or the move would be begun and called off again and again.
+    fn has_room_for_arrival(
+        &self,
+        DiskSpace { free_bytes, reserve_bytes }: DiskSpace,
+        declined_bytes: &mut u64,
+    ) -> bool {
+        let Some((copied, total)) = self.replicas.copied().filter(|_| *declined_bytes == 0) else {
+            if free_bytes >= reserve_bytes + 2 * *declined_bytes {
+                *declined_bytes = 0;
+            }
+            return *declined_bytes == 0;
+        };
+        let fits = free_bytes >= reserve_bytes + total.saturating_sub(copied);
+        if !fits {
+            tracing::warn!(free_bytes, reserve_bytes, "the disk has no room for a replica of {total} bytes");
+            *declined_bytes = total;
+        }
+        fits
     }
 
     /// Whether writes may still be refused on this node's account, though its disk has room again.

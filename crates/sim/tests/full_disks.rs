@@ -2,7 +2,7 @@
 
 use epochal_gateway::{Gateway, PinUse, ReadOptions, Reader};
 use epochal_model::ErrorKind::DisksFull;
-use epochal_model::{Action, Error, Expect, NodeState, NodeStatus, PartitionId, Schema, UnknownFields, Write};
+use epochal_model::{Action, Error, Expect, NodeState, NodeStatus, PartitionId, Schema, Status, UnknownFields, Write};
 use epochal_sim::Condition::{DiskNearlyFull, DiskRoom, SlowNetwork};
 use epochal_sim::{Cluster, Landmark, Shape, Simulation};
 use std::time::Duration;
@@ -141,4 +141,29 @@ fn a_gateway_that_has_yet_to_hear_of_room_refuses_no_write() {
             client.write(slow_gateway).await.unwrap();
         });
     }
+}
+
+#[test]
+fn a_replica_is_not_moved_to_a_disk_that_it_would_fill_until_that_has_room() {
+    let [old, small, large] = [1, 2, 3];
+    let shape = Shape::new(["gct d +d +d", "gcdt", "gcdt"]).with_sets(2);
+    Simulation::run(0, shape, async |simulation @ Simulation { cluster, .. }| {
+        assert_eq!(fill(cluster).await, (DOCUMENTS, None));
+        // Until its logs have been trimmed, a replica would be sent those and not its store.
+        sleep(Duration::from_secs(120)).await;
+        let holdings = |status: &Status| {
+            let held = |name: &str| status.nodes.iter().find(|it| it.member.name == name).map(|it| it.holds.len());
+            status.moves.is_empty().then(|| [old, small, large].map(|node| held(&format!("a{node}"))))
+        };
+
+        cluster.rebuild_after(Duration::from_secs(300)).await;
+        let limited = cluster.impose(&[small], &[DiskRoom(ROOM / 2)]);
+        [small, large].into_iter().for_each(|node| cluster.switch_on(node));
+        cluster.remove(GATEWAY, old).await.unwrap().unwrap();
+        cluster.await_status(GATEWAY, |status| holdings(status) == Some([None, Some(0), Some(2)])).await;
+        assert_eq!(simulation.coverage().of(Landmark::DiskFailed), 0);
+
+        cluster.lift(limited);
+        cluster.await_status(GATEWAY, |status| holdings(status) == Some([None, Some(1), Some(1)])).await;
+    });
 }

@@ -9,7 +9,7 @@ mod versions;
 
 pub use moves::Move;
 pub(crate) use moves::{Change, TALLY_AHEAD};
-pub use space::SpaceReport;
+pub use space::{Room, SpaceReport};
 
 use crate::Founding;
 use epochal_compat::{ClusterVersion, Supported};
@@ -185,7 +185,7 @@ impl Roster {
             Some(old) => {
                 entry.replaced = old.replaced.iter().chain(new.then_some(&old.address)).cloned().collect();
                 entry.replaced.retain(|former| *former != entry.address);
-                *old = Entry { tenure: old.tenure, space: old.space.updated(false), ..entry };
+                *old = Entry { tenure: old.tenure, space: old.space.updated(Room::Enough), ..entry };
             }
             None => self.nodes.push(entry),
         }

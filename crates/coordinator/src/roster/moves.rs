@@ -59,7 +59,7 @@ pub(crate) enum Change {
     Order(Order),
     /// Whether a node is lost, or has been heard from again.
     Lost(NodeId, bool),
-    /// Whether a node is short of space, or no longer.
+    /// How much room a node has.
     Space(NodeId, SpaceReport),
     /// The new node, in the life of this number, has caught up.
     TakeOver(Move, u64),
@@ -161,7 +161,7 @@ impl Roster {
         let Some(layout) = self.layout.clone() else { return };
         self.blocking_writes = self.find_blocking_writes(&layout);
         // Nothing has relied on a new node before the hand-over, so its copy can be given up.
-        let wanted = |it: &&Move| it.handed_over.is_some() || self.is_fit(it.to);
+        let wanted = |it: &&Move| it.handed_over.is_some() || self.takes_replicas(it.to);
         self.moves = self.moves.iter().filter(wanted).copied().collect();
 
         // The sets of one partitioning or grouping are alike in size and load, and those of different ones are not.
@@ -188,8 +188,9 @@ impl Roster {
         self.entry(node).tenure == Tenure::Staying && !self.is_lost(node)
     }
 
-    /// A move of one of these sets in the zone at this place, to a node that has the fewest of them: from one that is
-    /// not fit to hold any, or else from one that has the most. A node takes one copy at a time, and gives one.
+    /// A move of one of these sets in the zone at this place, to a node that has the fewest of them among those with
+    /// room: from one that is not fit to hold any, or else from one that has the most. Of equals, the node that holds
+    /// least of anything takes it. A node takes one copy at a time, and gives one.
     fn next_move(&self, zone: usize, sets: &[ReplicaSet], willing: fn(Roles) -> bool) -> Option<Move> {
         let holder = |set| self.replicas(set)[zone];
         let moving = |set| self.moves_of(set).find(|it| [it.from, it.to].contains(&holder(set)));
@@ -200,8 +201,11 @@ impl Roster {
         for &set in sets {
             loads.entry(moving(set).map_or(holder(set), |it| it.to)).and_modify(|load| *load += 1);
         }
-        let (&fewest, &most) = loads.values().min().zip(loads.values().max())?;
-        let (&to, _) = loads.iter().find(|&(&node, &load)| load == fewest && self.arriving_at(node).is_none())?;
+        let takers = || loads.iter().filter(|&(&node, _)| self.takes_replicas(node));
+        let (&fewest, &most) = takers().map(|(_, load)| load).min().zip(loads.values().max())?;
+        let free = takers().filter(|&(&node, &load)| load == fewest && self.arriving_at(node).is_none());
+        let holdings = self.holdings();
+        let to = free.map(|(&node, _)| node).min_by_key(|node| holdings.get(node))?;
 
         let is_giving = |node| self.moves.iter().any(|it| it.from == node && it.handed_over.is_none());
         let settled = || sets.iter().copied().filter(|&set| moving(set).is_none());

@@ -1,7 +1,7 @@
 //! What partitions and groups have in common: how many sets suit the nodes, and where new ones go.
 
 use super::{MIN_SETS, Roster, TALLY_AHEAD};
-use epochal_model::{NodeId, Roles};
+use epochal_model::{Layout, NodeId, Roles};
 use std::collections::BTreeMap;
 
 /// How many epochs the nodes have to open new sets, before the watermark waits for them.
@@ -25,13 +25,23 @@ impl Roster {
     /// The replicas of so many new sets. Where they cannot be shared evenly, the nodes that hold least get more.
     pub(super) fn place_new_sets(&self, count: u16, willing: fn(Roles) -> bool) -> Result<Vec<Vec<NodeId>>, String> {
         let fit = self.by_zone(|node| willing(self.member(node).roles) && self.is_fit(node));
+        let holdings = self.holdings();
         let mut zones = Vec::new();
         for zone in self.zones() {
             let mut nodes = fit.get(zone).ok_or_else(|| format!("zone {zone} has no node to hold them"))?.clone();
-            nodes.sort_by_cached_key(|&node| self.sets_of(node).len());
+            nodes.sort_by_key(|node| holdings.get(node));
             zones.push(nodes);
         }
         Ok((0..usize::from(count)).map(|set| zones.iter().map(|nodes| nodes[set % nodes.len()]).collect()).collect())
+    }
+
+    /// How many replicas of any kind each node holds, unless that is none.
+    pub(super) fn holdings(&self) -> BTreeMap<NodeId, usize> {
+        let mut holdings = BTreeMap::new();
+        for set in self.layout.iter().flat_map(Layout::sets) {
+            self.replicas(set).iter().for_each(|&node| *holdings.entry(node).or_default() += 1);
+        }
+        holdings
     }
 
     /// The zones that hold data, in the order of each set's replicas.

@@ -1,4 +1,4 @@
-//! Whether the disks have room for more writes.
+//! Whether the disks have room for more writes, and for more replicas.
 //!
 //! Replicas hold the same data, so equal disks fill together. And since deleting takes an epoch like any other, nothing
 //! could be deleted once they had. So writes stop while a majority of every set still has its reserve.
@@ -8,27 +8,43 @@ use crate::majority;
 use epochal_model::{Error, ErrorKind, Layout, NodeId};
 use serde::{Deserialize, Serialize};
 
-/// Whether a node is short of space, as the number of times that this has changed. A report may be held up in the
-/// network until after later ones, and the number tells which is the latest.
+/// How much room a node has, from the most to the least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Room {
+    /// It has its reserve, and can take a replica as far as it knows.
+    Enough,
+    /// It has its reserve, but would not with the replica that was last sent its way.
+    NotForAReplica,
+    /// Less than its reserve is free.
+    Short,
+}
+
+/// A node's [`Room`], as a number that grows with each change. A report may be held up in the network until after
+/// later ones, and the number tells which is the latest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SpaceReport(u64);
 
 impl SpaceReport {
-    /// A node begins with room, so it is short after an odd number of changes.
-    pub fn is_short(self) -> bool {
-        self.0 % 2 == 1
+    /// The numbers stand for each kind in turn.
+    pub fn room(self) -> Room {
+        [Room::Enough, Room::NotForAReplica, Room::Short][(self.0 % 3) as usize]
     }
 
-    /// This report if it is still true, or else the next.
-    pub fn updated(self, is_short: bool) -> SpaceReport {
-        SpaceReport(self.0 + u64::from(is_short != self.is_short()))
+    /// This report if it is still true, or else the next that is.
+    pub fn updated(self, room: Room) -> SpaceReport {
+        (self.0..).map(SpaceReport).find(|report| report.room() == room).expect("every kind has its turn")
     }
 }
 
 impl Roster {
     /// Whether a node has said that less than its reserve is free.
     pub fn is_short_of_space(&self, node: NodeId) -> bool {
-        self.space_report(node).is_short()
+        self.space_report(node).room() == Room::Short
+    }
+
+    /// Whether a replica may be moved to a node.
+    pub(super) fn takes_replicas(&self, node: NodeId) -> bool {
+        self.is_fit(node) && self.space_report(node).room() == Room::Enough
     }
 
     /// The latest that a node has said of its space.
@@ -68,9 +84,9 @@ fn a_late_report_of_a_full_disk_is_ignored() {
     let member = Member { name: "a0".into(), zone: "a".into(), address: "a0:9300".into(), roles };
     let mut roster = Roster::default();
     let node = roster.enter(member, None, true);
-    let full = roster.space_report(node).updated(true);
-    let emptied = full.updated(false);
-    for (report, is_short) in [(full, true), (emptied, false), (full, false), (emptied.updated(true), true)] {
+    let full = roster.space_report(node).updated(Room::Short);
+    let emptied = full.updated(Room::Enough);
+    for (report, is_short) in [(full, true), (emptied, false), (full, false), (emptied.updated(Room::Short), true)] {
         roster.change(super::Change::Space(node, report), Epoch(0), &[]).unwrap();
         assert_eq!(roster.is_short_of_space(node), is_short);
     }

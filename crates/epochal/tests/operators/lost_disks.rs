@@ -2,6 +2,7 @@
 
 use crate::complaint;
 use crate::harness::{Client, Cluster, Server, assert_refused, epochal, stdout, wait_until};
+use epochal_model::Slot;
 use serde_json::{Value, json};
 use std::fs;
 use std::path::Path;
@@ -155,4 +156,34 @@ fn a_member_that_restarts_while_a_zone_is_down_says_what_it_waits_for() {
     cluster.up();
     assert_eq!(status(&client)["obstacles"], json!([]));
     assert_eq!(oaks(&client, "shop", 0), 10);
+}
+
+#[test]
+fn each_document_is_backed_up_and_salvaged_once_while_there_are_old_partitions_and_new() {
+    let cluster = Cluster::start(3);
+    let client = cluster.client(0);
+    write(&client, "shop", 0..100);
+    let before = client.send("POST", "/_epochal/backup", "").ok()["id"].take();
+    stdout(cluster.run(&["cluster", "add", "--nodes", "6"]));
+    let partitionings = json!([{"first": 0, "count": 4}, {"first": 4, "count": 6}]);
+    let switched = json!({"partitionings": partitionings, "wanted": null, "repartitioning": false});
+    wait_until("there are new partitions", || status(&client)["partitions"] == switched);
+    client.delete("/shop/_doc/0").ok();
+    let acknowledged = write(&client, "shop", 50..250);
+
+    // A backup that began before the switch goes on reading the old partitions.
+    let before = format!("/_epochal/backup/{}", before.as_str().unwrap());
+    assert_eq!(client.get(&before).ok()["partitions"], 4);
+    let backup = cluster.dir.path().join("backup");
+    let saved = stdout(epochal().arg("backup").arg(&backup).args(["--url", &client.url]).output().unwrap());
+    assert!(saved.contains(" 249 documents"), "{saved}");
+
+    assert_eq!(oaks(&accept_loss(&cluster).client(0), "shop", acknowledged), 249);
+
+    // Without one of the new partitions, the old ones stand in for just its slots, as they were at the switch.
+    cluster.nodes().iter().for_each(|node| drop(fs::remove_dir_all(node.dir.join("partition-5"))));
+    let is_lost = |id: &u32| Slot::of(id.to_string()).0 % 6 == 1;
+    let left = (0..250).filter(|id| if is_lost(id) { *id < 100 } else { *id > 0 }).count();
+    let said = stdout(salvage(&cluster, &cluster.dir.path().join("second"), &["--accept-loss"]));
+    assert!(said.contains("stands in") && said.contains(&format!(" {left} documents")), "{left}: {said}");
 }

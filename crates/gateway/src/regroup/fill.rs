@@ -14,10 +14,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 
-/// So a larger cluster goes faster: at most 2,000 documents a second for each new group.
-const BATCH_FOR_A_GROUP: usize = 100;
-const MAX_BATCH: usize = 4000;
-const BETWEEN_BATCHES: Duration = Duration::from_millis(50);
+/// So a larger cluster goes faster: at most 6,000 documents a second for each new group.
+const BATCH_FOR_A_GROUP: usize = 150;
+/// A partition applies this many in about 10 ms, for which the clients' writes of that epoch wait.
+const MAX_BATCH_FOR_A_PARTITION: usize = 300;
+const BETWEEN_BATCHES: Duration = Duration::from_millis(25);
+/// A write takes up to this long in a cluster that is not busy, and nearly all of that is waiting for its epoch.
+const PROMPT_BATCH: Duration = Duration::from_millis(100);
 const IDLE: Duration = Duration::from_millis(500);
 
 /// The partitions that may still have old versions, each with the seq below which it has none.
@@ -68,7 +71,8 @@ async fn fill(
         if !ids_to_reissue.is_empty() {
             reissue(gateway, index, ids_to_reissue).await?;
             // A busy cluster takes longer over a batch, and so gets fewer.
-            sleep_until(began + BETWEEN_BATCHES.max(3 * began.elapsed())).await;
+            sleep(3 * began.elapsed().saturating_sub(PROMPT_BATCH)).await;
+            sleep_until(began + BETWEEN_BATCHES).await;
         }
     }
     gateway.0.decide(Intent::SwitchGroups(index.id, regrouping.to), deadline(TIMEOUT)).await?;
@@ -114,7 +118,7 @@ async fn list_old(
         }
         _ => unfinished,
     };
-    let max_ids = MAX_BATCH.min(BATCH_FOR_A_GROUP * usize::from(to.count)).div_ceil(unfinished.len());
+    let max_ids = MAX_BATCH_FOR_A_PARTITION.min((BATCH_FOR_A_GROUP * usize::from(to.count)).div_ceil(unfinished.len()));
     let reader = &reader;
     let lists = unfinished.iter().map(|(&partition, &from)| async move {
         let request = ListOld { partition, index, epoch, seqs: from..below, max_ids };

@@ -162,6 +162,10 @@ impl Loan<'_> {
         let is_missing = |file: &OfferedFile| !arrived.contains(&file.name) && !kept.contains(&file.name);
         let total: u64 = offer.files.iter().map(|file| file.length as u64).sum();
         let missing: u64 = offer.files.iter().filter(|file| is_missing(file)).map(|file| file.length as u64).sum();
+        // Before anything is written, so that a node with too little room can have a move called off.
+        if !pace(Chunk { bytes: 0, took: Duration::ZERO, progress: (total - missing, total) }).await {
+            return Err(Setback::Interrupted);
+        }
         self.make_room(missing, &kept).await?;
         tracing::info!("{set}: copying {missing} bytes, at epoch {}, from {peer}", offer.epoch);
         if missing < total {
