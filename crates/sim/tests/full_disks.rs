@@ -147,7 +147,7 @@ fn a_gateway_that_has_yet_to_hear_of_room_refuses_no_write() {
 fn a_replica_is_not_moved_to_a_disk_that_it_would_fill_until_that_has_room() {
     let [old, small, large] = [1, 2, 3];
     let shape = Shape::new(["gct d +d +d", "gcdt", "gcdt"]).with_sets(2);
-    Simulation::run(0, shape, async |simulation @ Simulation { cluster, .. }| {
+    Simulation::run(0, shape, async |Simulation { cluster, .. }| {
         assert_eq!(fill(cluster).await, (DOCUMENTS, None));
         // Until its logs have been trimmed, a replica would be sent those and not its store.
         sleep(Duration::from_secs(120)).await;
@@ -157,11 +157,12 @@ fn a_replica_is_not_moved_to_a_disk_that_it_would_fill_until_that_has_room() {
         };
 
         cluster.rebuild_after(Duration::from_secs(300)).await;
-        let limited = cluster.impose(&[small], &[DiskRoom(ROOM / 2)]);
+        let limited = cluster.impose(&[small], &[DiskRoom(ROOM)]);
         [small, large].into_iter().for_each(|node| cluster.switch_on(node));
+        cluster.await_status(GATEWAY, |status| status.nodes.len() == 6).await;
         cluster.remove(GATEWAY, old).await.unwrap().unwrap();
-        cluster.await_status(GATEWAY, |status| holdings(status) == Some([None, Some(0), Some(2)])).await;
-        assert_eq!(simulation.coverage().of(Landmark::DiskFailed), 0);
+        let status = cluster.await_status(GATEWAY, |status| holdings(status) == Some([None, Some(0), Some(2)])).await;
+        assert!(status.nodes.iter().all(|node| !node.short_of_space), "it has its reserve, and no room for more");
 
         cluster.lift(limited);
         cluster.await_status(GATEWAY, |status| holdings(status) == Some([None, Some(1), Some(1)])).await;

@@ -3,7 +3,7 @@
 //! No version below [`Regrouping::from`] is made from the epoch `since` on. So a stretch of seqs that has no live one
 //! at any such epoch never has one again, and looks at different epochs add up to a proof.
 
-use super::TIMEOUT;
+use super::{TIMEOUT, pace::Pace};
 use crate::{Gateway, ReadOptions, Reader, deadline, no_majority};
 use epochal_coordinator::Intent;
 use epochal_model::{Error, ErrorKind, Index, IndexId, PartitionId, Regrouping, ReplicaSet, Seq, Write, WriteOutcome};
@@ -12,15 +12,13 @@ use epochal_replica::messages::{ListOld, OldDocuments};
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 /// So a larger cluster goes faster: at most 6,000 documents a second for each new group.
 const BATCH_FOR_A_GROUP: usize = 150;
 /// A partition applies this many in about 10 ms, for which the clients' writes of that epoch wait.
 const MAX_BATCH_FOR_A_PARTITION: usize = 300;
 const BETWEEN_BATCHES: Duration = Duration::from_millis(25);
-/// A write takes up to this long in a cluster that is not busy, and nearly all of that is waiting for its epoch.
-const PROMPT_BATCH: Duration = Duration::from_millis(100);
 const IDLE: Duration = Duration::from_millis(500);
 
 /// The partitions that may still have old versions, each with the seq below which it has none.
@@ -58,10 +56,13 @@ async fn fill(
     regrouping: Regrouping,
     unfinished: &mut Unfinished,
 ) -> Result<(), Error> {
+    let mut pace = Pace::default();
     while !unfinished.is_empty() {
         let began = Instant::now();
         let options = ReadOptions { min_epoch: Some(regrouping.since), pin: None, timeout: TIMEOUT };
-        let lists = gateway.read(options, |reader| list_old(reader, index.id, regrouping, unfinished)).await?.value;
+        let batch = if pace.wants_probe() { 1 } else { BATCH_FOR_A_GROUP * usize::from(regrouping.to.count) };
+        let lists =
+            gateway.read(options, |reader| list_old(reader, index.id, regrouping, unfinished, batch)).await?.value;
         unfinished.clear();
         let mut ids_to_reissue = Vec::new();
         for (partition, OldDocuments { ids, next }) in lists {
@@ -70,9 +71,7 @@ async fn fill(
         }
         if !ids_to_reissue.is_empty() {
             reissue(gateway, index, ids_to_reissue).await?;
-            // A busy cluster takes longer over a batch, and so gets fewer.
-            sleep(3 * began.elapsed().saturating_sub(PROMPT_BATCH)).await;
-            sleep_until(began + BETWEEN_BATCHES).await;
+            pace.rest(began, BETWEEN_BATCHES).await;
         }
     }
     gateway.0.decide(Intent::SwitchGroups(index.id, regrouping.to), deadline(TIMEOUT)).await?;
@@ -101,8 +100,9 @@ async fn reissue(gateway: &Gateway, index: &Index, ids: Vec<String>) -> Result<(
 async fn list_old(
     reader: Reader,
     index: IndexId,
-    Regrouping { to, from: below, since }: Regrouping,
+    Regrouping { from: below, since, .. }: Regrouping,
     unfinished: &Unfinished,
+    batch: usize,
 ) -> Result<Vec<(PartitionId, OldDocuments)>, Error> {
     let epoch = reader.epoch();
     assert!(epoch >= since, "an earlier epoch would hide versions that the new groups lack");
@@ -118,7 +118,7 @@ async fn list_old(
         }
         _ => unfinished,
     };
-    let max_ids = MAX_BATCH_FOR_A_PARTITION.min((BATCH_FOR_A_GROUP * usize::from(to.count)).div_ceil(unfinished.len()));
+    let max_ids = MAX_BATCH_FOR_A_PARTITION.min(batch.div_ceil(unfinished.len()));
     let reader = &reader;
     let lists = unfinished.iter().map(|(&partition, &from)| async move {
         let request = ListOld { partition, index, epoch, seqs: from..below, max_ids };

@@ -2,7 +2,7 @@
 //!
 //! This only sets the pace. The coordinator knows what is left, and makes the switch by itself.
 
-use super::TIMEOUT;
+use super::{TIMEOUT, pace::Pace};
 use crate::{Gateway, ReadOptions, Reader, deadline};
 use epochal_coordinator::{Intent, Outcome, Stride};
 use epochal_model::{Error, IndexId, Partitioning, ReplicaSet, Seq};
@@ -10,10 +10,10 @@ use epochal_replica::Hedge;
 use epochal_replica::messages::MeasureRows;
 use futures::future::try_join_all;
 use std::{ops::Range, time::Duration};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 /// For each partition, old or new. It adds a few milliseconds to an epoch.
-const STRIDE_BYTES: usize = 512 << 10;
+const STRIDE_BYTES: usize = 1 << 20;
 /// Strides grow up to so many times that, if otherwise the writes would run away from the cursor.
 const MAX_STRETCH: usize = 64;
 const IDLE: Duration = Duration::from_millis(200);
@@ -31,25 +31,31 @@ pub(super) async fn run(gateway: &Gateway) {
 
 /// Returns when nothing is left, or nothing can be transferred yet.
 async fn fill(gateway: &Gateway, to: Partitioning) -> Result<(), Error> {
-    let mut stride = None;
-    let mut left_before = None;
+    let mut pace = Pace::default();
     let mut stretch = 1;
-    loop {
+    let mut left = advance(gateway, None).await?;
+    while let Some((index, before)) = left {
         let began = Instant::now();
-        let outcome = gateway.0.decide(Intent::AdvanceTransfer(stride), deadline(TIMEOUT)).await?;
-        let Outcome::Untransferred(Some((index, left))) = outcome else { return Ok(()) };
-        stretch = match left_before.replace((index, left.clone())) {
-            Some((same, before)) if same == index => next_stretch(stretch, &before, &left),
-            _ => 1,
-        };
+        let is_probe = pace.wants_probe();
+        let bytes = if is_probe { 0 } else { STRIDE_BYTES * stretch };
         let options = ReadOptions { min_epoch: None, pin: None, timeout: TIMEOUT };
-        let bytes = STRIDE_BYTES * stretch;
-        stride = Some(gateway.read(options, |reader| measure(reader, index, left.start, bytes, to)).await?.value);
-
-        // A busy cluster takes longer over a stride, and so gets fewer.
+        let stride = gateway.read(options, |reader| measure(reader, index, before.start, bytes, to)).await?.value;
+        left = advance(gateway, Some(stride)).await?;
+        match &left {
+            Some((same, after)) if *same == index && !is_probe => stretch = next_stretch(stretch, &before, after),
+            _ => {}
+        }
         let copy_rate = gateway.0.coordinator.roster().policy.copy_rate.get();
-        let allowed = Duration::from_micros(gateway.0.host.limit(STRIDE_BYTES) as u64) / copy_rate;
-        sleep_until(began + allowed.max(2 * began.elapsed())).await;
+        pace.rest(began, Duration::from_micros(gateway.0.host.limit(STRIDE_BYTES) as u64) / copy_rate).await;
+    }
+    Ok(())
+}
+
+/// Gives the index to go on with, and the seqs that are left of it.
+async fn advance(gateway: &Gateway, stride: Option<Stride>) -> Result<Option<(IndexId, Range<Seq>)>, Error> {
+    match gateway.0.decide(Intent::AdvanceTransfer(stride), deadline(TIMEOUT)).await? {
+        Outcome::Untransferred(left) => Ok(left),
+        _ => Ok(None),
     }
 }
 
