@@ -40,7 +40,7 @@ requests! {
     390 => ReadUsage -> Vec<(ReplicaSet, Usage)>,
     391 => Scan -> Result<Page, Refusal>,
     395 => ListOld -> Result<OldDocuments, Refusal>,
-    396 => MeasureRows -> Result<Option<Seq>, Refusal>,
+    396 => MeasureRows -> Result<Measurement, Refusal>,
     397 => ReadParcels -> Result<Vec<Parcel>, Refusal>,
 }
 
@@ -253,7 +253,7 @@ pub struct OldDocuments {
     pub next: Option<Seq>,
 }
 
-/// Asks for the seq below which the rows from some seq on take about so many bytes, unless all of them take less.
+/// Asks how many of the rows from some seq on one epoch should transfer.
 #[derive(Serialize, Deserialize)]
 pub struct MeasureRows {
     /// The partition.
@@ -266,6 +266,15 @@ pub struct MeasureRows {
     pub from: Seq,
     /// The size that is wanted.
     pub max_bytes: usize,
+}
+
+/// What a partition can afford to transfer.
+#[derive(Serialize, Deserialize)]
+pub struct Measurement {
+    /// The seq after those rows, unless they are all that there are.
+    pub until: Option<Seq>,
+    /// How long it needs before there is memory for any more.
+    pub backlog: Duration,
 }
 
 /// Asks an old partition for a new one's parcels from an epoch on, and waits a while for the first.

@@ -39,14 +39,16 @@ async fn fill(gateway: &Gateway, to: Partitioning) -> Result<(), Error> {
         let is_probe = pace.wants_probe();
         let bytes = if is_probe { 0 } else { STRIDE_BYTES * stretch };
         let options = ReadOptions { min_epoch: None, pin: None, timeout: TIMEOUT };
-        let stride = gateway.read(options, |reader| measure(reader, index, before.start, bytes, to)).await?.value;
+        let (stride, backlog) =
+            gateway.read(options, |reader| measure(reader, index, before.start, bytes, to)).await?.value;
         left = advance(gateway, Some(stride)).await?;
         match &left {
             Some((same, after)) if *same == index && !is_probe => stretch = next_stretch(stretch, &before, after),
             _ => {}
         }
         let copy_rate = gateway.0.coordinator.roster().policy.copy_rate.get();
-        pace.rest(began, Duration::from_micros(gateway.0.host.limit(STRIDE_BYTES) as u64) / copy_rate).await;
+        let at_copy_rate = Duration::from_micros(gateway.0.host.limit(STRIDE_BYTES) as u64) / copy_rate;
+        pace.rest(began, at_copy_rate.max(backlog)).await;
     }
     Ok(())
 }
@@ -72,15 +74,24 @@ fn next_stretch(stretch: usize, before: &Range<Seq>, after: &Range<Seq>) -> usiz
     }
 }
 
-async fn measure(reader: Reader, index: IndexId, from: Seq, bytes: usize, to: Partitioning) -> Result<Stride, Error> {
+/// The next stride, and the time that the partitions need before another.
+async fn measure(
+    reader: Reader,
+    index: IndexId,
+    from: Seq,
+    bytes: usize,
+    to: Partitioning,
+) -> Result<(Stride, Duration), Error> {
     let old = reader.partitions()?;
     let share = bytes * usize::from(to.count.min(old.count)) / usize::from(old.count);
     let max_bytes = reader.gateway.host.limit(share);
     let reader = &reader;
-    let ends = old.ids().map(|partition| async move {
+    let measurements = old.ids().map(|partition| async move {
         let request = MeasureRows { partition, index, epoch: reader.epoch(), from, max_bytes };
         reader.ask(ReplicaSet::Partition(partition), &request, Hedge::Late).await
     });
-    let until = try_join_all(Vec::from_iter(ends)).await?.into_iter().flatten().min();
-    Ok(Stride { index, from, until, measured: reader.epoch() })
+    let measurements = try_join_all(Vec::from_iter(measurements)).await?;
+    let until = measurements.iter().filter_map(|it| it.until).min();
+    let backlog = measurements.iter().map(|it| it.backlog).max().unwrap_or_default();
+    Ok((Stride { index, from, until, measured: reader.epoch() }, backlog))
 }

@@ -177,6 +177,12 @@ impl Partition {
             // What is counted takes five times its size in memory. A distinct keyword takes far more than that.
             let of_keywords = budget.cost_of_distinct_keywords() / 5;
             self.staging.pace.charge(made.chain(shown).map(Bytes::len).sum::<usize>() + of_keywords, largest_slice);
+            if let Some(transfer) = outgoing {
+                // They are held here and by the new partitions, which have no say in how fast they come.
+                let copies = 1 + usize::from(sealed.partitions.count.div_ceil(transfer.to.count));
+                let bytes = copies * parcels.values().map(Parcel::bytes).sum::<usize>();
+                self.staging.pace.charge(bytes, LARGE_SLICE_BYTES);
+            }
         }
         let feeds = self.sort_by_group(feeds);
         let output = digest_of(&changes, &feeds, &parcels);
@@ -299,11 +305,12 @@ impl Partition {
         Ok(host.blocking(move || store.read(|| documents::list_old(&snapshot, seqs, max_ids, max_bytes))).await?)
     }
 
-    pub async fn measure_rows(&self, request: MeasureRows) -> Result<Option<Seq>, Refusal> {
+    pub async fn measure_rows(&self, request: MeasureRows) -> Result<Measurement, Refusal> {
         let snapshot = self.snapshot(request.index, request.epoch).await?;
         let store = self.replica.store.clone();
-        let measure = move || store.read(|| transfer::measure(&snapshot, request.from, request.max_bytes));
-        Ok(self.replica.host.blocking(measure).await?)
+        let max_bytes = request.max_bytes.min(self.staging.pace.bytes_a_second());
+        let measure = move || store.read(|| transfer::measure(&snapshot, request.from, max_bytes));
+        Ok(Measurement { until: self.replica.host.blocking(measure).await?, backlog: self.staging.pace.backlog() })
     }
 
     pub async fn scan(&self, Scan { index, epoch, from, .. }: Scan) -> Result<Page, Refusal> {

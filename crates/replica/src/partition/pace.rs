@@ -55,6 +55,16 @@ impl Pace {
         true
     }
 
+    /// How long a large slice would have to wait. A transfer waits as long, since it is held in the same way.
+    pub fn backlog(&self) -> Duration {
+        self.paid_until.lock().large.saturating_duration_since(Instant::now() + LEAD_OF_LARGE)
+    }
+
+    /// What may come in a second, at the rate.
+    pub fn bytes_a_second(&self) -> usize {
+        self.most_bytes / HELD_FOR.as_secs() as usize
+    }
+
     /// Counts bytes that will be held. A small patch can make many, so those of applying count as well.
     /// `slice_bytes` is the size of the largest slice that they come from.
     pub fn charge(&self, bytes: usize, slice_bytes: usize) {
