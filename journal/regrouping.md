@@ -80,6 +80,8 @@ on a quiet machine is not known. Two earlier runs failed no request either, but 
 
 ## What is not done
 
+The first three were [taken up later](repartitioning.md).
+
 - **Partitions do not split.** The default went from 4 to 8, which is enough for 24 nodes, and then back. On 12 nodes with 2 million
   listings, side by side, 14,400 edits a second took 5.0 cores with 8 partitions, 4.0 with 4, and 3.2 on `2cfd397` (one run, on a busy machine). So a
   cluster that is to grow past 4 document nodes a zone must still say so when it is founded. This trick does not carry over: a document's home decides its conditions and its version, so it
