@@ -56,6 +56,8 @@ pub struct Column {
     owners: Vec<RowId>,
     bounds: Bounds,
     rows_with_values: u32,
+    /// How many of the values only fill gaps.
+    fillers: usize,
 }
 
 impl Column {
@@ -71,6 +73,7 @@ impl Column {
                 owners: Vec::new(),
                 bounds: Bounds::EMPTY,
                 rows_with_values: 0,
+                fillers: 0,
             });
             columns.len() - 1
         })
@@ -93,6 +96,18 @@ impl Column {
         }
         self.values.push(value);
         self.bounds.include(value);
+    }
+
+    /// Gives a value that is as good as none to the rows before this one that have none, for as long as those are under half
+    /// of all. A row's value then takes one cache miss to find, and not two.
+    #[inline]
+    pub fn fill_until(&mut self, row: RowId, filler: i64) {
+        let gap = (row as usize).saturating_sub(self.values.len());
+        let is_regular = self.starts.is_empty() && self.owners.is_empty();
+        if gap > 0 && is_regular && 2 * (self.fillers + gap) <= FEW_ROWS + row as usize {
+            self.fillers += gap;
+            self.extend(self.values.len() as RowId, std::iter::repeat_n(filler, gap));
+        }
     }
 
     fn push_owner(&mut self, row: RowId) {

@@ -4,10 +4,13 @@ use super::{Contents, offset, terms::Terms};
 use crate::column::{Column, ColumnKey};
 use crate::deaths::RowSet;
 use crate::segment::{ListWriter, Posting, Rewinds, Source, SourceColumn, SourceTerms};
-use crate::{BLOCK, RowId, maintain::Breaks, rank};
-use epochal_model::{Epoch, Seq, Signature, Term};
+use crate::{RowId, codec::prefetch, maintain::Breaks, rank};
+use epochal_model::{Epoch, FieldId, Seq, Signature, Term};
 use epochal_platform::Dir;
 use std::io;
+
+/// So many postings are offered while the signatures of the next are on their way into the cache.
+const RUN: usize = 32;
 
 impl Contents {
     /// The rows that were dead at an epoch, and that none of some earlier pins can see.
@@ -68,7 +71,7 @@ impl Source for Contents {
 
     fn source_terms(&self) -> impl SourceTerms {
         let ahead = self.terms.dictionary.sorted(|_| true).into_iter();
-        SortedTerms { contents: self, terms: &self.terms, ahead, id: 0, rows: Vec::new() }
+        SortedTerms { contents: self, terms: &self.terms, ahead, id: 0, field: None, signatures: None }
     }
 }
 
@@ -94,16 +97,33 @@ struct SortedTerms<'a> {
     terms: &'a Terms,
     ahead: std::vec::IntoIter<u32>,
     id: u32,
-    /// Those of the block that is being offered.
-    rows: Vec<RowId>,
+    /// That of the last term that was offered, and its rows' signatures.
+    field: Option<FieldId>,
+    signatures: Option<&'a Column>,
+}
+
+impl SortedTerms<'_> {
+    #[inline]
+    fn row(&self, posting: u32) -> RowId {
+        self.contents.ranks.row(offset(posting)).expect("every posting has a row")
+    }
+
+    /// For the first [`RUN`] of some postings, which are likely to be of the same field as the last.
+    #[inline]
+    fn prefetch_signatures(&self, postings: &[u32]) {
+        if let Some(signatures) = self.signatures {
+            postings.iter().take(RUN).for_each(|&posting| prefetch(&signatures.values, self.row(posting) as usize));
+        }
+    }
 }
 
 impl SourceTerms for SortedTerms<'_> {
     fn advance(&mut self) -> bool {
         // In this order, the entries and their lists are all over memory.
-        if let [_, _, _, _, near, _, _, _, far, ..] = *self.ahead.as_slice() {
+        if let [_, _, _, near, _, _, _, middle, _, _, _, far, ..] = *self.ahead.as_slice() {
             self.terms.dictionary.prefetch_entry(far);
-            crate::codec::prefetch(self.terms.list(near), 0);
+            prefetch(self.terms.list(middle), 0);
+            self.prefetch_signatures(self.terms.list(near));
         }
         self.ahead.next().map(|id| self.id = id).is_some()
     }
@@ -117,20 +137,20 @@ impl SourceTerms for SortedTerms<'_> {
     }
 
     fn offer(&mut self, base: Seq, list: &mut ListWriter<'_>) -> io::Result<()> {
-        let Contents { ranks, columns, .. } = self.contents;
-        let column =
-            Term::field_of(self.term()).and_then(|it| self.contents.column(ColumnKey::Signatures(it.column())));
-        let signatures = column.map(|place| &columns[place]);
-        for postings in self.terms.list(self.id).chunks(BLOCK) {
-            // Finding all the rows first lets the cache misses for their signatures overlap.
-            self.rows.clear();
-            let wanted = postings.iter().filter(|_| signatures.is_some());
-            self.rows.extend(wanted.map(|&posting| ranks.row(offset(posting)).expect("every posting has a row")));
-            let signature = |place: usize| Some(*signatures?.of(self.rows[place]).first()? as u64);
-            list.offer(postings.iter().enumerate().map(|(place, &posting)| Posting {
+        let field = Term::field_of(self.term());
+        if field != self.field {
+            let column = field.and_then(|field| self.contents.column(ColumnKey::Signatures(field.column())));
+            self.signatures = column.map(|place| &self.contents.columns[place]);
+            self.field = field;
+        }
+        let mut ahead = self.terms.list(self.id).chunks(RUN).skip(1);
+        for postings in self.terms.list(self.id).chunks(RUN) {
+            self.prefetch_signatures(ahead.next().unwrap_or_default());
+            let signature = |posting| Some(*self.signatures?.of(self.row(posting)).first()? as u64);
+            list.offer(postings.iter().map(|&posting| Posting {
                 seq: base + Seq::from(offset(posting)),
                 frequency: self.terms.frequency(self.id, posting),
-                signature: signature(place).unwrap_or(Signature::FULL.0),
+                signature: signature(posting).unwrap_or(Signature::FULL.0),
             }))?;
         }
         Ok(())

@@ -18,7 +18,7 @@ use crate::interner::Key;
 use crate::rank::RankWords;
 use crate::read::Renumberings;
 use bytes::Bytes;
-use epochal_model::{Epoch, Seq};
+use epochal_model::{Epoch, Seq, Signature};
 use gathered::Gathered;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::ops::Range;
@@ -197,10 +197,17 @@ impl Contents {
             let ordinals: Vec<u32> =
                 change.keywords.iter().map(|text| column.keywords.intern(Key::new(text))).collect();
             let own = |&value: &i64| if ordinals.is_empty() { value } else { ordinals[value as usize].into() };
+            let has_signatures = matches!(change.key, ColumnKey::Signatures(_));
+            if has_signatures {
+                column.fill_until(first, Signature::FULL.0 as i64);
+            }
             match &change.rows {
                 None => column.extend(first, change.values[rows.start as usize..rows.end as usize].iter().map(own)),
                 Some(owners) => {
                     for (row, value) in owners.iter().zip(&change.values).filter(|(row, _)| rows.contains(row)) {
+                        if has_signatures {
+                            column.fill_until(first + row - rows.start, Signature::FULL.0 as i64);
+                        }
                         column.push(first + row - rows.start, own(value));
                     }
                 }

@@ -3,8 +3,10 @@
 //! Code 0 means that a row has no value, and the others ascend with the values. Keywords and numbers of a narrow range
 //! have a code each. Other numbers are quantized, so their codes can rule a posting in or out, but may leave it open.
 
+use super::rows::Layout;
 use crate::column::{Bounds, ColumnKey};
 use serde::{Deserialize, Serialize};
+use std::hint::select_unpredictable;
 use std::ops::{Range, RangeInclusive};
 
 /// The values that one byte can tell apart.
@@ -83,6 +85,42 @@ impl Encoding {
         let shares_last = high < column.max && self.code(column, high + 1) == possible.end - 1;
         let start = possible.start + u32::from(shares_first);
         CodeRanges { certain: start..start.max(possible.end - u32::from(shares_last)), possible }
+    }
+}
+
+/// Gives a column's codes straight from the fields of its records.
+pub enum Coder {
+    Exact {
+        width: usize,
+    },
+    /// The lowest field of each code from 1 on, which are so many, and then the highest number.
+    Quantiles(Box<[u64; BYTE_CODES + 1]>, usize),
+}
+
+impl Coder {
+    pub fn new(layout: &Layout, encoding: &Encoding) -> Coder {
+        match encoding {
+            &Encoding::Exact { width } => Coder::Exact { width },
+            Encoding::Quantiles(lowest) => {
+                let field = |code: usize| lowest.get(code).map_or(u64::MAX, |&value| layout.field_from(value));
+                Coder::Quantiles(Box::new(std::array::from_fn(field)), lowest.len())
+            }
+        }
+    }
+
+    /// Appends the code of each field.
+    pub fn put(&self, layout: &Layout, fields: &[u64], out: &mut Vec<u8>) {
+        let exact = |&field: &u64| layout.value(field).map_or(0, |value| value.abs_diff(layout.bounds.min) + 1);
+        match self {
+            Coder::Exact { width: 1 } => out.extend(fields.iter().map(|field| exact(field) as u8)),
+            Coder::Exact { .. } => out.extend(fields.iter().flat_map(|field| (exact(field) as u16).to_le_bytes())),
+            Coder::Quantiles(lowest, codes) => out.extend(fields.iter().map(|&field| {
+                let halve = |code: usize, step: usize| {
+                    select_unpredictable(lowest[(code + step - 1) % lowest.len()] <= field, code + step, code)
+                };
+                [128, 64, 32, 16, 8, 4, 2, 1].into_iter().fold(0, halve).min(*codes) as u8
+            })),
+        }
     }
 }
 

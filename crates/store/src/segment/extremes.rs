@@ -12,7 +12,9 @@ use super::codes::Encoding;
 use super::lines::Lines;
 use super::rows::{Cells, Layout, Rows};
 use crate::codec::{fixed_at, put_fixed};
+use crate::column::Bounds;
 use crate::{BLOCK, Mask};
+use std::cmp::Reverse;
 use std::ops::{Range, RangeInclusive};
 
 const PLACES: usize = 8;
@@ -68,27 +70,24 @@ impl Extremes<'_> {
 /// One column's extremes in the list that is being written.
 #[derive(Default)]
 pub struct ExtremesWriter {
-    /// Those of the block so far, as distances from the column's minimum, with their places.
-    values: Vec<(u64, u8)>,
     highest: Vec<u8>,
     lowest: Vec<u8>,
 }
 
 impl ExtremesWriter {
-    #[inline]
-    pub fn add(&mut self, layout: &Layout, place: usize, value: i64) {
-        self.values.push((value.abs_diff(layout.bounds.min), place as u8));
-    }
-
-    pub fn end_block(&mut self, layout: &Layout) {
-        let span = layout.bounds.max.abs_diff(layout.bounds.min);
-        let (places, bound) = highest(self.values.iter().copied());
+    /// Takes a block's fields.
+    pub fn add_block(&mut self, layout: &Layout, fields: &[u64]) {
+        let Bounds { min, max, missing } = layout.bounds;
+        let distance = |field: u64| layout.value(field).map_or(0, |value| value.abs_diff(min));
+        let (places, bound) = highest(fields.iter().copied());
         self.highest.extend(places);
-        put_fixed(&mut self.highest, bound, layout.value_width());
-        let (places, bound) = highest(self.values.iter().map(|&(distance, place)| (span - distance, place)));
+        put_fixed(&mut self.highest, distance(bound), layout.value_width());
+
+        // Upside down. A row with no value is at the bottom either way.
+        let top = layout.field_from(max);
+        let (places, bound) = highest(fields.iter().map(|&field| if missing && field == 0 { 0 } else { top - field }));
         self.lowest.extend(places);
-        put_fixed(&mut self.lowest, span - bound, layout.value_width());
-        self.values.clear();
+        put_fixed(&mut self.lowest, distance(top - bound), layout.value_width());
     }
 
     pub fn bytes(&self) -> usize {
@@ -106,19 +105,44 @@ impl ExtremesWriter {
     }
 }
 
-/// The places of the highest values, and a number that no other is above.
-fn highest(values: impl Iterator<Item = (u64, u8)>) -> ([u8; PLACES], u64) {
-    // Descending. Few values get past the last, so this is about one comparison for each.
-    let mut best = [(0, 0); PLACES + 1];
-    for (value, place) in values {
-        let mut at = PLACES;
-        if value > best[at].0 {
-            while at > 0 && value > best[at - 1].0 {
-                best[at] = best[at - 1];
-                at -= 1;
-            }
-            best[at] = (value, place);
-        }
+/// The places of the highest of a block's values, and a number that no other is above.
+///
+/// Which values those are cannot be predicted, so nothing branches on them. The ninth highest of some runs' maxima is a floor
+/// that nine values reach, and seldom over a dozen.
+fn highest(block: impl Iterator<Item = u64>) -> ([u8; PLACES], u64) {
+    const RUNS: usize = 16;
+    let mut values = [0; BLOCK];
+    values.iter_mut().zip(block).for_each(|(slot, value)| *slot = value);
+    let runs = values.as_chunks::<{ BLOCK / RUNS }>().0;
+    let mut maxima: [u64; RUNS] = std::array::from_fn(|run| runs[run].into_iter().fold(0, u64::max));
+    maxima.sort_unstable();
+    let floor = maxima[RUNS - PLACES - 1];
+
+    let mut above = [0; BLOCK];
+    let mut len = 0;
+    for (place, &value) in values.iter().enumerate() {
+        above[len % BLOCK] = place as u8;
+        len += usize::from(value > floor);
     }
-    (std::array::from_fn(|at| best[at].1), best[PLACES].0)
+    let value_at = |place: u8| values[usize::from(place) % BLOCK];
+    let mut bound = floor;
+    if len > PLACES {
+        above[..len].sort_unstable_by_key(|&place| Reverse(value_at(place)));
+        bound = value_at(above[PLACES]);
+    }
+    (std::array::from_fn(|at| if at < len { above[at] } else { above[0] }), bound)
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn the_bound_is_the_ninth_highest_value_and_all_above_it_are_named(
+        values in proptest::collection::vec(0..300u64, 1..=BLOCK),
+    ) {
+        let (places, bound) = highest(values.iter().copied());
+        let mut sorted = values.clone();
+        sorted.sort_unstable_by_key(|&value| Reverse(value));
+        assert_eq!(bound, sorted.get(PLACES).copied().unwrap_or(0));
+        assert!(values.iter().zip(0..).all(|(&value, place)| value <= bound || places.contains(&place)));
+    }
 }

@@ -11,7 +11,7 @@
 //! The CRC-32C starts from the file's name and the line's number, so that a line of zeros or one from elsewhere fails too.
 //! A read that meets a bad line does not return. See [`damage`](crate::damage).
 
-use crate::codec::{fixed_at, prefetch, prefetch_among_many, read_ahead};
+use crate::codec::{fixed_at, prefetch, prefetch_among_many, read_ahead, u64_at};
 use crate::damage::Damage;
 use bytes::Bytes;
 use std::hint::black_box;
@@ -198,8 +198,15 @@ impl Window<'_> {
         fixed_at(&self.copy, (at - self.start) % (2 * LINE_BYTES), width)
     }
 
+    /// The eight bytes at a position, of which only those that it has been moved to mean anything.
+    #[inline(always)]
+    pub fn held_word(&self, at: usize) -> u64 {
+        u64_at(&self.copy, (at - self.start) % (2 * LINE_BYTES))
+    }
+
+    /// Takes in so many bytes from a position, which are no more than a line holds.
     #[inline]
-    fn move_to(&mut self, at: usize, width: usize) {
+    pub fn move_to(&mut self, at: usize, width: usize) {
         let file = self.file;
         let number = at / CONTENT_BYTES;
         self.start = number * CONTENT_BYTES;

@@ -1,17 +1,17 @@
 //! Writes the lists that [`list`](super::list) describes, and their dictionary.
 
 use super::block::{self, Block, OVERREAD};
+use super::block_rows::BlockRows;
 use super::dictionary::DictionaryWriter;
 use super::extremes::{self, ExtremesWriter};
 use super::list::SKIP_BYTES;
 use super::map::{self, MapWriter};
 use super::payload::PayloadWriter;
-use super::rows::{Cells, Rows};
+use super::rows::{Cells, Layout, Rows};
 use crate::codec::{Shape, put_fixed};
 use crate::column::Bounds;
 use crate::{BLOCK, RowId};
 use epochal_model::Seq;
-use smallvec::SmallVec;
 use std::io;
 
 #[derive(Clone, Copy)]
@@ -34,6 +34,7 @@ pub struct ListWriter<'a> {
     /// Postings that were offered, and may be of rows that the segment left out.
     offered: Vec<Posting>,
     admitted: Admitted,
+    block_rows: BlockRows<'a>,
     // The blocks that are finished.
     lasts: Vec<u32>,
     starts: Vec<u32>,
@@ -64,6 +65,7 @@ impl<'a> ListWriter<'a> {
                 .collect(),
             offered: Vec::new(),
             admitted: Admitted { offsets: [0; _], frequencies: [0; _], rows: [0; _], signatures: [0; _], len: 0 },
+            block_rows: BlockRows::new(rows),
             lasts: Vec::new(),
             starts: Vec::new(),
             highest_frequencies: Vec::new(),
@@ -153,34 +155,21 @@ impl<'a> ListWriter<'a> {
         let len = self.admitted.len.min(BLOCK);
         let Admitted { offsets, frequencies, rows, .. } = &self.admitted;
         let (offsets, frequencies, rows) = (&offsets[..len], &frequencies[..len], &rows[..len]);
-        if let Some(((first, _), (last, _))) = self.columns.first().zip(self.columns.last()) {
-            rows.iter().for_each(|&row| first.prefetch_through(last, row));
-        }
         self.starts.push(self.blocks.len() as u32);
         block::put(&mut self.blocks, self.lasts.last().copied(), offsets, frequencies);
         self.lasts.extend(offsets.last());
         self.highest_frequencies.push(frequencies.iter().copied().fold(1, u32::max).try_into().unwrap_or(u8::MAX));
-        // A block with no values keeps these, which are the wrong way round.
-        let reversed = |Bounds { min, max, .. }| Bounds { min: max, max: min, missing: false };
-        let mut found: SmallVec<[Bounds; 16]> =
-            self.columns.iter().map(|(cells, _)| reversed(cells.layout.bounds)).collect();
-        // A row at a time, so that its record is verified once for all columns.
-        let mut window = self.rows.file.window();
+        self.block_rows.seek(rows);
         let wants_extremes = !self.payload.is_long();
-        for (place, &row) in rows.iter().enumerate() {
-            for (((cells, _), bounds), extremes) in self.columns.iter().zip(&mut found).zip(&mut self.extremes) {
-                let has_value = cells.each_value(&mut window, row, |value| {
-                    bounds.include(value);
-                    extremes.iter_mut().filter(|_| wants_extremes).for_each(|it| it.add(cells.layout, place, value));
-                });
-                bounds.missing |= !has_value;
-            }
-        }
-        for ((cells, _), extremes) in self.columns.iter().zip(&mut self.extremes).filter(|_| wants_extremes) {
-            extremes.iter_mut().for_each(|extremes| extremes.end_block(cells.layout));
-        }
-        for ((cells, out), bounds) in self.columns.iter_mut().zip(found) {
+        for ((cells, out), extremes) in self.columns.iter_mut().zip(&mut self.extremes) {
             let column = cells.layout.bounds;
+            let bounds = if cells.layout.list.is_some() {
+                bounds_of_lists(cells, self.block_rows.rows())
+            } else {
+                let fields = self.block_rows.fields(cells);
+                extremes.iter_mut().filter(|_| wants_extremes).for_each(|it| it.add_block(cells.layout, fields));
+                bounds_of_fields(cells.layout, fields)
+            };
             for value in [bounds.min, bounds.max] {
                 put_fixed(out, value.abs_diff(column.min), cells.layout.value_width());
             }
@@ -223,4 +212,35 @@ impl<'a> ListWriter<'a> {
         self.blocks.truncate(end);
         map.0
     }
+}
+
+/// A block with no values has these, which are the wrong way round.
+fn reversed(Bounds { min, max, .. }: Bounds) -> Bounds {
+    Bounds { min: max, max: min, missing: false }
+}
+
+fn bounds_of_fields(layout: &Layout, fields: &[u64]) -> Bounds {
+    // Less this, a row with no value is the highest, and so is not taken for the lowest.
+    let least = u64::from(layout.bounds.missing);
+    let mut lowest = u64::MAX;
+    let mut highest = 0;
+    for &field in fields {
+        lowest = lowest.min(field.wrapping_sub(least));
+        highest = highest.max(field);
+    }
+    let missing = layout.bounds.missing && fields.contains(&0);
+    match layout.value(lowest.wrapping_add(least)).zip(layout.value(highest)) {
+        Some((min, max)) => Bounds { min, max, missing },
+        None => Bounds { missing, ..reversed(layout.bounds) },
+    }
+}
+
+fn bounds_of_lists(cells: &Cells<'_>, rows: &[RowId]) -> Bounds {
+    rows.iter().for_each(|&row| cells.prefetch(row));
+    let mut bounds = reversed(cells.layout.bounds);
+    let mut window = cells.window();
+    for &row in rows {
+        bounds.missing |= !cells.each_value(&mut window, row, |value| bounds.include(value));
+    }
+    bounds
 }

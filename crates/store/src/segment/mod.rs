@@ -6,6 +6,7 @@
 
 mod blobs;
 mod block;
+mod block_rows;
 mod build;
 mod census;
 mod codes;

@@ -14,6 +14,8 @@
 //! Planes are bit slices: to test three bits of 4,096 signatures is to read three planes of 512 bytes. Marks and
 //! [`codes`](super::codes) are copies of what the rows have. A signature is kept nowhere else.
 
+use super::block_rows::BlockRows;
+use super::codes::Coder;
 use super::lines::Lines;
 use super::rows::{Cells, Rows};
 use crate::column::ColumnKey;
@@ -176,6 +178,9 @@ pub struct PayloadWriter<'a> {
     contents: Option<Contents>,
     signatures: Vec<u64>,
     postings: Vec<RowId>,
+    block_rows: BlockRows<'a>,
+    /// Each coded column, with a buffer for its codes.
+    coded: Vec<(Cells<'a>, Coder, Vec<u8>)>,
 }
 
 impl<'a> PayloadWriter<'a> {
@@ -188,6 +193,8 @@ impl<'a> PayloadWriter<'a> {
             contents: None,
             signatures: Vec::new(),
             postings: Vec::new(),
+            block_rows: BlockRows::new(rows),
+            coded: rows.coded_columns().map(|(cells, it)| (cells, Coder::new(cells.layout, it), Vec::new())).collect(),
         }
     }
 
@@ -254,26 +261,24 @@ impl<'a> PayloadWriter<'a> {
             put_planes(&self.signatures, SIGNATURE_PLANES, out);
         }
 
-        // A row at a time, so that its record is fetched and verified once for all columns.
         let mark_cells = self.rows.column(ColumnKey::Numbers(ColumnId::MARKS)).filter(|_| mark_planes(self.rows) > 0);
-        let coded: Vec<_> = self.rows.coded_columns().collect();
-        let mut marks = vec![0; padded];
-        let mut codes = vec![0; padded * coded.len()];
-        let mut window = self.rows.file.window();
-        for (place, &row) in self.postings.iter().enumerate() {
-            marks[place] = mark_cells.and_then(|cells: Cells| cells.single(&mut window, row)).unwrap_or(0) as u64;
-            for (column, (cells, encoding)) in coded.iter().enumerate() {
-                let value = cells.single(&mut window, row);
-                codes[column * padded + place] = value.map_or(0, |value| encoding.code(cells.layout.bounds, value));
+        let mut marks = Vec::with_capacity(padded);
+        for rows in self.postings.chunks(BLOCK) {
+            self.block_rows.seek(rows);
+            if let Some(cells) = mark_cells {
+                let fields = self.block_rows.fields(&cells);
+                marks.extend(fields.iter().map(|&field| cells.layout.value(field).unwrap_or(0) as u64));
+            }
+            for (cells, coder, codes) in &mut self.coded {
+                coder.put(cells.layout, self.block_rows.fields(cells), codes);
             }
         }
 
+        marks.resize(padded, 0);
         put_planes(&marks, mark_planes(self.rows), out);
-        for (codes, (_, encoding)) in codes.chunks(padded).zip(coded) {
-            match encoding.width() {
-                1 => out.extend(codes.iter().map(|&code| code as u8)),
-                _ => out.extend(codes.iter().flat_map(|&code| (code as u16).to_le_bytes())),
-            }
+        for (_, _, codes) in &mut self.coded {
+            codes.resize(codes.len() / self.postings.len() * padded, 0);
+            out.append(codes);
         }
     }
 }

@@ -71,7 +71,7 @@ impl Field {
 
     /// Its value, given that of its bytes.
     #[inline(always)]
-    fn extract(self, bytes: u64) -> u64 {
+    pub fn extract(self, bytes: u64) -> u64 {
         bytes >> self.shift & self.mask
     }
 }
@@ -95,6 +95,18 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// The value that a field stands for, in a column that has no `list`.
+    #[inline(always)]
+    pub fn value(&self, field: u64) -> Option<i64> {
+        let quotient = field.checked_sub(self.bounds.missing.into())?;
+        Some(self.bounds.min.wrapping_add_unsigned(quotient.wrapping_mul(self.divisor)))
+    }
+
+    /// The lowest field that stands for at least a value within the bounds.
+    pub fn field_from(&self, value: i64) -> u64 {
+        value.abs_diff(self.bounds.min).div_ceil(self.divisor) + u64::from(self.bounds.missing)
+    }
+
     /// The bytes that the distance of a value from the minimum needs.
     pub fn value_width(&self) -> usize {
         width_of(self.bounds.max.abs_diff(self.bounds.min))
@@ -220,6 +232,13 @@ impl Rows {
         }
     }
 
+    /// Where a row's record is in the file.
+    #[inline(always)]
+    pub fn record(&self, row: RowId) -> Range<usize> {
+        let start = self.footer.records_start + row as usize * self.footer.record_bytes;
+        start..start + self.footer.record_bytes
+    }
+
     /// Starts loading a row's record, and the front of the next, which tells where its blob ends.
     pub fn prefetch_record(&self, row: RowId) {
         let Footer { records_start, record_bytes, .. } = self.footer;
@@ -323,9 +342,7 @@ impl<'a> Cells<'a> {
     /// A row's value, in a column that has no `list`.
     #[inline(always)]
     pub fn single(&self, window: &mut Window<'_>, row: RowId) -> Option<i64> {
-        let Bounds { min, missing, .. } = self.layout.bounds;
-        let quotient = self.field(window, row).checked_sub(missing.into())?;
-        Some(min.wrapping_add_unsigned(quotient.wrapping_mul(self.layout.divisor)))
+        self.layout.value(self.field(window, row))
     }
 
     /// Visits a row's values, and tells whether it has any.
@@ -344,13 +361,6 @@ impl<'a> Cells<'a> {
         // Some fields lie across two cache lines, and to wait for those would cost more than all the rest.
         self.file.prefetch_among_many(self.position(row));
         self.file.prefetch_among_many(self.position(row) + self.layout.field.width - 1);
-    }
-
-    /// The same for a row's fields from this one to a later one.
-    #[inline]
-    pub fn prefetch_through(&self, last: &Cells<'_>, row: RowId) {
-        self.file.prefetch(self.position(row), 1);
-        self.file.prefetch(last.position(row) + last.layout.field.width - 1, 1);
     }
 
     pub fn ordinal(&self, keyword: &[u8]) -> Option<u32> {

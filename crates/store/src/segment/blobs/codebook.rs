@@ -19,6 +19,7 @@ pub const MAX_PLACE_BITS: u32 = 12;
 pub const OVERREAD: usize = size_of::<u64>();
 /// A word that is loaded from any bit on holds so many whole codes.
 const CODES_PER_WORD: u32 = (u64::BITS - 7) / (CLASS_BITS + MAX_PLACE_BITS);
+const BUFFER_BYTES: usize = 1024;
 
 /// Its bytes, then zeros, and last its length. One load and one store copy it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,24 +77,28 @@ impl Codebook {
     /// Appends a blob, given what is stored of it and [`OVERREAD`] bytes more.
     pub fn decode(&self, stored: &[u8], out: &mut Vec<u8>) {
         let end = 8 * (stored.len() - OVERREAD);
-        out.reserve(end / 2);
         let mut position = 0;
+        // Where a vector's length lives in memory, appending to it would make each token wait for the last.
+        let mut buffer = [0; BUFFER_BYTES + (CODES_PER_WORD as usize + 1) * size_of::<Token>()];
+        let mut len = 0;
         loop {
+            if len >= BUFFER_BYTES {
+                out.extend_from_slice(&buffer[..std::mem::take(&mut len)]);
+            }
             let mut word = u64_at(stored, position / 8) >> (position % 8);
             for _ in 0..CODES_PER_WORD {
                 let class = word as usize % CLASSES;
                 let width = self.width(class);
                 position += (CLASS_BITS + width) as usize;
                 if position > end {
-                    return;
+                    return out.extend_from_slice(&buffer[..len]);
                 }
                 let place = (word >> CLASS_BITS) as usize & ((1 << width) - 1);
                 word >>= CLASS_BITS + width;
 
                 let token = &self.tokens[usize::from(self.firsts[class]) + place];
-                let len = out.len() + token.bytes().len();
-                out.extend_from_slice(&token.0);
-                out.truncate(len);
+                buffer[len..][..size_of::<Token>()].copy_from_slice(&token.0);
+                len += token.bytes().len();
             }
         }
     }

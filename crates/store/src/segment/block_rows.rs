@@ -1,0 +1,62 @@
+//! The rows of one block of postings, read a column at a time.
+//!
+//! Writing a list means reading a row for each posting, which is most of what a flush or a merge does. So each record is
+//! fetched and verified once, and a column then takes a few instructions for each.
+
+use super::lines::{CONTENT_BYTES, Window};
+use super::rows::{Cells, Rows};
+use crate::{BLOCK, RowId};
+use std::ops::Range;
+
+pub struct BlockRows<'a> {
+    segment: &'a Rows,
+    rows: Vec<RowId>,
+    /// One for each row, which holds these bytes of its record.
+    windows: Vec<Window<'a>>,
+    loaded: Range<usize>,
+    fields: [u64; BLOCK],
+}
+
+impl<'a> BlockRows<'a> {
+    pub fn new(segment: &'a Rows) -> BlockRows<'a> {
+        BlockRows { segment, rows: Vec::new(), windows: Vec::new(), loaded: 0..0, fields: [0; _] }
+    }
+
+    /// Turns to at most a block of rows.
+    pub fn seek(&mut self, rows: &[RowId]) {
+        rows.clone_into(&mut self.rows);
+        self.windows.resize_with(self.windows.len().max(rows.len()), || self.segment.file.window());
+        self.loaded = 0..0;
+    }
+
+    pub fn rows(&self) -> &[RowId] {
+        &self.rows
+    }
+
+    /// What each row has in the field of a column that has no `list`. Its value ascends with that.
+    pub fn fields(&mut self, cells: &Cells<'_>) -> &[u64] {
+        let field = cells.layout.field;
+        if field.at < self.loaded.start || self.loaded.end < field.at + field.width {
+            self.load(field.at);
+        }
+        for ((window, &row), out) in self.windows.iter().zip(&self.rows).zip(&mut self.fields) {
+            *out = field.extract(window.held_word(self.segment.record(row).start + field.at));
+        }
+        &self.fields[..self.rows.len()]
+    }
+
+    /// Loads as much of each record as a window is sure to hold, with this byte among it.
+    fn load(&mut self, at: usize) {
+        let record_bytes = self.segment.record(0).len();
+        let start = at.min(record_bytes.saturating_sub(CONTENT_BYTES));
+        self.loaded = start..record_bytes.min(start + CONTENT_BYTES);
+        let len = self.loaded.len();
+        for position in self.rows.iter().map(|&row| self.segment.record(row).start + start) {
+            self.segment.file.prefetch_among_many(position);
+            self.segment.file.prefetch_among_many(position + len - 1);
+        }
+        for (window, &row) in self.windows.iter_mut().zip(&self.rows) {
+            window.move_to(self.segment.record(row).start + start, len);
+        }
+    }
+}
