@@ -12,7 +12,8 @@ use super::Log;
 use crate::Host;
 use crate::dir::damage;
 
-const BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+/// A busy log is trimmed within a minute, so to keep up with it would be work for nothing. An idle one is small.
+const BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 const BETWEEN_PASSES: Duration = Duration::from_secs(5);
 
 impl Log {
