@@ -29,6 +29,9 @@ struct Stack {
     blocks: Cell<usize>,
 }
 
+/// See [`large_block_bytes`].
+static LARGE_BLOCK_BYTES: AtomicUsize = AtomicUsize::new(0);
+
 /// How often [`ask_threads_to_tidy`] has been called.
 static TIDYINGS: AtomicUsize = AtomicUsize::new(0);
 
@@ -41,6 +44,20 @@ thread_local! {
 /// stacks, nor the pages of its own that others have emptied.
 pub fn ask_threads_to_tidy() {
     TIDYINGS.fetch_add(1, Relaxed);
+}
+
+/// The bytes in use of the blocks that are too large to be kept, such as memtables'. They come and go seldom enough to count.
+pub fn large_block_bytes() -> usize {
+    LARGE_BLOCK_BYTES.load(Relaxed)
+}
+
+/// Takes note that a block has changed its size. One that does not exist has none.
+#[inline]
+fn count_if_large(before: usize, after: usize) {
+    if before.max(after) > LARGEST {
+        let counted = |size| if size > LARGEST { size } else { 0 };
+        LARGE_BLOCK_BYTES.fetch_add(counted(after).wrapping_sub(counted(before)), Relaxed);
+    }
 }
 
 #[inline]
@@ -128,6 +145,7 @@ unsafe impl GlobalAlloc for Allocator {
         let kept = class.and_then(|class| STACKS.try_with(|stacks| stacks.0[class].pop()).ok()?);
         kept.unwrap_or_else(|| {
             tidy_if_asked();
+            count_if_large(0, layout.size());
             unsafe { MiMalloc.alloc(layout) }
         })
     }
@@ -137,6 +155,7 @@ unsafe impl GlobalAlloc for Allocator {
         let (class, layout) = classify(layout);
         let keep = |class: usize| STACKS.try_with(|stacks| unsafe { stacks.0[class].push(block, layout.size()) });
         if class.map(keep) != Some(Ok(true)) {
+            count_if_large(layout.size(), 0);
             unsafe { MiMalloc.dealloc(block, layout) }
         }
     }
@@ -146,7 +165,10 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             let new = Layout::from_size_align_unchecked(size, old.align());
             match (classify(old).0, classify(new).0) {
-                (None, None) => MiMalloc.realloc(block, old, size),
+                (None, None) => {
+                    count_if_large(old.size(), size);
+                    MiMalloc.realloc(block, old, size)
+                }
                 (from, to) if from == to => block,
                 _ => {
                     let moved = self.alloc(new);

@@ -8,6 +8,9 @@ use std::time::{Duration, Instant};
 const LEAST_MEBIBYTES: usize = 768;
 const LEAST_FOR_HUGE_PAGES: usize = 2 << 30;
 const CHECK_EVERY: Duration = Duration::from_millis(100);
+const LOOK_AT_MACHINE_EVERY: Duration = Duration::from_secs(5);
+/// Of a machine's memory. A merge needs most of the rest.
+const MAX_SHARE_IN_USE: f64 = 0.8;
 /// `mi_option_purge_delay`, for which the bindings have no name.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 
@@ -83,11 +86,21 @@ fn set_purge_delay(millis: i32) {
 
 /// Looks after the allocator for ever, and tells `report` how much memory the process has.
 pub fn give_back_freed_pages(budget: usize, report: impl Fn(usize)) -> ! {
-    let (thrift, mut peaks, mut looked) = (Thrift::new(budget), Peaks::default(), Instant::now());
+    let thrift = Thrift::new(budget);
+    let mut peaks = Peaks::default();
+    let mut looked = Instant::now();
+    let mut looked_at_machine = Instant::now();
     loop {
         let bytes = anonymous_bytes().unwrap_or(0);
         report(bytes);
         thrift.meet(bytes);
+        peaks.note_large_blocks(crate::allocator::large_block_bytes());
+        if looked_at_machine.elapsed() >= LOOK_AT_MACHINE_EVERY {
+            looked_at_machine = Instant::now();
+            if std::fs::read_to_string("/proc/meminfo").ok().and_then(|it| is_crowded(&it)) == Some(true) {
+                collect();
+            }
+        }
         if looked.elapsed() >= Peaks::LOOK_EVERY {
             looked = Instant::now();
             if peaks.has_passed_one(bytes) {
@@ -97,6 +110,13 @@ pub fn give_back_freed_pages(budget: usize, report: impl Fn(usize)) -> ! {
         // For a node that holds next to nothing, looking this often would be a third of all that it does.
         std::thread::sleep(if bytes < budget / 64 { 10 * CHECK_EVERY } else { CHECK_EVERY });
     }
+}
+
+/// Whether heaps and mapped segments nearly fill a machine, by Linux's account. A freed page that is kept then pushes out
+/// one that searches read, which costs far more than it saves.
+fn is_crowded(meminfo: &str) -> Option<bool> {
+    let in_use = bytes_of(meminfo, "AnonPages:")? + bytes_of(meminfo, "Mapped:")?;
+    Some(in_use as f64 > MAX_SHARE_IN_USE * bytes_of(meminfo, "MemTotal:")? as f64)
 }
 
 /// Gives back every page that is free.
@@ -115,12 +135,26 @@ struct Peaks {
     /// Where it levelled out after pages were last given back.
     usual: usize,
     is_levelling_out: bool,
+    /// The most that large blocks have taken since the last look, and since pages were last given back.
+    large_lately: usize,
+    large_at_most: usize,
 }
 
 impl Peaks {
     const LOOK_EVERY: Duration = Duration::from_secs(30);
 
+    fn note_large_blocks(&mut self, bytes: usize) {
+        self.large_lately = self.large_lately.max(bytes);
+        self.large_at_most = self.large_at_most.max(bytes);
+    }
+
     fn has_passed_one(&mut self, bytes: usize) -> bool {
+        // A long load makes its own size the usual one, and its end shows only in what is in use.
+        let large = std::mem::take(&mut self.large_lately);
+        if self.large_at_most - large > bytes / 8 && self.large_at_most > large + large / 2 {
+            *self = Peaks { is_levelling_out: true, ..Peaks::default() };
+            return true;
+        }
         let last = std::mem::replace(&mut self.last, bytes);
         if bytes > last + last / 20 {
             return false;
@@ -210,8 +244,11 @@ mod huge_pages {
 
 /// What is resident, other than files. Only Linux says.
 fn anonymous_bytes() -> Option<usize> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let kibibytes = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?.trim().strip_suffix(" kB")?;
+    bytes_of(&std::fs::read_to_string("/proc/self/status").ok()?, "RssAnon:")
+}
+
+fn bytes_of(listing: &str, label: &str) -> Option<usize> {
+    let kibibytes = listing.lines().find_map(|line| line.strip_prefix(label))?.trim().strip_suffix(" kB")?;
     Some(kibibytes.parse::<usize>().ok()? << 10)
 }
 
@@ -246,4 +283,22 @@ fn pages_are_given_back_once_after_each_peak() {
     let surge_then_traffic = [400, 400, 190, 191, 192];
     let sizes = load_then_traffic.into_iter().chain(surge_then_traffic);
     assert_eq!(Vec::from_iter(sizes.filter(|&bytes| peaks.has_passed_one(bytes))), [272, 400]);
+}
+
+#[test]
+fn pages_are_given_back_at_the_end_of_a_load_that_lasted_long_enough_to_seem_usual() {
+    let mut peaks = Peaks::default();
+    let load = [(2000, 900), (3000, 1300), (3000, 1200), (2900, 1300), (3000, 1100), (3001, 1300)];
+    let traffic = [(3002, 500), (900, 450), (1000, 520), (1000, 480), (1000, 500)];
+    let is_given_back = |&(bytes, large): &(usize, usize)| {
+        peaks.note_large_blocks(large);
+        peaks.has_passed_one(bytes)
+    };
+    assert_eq!(Vec::from_iter(load.into_iter().chain(traffic).filter(is_given_back)), [(3000, 1200), (3002, 500)]);
+}
+
+#[test]
+fn a_machine_is_crowded_by_what_is_mapped_and_not_by_what_is_merely_cached() {
+    let meminfo = |mapped| format!("MemTotal: 1000 kB\nCached: 880 kB\nAnonPages:   100 kB\nMapped:  {mapped} kB\n");
+    assert_eq!([600, 750].map(|mapped| is_crowded(&meminfo(mapped))), [Some(false), Some(true)]);
 }
