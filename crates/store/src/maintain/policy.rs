@@ -20,7 +20,7 @@ const MAX_JOINED_IF_LARGE: f64 = 0.125;
 /// A merge beside another may write this share of what one may alone, which keeps new segments from piling up.
 const MAX_BESIDE: f64 = 0.3;
 /// The share of a large table's bytes that may be of dead rows, since memory is what such a table is short of.
-const MAX_DEAD_IF_LARGE: f64 = 0.17;
+const MAX_DEAD_IF_LARGE: f64 = 0.1;
 /// The share that may be debts. As much again is the counts that they cancel.
 const MOST_DEBT: f64 = 0.2;
 
@@ -197,8 +197,8 @@ fn a_large_table_that_is_loaded_and_then_edited_keeps_its_merges_small_and_its_g
                 table.splice(run, [segment(bytes)]);
             }
             assert!(table.len() <= 14.max(policy.most_segments + SPARE_SEGMENTS), "{} segments", table.len());
-            assert!(sum(&table, Candidate::dead_bytes) <= 0.2 * sum(&table, |segment| segment.bytes));
+            assert!(sum(&table, Candidate::dead_bytes) <= 0.11 * sum(&table, |segment| segment.bytes));
         }
-        assert!(written < 20.0 * TABLE_BYTES, "{written} bytes were merged");
+        assert!(written < 22.0 * TABLE_BYTES, "{written} bytes were merged");
     }
 }
