@@ -59,7 +59,7 @@ impl<'a> Numbers<'a> {
 
     /// Whether a row may have several numbers. If not, [`lowest`](Self::lowest) tells everything.
     pub fn is_multi_valued(&self) -> bool {
-        self.either(|cells| cells.layout.list.is_some(), Column::is_multi_valued)
+        self.either(|cells| cells.layout.list().is_some(), Column::is_multi_valued)
     }
 
     /// Replaces `out` with each row's first number.
@@ -99,7 +99,7 @@ impl<'a> Numbers<'a> {
     /// Visits each of these rows' numbers, but only once for a row that has it twice.
     pub fn each_distinct(&self, rows: &[RowId], mut each: impl FnMut(i64)) {
         match self.0 {
-            Of::Segment(cells) if cells.layout.list.is_none() => {
+            Of::Segment(cells) if cells.layout.list().is_none() => {
                 let mut window = cells.window();
                 prefetched(cells, rows).filter_map(|row| cells.single(&mut window, row)).for_each(each);
             }
@@ -142,7 +142,7 @@ impl<'a> Numbers<'a> {
     fn pick(&self, rows: &[RowId], out: &mut Vec<Option<i64>>, last: bool) {
         out.clear();
         match self.0 {
-            Of::Segment(cells) if cells.layout.list.is_none() => {
+            Of::Segment(cells) if cells.layout.list().is_none() => {
                 let mut window = cells.window();
                 out.extend(prefetched(cells, rows).map(|row| cells.single(&mut window, row)));
             }

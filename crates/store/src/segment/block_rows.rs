@@ -36,11 +36,15 @@ impl<'a> BlockRows<'a> {
     /// What each row has in the field of a column that has no `list`. Its value ascends with that.
     pub fn fields(&mut self, cells: &Cells<'_>) -> &[u64] {
         let field = cells.layout.field;
+        if field.width == 0 {
+            return &[0; BLOCK][..self.rows.len()];
+        }
         if field.at < self.loaded.start || self.loaded.end < field.at + field.width {
             self.load(field.at);
         }
         for ((window, &row), out) in self.windows.iter().zip(&self.rows).zip(&mut self.fields) {
-            *out = field.extract(window.held_word(self.segment.record(row).start + field.at));
+            let recorded = field.extract(window.held_word(self.segment.record(row).start + field.at));
+            *out = cells.whole_field(row, recorded);
         }
         &self.fields[..self.rows.len()]
     }

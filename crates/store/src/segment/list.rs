@@ -209,7 +209,8 @@ impl<'a> List<'a> {
     /// Where its map is, if it has one.
     fn map(&self) -> Option<usize> {
         let extremes = || self.columns_with_extremes().map(|(_, bytes)| 2 * bytes * self.blocks()).sum::<usize>();
-        map::is_kept(self.len, self.rows.seqs()).then(|| self.extremes_start() + extremes())
+        let place = map::has_place(self.len, self.rows.seqs()).then(|| self.extremes_start() + extremes());
+        place.filter(|&place| self.file.number(place, 1) != map::LEFT_OUT.into())
     }
 
     /// Looks for seqs. Whether one is present cannot be predicted, so the absent may be reported too, with the block

@@ -6,7 +6,7 @@ use super::dictionary::DictionaryWriter;
 use super::extremes::{self, ExtremesWriter};
 use super::list::SKIP_BYTES;
 use super::map::{self, MapWriter};
-use super::payload::PayloadWriter;
+use super::payload::{Contents, PayloadWriter};
 use super::rows::{Cells, Layout, Rows};
 use crate::codec::{Shape, put_fixed};
 use crate::column::Bounds;
@@ -111,7 +111,7 @@ impl<'a> ListWriter<'a> {
             _ => Shape::List { len: len as u32, net },
         };
         if len > BLOCK {
-            self.put_long(len, extremes::are_kept(len) && !payload.is_long);
+            self.put_long(len, payload);
         } else if let Shape::List { len: 1.., .. } = shape {
             block::put(&mut self.dictionary.out.buffer, None, &offsets[..len], &frequencies[..len]);
         }
@@ -163,7 +163,7 @@ impl<'a> ListWriter<'a> {
         let wants_extremes = !self.payload.is_long();
         for ((cells, out), extremes) in self.columns.iter_mut().zip(&mut self.extremes) {
             let column = cells.layout.bounds;
-            let bounds = if cells.layout.list.is_some() {
+            let bounds = if cells.layout.list().is_some() {
                 bounds_of_lists(cells, self.block_rows.rows())
             } else {
                 let fields = self.block_rows.fields(cells);
@@ -182,8 +182,9 @@ impl<'a> ListWriter<'a> {
         *left -= len;
     }
 
-    fn put_long(&mut self, len: usize, has_extremes: bool) {
-        let map = if map::is_kept(len, self.rows.seqs()) { self.map(len) } else { Vec::new() };
+    fn put_long(&mut self, len: usize, payload: Contents) {
+        let has_extremes = extremes::are_kept(len) && !payload.is_long;
+        let map = if map::has_place(len, self.rows.seqs()) { self.map(len, payload) } else { Vec::new() };
         let bounds: usize = self.columns.iter().map(|(_, bounds)| bounds.len()).sum();
         let extremes = || self.extremes.iter().flatten().filter(|_| has_extremes);
         let extremes_bytes: usize = extremes().map(ExtremesWriter::bytes).sum();
@@ -200,8 +201,13 @@ impl<'a> ListWriter<'a> {
     }
 
     /// Few lists turn out to need a map, so it is made from the finished blocks.
-    fn map(&mut self, len: usize) -> Vec<u8> {
-        let mut map = MapWriter::new(self.rows.seqs(), self.highest_frequencies.iter().any(|&highest| highest > 1));
+    fn map(&mut self, len: usize, payload: Contents) -> Vec<u8> {
+        let has_frequencies = self.highest_frequencies.iter().any(|&highest| highest > 1);
+        let is_of_a_word = has_frequencies || payload.has_signatures;
+        if !is_of_a_word && !map::is_kept_for_keyword(len, self.rows.seqs()) {
+            return vec![map::LEFT_OUT];
+        }
+        let mut map = MapWriter::new(self.rows.seqs(), has_frequencies);
         let (end, mut decoded) = (self.blocks.len(), [0; BLOCK]);
         self.blocks.extend([0; OVERREAD]);
         for (place, &start) in self.starts.iter().enumerate() {

@@ -4,7 +4,8 @@
 //! map = (bits for an offset):u8 code*          packed lowest bit first
 //! ```
 //!
-//! A code is the frequency, or 0. It has one bit if that is enough, and otherwise two.
+//! A code is the frequency, or 0. It has one bit if that is enough, and otherwise two. A map of no bits is one
+//! that was left out.
 
 use super::SPAN;
 use super::lines::Lines;
@@ -14,12 +15,21 @@ use std::ops::Range;
 
 /// This code stands for itself or any higher frequency.
 pub const SATURATED: u32 = 3;
-/// A term has a map if it is at one of so many offsets.
-const DENSITY: u64 = 64;
+/// A word has a map if it is at one of so many offsets.
+const WORD_DENSITY: u64 = 64;
+/// Keywords are dozens to a document, and few of the common ones are ever probed.
+const KEYWORD_DENSITY: u64 = 32;
+/// All that there is of a map that was left out.
+pub const LEFT_OUT: u8 = 0;
 
-/// Whether a list of so many postings has a map, in a segment of these seqs.
-pub fn is_kept(len: usize, seqs: Range<Seq>) -> bool {
-    len > BLOCK && SPAN.min(len as u64 * DENSITY) >= seqs.end - seqs.start
+/// Whether a list of so many postings has a place for a map, in a segment of these seqs.
+pub fn has_place(len: usize, seqs: Range<Seq>) -> bool {
+    len > BLOCK && SPAN.min(len as u64 * WORD_DENSITY) >= seqs.end - seqs.start
+}
+
+/// Whether such a list gets one even if it is a keyword's.
+pub fn is_kept_for_keyword(len: usize, seqs: Range<Seq>) -> bool {
+    len as u64 * KEYWORD_DENSITY >= seqs.end - seqs.start
 }
 
 /// Reports the code of each seq to its place in `out`, from the map that starts `at` a position. The seqs are within the

@@ -19,6 +19,7 @@ mod list_writer;
 mod live_bitmap;
 mod live_postings;
 mod map;
+mod outliers;
 mod payload;
 mod ranks;
 mod rewinds;

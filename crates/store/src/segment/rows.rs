@@ -1,14 +1,15 @@
 //! A segment's rows.
 //!
 //! ```text
-//! body = blob* ranks (keyword* keyword-positions | list-values)* record*
+//! body = blob* ranks (keyword* keyword-positions | list-values)* record* outliers*
 //! ```
 //!
 //! A search reads several columns of rows that are far apart, so a row's columns lie side by side in a fixed-size
 //! *record*, and cost one cache miss together. Each column has a [`Field`] in it, of as few bits as will do:
 //!
 //! - Usually it holds the value's distance from the column's minimum, over the greatest divisor of all such distances
-//!   (dates are often whole seconds). If some rows have no value, they hold 0, and the others one more.
+//!   (dates are often whole seconds). If some rows have no value, they hold 0, and the others one more. The few highest may be
+//!   kept apart, as [`outliers`](super::outliers).
 //! - If some row has several values, it holds the place of the row's first in an array of plain distances. The next
 //!   record tells where they end, so there is one record more than there are rows. Blobs are found in the same way.
 
@@ -16,6 +17,7 @@ use super::blobs::{self, Codebook};
 use super::codes::Encoding;
 use super::file::{self, Array, Opened};
 use super::lines::{Lines, Window};
+use super::outliers::Outliers;
 use super::{SPAN, SourceColumn, ranks::Ranks};
 use crate::RowId;
 use crate::codec::{bisect, width_of};
@@ -52,14 +54,14 @@ pub struct Field {
     pub width: usize,
     /// How many bits of the first byte come before them.
     pub shift: u32,
-    mask: u64,
+    pub mask: u64,
 }
 
 impl Field {
-    /// Adds a field to a record that has so many bits so far.
-    pub fn append(record_bits: &mut usize, highest: u64) -> Field {
-        let Some(mask) = u64::MAX.checked_shr(highest.leading_zeros()) else { return Field::default() };
-        let bits = mask.count_ones() as usize;
+    /// Adds a field of some bits to a record that has so many so far.
+    pub fn append(record_bits: &mut usize, bits: u32) -> Field {
+        let Some(mask) = u64::MAX.checked_shr(u64::BITS - bits) else { return Field::default() };
+        let bits = bits as usize;
         if *record_bits % 8 + bits > u64::BITS as usize {
             *record_bits = record_bits.next_multiple_of(8);
         }
@@ -84,8 +86,7 @@ pub struct Layout {
     pub field: Field,
     /// What the distances in the records are multiples of.
     pub divisor: u64,
-    /// The values, if they are not in the records.
-    pub list: Option<Array>,
+    pub overflow: Overflow,
     /// Where each keyword starts, in order, and where the last one ends.
     pub keywords: Array,
     /// Whether long lists of postings have this column's bounds for each block.
@@ -94,7 +95,21 @@ pub struct Layout {
     pub encoding: Option<Encoding>,
 }
 
+/// What a column keeps outside the records.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Overflow {
+    Nothing,
+    /// All of its values.
+    List(Array),
+    Outliers(Outliers),
+}
+
 impl Layout {
+    #[inline(always)]
+    pub fn list(&self) -> Option<&Array> {
+        if let Overflow::List(list) = &self.overflow { Some(list) } else { None }
+    }
+
     /// The value that a field stands for, in a column that has no `list`.
     #[inline(always)]
     pub fn value(&self, field: u64) -> Option<i64> {
@@ -134,7 +149,8 @@ impl Rows {
         let bounded = (0..footer.columns.len()).filter(|&place| footer.columns[place].bounded).collect();
         let coded = (0..footer.columns.len()).filter(|&place| footer.columns[place].encoding.is_some()).collect();
         let code_bytes = footer.columns.iter().flat_map(|layout| &layout.encoding).map(Encoding::width).sum();
-        let marks = footer.columns.iter().find(|it| it.key == ColumnKey::Numbers(ColumnId::MARKS) && it.list.is_none());
+        let marks =
+            footer.columns.iter().find(|it| it.key == ColumnKey::Numbers(ColumnId::MARKS) && it.list().is_none());
         let mark_bits = marks.map_or(0, |marks| (i64::BITS - marks.bounds.max.leading_zeros()) as usize);
         let keys = footer.columns.iter().map(|layout| layout.key).collect();
         Ok(Rows { file, checksum, footer, keys, bounded, coded, code_bytes, mark_bits })
@@ -342,13 +358,22 @@ impl<'a> Cells<'a> {
     /// A row's value, in a column that has no `list`.
     #[inline(always)]
     pub fn single(&self, window: &mut Window<'_>, row: RowId) -> Option<i64> {
-        self.layout.value(self.field(window, row))
+        self.layout.value(self.whole_field(row, self.field(window, row)))
+    }
+
+    /// A row's field, given what its record has in that place.
+    #[inline(always)]
+    pub fn whole_field(&self, row: RowId, recorded: u64) -> u64 {
+        match &self.layout.overflow {
+            Overflow::Outliers(outliers) if recorded == self.layout.field.mask => outliers.field(self.file, row),
+            _ => recorded,
+        }
     }
 
     /// Visits a row's values, and tells whether it has any.
     #[inline(always)]
     pub fn each_value(&self, window: &mut Window<'_>, row: RowId, mut each: impl FnMut(i64)) -> bool {
-        let Some(list) = &self.layout.list else { return self.single(window, row).map(each).is_some() };
+        let Some(list) = self.layout.list() else { return self.single(window, row).map(each).is_some() };
         let places = self.field(window, row) as usize..self.field(window, row + 1) as usize;
         for place in places.clone() {
             each(self.layout.bounds.min.wrapping_add_unsigned(list.get_near(window, place)));

@@ -3,8 +3,9 @@
 use super::blobs::{BlobWriter, Codebook};
 use super::codes::Encoding;
 use super::file::{Array, Output};
+use super::outliers::{OutliersWriter, Widths, choose_widths};
 use super::ranks::Ranks;
-use super::rows::{Field, Footer, Layout};
+use super::rows::{Field, Footer, Layout, Overflow};
 use super::{Input, Source, SourceColumn};
 use crate::RowId;
 use crate::codec::put_fixed;
@@ -40,8 +41,7 @@ pub fn write<S: Source>(
     let sample = if has_blobs { sample_blobs(inputs, rows) } else { Vec::new() };
     let mut blobs = BlobWriter::for_blobs(rows, &sample, usual_codebook);
     let blob_ends = if has_blobs { write_blobs(&mut out, inputs, &mut blobs)? } else { Vec::new() };
-    let mut record_bits = 0;
-    let blob_field = Field::append(&mut record_bits, (out.position() - blobs_start) as u64);
+    let mut widths = vec![Widths::fixed((out.position() - blobs_start) as u64)];
 
     let offsets = kept_seqs(inputs).map(|seq| seq - start);
     let ranks = Ranks::write(&mut out, offsets, rows, end - start)?;
@@ -50,7 +50,17 @@ pub fn write<S: Source>(
     let keys = inputs.iter().flat_map(|input| input.source.column_keys());
     for key in keys.filter(|key| !matches!(key, ColumnKey::Signatures(_))).collect::<BTreeSet<_>>() {
         let sources = inputs.iter().map(|input| input.source.source_column(key)).collect();
-        columns.extend(ColumnWriter::begin(&mut out, inputs, key, sources, &mut record_bits)?);
+        columns.extend(ColumnWriter::begin(&mut out, inputs, key, sources)?);
+    }
+    let sampled = inputs.iter().map(|input| input.kept().step_by(rows as usize / SAMPLED_VALUES + 1).collect());
+    let sampled: Vec<Vec<RowId>> = sampled.collect();
+    widths.extend(columns.iter().map(|column| column.widths(&sampled)));
+    let bits = choose_widths(&widths);
+    let mut record_bits = 0;
+    let blob_field = Field::append(&mut record_bits, bits[0]);
+    for ((column, &bits), widths) in columns.iter_mut().zip(&bits[1..]).zip(&widths[1..]) {
+        column.layout.field = Field::append(&mut record_bits, bits);
+        column.outliers = (bits < widths.full).then(OutliersWriter::default);
     }
     let record_bytes = record_bits.div_ceil(8);
     let worth_bounding = |Layout { key, bounds, .. }: &Layout| {
@@ -59,20 +69,27 @@ pub fn write<S: Source>(
     };
     let bounded = columns.iter_mut().filter(|column| worth_bounding(&column.layout));
     bounded.take(MOST_BOUNDED_COLUMNS).for_each(|column| column.layout.bounded = true);
-    choose_encodings(&mut columns, inputs, rows);
+    choose_encodings(&mut columns, &sampled);
 
     let records_start = out.position();
     let mut blob_starts = [0].into_iter().chain(blob_ends);
+    let mut first_row = 0;
     for run in runs(inputs).map(Some).chain([None]) {
         let run = run.as_ref().map(|(input, rows)| (*input, &rows[..]));
         let len = run.map_or(1, |(_, rows)| rows.len());
         let mut records = Records::append(&mut out.buffer, len, record_bytes);
         blob_starts.by_ref().take(len).enumerate().for_each(|(place, start)| records.set(place, blob_field, start));
         for column in columns.iter_mut().filter(|column| column.layout.field.width > 0) {
-            column.fill(run, &mut records);
+            column.fill(run, first_row, &mut records);
         }
+        first_row += len as RowId;
         drop(records);
         out.drain()?;
+    }
+    for column in &mut columns {
+        if let Some(outliers) = column.outliers.take() {
+            column.layout.overflow = Overflow::Outliers(outliers.finish(&mut out)?);
+        }
     }
 
     out.finish(&Footer {
@@ -89,26 +106,18 @@ pub fn write<S: Source>(
 }
 
 /// Gives the first few columns that searches could test by codes an encoding.
-fn choose_encodings<S: Source, C: SourceColumn>(columns: &mut [ColumnWriter<C>], inputs: &[Input<'_, S>], rows: u32) {
+fn choose_encodings<C: SourceColumn>(columns: &mut [ColumnWriter<C>], sampled: &[Vec<RowId>]) {
     let mut numbers_left = MAX_CODED_NUMBERS;
     let mut keywords_left = MAX_CODED_KEYWORDS;
-    for column in columns.iter_mut().filter(|column| column.layout.list.is_none()) {
+    for column in columns.iter_mut().filter(|column| column.layout.list().is_none()) {
         let Layout { key, bounds, bounded, .. } = column.layout;
         let left = match key {
             ColumnKey::Numbers(_) if bounded => &mut numbers_left,
             ColumnKey::Keywords(_) => &mut keywords_left,
             _ => continue,
         };
-        let sample = || {
-            let mut values = Vec::new();
-            for (input, own) in inputs.iter().enumerate() {
-                let sampled: Vec<RowId> = own.kept().step_by(rows as usize / SAMPLED_VALUES + 1).collect();
-                column.each_value(input, &sampled, |_, value| values.push(value));
-            }
-            values
-        };
         if *left > 0 {
-            column.layout.encoding = Encoding::choose(key, bounds, sample);
+            column.layout.encoding = Encoding::choose(key, bounds, || column.sample(sampled));
             *left -= usize::from(column.layout.encoding.is_some());
         }
     }
@@ -209,30 +218,32 @@ struct ColumnWriter<C> {
     sources: Vec<Option<C>>,
     /// For keywords, each input's ordinals as they will be.
     ordinals: Vec<Vec<u32>>,
+    /// What its highest field will be.
+    highest: u64,
+    outliers: Option<OutliersWriter>,
     /// How many values of the list belong to the rows whose fields have been written.
     listed: u64,
 }
 
 impl<C: SourceColumn> ColumnWriter<C> {
-    /// Chooses the layout, and writes all that goes outside the records. There is no column if no row has a value.
+    /// Chooses the layout but for its field, and writes all that comes before the records. There is no column if no row has a value.
     fn begin<S: Source>(
         out: &mut Output<'_>,
         inputs: &[Input<'_, S>],
         key: ColumnKey,
         sources: Vec<Option<C>>,
-        record_bits: &mut usize,
     ) -> io::Result<Option<ColumnWriter<C>>> {
         let layout = Layout {
             key,
             bounds: Bounds::EMPTY,
             field: Field::default(),
             divisor: 1,
-            list: None,
+            overflow: Overflow::Nothing,
             keywords: Array::default(),
             bounded: false,
             encoding: None,
         };
-        let mut column = ColumnWriter { layout, sources, ordinals: Vec::new(), listed: 0 };
+        let mut column = ColumnWriter { layout, sources, ordinals: Vec::new(), highest: 0, outliers: None, listed: 0 };
         if let ColumnKey::Keywords(_) = key {
             column.layout.keywords = column.write_keywords(out, inputs)?;
         }
@@ -260,7 +271,7 @@ impl<C: SourceColumn> ColumnWriter<C> {
         match (bounds.max.abs_diff(bounds.min) / divisor).checked_add(bounds.missing.into()) {
             Some(highest) if !is_multi_valued => {
                 column.layout.divisor = divisor;
-                column.layout.field = Field::append(record_bits, highest);
+                column.highest = highest;
             }
             _ => {
                 let list = Array { start: out.position(), len: total, width: column.layout.value_width() };
@@ -269,11 +280,29 @@ impl<C: SourceColumn> ColumnWriter<C> {
                     column.each_value(input, &rows, put);
                     out.drain()?;
                 }
-                column.layout.list = Some(list);
-                column.layout.field = Field::append(record_bits, total as u64);
+                column.layout.overflow = Overflow::List(list);
+                column.highest = total as u64;
             }
         }
         Ok(Some(column))
+    }
+
+    /// The values of some rows of each input.
+    fn sample(&self, sampled: &[Vec<RowId>]) -> Vec<i64> {
+        let mut values = Vec::new();
+        sampled
+            .iter()
+            .enumerate()
+            .for_each(|(input, rows)| self.each_value(input, rows, |_, value| values.push(value)));
+        values
+    }
+
+    fn widths(&self, sampled: &[Vec<RowId>]) -> Widths {
+        if self.layout.list().is_some() {
+            return Widths::fixed(self.highest);
+        }
+        let fields = Vec::from_iter(self.sample(sampled).into_iter().map(|value| self.layout.field_from(value)));
+        Widths::of_sample(self.highest, &fields, sampled.iter().map(Vec::len).sum())
     }
 
     /// Writes the keywords that are still in use, in order, and numbers them.
@@ -318,15 +347,23 @@ impl<C: SourceColumn> ColumnWriter<C> {
     }
 
     /// Sets its field in the next records, which are those of some of an input's rows or the one after them all.
-    fn fill(&mut self, run: Option<(usize, &[RowId])>, records: &mut Records<'_>) {
-        let Layout { bounds: Bounds { min, missing, .. }, field, divisor, list, .. } = self.layout;
+    fn fill(&mut self, run: Option<(usize, &[RowId])>, first_row: RowId, records: &mut Records<'_>) {
+        let Layout { bounds: Bounds { min, missing, .. }, field, divisor, .. } = self.layout;
         match run {
             None => records.set(0, field, self.listed),
-            Some((input, rows)) if list.is_none() => self.each_value(input, rows, |place, value| {
-                let distance = value.abs_diff(min);
-                let quotient = if divisor > 1 { distance / divisor } else { distance };
-                records.set(place, field, quotient.wrapping_add(missing.into()));
-            }),
+            Some((input, rows)) if self.layout.list().is_none() => {
+                let mut outliers = self.outliers.take();
+                self.each_value(input, rows, |place, value| {
+                    let distance = value.abs_diff(min);
+                    let quotient = if divisor > 1 { distance / divisor } else { distance };
+                    let whole = quotient.wrapping_add(missing.into());
+                    if let Some(outliers) = outliers.as_mut().filter(|_| whole >= field.mask) {
+                        outliers.add(first_row + place as RowId, whole);
+                    }
+                    records.set(place, field, whole.min(field.mask));
+                });
+                self.outliers = outliers;
+            }
             Some((input, rows)) => {
                 let mut counts = vec![0; rows.len()];
                 self.each_value(input, rows, |place, _| counts[place] += 1);

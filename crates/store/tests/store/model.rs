@@ -196,7 +196,8 @@ fn random_row(rng: &mut Rng, seq: Seq, bare: bool) -> Row {
         let optional = Vec::from_iter(rng.bool().then(|| rng.i64(-300..0)));
         let several = BTreeSet::from_iter((0..rng.u8(..4)).map(|_| rng.i64(..) >> 20)).into_iter().collect();
         let extreme = Vec::from_iter([None, Some(i64::MIN), Some(i64::MAX)][rng.usize(..3)]);
-        row.numbers = vec![vec![rng.i64(0..256)], vec![seq as i64], optional, several, extreme, vec![42]];
+        let with_outliers = rng.i64(0..256) << if rng.u8(..64) == 0 { 20 } else { 0 };
+        row.numbers = vec![vec![with_outliers], vec![seq as i64], optional, several, extreme, vec![42]];
         row.keywords = [1, rng.u8(..4)].map(|count| (0..count).map(|_| random_term(rng)).collect()).into();
         row.blob = (0..rng.usize(..30)).flat_map(|_| random_term(rng)).collect();
     }
