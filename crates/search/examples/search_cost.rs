@@ -8,7 +8,7 @@
 //! A directory that was loaded by an earlier run is used as it is. `SLOWEST` may ask for the plans of so many of the
 //! dearest searches, and `CLASS` for only the searches whose class has that text in its name.
 //! With `EDITS`, so many listings are edited for each search. At the peak a replica sees 7, since it has all of the edits
-//! and a third of the searches.
+//! and a third of the searches. `BYTES` asks where the bytes of the files go.
 //!
 //! Each cell is the mean, the p99 and the p99.9. The messages *in a row* include two for the watermark and two for fetching
 //! the page. The other figures leave those out. The CPU is that of searching and encoding, on the gateway and the groups.
@@ -23,7 +23,7 @@ use epochal_model::{
 use epochal_platform::Host;
 use epochal_search::{Answer, Estimates, FilterCache, Groups, Peers, Plan, Step, answer, search};
 use epochal_source::{Analysis, parse_mapping};
-use epochal_store::{Options, Snapshot, Store};
+use epochal_store::{Footprint, Options, Snapshot, Store};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -91,6 +91,9 @@ async fn main() -> Result<()> {
         bytes / listings,
         index.splits.len()
     );
+    if std::env::var_os("BYTES").is_some() {
+        report_bytes(&index, &stores, listings)?;
+    }
 
     // Some postings are in memtables, and searches read a little behind the last epoch.
     let step = (listings / MAX_UNFLUSHED_EDITS).max(10).next_multiple_of(5) as usize;
@@ -113,6 +116,16 @@ async fn main() -> Result<()> {
     };
     let paused = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
     std::thread::scope(|scope| scope.spawn(move || paused.block_on(measure_all)).join().expect("it does not panic"))
+}
+
+fn report_bytes(index: &Index, stores: &[Store], listings: u64) -> Result<()> {
+    let mut footprint = Footprint::default();
+    stores.iter().try_for_each(|store| store.measure(&mut footprint))?;
+    for ((field, purpose), bytes) in footprint.0.into_iter().filter(|&(_, bytes)| bytes > 0) {
+        let field = field.map_or("", |field| &index.schema.fields[usize::from(field.0)].name);
+        println!("{:8.1} {field} {purpose}", bytes as f64 / listings as f64);
+    }
+    Ok(())
 }
 
 /// Of one search.

@@ -78,7 +78,7 @@ pub use read::{
     Interval, Keywords, Liveness, Numbering, Numbers, Part, Postings, Renumbering, Row, Snapshot, Superblock,
 };
 pub use read::{OutOfTime, read_within};
-pub use segment::check_file;
+pub use segment::{Footprint, check_file};
 pub use store::{Options, Store, Unreadable};
 
 /// A row's place in its [`Part`]. It ascends with the row's seq.

@@ -1,8 +1,8 @@
 //! What a store takes up, for operators. It is worked out when asked for, so nothing is counted along the way.
 
-use crate::Store;
 use crate::checkpoint::Settled;
 use crate::maintain::Candidate;
+use crate::{Damage, Footprint, Store};
 use epochal_model::{IndexId, TableUsage, Usage};
 
 impl Store {
@@ -24,6 +24,12 @@ impl Store {
             memtable_bytes: memtables.map(|memtable| memtable.read().bytes() as u64).sum(),
             flush_queue,
         }
+    }
+
+    /// Adds the bytes of its segments to a footprint.
+    pub fn measure(&self, footprint: &mut Footprint) -> Result<(), Damage> {
+        let checkpoint = self.0.state.read().checkpoint.clone();
+        self.read(|| checkpoint.tables.values().flatten().for_each(|settled| footprint.add(&settled.segment)))
     }
 }
 

@@ -48,7 +48,7 @@ impl<'a> Numbers<'a> {
         let low = min.max(*range.start());
         let high = max.min(*range.end());
         match self.0 {
-            Of::Segment(Cells { layout, .. }) if low <= high && layout.list.is_none() => {
+            Of::Segment(Cells { layout, .. }) if low <= high && layout.list().is_none() => {
                 let step = layout.divisor.max(1);
                 let first = min.wrapping_add_unsigned(low.abs_diff(min).next_multiple_of(step));
                 first..=min.wrapping_add_unsigned(high.abs_diff(min) / step * step)

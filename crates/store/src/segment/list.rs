@@ -196,6 +196,20 @@ impl<'a> List<'a> {
         None
     }
 
+    /// Its bytes, by what they are for.
+    pub fn footprint(&self) -> [(&'static str, usize); 5] {
+        let blocks_start = self.block_range(0).start;
+        let map_start = self.map().unwrap_or(blocks_start);
+        let extremes_start = if self.len > BLOCK { self.extremes_start() } else { self.start };
+        [
+            ("payloads", self.start - self.payload_start),
+            ("skips and bounds", extremes_start - self.start),
+            ("extremes", map_start - extremes_start),
+            ("maps", blocks_start - map_start),
+            ("postings", self.end - blocks_start),
+        ]
+    }
+
     fn columns_with_extremes(&self) -> impl Iterator<Item = (Cells<'a>, usize)> {
         let has_extremes = extremes::are_kept(self.len) && !self.payload.is_long;
         extremes::columns(self.rows).take_while(move |_| has_extremes)

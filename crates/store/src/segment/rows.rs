@@ -327,6 +327,14 @@ impl Rows {
         start(row as usize)..start(row as usize + 1)
     }
 
+    /// The bytes of its contents, by what they are for.
+    pub fn footprint(&self) -> [(&'static str, usize); 3] {
+        let records = self.len() as usize * self.footer.record_bytes;
+        let blobs = self.blob_range(self.len().saturating_sub(1), |at, width| self.file.number(at, width));
+        let blobs = if self.has_blobs() { blobs.end - self.footer.blobs_start } else { 0 };
+        [("records", records), ("blobs", blobs), ("ranks, keywords and outliers", self.file.len() - records - blobs)]
+    }
+
     #[inline]
     fn offset(&self, seq: Seq) -> Option<u64> {
         self.footer.seqs.contains(&seq).then(|| seq - self.footer.seqs.start)
