@@ -267,11 +267,18 @@ fn with_no_room_for_two_stores_the_old_one_goes_first() {
         let mut room = 256;
         let mut tight = cluster.impose(&[C], &[DiskRoom(room)]);
         cluster.lift(down);
-        let store_goes = until("the old store goes", || !files(simulation, C, "store").contains("manifest"));
+        // Files that the lender has too are spared, and the manifest may be one of them.
+        let is_gone = || !files(simulation, C, "store").iter().any(|name| name.ends_with(".rows"));
+        let store_goes = until("the old store goes", is_gone);
         let mut store_goes = std::pin::pin!(store_goes);
-        while tokio::time::timeout(2 * SECOND, &mut store_goes).await.is_err() {
+        let mut next_raise = Instant::now() + 2 * SECOND;
+        // The limit is set anew all the time, or what the node's other files free could make room for both stores.
+        while tokio::time::timeout(Duration::from_millis(5), &mut store_goes).await.is_err() {
             cluster.lift(tight);
-            room += room / 2;
+            if Instant::now() >= next_raise {
+                next_raise += 2 * SECOND;
+                room += room / 2;
+            }
             tight = cluster.impose(&[C], &[DiskRoom(room)]);
         }
         assert_eq!(count(simulation, CheckpointCopied), 0);
