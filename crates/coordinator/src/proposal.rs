@@ -4,9 +4,10 @@ use crate::{Pin, Roster, Target};
 use epochal_compat::{ClusterVersion, Supported};
 use epochal_model::{
     Alias, AliasChange, Epoch, EpochHead, Error, Grouping, IdempotencyKey, Index, IndexId, LogTime, MappingChange,
-    Member, NodeId, PartitionId, Partitioning, ReplicaSet, Schema, Seq, Sharding, Size, Term,
+    Member, NodeId, PartitionId, Partitioning, ReplicaSet, Schema, Seq, Sharding, Size, Term, WordHash,
 };
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::{ops::Range, sync::Arc, time::Duration};
 
 /// How far ahead a proposal's deadline is set. Staged slices and past decisions are kept for this long.
@@ -52,6 +53,8 @@ pub enum Intent {
     PlaceTerm(IndexId, Term, Vec<u32>),
     /// Give a term that searches often filter on a mark, likewise.
     MarkFilter(IndexId, Term),
+    /// Have just these words set more bits of a signature, likewise.
+    SetCommonWords(IndexId, BTreeSet<WordHash>),
     /// Forget a term's old placements. The sender has seen an epoch at which no version below this seq had the term.
     SettleTerm(IndexId, Term, Seq),
     /// Add empty groups, and soon write every index to them as well.

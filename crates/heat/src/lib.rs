@@ -8,6 +8,7 @@
 //! Nothing here can make an answer wrong, and nothing does I/O. The gateway takes the samples and acts on the advice.
 
 mod advice;
+mod common_words;
 mod filters;
 mod sample;
 #[cfg(test)]
@@ -17,6 +18,9 @@ pub use advice::Advice;
 pub use sample::{Counter, Sample};
 
 use advice::{FEWEST_SEARCHES, FEWEST_WRITES};
+use common_words::WordCounts;
+use epochal_model::{Index, WordHash};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// What is known of the traffic of one index.
@@ -27,6 +31,7 @@ use std::time::Duration;
 pub struct Heat {
     writes: Sample,
     searches: Sample,
+    words: WordCounts,
     period: Period,
     /// Whether there are no writes to speak of. Their sample then still tells which words are common.
     is_unwritten: bool,
@@ -54,11 +59,17 @@ const FULL_WRITES: u64 = 16_000;
 const FULL_SEARCHES: u64 = 400_000;
 /// In a larger index, a forecast is too weak a reason to reissue the documents of a common term.
 const MAX_SMALL_VERSIONS: u64 = 4_000_000;
+/// In a smaller one, no list is long enough for its false positives to matter.
+const MIN_WEIGHTED_VERSIONS: u64 = 50_000;
 
 impl Heat {
     /// Takes in the terms of some versions that were written lately, and how many the index has had in all.
-    pub fn add_writes(&mut self, sample: Sample, versions: u64) {
+    pub fn add_writes(&mut self, mut sample: Sample, versions: u64) {
         self.versions = self.versions.max(versions);
+        let signed = std::mem::take(&mut sample.signed);
+        if self.versions >= MIN_WEIGHTED_VERSIONS {
+            self.words.add(signed);
+        }
         self.first_versions.get_or_insert(versions);
         self.sampled += sample.events;
         self.period.writes += sample.events;
@@ -68,6 +79,11 @@ impl Heat {
             self.writes = Sample::default();
         }
         self.writes.absorb(sample, FULL_WRITES);
+    }
+
+    /// The words that should set more bits of a signature, unless those that do will serve.
+    pub fn common_words(&self, index: &Index) -> Option<BTreeSet<WordHash>> {
+        self.words.advise(index)
     }
 
     /// Takes in the work of some searches.

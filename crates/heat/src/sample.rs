@@ -2,7 +2,8 @@
 //!
 //! It takes no account of splits, so a sample stays true when placements change.
 
-use epochal_model::{FieldKind, GroupId, Index, Term};
+use crate::common_words::SignedWords;
+use epochal_model::{FieldId, FieldKind, GroupId, Index, Signature, SignedWord, Term};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -32,6 +33,7 @@ pub struct Sample {
     pub(crate) terms: BTreeMap<Term, u64>,
     /// How many steps each group has kept waiting.
     pub(crate) delays: BTreeMap<GroupId, u64>,
+    pub(crate) signed: SignedWords,
 }
 
 /// Makes a [`Sample`], in bounded memory.
@@ -42,12 +44,35 @@ pub struct Counter {
     words: u64,
     terms: HashMap<Term, u64>,
     delays: BTreeMap<GroupId, u64>,
+    signed: SignedWords,
 }
 
 impl Counter {
     /// Counts a version written or a list read.
     pub fn event(&mut self) {
         self.events += 1;
+    }
+
+    /// Counts a version written, given the length of each of its fields, and its terms.
+    pub fn version<'a>(
+        &mut self,
+        index: &Index,
+        lengths: impl Iterator<Item = (FieldId, u32)>,
+        terms: impl Iterator<Item = &'a [u8]>,
+    ) {
+        self.event();
+        let is_signed = |&(field, length): &(FieldId, u32)| {
+            index.schema.field(field).kind == FieldKind::Text && length as usize <= Signature::MAX_WORDS
+        };
+        let signed: Vec<FieldId> = lengths.filter(is_signed).map(|(field, _)| field).collect();
+        let mut words = Vec::new();
+        for term in terms {
+            self.add(index, term, 1);
+            if Term::field_of(term).is_some_and(|field| signed.binary_search(&field).is_ok()) {
+                words.push(SignedWord::new(term).hash());
+            }
+        }
+        self.signed.add(words.into_iter());
     }
 
     /// Counts a step that had to wait for a core.
@@ -72,8 +97,8 @@ impl Counter {
 
     /// All that was counted.
     pub fn finish(self) -> Sample {
-        let Counter { events, by_home, words, terms, delays } = self;
-        let mut sample = Sample { events, by_home, words, terms: BTreeMap::new(), delays };
+        let Counter { events, by_home, words, terms, delays, signed } = self;
+        let mut sample = Sample { events, by_home, words, terms: BTreeMap::new(), delays, signed };
         let least = NAMED * sample.mean();
         sample.terms.extend(terms.into_iter().filter(|&(_, count)| count as f64 >= least));
         sample

@@ -1,5 +1,7 @@
 use crate::{Counter, Heat, Sample};
-use epochal_model::{Field, FieldId, FieldKind, GroupId, Grouping, Index, IndexId, Placement, Schema, Term};
+use epochal_model::{
+    Field, FieldId, FieldKind, GroupId, Grouping, Index, IndexId, Placement, Schema, SignedWord, Term, WordHash,
+};
 use std::time::Duration;
 
 const SHARDS: u32 = 64;
@@ -25,6 +27,7 @@ impl Bench {
             regrouping: None,
             schema,
             splits,
+            common_words: Default::default(),
             splits_hot_terms: true,
         };
         Bench { index, heat: Heat::default(), state: 1 }
@@ -309,4 +312,38 @@ fn advice_comes_to_rest_whatever_the_traffic() {
             assert!((0..20).any(|_| bench.follow_advice() == 0), "seed {seed}");
         }
     }
+}
+
+#[test]
+fn words_become_common_once_an_index_is_large_and_change_only_for_a_newcomer_that_matters() {
+    let mut bench = Bench::new();
+    let hash = |word: &str| SignedWord::new(term(word).as_bytes()).hash();
+    let write = |bench: &mut Bench, versions: u64, hot: &[(&str, u64)]| {
+        let mut changes = 0;
+        for _ in 0..40 {
+            let mut sample = Sample::default();
+            for _ in 0..2000 {
+                let mut words = Vec::from_iter((0..6).map(|_| WordHash(bench.random() as u16)));
+                words.extend(
+                    hot.iter().filter(|&&(_, odds)| bench.random().is_multiple_of(odds)).map(|(word, _)| hash(word)),
+                );
+                sample.signed.add(words.into_iter());
+            }
+            bench.heat.add_writes(sample, versions);
+            if let Some(words) = bench.heat.common_words(&bench.index) {
+                std::sync::Arc::make_mut(&mut bench.index.common_words).replace(0, words);
+                changes += 1;
+            }
+        }
+        changes
+    };
+    let is_common = |bench: &Bench, word| bench.index.common_words.words().any(|it| it == hash(word));
+
+    assert_eq!(write(&mut bench, 1000, &[("oak", 10)]), 0);
+    assert_eq!(write(&mut bench, 1_000_000, &[("oak", 10), ("ash", 300), ("yew", 20_000)]), 1);
+    assert!(is_common(&bench, "oak") && is_common(&bench, "ash") && !is_common(&bench, "yew"));
+    assert_eq!(write(&mut bench, 1_000_000, &[("oak", 10), ("elm", 700)]), 0);
+    assert_eq!(write(&mut bench, 1_000_000, &[("tinsel", 20)]), 1);
+    assert!(is_common(&bench, "tinsel") && is_common(&bench, "oak"), "older versions still have the others");
+    assert!(bench.index.common_words.words().count() < 20);
 }

@@ -7,7 +7,9 @@ mod regrouping;
 pub use regrouping::Indexers;
 
 use bytes::Bytes;
-use epochal_model::{ColumnId, FieldId, GroupId, Grouping, Index, Mark, Schema, Seq, Signature, Slot, Split, Term};
+use epochal_model::{
+    ColumnId, FieldId, GroupId, Grouping, Index, Mark, Schema, Seq, Signature, Slot, Split, Term, WordWeights,
+};
 use epochal_source::{Analysis, Covered};
 use epochal_store::ChangeWriter;
 use std::sync::Arc;
@@ -33,6 +35,7 @@ pub struct Indexer {
     totals: Vec<FieldTotals>,
     /// Likewise, the text whose signature each field's postings carry.
     signature_sources: Vec<Option<FieldId>>,
+    weights: WordWeights,
     /// The signatures of the version that is being added, by their texts.
     signatures: Vec<(FieldId, Option<Signature>)>,
     /// The groups and fields that have been given theirs.
@@ -70,7 +73,14 @@ impl Indexer {
     fn for_groups(index: &Index, Grouping { count, .. }: Grouping) -> Indexer {
         // Groups are known here by their places in the grouping.
         let groups = Grouping::founding(count);
-        let placement = Index { name: String::new(), schema: Schema::default(), splits: Vec::new(), groups, ..*index };
+        let placement = Index {
+            name: String::new(),
+            schema: Schema::default(),
+            splits: Vec::new(),
+            common_words: Arc::default(),
+            groups,
+            ..*index
+        };
         let mut splits = vec![Vec::new(); if index.splits.is_empty() { 0 } else { index.shards as usize }];
         index
             .splits
@@ -83,6 +93,7 @@ impl Indexer {
             call: 0,
             totals: vec![FieldTotals::default(); index.schema.fields.len()],
             signature_sources: index.schema.signature_sources().collect(),
+            weights: index.common_words.weights(),
             signatures: Vec::new(),
             signed: Vec::new(),
             distinct_keywords: 0,
@@ -207,7 +218,7 @@ impl Indexer {
         }
         let signature = known.unwrap_or_else(|| {
             let words = analysis.fields_terms().filter(|&(id, ..)| id == text);
-            let signature = Signature::of_text(words.map(|(_, term, frequency)| (term, frequency)));
+            let signature = Signature::of_text(words.map(|(_, term, frequency)| (term, frequency)), &self.weights);
             self.signatures.push((text, signature));
             signature
         });

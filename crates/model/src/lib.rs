@@ -6,6 +6,7 @@
 mod account;
 mod aggregation;
 mod analyzer;
+mod common_words;
 pub mod cost;
 mod epoch;
 mod error;
@@ -30,6 +31,7 @@ mod write;
 pub use account::{Account, Holder, Pool};
 pub use aggregation::{Aggregated, Aggregation, Arithmetic, Stats};
 pub use analyzer::{Analyzers, Reading, Stretch, WordFilter};
+pub use common_words::{CommonWords, MAX_COMMON_WORDS, WordHash, WordWeight, WordWeights};
 pub use epoch::{Epoch, EpochHead, LogTime, Seq};
 pub use error::{Error, ErrorKind};
 pub use grouping::{Grouping, Regrouping};
@@ -48,7 +50,7 @@ pub use query::{
     SourceFilter, TermsAggregation, TermsResult, Total, Value, Weight,
 };
 pub use schema::{ColumnId, Field, FieldId, FieldKind, Index, IndexId, Schema, Sharding, UnknownFields, number};
-pub use signature::Signature;
+pub use signature::{Signature, SignedWord};
 pub use split::{Mark, Placement, Split};
 pub use status::{
     CatchUp, DiskSpace, MoveStatus, NodeState, NodeStatus, Progress, SetProgress, ShardStatus, SplitStatus, Status,

@@ -1,6 +1,6 @@
 //! Indexes and their mappings.
 
-use crate::{Analyzers, Epoch, Extent, GroupId, Grouping, Mark, Regrouping, Seq, Split, Term};
+use crate::{Analyzers, CommonWords, Epoch, Extent, GroupId, Grouping, Mark, Regrouping, Seq, Split, Term};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64;
@@ -26,6 +26,8 @@ pub struct Index {
     pub schema: Schema,
     /// Its hot terms, in order.
     pub splits: Vec<Arc<Split>>,
+    /// Those that set more bits of a signature.
+    pub common_words: Arc<CommonWords>,
     /// Whether the cluster looks for hot terms to split.
     pub splits_hot_terms: bool,
 }

@@ -97,6 +97,7 @@ impl Zone {
             regrouping: None,
             schema,
             splits: Vec::new(),
+            common_words: Default::default(),
             splits_hot_terms: true,
         };
         Ok(Zone { index, head: EpochHead::default(), next_seq: 0, partitions, groups })

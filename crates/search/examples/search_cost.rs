@@ -32,6 +32,7 @@ use referee::{wire, workload::Workload};
 use serde::{Serialize, de::DeserializeOwned};
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
@@ -69,6 +70,7 @@ async fn main() -> Result<()> {
         regrouping: None,
         schema,
         splits: Vec::new(),
+        common_words: Default::default(),
         splits_hot_terms: true,
     };
 
@@ -254,10 +256,12 @@ fn split_hot_terms(market: &Market, index: &mut Index) -> Result<()> {
         let mut counter = Counter::default();
         for document in (0..2000).filter_map(|id| wire::document(market, 2000 * round + id, 0)) {
             analysis.read(&index.schema, document.as_bytes())?;
-            counter.event();
-            analysis.terms().for_each(|(term, _)| counter.add(index, term, 1));
+            counter.version(index, analysis.lengths(), analysis.terms().map(|(term, _)| term));
         }
-        heat.add_writes(counter.finish(), 0);
+        heat.add_writes(counter.finish(), 1_000_000);
+        if let Some(words) = heat.common_words(index).filter(|_| std::env::var_os("WEIGHTED").is_some()) {
+            Arc::make_mut(&mut index.common_words).replace(0, words);
+        }
         // Without a mapping, no term is known to be a word.
         let schema = if std::env::var_os("FORECAST").is_some() { index.schema.clone() } else { Schema::default() };
         for (term, pieces) in heat.advise(&Index { schema, ..index.clone() }) {

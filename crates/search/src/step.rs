@@ -8,7 +8,7 @@ use crate::place::Place;
 use crate::score::{FieldStatistics, Score};
 use epochal_model::{
     Aggregation, Arithmetic, ColumnId, Error, ErrorKind, FieldId, FieldKind, Fuzzy, GroupId, Hit, Mark, Schema, Seq,
-    SortKey, Term, Value,
+    SortKey, Term, Value, WordWeight,
 };
 use serde::{Deserialize, Deserializer, Serialize, de};
 use smallvec::SmallVec;
@@ -227,6 +227,8 @@ pub struct List {
     pub mark: Option<Mark>,
     /// Whether its terms are words of the text whose signatures the driver's postings carry.
     pub is_in_signature: bool,
+    /// If so, and they are few enough to be worth testing for, each one's weight.
+    pub weights: SmallVec<[WordWeight; 1]>,
 }
 
 impl Pass {

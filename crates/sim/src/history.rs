@@ -3,9 +3,10 @@
 use crate::listing::{Request, schema};
 use epochal_gateway::{Gateway, Pin, PinUse, Read, ReadOptions, Reader, Work};
 use epochal_model::{
-    AliasChange, Document, Epoch, Error, Found, Index, IndexId, MappingChange, Search, SourceFilter, Term, Write,
-    WriteOutcome,
+    AliasChange, Document, Epoch, Error, Found, Index, IndexId, MappingChange, Search, SourceFilter, Term, WordHash,
+    Write, WriteOutcome,
 };
+use std::collections::BTreeSet;
 use std::{sync::Arc, time::Duration};
 
 #[derive(Default)]
@@ -47,6 +48,7 @@ pub(crate) enum Question {
     Remap(String, MappingChange),
     ChangeAliases(Vec<AliasChange>),
     PlaceTerm(IndexId, Term, Vec<u32>),
+    SetCommonWords(IndexId, BTreeSet<WordHash>),
     /// Writes to other indexes than the main one, which their client checks by itself.
     WriteAside(Vec<Write>),
 }
@@ -152,6 +154,9 @@ impl Question {
             }
             Question::PlaceTerm(index, term, pieces) => {
                 gateway.place_term(index, term, pieces).await.map(|()| Answer::Done)?
+            }
+            Question::SetCommonWords(index, words) => {
+                gateway.set_common_words(index, words).await.map(|()| Answer::Done)?
             }
             Question::WriteAside(writes) => Answer::Written(gateway.write(writes, None, timeout).await?),
             Question::DeleteIndex(name) => gateway.delete_index(&name, timeout).await.map(|()| Answer::Done)?,

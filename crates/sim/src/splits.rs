@@ -8,7 +8,7 @@ use crate::history::{Lookup, Question};
 use crate::listing::{CATEGORY, MAIN_INDEX, TITLE};
 use crate::workload::Workload;
 use crate::{Client, Simulation};
-use epochal_model::{Epoch, Error, Index, Seq, Term};
+use epochal_model::{Epoch, Error, Index, Seq, SignedWord, Term};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 use tracing::Event;
@@ -57,6 +57,12 @@ pub(crate) async fn keep_placing(simulation: &Simulation, workload: &Workload<'_
             };
             // Whatever comes of it is in the history.
             let _ = client.place(workload.gateway(), index, term, pieces).await;
+        }
+        if dice.within(0..3) == 0 {
+            let words = WORDS.iter().filter(|_| dice.within(0..4) > 0);
+            let words = words.map(|word| SignedWord::new(Term::new(TITLE, word.as_bytes()).as_bytes()).hash());
+            let question = Question::SetCommonWords(index.id, words.collect());
+            let _ = client.ask(workload.gateway(), question).await;
         }
     }
 }

@@ -5,7 +5,7 @@
 //! being placed or settled, so either can wait.
 
 use super::Catalog;
-use epochal_model::{Error, ErrorKind, IndexId, Placement, Split, Term};
+use epochal_model::{Error, ErrorKind, IndexId, MAX_COMMON_WORDS, Placement, Split, Term};
 use std::sync::Arc;
 
 /// Listings need about a tenth of this.
@@ -13,8 +13,18 @@ const MAX_BYTES_IN_AN_INDEX: usize = 16 << 10;
 const MAX_BYTES_IN_ALL_INDEXES: usize = 128 << 10;
 /// Each settlement keeps a copy of its index's splits, until the horizon has passed it and no pin needs it.
 const MAX_FORMER_BYTES: usize = 1 << 20;
+/// Each takes about a byte.
+const MAX_COMMON_WORDS_IN_ALL_INDEXES: usize = 64 << 10;
 
 impl Catalog {
+    /// Refuses to give an index so many common words, if that would pass a limit.
+    pub(crate) fn check_room_for_words(&self, id: IndexId, words: usize) -> Result<(), Error> {
+        let others = self.entries.iter().filter(|entry| entry.index.id != id);
+        let in_others: usize = others.map(|entry| entry.index.common_words.words().count()).sum();
+        check(words, MAX_COMMON_WORDS, "an index's common words")?;
+        check(in_others + words, MAX_COMMON_WORDS_IN_ALL_INDEXES, "the common words of all indexes")
+    }
+
     /// Refuses a placement that would pass a limit, unless it sends the term home, which is how room is made.
     pub(crate) fn check_room_to_place(&self, id: IndexId, term: &Term, placement: &Placement) -> Result<(), Error> {
         let Some(index) = self.current().find(|index| index.id == id) else { return Ok(()) };

@@ -1,7 +1,7 @@
 //! Where an index's postings are, now and at the older epochs that can still be read.
 
 use super::{Catalog, Entry};
-use epochal_model::{Epoch, Error, ErrorKind, Grouping, Index, IndexId, Placement, Seq, Split, Term};
+use epochal_model::{Epoch, Error, ErrorKind, Grouping, Index, IndexId, Placement, Seq, Split, Term, WordHash};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -56,6 +56,18 @@ impl Catalog {
             return Err(ErrorKind::IllegalArgument.because(format!("{term:?} cannot be marked now")));
         }
         Arc::make_mut(index).mark_filter(term, from);
+        Ok(index.clone())
+    }
+
+    /// This needs no former place either, since a word that is no longer common is tested for only the bits that all have.
+    pub(crate) fn set_common_words(
+        &mut self,
+        id: IndexId,
+        words: BTreeSet<WordHash>,
+        from: Seq,
+    ) -> Result<Arc<Index>, Error> {
+        let Entry { index, .. } = self.current_entry(id)?;
+        Arc::make_mut(&mut Arc::make_mut(index).common_words).replace(from, words);
         Ok(index.clone())
     }
 

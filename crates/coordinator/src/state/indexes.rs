@@ -9,6 +9,7 @@ use crate::proposal::Outcome;
 use epochal_compat::ClusterVersion;
 use epochal_model::{
     Alias, AliasChange, Epoch, Error, ErrorKind, Index, IndexId, MappingChange, Placement, Schema, Seq, Sharding, Term,
+    WordHash,
 };
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -48,6 +49,7 @@ impl State {
             regrouping: None,
             schema,
             splits: Vec::new(),
+            common_words: Default::default(),
             splits_hot_terms,
         });
         let mut catalog = Catalog::clone(&self.catalog);
@@ -105,6 +107,19 @@ impl State {
         // It places no piece, but may make a split.
         self.catalog.check_room_to_place(id, term, &Placement { from, pieces: Vec::new() })?;
         let index = self.edit_catalog().mark_filter(id, term, from)?;
+        draft.indexes.entry(id).and_modify(|written| *written = index);
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn set_common_words(
+        &mut self,
+        id: IndexId,
+        words: BTreeSet<WordHash>,
+        draft: &mut Draft,
+    ) -> Result<Outcome, Error> {
+        let from = self.next_seqs.get(&id).copied().unwrap_or(0);
+        self.catalog.check_room_for_words(id, words.len())?;
+        let index = self.edit_catalog().set_common_words(id, words, from)?;
         draft.indexes.entry(id).and_modify(|written| *written = index);
         Ok(Outcome::Done)
     }

@@ -217,6 +217,7 @@ impl State {
             Intent::Remap(target, change) => self.remap(&target, change, draft),
             Intent::ChangeAliases(changes) => self.change_aliases(changes),
             Intent::PlaceTerm(index, term, pieces) => self.place_term(index, &term, pieces, draft),
+            Intent::SetCommonWords(index, words) => self.set_common_words(index, words, draft),
             Intent::MarkFilter(index, term) => self.mark_filter(index, &term, draft),
             Intent::SettleTerm(index, term, below) => self.settle_term(index, &term, below),
             Intent::Regroup { after, count } => self.regroup(after, count),

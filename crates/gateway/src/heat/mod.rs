@@ -17,10 +17,11 @@ pub(crate) use work::{ReadWork, Work};
 use crate::status::ReadHealth;
 use crate::{Gateway, Shared, deadline};
 use epochal_coordinator::Intent;
-use epochal_model::{Error, IndexId, NodeState, Term};
+use epochal_model::{Error, IndexId, NodeState, Term, WordHash};
 use futures::future::join3;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -39,6 +40,11 @@ impl Gateway {
     /// Gives a term a [mark](epochal_model::Mark), from the next epoch on. Its earlier versions follow by and by.
     pub async fn mark_filter(&self, index: IndexId, term: Term) -> Result<(), Error> {
         self.0.decide(Intent::MarkFilter(index, term), deadline(TIMEOUT)).await.map(drop)
+    }
+
+    /// Has just these words set more bits of a signature, from the next epoch on.
+    pub async fn set_common_words(&self, index: IndexId, words: BTreeSet<WordHash>) -> Result<(), Error> {
+        self.0.decide(Intent::SetCommonWords(index, words), deadline(TIMEOUT)).await.map(drop)
     }
 
     /// Marks some terms of a new index, before any document would have to be reissued for that. It only saves searches

@@ -86,7 +86,13 @@ impl Watched {
             let placed = gateway.place_term(index.id, term, pieces).await;
             placed.inspect_err(|error| tracing::info!("a term stays where it is for now: {error}")).err()
         });
-        let (marked, refusals) = join(join_all(Vec::from_iter(markings)), join_all(Vec::from_iter(placements))).await;
+        let (marked, mut refusals) =
+            join(join_all(Vec::from_iter(markings)), join_all(Vec::from_iter(placements))).await;
+        if let Some(words) = self.heat.common_words(index).filter(|_| versions > 0) {
+            tracing::info!("[{}] has {} common words", index.name, words.len());
+            let set = gateway.set_common_words(index.id, words).await;
+            refusals.push(set.inspect_err(|error| tracing::info!("the common words stay as they are: {error}")).err());
+        }
         if refusals.iter().flatten().any(|refusal| refusal.kind == ErrorKind::OverBudget) {
             self.due = Instant::now() + WHILE_FULL;
         }

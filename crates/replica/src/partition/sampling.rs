@@ -22,8 +22,7 @@ pub(crate) fn sample(snapshot: &Snapshot, SampleWrites { index, since, .. }: &Sa
         // A reissue is no sign of heat: counting it would keep a term hot for as long as it was being sent home.
         let Some(source) = written_source(&row, &mut blob) else { continue };
         if analysis.read(&index.schema, source).is_ok() {
-            counter.event();
-            analysis.terms().for_each(|(term, _)| counter.add(index, term, 1));
+            counter.version(index, analysis.lengths(), analysis.terms().map(|(term, _)| term));
         }
         (versions, bytes) = (versions + 1, bytes + source.len());
         if versions == MOST_VERSIONS || bytes >= MOST_BYTES {

@@ -44,6 +44,7 @@ impl Partition {
             regrouping: None,
             schema,
             splits: vec![],
+            common_words: Default::default(),
             splits_hot_terms: true,
         };
         Partition { store, index, head: EpochHead::default(), _directory: directory }

@@ -6,7 +6,7 @@ use crate::condition::{Condition, ListId, Predicate};
 use crate::order::{self, Threshold};
 use crate::score::Bm25;
 use crate::step::{Counted, Goal, List, Pass, ProbedList};
-use epochal_model::{Hit, Index, Search, Seq, Term};
+use epochal_model::{Hit, Index, Search, Seq, SignedWord, Term};
 use std::cmp::Reverse;
 use std::fmt;
 use std::ops::Range;
@@ -19,6 +19,8 @@ const SHORT_LISTS_PER_ROUND: u64 = 32;
 /// A candidate that is probed for costs about as much as scanning so many postings, given that signatures rule out most.
 const POSTINGS_PER_CANDIDATE: u64 = 8;
 
+/// A list of more terms than this passes nearly every signature.
+const MAX_TESTED_TERMS: usize = 8;
 /// How many times as long a list with signatures may be, and still be the cheaper driver.
 const UNSIGNED_HANDICAP: u64 = 4;
 const SCORED_UNSIGNED_HANDICAP: u64 = 16;
@@ -144,6 +146,9 @@ impl<'a> Plan<'a> {
         let signed_text = query.list(driver).signed_text;
         let list = |id: ListId| {
             let list = query.list(id);
+            let is_in_signature = signed_text.is_some() && list.field() == signed_text;
+            let is_tested = is_in_signature && id != driver && list.terms.len() <= MAX_TESTED_TERMS;
+            let weight = |term: &Term| self.index.common_words.weight(SignedWord::new(term.as_bytes()).hash());
             List {
                 probed: ProbedList {
                     id,
@@ -154,7 +159,8 @@ impl<'a> Plan<'a> {
                 place: list.place.clone(),
                 is_disjoint: list.is_disjoint(),
                 mark: list.mark,
-                is_in_signature: signed_text.is_some() && list.field() == signed_text,
+                is_in_signature,
+                weights: list.terms.iter().filter(|_| is_tested).map(weight).collect(),
             }
         };
         let range_postings = self.range_postings(driver, lists.len() > 1, &condition, count_limit);

@@ -7,15 +7,13 @@ use super::candidates::{Frequency, Values};
 use super::filter_cache::CachedList;
 use crate::condition::{Condition, ListId, Predicate};
 use crate::step::{List, Pass};
-use epochal_model::{ColumnId, Mark, Signature};
+use epochal_model::{ColumnId, Mark, Signature, SignedWord, WordWeight};
 use epochal_store::{Interval, Masks, Numbers, Part, Superblock, Verdict};
 use smallvec::SmallVec;
 use std::ops::RangeInclusive;
 
 /// Each takes a few planes for every superblock, and a frequency for every candidate.
 const MAX_TESTED_LISTS: usize = 64;
-/// A list of more terms than this passes nearly every signature.
-const MAX_TESTED_TERMS: usize = 8;
 /// A filter on more values than this is cheaper by the rows.
 const MAX_TESTED_VALUES: usize = 8;
 /// Of the table that counts how many clauses hold.
@@ -30,7 +28,7 @@ pub struct ListTest {
     mark: Option<Mark>,
     cached: Option<CachedList>,
     /// One for each of its terms, if signatures cover them.
-    terms: SmallVec<[Signature; 1]>,
+    terms: SmallVec<[(SignedWord, WordWeight); 1]>,
     /// Set if signatures cover its word, and that is scored.
     pub repeated: Option<Signature>,
 }
@@ -45,12 +43,13 @@ impl ListTest {
     }
 
     fn new(place: usize, list: &List, cached: Option<CachedList>) -> ListTest {
-        let terms = if list.is_in_signature && list.terms.len() <= MAX_TESTED_TERMS { &list.terms[..] } else { &[] };
+        let terms = if list.weights.len() == list.terms.len() { &list.terms[..] } else { &[] };
         let repeated = match terms {
             [word] if list.is_scored => Some(Signature::of_repeated(word.as_bytes())),
             _ => None,
         };
-        let terms: SmallVec<_> = terms.iter().map(|term| Signature::of_term(term.as_bytes())).collect();
+        let terms =
+            terms.iter().map(|term| SignedWord::new(term.as_bytes())).zip(list.weights.iter().copied()).collect();
         ListTest { place, id: list.id, is_scored: list.is_scored, mark: list.mark, cached, terms, repeated }
     }
 
@@ -59,13 +58,23 @@ impl ListTest {
             (Some(mark), _) => Verdict::exactly(superblock.marked(mark, wanted)),
             (None, Some(cached)) => cached.test(superblock, wanted),
             (None, None) if self.terms.is_empty() => Verdict::at_most(wanted),
-            (None, None) if self.terms.len() == 1 => Verdict::at_most(superblock.signed_with(self.terms[0], wanted)),
+            (None, None) if self.terms.len() == 1 => Verdict::at_most(may_have(self.terms[0], superblock, wanted)),
             (None, None) => {
-                let passing = self.terms.iter().map(|&term| superblock.signed_with(term, wanted));
+                let passing = self.terms.iter().map(|&term| may_have(term, superblock, wanted));
                 Verdict::at_most(passing.fold(Masks::NONE, |any, passing| any | passing))
             }
         }
     }
+}
+
+/// The postings whose signatures have all the bits that a word is sure to have set in them.
+fn may_have((word, weight): (SignedWord, WordWeight), superblock: &mut Superblock, wanted: Masks) -> Masks {
+    let mut seqs = superblock.part().seqs();
+    // The superblock's own range takes a read, which few parts repay.
+    if weight.changes_in(&seqs) {
+        seqs = superblock.seqs();
+    }
+    superblock.signed_with(word.signature(weight.bits_in(&seqs)), wanted)
 }
 
 /// What is known of which lists one superblock's postings are in, so that no posting is tested twice.

@@ -199,6 +199,28 @@ fn listings_without_a_price_come_first_from_every_part() {
     });
 }
 
+/// The parts and superblocks come to hold versions from before and after several changes.
+#[test]
+fn searches_are_exact_while_the_common_words_change() {
+    for seed in 0..3 {
+        World::run(seed, async |world| {
+            let mut shop = Shop::new(seed);
+            let mut cluster = Cluster::start(&world, schema(), 4, 240, 1 << 30).await;
+            let words = Vec::from_iter((0..WORDS).map(|number| Term::new(TITLE, format!("w{number}").as_bytes())));
+            for round in 0..12 {
+                let ids = round * 1000..round * 1000 + shop.random.pick(&[100, 1200]);
+                cluster.write(Vec::from_iter(ids.map(|id| (id.to_string(), Some(shop.listing())))), round == 3).await;
+                for _ in 0..10 {
+                    let epoch = shop.random.pick(&cluster.readable_epochs());
+                    let search = Search { count_up_to: u64::MAX, ..shop.search() };
+                    cluster.check(shop.random.limits(), epoch, &search).await;
+                }
+                cluster.set_common_words(words.iter().filter(|_| !shop.one_in(5)));
+            }
+        });
+    }
+}
+
 fn check_shop(seed: u64) {
     World::run(seed, async |world| {
         let mut shop = Shop::new(seed);

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use epochal_indexer::Indexer;
 use epochal_model::{
     Account, Epoch, EpochHead, Error, FieldKind, Found, GroupId, Grouping, Hit, Index, IndexId, LogTime, Placement,
-    Schema, Search, Seq, Term, Value,
+    Schema, Search, Seq, SignedWord, Term, Value,
 };
 use epochal_platform::Task;
 use epochal_platform::sim::World;
@@ -63,6 +63,7 @@ impl Cluster {
             regrouping: None,
             schema,
             splits: Vec::new(),
+            common_words: Default::default(),
             splits_hot_terms: true,
         };
         Cluster {
@@ -125,6 +126,12 @@ impl Cluster {
     /// Gives a term a mark, from the next epoch on.
     pub fn mark(&mut self, term: &Term) {
         self.index.mark_filter(term, self.next_seq);
+    }
+
+    /// Makes just these words common, from the next epoch on.
+    pub fn set_common_words<'a>(&mut self, words: impl Iterator<Item = &'a Term>) {
+        let words = words.map(|term| SignedWord::new(term.as_bytes()).hash()).collect();
+        Arc::make_mut(&mut self.index.common_words).replace(self.next_seq, words);
     }
 
     /// Writes the documents that a term's old placements hold anew, and then forgets those placements.

@@ -77,6 +77,18 @@ impl<'a> Superblock<'a> {
         }
     }
 
+    /// That of its list.
+    pub fn part(&self) -> Part<'a> {
+        self.part
+    }
+
+    /// A range that covers its postings.
+    pub fn seqs(&self) -> Range<Seq> {
+        let blocks = self.blocks();
+        let start = blocks.start.checked_sub(1).map_or(self.part.seqs().start, |before| self.postings.last(before) + 1);
+        start..self.postings.last(blocks.end - 1) + 1
+    }
+
     /// The numbers in the list of its blocks.
     #[inline]
     pub fn blocks(&self) -> Range<usize> {
