@@ -26,4 +26,4 @@ pub use deadline::Deadline;
 pub use dir::{Dir, FileWriter, is_damage};
 pub use host::{Host, Task};
 pub use log::Log;
-pub use long_work::{copying, in_proportion_to, off_the_workers};
+pub use long_work::{copying, cpu_time_of, in_proportion_to, off_the_workers};

@@ -1,5 +1,8 @@
 //! Keeps long work from holding up the workers, which also carry heartbeats and epochs.
 
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Handle, RuntimeFlavor};
 
 /// So many bytes are scanned in about a millisecond.
@@ -23,6 +26,18 @@ pub fn copying<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
 /// simulation, where work takes no time, it is simply done.
 #[cold]
 pub fn off_the_workers<T>(work: impl FnOnce() -> T) -> T {
-    let has_other_threads = Handle::try_current().is_ok_and(|it| it.runtime_flavor() == RuntimeFlavor::MultiThread);
-    if has_other_threads { tokio::task::block_in_place(work) } else { work() }
+    if has_other_threads() { tokio::task::block_in_place(work) } else { work() }
+}
+
+/// Does work, and tells for how long it kept a core busy. Unlike the time that passes, that leaves out what other threads
+/// and processes ran meanwhile. It takes two system calls. In a simulation, work takes no time.
+pub fn cpu_time_of<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+    let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+    let before = used();
+    let output = work();
+    (output, if has_other_threads() { used() - before } else { Duration::ZERO })
+}
+
+fn has_other_threads() -> bool {
+    Handle::try_current().is_ok_and(|it| it.runtime_flavor() == RuntimeFlavor::MultiThread)
 }

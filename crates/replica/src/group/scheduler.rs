@@ -56,8 +56,7 @@ pub(crate) struct Scheduler(Mutex<State>);
 
 struct State {
     workers: usize,
-    /// None are free while any step waits.
-    free_slots: usize,
+    taken_slots: usize,
     /// By [`Class`].
     queues: [BTreeMap<Place, oneshot::Sender<()>>; 2],
     mean_work: [Duration; 2],
@@ -66,6 +65,8 @@ struct State {
     standing_since: Option<Instant>,
     refusing_until: Option<Instant>,
     slow_until: Option<Instant>,
+    /// Until then, some workers are kept free of steps.
+    costly_until: Option<Instant>,
 }
 
 /// When a step is due, before any head start, and a number that breaks ties.
@@ -87,12 +88,13 @@ impl Scheduler {
         Scheduler(Mutex::new(State {
             workers,
             mean_work: Default::default(),
-            free_slots: workers * SLOTS_PER_WORKER,
+            taken_slots: 0,
             queues: Default::default(),
             arrivals: 0,
             standing_since: None,
             refusing_until: None,
             slow_until: None,
+            costly_until: None,
         }))
     }
 
@@ -130,6 +132,13 @@ impl Scheduler {
         }
     }
 
+    /// Is told how much of a core's time a stretch took. A slow one may only have been waiting for a core.
+    pub fn note_cpu_time(&self, time: Duration) {
+        if time > SLOW_STRETCH {
+            self.0.lock().costly_until = Some(Instant::now() + SLOW_SPELL);
+        }
+    }
+
     /// Whether steps have lately gone for long without a pause.
     pub fn are_steps_slow(&self, now: Instant) -> bool {
         self.0.lock().slow_until.is_some_and(|until| now < until)
@@ -139,8 +148,8 @@ impl Scheduler {
     pub async fn acquire(&self, class: Class, due: Instant) -> Slot<'_> {
         let waiter = {
             let mut state = self.0.lock();
-            if state.free_slots > 0 {
-                state.free_slots -= 1;
+            if state.taken_slots < state.slots() {
+                state.taken_slots += 1;
                 return Slot(self);
             }
             self.enqueue(&mut state, class, due)
@@ -182,21 +191,30 @@ impl State {
         (of(Class::Brief) + passes) / self.workers as u32
     }
 
-    /// Gives a slot that has become free to the first in line.
+    /// If every worker had a costly step in hand, each link of the chain that applies an epoch would wait for one.
+    fn slots(&mut self) -> usize {
+        self.costly_until.take_if(|until| *until <= Instant::now());
+        if self.costly_until.is_some() { (self.workers * 2 / 3).max(1) } else { self.workers * SLOTS_PER_WORKER }
+    }
+
+    /// Takes a slot back, and gives those that are free to the first in line.
     fn hand_on(&mut self) {
-        let class = match (self.first_due(Class::Brief), self.first_due(Class::Pass)) {
-            (None, None) => {
-                self.free_slots += 1;
-                self.standing_since = None;
-                return;
-            }
-            (Some(brief), Some(pass)) if pass + HEAD_START < brief => Class::Pass,
-            (Some(_), _) => Class::Brief,
-            (None, Some(_)) => Class::Pass,
-        };
-        self.watch_for_overload(Instant::now());
-        let (_, call) = self.queues[class as usize].pop_first().expect("it has a first");
-        call.send(()).expect("a waiter leaves the queue before it stops listening");
+        self.taken_slots -= 1;
+        while self.taken_slots < self.slots() {
+            let class = match (self.first_due(Class::Brief), self.first_due(Class::Pass)) {
+                (None, None) => {
+                    self.standing_since = None;
+                    return;
+                }
+                (Some(brief), Some(pass)) if pass + HEAD_START < brief => Class::Pass,
+                (Some(_), _) => Class::Brief,
+                (None, Some(_)) => Class::Pass,
+            };
+            self.watch_for_overload(Instant::now());
+            let (_, call) = self.queues[class as usize].pop_first().expect("it has a first");
+            call.send(()).expect("a waiter leaves the queue before it stops listening");
+            self.taken_slots += 1;
+        }
     }
 
     fn watch_for_overload(&mut self, now: Instant) {
@@ -214,7 +232,8 @@ impl<'a> Slot<'a> {
         let scheduler = self.0;
         let waiter = {
             let mut state = scheduler.0.lock();
-            let is_first = state.first_due(Class::Brief).is_none()
+            let is_first = state.taken_slots <= state.slots()
+                && state.first_due(Class::Brief).is_none()
                 && state.first_due(Class::Pass).is_none_or(|first| due <= first);
             (!is_first).then(|| scheduler.enqueue(&mut state, Class::Pass, due))
         };

@@ -10,7 +10,7 @@ use crate::replica::Replica;
 use crate::routes::{Hedge, Routes};
 use crate::timing::{Phase, Timing};
 use epochal_model::{Account, Error, ErrorKind, GroupId, IndexId, Pool, ReplicaSet};
-use epochal_platform::{Deadline, off_the_workers};
+use epochal_platform::{Deadline, cpu_time_of, off_the_workers};
 use epochal_search::{Answer, FilterCache, Peers, Step};
 use epochal_store::{OutOfTime, read_within};
 use parking_lot::Mutex;
@@ -36,7 +36,8 @@ pub(crate) async fn run_step(
     let arrived = Instant::now();
     let class = if request.step.is_pass() { Class::Pass } else { Class::Brief };
     scheduler.admit(class, request.insistence, arrived).map_err(Refusal::Busy)?;
-    if scheduler.are_steps_slow(arrived) {
+    let are_steps_slow = scheduler.are_steps_slow(arrived);
+    if are_steps_slow {
         // A handler first runs in the task that reads its connection. Sixty steps that each end at their first pause
         // would never wait for a slot, and would keep the calls for the watermark behind them waiting for seconds.
         tokio::task::yield_now().await;
@@ -49,6 +50,7 @@ pub(crate) async fn run_step(
         replica,
         request: &request,
         class,
+        is_suspect: are_steps_slow,
         deadline: Deadline::after(request.time_left),
         account: pool.open_for_step(request.is_long),
         is_long: AtomicBool::new(request.is_long),
@@ -76,6 +78,8 @@ struct Running<'a> {
     replica: &'a Replica,
     request: &'a RunStep,
     class: Class,
+    /// Others have been slow, so the CPU time of its stretches is measured.
+    is_suspect: bool,
     deadline: Deadline,
     account: Account,
     /// Whether it runs off the workers. The gateway may say so, or it may turn out on the way.
@@ -161,7 +165,15 @@ impl Running<'_> {
                 Err(OutOfTime) => Poll::Ready(Ok(Err(ErrorKind::OverBudget.because("a short step took too long")))),
             }
         };
-        let while_short = poll_fn(|cx| if self.is_long() { Poll::Ready(None) } else { advance(cx).map(Some) });
+        let while_short = poll_fn(|cx| match (self.is_long(), self.is_suspect) {
+            (true, _) => Poll::Ready(None),
+            (false, false) => advance(cx).map(Some),
+            (false, true) => {
+                let (progress, time) = cpu_time_of(|| advance(cx));
+                self.scheduler.note_cpu_time(time);
+                progress.map(Some)
+            }
+        });
         if let Some(answer) = while_short.await {
             return answer;
         }

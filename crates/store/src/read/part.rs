@@ -133,8 +133,21 @@ impl<'a> Part<'a> {
                         }
                     }
                 }
-                found.sort_unstable_by_key(|term| &text[term.clone()]);
-                found.into_iter().all(|term| each(&text[term]));
+                // Most callers want only the first few, so they are sorted a growing share at a time.
+                let mut rest = &mut found[..];
+                let mut share = 4096;
+                while !rest.is_empty() {
+                    if share < rest.len() {
+                        rest.select_nth_unstable_by_key(share, |term| &text[term.clone()]);
+                    }
+                    let (first, later) = rest.split_at_mut(share.min(rest.len()));
+                    first.sort_unstable_by_key(|term| &text[term.clone()]);
+                    if !first.iter().all(|term| each(&text[term.clone()])) {
+                        break;
+                    }
+                    rest = later;
+                    share *= 8;
+                }
             }
         }
     }

@@ -112,7 +112,7 @@ fn a_step_that_is_given_up_takes_no_slot_with_it() {
         // The first two are called, and the third is still in line.
         let [first, second, third] = waiting;
         drop((third, running, first, second));
-        assert_eq!(scheduler.0.lock().free_slots, SLOTS_PER_WORKER);
+        assert_eq!(scheduler.0.lock().taken_slots, 0);
     });
 }
 
@@ -125,5 +125,20 @@ fn after_one_slow_stretch_steps_count_as_slow_for_a_while() {
         scheduler.note_stretch(MILLI);
         assert!(scheduler.are_steps_slow(Instant::now() + SLOW_SPELL / 2));
         assert!(!scheduler.are_steps_slow(Instant::now() + SLOW_SPELL));
+    });
+}
+
+#[test]
+fn while_steps_are_costly_a_third_of_the_workers_are_left_to_other_tasks() {
+    epochal_platform::sim::World::run(0, async |_| {
+        let scheduler = Scheduler::new(6);
+        let take_all =
+            || Vec::from_iter(std::iter::from_fn(|| scheduler.acquire(Class::Brief, Instant::now()).now_or_never()));
+        scheduler.note_cpu_time(MILLI);
+        assert_eq!(take_all().len(), 12);
+        scheduler.note_cpu_time(20 * MILLI);
+        assert_eq!(take_all().len(), 4);
+        sleep(SLOW_SPELL).await;
+        assert_eq!(take_all().len(), 12);
     });
 }
