@@ -309,7 +309,8 @@ impl Watermarks {
         let spare = silent.get(needed).copied();
         let (mut calls, mut lowest) = (FuturesUnordered::new(), Epoch(u64::MAX));
         let mut highest = Epoch(0);
-        let mut to_ask = needed;
+        // A full wave's reads share the cost of a third call, and are spared waiting for the slowest member.
+        let mut to_ask = if asker == Asker::Round && self.waves.are_full() { members.len() } else { needed };
         loop {
             let request = self.request(highest, least, asker);
             for &member in silent.iter().take(to_ask) {

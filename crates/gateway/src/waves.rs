@@ -53,6 +53,11 @@ impl Waves {
         state.gap
     }
 
+    /// Whether waves are as far apart as they get, so that each has many reads.
+    pub fn are_full(&self) -> bool {
+        self.state.lock().gap == MAX_GAP
+    }
+
     /// When a page's fetches should leave, unless that is now.
     pub fn next_fetches(&self) -> Option<Instant> {
         let mut state = self.state.lock();
