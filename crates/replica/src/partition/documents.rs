@@ -201,20 +201,32 @@ pub(super) fn list_old(snapshot: &Snapshot, seqs: Range<Seq>, max_ids: usize, ma
 
 /// Gives a row's document, unless it is a tombstone, and adds to `work` what that took.
 fn reader(filter: &SourceFilter, work: &Cell<usize>) -> impl FnMut(Row) -> Option<Document> {
-    let (projection, mut blob) = (Projection::new(filter), Vec::new());
+    let projection = Projection::new(filter);
     let scans = filter.scans();
+    let mut blob = Vec::new();
+    let mut projected = Vec::new();
     move |row| {
-        if row.number(DELETED_UNTIL).is_some() {
+        let [deleted_until, id_length] = row.numbers([DELETED_UNTIL, ID_LENGTH]);
+        if deleted_until.is_some() {
             return None;
         }
         blob.clear();
         row.blob(&mut blob);
-        let (id, rest) = blob.split_at(id_length(&row));
+        let (id, rest) = blob.split_at(required(id_length) as usize);
         let (routing, whole) = split(&row, rest);
         let routing = routing.map(|routing| String::from_utf8_lossy(routing).into());
         let cost = whole.len() * scans;
         work.set(work.get() + cost);
-        let source = (*filter != SourceFilter::Nothing).then(|| in_proportion_to(cost, || project(whole, &projection)));
+        // A copy takes one allocation, and no more memory than the document is charged for.
+        let project = || match filter {
+            SourceFilter::All => Bytes::copy_from_slice(whole),
+            _ => {
+                projected.clear();
+                projection.apply(whole, &mut projected);
+                Bytes::copy_from_slice(&projected)
+            }
+        };
+        let source = (*filter != SourceFilter::Nothing).then(|| in_proportion_to(cost, project));
         let Stamp { number: version, seq, epoch } = Stamp::of(&row);
         Some(Document { id: String::from_utf8_lossy(id).into(), version, seq, epoch, routing, source })
     }
@@ -224,12 +236,6 @@ fn reader(filter: &SourceFilter, work: &Cell<usize>) -> impl FnMut(Row) -> Optio
 fn split<'a>(row: &Row, rest: &'a [u8]) -> (Option<&'a [u8]>, &'a [u8]) {
     let (routing, source) = rest.split_at(row.number(ROUTING_LENGTH).unwrap_or(0) as usize);
     ((!routing.is_empty()).then_some(routing), source)
-}
-
-fn project(whole: &[u8], projection: &Projection) -> Bytes {
-    let mut source = Vec::with_capacity(whole.len());
-    projection.apply(whole, &mut source);
-    source.into()
 }
 
 fn number(row: &Row, column: ColumnId) -> u64 {
