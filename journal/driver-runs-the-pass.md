@@ -123,7 +123,7 @@ Tuning will not halve this again. Fewer postings must be scanned.
 
 On one machine, every workload [took more CPU than before](../docs/benchmarks.md#against-the-search-before-this-one-on-one-machine): 1.1 to 1.4 times, and
 2.3 for scored searches for any of many words, which no longer have a strategy of their own. Those runs also had twice the partitions and checksums on every read,
-and the shares of the three are not known. This is open. We measured it last, and should have done so beside each change.
+and [most of it turned out to be the edits](fixed-costs.md). We measured it last, and should have done so beside each change.
 
 ## Considered, and not built
 

@@ -1,11 +1,12 @@
-//! A busy gateway, whose reads share their fetches.
+//! A busy gateway, whose reads share their rounds for the watermark and their fetches.
 
 use epochal_gateway::{Gateway, ReadOptions, Reader};
 use epochal_model::{Action, Expect, Query, Schema, Search, SortBy, SortKey, SourceFilter, UnknownFields, Write};
+use epochal_sim::Condition::SlowNetwork;
 use epochal_sim::{Shape, Simulation};
 use futures::future::join_all;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const GATEWAY: usize = 0;
 const INDEX: &str = "pages";
@@ -90,4 +91,31 @@ fn the_pages_of_a_wave_share_their_calls() {
 fn pages_are_whole_though_a_shared_reply_stops_short() {
     const PADDING: usize = 200 << 10;
     with_documents(PADDING, |gateway| async move { read_pages(&gateway, PADDING, 300).await });
+}
+
+#[test]
+fn a_full_wave_does_not_wait_for_a_slow_member() {
+    /// Each way. A round trip of twice this is too short for a hedge.
+    const DELAY: Duration = Duration::from_millis(4);
+
+    /// How long a read of nothing takes, once the waves are full.
+    async fn mean_wait(gateway: Gateway) -> Duration {
+        let read = async |number: u32| {
+            sleep(Duration::from_secs(1) * number / READS_A_SECOND).await;
+            let began = Instant::now();
+            let options = ReadOptions { min_epoch: None, pin: None, timeout: TIMEOUT };
+            gateway.read(options, |_| async { Ok(()) }).await.unwrap();
+            began.elapsed()
+        };
+        let waits = join_all((0..2 * READS_A_SECOND).map(read)).await;
+        waits[READS_A_SECOND as usize..].iter().sum::<Duration>() / READS_A_SECOND
+    }
+
+    Simulation::run(0, Shape::new(["g c dt"; 3]).with_sets(2), async |Simulation { cluster, .. }| {
+        let usual = cluster.run_on(GATEWAY, mean_wait).unwrap().await.unwrap();
+        let slow = cluster.impose(&cluster.shape.coordinators()[..1], &[SlowNetwork(DELAY)]);
+        let with_slow_member = cluster.run_on(GATEWAY, mean_wait).unwrap().await.unwrap();
+        cluster.lift(slow);
+        assert!(with_slow_member < usual + DELAY / 2, "{usual:?} became {with_slow_member:?}");
+    });
 }
