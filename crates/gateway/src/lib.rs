@@ -77,7 +77,7 @@ impl Gateway {
             rpc: rpc.clone(),
             coordinator: coordinator.clone(),
             routes: routes.clone(),
-            watermarks: Watermarks::start(host, rpc, coordinator, routes.zone(), Some(relay.clone())),
+            watermarks: Watermarks::start(host, rpc, coordinator, routes, Some(relay.clone())),
             relay,
             queue: write::Queue::new(host.memory()),
             estimates: Estimates::default(),

@@ -13,6 +13,7 @@ use crate::{no_majority, status::ReadHealth, waves::Waves};
 use epochal_coordinator::{Catalog, Client, ReadWatermark, Roster, Watermark, majority};
 use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet};
 use epochal_platform::{Host, rpc::Rpc};
+use epochal_replica::Routes;
 use futures::future::{join, join_all};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -28,7 +29,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 const MOST_STALE: Duration = Duration::from_millis(4900);
 /// Rounds go on while nobody reads, so that there is a recent view to fall back on if the gateway is cut off.
 const IDLE_ROUND: Duration = Duration::from_millis(400);
-const HEDGE: Duration = Duration::from_millis(10);
 const HEDGE_WHEN_WAITING: Duration = Duration::from_millis(40);
 const LONGEST_HEDGE: Duration = Duration::from_millis(200);
 /// A member that has just restarted answers pings, but holds its watermark back until that is safe. One that both
@@ -45,7 +45,7 @@ pub(crate) struct Watermarks {
     host: Host,
     rpc: Rpc,
     coordinator: Arc<Client>,
-    zone: String,
+    routes: Arc<Routes>,
     /// It makes the rounds, while it can. A relay has none.
     relay: Option<Arc<Relay>>,
     heard: Mutex<Heard>,
@@ -102,7 +102,7 @@ impl Watermarks {
         host: &Host,
         rpc: &Rpc,
         coordinator: &Arc<Client>,
-        zone: &str,
+        routes: &Arc<Routes>,
         relay: Option<Arc<Relay>>,
     ) -> Arc<Watermarks> {
         let (heard, shunned, rounds_begun, wanted, latest) = Default::default();
@@ -111,7 +111,7 @@ impl Watermarks {
             host: host.clone(),
             rpc,
             coordinator,
-            zone: zone.into(),
+            routes: routes.clone(),
             relay,
             heard,
             shunned,
@@ -249,7 +249,7 @@ impl Watermarks {
     /// A set's replicas, less those that no search has needed: if every gateway of a large cluster connected to every
     /// node whenever a round was slow, that alone would keep the rounds slow.
     fn worth_asking(&self, roster: &Roster, set: ReplicaSet) -> Vec<NodeId> {
-        let is_near = |node: NodeId| roster.member(node).zone == self.zone;
+        let is_near = |node: NodeId| roster.member(node).zone == self.routes.zone();
         let replicas = roster.replicas(set).iter().copied();
         let has_near = replicas.clone().any(|node| is_near(node) && self.rpc.is_responsive(roster.address(node)));
         replicas.filter(|&node| !has_near || is_near(node) || self.rpc.has_called(roster.address(node))).collect()
@@ -261,7 +261,7 @@ impl Watermarks {
             // One of any two members has the epoch in its log, and will soon have applied it.
             while self.heard.lock().sealed < epoch {
                 sleep(CATALOG_RETRY).await;
-                self.ask_majority(epoch, HEDGE).await;
+                self.ask_majority(epoch).await;
             }
             // If this round was held up for seconds, the catalog may be too new to know the epoch's indexes.
             let heard = self.heard.lock().clone();
@@ -275,10 +275,10 @@ impl Watermarks {
     /// An epoch that a majority holds, and that is no older than any which one held when this was called.
     async fn learn_confirmed(&self) -> Epoch {
         let directly = async {
-            let held_by_majority = self.ask_majority(Epoch(0), HEDGE).await;
+            let held_by_majority = self.ask_majority(Epoch(0)).await;
             let epoch = self.heard.lock().epoch;
             if held_by_majority < epoch {
-                self.ask_majority(epoch, HEDGE).await;
+                self.ask_majority(epoch).await;
             }
             epoch
         };
@@ -293,8 +293,8 @@ impl Watermarks {
         relay.ask_or(request, take, READ_PATIENCE, directly).await
     }
 
-    async fn ask_majority(&self, least: Epoch, patience: Duration) -> Epoch {
-        self.wait_for_majority(least, patience, Asker::Round).await
+    async fn ask_majority(&self, least: Epoch) -> Epoch {
+        self.wait_for_majority(least, self.routes.patience() / 2, Asker::Round).await
     }
 
     /// Gets answers of `least` or more from a majority, however long that takes, and gives the lowest.

@@ -1,5 +1,6 @@
 //! Gets an answer from a replica set, whichever of its replicas is dead, frozen, behind or busy.
 
+mod patience;
 mod steps;
 
 use crate::messages::Refusal;
@@ -9,6 +10,7 @@ use epochal_platform::Host;
 use epochal_platform::rpc::{self, Call, Request, Rpc};
 use futures::FutureExt;
 use parking_lot::Mutex;
+use patience::Patience;
 use smallvec::SmallVec;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Context, Poll};
@@ -17,8 +19,7 @@ use tokio::time::Instant;
 
 /// How long a replica that was slow or behind is asked last.
 const SHUN: Duration = Duration::from_millis(300);
-/// How long a small request waits for a silent replica, and how many times as long for a busy one.
-const PATIENCE: Duration = Duration::from_millis(20);
+/// How many times as long a small request waits for a busy replica as for a silent one.
 const ROUNDS_FOR_THE_BUSY: u32 = 4;
 /// The pause before a replica that has failed is asked again.
 const RETRY: Duration = Duration::from_millis(15);
@@ -43,6 +44,7 @@ pub struct Routes {
     /// The nodes that have let a request down, and have not been heard from since.
     silent: Mutex<Replicas>,
     credits: AtomicU32,
+    patience: Patience,
 }
 
 /// Why a replica is not the one to ask first, from the lightest reason to the gravest.
@@ -79,12 +81,18 @@ impl Routes {
             refusing_until: Mutex::default(),
             silent: Mutex::default(),
             credits: AtomicU32::new(MOST_CREDITS),
+            patience: Patience::default(),
         })
     }
 
     /// The zone that is asked first.
     pub fn zone(&self) -> &str {
         &self.zone
+    }
+
+    /// How long a small request waits for a silent node, going by this node's recent round trips.
+    pub fn patience(&self) -> Duration {
+        self.patience.get()
     }
 
     /// Asks until some replica answers, or says that what is asked for has been collected; then gives `None`.
@@ -107,7 +115,11 @@ impl Routes {
     where
         R: Request<Reply = Result<T, Refusal>>,
     {
-        self.ask_unless_busy(set, request, hedge, due).await.ok().map(|(answer, _)| answer)
+        let (answer, sent) = self.ask_unless_busy(set, request, hedge, due).await.ok()?;
+        if matches!(hedge, Hedge::Soon) {
+            self.patience.observe(sent.elapsed());
+        }
+        Some(answer)
     }
 
     /// Gives the answer, and when the replica that gave it was asked. Only a step can be refused as busy, and that is
@@ -123,10 +135,10 @@ impl Routes {
         R: Request<Reply = Result<T, Refusal>>,
     {
         let (mut patience, rounds_for_the_busy) = match hedge {
-            Hedge::Soon => (PATIENCE, ROUNDS_FOR_THE_BUSY),
-            Hedge::SoonIfSilent => (PATIENCE, 3 * ROUNDS_FOR_THE_BUSY),
-            Hedge::Late => (Duration::from_millis(50), 1),
-            Hedge::IfSilent => (Duration::from_millis(50), 40),
+            Hedge::Soon => (self.patience(), ROUNDS_FOR_THE_BUSY),
+            Hedge::SoonIfSilent => (self.patience(), 3 * ROUNDS_FOR_THE_BUSY),
+            Hedge::Late => (self.patience() * 5 / 2, 1),
+            Hedge::IfSilent => (self.patience() * 5 / 2, 40),
         };
         // There are only so many of the others for each epoch or gateway, whatever the load.
         let is_rationed = matches!(hedge, Hedge::Soon | Hedge::SoonIfSilent);

@@ -35,12 +35,12 @@ requests! {
 }
 
 /// How long a read waits for a silent relay.
-pub(crate) const READ_PATIENCE: Duration = Duration::from_millis(30);
+pub(crate) const READ_PATIENCE: Duration = Duration::from_millis(60);
 /// With fewer gateways in its zone, the extra hop would cost a gateway more than it saves.
 const MIN_GATEWAYS: usize = 16;
 /// How many times its patience a gateway waits for a relay that still answers pings. If all gateways gave up on busy
 /// relays at once, they would only make the partitions busier.
-const ROUNDS_FOR_THE_BUSY: u32 = 6;
+const ROUNDS_FOR_THE_BUSY: u32 = 4;
 /// A relay that answers pings may be out of reach of the rest. If a gateway waited for it in vain, and was then quick by
 /// itself, it does without for this long.
 const SHUN: Duration = Duration::from_secs(2);

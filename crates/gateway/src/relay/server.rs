@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 /// By then the gateway has long been doing the work itself.
 const MAX_WORK: Duration = Duration::from_secs(1);
 /// Slices leave this far apart, so that those of many gateways share a packet and a sync.
-const STAGING_GAP: Duration = Duration::from_millis(6);
+const STAGING_GAP: Duration = Duration::from_millis(20);
 /// What the replicas hold only grows, so an old answer costs no more than a stale read from a slightly older epoch.
 const HELD_KEPT: Duration = Duration::from_millis(300);
 
@@ -66,7 +66,7 @@ async fn within_limit<T>(work: impl Future<Output = Option<T>>) -> Option<T> {
 
 impl Server {
     fn watermarks(&self) -> &Watermarks {
-        let start = || Watermarks::start(&self.host, &self.rpc, &self.coordinator, self.routes.zone(), None);
+        let start = || Watermarks::start(&self.host, &self.rpc, &self.coordinator, &self.routes, None);
         self.watermarks.get_or_init(start)
     }
 

@@ -30,8 +30,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout_at};
 
 /// How long a batch waits for a silent relay. Half of each is more than the usual wait, so few batches ping it.
-const STAGING_PATIENCE: Duration = Duration::from_millis(50);
-const RESULTS_PATIENCE: Duration = Duration::from_millis(140);
+const STAGING_PATIENCE: Duration = Duration::from_millis(100);
+const RESULTS_PATIENCE: Duration = Duration::from_millis(200);
 /// A slice may wait this long at a replica before it is let in, and must not come in after the word to drop it.
 const UNSTAGE_AFTER: Duration = Duration::from_secs(1);
 

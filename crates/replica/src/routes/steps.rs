@@ -33,6 +33,7 @@ impl Routes {
             match self.ask_unless_busy(set, &*request, hedge, || async {}).await {
                 Ok((StepReply { answer, mut timing, work }, sent)) => {
                     timing.add(Phase::Retries, sent - began);
+                    self.patience.observe(began.elapsed().saturating_sub(timing.total()));
                     return Some(StepReply { answer, timing: timing.fill(Phase::Network, began.elapsed()), work });
                 }
                 Err(Refusal::Busy(_)) if may_spill => declined += 1,
