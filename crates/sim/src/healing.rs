@@ -7,6 +7,7 @@ use crate::listing::MAIN_INDEX;
 use crate::migration;
 use crate::operator::await_settled;
 use crate::regrouping::await_retirement;
+use crate::repartitioning::check_scan;
 use epochal_gateway::Pin;
 use epochal_model::{Document, ErrorKind};
 use std::collections::BTreeMap;
@@ -63,6 +64,9 @@ pub(crate) async fn recover(simulation: &Simulation) -> Vec<Document> {
         let lookup = Lookup { index: MAIN_INDEX.into(), ids: Vec::new(), search: Some(everything()) };
         let read = client.look_up(gateway, lookup, None, None).await.expect("a healed cluster answers searches");
         documents = read.value.found.map(|(_, documents)| documents).unwrap_or_default();
+        if cluster.shape.repartitions() {
+            check_scan(cluster, gateway, &documents).await;
+        }
     }
     documents
 }

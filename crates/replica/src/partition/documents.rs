@@ -183,7 +183,7 @@ pub(super) fn list_old(snapshot: &Snapshot, seqs: Range<Seq>, max_ids: usize, ma
     let mut read = reader(&SourceFilter::Nothing, &work);
     let mut old = OldDocuments { ids: Vec::new(), next: None };
     let mut bytes = 0;
-    for row in snapshot.rows_from(seqs.start).take_while(|row| row.seq() < seqs.end) {
+    for row in snapshot.rows_in(seqs) {
         let seq = row.seq();
         if old.ids.len() >= max_ids || bytes > max_bytes {
             old.next.get_or_insert(seq);

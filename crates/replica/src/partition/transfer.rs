@@ -119,7 +119,7 @@ impl<'a> Packer<'a> {
             }
         }
         let mut blob = Vec::new();
-        for row in after.rows_from(seqs.start).take_while(|row| row.seq() < seqs.end) {
+        for row in after.rows_in(seqs.clone()) {
             if self.has_expired(&row) {
                 continue;
             }

@@ -3,13 +3,19 @@
 use super::{Part, Row, Snapshot, part::Kind};
 use crate::rank::next_offset;
 use epochal_model::Seq;
+use std::ops::Range;
 
 impl Snapshot {
     /// The living rows from a seq on, ascending. Seqs that no row has here cost next to nothing, however many.
     pub fn rows_from(&self, first: Seq) -> impl Iterator<Item = Row<'_>> {
+        self.rows_in(first..Seq::MAX)
+    }
+
+    /// Those among some seqs. It looks at no dead rows beyond them.
+    pub fn rows_in(&self, Range { start, end }: Range<Seq>) -> impl Iterator<Item = Row<'_>> {
         self.parts().flat_map(move |part| {
-            let seqs = std::iter::successors(part.next_seq(first), move |seq| part.next_seq(seq + 1));
-            seqs.filter_map(move |seq| Row::find(part, seq))
+            let seqs = std::iter::successors(part.next_seq(start), move |seq| part.next_seq(seq + 1));
+            seqs.take_while(move |&seq| seq < end).filter_map(move |seq| Row::find(part, seq))
         })
     }
 }
