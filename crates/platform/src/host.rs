@@ -146,7 +146,25 @@ impl Host {
         self.run(Priority::Low, move || (job(), running).0).await
     }
 
-    /// How many jobs of [`Host::background`] are under way.
+    /// Like [`Host::background`], for work that writes wait for in the end. It gives way only by its [rests](Host::rest), since
+    /// a thread cannot take back a priority that it gave up.
+    pub async fn steadily<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let running = self.in_background.subscribe();
+        self.run(Priority::Steady, move || (job(), running).0).await
+    }
+
+    /// From inside a job, does a part of it at normal priority, and waits for that. It is for the part that holds a lock
+    /// which requests need: a thread of lower priority may go a tenth of a second without a core.
+    pub fn unhindered(&self, part: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<()> {
+        let (done, outcome) = std::sync::mpsc::sync_channel(1);
+        self.process.run_unhindered(Box::new(move || drop(done.send(catch_unwind(AssertUnwindSafe(part))))));
+        outcome
+            .recv()
+            .map_err(|_| io::Error::other("the process is ending"))?
+            .unwrap_or_else(|panic| resume_unwind(panic))
+    }
+
+    /// How many jobs of [`Host::background`] and [`Host::steadily`] are under way.
     pub fn background_jobs(&self) -> u32 {
         self.in_background.receiver_count() as u32
     }

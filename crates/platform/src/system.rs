@@ -36,6 +36,10 @@ pub(crate) trait Process: Send + Sync {
     fn expose(&self, bytes: Bytes) -> Bytes {
         bytes
     }
+    /// Has a job run at normal priority: here and now, unless the caller's is lower.
+    fn run_unhindered(&self, job: Box<dyn FnOnce() + Send>) {
+        job();
+    }
     fn listen<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Listener>>>;
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<Box<dyn Stream>>>;
 }
@@ -45,6 +49,8 @@ pub(crate) enum Priority {
     Normal,
     Reduced,
     Low,
+    /// Normal, for long work.
+    Steady,
 }
 
 pub(crate) trait Listener: Send {

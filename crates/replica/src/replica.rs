@@ -36,6 +36,8 @@ pub(crate) struct Replica {
     pub loans: Loans,
     pub jobs: Jobs,
     pub pause: Pause,
+    /// Until then, applying does not give way to reads.
+    pub hurry_until: Mutex<Duration>,
     /// Of the epochs by which it is behind, while it is far behind.
     pub countdown: Countdown,
     /// Set while no replica of the set can get the next epoch. It says so in words for an operator.
@@ -98,6 +100,7 @@ impl Replica {
             logged_at_start: logged,
             jobs: Jobs::new(host),
             pause: Pause::default(),
+            hurry_until: Mutex::default(),
             countdown: Countdown::default(),
             gap: Mutex::default(),
             lineage,

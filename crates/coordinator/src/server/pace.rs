@@ -1,10 +1,10 @@
-//! How long the leader pauses between epochs.
+//! How long the leader pauses between epochs, and how much it puts in one.
 //!
 //! An epoch costs a sync and some messages on every replica, however little it holds. So the pause grows with the number
 //! of requests that could share the next epoch, and with the number of nodes that would have to work for it.
 
 use crate::{Intent, Proposal, Roster};
-use epochal_model::Roles;
+use epochal_model::{Roles, cost::MAX_EPOCH_ALLOWANCE};
 use std::time::Duration;
 
 const MIN_PAUSE: Duration = Duration::from_millis(3);
@@ -20,6 +20,13 @@ const MAX_BUSY_PAUSE: Duration = Duration::from_millis(80);
 /// The requests a second at which the pause is longest.
 const BUSY_RATE: f64 = 3000.0;
 const BUSY_RATE_IF_CROWDED: f64 = 500.0;
+
+/// With so many epochs on their way, the replicas are the bottleneck, and sealing goes at their pace.
+const QUEUING_EPOCHS: u64 = 3;
+/// An epoch then holds what they apply in about this time. No write is acknowledged while they work on one.
+const MAX_EPOCH_WORK: Duration = Duration::from_millis(200);
+/// About a thousand edits, so that the pace can pick up after a stall.
+const MIN_EPOCH_ALLOWANCE: u64 = MAX_EPOCH_ALLOWANCE / 32;
 
 /// What the cost of an epoch depends on. Nodes that have been removed are no part of it.
 #[derive(Clone, Copy)]
@@ -40,17 +47,32 @@ impl Breadth {
     }
 }
 
-/// Write requests a second, over about the last second.
+/// What has been sealed in about the last second.
 #[derive(Default)]
-pub(crate) struct Load(f64);
+pub(crate) struct Load {
+    requests: f64,
+    allowance: f64,
+}
 
 impl Load {
     pub fn observe(&mut self, elapsed: Duration, proposals: &[Proposal]) {
-        let requests = proposals.iter().map(|proposal| match &proposal.intent {
-            Intent::Write(batch) => f64::from(batch.requests),
-            _ => 0.0,
-        });
-        self.0 = self.0 / (1.0 + elapsed.as_secs_f64()) + requests.sum::<f64>();
+        self.requests /= 1.0 + elapsed.as_secs_f64();
+        self.allowance /= 1.0 + elapsed.as_secs_f64();
+        for proposal in proposals {
+            if let Intent::Write(batch) = &proposal.intent {
+                self.requests += f64::from(batch.requests);
+                self.allowance += batch.allowance as f64;
+            }
+        }
+    }
+
+    /// The allowances that the next epoch may take, beyond that of its first batch, if so many are ahead of the watermark.
+    pub fn room(&self, first_batch: u64, epochs_ahead: u64) -> u64 {
+        if epochs_ahead < QUEUING_EPOCHS {
+            return MAX_EPOCH_ALLOWANCE;
+        }
+        let at_their_pace = MIN_EPOCH_ALLOWANCE.max((self.allowance * MAX_EPOCH_WORK.as_secs_f64()) as u64);
+        at_their_pace.saturating_sub(first_batch).min(MAX_EPOCH_ALLOWANCE)
     }
 
     /// `transit` is how long epochs take to reach the watermark. If that is long then cores or disks are short, and
@@ -58,7 +80,7 @@ impl Load {
     pub fn pause(&self, transit: Duration, Breadth { data_nodes, slices }: Breadth) -> Duration {
         let for_size = PAUSE_PER_PAIR * data_nodes * data_nodes;
         let busy = (PAUSE_PER_SLICE * slices).clamp(MIN_BUSY_PAUSE, MAX_BUSY_PAUSE);
-        let longest_at = |rate: f64| busy.mul_f64((self.0 / rate).min(1.0));
+        let longest_at = |rate: f64| busy.mul_f64((self.requests / rate).min(1.0));
         let for_load = (2 * transit).clamp(longest_at(BUSY_RATE), longest_at(BUSY_RATE_IF_CROWDED));
         for_load.max(for_size.clamp(MIN_PAUSE, MAX_CALM_PAUSE))
     }
@@ -71,13 +93,40 @@ mod tests {
     const TWELVE_NODES: Breadth = Breadth { data_nodes: 12, slices: 12 * 4 };
 
     fn pause(rate: f64, transit: u64, breadth: Breadth) -> u128 {
-        Load(rate).pause(Duration::from_millis(transit), breadth).as_millis()
+        Load { requests: rate, allowance: 0.0 }.pause(Duration::from_millis(transit), breadth).as_millis()
     }
 
     #[test]
     fn slow_epochs_are_spaced_out_only_if_many_requests_share_them() {
         assert_eq!([2, 12, 40].map(|transit| pause(750.0, transit, TWELVE_NODES)), [10, 24, 40]);
         assert_eq!([pause(20.0, 40, TWELVE_NODES), pause(3000.0, 2, TWELVE_NODES)], [3, 40]);
+    }
+
+    /// Replicas apply so much a second, and three times that is proposed. Gives the longest epoch, in seconds.
+    fn longest_epoch_of_a_surge(capacity: f64) -> f64 {
+        let mut load = Load { requests: 0.0, allowance: 0.7 * capacity };
+        let mut under_way = std::collections::VecDeque::from([0.04; 5]);
+        let (mut waiting, mut longest) = (0.0, 0.0);
+        for _ in 0..200 {
+            let seconds: f64 = under_way.pop_front().unwrap();
+            waiting += 3.0 * capacity * seconds;
+            let allowance = load.room(0, 5).min(waiting as u64);
+            waiting -= allowance as f64;
+            let intent = Intent::Write(crate::Batch { allowance, ..Default::default() });
+            let id = crate::ProposalId { gateway: 0, number: 0 };
+            load.observe(Duration::from_secs_f64(seconds), &[Proposal { id, deadline: Default::default(), intent }]);
+            under_way.push_back(allowance as f64 / capacity);
+            longest = seconds.max(longest);
+        }
+        longest
+    }
+
+    #[test]
+    fn a_surge_makes_no_epoch_that_keeps_the_replicas_for_long() {
+        for capacity in [3e8, 1e9, 4e9] {
+            let longest = longest_epoch_of_a_surge(capacity);
+            assert!((0.15..0.4).contains(&longest), "{longest} s at {capacity}");
+        }
     }
 
     #[test]

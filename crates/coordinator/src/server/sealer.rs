@@ -104,7 +104,11 @@ impl Sealer {
             let now = self.host.now();
             let elapsed = (now - last_seal).min(2 * LONGEST_EPOCH);
             last_seal = now;
-            let waiting = take_one_epoch(&mut self.queue.lock());
+            let under_way = {
+                let at = progress.borrow();
+                at.sealed.0.saturating_sub(at.watermark.0)
+            };
+            let waiting = take_one_epoch(&mut self.queue.lock(), |first| load.room(first, under_way));
             let (proposals, answers): (Vec<_>, Vec<_>) = waiting.into_iter().map(|w| (w.proposal, w.answer)).unzip();
             load.observe(elapsed, &proposals);
             let pause = load.pause(*self.transit.lock(), breadth);
@@ -142,9 +146,9 @@ impl Sealer {
 
 /// Bounds an epoch however many gateways feed it. Smaller proposals pass a batch that has to wait, which is then
 /// nearer the front, and the first is always taken.
-fn take_one_epoch(queue: &mut VecDeque<Waiting>) -> Vec<Waiting> {
+fn take_one_epoch(queue: &mut VecDeque<Waiting>, room_beside: impl Fn(u64) -> u64) -> Vec<Waiting> {
     let mut taken = Vec::from_iter(queue.pop_front());
-    let mut room = MAX_EPOCH_ALLOWANCE;
+    let mut room = room_beside(taken.first().map_or(0, Waiting::allowance));
     for waiting in std::mem::take(queue) {
         let allowance = waiting.allowance();
         if allowance <= room {
@@ -197,6 +201,10 @@ fn costly_batches_go_in_epochs_of_their_own_and_cheap_ones_pass_them() {
     };
     let half = MAX_EPOCH_ALLOWANCE / 2;
     let mut queue = VecDeque::from_iter([1, 4 * half, half, half + 1, 1, 4 * half].into_iter().zip(0..).map(waiting));
-    let mut next = || Vec::from_iter(take_one_epoch(&mut queue).iter().map(|waiting| waiting.proposal.id.number));
+    let mut next = || {
+        Vec::from_iter(
+            take_one_epoch(&mut queue, |_| MAX_EPOCH_ALLOWANCE).iter().map(|waiting| waiting.proposal.id.number),
+        )
+    };
     assert_eq!([next(), next(), next()], [vec![0, 2, 4], vec![1, 3], vec![5]]);
 }

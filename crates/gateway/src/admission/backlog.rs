@@ -3,7 +3,7 @@
 //! By Little's law, the requests in hand divided by the rate at which they finish is how long each takes. So the
 //! *limit* is what finishes within a target time. Every stall exceeds it, and that is no reason to refuse anything.
 //! A backlog is an overload only if it stays above the limit for a second in which work was getting done, and is not
-//! draining. From then on, whatever would exceed the limit is refused, until a second passes without that.
+//! draining, or sooner if it [may surge](Backlog::may_surge) and does. From then on, whatever would exceed the limit is refused, until a second passes without that.
 
 use std::time::Duration;
 
@@ -13,6 +13,11 @@ const PERIOD: Duration = Duration::from_millis(100);
 const RUN: u32 = 5;
 /// A backlog that shrinks to this share in one run will go by itself.
 const DRAINING: f64 = 0.95;
+/// After so many periods above the limit, a backlog of so much work that has grown by such a factor in them needs no more proof.
+/// To wait for that would let in more than can be done before it times out.
+const SHORT_RUN: u32 = 3;
+const MAX_WORK: Duration = Duration::from_secs(1);
+const SURGING: f64 = 1.25;
 const RATE_MEMORY: Duration = Duration::from_secs(1);
 const RECOVERY: Duration = Duration::from_secs(1);
 /// So few requests are never an overload, however slow they are.
@@ -20,6 +25,7 @@ const LEAST_LIMIT: usize = 64;
 
 pub(crate) struct Backlog {
     target: Duration,
+    may_surge: bool,
     in_hand: usize,
     finished_per_second: f64,
     period: Period,
@@ -27,6 +33,8 @@ pub(crate) struct Backlog {
     standing: u32,
     /// The fewest in hand during the last period of the last run.
     last_look: usize,
+    /// Likewise during the first period above the limit.
+    first_look: usize,
     shedding_until: Duration,
 }
 
@@ -40,13 +48,21 @@ impl Backlog {
     pub fn new(target: Duration, now: Duration) -> Backlog {
         Backlog {
             target,
+            may_surge: false,
             in_hand: 0,
             finished_per_second: 0.0,
             period: Period { began: now, finished: 0, fewest_in_hand: 0 },
             standing: 0,
             last_look: 0,
+            first_look: 0,
             shedding_until: Duration::ZERO,
         }
+    }
+
+    /// For writes, which finish an epoch at a time and so are slow to give proof. Reads grow like that while writes
+    /// catch up after a stall.
+    pub fn may_surge(self) -> Backlog {
+        Backlog { may_surge: true, ..self }
     }
 
     pub fn in_hand(&self) -> usize {
@@ -103,12 +119,22 @@ impl Backlog {
         self.finished_per_second += weight * (rate - self.finished_per_second);
 
         self.standing = if period.fewest_in_hand > self.limit() { self.standing + 1 } else { 0 };
+        if self.standing == 1 {
+            self.first_look = period.fewest_in_hand;
+        } else if self.standing >= SHORT_RUN && self.is_surging(period.fewest_in_hand, rate) {
+            self.shedding_until = now + RECOVERY;
+        }
         if self.standing > 0 && self.standing.is_multiple_of(RUN) {
             if self.standing > RUN && period.fewest_in_hand as f64 > DRAINING * self.last_look as f64 {
                 self.shedding_until = now + RECOVERY;
             }
             self.last_look = period.fewest_in_hand;
         }
+    }
+
+    fn is_surging(&self, in_hand: usize, latest_rate: f64) -> bool {
+        let max_in_hand = self.finished_per_second.max(latest_rate) * MAX_WORK.as_secs_f64();
+        self.may_surge && in_hand as f64 > max_in_hand.max(SURGING * self.first_look as f64)
     }
 
     fn limit(&self) -> usize {

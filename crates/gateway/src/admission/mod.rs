@@ -51,7 +51,7 @@ pub(crate) struct Ticket {
 enum Outcome {
     Unfinished,
     Finished,
-    RefusedByGroup,
+    RefusedByGroup { by_most: bool },
 }
 
 impl Admission {
@@ -96,9 +96,9 @@ impl Ticket {
         if is_too_late { Err(overloaded()) } else { Ok(reached) }
     }
 
-    /// Takes note that a group has refused a step of this read.
-    pub fn note_refusal(&mut self) {
-        self.outcome = Outcome::RefusedByGroup;
+    /// Takes note that a group has refused a step of this read, and whether most groups are refusing some.
+    pub fn note_refusal(&mut self, by_most: bool) {
+        self.outcome = Outcome::RefusedByGroup { by_most };
     }
 
     /// Counts the request as work that got done, unless a group refused it.
@@ -116,7 +116,7 @@ impl Drop for Ticket {
         match self.outcome {
             Outcome::Unfinished => door.backlog(self.work).leave(),
             Outcome::Finished => door.finish(self.work, now),
-            Outcome::RefusedByGroup => door.end_refused_read(now),
+            Outcome::RefusedByGroup { by_most } => door.end_refused_read(by_most, now),
         }
     }
 }
@@ -134,7 +134,8 @@ struct Door {
 
 impl Door {
     fn new(now: Duration) -> Door {
-        let (reads, writes) = (Backlog::new(READ_TARGET, now), Backlog::new(WRITE_TARGET, now));
+        let reads = Backlog::new(READ_TARGET, now);
+        let writes = Backlog::new(WRITE_TARGET, now).may_surge();
         Door { reads, writes, refusals: Refusals::default(), usual_writes: 0.0, allowance: 0.0, last_write: now }
     }
 
@@ -154,9 +155,10 @@ impl Door {
         }
     }
 
-    fn end_refused_read(&mut self, now: Duration) {
+    /// A flood at a few groups is no reason to refuse writes, however many of the reads it is.
+    fn end_refused_read(&mut self, by_most_groups: bool, now: Duration) {
         self.reads.leave();
-        self.refusals.note_read(true, now);
+        self.refusals.note_read(by_most_groups, now);
     }
 
     fn admits(&mut self, work: Work, now: Duration) -> bool {
@@ -164,15 +166,15 @@ impl Door {
             Work::Read => !self.reads.refuses(now),
             Work::Write => {
                 let is_usual = self.is_usual_write(now);
-                let admitted = !self.writes.refuses(now) && (is_usual || !self.would_refuse_read(now));
-                self.allowance -= f64::from(admitted);
+                let is_over_share = self.refusals.refuses_write(now);
+                let admitted = !self.writes.refuses(now) && (is_usual || !(is_over_share || self.reads.refuses(now)));
+                if admitted {
+                    self.allowance -= 1.0;
+                    self.refusals.note_write();
+                }
                 admitted
             }
         }
-    }
-
-    fn would_refuse_read(&mut self, now: Duration) -> bool {
-        self.reads.refuses(now) || self.refusals.would_refuse(now)
     }
 
     fn is_usual_write(&mut self, now: Duration) -> bool {

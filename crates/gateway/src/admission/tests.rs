@@ -45,14 +45,15 @@ impl Model {
         let capacities = [CAPACITY, WRITES_FOR_A_READ * CAPACITY];
         while self.now < end {
             self.now += STEP;
-            for (kind, work) in KINDS.into_iter().enumerate() {
+            // In a flood a read comes in nearly every step. If it went first, writes would find the door shut more often than reads.
+            for (kind, work) in KINDS.into_iter().enumerate().rev() {
                 if self.chance(loads[kind] * capacities[kind] * STEP.as_secs_f64()) {
                     match self.door.admits(work, self.now) {
                         true => self.door.backlog(work).enter(),
                         false => tally.refused[kind] += 1,
                     }
                     if self.door.reads.in_hand() > self.room_at_groups {
-                        self.door.end_refused_read(self.now);
+                        self.door.end_refused_read(true, self.now);
                         tally.refused[kind] += 1;
                     }
                 }
@@ -100,26 +101,30 @@ fn a_surge_leaves_both_kinds_their_share_and_is_soon_forgotten() {
 
 #[test]
 fn both_kinds_keep_their_share_when_groups_refuse_reads_before_they_pile_up() {
-    let mut model = Model::at(0.7);
-    model.room_at_groups = 50;
-    let tally = model.run(60.0, [3.0; 2], 1.0);
-    assert!(tally.finished.iter().all(|&share| share > 0.7), "{tally:?}");
-    model.run(2.0, [0.5; 2], 1.0);
-    assert_eq!(model.run(10.0, [0.5; 2], 1.0).refused, [0; 2]);
+    for surge in [1.2, 1.5, 2.0, 3.0, 8.0] {
+        let mut model = Model::at(0.7);
+        model.room_at_groups = 50;
+        let tally = model.run(60.0, [surge; 2], 1.0);
+        assert!(tally.finished.iter().all(|&share| share > 0.8), "at {surge}: {tally:?}");
+        model.run(2.0, [0.5; 2], 1.0);
+        assert_eq!(model.run(10.0, [0.5; 2], 1.0).refused, [0; 2]);
+    }
 }
 
 #[test]
-fn a_group_that_refuses_a_tenth_of_the_reads_costs_no_write() {
-    let mut door = Door::new(Duration::ZERO);
-    for number in 0..10_000 {
-        let now = STEP * number;
-        door.reads.enter();
-        if number % 10 == 0 {
-            door.end_refused_read(now);
-        } else {
-            door.finish(Work::Read, now);
+fn neither_a_few_refusals_by_all_groups_nor_a_flood_at_one_costs_a_write() {
+    for (refused_of_ten, by_most_groups) in [(1, true), (9, false)] {
+        let mut door = Door::new(Duration::ZERO);
+        for number in 0..10_000 {
+            let now = STEP * number;
+            door.reads.enter();
+            if number % 10 < refused_of_ten {
+                door.end_refused_read(by_most_groups, now);
+            } else {
+                door.finish(Work::Read, now);
+            }
+            assert!(door.admits(Work::Write, now));
         }
-        assert!(door.admits(Work::Write, now));
     }
 }
 
@@ -135,4 +140,12 @@ fn a_flood_of_writes_alone_is_refused_too() {
     let tally = model.run(30.0, [0.0, 8.0], 1.0);
     assert!(tally.finished[1] > 2.4 && tally.refused[1] > 0, "{tally:?}");
     assert!(model.door.writes.in_hand() as f64 <= 1.5 * WRITE_TARGET.as_secs_f64() / COSTS[1]);
+}
+
+#[test]
+fn a_sudden_flood_is_refused_before_it_has_piled_up_what_would_time_out() {
+    let mut model = Model::at(0.5);
+    let tally = model.run(0.8, [0.0, 25.0], 1.0);
+    let seconds_of_work = model.door.writes.in_hand() as f64 * COSTS[1];
+    assert!(tally.refused[1] > 0 && seconds_of_work < 5.0, "{seconds_of_work} s, {tally:?}");
 }

@@ -79,9 +79,9 @@ impl Turn {
     }
 
     /// Takes note that a group has refused a step.
-    pub fn note_refusal(&self) {
+    pub fn note_refusal(&self, by_most: bool) {
         if let Some(ticket) = &mut self.held.lock().ticket {
-            ticket.note_refusal();
+            ticket.note_refusal(by_most);
         }
     }
 

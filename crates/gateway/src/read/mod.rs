@@ -516,7 +516,7 @@ impl Groups for IndexAtEpoch<'_> {
                 // It has more buckets or hits than a short step may.
                 Err(error) if error.kind == ErrorKind::OverBudget && !is_long => effort = u32::MAX,
                 Err(error) if error.kind == ErrorKind::Overloaded => {
-                    turn.note_refusal();
+                    turn.note_refusal(self.reader.gateway.routes.are_most_refusing(self.index.groups));
                     return Err(error);
                 }
                 answer => return self.replies.admit(answer?),

@@ -1,6 +1,7 @@
 //! A real process: its threads and their priorities, its clock, its randomness and its sockets.
 
 use std::any::Any;
+use std::cell::Cell;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
@@ -41,6 +42,8 @@ static REDUCED: LazyLock<Runtime> = LazyLock::new(|| {
     pool.expect("a runtime without drivers needs nothing from the system")
 });
 
+thread_local!(static IS_LOWERED: Cell<bool> = const { Cell::new(false) });
+
 pub(crate) struct RealProcess {
     /// Remembered so that threads outside the runtime can spawn tasks too.
     runtime: OnceLock<Handle>,
@@ -68,7 +71,7 @@ impl Process for RealProcess {
     fn start_job(&self, priority: Priority, job: Box<dyn FnOnce() + Send>) {
         let runtime = self.runtime();
         match priority {
-            Priority::Normal => drop(runtime.spawn_blocking(job)),
+            Priority::Normal | Priority::Steady => drop(runtime.spawn_blocking(job)),
             Priority::Reduced => drop(REDUCED.spawn_blocking(job)),
             Priority::Low => {
                 let slot = Arc::new(Mutex::new(Some(job)));
@@ -84,6 +87,14 @@ impl Process for RealProcess {
                 }
             }
         }
+    }
+
+    fn run_unhindered(&self, job: Box<dyn FnOnce() + Send>) {
+        if !IS_LOWERED.get() {
+            return job();
+        }
+        // A worker starts it, since a thread that this one started would inherit its priority.
+        self.runtime().spawn(async move { drop(tokio::task::spawn_blocking(job)) });
     }
 
     fn rest(&self, time: Duration) {
@@ -126,6 +137,7 @@ impl Process for RealProcess {
 }
 
 fn lower_thread_priority() {
+    IS_LOWERED.set(true);
     // Elsewhere this would apply to the whole process.
     if cfg!(target_os = "linux")
         && let Err(error) = rustix::process::nice(NICENESS)

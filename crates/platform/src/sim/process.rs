@@ -155,7 +155,7 @@ impl Process for SimProcess {
         let slowness = self.hardware.drive.lock().delay / 2;
         let work = match priority {
             Priority::Normal | Priority::Reduced => fate.latency(),
-            Priority::Low => fate.millis(50),
+            Priority::Low | Priority::Steady => fate.millis(50),
         };
         let delay = work + slowness + fate.millis(slowness.as_millis() as usize);
         self.spawn(Box::pin(async move {

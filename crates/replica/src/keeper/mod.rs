@@ -41,6 +41,9 @@ const INLINE_BYTES: usize = 24 << 10;
 const INLINE_COST: u64 = 8_000_000;
 /// A partition stops giving way once so many more epochs are waiting, lest whatever else runs on the machine starve it.
 const LATE: u64 = 2;
+/// It also stops once an epoch has taken so long that way, and for so long. Such a job cannot be hurried when it has begun.
+const MAX_TIME_BEHIND_READS: Duration = Duration::from_millis(150);
+const HURRY_FOR: Duration = Duration::from_secs(2);
 /// How long an epoch that is known to exist may fail to come from upstream, before the peers' logs are tried.
 const UPSTREAM_PATIENCE: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(5);
@@ -236,8 +239,15 @@ impl Keeper<'_> {
             return Ok(());
         }
         let job = move || apply(&record, u64::MAX).map(|is_applied| assert!(is_applied, "patience was unlimited"));
-        if is_partition && sealed.0 < self.next_epoch().0 + LATE {
-            self.replica.jobs.run_behind_reads(job).await
+        let began = self.context.host.now();
+        let is_late = sealed.0 >= self.next_epoch().0 + LATE || began < *self.replica.hurry_until.lock();
+        if is_partition && !is_late {
+            self.replica.jobs.run_behind_reads(job).await?;
+            let now = self.context.host.now();
+            if now > began + MAX_TIME_BEHIND_READS {
+                *self.replica.hurry_until.lock() = now + HURRY_FOR;
+            }
+            Ok(())
         } else {
             // A group holds the memtable's lock most of the time, so to give way to searches would only hold them up.
             self.replica.jobs.run(job).await

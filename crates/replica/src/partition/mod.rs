@@ -166,8 +166,7 @@ impl Partition {
         changes.extend(transfer::unpack(&parcels)?);
         let ids = |index| items.get(&index).into_iter().flatten().map(|(item, _)| item.id);
         let packer = outgoing.map(|transfer| Packer::before(&self.replica, transfer, head.time, ids)).transpose()?;
-        let horizon = self.digests.hold_back(head.horizon);
-        self.replica.store.apply(&EpochHead { horizon, ..head.clone() }, &changes)?;
+        self.store_changes(head, changes.clone())?;
         let parcels = packer.map(Packer::pack).transpose()?.unwrap_or_default();
         let postings = feeds.iter().flat_map(|(_, by_group)| by_group).map(|(_, changes)| changes);
         let made = changes[..own_changes].iter().map(|(_, documents)| documents).chain(postings);
@@ -189,13 +188,21 @@ impl Partition {
 
         let mut recent = self.recent.lock();
         let passed = recent.iter().take_while(|old| old.head.epoch <= head.horizon).count();
-        for old in recent.drain(..passed) {
-            self.staging.release(old.results.iter().map(|(batch, _)| *batch), old.head.time);
-        }
+        let passed = Vec::from_iter(recent.drain(..passed));
         recent.push_back(Output { head: head.clone(), partitions: sealed.partitions, feeds, results, parcels });
         drop(recent);
+        for old in passed {
+            self.staging.release(old.results.iter().map(|(batch, _)| *batch), old.head.time);
+        }
         self.digests.record(head.epoch, xxh3_64(record), output);
         Ok(true)
+    }
+
+    /// Fetches wait for the memtable meanwhile, so this part of applying must not give way to them.
+    fn store_changes(&self, head: &EpochHead, changes: Vec<(IndexId, Bytes)>) -> io::Result<()> {
+        let head = EpochHead { horizon: self.digests.hold_back(head.horizon), ..head.clone() };
+        let store = self.replica.store.clone();
+        self.replica.host.unhindered(move || store.apply(&head, &changes))
     }
 
     /// Takes each index's changes by group, and gives each group's.

@@ -3,7 +3,7 @@
 use super::{Hedge, Routes};
 use crate::messages::{Insistence, Refusal, RunStep, StepReply};
 use crate::timing::{Phase, Timing};
-use epochal_model::{ErrorKind, GroupId, NodeId, ReplicaSet};
+use epochal_model::{ErrorKind, GroupId, Grouping, NodeId, ReplicaSet};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -11,6 +11,8 @@ use tokio::time::Instant;
 const MAX_BUSY: Duration = Duration::from_millis(100);
 /// After a group has refused a pass, others are refused for this long without asking it. Its queue lasts far longer.
 const REFUSAL_HOLDS: Duration = Duration::from_millis(5);
+/// A group that is overloaded refuses far more often than this.
+const REFUSAL_IS_RECENT: Duration = Duration::from_secs(1);
 
 impl Routes {
     /// Like [`Routes::ask`], for a step. The request's insistence is the most that it may come to. The reply's timing
@@ -44,6 +46,14 @@ impl Routes {
                 Err(_) => return None,
             }
         }
+    }
+
+    /// Whether most of some groups have lately refused a step from this node.
+    pub fn are_most_refusing(&self, groups: Grouping) -> bool {
+        let now = Instant::now();
+        let refusing = self.refusing_until.lock();
+        let has_refused = |group: &GroupId| refusing.get(group).is_some_and(|&until| now < until + REFUSAL_IS_RECENT);
+        2 * groups.ids().filter(has_refused).count() > groups.count.into()
     }
 
     /// Whether some replica that is likely to answer has not lately been busy.

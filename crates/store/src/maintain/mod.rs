@@ -33,6 +33,12 @@ const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
 /// A job carries its lane's guard, so a lane is free only when nothing of it runs, even if its task was dropped.
 type Lane = Arc<tokio::sync::Mutex<()>>;
 
+/// Whether applying waits for a job, once that falls far enough behind. If so, it must not have a lower priority.
+enum Awaited {
+    Yes,
+    No,
+}
+
 pub struct Maintenance {
     lanes: [Lane; 3],
     manifest: Mutex<()>,
@@ -84,9 +90,7 @@ impl Store {
             };
             let write =
                 |store: &Shared, generation: Option<Generation>| generation.map(|it| store.flush(it)).transpose();
-            // Applying is about to wait for such a flush, and on a machine full of searches it would crawl.
-            let is_urgent = |store: &Shared| store.is_pressed(&store.state.read());
-            self.run(lane, next, is_urgent, write, |store, flushed| match flushed {
+            self.run(lane, next, Awaited::Yes, write, |store, flushed| match flushed {
                 Some(flushed) => store.commit_flush(flushed),
                 None => store.commit_pins(),
             })
@@ -98,7 +102,7 @@ impl Store {
         loop {
             let commit =
                 |store: &Shared, merged: Vec<_>| (!merged.is_empty()).then(|| store.commit_merges(merged)).transpose();
-            if self.run(lane, || Claim::next(&self.0), |_| false, Shared::merge_all, commit).await?.is_none() {
+            if self.run(lane, || Claim::next(&self.0), Awaited::No, Shared::merge_all, commit).await?.is_none() {
                 tracing::debug!("a merge is put off for want of room");
                 tokio::time::sleep(WAIT_FOR_ROOM).await;
             }
@@ -110,7 +114,7 @@ impl Store {
         &self,
         lane: &Lane,
         next: impl FnMut() -> Option<Job>,
-        is_urgent: fn(&Shared) -> bool,
+        awaited: Awaited,
         write: fn(&Shared, Job) -> io::Result<Written>,
         commit: fn(&Shared, Written) -> io::Result<Done>,
     ) -> io::Result<Done> {
@@ -120,8 +124,10 @@ impl Store {
         let store = self.0.clone();
         let write = move || (store.read(|| write(&store, job)), store, guard);
         let host = &self.0.host;
-        let (written, store, guard) =
-            if is_urgent(&self.0) { host.blocking(write).await } else { host.background(write).await };
+        let (written, store, guard) = match awaited {
+            Awaited::Yes => host.steadily(write).await,
+            Awaited::No => host.background(write).await,
+        };
         let written = written??;
         let done = self.0.host.blocking(move || (store.read(|| commit(&store, written)), guard)).await.0??;
         self.0.changed.send_replace(());
