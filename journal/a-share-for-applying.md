@@ -123,3 +123,52 @@ That cluster had 4 groups, so nothing had been moved to even out 20. What is lef
   bounds only steps, and here the edits alone were too many. Flushes, which have a low priority, are the first suspect. It was run once, and not on a quiet machine.
 - A group refuses cheap searches as readily as the flood that overloads it. A pass's cost is not known until it has run.
 - Merges keep their low priority, so a long overload leaves more segments.
+
+## A surge of everything, again
+
+The first item above was taken up later. Six nodes with 200,000 listings were confined to a few cores, with and without busy loops beside them, on a machine with a load
+of 100 to 300. So again only large differences mean anything. With the nodes down to 0.6 cores in all, and twenty times too much offered, no edit was acknowledged for 18 s.
+`/proc/*/task/*/schedstat` showed where, and the code showed why. Flushes, the first suspect, had hardly run.
+
+| Cause | Cure |
+| --- | --- |
+| A partition applies at a low priority, and cannot be hurried once it has begun. Those threads were always runnable, and **waited 113 ms at a time,** where workers waited 2.5. | After one epoch that took 150 ms that way, a partition does not give way for 2 s. |
+| They did so holding the memtable's lock, which fetches wait for on the workers. | That part of applying is handed to a thread of normal priority. |
+| A flush that began in calm had a low priority too, and applying waits for it in the end. | Flushes give way only by resting. Merges, which nothing waits for, stay low. |
+| Sealing stops six epochs ahead, so each epoch held all that came during the last, up to a second of a fast core's work. Nothing is acknowledged during one. | While three are under way, an epoch holds 200 ms of what has lately been sealed, or about a thousand edits. |
+| A gateway needs ten periods with progress to be sure of an overload, and writes make progress an epoch at a time. What it let in meanwhile was applied after it had timed out. | Three periods are enough for writes, if they hold a second's work and have grown by a quarter. For reads that rule refused some after a mere stall. |
+
+| Before and after, side by side; one run of 20 s each | The longest time without an acknowledgement, ms | Edits with an unknown outcome |
+| --- | --: | --: |
+| Two cores each, 4,500 searches a second and their edits | 660, and 389 | None |
+| The same with six busy loops, at 3,000 | 588, and 185 | None |
+| Four cores for both, at 7,500 | 1,132, and **1,301** | 13,020, and 650 |
+| The same with twelve busy loops, at 4,500 | 5,963, and **2,954** | 28,780, and 1,280 |
+
+The last two rows are at five to seven times what was completed, and the machine's load reached 980 in them. In them the new build also completed a fifth less. In the first two it completed more. **So a
+cluster that is starved of cores can still go over a second without an acknowledgement.** A gateway lets 64 writes in however slow they are, which there is seconds of work.
+
+At three times the capacity (`surge --capacity 3300 --seconds 25`, three nodes on four cores), 87% of the capacity in searches and 97% in edits was completed, and the longest time without an acknowledgement was 340 ms.
+The limits on latency held neither before nor after that surge, on that crowded machine.
+
+A low priority is still held, for an instant at a time, with the allocator's locks and with a store's list of parts. If epochs take over 1.2 s to reach the watermark whatever they hold, they shrink to their least size.
+
+### Three quarters was wrong
+
+If writes get all that they ask for until a share *r* of the reads is refused, then a surge of *s* times the capacity can leave the reads with (1 − *r*) *s* of it. Four fifths are promised, so *r* must be a fifth.
+The model in `admission/tests.rs` agrees, and showed a second fault: to let the last read stand for the next gave writes more than their share at any threshold.
+
+| Searches completed, of capacity, in a surge of | 1.2 | 1.5 | 2 | 3 | 8 |
+| --- | --: | --: | --: | --: | --: |
+| Three quarters, by the last read (before) | 87% | **67%** | **50%** | **74%** | **70%** |
+| A fifth, by the last read | 95% | 91% | 85% | **78%** | **72%** |
+| Three quarters, by the share | 87% | **67%** | **50%** | **74%** | 99% |
+| A half, by the share | 87% | **76%** | 99% | 100% | 99% |
+| **A fifth, by the share** | 96% | 100% | 100% | 100% | 99% |
+
+On real nodes, the old rule had refused 84% of searches and 51% of edits. The new one refused 36% and 33% at 1.6 times the capacity, and 48% and 46% over a run with a surge of three times.
+
+The high threshold had been there to spare sellers when one group is flooded. But a share of the reads cannot tell that case from the other, and the number of groups can. So a refusal now counts
+only while most groups are refusing, and a flood at one costs no write however large it is. A gateway's first 64 writes a second are spared too.
+
+The model itself had a fault. It offered a step's read before its write, so in a flood writes found the door shut more often. It had passed only by what piled up before the overload was known.
