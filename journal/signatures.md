@@ -49,4 +49,5 @@ signature affects. Trust it to about 0.03.
 
 **A wrong guess:** that most candidates are false ones, so that a sharper signature would remove most. Searches of one word or of none have no other
 word to rule out, and move as many candidates as the others do. What travels is mostly true matches, which must be verified to be counted, and
-postings that are probed for a tag, which no signature covers. We infer that from the classes of searches, and did not count the two apart.
+postings that are probed for a tag, which no signature covers. We infer that from the classes of searches, and did not count the two apart. At 100 million
+it is the other way round, which led to [weighted signatures](weighted-signatures.md).
