@@ -7,10 +7,15 @@ mod postings;
 pub(crate) use names::Link;
 pub use names::Target;
 
-use epochal_model::{Epoch, Index, IndexId};
+use epochal_compat::ClusterVersion;
+use epochal_model::{Epoch, Error, ErrorKind, Index, IndexId};
 use postings::FormerPlaces;
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
+
+/// Each that is written to costs files and memory in every replica. Three nodes keep up with so many.
+pub(crate) const MAX_INDEXES: usize = 1500;
+const MAX_INDEXES_BEFORE_V6: usize = 10_000;
 
 /// The indexes and pins as of some sealed epoch. It remembers deleted indexes and aliases for as long as an epoch that
 /// had them can be read, so one copy can resolve names at any readable epoch up to its own.
@@ -72,6 +77,18 @@ impl Catalog {
     /// The indexes that take writes.
     pub fn current(&self) -> impl Iterator<Item = &Arc<Index>> {
         self.indexes_at(Epoch(u64::MAX))
+    }
+
+    /// Refuses one more index, if so many others are about to be made.
+    pub fn check_room_for_index(&self, version: ClusterVersion, other_newcomers: usize) -> Result<(), Error> {
+        let max = if version >= ClusterVersion::V6 { MAX_INDEXES } else { MAX_INDEXES_BEFORE_V6 };
+        if self.entries.len() + other_newcomers >= max {
+            return Err(ErrorKind::IllegalArgument.because(format!(
+                "a cluster holds at most {max} indexes, with those that were deleted in the last seconds or are pinned; \
+                 delete some, or keep several tenants in one index and filter by a keyword"
+            )));
+        }
+        Ok(())
     }
 
     /// A pin, if it is open.

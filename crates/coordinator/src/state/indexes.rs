@@ -6,16 +6,11 @@
 use super::{Draft, State};
 use crate::catalog::{Catalog, Entry, Link, Target};
 use crate::proposal::Outcome;
-use epochal_compat::ClusterVersion;
 use epochal_model::{
     Alias, AliasChange, Epoch, Error, ErrorKind, Index, IndexId, MappingChange, Placement, Schema, Seq, Sharding, Term,
     WordHash,
 };
 use std::{collections::BTreeSet, sync::Arc};
-
-/// Each that is written to costs files and memory in every replica. Three nodes keep up with so many.
-pub(super) const MAX_INDEXES: usize = 1500;
-const MAX_INDEXES_BEFORE_V6: usize = 10_000;
 
 impl State {
     pub(super) fn create_index(
@@ -33,13 +28,7 @@ impl State {
                 ErrorKind::BadIndexName.because(format!("Invalid index name [{name}], already exists as alias"))
             );
         }
-        let max = if self.roster.cluster_version >= ClusterVersion::V6 { MAX_INDEXES } else { MAX_INDEXES_BEFORE_V6 };
-        if self.catalog.entries.len() >= max {
-            return Err(ErrorKind::IllegalArgument.because(format!(
-                "a cluster holds at most {max} indexes, with those that were deleted in the last seconds or are pinned; \
-                 delete some, or keep several tenants in one index and filter by a keyword"
-            )));
-        }
+        self.catalog.check_room_for_index(self.roster.cluster_version, 0)?;
         let aliases = aliases.into_iter().map(|alias| AliasChange::Add(name.clone(), alias)).collect();
         let index = Arc::new(Index {
             id: IndexId(self.last_index + 1),

@@ -284,6 +284,6 @@ fn the_lower_limit_on_indexes_holds_from_version_6_on() {
         let intent = Intent::CreateIndex(number.to_string(), Sharding::default(), Schema::default(), Vec::new());
         decide(&mut state, number as u64, intent).outcome.is_ok()
     };
-    assert!((1..indexes::MAX_INDEXES).all(|number| create(ClusterVersion::V6, number)));
+    assert!((1..crate::catalog::MAX_INDEXES).all(|number| create(ClusterVersion::V6, number)));
     assert!(!create(ClusterVersion::V6, 5000) && create(ClusterVersion::FIRST, 5001));
 }

@@ -62,3 +62,17 @@ fn one_bulk_creates_only_so_many_indexes() {
     assert_eq!(applied_prefix(&client.post_lines("/_bulk?timeout=30s", lines).ok()), 256);
     client.get("/i256").expect(404);
 }
+
+#[test]
+fn in_a_cluster_that_is_full_of_indexes_only_the_writes_to_new_ones_fail() {
+    let (_server, client) = shop();
+    let write_to = |indexes: &[String]| {
+        let lines = indexes.iter().flat_map(|index| [json!({"index": {"_index": index}}), json!({})]);
+        let answer = client.post_lines("/_bulk?timeout=30s", lines).ok();
+        Vec::from_iter(answer["items"].as_array().unwrap().iter().map(|item| item["index"]["status"].clone()))
+    };
+    let tenants = Vec::from_iter((2..1500).map(|number| format!("tenant-{number}")));
+    assert!(tenants.chunks(250).flat_map(write_to).all(|status| status == 201));
+    assert_eq!(write_to(&["last", "late", "shop", "last"].map(String::from)), [201, 400, 201, 201]);
+    refused(client.put("/late", json!({})), 400, "illegal_argument_exception", "at most 1500 indexes");
+}

@@ -5,6 +5,7 @@
 //! will do to send writes on their way, as the coordinator checks each [`Target`].
 
 use crate::{Shared, no_majority};
+use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Intent, Target};
 use epochal_model::{Account, Action, Error, ErrorKind, Expect, Index, Schema, Sharding, Write, check_index_name};
 use epochal_platform::{Deadline, in_proportion_to};
@@ -43,7 +44,9 @@ impl Shared {
             let view =
                 async { if fresh { self.watermarks.fresh().await } else { self.watermarks.good_enough().await } };
             let view = timeout_at(deadline, view).await.map_err(|_| no_majority())??;
-            let (targets, needs) = survey(&view.catalog, writes, &account.part(), Deadline::at(deadline)).await?;
+            let version = self.coordinator.roster().cluster_version;
+            let (targets, needs) =
+                survey(&view.catalog, version, writes, &account.part(), Deadline::at(deadline)).await?;
             if needs.is_empty() && (fresh || targets.refusals.is_empty()) {
                 return Ok(targets);
             }
@@ -73,6 +76,7 @@ impl Shared {
 /// The targets, which are complete only if nothing is needed first.
 async fn survey(
     catalog: &Catalog,
+    version: ClusterVersion,
     writes: &[Write],
     scratch: &Account,
     deadline: Deadline,
@@ -108,9 +112,11 @@ async fn survey(
                 in_proportion_to(work, || admit(write, index, discovery, &leave))
             }
             (_, Err(error)) => match (error.kind, write.expect) {
-                (ErrorKind::IndexNotFound, Expect::Nothing) => {
-                    check_index_name(name).map(|()| _ = missing.insert(name))
-                }
+                (ErrorKind::IndexNotFound, Expect::Nothing) if missing.contains(name) => Ok(()),
+                // The coordinator's refusal would fail the whole request, and would come only after an epoch.
+                (ErrorKind::IndexNotFound, Expect::Nothing) => check_index_name(name)
+                    .and_then(|()| catalog.check_room_for_index(version, missing.len()))
+                    .map(|()| _ = missing.insert(name)),
                 (ErrorKind::IndexNotFound, Expect::Alias) => Err(not_an_alias(name)),
                 _ => Err(error.clone()),
             },
