@@ -55,6 +55,11 @@ impl ListTest {
 
     fn presence(&self, superblock: &mut Superblock, wanted: Masks) -> Verdict {
         match (self.mark, &self.cached) {
+            // Without planes, a mark is read from each posting's row. A signature spares most of those.
+            (Some(mark), _) if self.terms.len() == 1 && !superblock.has_codes() => {
+                let passing = may_have(self.terms[0], superblock, wanted);
+                Verdict::exactly(superblock.marked(mark, passing))
+            }
             (Some(mark), _) => Verdict::exactly(superblock.marked(mark, wanted)),
             (None, Some(cached)) => cached.test(superblock, wanted),
             (None, None) if self.terms.is_empty() => Verdict::at_most(wanted),
