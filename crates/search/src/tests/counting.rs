@@ -53,6 +53,10 @@ fn listing(random: &mut Random, has_two_colours: bool) -> Fields {
     vec![keywords(title), keywords(Vec::from_iter(category)), price, keywords(Vec::from_iter(tag)), keywords(colours)]
 }
 
+fn facet(field: FieldId) -> Aggregation {
+    Aggregation::Terms(TermsAggregation { field, size: 1000, min_count: 1, order: BucketOrder::ValueAscending })
+}
+
 fn search(random: &mut Random) -> Search {
     let skipped = random.pick(&[0, 0, 1]);
     let words = WORDS.iter().skip(skipped).take(random.pick(&[0, 1, 1, 1, 2, 2, 3, 4]));
@@ -70,7 +74,6 @@ fn search(random: &mut Random) -> Search {
         4 | 5 => query.filter.push(Query::NumberRange(PRICE, random.rng.i64(0..2000), random.rng.i64(3000..5000))),
         _ => {}
     }
-    let facet = |&field| TermsAggregation { field, size: 1000, min_count: 1, order: BucketOrder::ValueAscending };
     let facets: &[FieldId] = random.pick(&[&[CATEGORY][..], &[CATEGORY], &[COLOUR], &[CATEGORY, COLOUR], &[]]);
     let by = random.pick(&[SortBy::Score, SortBy::Field(PRICE, SortMode::Max)]);
     Search {
@@ -80,7 +83,7 @@ fn search(random: &mut Random) -> Search {
         from: 0,
         size: random.pick(&[0, 5, 40]),
         count_up_to: random.pick(&[500, u64::MAX]),
-        aggregations: facets.iter().map(facet).map(Aggregation::Terms).collect(),
+        aggregations: facets.iter().copied().map(facet).collect(),
     }
 }
 
@@ -108,6 +111,10 @@ fn check_history(seed: u64) {
                 let limits = if random.rng.bool() { Limits::NORMAL } else { random.limits() };
                 cluster.check(limits, epoch, &search(&mut random)).await;
             }
+            // The statistics answer this for as long as no listing has two colours.
+            let query = Query::Bool(Bool { filter: vec![Query::Term(COLOUR, "k0".into())], ..Bool::default() });
+            let one_bucket = Search { query, aggregations: vec![facet(COLOUR)], ..search(&mut random) };
+            cluster.check(Limits::NORMAL, cluster.latest(), &one_bucket).await;
         }
     });
 }
