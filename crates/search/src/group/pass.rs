@@ -195,7 +195,11 @@ impl<'a, P: Peers> Execution<'a, P> {
 
         for round in 0.. {
             let was_weighed = self.is_weighed();
-            let wanted = if was_weighed { 0 } else { FIRST_MATCHES };
+            let wanted = match was_weighed {
+                _ if self.are_bounds_all_equal() => u64::MAX,
+                true => 0,
+                false => FIRST_MATCHES,
+            };
             let is_sample_full = self.scan_to_count(&mut cursor, wanted, match_rate).await;
             is_ranked |= cursor.is_at_end(self.reader);
             // A full sample means that the counting scan has far to go, and may well leave nothing to be ranked.
@@ -223,6 +227,22 @@ impl<'a, P: Peers> Execution<'a, P> {
             }
         }
         Ok(())
+    }
+
+    /// Whether the driver's postings tell nothing of their scores, as when a tag drives a search for words. None could then
+    /// be nominated before another, so all must be probed for, and the counting scan does that most cheaply.
+    fn are_bounds_all_equal(&self) -> bool {
+        let Some(score) = self.score.as_ref().filter(|score| score.is_bounded_by_sum()) else { return false };
+        let is_told =
+            |id| self.pass.lists.iter().any(|list| list.id == id && (list.is_in_signature || id == self.pass.driver));
+        let mut has_text = false;
+        let mut has_told = false;
+        score.for_each_term(&mut |term| {
+            has_text |= term.is_text;
+            has_told |= term.is_text && is_told(term.list);
+        });
+        // A threshold from other passes may be above all of the bounds.
+        has_text && !has_told && self.by.by == SortBy::Score && self.pass.threshold.is_none()
     }
 
     /// Whether ranking is to wait for the first probes. They may show that few candidates match, so that the count will
