@@ -1,6 +1,7 @@
 # Gathering the words of a scored search
 
-> This describes the search of `2cfd397`. Gathering is gone: see [driver-runs-the-pass.md](driver-runs-the-pass.md).
+> This describes the search of `2cfd397`. Gathering is gone: see [driver-runs-the-pass.md](driver-runs-the-pass.md) and
+> [stages-of-a-union.md](stages-of-a-union.md).
 
 **The problem.** A scored search for any of 4 to 10 words took 29 steps, 12 of them one after another, and 50 words took
 hundreds. Traces of the steps showed why. Each word, and the repeaters of each common word, had a pass of its own, which
