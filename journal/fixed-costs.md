@@ -16,12 +16,13 @@ a difference under 5% is noise.
 | 3,000 searches and 7,200 edits a second | 3.54 | 4.53 | 0.99 |
 | The edits alone, a minute later | 2.42 | 3.12 | 0.70 |
 
-**About 70% of the difference was the edits,** which [have their own entry](cost-of-an-edit.md). Some of the rest was that only the older program
+**About 70% of the difference was the edits** (34% and 99% in [two later pairs](#what-is-left)), which [have their own entry](cost-of-an-edit.md). Some of the rest was that only the older program
 had whole-program optimization. What a search had really lost was the cache of values beside the postings. Lists without codes, which are all of a
 memtable's and the short ones of a segment, had a row read for every posting that was tested: a fifth of a step's time here, and 29% at 10 million.
 The runs that raised the alarm also had 8 partitions, and so twice the fetches.
 
-No fault was found behind the refusals, and they did not recur here. Those runs had filled the machine. A full group now refuses searches,
+No fault was found behind the refusals, and that is not proof that there is none. Here searches failed only while the machine was at its most crowded,
+and then on both programs, though more on the dearer. Those runs too had filled the machine. A full group now refuses searches,
 where `2cfd397` queued them, and it too had missed the limit on the p99 by far.
 
 | A search and its 2.4 edits on `1433a08` | µs |
@@ -86,6 +87,18 @@ and `long-searches` with a seed of its own, and the gain was measured only on `p
   whichever was started first was the slower. Shares within one profile settled it.
 
 ## What is left
+
+**On one machine the program still takes more CPU than `2cfd397`.** Both below are `dist` builds without profile guidance, the newer being `ff3e7df` with all of the above.
+Their clusters held 1.5 million listings and ran at the same time, for 12 to 20 s a figure. No search failed.
+
+| Workload | Searches and edits a second | The nodes' cores, `2cfd397` | Now | Ratio |
+| --- | --- | --- | --- | --- |
+| `peak`, twice | 3,000 and 7,200 | 2.99, 3.35 | 3.70, 4.27 | 1.24, 1.27 |
+| Its edits alone, after each | 0 and 7,200 | 2.13, 2.04 | 2.83, 2.35 | 1.33, 1.15 |
+| `browsing` | 2,000 and 4,800 | 2.79 | 3.20 | 1.15 |
+| `long-searches` | 500 and 1,200 | 2.30 | 3.19 | 1.39 |
+
+At this size lists are short and memtables small, so the new search gains least, and the edits are two thirds of the whole. Capacity at 10 million was not measured.
 
 A search still waits for two waves, half of 5 ms each on average, and [shorter waves cost CPU](driver-runs-the-pass.md#at-400-million). Decoding a source takes 0.7 µs with the new codebooks, against 0.2 to 0.3 with FSST,
 which is 1% of all CPU. A filter on a category bisects each segment's keywords, 0.4%. Nothing here was measured at 400 million.
