@@ -13,11 +13,11 @@ use super::lines::Lines;
 use super::rows::{Cells, Layout, Rows};
 use crate::codec::{fixed_at, put_fixed};
 use crate::column::Bounds;
-use crate::{BLOCK, Mask};
-use std::cmp::Reverse;
+use crate::{BLOCK, Mask, mask};
 use std::ops::{Range, RangeInclusive};
 
 const PLACES: usize = 8;
+const LANES: usize = 16;
 
 /// Whether a list of so many postings has them, unless it has codes.
 pub fn are_kept(len: usize) -> bool {
@@ -79,15 +79,24 @@ impl ExtremesWriter {
     pub fn add_block(&mut self, layout: &Layout, fields: &[u64]) {
         let Bounds { min, max, missing } = layout.bounds;
         let distance = |field: u64| layout.value(field).map_or(0, |value| value.abs_diff(min));
-        let (places, bound) = highest(fields.iter().copied());
+        let top = layout.field_from(max);
+        // Four fields are compared at once if they have 31 bits. To leave the lowest out only loosens the bound a little.
+        let shift = (u64::BITS - top.leading_zeros()).saturating_sub(i32::BITS - 1);
+        let widened = |bound: i32| top.min((bound as u64) << shift | ((1 << shift) - 1));
+        let mut values = [0; BLOCK];
+
+        values.iter_mut().zip(fields).for_each(|(value, &field)| *value = (field >> shift) as i32);
+        let (places, bound) = highest(&values);
         self.highest.extend(places);
-        put_fixed(&mut self.highest, distance(bound), layout.value_width());
+        put_fixed(&mut self.highest, distance(widened(bound)), layout.value_width());
 
         // Upside down. A row with no value is at the bottom either way.
-        let top = layout.field_from(max);
-        let (places, bound) = highest(fields.iter().map(|&field| if missing && field == 0 { 0 } else { top - field }));
+        for (value, &field) in values.iter_mut().zip(fields) {
+            *value = if missing && field == 0 { 0 } else { ((top - field) >> shift) as i32 };
+        }
+        let (places, bound) = highest(&values);
         self.lowest.extend(places);
-        put_fixed(&mut self.lowest, distance(top - bound), layout.value_width());
+        put_fixed(&mut self.lowest, distance(top - widened(bound)), layout.value_width());
     }
 
     pub fn bytes(&self) -> usize {
@@ -105,44 +114,49 @@ impl ExtremesWriter {
     }
 }
 
-/// The places of the highest of a block's values, and a number that no other is above.
+/// The places of the highest of a block's values, none of which is negative, and a number that no other is above.
 ///
-/// Which values those are cannot be predicted, so nothing branches on them. The ninth highest of some runs' maxima is a floor
-/// that nine values reach, and seldom over a dozen.
-fn highest(block: impl Iterator<Item = u64>) -> ([u8; PLACES], u64) {
-    const RUNS: usize = 16;
-    let mut values = [0; BLOCK];
-    values.iter_mut().zip(block).for_each(|(slot, value)| *slot = value);
-    let runs = values.as_chunks::<{ BLOCK / RUNS }>().0;
-    let mut maxima: [u64; RUNS] = std::array::from_fn(|run| runs[run].into_iter().fold(0, u64::max));
-    maxima.sort_unstable();
-    let floor = maxima[RUNS - PLACES - 1];
+/// Which values those are cannot be predicted, so they are found by counting and not by branching. The ninth highest of
+/// sixteen lanes' maxima is a floor that nine values reach, and seldom over a dozen.
+fn highest(values: &[i32; BLOCK]) -> ([u8; PLACES], i32) {
+    let mut maxima = [0; LANES];
+    for run in values.as_chunks::<LANES>().0 {
+        maxima = std::array::from_fn(|lane| maxima[lane].max(run[lane]));
+    }
+    let mut bound = ninth_highest(&maxima);
+    let mut above = mask::passing(values, |value| value > bound);
+    while above.count_ones() as usize > PLACES {
+        let mut some = [0; LANES];
+        some.iter_mut().zip(mask::places(above)).for_each(|(slot, place)| *slot = values[place]);
+        bound = ninth_highest(&some);
+        above = mask::passing(values, |value| value > bound);
+    }
+    let mut places = mask::places(above);
+    (std::array::from_fn(|_| places.next().unwrap_or(0) as u8), bound)
+}
 
-    let mut above = [0; BLOCK];
-    let mut len = 0;
-    for (place, &value) in values.iter().enumerate() {
-        above[len % BLOCK] = place as u8;
-        len += usize::from(value > floor);
+/// That is the lowest value that no more than eight are above.
+#[inline]
+fn ninth_highest(values: &[i32; LANES]) -> i32 {
+    let mut higher = [0; LANES];
+    for &other in values {
+        higher = std::array::from_fn(|lane| higher[lane] + i32::from(other > values[lane]));
     }
-    let value_at = |place: u8| values[usize::from(place) % BLOCK];
-    let mut bound = floor;
-    if len > PLACES {
-        above[..len].sort_unstable_by_key(|&place| Reverse(value_at(place)));
-        bound = value_at(above[PLACES]);
-    }
-    (std::array::from_fn(|at| if at < len { above[at] } else { above[0] }), bound)
+    (0..LANES).map(|lane| if higher[lane] <= PLACES as i32 { values[lane] } else { i32::MAX }).fold(i32::MAX, i32::min)
 }
 
 #[cfg(test)]
 proptest::proptest! {
     #[test]
     fn the_bound_is_the_ninth_highest_value_and_all_above_it_are_named(
-        values in proptest::collection::vec(0..300u64, 1..=BLOCK),
+        mut values in proptest::collection::vec(0..300, 1..=BLOCK),
+        high_lanes in 0..LANES,
     ) {
-        let (places, bound) = highest(values.iter().copied());
-        let mut sorted = values.clone();
-        sorted.sort_unstable_by_key(|&value| Reverse(value));
-        assert_eq!(bound, sorted.get(PLACES).copied().unwrap_or(0));
+        values.iter_mut().enumerate().filter(|(place, _)| place % LANES < high_lanes).for_each(|(_, it)| *it *= 9);
+        values.resize(BLOCK, 0);
+        let (places, bound) = highest(values.first_chunk().unwrap());
         assert!(values.iter().zip(0..).all(|(&value, place)| value <= bound || places.contains(&place)));
+        values.sort_unstable();
+        assert_eq!(bound, values[BLOCK - PLACES - 1]);
     }
 }
