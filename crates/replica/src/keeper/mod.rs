@@ -98,16 +98,24 @@ impl Keeper<'_> {
         let (to_log, unlogged) = mpsc::channel(UNLOGGED_FETCHES);
         let mut reporters: FuturesUnordered<_> =
             self.context.coordinator.members().iter().map(|member| self.report_to(member)).collect();
+        let chores = async {
+            tokio::select! {
+                biased;
+                error = self.replica.store.maintain() => error,
+                error = self.replica.log.scrub(&self.replica.host) => error,
+                Err(error) = self.trim_log() => error,
+                Err(error) = self.guard_space() => error,
+            }
+        };
+        // The rest wakes this task a dozen times an epoch. In here, they are polled only when they have been woken themselves.
+        let mut chores = FuturesUnordered::from_iter([chores]);
         tokio::select! {
             biased;
             Err(halt) = self.follow(upstream, to_log) => halt,
             Err(error) = self.write_log(unlogged) => error.into(),
             _ = reporters.next() => Halt::Superseded,
             never = self.report_to_relay() => match never {},
-            error = self.replica.store.maintain() => error.into(),
-            error = self.replica.log.scrub(&self.replica.host) => error.into(),
-            Err(error) = self.trim_log() => error.into(),
-            Err(error) = self.guard_space() => error.into(),
+            Some(error) = chores.next() => error.into(),
         }
     }
 
