@@ -17,6 +17,11 @@ const MAX_CALM_PAUSE: Duration = Duration::from_millis(50);
 const PAUSE_PER_SLICE: Duration = Duration::from_micros(100);
 const MIN_BUSY_PAUSE: Duration = Duration::from_millis(40);
 const MAX_BUSY_PAUSE: Duration = Duration::from_millis(80);
+/// Nodes that hold several partitions each have that many times the slices, logs, feeds and reports, however few the edits.
+/// So the pause is also this for each slice that a data node stages, up to a bound that leaves edits more slack.
+const PAUSE_PER_SLICE_OF_A_NODE: Duration = Duration::from_micros(2500);
+const MAX_PAUSE_FOR_A_NODE: Duration = Duration::from_millis(60);
+const REPLICAS: u32 = 3;
 /// The requests a second at which the pause is longest.
 const BUSY_RATE: f64 = 3000.0;
 const BUSY_RATE_IF_CROWDED: f64 = 500.0;
@@ -79,7 +84,8 @@ impl Load {
     /// fewer epochs are better.
     pub fn pause(&self, transit: Duration, Breadth { data_nodes, slices }: Breadth) -> Duration {
         let for_size = PAUSE_PER_PAIR * data_nodes * data_nodes;
-        let busy = (PAUSE_PER_SLICE * slices).clamp(MIN_BUSY_PAUSE, MAX_BUSY_PAUSE);
+        let for_a_node = (PAUSE_PER_SLICE_OF_A_NODE * REPLICAS * slices / data_nodes.max(1)).min(MAX_PAUSE_FOR_A_NODE);
+        let busy = (PAUSE_PER_SLICE * slices).max(for_a_node).clamp(MIN_BUSY_PAUSE, MAX_BUSY_PAUSE);
         let longest_at = |rate: f64| busy.mul_f64((self.requests / rate).min(1.0));
         let for_load = (2 * transit).clamp(longest_at(BUSY_RATE), longest_at(BUSY_RATE_IF_CROWDED));
         for_load.max(for_size.clamp(MIN_PAUSE, MAX_CALM_PAUSE))
@@ -134,6 +140,6 @@ mod tests {
         let clusters = [(3, 3 * 4), (24, 24 * 8), (51, 18 * 6), (51, 51 * 17), (1 << 16, 1 << 24)];
         let clusters = clusters.map(|(data_nodes, slices)| Breadth { data_nodes, slices });
         assert_eq!(clusters.map(|breadth| pause(1.0, 2, breadth)), [3, 11, 50, 50, 50]);
-        assert_eq!(clusters.map(|breadth| pause(6000.0, 2, breadth)), [40, 40, 50, 80, 80]);
+        assert_eq!(clusters.map(|breadth| pause(6000.0, 2, breadth)), [40, 60, 50, 80, 80]);
     }
 }
