@@ -8,6 +8,9 @@ use super::rows::{Cells, Rows};
 use crate::{BLOCK, RowId};
 use std::ops::Range;
 
+/// How many rows ahead a cache miss is started. If all of a block's are started at once, the processor drops most.
+const AHEAD: usize = 20;
+
 pub struct BlockRows<'a> {
     segment: &'a Rows,
     rows: Vec<RowId>,
@@ -55,12 +58,16 @@ impl<'a> BlockRows<'a> {
         let start = at.min(record_bytes.saturating_sub(CONTENT_BYTES));
         self.loaded = start..record_bytes.min(start + CONTENT_BYTES);
         let len = self.loaded.len();
-        for position in self.rows.iter().map(|&row| self.segment.record(row).start + start) {
-            self.segment.file.prefetch_among_many(position);
-            self.segment.file.prefetch_among_many(position + len - 1);
-        }
+        let position = |row: RowId| self.segment.record(row).start + start;
+        let prefetch = |&row: &RowId| {
+            self.segment.file.prefetch(position(row), 1);
+            self.segment.file.prefetch(position(row) + len - 1, 1);
+        };
+        let mut ahead = self.rows.iter();
+        ahead.by_ref().take(AHEAD).for_each(prefetch);
         for (window, &row) in self.windows.iter_mut().zip(&self.rows) {
-            window.move_to(self.segment.record(row).start + start, len);
+            ahead.next().map(prefetch);
+            window.move_to(position(row), len);
         }
     }
 }
