@@ -15,7 +15,7 @@ const MAX_CALM_PAUSE: Duration = Duration::from_millis(50);
 /// In a busy epoch every gateway also stages a slice on every partition. The pause is then this for each, within these
 /// bounds. An edit whose batch misses an epoch waits for two pauses, and should still be acknowledged within 250 ms.
 const PAUSE_PER_SLICE: Duration = Duration::from_micros(100);
-const MIN_BUSY_PAUSE: Duration = Duration::from_millis(40);
+const MIN_BUSY_PAUSE: Duration = Duration::from_millis(50);
 const MAX_BUSY_PAUSE: Duration = Duration::from_millis(80);
 /// Nodes that hold several partitions each have that many times the slices, logs, feeds and reports, however few the edits.
 /// So the pause is also this for each slice that a data node stages, up to a bound that leaves edits more slack.
@@ -104,8 +104,8 @@ mod tests {
 
     #[test]
     fn slow_epochs_are_spaced_out_only_if_many_requests_share_them() {
-        assert_eq!([2, 12, 40].map(|transit| pause(750.0, transit, TWELVE_NODES)), [10, 24, 40]);
-        assert_eq!([pause(20.0, 40, TWELVE_NODES), pause(3000.0, 2, TWELVE_NODES)], [3, 40]);
+        assert_eq!([2, 12, 40].map(|transit| pause(750.0, transit, TWELVE_NODES)), [12, 24, 50]);
+        assert_eq!([pause(20.0, 40, TWELVE_NODES), pause(3000.0, 2, TWELVE_NODES)], [3, 50]);
     }
 
     /// Replicas apply so much a second, and three times that is proposed. Gives the longest epoch, in seconds.
@@ -140,6 +140,6 @@ mod tests {
         let clusters = [(3, 3 * 4), (24, 24 * 8), (51, 18 * 6), (51, 51 * 17), (1 << 16, 1 << 24)];
         let clusters = clusters.map(|(data_nodes, slices)| Breadth { data_nodes, slices });
         assert_eq!(clusters.map(|breadth| pause(1.0, 2, breadth)), [3, 11, 50, 50, 50]);
-        assert_eq!(clusters.map(|breadth| pause(6000.0, 2, breadth)), [40, 60, 50, 80, 80]);
+        assert_eq!(clusters.map(|breadth| pause(6000.0, 2, breadth)), [50, 60, 50, 80, 80]);
     }
 }
