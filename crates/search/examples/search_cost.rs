@@ -264,7 +264,9 @@ fn split_hot_terms(market: &Market, index: &mut Index) -> Result<()> {
         }
         // Without a mapping, no term is known to be a word.
         let schema = if std::env::var_os("FORECAST").is_some() { index.schema.clone() } else { Schema::default() };
-        for (term, pieces) in heat.advise(&Index { schema, ..index.clone() }) {
+        let known = Index { schema, ..index.clone() };
+        heat.unmarked_filters(&known).iter().for_each(|term| index.mark_filter(term, 0));
+        for (term, pieces) in heat.advise(&known) {
             index.edit_split(&term, |split| split.place(Placement { from: 0, pieces }));
         }
     }
