@@ -1,7 +1,7 @@
 //! Whole clusters under open-loop traffic. Work takes no simulated time, so a slow network or slow steps stand in for busy cores.
 
 use epochal_model::ErrorKind::Overloaded;
-use epochal_sim::Condition::{Down, Frozen, SlowNetwork, SlowSteps};
+use epochal_sim::Condition::{self, Down, Frozen, SlowNetwork, SlowSteps};
 use epochal_sim::{Shape, Simulation};
 use futures::future::{join, join_all};
 use std::{cell::Cell, time::Duration};
@@ -22,6 +22,36 @@ async fn offer(simulation: &Simulation, per_second: u32, seconds: u32) -> [usize
     });
     let refused: Vec<bool> = join_all(requests).await.into_iter().flatten().collect();
     [false, true].map(|kind| refused.iter().filter(|&&is_write| is_write == kind).count())
+}
+
+/// Sends reads at a steady rate, and gives how long each took, from the quickest to the slowest.
+async fn time_reads(simulation: &Simulation, per_second: u32, seconds: u32) -> Vec<Duration> {
+    let reads = (0..per_second * seconds).map(|number| async move {
+        sleep(SECOND * number / per_second).await;
+        let began = Instant::now();
+        simulation.client().read(GATEWAY).await.unwrap();
+        began.elapsed()
+    });
+    let mut times = join_all(reads).await;
+    times.sort();
+    times
+}
+
+/// One of the two zones leads in some seed. The gateway's own replicas are busy enough to send some steps there.
+#[test]
+fn searches_stay_quick_from_the_moment_that_another_zone_is_cut_off() {
+    for (seed, zone) in (0..6).zip([[3, 4, 5], [6, 7, 8]].into_iter().cycle()) {
+        Simulation::run(seed, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+            let busy = cluster.impose(&[2], &[SlowSteps(SECOND / 1000)]);
+            offer(simulation, 200, 1).await;
+            let cut = cluster.impose(&zone, &Condition::apart_from(&cluster.shape.except(&zone)));
+            let (refused, times) = join(offer(simulation, 200, 1), time_reads(simulation, 300, 1)).await;
+            let p99 = times[times.len() * 99 / 100];
+            assert!(refused == [0, 0] && p99 <= Duration::from_millis(50), "{refused:?} and {p99:?}");
+            cluster.lift(cut);
+            cluster.lift(busy);
+        });
+    }
 }
 
 #[test]
@@ -74,15 +104,8 @@ fn requests_that_wait_together_do_not_each_fetch_the_catalog() {
 fn a_busy_replicas_steps_go_to_its_peers_and_nothing_is_refused() {
     Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
         let slow = cluster.impose(&[2], &[SlowSteps(SECOND / 100)]);
-        let timed_reads = join_all((0..300).map(|number| async move {
-            sleep(SECOND * number / 100).await;
-            let began = Instant::now();
-            simulation.client().read(GATEWAY).await.unwrap();
-            began.elapsed()
-        }));
-        let (refused, mut times) = join(offer(simulation, 300, 3), timed_reads).await;
+        let (refused, times) = join(offer(simulation, 300, 3), time_reads(simulation, 100, 3)).await;
         assert_eq!(refused, [0, 0]);
-        times.sort();
         // Over four seeds it is 22 to 28 ms, and 57 to 77 if no step is declined.
         let p90 = times[times.len() * 9 / 10];
         assert!(p90 < Duration::from_millis(40), "{p90:?}");
