@@ -76,7 +76,7 @@ refused search as finished work, which raised its limit further. So in a surge o
 A refused search no longer counts as finished. And while groups refuse over three quarters of a gateway's reads of the last second, a write beyond the usual rate is
 refused if the last read was, which keeps searches from being shut out. Without that threshold, one busy group would cost sellers their writes.
 The first try, a quarter of the last 128 reads (90c1293), did just that in the simulator's story of an overloaded group, and so did a half:
-there the searches alone are over twice too many. So three quarters was chosen to fit the two tests, and not measured on a real cluster. Its price is that
+there the searches alone are over twice too many. So three quarters was chosen to fit the two tests ([and was wrong](#three-quarters-was-wrong)), and not measured on a real cluster. Its price is that
 in a milder surge of both kinds, searches may lose more than writes.
 
 Making groups slower to refuse was not tried, since it would bring back the queues that they are there to prevent.
@@ -172,3 +172,16 @@ The high threshold had been there to spare sellers when one group is flooded. Bu
 only while most groups are refusing, and a flood at one costs no write however large it is. A gateway's first 64 writes a second are spared too.
 
 The model itself had a fault. It offered a step's read before its write, so in a flood writes found the door shut more often. It had passed only by what piled up before the overload was known.
+
+## Tests that could not fail
+
+`a_busy_replicas_steps_go_to_its_peers_…` passed with no step ever declined, since hedging also gets a step to a peer, only later. It now bounds the reads' 90th percentile too, which is
+22 to 28 ms with declining and 57 to 77 without. For that its steps take 10 ms and not 20, and a third more reads are sent.
+
+## A zone that is cut off, and a frozen leader
+
+At 400 million, searches had a p99 of 220 ms while a zone was cut off, but that counted the cut zone's own gateways. In the simulation, those through another zone have a p99 of 25 to 39 ms in the very first
+second, which a test now holds to 50. `tools/bench/machine` can leave a zone's gateways out, so that real machines can show the same.
+
+While the leader was frozen, the edits' p99 was 490 ms: 350 until the election, and then an ordinary epoch. That was left as it is. To meet 250 would take an election after about 100 ms, and a healthy leader on a busy
+machine can go that long without a core.

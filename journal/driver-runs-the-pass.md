@@ -115,7 +115,7 @@ Tuning will not halve this again. Fewer postings must be scanned.
 1. **Order each segment's versions by static rank,** as Lucene's index sorting does, or keep a short first tier of each long list with its best
    postings by rank, price and score. Most "all words" searches would then stop after their count of 1,000, whatever the list's length.
 2. **Keep each long list's facet counts with its segment,** less those of the rows that have died. That answers a facet over one word without a scan.
-3. **Split the commonest words from the start.** The busiest machine has 1.7 to 1.9 times the mean CPU, and it is the one that refuses searches at the
+3. **Split the commonest words from the start** ([since done](dealing-out-words.md)). The busiest machine has 1.7 to 1.9 times the mean CPU, and it is the one that refuses searches at the
    peak. A word of 30 million postings is split only once searches queue for it, and its old postings then take long to follow.
 4. **Give rows to fewer groups.** They are a third of a term node's bytes, and 89% of them are in every group. That is what keeps the data from fitting.
 

@@ -39,7 +39,7 @@ The advice starts from shards, not terms: it takes the largest piece off each ov
 terms and moves a few whole, where "every term on over 2% of listings" would have split 119. Each one spared is a step
 that its searches do not take. Samples fade by volume, so a lull undoes nothing. At first that was all, and an index that
 was no longer written kept its splits for ever. Now half an hour with fewer samples than count for anything forgets the writes,
-or the searches. Fading with time throughout was rejected: sending terms home reissues their documents, which for ten million
+or the searches, though [the commonest words stay](dealing-out-words.md#what-was-built). Fading with time throughout was rejected: sending terms home reissues their documents, which for ten million
 takes about that half hour, and shares would not change anyway while both terms and their mean fade alike.
 
 ## What it costs
