@@ -149,7 +149,7 @@ The last two rows are at five to seven times what was completed, and the machine
 cluster that is starved of cores can still go over a second without an acknowledgement.** A gateway lets 64 writes in however slow they are, which there is seconds of work.
 
 At three times the capacity (`surge --capacity 3300 --seconds 25`, three nodes on four cores), 87% of the capacity in searches and 97% in edits was completed, and the longest time without an acknowledgement was 340 ms.
-The limits on latency held neither before nor after that surge, on that crowded machine.
+The limits on latency held neither before nor after that surge, on that crowded machine. Under a flood of one search (`hot-group --rate 600 --seconds 15 --tag new`, 600,000 listings), no edit failed, and that time was 132 ms.
 
 A low priority is still held, for an instant at a time, with the allocator's locks and with a store's list of parts. If epochs take over 1.2 s to reach the watermark whatever they hold, they shrink to their least size.
 

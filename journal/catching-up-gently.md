@@ -133,3 +133,6 @@ work is measured by the clock, they rest longer where cores are short. The sched
 straggler's locks are all gone.
 
 The story of a straggler in the simulation had passed with the schedule disabled, because the watch for starvation did its job too. It now fails without it.
+
+Each of these was then run once, at a raised priority on a machine with a load of about 100. `witness --seed 1 --overload` on two cores passed, with none of 152,014 answers late. It has passed by luck before, so that is
+no proof of a cure. `faults --nodes 6 --listings 300000` passed `empty-disk` and `older-disk-leader`, with a searches' p99 of 10 and 18 ms, and the node serving after 4 and 5 s.
