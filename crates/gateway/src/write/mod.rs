@@ -147,12 +147,16 @@ impl Gateway {
 }
 
 impl Shared {
-    /// Whether a request would hold up the others in a batch: by its size, or by making a slice that has to wait.
     fn goes_alone(&self, writes: usize, bytes: usize) -> bool {
         let partitions =
             || self.coordinator.roster().layout.as_ref().map_or(1, |layout| layout.partitions().count.into());
-        bytes >= FULL_BATCH_BYTES || bytes >= LARGE_SLICE_BYTES && bytes >= LARGE_SLICE_BYTES * writes.min(partitions())
+        would_hold_up_a_batch(writes, bytes, partitions)
     }
+}
+
+/// A request does so by its size, or by making a slice that has to wait.
+fn would_hold_up_a_batch(writes: usize, bytes: usize, partitions: impl Fn() -> usize) -> bool {
+    bytes >= FULL_BATCH_BYTES || bytes >= LARGE_SLICE_BYTES && bytes >= LARGE_SLICE_BYTES * writes.min(partitions())
 }
 
 impl Queue {
@@ -242,4 +246,11 @@ fn size(write: &Write) -> usize {
 /// A write is copied into its slice, and the slice into a frame for each replica.
 fn memory_to_carry(write: &Write, copies: usize) -> usize {
     MEMORY_FOR_EACH_WRITE + (1 + copies) * (write.action.bytes() + write.option_bytes())
+}
+
+#[test]
+fn a_request_goes_alone_if_its_slices_would_be_paced_as_large() {
+    let goes_alone = |writes, slices| would_hold_up_a_batch(writes, slices * LARGE_SLICE_BYTES, || 4);
+    assert!(goes_alone(1, 1) && goes_alone(500, 4));
+    assert!(!goes_alone(1, 0) && !goes_alone(500, 3));
 }
