@@ -85,7 +85,14 @@ takes its place in the scheduler's line. To do that always would cost every ordi
 | After | 0 | 1.3 s | under 1 s |
 
 Both ran at a raised priority. Without that, at a load of 70 to 190, a node of eleven workers got 1.4 cores, and both builds failed. After the change it was the watermark that stood, for up to 6.7 s, since every worker
-then has a step in hand. So steps still take more of a starved node than they should.
+then had a step in hand. That was put down to the machine, wrongly, as the next finding showed.
+
+**Twenty fuzzy searches stood the watermark for 2 s** (`--seed 1 --first 324`), every time. A memtable had 120,000 terms, and each step sorted all of them to look at the first few. It now sorts a growing
+share at a time. But any costly step would have done the same, since applying an epoch is a chain of tasks and each waited for a worker. So while steps are costly, they get two thirds of the workers, and not two slots for each.
+The time that passes cannot tell that, since on a busy machine a cheap step is often kept from its core for 5 ms, and the main job would lose most of its slots at its peak. So a slow stretch only has the next second's steps read their thread's CPU time, and
+that decides. With both changes the watermark stood for 0.12 s. They were not measured apart.
+
+**A search's passes were not charged for** (`--first 258` and `264`). Each carries all of the query's terms, and up to 64 are made at once for each group, though only four are sent at a time. One search of 2 MB took a node from 337 MB to its 1,024.
 
 **A step over huge arrays is abandoned by unwinding** (`store/read/time_limit.rs`), as one that meets damage is. Smaller batches would not have done, since one row
 can be read a thousand times, and a `Result` from every read of a column would have cost the hot path. The store counts the values of arrays, and looks at the clock after each 16,000. A short step
@@ -100,5 +107,6 @@ were given back only ten times a second. With the allocator's delay at zero it w
 ## What is open
 
 - **The node that was gone** before the first input of one run on `86cba73` is not explained. Its log was not kept, and the kernel's shows no kill. It has not happened again.
-- **The costliest document takes 0.6 s to refuse,** during which the watermark stands. A machine that is four times oversubscribed makes that 2 s.
+- **The costliest document takes 0.4 to 0.75 s of CPU to refuse,** where its price says 0.32, and the watermark stands meanwhile. On a machine with a load of over 100 for 32 cores, that has several times come to the 2 s that is a finding.
+- The limit on a node's threads has no test, and that slow steps leave their connection has only one of the scheduler's part.
 - [The results](../docs/fault-results.md#hostile-requests) say how long the fuzzer has run.

@@ -32,9 +32,17 @@ Small merges now share a commit, up to 256 of them (`store/maintain/merge.rs`). 
 succeeded, and the last round was as quick as the first, with 1.4 GB of memory in each node. The machine's load was about 130 that time, so
 the two runs are not strictly alike.
 
-## What is not done
+## Ten thousand
 
-**10,000 indexes that are all written every 20 s are still too many for three nodes.** No node failed or passed 34,000 maps, but each took
+**10,000 indexes that are all written every 20 s were still too many for three nodes.** No node failed or passed 34,000 maps, but each took
 4 to 6 GB, and after two minutes 23 of 40 bulks failed with a 503 or 504. We did not find out why. The likely cause is that every flush makes two
-files for each index in each of 12 replicas, which one file for a flush's small segments would cure. Nothing refuses that many
-indexes beforehand.
+files for each index in each of 12 replicas, which one file for a flush's small segments would cure.
+
+So a cluster now allows 1,500, the number that has been seen to hold. A limit that followed the nodes' memory would be kinder to a large cluster, but
+every index has a table in every replica, so more nodes help little. It is a rule of the coordinator, and so [waits for version 6](rolling-upgrades.md).
+
+**At first only the coordinator refused.** A bulk for 250 new indexes then made 250 proposals, took up to a second to fail, and took its writes to existing indexes with it. The gateway grew to 4 GB, and
+one bulk in some rounds timed out. Now the gateway refuses just those items, by its catalog. The same 10,000 were then sent for 8 minutes, at a load of about 100. Every write to the first 1,500 and every search succeeded, every
+other write got its 400, and the nodes had 2.5, 1.2 and 1.3 GB. The slowest round took 35 s.
+
+A node with less than about 3G has not been tried with so many.

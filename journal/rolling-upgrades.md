@@ -42,4 +42,14 @@ by hand. For those there are a directory of each version, and a hash of what thr
 Version 6 is small but real. It puts the version in the epoch's head, which changes the coordinator's messages, the feeds and both kinds of log. It also changes a rule of the coordinator, the [limit on indexes](many-indexes.md).
 No rule of a partition differs between 5 and 6, so that path has been used only by the check that stops an old build.
 
-**The first runs of the simulation failed,** 3 of the first 12, and the fault was the test's. A lone lane of faults allows 30 s for all nodes to be well, and the operator kept restarting them. That time now counts from his last restart.
+| Run | Result |
+| --- | --- |
+| Six real nodes, with one binary passing for both builds | No request failed. |
+| The same from a binary of `3b62cbd`, which has no version 6 in it, to one of `61a03ac` | No request failed, in three runs. |
+| 400 seeds of the simulation, with restarts in any order, going back, and orders to finish that race with that | Every promise held. |
+| The guard, with the change of `da9bb75` undone | It fails, and names the enum. |
+| The simulation, with heads of version 6 as soon as every node could read them | It fails in the first seeds. |
+
+The load on the real nodes is light: five clients, each with a few bulks and searches during each restart.
+
+**The first runs of the simulation failed,** 3 of the first 12, and the fault was the test's. A lone lane of faults allows 30 s for all nodes to be well, and the operator kept restarting them. That time now counts from the last restart.
