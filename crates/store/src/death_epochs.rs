@@ -10,6 +10,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 const RUN_ROWS: u32 = 512;
+/// Of a bitmap of one run.
+pub const RUN_WORDS: usize = (RUN_ROWS / u64::BITS) as usize;
 
 /// While a clone of it lives, its part can be read at this epoch and all later ones.
 #[derive(Clone)]
@@ -71,6 +73,16 @@ impl DeathEpochs {
     #[inline]
     pub fn is_by(&self, row: RowId, epoch: Epoch) -> bool {
         self.run(row).latest.load(Relaxed) <= epoch.0 || self.get(row) <= epoch
+    }
+
+    /// A bit for each row of this one's run that died after an epoch. To ask row by row would walk the list each time.
+    pub fn run_after(&self, row: RowId, epoch: Epoch) -> [u64; RUN_WORDS] {
+        let mut later = [0; RUN_WORDS];
+        for death in self.run(row).deaths.lock().iter().filter(|death| death.epoch() > epoch) {
+            let place = death.0 % u64::from(RUN_ROWS);
+            later[place as usize / 64] |= 1 << (place % 64);
+        }
+        later
     }
 
     #[inline]

@@ -4,7 +4,7 @@
 //! checkpoint. Later ones are in the part's [`Deaths`], which forgets only what no reader can tell. A snapshot
 //! keeps both, so nothing that happens afterwards can change what it sees.
 
-use crate::death_epochs::DeathEpochs;
+use crate::death_epochs::{DeathEpochs, RUN_WORDS};
 use crate::{RowId, codec::prefetch, rank::ones, segment::Segment};
 use epochal_model::Epoch;
 use serde::{Deserialize, Serialize};
@@ -150,9 +150,17 @@ impl Deaths {
 
     /// Adds the rows that were dead at an epoch to those settled before.
     pub fn settle(&self, epoch: Epoch, dead: &mut RowSet) {
-        for (place, killed) in self.killed.iter().enumerate() {
-            let unsettled = ones(killed.load(Acquire) & !dead.word(place)).map(|bit| place as u32 * 64 + bit);
-            unsettled.filter(|&row| self.is_dead(row, epoch)).for_each(|row| dead.insert(row));
+        for (killed, first) in self.killed.chunks(RUN_WORDS).zip((0..).step_by(RUN_WORDS)) {
+            // First, because a row's epoch is listed before its bit is set.
+            let unsettled: [u64; RUN_WORDS] =
+                std::array::from_fn(|at| killed.get(at).map_or(0, |word| word.load(Acquire)) & !dead.word(first + at));
+            if unsettled == [0; RUN_WORDS] {
+                continue;
+            }
+            let later = self.epochs.run_after(first as RowId * 64, epoch);
+            for (at, (unsettled, later)) in unsettled.into_iter().zip(later).enumerate() {
+                ones(unsettled & !later).for_each(|bit| dead.insert((first + at) as RowId * 64 + bit));
+            }
         }
     }
 }
