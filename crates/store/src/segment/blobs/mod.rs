@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 /// Training on less than this is not worth its time or its codebook.
 const MIN_SAMPLE_BYTES: usize = 4 << 10;
-/// A codebook is kept until a new one would save this share of the bytes.
-const MIN_GAIN: f64 = 0.04;
+/// No new codebook is trained until the usual one stores this share more than it did at first, or samples have doubled.
+const MAX_DECAY: f64 = 0.04;
 /// A codebook flatters the blobs that it was trained on, so one in so many is held out to judge it.
 const HELD_OUT: usize = 4;
 /// So many bytes are gathered before they are encoded. They stay in the cache, along with their tokens.
@@ -37,7 +37,7 @@ impl BlobWriter {
         BlobWriter { codebook, encoder, ..BlobWriter::default() }
     }
 
-    /// For so many blobs that resemble a sample. It keeps the `usual` codebook, unless something else does clearly better.
+    /// For so many blobs that resemble a sample. It keeps the `usual` codebook, while that suits them.
     pub fn for_blobs(count: u32, sample: &[Vec<u8>], usual: Option<&Arc<Codebook>>) -> BlobWriter {
         let sample_bytes: usize = sample.iter().map(Vec::len).sum();
         let held_out: Vec<&[u8]> = sample.iter().step_by(HELD_OUT).map(Vec::as_slice).collect();
@@ -55,7 +55,7 @@ impl BlobWriter {
             let mut kept = BlobWriter::new(Some(usual.clone()));
             let ratio = kept.ratio(&held_out);
             if cost(&kept, ratio) < lowest_cost {
-                if ratio < usual.ratio * (1.0 + MIN_GAIN) && sample_bytes < 2 * usual.sample_bytes {
+                if ratio < usual.ratio * (1.0 + MAX_DECAY) && sample_bytes < 2 * usual.sample_bytes {
                     return kept;
                 }
                 lowest_cost = cost(&kept, ratio);
@@ -68,7 +68,7 @@ impl BlobWriter {
         let mut trained = BlobWriter { encoder: Some(Encoder::new(&codebook)), ..BlobWriter::default() };
         let ratio = trained.ratio(&held_out);
         trained.codebook = Some(Arc::new(codebook.with_record(sample_bytes, ratio)));
-        if cost(&trained, ratio) < lowest_cost * (1.0 - MIN_GAIN) { trained } else { best }
+        if cost(&trained, ratio) < lowest_cost { trained } else { best }
     }
 
     /// Adds a blob to the batch, and tells whether that should now be drained.
