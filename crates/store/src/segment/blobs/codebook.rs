@@ -5,7 +5,7 @@
 //! code = (class: 4 bits) (place in the class: as many bits as that class has)
 //! ```
 //!
-//! Common tokens are in small classes. That comes within 2% of a Huffman code, and a code's length is found in a
+//! Common tokens are in small classes. That comes close to a Huffman code, and a length is found in a
 //! register. So the cache misses for a blob's tokens overlap, which matters since a fetch finds its codebook cold.
 
 use super::tokenizer::Tokenizer;
