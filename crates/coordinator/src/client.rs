@@ -298,9 +298,9 @@ impl Client {
         Some(epochs)
     }
 
-    /// Sends other nodes' reports to one member, if it can be reached.
-    pub async fn pass_on(&self, member: &Address, reports: Vec<Report>) {
-        let _ = self.rpc.call(member, &Reports(reports)).await;
+    /// Sends other nodes' reports to one member, and tells whether it took them.
+    pub async fn pass_on(&self, member: &Address, reports: Vec<Report>) -> bool {
+        self.rpc.call(member, &Reports(reports)).await.is_ok()
     }
 
     /// Sends a report to one member.

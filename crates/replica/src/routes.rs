@@ -177,7 +177,11 @@ impl Routes {
                 untried = untried.saturating_sub(1);
             }
             let overdue = async {
-                due().await;
+                tokio::select! {
+                    biased;
+                    _ = due() => {}
+                    () = self.found_silent(&roster, &waiting, patience) => {}
+                }
                 self.lose_patience(&roster, &waiting, patience, rounds_for_the_busy).await;
                 if is_rationed && !idle.is_empty() && !self.pay_for_hedge() {
                     self.lose_patience(&roster, &waiting, SHUN, rounds_for_the_busy).await;
@@ -243,6 +247,20 @@ impl Routes {
 
     fn pay_for_hedge(&self) -> bool {
         self.credits.fetch_update(Relaxed, Relaxed, |credits| credits.checked_sub(HEDGE_COST)).is_ok()
+    }
+
+    /// Returns once a ping, or other calls after it, have shown that the replicas are silent, if those are in other zones.
+    ///
+    /// That news is due may be known only from the very node that has failed. The zone's own replica is left out, since
+    /// watching it would wake every node once more for each epoch.
+    async fn found_silent(&self, roster: &Roster, waiting: &[NodeId], patience: Duration) {
+        if waiting.iter().any(|&node| roster.member(node).zone == self.zone) {
+            return std::future::pending().await;
+        }
+        self.lose_patience(roster, waiting, patience, 1).await;
+        while waiting.iter().any(|&node| self.rpc.is_responsive(roster.address(node))) {
+            tokio::time::sleep(patience).await;
+        }
     }
 
     /// Waits for one round of `patience` if no replica answers a ping, and for `rounds` if they

@@ -1,6 +1,8 @@
 //! Clusters that have enough term nodes for their feeds and reports to be relayed, or enough gateways for their calls.
 
 use epochal_sim::{Client, Condition, Shape, Simulation};
+use std::time::Duration;
+use tokio::time::Instant;
 
 const SEEDS: u64 = 32;
 const THREADS: u64 = 4;
@@ -58,4 +60,33 @@ fn a_gateway_does_without_a_relay_that_is_frozen_or_cut_off_from_the_rest() {
             cluster.await_serving().await;
         }
     });
+}
+
+/// A group that waits at a dead relay hears of no new epoch, until it repeats its report half a second later. With one
+/// zone's replicas gone, every write waits for that group.
+#[test]
+fn writes_do_not_wait_for_groups_that_turn_to_a_lost_relay() {
+    const LOST: [usize; 5] = [10, 11, 12, 13, 14];
+    let slow_writes = |seed| {
+        let mut slow = 0;
+        Simulation::run(seed, Shape::new(["gcd t t t t"; 3]), async |simulation @ Simulation { cluster, .. }| {
+            let mut client = simulation.client();
+            // Nodes may have lost power during the founding, and the connections to them are found dead only when used.
+            for gateway in [GATEWAY, 5].repeat(5) {
+                client.write(gateway).await.unwrap();
+            }
+            // That takes three seconds, and until then they would be a fault in a second zone.
+            tokio::time::sleep(Duration::from_secs(4)).await;
+            let _cut = cluster.impose(&LOST, &Condition::apart_from(&cluster.shape.except(&LOST)));
+            // The lost member may have been the leader.
+            client.write(GATEWAY).await.unwrap();
+            for gateway in [GATEWAY, 5].repeat(40) {
+                let began = Instant::now();
+                client.write(gateway).await.unwrap();
+                slow += usize::from(began.elapsed() > Duration::from_millis(450));
+            }
+        });
+        slow
+    };
+    assert_eq!(Vec::from_iter((0..12).map(slow_writes)), [0; 12]);
 }

@@ -17,6 +17,7 @@ use epochal_model::{Epoch, GroupId, Grouping, Layout, NodeId, PartitionId, Repli
 use epochal_platform::rpc::Address;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
@@ -73,6 +74,9 @@ struct Block {
 struct Bundle {
     reports: Mutex<BTreeMap<(ReplicaSet, NodeId), Report>>,
     arrived: Notify,
+    /// Set while the member does not take them. That it is being pinged proves nothing: whoever waits for an epoch to be
+    /// confirmed does that, just when the epoch's reports come.
+    is_stuck: AtomicBool,
 }
 
 impl Relay {
@@ -122,13 +126,12 @@ impl Relay {
             bundle.reports.lock().insert((report.set, report.from.node), report);
             bundle.arrived.notify_one();
         }
-        let Context { rpc, coordinator, .. } = &*self.context;
-        let members = coordinator.members();
-        if members.iter().filter(|member| rpc.is_responsive(member)).count() < majority(members.len()) {
+        if self.bundles.iter().filter(|bundle| !bundle.is_stuck.load(Relaxed)).count() < majority(self.bundles.len()) {
             // If every relay refuses, all of their groups keep trying.
             sleep(MEMBER_PATIENCE).await;
             return Err(Refusal::Behind);
         }
+        let coordinator = &self.context.coordinator;
         let roster = Some(coordinator.roster()).filter(|roster| roster.version > report.roster);
         Ok(PassedOn { sealed: *coordinator.sealed().borrow(), roster })
     }
@@ -176,10 +179,14 @@ impl Bundle {
                 continue;
             }
             let mut sent = std::pin::pin!(context.coordinator.pass_on(&member, reports));
-            if timeout(MEMBER_PATIENCE, &mut sent).await.is_err() {
-                context.rpc.suspect(&member);
-                sent.await;
-            }
+            let is_taken = match timeout(MEMBER_PATIENCE, &mut sent).await {
+                Ok(is_taken) => is_taken,
+                Err(_) => {
+                    self.is_stuck.store(true, Relaxed);
+                    sent.await
+                }
+            };
+            self.is_stuck.store(!is_taken, Relaxed);
         }
     }
 }
