@@ -4,7 +4,8 @@
 cores, a gateway 34 MB and a member of the coordinator 158 MB. With 24 document nodes and 240 term nodes a zone, an epoch
 was 17,280 feeds and 2,376 reports, and each report had its member go through all 264 replica sets. At the 40 epochs a
 second of a busy cluster that is 790,000 calls a second. (That was counted, not run.)
-[docs/sizing.md](../docs/sizing.md) has the runs on separate machines.
+On 15 machines, `2cfd397` then met the limits at 5,000 searches a second (p99 39 ms, 56 cores), and missed them at 6,500 (52 ms) and 9,000 (73).
+At 3,500 it kept them through frozen nodes and a lost machine, but edits took 274 ms while a zone was cut off. [many-small-nodes.md](many-small-nodes.md) goes on from there.
 
 ## What was done
 
@@ -89,7 +90,7 @@ Both were reproduced with 17 of 255 addresses that drop connections without a wo
 - The pinned searches of a round are due together, and go to each gateway in turn. One that waits 6 s for a dead gateway is
   counted against all those behind it.
 - The read-back gave each dead gateway 60 s to connect, after probing those with writes in doubt for 6 s each, one after another. It
-  now gives them 6 s, and probes them together. A small run went from 87 s to 33, and the large one [has its verdict](../docs/sizing.md#faults).
+  now gives them 6 s, and probes them together. A small run went from 87 s to 33, and the large one had the verdict `ok`.
 
 ## Wrong guesses, and what is left
 
