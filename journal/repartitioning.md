@@ -64,6 +64,18 @@ The model (`crates/spec/src/repartitioning.rs`, 1,980,169 states) holds with its
 simulation, seeds from 3,000,000,000 on ask for 1 to 5 partitions whenever a fault begins or ends. A third of them also add and remove
 nodes, a third also regroup, and in a third the cluster chooses too. The first 100 passed at the first try, and switched 1,960 times.
 
+Four bugs were planted (`crates/sim/planted`), and each was found within two seeds:
+
+| Bug | How it showed |
+| --- | --- |
+| A batch that was sliced for the old partitions is sealed | An acknowledged write was lost. |
+| A group believes the old partitions' empty feeds | A hit has no document. |
+| Tombstones are not sent | A document has the wrong version. |
+| Kills are not sent | A backup reads more documents than a search finds. |
+
+The last showed a gap in the checks. At first 12 of 15 seeds passed with it, and the other three only failed to settle. A row that should be
+dead is invisible to a get, which takes the newest, and to a search, which asks by seq. Only a backup reads it. So these runs now end with one.
+
 One check does not apply to these seeds, as it does not to those that move or regroup: that a node which returns keeps every store it had.
 
 ## The pace of regrouping
@@ -84,6 +96,29 @@ and load. What counting missed was the disk. Sizes in the roster would have chan
 receives a replica judges: the lender's offer says how large it is, and if it would eat into the reserve, the node says that it has no
 room. The move is called off and goes elsewhere, and the node is asked again when it has room for twice as much. Among equals, a replica now goes to
 the node that holds least of any kind.
+
+## From 3 nodes to 24, and back to 6
+
+    NODES=3 SEED=7 tools/bench/run up --memory 3G && tools/bench/run load 100000
+    tools/bench/run resize --rate 500 --seconds 200 --grow-to 24 --shrink-to 6
+
+The 32 cores had a load of 70 to 150 from other work. A point in time was held throughout.
+
+| | To 24 nodes | To 6 nodes |
+| --- | --- | --- |
+| From and until | 20 to 54 s | 89 to 108 s |
+| Partitions and groups | 8 and 8 | 8 and 8 |
+| A node's live bytes, over the mean | 0.97 to 1.04 | 0.99 to 1.01 |
+
+No request failed, and the referee found nothing wrong. **The search p99 was over 50 ms in 3 of 20 spans,** at worst 81 ms: two while the new groups
+were filled, and the one after. The shares leave out old partitions that only the point in time keeps, as they do old groups. With those they were 0.74 to 1.26
+in an earlier run.
+
+That run would have fitted the scenario's usual 120 s. **The four that were given just 120 s did not:** two with 500,000 listings and `--memory 1G`,
+which throttles transfers and reissues as it does a load, and two with 100,000 at a load of 80 to 170. None failed a request or gave a wrong answer. The last
+was `tools/bench/growth`, at half of the 2,166 searches a second that it had measured for three nodes on three cores, and its search p99 was 1.2 s.
+Other work shared those cores, so **whether the limits hold at half of the capacity is not known.** One reason why they may not: the scenario sends all
+traffic to the founding gateways, and each request costs those more once there are twice as many partitions and groups.
 
 ## What is not done
 
