@@ -116,7 +116,10 @@ fn relays_go_on_gathering_feeds_as_the_partitions_under_them_change() {
     Simulation::run(0, shape, async |simulation @ Simulation { cluster, .. }| {
         let mut client = simulation.client();
         cluster.regroup(0, 6).await.unwrap().unwrap();
-        for count in [2, 3, 1] {
+        cluster.await_regrouped(0).await;
+        // Six groups have relays while there are up to three partitions. No write may wait for them to notice.
+        client.timeout = Duration::from_millis(400);
+        for count in [2, 4, 3, 5, 1] {
             cluster.repartition(0, count).await.unwrap().unwrap();
             while cluster.status(0).await.unwrap().is_repartitioning {
                 client.write(2).await.unwrap();

@@ -287,7 +287,7 @@ impl Keeper<'_> {
                 Ok(Receipt { ceiling: Some(ceiling), .. }) if ceiling < self.replica.progress.borrow().owed => {
                     self.replica.progress.send_modify(|progress| progress.owed = ceiling);
                 }
-                _ if self.relay().is_some() => sleep(REPORT_PAST_RELAY).await,
+                _ if self.relay().is_some() => _ = timeout(REPORT_PAST_RELAY, self.until_relayed(false)).await,
                 Ok(_) => self.news_since(report).await,
                 Err(_) => sleep(10 * RETRY).await,
             }
@@ -298,7 +298,7 @@ impl Keeper<'_> {
         let Context { routes, coordinator, .. } = self.context;
         loop {
             let Some(relay) = self.relay() else {
-                sleep(REPORT_AGAIN).await;
+                self.until_relayed(true).await;
                 continue;
             };
             let report = self.report();
@@ -307,6 +307,14 @@ impl Keeper<'_> {
                 coordinator.learn_roster(answer.roster);
                 self.news_since(report).await;
             }
+        }
+    }
+
+    /// A group gains or loses its relay when the number of partitions changes, and must not fall silent in between.
+    async fn until_relayed(&self, is_relayed: bool) {
+        let mut rosters = self.context.coordinator.rosters();
+        while self.relay().is_some() != is_relayed {
+            rosters.changed().await.expect("the context keeps the sender");
         }
     }
 
