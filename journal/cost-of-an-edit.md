@@ -59,3 +59,40 @@ Two designs would remove more, and were only reasoned about. Feeds with their te
 about 2 µs, but take some 700 bytes an edit, and every replica logs them. Letting one replica of a partition analyse
 for all three would save most of two thirds of the partitions' share, but replicas would no longer be independent
 functions of the sealed order.
+
+## Against `2cfd397`, with the new search
+
+An edit may take 1.25 times the CPU of `2cfd397`, and one run had shown 2.49. **With the default of 4 partitions it now takes 1.14 to 1.22 times,
+and with 8 it takes 1.23 to 1.34,** which is a miss. Parity was not reached.
+
+Two clusters of 12 nodes ran at the same time, each with 2 million listings on a file system in memory, once no term was left to reissue. Each got
+`referee run --rate 0 --edit-rate 28800 --warmup 5`, twice in a row for 40 s. Both builds had whole-program optimization. The figures are of the whole processes, flushes
+and merges included, in µs for each edit and replica. The machine was overloaded with other work, most of all in the second run, whose edits were late in both clusters.
+10 million listings and real syncs were not run.
+
+| Partitions | This build | `2cfd397`, with 4 | Ratio |
+| --: | --- | --- | --- |
+| 4 | 50.6, 46.6 | 44.3, 38.3 | 1.14, 1.22 |
+| 8 | 52.2, 58.9 | 42.6, 43.9 | 1.23, 1.34 |
+
+Without whole-program optimization, which `--release` no longer has, two runs with 4 partitions and a million listings gave 1.25 and 1.36 against the optimized `2cfd397`.
+We had compared the two that way until late, so the figures below overstate the gap too.
+
+**Where it went.** At 14,400 edits a second with 8 partitions, an edit took 85 µs against 57. About two fifths of the difference were messages, a third was
+flushes, merges and scrubs, and the rest was spread over applying.
+
+**Why partitions cost.** An epoch has some 420 calls with 4 partitions, and nearly twice as many with 8, however few its edits. Each gateway stages a slice on each
+replica of each partition, and each replica has its own syncs, feeds, digests and reports. In a profile of one node with 8 partitions and epochs of about 20 ms, applying was only 31% of the CPU outside
+flushes and merges. The work for an edit itself does not depend on the partitions.
+
+| Change | Effect |
+| --- | --- |
+| A list's writer reads each row once, and works a column at a time. Extremes are found without branches. | Flushes and merges of groups take about a quarter less. |
+| A memtable's signatures have no gaps, and a flush prefetches them. | Part of that quarter. |
+| Logs are scrubbed at 1 MiB a second, not 16. | The scrub had been over 1 µs an edit. |
+| Busy epochs are 50 ms apart, not 40, and up to 60 where nodes stage many slices each. | A fifth or a third fewer epochs. **An edit waits longer,** by up to twice the difference. |
+| Deaths are settled a run at a time, and a replica's chores are polled only when woken. | About 0.3 µs each by the profile; not timed apart. |
+
+**A wrong guess:** that to prefetch a block's 128 rows at once would hide their misses. The processor seems to drop most. Twenty ahead took 40% off that read.
+
+**Not built:** one staging log, one call and one report for all of a node's partitions. That would make their number nearly free, and is the next step.
