@@ -104,6 +104,8 @@ all its index's splits, so 256 of them within the horizon made 65,536 in the cat
 **A node of 1G passed its budget** in `--seed 1 --first 131`, with 23 documents of 6 MB at once. A build that counted allocations showed 955 MB resident for 708 in use. Freed pages
 were given back only ten times a second. With the allocator's delay at zero it was 790 MB. That costs page faults, so it is now zero only within 704 MB of the budget.
 
+**Nor were profiles** (`--first 619`). Each lists up to 1,024 shards as a tree of JSON, and an `_msearch` of 178 KB asked for 1,024 of them.
+
 ## What is open
 
 - **The node that was gone** before the first input of one run on `86cba73` is not explained. Its log was not kept, and the kernel's shows no kill. It has not happened again.

@@ -32,4 +32,7 @@ was killed and started again at 1.2 million. After a restart of all three, 1,500
 
 **What is still dear.** At 10,000 keys a second a snapshot is 145 MB, and the log is let grow to the same size before the next. Saving one, in the
 background, makes two passing copies. And a member that needs a whole snapshot is sent it in one message, for which the sender makes
-two copies, of about 80 ms each. Sending chunks one by one would cure both. The peak has not been run for a full 11 minutes on real processes.
+two copies, of about 80 ms each. Sending chunks one by one would cure both.
+
+**Fifteen minutes.** Three nodes of 2G were offered 6,000 requests a second, each with a key and one edit, by `referee run --idempotency-keys`. They took 5.3 million and refused none, and each stayed at about 1 GB.
+The machine had a load of about 100, so the p99 was 3.4 s, and the referee dropped 2% unsent. The peak has ten edits in each request, and [takes separate machines](../tools/bench/README.md).

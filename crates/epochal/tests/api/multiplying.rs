@@ -81,6 +81,18 @@ fn passes_that_wait_for_their_turns_are_charged_for() {
 }
 
 #[test]
+fn profiles_are_charged_for_the_shards_that_they_list() {
+    let (_cluster, client) = cramped_shop();
+    client.put("/shop/_doc/0", json!({"tags": "oak"})).ok();
+    let searches = |profile: bool| {
+        let search = json!({"query": {"prefix": {"tags": "o"}}, "profile": profile});
+        client.post_lines("/shop/_msearch?timeout=30s", std::iter::repeat_n([json!({}), search], 400).flatten())
+    };
+    searches(false).ok();
+    never_fits(searches(true));
+}
+
+#[test]
 fn a_phrase_finds_its_matches_among_several_pages_of_candidates() {
     let (_cluster, client) = cramped_shop();
     let title = |n: usize| if n.is_multiple_of(3) { "elm ash" } else { "ash elm" };

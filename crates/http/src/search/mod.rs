@@ -239,6 +239,7 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
             Box::pin(highlighter.apply_to_all(reader, &texts)).await?
         }
     };
+    meter.account.charge(searcher.room_for_profile())?;
     let profile = searcher.into_profile();
     let answer = Answer {
         indexes: vec![index],

@@ -5,6 +5,9 @@ use epochal_model::{Error, Found, Index, Search};
 use parking_lot::Mutex;
 use serde_json::{Value as Json, json};
 
+/// A shard is an object of six members in a tree of JSON, and then some text.
+const BYTES_FOR_A_SHARD: usize = 1500;
+
 /// Runs the searches of one request, and adds up their cost if that is wanted.
 pub struct Searcher<'a> {
     pub reader: &'a Reader,
@@ -18,6 +21,12 @@ impl Searcher<'_> {
             None => self.reader.search(self.index, search).await,
             Some(profile) => Box::pin(self.reader.profile(self.index, search, profile)).await,
         }
+    }
+
+    /// About how much memory [`Searcher::into_profile`] takes.
+    pub fn room_for_profile(&self) -> usize {
+        let Some(profile) = self.profile.as_ref().map(Mutex::lock) else { return 0 };
+        BYTES_FOR_A_SHARD * profile.shards.len() + 2 * profile.plans.iter().map(String::len).sum::<usize>()
     }
 
     /// The clients that have types for a profile require each shard's `id`, `searches` and `aggregations`.
