@@ -99,9 +99,18 @@ fn requests_that_wait_together_do_not_each_fetch_the_catalog() {
     });
 }
 
-/// Were steps only hedged, and not declined, nothing would be refused either. But each would first wait at the busy replica.
 #[test]
 fn a_busy_replicas_steps_go_to_its_peers_and_nothing_is_refused() {
+    Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
+        let slow = cluster.impose(&[2], &[SlowSteps(SECOND / 50)]);
+        assert_eq!(offer(simulation, 300, 3).await, [0, 0]);
+        cluster.lift(slow);
+    });
+}
+
+/// Were steps only hedged, and not declined, nothing would be refused either. But each would first wait at the busy replica.
+#[test]
+fn steps_do_not_wait_at_a_busy_replica_before_they_go_to_its_peers() {
     Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
         let slow = cluster.impose(&[2], &[SlowSteps(SECOND / 100)]);
         let (refused, times) = join(offer(simulation, 300, 3), time_reads(simulation, 100, 3)).await;

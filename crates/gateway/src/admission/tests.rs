@@ -7,7 +7,8 @@ const CAPACITY: f64 = 2000.0;
 const WRITES_FOR_A_READ: f64 = 0.25;
 const COSTS: [f64; 2] = [0.6 / CAPACITY, 0.4 / (WRITES_FOR_A_READ * CAPACITY)];
 const KINDS: [Work; 2] = [Work::Read, Work::Write];
-const STEP: Duration = Duration::from_micros(50);
+/// Even in a flood, few steps have a read. Otherwise the order of arrivals within a step would decide who finds the door shut.
+const STEP: Duration = Duration::from_micros(5);
 
 struct Model {
     door: Door,
@@ -45,8 +46,7 @@ impl Model {
         let capacities = [CAPACITY, WRITES_FOR_A_READ * CAPACITY];
         while self.now < end {
             self.now += STEP;
-            // In a flood a read comes in nearly every step. If it went first, writes would find the door shut more often than reads.
-            for (kind, work) in KINDS.into_iter().enumerate().rev() {
+            for (kind, work) in KINDS.into_iter().enumerate() {
                 if self.chance(loads[kind] * capacities[kind] * STEP.as_secs_f64()) {
                     match self.door.admits(work, self.now) {
                         true => self.door.backlog(work).enter(),
@@ -116,7 +116,7 @@ fn neither_a_few_refusals_by_all_groups_nor_a_flood_at_one_costs_a_write() {
     for (refused_of_ten, by_most_groups) in [(1, true), (9, false)] {
         let mut door = Door::new(Duration::ZERO);
         for number in 0..10_000 {
-            let now = STEP * number;
+            let now = Duration::from_micros(50) * number;
             door.reads.enter();
             if number % 10 < refused_of_ten {
                 door.end_refused_read(by_most_groups, now);
