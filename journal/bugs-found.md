@@ -521,3 +521,33 @@ One benchmark allows more time than it did.** The others are as strict as they w
 The same reader found no wrong answer in the search's changes `0110aa6`, `faadb6d` and `5979987`. Every way to the collectors still drops
 deleted versions, rows are found wherever a clause, a score or an aggregation reads one, and a smaller `of_repeated` only loosens a bound. Ranges begin at 170,000 postings or more, so
 the witness and the differential test never meet them. The random tests of `crates/search` do, with smaller limits.
+
+### Since `1433a08`
+
+Somebody who wrote none of them read the changes to existing checks up to `7216208`. **Two had become weaker, and were restored. The system passes both.**
+
+| Change | What the reader found |
+| --- | --- |
+| The model in `admission/tests.rs` offers a step's write before its read | **It was changed after it failed, to the order that suits the code.** The old model was wrong too, as the table below shows: its steps were so long that a flood put a read in four of five. Reads go first again, and a step is 5 µs and not 50. The limits, loads and seed are the old ones. The reader made that change, and nobody else has read it. |
+| `a_busy_replicas_…` bounds the 90th percentile | **The bound is new, but steps took 10 ms and not 20,** so nothing played the slower replica any more. The old test is back as it was, and the new one is `steps_do_not_wait_at_a_busy_replica_…`. |
+| The test of a tenth of the reads refused | Stricter: the old case, in its harder form, and a flood at one group. |
+| `both_kinds_keep_their_share_…` | Stricter: 80% and not 70, at five surges and not one. |
+| The straggler's story has a new name | Its body is unchanged, and slow steps now slow its records. It fails when the schedule is taken out. |
+| Three tests of idle time are gone, and one of `call_by` | So is the code. That resting ends at a stall and after a limit is still tested, and the limit is 15 s and not 30. |
+| The tests of marks run without copies of lists | As strict. A copy would spare the same steps, and so hide a mark that did nothing. |
+| `with_no_room_for_two_stores_…` waits for the rows to go, and not the manifest | As strict. The assertion is unchanged, and the rows are what takes the room. |
+| Random runs change the common words | It only adds a step, whose errors are judged like any other's. But it draws from the dice, so every seed now tells another story, and nothing demands that a change succeeds. |
+| Recovery's clock starts anew when a build is installed | Only upgrades install one, so no older run gains time. |
+| Seeds that repartition skip `rot_while_lending`, and `seeds.rs` their landmarks | No older seed repartitions. Their own test demands six of the seven landmarks, and a story the other. |
+| `groups_that_can_hardly_keep_up_…`, from the round before | It plays the old load, with the same demands on writes and on recovery, and a ceiling of 500 and not 1,500. Only its floor is lower, and refusals are no promise. Sound. |
+| The ledger is read in pages; the test of regrouping also repartitions; the poison stories take a backup; the store's model has outliers; the fixtures are upgraded | Each only adds. |
+| `thrift.rs` allows 7 steps and not 6; merging may write 22 times a table and not 20; busy pauses are longer; blobs are no longer compared with FSST's | **Looser, or different, since the design is.** They count cost and are no fault tests. |
+
+The writes that were done in a surge of eight times the capacity, where 80% of their capacity is promised:
+
+| Step | Read first | Write first | By the toss of a coin |
+| --- | --: | --: | --: |
+| 50 µs | **78%** | 101% | **79%** |
+| 5 µs | 97% | 102% | 101% |
+
+So the promise holds for arrivals at random. Reads that come as evenly as a clock's ticks can leave writes a little less.
