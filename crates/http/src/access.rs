@@ -37,7 +37,7 @@ impl Right {
         Some(match (method.as_str(), index, rest) {
             ("GET" | "HEAD", None, ["_epochal", "ready" | "live"]) => return None,
 
-            ("GET" | "POST", _, ["_search" | "_count" | "_msearch" | "_mget"])
+            ("GET" | "POST", _, ["_search" | "_count" | "_msearch" | "_mget" | "_analyze"])
             | ("GET" | "HEAD", Some(_), ["_doc" | "_source", _])
             | ("POST" | "DELETE", _, ["_search", "point_in_time"])
             | ("GET" | "HEAD", _, [] | ["_mapping" | "_settings" | "_alias" | "_aliases"] | ["_alias", _])

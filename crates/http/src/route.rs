@@ -2,7 +2,7 @@
 
 use crate::failure::{Failure, Result};
 use crate::manage::indexes::{self, Part};
-use crate::manage::{aliases, backup, orders};
+use crate::manage::{aliases, analyze, backup, orders};
 use crate::observe::{self, Traffic, cat, cluster, console, metrics, metrics::Scope};
 use crate::reply::Reply;
 use crate::request::Request;
@@ -56,6 +56,7 @@ pub async fn route(
         ("GET", _, ["_mapping"]) => indexes::describe(request, index, Part::Mappings).await,
         ("PUT" | "POST", Some(index), ["_mapping"]) => indexes::remap(request, indexes::single(index)?).await,
         ("GET", _, ["_settings"]) => indexes::describe(request, index, Part::Settings).await,
+        ("GET" | "POST", _, ["_analyze"]) => analyze::analyze(request, index).await,
         ("GET" | "POST", _, ["_refresh" | "_flush"]) => indexes::refresh(request, index).await,
 
         ("POST", None, ["_aliases"]) => aliases::change(request).await,
@@ -100,7 +101,7 @@ pub fn work(method: &Method, path: &str) -> Option<Work> {
     let mut endpoint = segments.skip_while(|segment| !segment.starts_with('_') || segment == "_all");
     match (endpoint.next()?.as_ref(), endpoint.next().as_deref()) {
         ("_search", Some("point_in_time")) => None,
-        ("_search" | "_count" | "_msearch" | "_mget" | "_source", _) => Some(Work::Read),
+        ("_search" | "_count" | "_msearch" | "_mget" | "_source" | "_analyze", _) => Some(Work::Read),
         ("_doc", _) if matches!(method.as_str(), "GET" | "HEAD") => Some(Work::Read),
         ("_doc" | "_bulk" | "_create" | "_update", _) => Some(Work::Write),
         _ => None,

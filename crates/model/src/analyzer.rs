@@ -3,33 +3,230 @@
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// The analyzers that an index defines for itself. They never change.
+/// The analyzers and normalizers that an index defines for itself. They never change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Analyzers {
-    /// Each cuts text into Unicode words, and passes them through its filters in order.
-    pub by_name: BTreeMap<String, Vec<WordFilter>>,
+    /// What each name stands for.
+    pub by_name: BTreeMap<String, Namesakes>,
     /// The JSON that defined them, to be shown to clients. Empty if there was none.
     pub definition: String,
 }
 
-/// One stage of an analyzer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum WordFilter {
-    /// Lower-cases.
-    Lowercase,
-    /// Replaces Latin letters with their nearest in ASCII.
-    FoldToAscii,
-    /// Removes a final `'s`.
-    Possessive,
-    /// Drops these words. Each leaves a gap, which a phrase must have too.
-    Stop(BTreeSet<String>),
-    /// Porter's stemmer for English.
-    Stem,
-    /// Replaces runs of words, the longest first, with any of some others. It is for searches only.
-    Synonyms(BTreeMap<Vec<String>, BTreeSet<Vec<String>>>),
+/// An analyzer and a normalizer may have the same name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Namesakes {
+    /// For texts.
+    pub analyzer: Option<Pipeline>,
+    /// For keywords. It makes exactly one word of any value.
+    pub normalizer: Option<Pipeline>,
 }
 
-/// One part of a search's text, with every reading of it. Without synonyms, that is one reading of one word.
+/// The stages that a text goes through, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pipeline {
+    /// They edit the whole text.
+    pub char_filters: Vec<CharFilter>,
+    /// It cuts that into words.
+    pub tokenizer: Tokenizer,
+    /// They change, drop and add words.
+    pub filters: Vec<WordFilter>,
+}
+
+/// A change to a text before it is cut.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CharFilter {
+    /// Removes all tags but these, and decodes entities.
+    StripHtml(BTreeSet<String>),
+    /// Replaces strings, the longest first.
+    Mapping(BTreeMap<String, String>),
+    /// Replaces the matches of a regular expression.
+    Replace(Replacement),
+}
+
+/// What to put in place of a regular expression's matches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replacement {
+    /// In the syntax of the `regex` crate.
+    pub pattern: String,
+    /// Pieces of text, each followed by what a group matched, if it has that group's number.
+    pub pieces: Vec<(String, Option<u8>)>,
+    /// Otherwise only the first match is replaced.
+    pub replaces_all: bool,
+}
+
+/// A way to cut a text into words.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tokenizer {
+    /// Unicode's words.
+    Standard,
+    /// The whole text is one word.
+    Keyword,
+    /// The runs of these characters.
+    RunsOf(Characters),
+    /// The runs of all others.
+    RunsBetween(Characters),
+    /// The n-grams of the runs of some characters, or else of the whole text. Each has a position of its own.
+    Grams(Grams, Option<Characters>),
+    /// What lies between the matches of a regular expression.
+    Split(String),
+    /// What a group of a regular expression matches.
+    Matches(String, u8),
+    /// A path with this delimiter, and each of its ancestors.
+    Path(char),
+}
+
+/// A set of characters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Characters {
+    /// All of these.
+    pub classes: Vec<CharacterClass>,
+    /// And these.
+    pub others: BTreeSet<char>,
+}
+
+/// As Java defines them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CharacterClass {
+    /// In any script.
+    Letter,
+    /// Decimal, in any script.
+    Digit,
+    /// Not the spaces that forbid a break.
+    Whitespace,
+    /// Such as `!` and `-`.
+    Punctuation,
+    /// Such as `$` and `+`.
+    Symbol,
+}
+
+/// Which substrings to make.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grams {
+    /// The fewest characters in one.
+    pub min: usize,
+    /// The most.
+    pub max: usize,
+    /// Whether only prefixes are made.
+    pub is_edge: bool,
+}
+
+/// Which runs of words to join.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shingles {
+    /// The fewest words in one.
+    pub min: usize,
+    /// The most.
+    pub max: usize,
+    /// Whether the words are kept too.
+    pub keeps_words: bool,
+    /// Whether they are kept if they are too few for a shingle.
+    pub keeps_too_few: bool,
+    /// What goes between two words.
+    pub separator: String,
+    /// What stands for a word that was dropped.
+    pub filler: String,
+}
+
+/// A stage that follows the tokenizer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WordFilter {
+    /// Changes or drops each word on its own.
+    Edit(WordEdit),
+    /// Gives each word as edited, and then as it was if that differs.
+    EditAndKeep(WordEdit),
+    /// Replaces runs of words, the longest first, with any of some others. It is for searches only.
+    Synonyms(BTreeMap<Vec<String>, BTreeSet<Vec<String>>>),
+    /// Replaces a word with its n-grams, all at its position.
+    Grams {
+        /// Which.
+        grams: Grams,
+        /// Whether a word stays if it is too short or too long to be one of them.
+        keeps_word: bool,
+    },
+    /// Joins neighbouring words.
+    Shingles(Shingles),
+    /// Makes overlapping pairs of Chinese, Japanese and Korean characters.
+    CjkBigrams {
+        /// Whether each character is a word too.
+        keeps_singles: bool,
+    },
+    /// Gives each word twice, the first time protected from stemmers.
+    Repeat,
+    /// Drops a word that has come before.
+    Unique {
+        /// Whether only words at its own position count.
+        within_position: bool,
+    },
+}
+
+/// What is done to one word. One that is dropped leaves a gap, which a phrase must have too.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WordEdit {
+    /// Lower-cases.
+    Lowercase,
+    /// Upper-cases.
+    Uppercase,
+    /// Replaces Latin letters and punctuation with their nearest in ASCII.
+    FoldToAscii,
+    /// Makes the spellings of German's umlauts and sharp s alike.
+    FoldGerman,
+    /// Makes full-width ASCII narrow, and half-width katakana wide.
+    FoldWidth,
+    /// Removes a final `'s`.
+    Possessive,
+    /// Removes one of these articles, and the apostrophe after it.
+    Elide(WordSet),
+    /// Drops these words.
+    Stop(WordSet),
+    /// Drops words with fewer characters than the first number, or more than the second.
+    Length(usize, usize),
+    /// Keeps so many characters.
+    Truncate(usize),
+    /// Removes whitespace from both ends.
+    Trim,
+    /// Puts the characters in the opposite order.
+    Reverse,
+    /// Replaces the matches of a regular expression.
+    Replace(Replacement),
+    /// Protects these words from stemmers.
+    Protect(WordSet),
+    /// Gives these words these stems, and protects them.
+    OverrideStems(BTreeMap<String, String>),
+    /// Removes endings.
+    Stem(Stemmer),
+}
+
+/// Words to look for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WordSet {
+    /// In lower case, if case is ignored.
+    pub words: BTreeSet<String>,
+    /// Whether it is.
+    pub ignores_case: bool,
+}
+
+/// A set of rules for removing endings.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stemmer {
+    /// Porter's, for English.
+    Porter,
+    /// One of Snowball's, by its name in lower case.
+    Snowball(String),
+    /// For English plurals only.
+    MinimalEnglish,
+    /// Savoy's, for French.
+    LightFrench,
+    /// For German.
+    LightGerman,
+    /// For Italian.
+    LightItalian,
+    /// For Portuguese.
+    LightPortuguese,
+    /// For Spanish.
+    LightSpanish,
+}
+
+/// One part of a search's text, with every reading of it. With the standard analyzer, that is one reading of one word.
 pub type Stretch = Vec<Reading>;
 
 /// Words in a row. `None` is the gap that a stop word left.

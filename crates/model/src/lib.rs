@@ -30,7 +30,10 @@ mod write;
 
 pub use account::{Account, Holder, Pool};
 pub use aggregation::{Aggregated, Aggregation, Arithmetic, Stats};
-pub use analyzer::{Analyzers, Reading, Stretch, WordFilter};
+pub use analyzer::{
+    Analyzers, CharFilter, CharacterClass, Characters, Grams, Namesakes, Pipeline, Reading, Replacement, Shingles,
+    Stemmer, Stretch, Tokenizer, WordEdit, WordFilter, WordSet,
+};
 pub use common_words::{CommonWords, MAX_COMMON_WORDS, WordHash, WordWeight, WordWeights};
 pub use epoch::{Epoch, EpochHead, LogTime, Seq};
 pub use error::{Error, ErrorKind};
@@ -49,7 +52,9 @@ pub use query::{
     Bool, Bucket, BucketOrder, Effect, Factor, Found, Fuzzy, Hit, Modifier, Query, Search, SortBy, SortKey, SortMode,
     SourceFilter, TermsAggregation, TermsResult, Total, Value, Weight,
 };
-pub use schema::{ColumnId, Field, FieldId, FieldKind, Index, IndexId, Schema, Sharding, UnknownFields, number};
+pub use schema::{
+    ColumnId, Field, FieldId, FieldKind, FieldOption, Index, IndexId, Schema, Sharding, UnknownFields, number,
+};
 pub use signature::{Signature, SignedWord};
 pub use split::{Mark, Placement, Split};
 pub use status::{

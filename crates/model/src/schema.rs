@@ -223,10 +223,17 @@ pub struct Field {
     pub stored: bool,
     /// Whether it is a `flat_object`: a keyword whose values are all those inside an object, each after its key.
     pub flat: bool,
-    /// The name of a text's analyzer, if it is not the index's default.
+    /// The name of a text's analyzer, if it is not the index's default; or of a keyword's normalizer.
     pub analyzer: Option<String>,
-    /// The name of the analyzer for searches of a text, if that is another.
-    pub search_analyzer: Option<String>,
+    /// In ascending order, so that the same definition always compares equal.
+    pub options: Vec<FieldOption>,
+}
+
+/// A parameter that few fields have.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum FieldOption {
+    /// The name of the analyzer for searches of a text.
+    SearchAnalyzer(String),
 }
 
 impl Field {
@@ -242,8 +249,13 @@ impl Field {
             stored: false,
             flat: false,
             analyzer: None,
-            search_analyzer: None,
+            options: Vec::new(),
         }
+    }
+
+    /// The name of the analyzer for searches of a text, if that is another.
+    pub fn search_analyzer(&self) -> Option<&str> {
+        self.options.iter().map(|FieldOption::SearchAnalyzer(name)| name.as_str()).next()
     }
 }
 

@@ -19,7 +19,6 @@ const MAX_RETAINED_BYTES: usize = 64 * 1024;
 const SCHEMA_FIELD_COST: usize = 3;
 const VALUE_COST: usize = 40;
 const VALUE_BYTE_COST: usize = 4;
-const FILTERED_BYTE_COST: usize = 2;
 const TERM_COST: usize = 100;
 const LONG_TERM_BYTE_COST: usize = 16;
 /// Beyond so many terms, a document's are mostly rare ones, each of which misses every cache on its way.
@@ -94,7 +93,7 @@ impl Analysis {
         findings.lengths.resize(schema.fields.len(), None);
         let mut charged = 0;
         let outcome = document::walk(schema, accepted, source, known, &mut self.buffers, meter, |id, field, text| {
-            findings.add(schema, id, field, text)?;
+            findings.add(schema, id, field, text, meter)?;
             let before = std::mem::replace(&mut charged, findings.cost());
             meter.charge(VALUE_COST + VALUE_BYTE_COST * text.len() + charged - before)
         });
@@ -142,8 +141,9 @@ struct Findings {
     /// The bytes of the keywords in `cells`.
     keywords: Vec<u8>,
     lower_cased: String,
-    /// The bytes of text, once for each filter of an analyzer other than the standard one.
-    filtered_bytes: usize,
+    /// For each value that has any, how many words share the position of the one before. Lucene counts those in a
+    /// field's mean length, but not in a document's own.
+    overlaps: Vec<(FieldId, u32)>,
 }
 
 /// A [`Covered`] that borrows nothing.
@@ -158,7 +158,7 @@ impl Findings {
         self.lengths.clear();
         self.cells.clear();
         self.keywords.clear();
-        self.filtered_bytes = 0;
+        self.overlaps.clear();
     }
 
     #[inline]
@@ -166,15 +166,21 @@ impl Findings {
         TERM_COST * self.terms.len()
             + RARE_TERM_COST * self.terms.len().saturating_sub(COMMON_TERMS)
             + LONG_TERM_BYTE_COST * self.terms.long_bytes()
-            + FILTERED_BYTE_COST * self.filtered_bytes
     }
 
     #[inline]
-    fn add(&mut self, schema: &Schema, id: FieldId, field: &Field, text: &str) -> Result<(), Error> {
+    fn add(&mut self, schema: &Schema, id: FieldId, field: &Field, text: &str, meter: &CostMeter) -> Result<(), Error> {
         match field.kind {
-            FieldKind::Text if field.indexed => self.add_text(id, Analyzer::of_documents(schema, field), text),
+            FieldKind::Text if field.indexed => match Analyzer::of_documents(schema, field) {
+                analyzer if analyzer.is_standard() => self.add_words(id, text),
+                analyzer => self.add_tokens(id, analyzer, text, meter)?,
+            },
             FieldKind::Text => {}
-            FieldKind::Keyword => self.add_keyword(id, field, text)?,
+            FieldKind::Keyword if is_ignored(field, text) => {}
+            FieldKind::Keyword => match Analyzer::of_keywords(schema, field) {
+                None => self.add_keyword(id, field, text)?,
+                Some(normalizer) => self.add_keyword(id, field, &normalizer.normalize(text, meter)?)?,
+            },
             kind => {
                 let number = coerce(kind, text)?.filter(|_| field.indexed || field.doc_values);
                 self.cells.extend(number.map(|number| (id, Cell::Number(number))));
@@ -187,15 +193,27 @@ impl Findings {
         Ok(())
     }
 
-    fn add_text(&mut self, id: FieldId, analyzer: Analyzer, text: &str) {
+    fn add_tokens(&mut self, id: FieldId, analyzer: Analyzer, text: &str, meter: &CostMeter) -> Result<(), Error> {
+        let paid = self.cost();
+        let mut words = 0;
+        let mut overlaps = 0;
+        let mut last_position = None;
+        analyzer.run(text, meter, &mut |token| {
+            check_length(token.word)?;
+            *self.terms.frequency(id, token.word) += 1;
+            words += 1;
+            overlaps += u32::from(last_position.replace(token.position) == Some(token.position));
+            // Terms are charged for after each value, but one value may make more than can be held.
+            let unpaid = self.cost() - paid;
+            if unpaid as u64 > meter.left() { meter.charge(unpaid) } else { Ok(()) }
+        })?;
+        *self.lengths[usize::from(id.0)].get_or_insert(0) += words;
+        self.overlaps.extend((overlaps > 0).then_some((id, overlaps)));
+        Ok(())
+    }
+
+    fn add_words(&mut self, id: FieldId, text: &str) {
         let length = self.lengths[usize::from(id.0)].get_or_insert(0);
-        if !analyzer.is_standard() {
-            self.filtered_bytes += analyzer.filter_count() * text.len();
-            return analyzer.tokens(text, |token| {
-                *self.terms.frequency(id, token.word) += 1;
-                *length += 1;
-            });
-        }
         words_in(text, &mut self.lower_cased, |word| {
             *self.terms.frequency(id, word) += 1;
             *length += 1;
@@ -212,18 +230,7 @@ impl Findings {
 
     #[inline]
     fn add_keyword(&mut self, id: FieldId, field: &Field, keyword: &str) -> Result<(), Error> {
-        // Java counts UTF-16 code units, of which there are never more than bytes.
-        let exceeds = |limit: u32| keyword.len() > limit as usize && keyword.encode_utf16().count() > limit as usize;
-        if field.ignore_above.is_some_and(exceeds) || !(field.indexed || field.doc_values) {
-            return Ok(());
-        }
-        if keyword.len() > MAX_KEYWORD_BYTES {
-            return Err(ErrorKind::BadDocument.because(format!(
-                "an immense term of {} bytes exceeds the limit of [{MAX_KEYWORD_BYTES}]: map the field as text, or \
-                 set [ignore_above]",
-                keyword.len()
-            )));
-        }
+        check_length(keyword)?;
         if field.indexed {
             self.add_whole(id, keyword);
         }
@@ -237,9 +244,16 @@ impl Findings {
 
     /// Adds the cells that stand for a whole field, and puts all in order.
     fn finish(&mut self, schema: &Schema) {
+        self.overlaps.sort_unstable();
+        let mut overlaps = self.overlaps.iter().peekable();
         for ((id, field), &length) in schema.iter().zip(&self.lengths) {
             match (field.kind, length) {
-                (FieldKind::Text, Some(words)) => self.cells.push((id, Cell::Number(length::encode(words).into()))),
+                (FieldKind::Text, Some(mut words)) => {
+                    while let Some((_, count)) = overlaps.next_if(|(other, _)| *other == id) {
+                        words -= count;
+                    }
+                    self.cells.push((id, Cell::Number(length::encode(words).into())));
+                }
                 (FieldKind::Keyword, Some(_)) if !field.doc_values => self.cells.push((id, Cell::Number(0))),
                 _ => {}
             }
@@ -252,6 +266,25 @@ impl Findings {
         // A number that is given twice counts twice in a sum.
         self.cells.dedup_by(|a, b| matches!(a.1, Cell::Keyword(_)) && order(a, b).is_eq());
     }
+}
+
+#[inline]
+fn is_ignored(field: &Field, keyword: &str) -> bool {
+    // Java counts UTF-16 code units, of which there are never more than bytes.
+    let exceeds = |limit: u32| keyword.len() > limit as usize && keyword.encode_utf16().count() > limit as usize;
+    field.ignore_above.is_some_and(exceeds) || !(field.indexed || field.doc_values)
+}
+
+#[inline]
+fn check_length(term: &str) -> Result<(), Error> {
+    if term.len() > MAX_KEYWORD_BYTES {
+        return Err(ErrorKind::BadDocument.because(format!(
+            "an immense term of {} bytes exceeds the limit of [{MAX_KEYWORD_BYTES}]: map the field as text that is cut \
+             into words, or set [ignore_above]",
+            term.len()
+        )));
+    }
+    Ok(())
 }
 
 impl Cell {

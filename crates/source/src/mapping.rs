@@ -2,7 +2,7 @@
 
 use crate::templates::Templates;
 use crate::{Analyzer, date, excerpt};
-use epochal_model::{Analyzers, Error, ErrorKind, Field, FieldKind, MappingChange, Schema, UnknownFields};
+use epochal_model::{Analyzers, Error, ErrorKind, Field, FieldKind, FieldOption, MappingChange, Schema, UnknownFields};
 use serde_json::{Map, Value as Json, json};
 
 type Object = Map<String, Json>;
@@ -204,11 +204,18 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
                 field.ignore_above = Some(show(value).parse().map_err(|_| unfit("a number of characters"))?);
             }
             ("analyzer" | "search_analyzer", FieldKind::Text) => match Analyzer::named(schema, &show(value)) {
-                None => return Err(unfit("standard, english or one that the index defines")),
-                Some(_) if parameter == "search_analyzer" => field.search_analyzer = Some(show(value)),
+                None => return Err(unfit("built in, or one that the index defines")),
+                Some(_) if parameter == "search_analyzer" => {
+                    field.options.push(FieldOption::SearchAnalyzer(show(value)))
+                }
                 Some(analyzer) if analyzer.has_synonyms() => {
                     return Err(unfit("one without synonyms, which belong in its [search_analyzer]"));
                 }
+                Some(_) => field.analyzer = Some(show(value)),
+            },
+            ("normalizer", FieldKind::Keyword) if value.is_null() => {}
+            ("normalizer", FieldKind::Keyword) => match Analyzer::normalizer(schema, &show(value)) {
+                None => return Err(unfit("lowercase, or one that the index defines")),
                 Some(_) => field.analyzer = Some(show(value)),
             },
             ("format", FieldKind::Date) if value == date::FORMAT => {}
@@ -257,9 +264,10 @@ fn render_field(schema: &Schema, field: &Field) -> Json {
     if let Some(limit) = field.ignore_above {
         definition["ignore_above"] = limit.into();
     }
-    for (parameter, name) in [("analyzer", &field.analyzer), ("search_analyzer", &field.search_analyzer)] {
+    let analyzer = if field.kind == FieldKind::Keyword { "normalizer" } else { "analyzer" };
+    for (parameter, name) in [(analyzer, field.analyzer.as_deref()), ("search_analyzer", field.search_analyzer())] {
         if let Some(name) = name {
-            definition[parameter] = name.as_str().into();
+            definition[parameter] = name.into();
         }
     }
     if let Some(multi_fields) = render_properties(schema, &format!("{}.", field.name)) {

@@ -167,7 +167,7 @@ fn an_unsupported_mapping_is_refused_by_name() {
         (json!({"properties": {["a"; 21].join("."): {"type": "long"}}}), "depth"),
         (field(json!({})), "no type"),
         (field(json!({"type": "nested"})), "[nested]"),
-        (field(json!({"type": "text", "analyzer": "french"})), "[analyzer]"),
+        (field(json!({"type": "text", "analyzer": "thai"})), "[analyzer]"),
         (field(json!({"type": "text", "doc_values": true})), "[doc_values]"),
         (field(json!({"type": "date", "format": "yyyy"})), "[format]"),
         (field(json!({"type": "long", "ignore_above": 5})), "[ignore_above]"),

@@ -1,6 +1,7 @@
 //! The HTTP contract of `docs/api.md`, tested against real processes.
 
 mod aliases;
+mod analysis;
 mod bad_input;
 mod browsers;
 mod costly_writes;

@@ -17,6 +17,8 @@ const MAX_PATTERNS: usize = 1024;
 const HARMLESS_SETTINGS: &[&str] = &[
     "codec",
     "indexing.slowlog",
+    "max_ngram_diff",
+    "max_shingle_diff",
     "merge",
     "number_of_routing_shards",
     "queries.cache",

@@ -28,6 +28,7 @@ const COMPARISONS_BETWEEN_PAUSES: usize = 512 << 10;
 const COMPARISONS_FOR_A_BYTE: usize = 8;
 /// A text has a word, and so a [`Word`], for every two of its bytes at most. Their buffer grows by doubling.
 const MEMORY_FOR_A_BYTE: usize = size_of::<Word>();
+const MEMORY_FOR_AN_ADDED_WORD: usize = 2 * size_of::<(usize, u32)>();
 /// A version that has the phrase stays in the query, and is copied into the steps that are under way.
 const MEMORY_FOR_A_MATCH: usize = 256;
 
@@ -70,21 +71,29 @@ pub(super) async fn find(
         for (hit, source) in hits.iter().zip(&sources) {
             pace.spend(COMPARISONS_FOR_A_BYTE * source.len()).await?;
             // The field's texts one after another, and where each is.
-            let mut words: Vec<Word> = Vec::new();
+            let mut words = Words::default();
             let mut places = Vec::new();
             let mut length = 0;
+            let mut tokens: usize = 0;
             texts(&index.schema, source, id, |text| {
-                let start = words.len();
+                let start = words.first.len();
                 analyzer.tokens(text, |token| {
-                    words.resize(start + token.position as usize, None);
-                    words.push(phrase.numbers.get(token.word).copied());
-                    length += 1;
+                    let position = start + token.position as usize;
+                    length += u32::from(position >= words.first.len());
+                    words.add(position, phrase.numbers.get(token.word).copied());
+                    tokens += 1;
                 });
-                places.push(start..words.len());
+                places.push(start..words.first.len());
             })?;
+            words.others.sort_unstable();
+            // N-grams and shingles make more words than were allowed for.
+            let excess = tokens.saturating_sub(source.len() / 2);
+            let scratch = account.part();
+            scratch.charge(MEMORY_FOR_AN_ADDED_WORD * excess)?;
+            pace.spend(2 * COMPARISONS_FOR_A_BYTE * excess).await?;
             let mut frequency = 0;
             for place in places {
-                frequency += phrase.frequency(&words[place], &mut pace).await?;
+                frequency += phrase.frequency(&words, place, &mut pace).await?;
             }
             if frequency > 0 {
                 scores.push((hit.seq, Bm25::of_weight(weight, frequency, length::encode(length))));
@@ -117,6 +126,28 @@ async fn candidates(searcher: &Searcher<'_, impl Groups>, query: Query, account:
     }
 }
 
+/// The words of some texts, by position.
+#[derive(Default)]
+struct Words {
+    first: Vec<Word>,
+    /// Where a position has several of the phrase's words, the rest of them.
+    others: Vec<(usize, u32)>,
+}
+
+impl Words {
+    fn add(&mut self, position: usize, word: Word) {
+        self.first.resize(position + 1, None);
+        match self.first[position] {
+            None => self.first[position] = word,
+            Some(_) => self.others.extend(word.map(|word| (position, word))),
+        }
+    }
+
+    fn has(&self, position: usize, word: u32) -> bool {
+        self.first[position].is_some_and(|first| first == word || self.others.binary_search(&(position, word)).is_ok())
+    }
+}
+
 /// A phrase whose words are numbers, which are quick to compare.
 struct Phrase<'a> {
     numbers: HashMap<&'a str, u32>,
@@ -143,13 +174,19 @@ impl<'a> Phrase<'a> {
         Phrase { numbers, stretches, comparisons: comparisons.max(1) }
     }
 
-    async fn frequency(&self, text: &[Word], pace: &mut Pace<'_, impl Groups>) -> Result<u32, Error> {
+    async fn frequency(
+        &self,
+        words: &Words,
+        text: Range<usize>,
+        pace: &mut Pace<'_, impl Groups>,
+    ) -> Result<u32, Error> {
         let starts_at_once = COMPARISONS_BETWEEN_PAUSES.div_ceil(self.comparisons);
         let mut frequency = 0;
-        for first in (0..text.len()).step_by(starts_at_once) {
-            let starts = first..text.len().min(first + starts_at_once);
+        let has = |position, word: &u32| position < text.end && words.has(position, *word);
+        for first in text.clone().step_by(starts_at_once) {
+            let starts = first..text.end.min(first + starts_at_once);
             pace.spend(starts.len() * self.comparisons).await?;
-            frequency += occurrences(&self.stretches, text, starts).count() as u32;
+            frequency += occurrences(&self.stretches, has, starts).count() as u32;
         }
         Ok(frequency)
     }
@@ -173,20 +210,21 @@ impl<G: Groups> Pace<'_, G> {
     }
 }
 
-/// Where a text has a phrase that begins at one of `starts`. A gap in the phrase stands for any word. As in Lucene, each
-/// reading of the first stretch makes an occurrence of its own, which ends as soon as it can.
-pub fn occurrences<'a, W: PartialEq>(
+/// Where a text has a phrase that begins at one of `starts`, given whether it `has` a word at a position. A gap in the
+/// phrase stands for any word. As in Lucene, each reading of the first stretch makes an occurrence of its own, which ends
+/// as soon as it can.
+pub fn occurrences<'a, W>(
     stretches: &'a [Vec<Vec<Option<W>>>],
-    text: &'a [Option<W>],
+    has: impl Fn(usize, &W) -> bool + Copy + 'a,
     starts: Range<usize>,
 ) -> impl Iterator<Item = Range<usize>> + 'a {
-    let fits = |reading: &[Option<W>], at: usize| {
-        (at..).zip(reading).all(|(at, word)| word.is_none() || text.get(at) == Some(word))
+    let fits = move |reading: &[Option<W>], at: usize| {
+        (at..).zip(reading).all(|(at, word)| word.as_ref().is_none_or(|word| has(at, word)))
     };
     let ends_from = move |stretch: &'a [Vec<Option<W>>], at: usize| {
         stretch.iter().filter(move |reading| fits(reading, at)).map(move |reading| at + reading.len())
     };
-    let beginnings = (starts.start..starts.end.min(text.len())).flat_map(move |start| {
+    let beginnings = starts.flat_map(move |start| {
         stretches.iter().take(1).flat_map(move |first| ends_from(first, start)).map(move |end| start..end)
     });
     let mut ends = Vec::new();

@@ -1,51 +1,78 @@
-//! Analyzers other than the standard one, and the positions and offsets of words.
+//! Analyzers other than the standard one, normalizers, and the positions and offsets of words.
 //!
 //! Postings keep neither. A phrase or a highlight gets them by analyzing the document again.
+//!
+//! A text goes through [`char_filters`], one of the [`tokenizers`], and [`filters`]. Each word is pushed through all
+//! the filters before the next is cut, and is charged for at each. So stages that multiply their input hold little
+//! memory, and stop as soon as the write cannot pay.
 
+mod char_filters;
+mod classes;
+mod edits;
+mod filters;
 mod folding;
+mod html;
+mod inspection;
+mod light;
+mod pattern;
 mod porter;
 mod settings;
+mod snowball;
+mod synonyms;
+mod token;
+mod tokenizers;
 
-use crate::words::{lower_case_into, spans};
-use epochal_model::{Field, Schema, Stretch, WordFilter};
+use char_filters::Filtered;
+use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
+use epochal_model::{CharFilter, Error, Field, Pipeline, Schema, Stretch, Tokenizer, WordEdit, WordFilter};
+pub use inspection::inspect_analysis;
 pub use settings::parse_analyzers;
-use std::ops::Range;
-use std::sync::LazyLock;
+use std::borrow::Cow;
+pub use token::Token;
+use token::{Sink, Source, TokenType};
 
-const ENGLISH_STOP_WORDS: &str = "a an and are as at be but by for if in into is it no not of on or such that the \
-                                  their then there these they this to was will with";
-
-static ENGLISH: LazyLock<[WordFilter; 4]> =
-    LazyLock::new(|| [WordFilter::Possessive, WordFilter::Lowercase, english_stop_words(), WordFilter::Stem]);
-
-fn english_stop_words() -> WordFilter {
-    WordFilter::Stop(ENGLISH_STOP_WORDS.split(' ').map(str::to_owned).collect())
-}
+/// The most that analyzing what a client asks about may cost. It is as much memory, and as many nanoseconds.
+const MAX_SEARCH_COST: u64 = 16_000_000;
 
 /// A way to turn text into words.
 #[derive(Clone, Copy)]
-pub struct Analyzer<'a>(&'a [WordFilter]);
+pub struct Analyzer<'a> {
+    char_filters: &'a [CharFilter],
+    tokenizer: &'a Tokenizer,
+    filters: &'a [WordFilter],
+}
 
-/// A word of a document.
-pub struct Token<'a> {
-    /// The word as it is indexed.
-    pub word: &'a str,
-    /// How many words come before it, stop words included.
-    pub position: u32,
-    /// The bytes of the text that it came from.
-    pub span: Range<usize>,
+impl<'a> From<&'a Pipeline> for Analyzer<'a> {
+    fn from(Pipeline { char_filters, tokenizer, filters }: &'a Pipeline) -> Analyzer<'a> {
+        Analyzer { char_filters, tokenizer, filters }
+    }
 }
 
 impl<'a> Analyzer<'a> {
     /// Unicode words, lower-cased.
-    pub const STANDARD: Analyzer<'static> = Analyzer(&[WordFilter::Lowercase]);
+    pub const STANDARD: Analyzer<'static> = Analyzer {
+        char_filters: &[],
+        tokenizer: &Tokenizer::Standard,
+        filters: &[WordFilter::Edit(WordEdit::Lowercase)],
+    };
+
+    const KEYWORD: Analyzer<'static> = Analyzer { char_filters: &[], tokenizer: &Tokenizer::Keyword, filters: &[] };
 
     /// One that the index defines, or one that is built in.
+    #[inline]
     pub fn named(schema: &'a Schema, name: &str) -> Option<Analyzer<'a>> {
-        match (schema.analyzers.by_name.get(name), name) {
-            (Some(filters), _) => Some(Analyzer(filters)),
+        match (schema.analyzers.by_name.get(name).and_then(|named| named.analyzer.as_ref()), name) {
+            (Some(pipeline), _) => Some(pipeline.into()),
             (None, "standard" | "default") => Some(Analyzer::STANDARD),
-            (None, "english") => Some(Analyzer(&*ENGLISH)),
+            (None, _) => settings::built_in(name).map(Analyzer::from),
+        }
+    }
+
+    /// A normalizer that the index defines, or the one that is built in.
+    pub(crate) fn normalizer(schema: &'a Schema, name: &str) -> Option<Analyzer<'a>> {
+        match (schema.analyzers.by_name.get(name).and_then(|named| named.normalizer.as_ref()), name) {
+            (Some(pipeline), _) => Some(pipeline.into()),
+            (None, "lowercase") => Some(Analyzer { filters: Analyzer::STANDARD.filters, ..Analyzer::KEYWORD }),
             (None, _) => None,
         }
     }
@@ -58,128 +85,122 @@ impl<'a> Analyzer<'a> {
 
     /// The one for what is searched for in a text field.
     pub fn of_searches(schema: &'a Schema, field: &Field) -> Analyzer<'a> {
-        let name = field.search_analyzer.as_deref().or(field.analyzer.as_deref()).unwrap_or("default_search");
+        let name = field.search_analyzer().or(field.analyzer.as_deref()).unwrap_or("default_search");
         Analyzer::named(schema, name).unwrap_or_else(|| Analyzer::of_documents(schema, field))
     }
 
-    /// Whether [`words`](crate::words()) gives the same words, which is quicker.
-    pub fn is_standard(self) -> bool {
-        matches!(self.0, [WordFilter::Lowercase])
+    /// A keyword field's normalizer, if it has one.
+    #[inline]
+    pub(crate) fn of_keywords(schema: &'a Schema, field: &Field) -> Option<Analyzer<'a>> {
+        Analyzer::normalizer(schema, field.analyzer.as_deref()?)
     }
 
-    pub(crate) fn filter_count(self) -> usize {
-        self.0.len()
+    /// Whether [`words`](crate::words()) gives the same words, which is quicker.
+    #[inline]
+    pub fn is_standard(self) -> bool {
+        let stages = (self.char_filters, self.tokenizer, self.filters);
+        matches!(stages, ([], Tokenizer::Standard, [WordFilter::Edit(WordEdit::Lowercase)]))
     }
 
     /// Whether it can be used for searches only.
     pub fn has_synonyms(self) -> bool {
-        self.0.iter().any(|filter| matches!(filter, WordFilter::Synonyms(_)))
+        self.filters.iter().any(|filter| matches!(filter, WordFilter::Synonyms(_)))
     }
 
-    /// The words of a document's text.
+    /// The words of a document's text. Their positions never fall, and several may share one.
+    ///
+    /// They end early only for a text that was too costly to index, which a field that was added later may meet.
     pub fn tokens(self, text: &str, mut each: impl FnMut(Token)) {
-        let (mut word, mut spare, mut position) = (String::new(), String::new(), 0);
-        spans(text, |span| {
-            word.replace_range(.., &text[span.clone()]);
-            if self.0.iter().all(|filter| apply(filter, &mut word, &mut spare)) {
-                each(Token { word: &word, position, span });
-            }
-            position += 1;
-        });
+        let mut sink = |token: Token| {
+            each(token);
+            Ok(())
+        };
+        _ = self.run(text, &CostMeter::new(MAX_DOCUMENT_COST), &mut sink);
     }
 
-    /// The words of a search's text, with their synonyms. `None` if the text has more than `most`.
+    /// Gives each word to the sink, and tells how many positions the text has, with any gap at its end.
+    pub(crate) fn run(self, text: &str, meter: &CostMeter, sink: Sink) -> Result<u32, Error> {
+        let filtered = Filtered::new(self.char_filters, text, meter)?;
+        let words = |sink: Sink| {
+            tokenizers::cut(self.tokenizer, filtered.text(), meter, &mut |token| {
+                sink(Token { span: filtered.original(&token.span), ..token })
+            })
+        };
+        filters::Run { text_end: text.len(), meter }.through(self.filters, &words, sink)
+    }
+
+    /// The one word that a normalizer makes.
+    pub(crate) fn normalize(self, keyword: &str, meter: &CostMeter) -> Result<String, Error> {
+        let mut normalized = String::new();
+        self.run(keyword, meter, &mut |token| {
+            normalized.push_str(token.word);
+            Ok(())
+        })?;
+        Ok(normalized)
+    }
+
+    /// The words of a search's text, with their synonyms. `None` if the text has more than `most`, or is too costly.
     pub fn stretches(self, text: &str, most: usize) -> Option<Vec<Stretch>> {
-        let mut stretches: Vec<Stretch> = Vec::new();
-        spans(text, |span| {
-            if stretches.len() <= most {
-                stretches.push(vec![vec![Some(text[span].to_owned())]]);
-            }
+        let synonyms = self.filters.iter().enumerate().find_map(|(place, filter)| match filter {
+            WordFilter::Synonyms(rules) => Some((place, rules)),
+            _ => None,
         });
-        if stretches.len() > most {
-            return None;
-        }
-        let mut spare = String::new();
-        for filter in self.0 {
-            if let WordFilter::Synonyms(rules) = filter {
-                stretches = with_synonyms(rules, stretches);
-            }
-            for word in stretches.iter_mut().flatten().flatten() {
-                word.take_if(|word| !apply(filter, word, &mut spare));
-            }
-        }
-        Some(if self.has_synonyms() { stretches.into_iter().flat_map(tidied).collect() } else { stretches })
-    }
-}
+        let meter = CostMeter::new(MAX_SEARCH_COST);
+        let Some((place, rules)) = synonyms else { return self.by_position(text, most, &meter) };
 
-/// Later filters may have made readings alike, or left gaps at their ends. A lone reading is a stretch for each word.
-fn tidied(mut stretch: Stretch) -> Vec<Stretch> {
-    for reading in &mut stretch {
-        while reading.pop_if(|word| word.is_none()).is_some() {}
-        reading.drain(..reading.iter().take_while(|word| word.is_none()).count());
-    }
-    stretch.retain(|reading| !reading.is_empty());
-    stretch.sort_unstable();
-    stretch.dedup();
-    match stretch.len() {
-        0 => vec![vec![vec![None]]],
-        1 => stretch.into_iter().flatten().map(|word| vec![vec![word]]).collect(),
-        _ => vec![stretch],
-    }
-}
-
-/// Changes one word, and tells whether to keep it.
-fn apply(filter: &WordFilter, word: &mut String, spare: &mut String) -> bool {
-    match filter {
-        WordFilter::Lowercase if word.is_ascii() => word.make_ascii_lowercase(),
-        WordFilter::Lowercase => {
-            lower_case_into(word, spare);
-            std::mem::swap(word, spare);
+        let words = Analyzer { filters: &self.filters[..place], ..self }.by_position(text, most, &meter)?;
+        let mut stretches = synonyms::replace(rules, words);
+        let later = Analyzer { filters: &self.filters[place + 1..], ..Analyzer::KEYWORD };
+        for slot in stretches.iter_mut().flatten().flatten() {
+            let Some(word) = slot.take() else { continue };
+            let mut keep = |token: Token| {
+                *slot = Some(token.word.to_owned());
+                Ok(())
+            };
+            later.run(&word, &meter, &mut keep).ok()?;
         }
-        WordFilter::FoldToAscii if word.is_ascii() => {}
-        WordFilter::FoldToAscii => {
-            spare.clear();
-            for character in word.chars() {
-                match folding::folded(character) {
-                    Some(ascii) => spare.push_str(ascii),
-                    None => spare.push(character),
+        Some(stretches.into_iter().flat_map(synonyms::tidied).collect())
+    }
+
+    /// A stretch for each position, with a reading for each distinct word there.
+    fn by_position(self, text: &str, most: usize, meter: &CostMeter) -> Option<Vec<Stretch>> {
+        let gap = || vec![vec![None]];
+        let mut stretches: Vec<Stretch> = Vec::new();
+        let mut words = 0;
+        let mut add = |token: Token| {
+            words += 1;
+            if words.max(token.position as usize + 1) > most {
+                return Err(crate::mapping::invalid("too many words".into()));
+            }
+            let reading = vec![Some(token.word.to_owned())];
+            match stretches.get_mut(token.position as usize) {
+                Some(stretch) => stretch.push(reading),
+                None => {
+                    stretches.resize_with(token.position as usize, gap);
+                    stretches.push(vec![reading]);
                 }
             }
-            std::mem::swap(word, spare);
+            Ok(())
+        };
+        let positions = self.run(text, meter, &mut add).ok().filter(|&positions| positions as usize <= most)?;
+        stretches.resize_with(stretches.len().max(positions as usize), gap);
+        for stretch in &mut stretches {
+            stretch.sort_unstable();
+            stretch.dedup();
         }
-        WordFilter::Possessive => {
-            let owner = word.strip_suffix(['s', 'S']).and_then(|rest| rest.strip_suffix(['\'', '’', '＇']));
-            word.truncate(owner.map_or(word.len(), str::len));
-        }
-        WordFilter::Stop(words) => return !words.contains(word),
-        WordFilter::Stem => porter::stem(word),
-        WordFilter::Synonyms(_) => {}
+        Some(stretches)
     }
-    true
 }
 
-type Rules = std::collections::BTreeMap<Vec<String>, std::collections::BTreeSet<Vec<String>>>;
-
-/// There is at most one filter of synonyms, so each stretch is still a single word or a gap.
-fn with_synonyms(rules: &Rules, stretches: Vec<Stretch>) -> Vec<Stretch> {
-    let (mut replaced, mut rest) = (Vec::new(), &stretches[..]);
-    while !rest.is_empty() {
-        let (mut run, mut longest) = (Vec::new(), None);
-        for word in rest.iter().map_while(|stretch| stretch[0][0].as_ref()) {
-            run.push(word.clone());
-            match rules.range(run.clone()..).next() {
-                Some((from, to)) if *from == run => longest = Some((run.len(), to)),
-                Some((from, _)) if from.starts_with(&run) => {}
-                _ => break,
-            }
-        }
-        replaced.push(match longest {
-            Some((_, to)) => to.iter().map(|words| words.iter().cloned().map(Some).collect()).collect(),
-            None => rest[0].clone(),
-        });
-        rest = &rest[longest.map_or(1, |(words, _)| words)..];
+/// A value that is looked for in a field, as its normalizer would have indexed it. Only keywords have one.
+pub fn normalized<'a>(schema: &Schema, field: &Field, value: &'a str) -> Result<Cow<'a, str>, Error> {
+    match Analyzer::of_keywords(schema, field).filter(|_| field.kind == epochal_model::FieldKind::Keyword) {
+        Some(normalizer) => match normalizer.normalize(value, &CostMeter::new(MAX_SEARCH_COST)) {
+            Ok(normalized) => Ok(normalized.into()),
+            Err(_) => Err(crate::mapping::invalid(format!("a value for [{}] is too long to normalize", field.name))),
+        },
+        None => Ok(value.into()),
     }
-    replaced
 }
 
 #[cfg(test)]
@@ -202,7 +223,7 @@ mod tests {
 
     fn tokens(analyzer: &str, text: &str) -> String {
         let mut found = Vec::new();
-        Analyzer::named(&schema(), analyzer).unwrap().tokens(text, |Token { word, position, span }| {
+        Analyzer::named(&schema(), analyzer).unwrap().tokens(text, |Token { word, position, span, .. }| {
             found.push(format!("{position}:{}>{word}", &text[span]));
         });
         found.join(" ")
@@ -251,7 +272,7 @@ mod tests {
 
         #[test]
         fn no_text_upsets_the_english_analyzer(text in "([aeybslé'𐐀]{0,4}(ing|ed|eed|ies|ion|ll|e|ation|s)? ){0,9}") {
-            Analyzer(&*ENGLISH).tokens(&text, |token| assert!(!token.word.is_empty()));
+            Analyzer::named(&Schema::default(), "english").unwrap().tokens(&text, |token| assert!(!token.word.is_empty()));
         }
     }
 }

@@ -7,8 +7,8 @@ use crate::in_proportion_to;
 use crate::json::{self, Object};
 use crate::meter::Meter;
 use epochal_gateway::{Reader, Speller, occurrences};
-use epochal_model::{Document, Field, FieldId, FieldKind, Query, Reading, Schema, SourceFilter};
-use epochal_source::{Analyzer, texts};
+use epochal_model::{Document, Field, FieldId, FieldKind, Query, Schema, SourceFilter};
+use epochal_source::{Analyzer, normalized, texts};
 use fragments::{Mark, Style, Text};
 use serde_json::{Map, Value as Json};
 use std::collections::BTreeMap;
@@ -121,52 +121,72 @@ impl<'a> Highlighter<'a> {
     }
 
     fn marks(&self, field: &Field, leaves: &[&Query], text: &str, meter: Meter) -> Result<Vec<Mark>> {
-        let (words, spans) = self.read(field, text, meter)?;
+        let words = self.read(field, text, meter)?;
         let mut is_marked = vec![false; words.len()];
         for leaf in leaves {
             for start in (0..words.len()).step_by(WORDS_AT_A_STRETCH) {
                 meter.check_time()?;
-                mark(leaf, &words[start..], &mut is_marked[start..], meter)?;
+                mark(leaf, &words, start..words.len().min(start + WORDS_AT_A_STRETCH), &mut is_marked, meter)?;
             }
         }
-        let marked = words.into_iter().zip(spans).zip(is_marked).filter(|&(_, is_marked)| is_marked);
-        Ok(marked.filter_map(|((word, span), _)| Some(Mark { word: word?, span })).collect())
+        let marked = words.into_iter().zip(is_marked).filter(|(word, is_marked)| *is_marked && !word.span.is_empty());
+        let mut marks = Vec::from_iter(marked.map(|(Word { word, span, .. }, _)| Mark { word, span }));
+        // N-grams and shingles overlap, and tags must not.
+        marks.sort_by_key(|mark| mark.span.start);
+        marks.dedup_by(|next, mark| {
+            let overlaps = next.span.start < mark.span.end;
+            if overlaps {
+                mark.span.end = mark.span.end.max(next.span.end);
+            }
+            overlaps
+        });
+        Ok(marks)
     }
 
-    /// The words of a text, and where each is.
-    fn read(&self, field: &Field, text: &str, meter: Meter) -> Result<(Reading, Vec<Range<usize>>)> {
+    /// The words of a text, by position, and alphabetically within one.
+    fn read(&self, field: &Field, text: &str, meter: Meter) -> Result<Vec<Word>> {
         meter.spend(WORD_BYTES + TEXT_EXPANSION * text.len())?;
         if field.kind == FieldKind::Keyword {
-            return Ok((vec![Some(text.to_owned())], Vec::from_iter(std::iter::once(0..text.len()))));
+            // A value that is too long to normalize was not found by any query.
+            let word = normalized(self.schema, field, text).ok();
+            meter.spend(word.as_ref().map_or(0, |word| word.len()))?;
+            return Ok(Vec::from_iter(word.map(|word| Word { position: 0, word: word.into(), span: 0..text.len() })));
         }
-        let (mut words, mut spans) = (Reading::new(), Vec::new());
-        let mut paid = Ok(0);
+        let mut words = Vec::new();
+        let mut unpaid = Ok(0);
         Analyzer::of_documents(self.schema, field).tokens(text, |token| {
-            let position = token.position as usize;
-            if let Ok(before) = paid
-                && position >= before + WORDS_AT_A_STRETCH
-            {
-                paid = meter.spend((position - before) * WORD_BYTES).map(|()| position);
-            }
-            if paid.is_ok() {
-                words.resize(position, None);
-                words.push(Some(token.word.to_owned()));
-                spans.resize(words.len(), token.span);
-            }
+            let Ok(bytes) = unpaid else { return };
+            words.push(Word { position: token.position as usize, word: token.word.to_owned(), span: token.span });
+            unpaid = match bytes + WORD_BYTES + token.word.len() {
+                bytes if bytes < WORDS_AT_A_STRETCH * WORD_BYTES => Ok(bytes),
+                bytes => meter.spend(bytes).map(|()| 0),
+            };
         });
-        meter.account.charge(words.len().saturating_sub(paid?) * WORD_BYTES)?;
-        Ok((words, spans))
+        meter.account.charge(unpaid?)?;
+        words.sort_by(|a, b| a.key().cmp(&b.key()));
+        Ok(words)
     }
 }
 
-/// Marks what a part of the query matches among the first [`WORDS_AT_A_STRETCH`] words. A phrase may end beyond them.
-fn mark(leaf: &Query, words: &[Option<String>], is_marked: &mut [bool], meter: Meter) -> Result<()> {
+struct Word {
+    position: usize,
+    word: String,
+    span: Range<usize>,
+}
+
+impl Word {
+    fn key(&self) -> (usize, &str) {
+        (self.position, &self.word)
+    }
+}
+
+/// Marks what a part of the query matches in a stretch of the words. A phrase may end beyond it.
+fn mark(leaf: &Query, words: &[Word], stretch: Range<usize>, is_marked: &mut [bool], meter: Meter) -> Result<()> {
     let mut mark = |places: Range<usize>, is_wanted: &mut dyn FnMut(&String) -> bool| {
-        for at in places.start..places.end.min(words.len()) {
-            is_marked[at] |= words[at].as_ref().is_some_and(&mut *is_wanted);
+        for at in places {
+            is_marked[at] |= is_wanted(&words[at].word);
         }
     };
-    let stretch = 0..WORDS_AT_A_STRETCH;
     match leaf {
         Query::Term(_, wanted) => mark(stretch, &mut |word| word == wanted),
         // Compiling has sorted them.
@@ -180,9 +200,13 @@ fn mark(leaf: &Query, words: &[Option<String>], is_marked: &mut [bool], meter: M
         }
         Query::Phrase(_, stretches) => {
             let mut has = |word: &String| stretches.iter().flatten().flatten().flatten().any(|other| other == word);
-            for run in occurrences(stretches, words, stretch) {
+            let is_at =
+                |position, word: &String| words.binary_search_by_key(&(position, word.as_str()), Word::key).is_ok();
+            let first_at = |position| words.partition_point(|word| word.position < position);
+            let starts = words[stretch.start].position..words[stretch.end - 1].position + 1;
+            for run in occurrences(stretches, is_at, starts) {
                 meter.check_time()?;
-                mark(run, &mut has);
+                mark(first_at(run.start)..first_at(run.end), &mut has);
             }
         }
         _ => {}

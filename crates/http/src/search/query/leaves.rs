@@ -4,8 +4,9 @@ use super::{COPIES_OF_A_KEYWORD, Compiler, NO_CHOICE, flat};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use epochal_model::{Bool, Error, Field, FieldId, FieldKind, Query};
-use epochal_source::{parse_keyword, parse_range, parse_term};
+use epochal_source::{normalized, parse_keyword, parse_range, parse_term};
 use serde_json::Value as Json;
+use std::borrow::Cow;
 use std::ops::{Bound, RangeInclusive};
 
 const MAX_TERMS: usize = 65_536;
@@ -45,7 +46,10 @@ impl Compiler<'_> {
                 self.meter.spend(COPIES_OF_A_KEYWORD * strings.len() * name.len())?;
                 Query::Terms(key.field(), strings.iter().map(|value| key.term(value)).collect())
             }
-            Searched::Text(field) | Searched::Keyword(field) => Query::Terms(field, strings),
+            Searched::Text(field) | Searched::Keyword(field) => {
+                let values = strings.into_iter().map(|value| self.normalized(field, value));
+                Query::Terms(field, distinct(values.collect::<Result<_>>()?))
+            }
             Searched::Number(field, kind) => {
                 let ranges = values.iter().filter_map(|value| parse_term(kind, value).transpose());
                 let ranges = ranges.collect::<std::result::Result<Vec<_>, _>>().map_err(unfit(&name))?;
@@ -80,7 +84,14 @@ impl Compiler<'_> {
             Searched::Flat(key) => key.range(as_text(&lower)?, as_text(&upper)?),
             Searched::Text(field) | Searched::Keyword(field) => match (as_text(&lower)?, as_text(&upper)?) {
                 (Bound::Unbounded, Bound::Unbounded) => Query::Exists(field),
-                (lower, upper) => Query::TermRange(field, lower, upper),
+                (lower, upper) => {
+                    let normalized = |bound| match bound {
+                        Bound::Included(value) => self.normalized(field, value).map(Bound::Included),
+                        Bound::Excluded(value) => self.normalized(field, value).map(Bound::Excluded),
+                        Bound::Unbounded => Ok(Bound::Unbounded),
+                    };
+                    Query::TermRange(field, normalized(lower)?, normalized(upper)?)
+                }
             },
             Searched::Number(field, kind) => {
                 let range = parse_range(kind, lower.as_ref(), upper.as_ref()).map_err(unfit(name))?;
@@ -120,13 +131,23 @@ impl Compiler<'_> {
             Searched::Flat(key) => self.constant(Query::Term(key.field(), key.term(&text))),
             Searched::Text(field) => Query::Term(field, text),
             // OpenSearch 3.9 gives every match of a keyword the same score.
-            Searched::Keyword(field) => self.constant(Query::Term(field, text)),
+            Searched::Keyword(field) => self.constant(Query::Term(field, self.normalized(field, text)?)),
             Searched::Number(field, kind) => match parse_term(kind, value).map_err(unfit(name))? {
                 None => NO_CHOICE,
                 Some(point) if point.start() == point.end() => self.numbers(field, vec![*point.start()]),
                 Some(span) => between(field, span),
             },
         })
+    }
+
+    /// A value as a keyword's normalizer makes it, if the field has one.
+    pub(super) fn normalized(&self, id: FieldId, value: String) -> Result<String> {
+        let field = self.schema.field(id);
+        let Cow::Owned(value) = normalized(self.schema, field, &value).map_err(unfit(&field.name))? else {
+            return Ok(value);
+        };
+        self.meter.spend(COPIES_OF_A_KEYWORD * value.len())?;
+        Ok(value)
     }
 
     /// One boolean, unlike a number, scores by how many documents have it.

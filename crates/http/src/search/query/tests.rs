@@ -119,7 +119,7 @@ fn a_bad_query_names_its_fault() {
         (json!({"match": {"title": {"query": "a", "fuzziness": 3}}}), "[fuzziness]"),
         (json!({"match": {"price": {"query": 1, "fuzziness": 1}}}), "[price]"),
         (json!({"match": {"title": {"query": "abc ".repeat(90), "fuzziness": 1}}}), "[max_expansions]"),
-        (json!({"match": {"title": {"query": "a", "analyzer": "french"}}}), "[french]"),
+        (json!({"match": {"title": {"query": "a", "analyzer": "thai"}}}), "[thai]"),
         (json!({"match_phrase": {"title": {"query": "a b", "slop": 1}}}), "[slop]"),
         (json!({"multi_match": {"query": "a", "fields": ["title"], "type": "cross_fields"}}), "cross_fields"),
         (json!({"multi_match": {"query": "a", "fields": ["t*"]}}), "[*]"),

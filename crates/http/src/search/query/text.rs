@@ -85,7 +85,8 @@ impl Compiler<'_> {
         if let Searched::Flat(key) = self.look_up(name)? {
             return Ok(beginning_with(key.field(), key.term(&value)));
         }
-        Ok(self.words_of("prefix", name)?.map_or(Query::None, |field| beginning_with(field, value)))
+        let Some(field) = self.words_of("prefix", name)? else { return Ok(Query::None) };
+        Ok(beginning_with(field, self.normalized(field, value)?))
     }
 
     pub(super) fn fuzzy(&mut self, name: &str, options: &mut Object) -> Result<Query> {
@@ -112,7 +113,7 @@ impl Compiler<'_> {
                 return Err(Failure::against_mapping(format!("[analyzer] needs a text, and [{name}] is not one")));
             }
             (Searched::Keyword(field), _) if wanted.manner == Manner::AsTyped => {
-                return Ok(beginning_with(field, text));
+                return Ok(beginning_with(field, self.normalized(field, text)?));
             }
             (Searched::Flat(key), _) if wanted.manner == Manner::AsTyped => {
                 return Ok(beginning_with(key.field(), key.term(&text)));
@@ -130,9 +131,13 @@ impl Compiler<'_> {
         let stretches = in_proportion_to(text.len() * 10, || analyzer.stretches(&text, MAX_WORDS));
         self.add_clauses(stretches.as_ref().map_or(MAX_WORDS, |it| it.iter().flatten().flatten().flatten().count()))?;
         let mut stretches = stretches.unwrap_or_default();
+        // A filter can make words far longer than the text, and each is copied as a keyword is.
+        let bytes: usize = stretches.iter().flatten().flatten().flatten().map(String::len).sum();
+        self.meter.spend(COPIES_OF_A_KEYWORD * bytes.saturating_sub(text.len()))?;
 
-        let is_unfinished =
-            wanted.manner == Manner::AsTyped && !stretches.last().is_some_and(is_gap) && ends_in_a_word(&text);
+        let is_unfinished = wanted.manner == Manner::AsTyped
+            && !stretches.last().is_some_and(is_gap)
+            && ends_in_a_word(analyzer, &text);
         while stretches.pop_if(|stretch| is_gap(stretch)).is_some() {}
         let skipped = stretches.drain(..stretches.iter().take_while(|stretch| is_gap(stretch)).count()).len();
         if stretches.is_empty() {
@@ -192,6 +197,7 @@ impl Compiler<'_> {
     }
 
     fn near(&mut self, field: FieldId, word: String, fuzziness: &Fuzziness) -> Result<Query> {
+        let word = self.normalized(field, word)?;
         let (length, mapped) = (word.chars().count(), self.schema.field(field));
         if length > Fuzzy::LONGEST || !mapped.indexed {
             let (name, longest) = (&mapped.name, Fuzzy::LONGEST);
@@ -276,9 +282,9 @@ fn beginning_with(field: FieldId, prefix: String) -> Query {
 }
 
 /// A word with a space or a stop after it is finished.
-fn ends_in_a_word(text: &str) -> bool {
+fn ends_in_a_word(analyzer: Analyzer, text: &str) -> bool {
     let mut end = 0;
-    Analyzer::STANDARD.tokens(text, |token| end = token.span.end);
+    analyzer.tokens(text, |token| end = end.max(token.span.end));
     end == text.len()
 }
 

@@ -1,0 +1,121 @@
+//! Analyzers and normalizers at work in writes, searches and highlights. Their tokens are tested in `epochal-source`.
+
+use super::*;
+
+fn catalogue() -> (Server, Client) {
+    let server = Server::start();
+    let client = server.client();
+    let analysis = json!({
+        "char_filter": {"and": {"type": "mapping", "mappings": ["& => and"]}},
+        "tokenizer": {"threes": {"type": "ngram", "min_gram": 3, "max_gram": 3}},
+        "filter": {"starts": {"type": "edge_ngram", "min_gram": 1, "max_gram": 20}},
+        "analyzer": {
+            "typed": {"char_filter": ["html_strip", "and"], "tokenizer": "standard", "filter": ["lowercase", "starts"]},
+            "inside": {"tokenizer": "threes", "filter": "lowercase"},
+        },
+        "normalizer": {"plain": {"filter": ["lowercase", "asciifolding"]}},
+    });
+    let properties = json!({
+        "title": {"type": "text", "analyzer": "typed", "search_analyzer": "standard"},
+        "code": {"type": "text", "analyzer": "inside"},
+        "german": {"type": "text", "analyzer": "german"},
+        "brand": {"type": "keyword", "normalizer": "plain"},
+    });
+    let settings = json!({"analysis": analysis, "max_ngram_diff": 19});
+    client.put("/shop", json!({"settings": settings, "mappings": {"properties": properties}})).ok();
+    assert_eq!(client.get("/shop/_mapping").ok()["shop"]["mappings"]["properties"], properties);
+    let first = json!({"title": "<p>Chair &amp; chaise</p>", "code": "AB-1234", "german": "Stühle", "brand": "Škoda"});
+    client.put("/shop/_doc/1", first).ok();
+    client.put("/shop/_doc/2", json!({"title": "Chaise, chair", "code": "234-123", "brand": "SKODA"})).ok();
+    (server, client)
+}
+
+#[track_caller]
+fn found(client: &Client, query: Value) -> String {
+    let answer = client.post("/shop/_search", json!({"query": query})).ok();
+    let mut found = ids(&answer);
+    found.sort_unstable();
+    found.join(" ")
+}
+
+#[test]
+fn n_grams_find_parts_of_words_until_an_edit_removes_them() {
+    let (_server, client) = catalogue();
+    assert_eq!(found(&client, json!({"match": {"title": "CHA"}})), "1 2");
+    assert_eq!(found(&client, json!({"match": {"title": "p amp"}})), "");
+    assert_eq!(found(&client, json!({"match": {"german": "stuhl"}})), "1");
+    assert_eq!(found(&client, json!({"match": {"code": {"query": "1234", "operator": "and"}}})), "1 2");
+    assert_eq!(found(&client, json!({"match_phrase": {"code": "1234"}})), "1");
+    // Each position has several of these words.
+    assert_eq!(found(&client, json!({"match_phrase": {"title": "chais ch"}})), "2");
+    assert_eq!(found(&client, json!({"match_phrase": {"title": "chai an c"}})), "1");
+
+    client.post("/shop/_update/2", json!({"doc": {"title": "Table"}})).ok();
+    assert_eq!(found(&client, json!({"match": {"title": "cha"}})), "1");
+    assert_eq!(found(&client, json!({"match": {"title": "ta"}})), "2");
+}
+
+#[test]
+fn highlights_join_overlapping_words_and_keep_the_markup() {
+    let (_server, client) = catalogue();
+    let highlight = |query: Value| {
+        let query = json!({"bool": {"must": query, "filter": {"ids": {"values": ["1"]}}}});
+        let answer = client.post("/shop/_search", json!({"query": query, "highlight": {"fields": {"*": {}}}})).ok();
+        hits(&answer)[0]["highlight"].clone()
+    };
+    assert_eq!(highlight(json!({"match": {"code": "1234"}})), json!({"code": ["AB-<em>1234</em>"]}));
+    let title = "<p><em>Chair</em> <em>&amp;</em> chaise</p>";
+    assert_eq!(highlight(json!({"match_phrase": {"title": "ch and"}})), json!({"title": [title]}));
+    assert_eq!(highlight(json!({"term": {"brand": "skoda"}})), json!({"brand": ["<em>Škoda</em>"]}));
+}
+
+#[test]
+fn a_normalizer_applies_to_values_queries_and_buckets() {
+    let (_server, client) = catalogue();
+    for query in [
+        json!({"term": {"brand": "Skodá"}}),
+        json!({"terms": {"brand": ["Skodá", "SKODA"]}}),
+        json!({"match": {"brand": "Skodá"}}),
+        json!({"prefix": {"brand": "ŠK"}}),
+        json!({"fuzzy": {"brand": "ŠKODO"}}),
+        json!({"range": {"brand": {"gte": "S", "lt": "T"}}}),
+    ] {
+        assert_eq!(found(&client, query.clone()), "1 2", "{query}");
+    }
+    let answer = client.post("/shop/_search", json!({"aggs": {"brands": {"terms": {"field": "brand"}}}})).ok();
+    assert_eq!(answer["aggregations"]["brands"]["buckets"], json!([{"key": "skoda", "doc_count": 2}]));
+}
+
+#[test]
+fn analyze_shows_what_an_index_would_do() {
+    let (_server, client) = catalogue();
+    let words = |path: &str, request: Value| {
+        let answer = client.post(path, request).ok();
+        Value::from_iter(answer["tokens"].as_array().unwrap().iter().map(|token| token["token"].clone()))
+    };
+    assert_eq!(words("/_analyze", json!({"text": "Oak chairs"})), json!(["oak", "chairs"]));
+    assert_eq!(words("/shop/_analyze", json!({"field": "title", "text": "Oak"})), json!(["o", "oa", "oak"]));
+    assert_eq!(words("/shop/_analyze", json!({"field": "brand", "text": "É b"})), json!(["e b"]));
+    assert_eq!(words("/shop/_analyze", json!({"tokenizer": "threes", "text": "Teak"})), json!(["Tea", "eak"]));
+
+    let illegal = "illegal_argument_exception";
+    refused(client.post("/_analyze", json!({"analyzer": "typed", "text": "a"})), 400, illegal, "typed");
+    refused(client.post("/_analyze", json!({"text": "a ".repeat(10_001)})), 400, illegal, "10000 tokens");
+    refused(client.post("/other/_analyze", json!({"text": "a"})), 404, "index_not_found_exception", "other");
+}
+
+#[test]
+fn a_text_that_multiplies_beyond_the_budget_fails_alone() {
+    let server = Server::start();
+    let client = server.client();
+    let analysis = json!({
+        "tokenizer": {"all": {"type": "ngram", "max_gram": 1024}},
+        "analyzer": {"default": {"tokenizer": "all"}},
+    });
+    let properties = json!({"title": {"type": "text"}, "tags": {"type": "keyword"}});
+    client.put("/shop", json!({"settings": {"analysis": analysis}, "mappings": {"properties": properties}})).ok();
+    let title = String::from_iter((0..5000).map(|number| number.to_string()));
+    refused(client.put("/shop/_doc/1", json!({"title": title})), 400, "mapper_parsing_exception", "too costly");
+    client.post("/shop/_search", json!({"query": {"match": {"title": title}}})).expect(400);
+    assert_still_serves(&client);
+}

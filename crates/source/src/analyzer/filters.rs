@@ -1,0 +1,239 @@
+//! The filters that words go through. Those that look at one word alone are [`edits`].
+
+use super::tokenizers::{ADDED_WORD_COST, grams};
+use super::{Sink, Source, Token, TokenType, edits, synonyms};
+use epochal_model::cost::CostMeter;
+use epochal_model::{Error, Grams, Shingles, WordEdit, WordFilter};
+use std::collections::VecDeque;
+use std::ops::Range;
+
+/// For each byte of a word, and one more for the word, at each filter.
+const FILTERED_BYTE_COST: usize = 2;
+/// A word that a filter keeps a copy of, with its place in a table that grows by doubling.
+const KEPT_WORD_COST: usize = 100;
+
+/// The analysis of one text.
+pub(super) struct Run<'a> {
+    pub text_end: usize,
+    pub meter: &'a CostMeter,
+}
+
+impl Run<'_> {
+    /// Tells how many positions the words take after the last filter.
+    pub fn through(&self, filters: &[WordFilter], words: Source, sink: Sink) -> Result<u32, Error> {
+        let Some((last, earlier)) = filters.split_last() else { return words(sink) };
+        let source: Source = &|sink: Sink| {
+            self.through(earlier, words, &mut |token| {
+                self.meter.charge(FILTERED_BYTE_COST * (token.word.len() + 1))?;
+                sink(token)
+            })
+        };
+        match last {
+            WordFilter::Edit(edit) => self.edit(edit, false, source, sink),
+            WordFilter::EditAndKeep(edit) => self.edit(edit, true, source, sink),
+            WordFilter::Synonyms(rules) => synonyms::as_graph(rules, &|sink| self.kept(source, sink), sink),
+            WordFilter::Grams { grams, keeps_word } => self.grams(*grams, *keeps_word, source, sink),
+            WordFilter::Shingles(shingles) => self.shingles(shingles, source, sink),
+            WordFilter::CjkBigrams { keeps_singles } => self.bigrams(*keeps_singles, source, sink),
+            WordFilter::Repeat => source(&mut |token| {
+                self.meter.charge(ADDED_WORD_COST)?;
+                sink(Token { is_protected: true, ..token.clone() })?;
+                sink(Token { is_protected: false, ..token })
+            }),
+            WordFilter::Unique { within_position } => self.unique(*within_position, source, sink),
+        }
+    }
+
+    /// Charges for keeping each word.
+    fn kept(&self, source: Source, sink: Sink) -> Result<u32, Error> {
+        source(&mut |token| self.meter.charge(KEPT_WORD_COST + token.word.len()).and_then(|()| sink(token)))
+    }
+
+    fn edit(&self, edit: &WordEdit, keeps_original: bool, source: Source, sink: Sink) -> Result<u32, Error> {
+        let mut buffer = String::new();
+        source(&mut |token| match edits::apply(edit, token.clone(), &mut buffer, self.meter)? {
+            Some(edited) if keeps_original && edited.word != token.word => {
+                self.meter.charge(ADDED_WORD_COST)?;
+                sink(edited)?;
+                sink(token)
+            }
+            Some(edited) => sink(edited),
+            None => Ok(()),
+        })
+    }
+
+    fn grams(&self, which: Grams, keeps_word: bool, source: Source, sink: Sink) -> Result<u32, Error> {
+        source(&mut |token| {
+            grams(which, token.word, self.meter, |gram| sink(token.with_word(&token.word[gram])))?;
+            let is_a_gram = (which.min..=which.max).contains(&token.word.chars().count());
+            if keeps_word && !is_a_gram { sink(token) } else { Ok(()) }
+        })
+    }
+
+    fn unique(&self, within_position: bool, source: Source, sink: Sink) -> Result<u32, Error> {
+        let mut seen = std::collections::BTreeSet::new();
+        let mut numbering = Numbering::default();
+        let positions = self.kept(source, &mut |token| {
+            let advance = numbering.advance_to(token.position);
+            if within_position && advance > 0 {
+                seen.clear();
+            }
+            // Unlike a stop word, a repeat leaves no gap.
+            match seen.insert(token.word.to_owned()) {
+                true => sink(Token { position: numbering.next(advance), ..token }),
+                false => Ok(()),
+            }
+        })?;
+        Ok(numbering.finish(positions))
+    }
+
+    /// As in Lucene, words that share a position are taken to follow each other.
+    fn shingles(&self, shingles: &Shingles, source: Source, sink: Sink) -> Result<u32, Error> {
+        let mut window = Window { shingles, meter: self.meter, words: VecDeque::new(), positions: 0, sink };
+        let mut numbering = Numbering::default();
+        let positions = self.kept(source, &mut |token| {
+            window.fill(numbering.advance_to(token.position).saturating_sub(1), token.span.start)?;
+            window.push(Some(token.word.to_owned()), token.with_word(""))
+        })?;
+        window.fill(numbering.gap_before(positions), self.text_end)?;
+        let keeps_words = shingles.keeps_words
+            || shingles.keeps_too_few && window.positions == 0 && window.words.len() < shingles.min;
+        while !window.words.is_empty() {
+            window.shift(keeps_words)?;
+        }
+        Ok(window.positions)
+    }
+
+    fn bigrams(&self, keeps_singles: bool, source: Source, sink: Sink) -> Result<u32, Error> {
+        let mut run = CjkRun { keeps_singles, last: None, has_pairs: false, numbering: Numbering::default(), sink };
+        let positions = source(&mut |token| {
+            use TokenType::{Hangul, Hiragana, Ideograph, Katakana};
+            let advance = run.numbering.advance_to(token.position);
+            let is_cjk = matches!(token.kind, Ideograph | Hiragana | Katakana | Hangul);
+            if !is_cjk || run.last.as_ref().is_some_and(|(_, span)| span.end != token.span.start) {
+                run.finish()?;
+            }
+            if !is_cjk {
+                return (run.sink)(Token { position: run.numbering.next(advance), ..token });
+            }
+            token.word.char_indices().try_for_each(|(at, character)| {
+                self.meter.charge(2 * ADDED_WORD_COST)?;
+                // A word that was edited has no offsets for its characters.
+                let span = match token.word.len() == token.span.len() {
+                    true => token.span.start + at..token.span.start + at + character.len_utf8(),
+                    false => token.span.clone(),
+                };
+                run.push(character, span)
+            })
+        })?;
+        run.finish()?;
+        Ok(run.numbering.finish(positions))
+    }
+}
+
+/// The positions of a filter that adds or removes some.
+#[derive(Default)]
+struct Numbering {
+    taken: u32,
+    given: u32,
+}
+
+impl Numbering {
+    /// How far a word of the input lies beyond the last.
+    fn advance_to(&mut self, position: u32) -> u32 {
+        (position + 1).saturating_sub(std::mem::replace(&mut self.taken, position + 1))
+    }
+
+    /// The position of a word of the output that lies so far beyond the last.
+    fn next(&mut self, advance: u32) -> u32 {
+        self.given = (self.given + advance).max(1);
+        self.given - 1
+    }
+
+    fn gap_before(&self, end: u32) -> u32 {
+        end.saturating_sub(self.taken)
+    }
+
+    fn finish(self, end: u32) -> u32 {
+        self.given + self.gap_before(end)
+    }
+}
+
+/// The words from which the next shingles are made.
+struct Window<'a> {
+    shingles: &'a Shingles,
+    meter: &'a CostMeter,
+    /// `None` is a gap.
+    words: VecDeque<(Option<String>, Token<'static>)>,
+    positions: u32,
+    sink: Sink<'a>,
+}
+
+impl Window<'_> {
+    fn fill(&mut self, gap: u32, offset: usize) -> Result<(), Error> {
+        let fillers = (gap as usize).min(self.shingles.max - 1);
+        (0..fillers).try_for_each(|_| self.push(None, Token::new("", 0, offset..offset, TokenType::Word)))
+    }
+
+    fn push(&mut self, word: Option<String>, token: Token<'static>) -> Result<(), Error> {
+        self.words.push_back((word, token));
+        if self.words.len() == self.shingles.max { self.shift(self.shingles.keeps_words) } else { Ok(()) }
+    }
+
+    /// Gives all that begins with the first word, and drops that.
+    fn shift(&mut self, keeps_word: bool) -> Result<(), Error> {
+        let Shingles { min, separator, filler, .. } = self.shingles;
+        let position = self.positions;
+        let start = self.words[0].1.span.start;
+        let mut joined = String::new();
+        let mut has_a_word = false;
+        for (size, (word, token)) in (1..).zip(&self.words) {
+            joined.extend([if size > 1 { separator.as_str() } else { "" }, word.as_ref().unwrap_or(filler)]);
+            self.meter.charge(ADDED_WORD_COST + joined.len())?;
+            has_a_word |= word.is_some();
+            if !has_a_word || size < *min && !(size == 1 && keeps_word) {
+                continue;
+            }
+            self.positions = position + 1;
+            (self.sink)(Token {
+                position,
+                positions: (if keeps_word { size } else { size + 1 - min }) as u32,
+                span: start..token.span.end.max(start),
+                kind: if size > 1 { TokenType::Shingle } else { token.kind },
+                ..token.with_word(&joined)
+            })?;
+        }
+        self.words.pop_front();
+        Ok(())
+    }
+}
+
+/// Chinese, Japanese or Korean characters with nothing between them.
+struct CjkRun<'a> {
+    keeps_singles: bool,
+    last: Option<(char, Range<usize>)>,
+    has_pairs: bool,
+    numbering: Numbering,
+    sink: Sink<'a>,
+}
+
+impl CjkRun<'_> {
+    fn push(&mut self, character: char, span: Range<usize>) -> Result<(), Error> {
+        let Some((before, before_span)) = self.last.replace((character, span.clone())) else { return Ok(()) };
+        self.has_pairs = true;
+        let pair = String::from_iter([before, character]);
+        let position = self.numbering.next(1);
+        let both = before_span.start..span.end.max(before_span.start);
+        if self.keeps_singles {
+            (self.sink)(Token::new(&pair[..before.len_utf8()], position, before_span, TokenType::Single))?;
+        }
+        let positions = if self.keeps_singles { 2 } else { 1 };
+        (self.sink)(Token { positions, ..Token::new(&pair, position, both, TokenType::Double) })
+    }
+
+    fn finish(&mut self) -> Result<(), Error> {
+        let is_wanted = !std::mem::take(&mut self.has_pairs) || self.keeps_singles;
+        let Some((last, span)) = self.last.take().filter(|_| is_wanted) else { return Ok(()) };
+        (self.sink)(Token::new(last.encode_utf8(&mut [0; 4]), self.numbering.next(1), span, TokenType::Single))
+    }
+}

@@ -1,0 +1,237 @@
+//! The `analysis` settings of an index.
+
+mod built_in;
+mod char_filters;
+mod filters;
+mod options;
+mod tokenizers;
+
+use super::Analyzer;
+use super::pattern::Regex;
+use crate::excerpt;
+use crate::mapping::{as_object, check_nesting, invalid, show};
+pub(super) use built_in::built_in;
+use epochal_model::{Analyzers, CharFilter, Error, Pipeline, Tokenizer, WordEdit, WordFilter};
+pub(super) use options::Options;
+use serde_json::{Map, Value as Json};
+use std::collections::BTreeMap;
+
+/// They are kept in the coordinator's log and in every node's memory.
+const MAX_DEFINITION_BYTES: usize = 256 << 10;
+/// Counts each word as often as it is kept: a list of n equivalents is n rules of n readings, in each analyzer.
+const MAX_WORDS: usize = 200_000;
+/// What is kept counts as a word for every so many bytes.
+const BYTES_IN_A_WORD: usize = 32;
+const MAX_FILTERS: usize = 16;
+const MAX_PATTERNS: usize = 16;
+
+/// Reads an index's `analysis` settings. Whatever is not supported is an error that names it.
+pub fn parse_analyzers(settings: &Json) -> Result<Analyzers, Error> {
+    check_nesting(settings, "analysis")?;
+    let definition = settings.to_string();
+    check_size(definition.len())?;
+    let none = Map::new();
+    let sections = Options::new("analysis", as_object(settings, "analysis")?);
+    let section = |name| sections.get(name).map_or(Ok(&none), |section| as_object(section, name));
+
+    let mut reader = Reader::new(settings);
+    for name in section("char_filter")?.keys() {
+        reader.char_filter(&name.as_str().into())?;
+    }
+    for name in section("tokenizer")?.keys() {
+        reader.tokenizer(&name.as_str().into())?;
+    }
+    for name in section("filter")?.keys() {
+        reader.filter(&name.as_str().into(), &with_tokenizer(Tokenizer::Standard))?;
+    }
+    let mut analyzers = Analyzers { definition, ..Analyzers::default() };
+    for (name, options) in section("analyzer")? {
+        let pipeline = reader.analyzer(&Options::new(name, as_object(options, name)?))?;
+        if name == "default" && Analyzer::from(&pipeline).has_synonyms() {
+            return Err(invalid("synonyms are for searches only: put them in [default_search], not [default]".into()));
+        }
+        analyzers.by_name.entry(name.clone()).or_default().analyzer = Some(pipeline);
+    }
+    for (name, options) in section("normalizer")? {
+        let options = Options::new(name, as_object(options, name)?);
+        if options.text("type")?.is_some_and(|kind| kind != "custom") {
+            return Err(options.unfit("type", "custom"));
+        }
+        analyzers.by_name.entry(name.clone()).or_default().normalizer = Some(reader.normalizer(&options)?);
+        options.finish()?;
+    }
+    sections.finish().map(|()| analyzers)
+}
+
+/// The analyzer that an `_analyze` request spells out, if it does. It may use the stages that an index has defined.
+pub(super) fn parse_unnamed(analyzers: &Analyzers, request: &Options) -> Result<Option<Pipeline>, Error> {
+    let stages = ["tokenizer", "filter", "char_filter"].map(|key| request.get(key));
+    if stages.iter().all(Option::is_none) {
+        return Ok(None);
+    }
+    check_size(stages.iter().flatten().map(|stage| stage.to_string().len()).sum())?;
+    let settings = analyzers.definition.parse().unwrap_or(Json::Null);
+    let mut reader = Reader::new(&settings);
+    if request.get("tokenizer").is_some() { reader.custom(request) } else { reader.normalizer(request) }.map(Some)
+}
+
+fn check_size(bytes: usize) -> Result<(), Error> {
+    if bytes > MAX_DEFINITION_BYTES {
+        return Err(invalid(format!("[analysis] is limited to {} KB", MAX_DEFINITION_BYTES >> 10)));
+    }
+    Ok(())
+}
+
+fn with_tokenizer(tokenizer: Tokenizer) -> Pipeline {
+    Pipeline { char_filters: Vec::new(), tokenizer, filters: Vec::new() }
+}
+
+struct Reader<'a> {
+    /// The index's own.
+    settings: &'a Json,
+    /// How many have been kept so far.
+    words: usize,
+    /// Each of Java's patterns with its flags, as [`Regex::translate`] gave it.
+    patterns: BTreeMap<[String; 2], (String, usize)>,
+}
+
+impl Reader<'_> {
+    fn new(settings: &Json) -> Reader<'_> {
+        Reader { settings, words: 0, patterns: BTreeMap::new() }
+    }
+
+    fn analyzer(&mut self, options: &Options) -> Result<Pipeline, Error> {
+        let pipeline = match options.text("type")?.as_deref() {
+            None | Some("custom") => self.custom(options)?,
+            Some(kind) => self.of_type(kind, options)?,
+        };
+        options.finish().map(|()| pipeline)
+    }
+
+    fn custom(&mut self, options: &Options) -> Result<Pipeline, Error> {
+        let tokenizer = options.get("tokenizer").ok_or_else(|| options.bad("needs a [tokenizer] or a [type]"))?;
+        let mut pipeline = self.tokenizer(tokenizer)?;
+        self.add_filters(&mut pipeline, options)?;
+        let synonyms = pipeline.filters.iter().filter(|filter| matches!(filter, WordFilter::Synonyms(_))).count();
+        let edits = pipeline.filters.iter().filter(|filter| matches!(filter, WordFilter::Edit(_))).count();
+        if synonyms > 1 {
+            return Err(options.bad("is limited to one filter of synonyms"));
+        } else if synonyms == 1 && edits + 1 < pipeline.filters.len() {
+            return Err(options.bad("has synonyms, so its other filters must each work on one word, and add none"));
+        }
+        Ok(pipeline)
+    }
+
+    fn normalizer(&mut self, options: &Options) -> Result<Pipeline, Error> {
+        let mut pipeline = with_tokenizer(Tokenizer::Keyword);
+        self.add_filters(&mut pipeline, options)?;
+        let keeps_one_word = |filter: &WordFilter| match filter {
+            WordFilter::Edit(edit) => !matches!(edit, WordEdit::Stop(_) | WordEdit::Length(..)),
+            _ => false,
+        };
+        if !pipeline.filters.iter().all(keeps_one_word) {
+            return Err(options.bad("is a normalizer, so each of its filters must make exactly one word of one"));
+        }
+        Ok(pipeline)
+    }
+
+    fn add_filters(&mut self, pipeline: &mut Pipeline, options: &Options) -> Result<(), Error> {
+        let [char_filters, filters] = ["char_filter", "filter"].map(|key| options.items(key).unwrap_or_default());
+        if char_filters.len() + filters.len() > MAX_FILTERS {
+            return Err(options.bad(&format!("is limited to {MAX_FILTERS} filters")));
+        }
+        pipeline.char_filters = char_filters.iter().map(|it| self.char_filter(it)).collect::<Result<_, _>>()?;
+        for filter in filters {
+            let filter = self.filter(filter, pipeline)?;
+            pipeline.filters.push(filter);
+        }
+        Ok(())
+    }
+
+    fn char_filter(&mut self, stage: &Json) -> Result<CharFilter, Error> {
+        self.stage("char_filter", stage, Reader::char_filter_of_type)
+    }
+
+    /// One tokenizer of OpenSearch's has a filter in it.
+    fn tokenizer(&mut self, stage: &Json) -> Result<Pipeline, Error> {
+        self.stage("tokenizer", stage, Reader::tokenizer_of_type)
+    }
+
+    fn filter(&mut self, stage: &Json, earlier: &Pipeline) -> Result<WordFilter, Error> {
+        self.stage("filter", stage, |reader, kind, options| reader.filter_of_type(kind, options, earlier))
+    }
+
+    /// A stage is a definition, the name of one in a section of the settings, or the name of a type.
+    fn stage<T>(
+        &mut self,
+        section: &str,
+        stage: &Json,
+        of_type: impl FnOnce(&mut Self, &str, &Options) -> Result<Option<T>, Error>,
+    ) -> Result<T, Error> {
+        let none = Map::new();
+        let (name, members) = match stage.as_str() {
+            Some(name) => (name, self.settings[section].get(name).map_or(Ok(&none), |it| as_object(it, name))?),
+            None => (section, as_object(stage, section)?),
+        };
+        let options = Options::new(name, members);
+        let kind = options.get("type").map_or(excerpt(name).into(), show);
+        let stage = of_type(self, &kind, &options)?;
+        let stage = stage.ok_or_else(|| invalid(format!("the {section} [{kind}] is not supported")))?;
+        options.finish().map(|()| stage)
+    }
+
+    /// A stage's regular expression, and the number of its groups.
+    fn pattern(&mut self, options: &Options, default: Option<&str>) -> Result<(String, usize), Error> {
+        let java = options.text("pattern")?.or(default.map(String::from));
+        let key = [java.ok_or_else(|| options.bad("needs a [pattern]"))?, options.text("flags")?.unwrap_or_default()];
+        if !self.patterns.contains_key(&key) {
+            if self.patterns.len() == MAX_PATTERNS {
+                return Err(invalid(format!("[analysis] is limited to {MAX_PATTERNS} patterns")));
+            }
+            self.patterns.insert(key.clone(), Regex::translate(&key[0], &key[1])?);
+        }
+        self.keep([&key[0]])?;
+        Ok(self.patterns[&key].clone())
+    }
+
+    /// Counts strings that an analyzer will hold.
+    fn keep<'w>(&mut self, words: impl IntoIterator<Item = &'w String>) -> Result<(), Error> {
+        self.words += words.into_iter().map(|word| 1 + word.len() / BYTES_IN_A_WORD).sum::<usize>();
+        if self.words > MAX_WORDS {
+            return Err(invalid(format!("[analysis] is limited to {MAX_WORDS} words, with its synonyms expanded")));
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn a_bad_definition_names_its_fault() {
+    use serde_json::json;
+    let filter = |options| json!({"filter": {"mine": options}});
+    let synonyms = |rule: &str| filter(json!({"type": "synonym", "synonyms": [rule]}));
+    for (settings, fault) in [
+        (json!({"similarity": {}}), "[similarity]"),
+        (json!({"analyzer": {"a": {"tokenizer": "icu_tokenizer"}}}), "[icu_tokenizer]"),
+        (json!({"analyzer": {"a": {"type": "thai"}}}), "[thai]"),
+        (json!({"analyzer": {"a": {"filter": ["lowercase"]}}}), "[tokenizer]"),
+        (json!({"analyzer": {"a": {"tokenizer": "standard", "filter": ["hunspell"]}}}), "[hunspell]"),
+        (json!({"normalizer": {"a": {"filter": ["shingle"]}}}), "one word"),
+        (json!({"char_filter": {"a": {"type": "mapping", "mappings": ["a"]}}}), "[=>]"),
+        (filter(json!({"type": "asciifolding", "keep": true})), "[keep]"),
+        (filter(json!({"type": "ngram", "min_gram": 0})), "[min_gram]"),
+        (filter(json!({"type": "edge_ngram", "min_gram": 3})), "[max_gram]"),
+        (filter(json!({"type": "shingle", "max_shingle_size": 1000})), "[max_shingle_size]"),
+        (filter(json!({"type": "pattern_replace", "pattern": "(?<=a)b"})), "look-around"),
+        (filter(json!({"type": "pattern_replace", "pattern": "[ab]*a[ab]{30}"})), "too complex"),
+        (filter(json!({"type": "pattern_replace", "pattern": "a", "replacement": "$1"})), "group"),
+        (filter(json!({"type": "stop", "stopwords": "_thai_"})), "[_thai_]"),
+        (filter(json!({"type": "synonym", "synonyms_path": "a.txt"})), "files"),
+        (synonyms("tv, flat screen"), "[synonym_graph]"),
+        (synonyms("a => b => c"), "more than one"),
+        (synonyms("a,,b"), "no words"),
+        (synonyms(&(0..500).map(|word| word.to_string()).collect::<Vec<_>>().join(", ")), "limited"),
+    ] {
+        let reason = parse_analyzers(&settings).expect_err(fault).reason;
+        assert!(reason.contains(fault), "{reason}");
+    }
+}

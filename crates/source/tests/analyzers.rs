@@ -1,0 +1,103 @@
+//! Every tokenizer, filter and analyzer gives the tokens that OpenSearch gives, and none can be made to panic or run away.
+//!
+//! `analyzers.jsonl` has requests to `_analyze`, each with OpenSearch's tokens. `tools/differential/analyzers.py` records it.
+
+use epochal_model::cost::CostMeter;
+use epochal_model::{ErrorKind, FieldId, Schema, length};
+use epochal_source::{Analysis, Covered, inspect_analysis, parse_analyzers, parse_mapping_with};
+use proptest::prelude::*;
+use serde_json::{Value as Json, json};
+
+fn cases() -> impl Iterator<Item = (Json, Vec<String>)> {
+    include_str!("analyzers.jsonl").lines().map(|line| serde_json::from_str(line).unwrap())
+}
+
+fn tokens(request: &Json) -> Vec<Json> {
+    let answer = inspect_analysis(None, request).unwrap_or_else(|error| panic!("{request}: {error}"));
+    answer["tokens"].as_array().unwrap().clone()
+}
+
+/// With one text, `title`.
+fn schema_with(analyzer: Json) -> Schema {
+    let analyzers = parse_analyzers(&json!({"analyzer": {"mine": analyzer}})).unwrap();
+    parse_mapping_with(analyzers, &json!({"properties": {"title": {"type": "text", "analyzer": "mine"}}})).unwrap()
+}
+
+#[test]
+fn tokens_are_those_of_opensearch() {
+    let shown = |token: &Json| {
+        let [word, kind] = ["token", "type"].map(|key| token[key].as_str().unwrap());
+        let length = token["positionLength"].as_u64().unwrap_or(1);
+        format!("{word}|{}+{length}|{}-{}|{kind}", token["position"], token["start_offset"], token["end_offset"])
+    };
+    let differences = cases().filter_map(|(request, expected)| {
+        let found = Vec::from_iter(tokens(&request).iter().map(shown));
+        (found != expected).then(|| format!("{request}\n  OpenSearch {expected:?}\n  Epochal    {found:?}\n"))
+    });
+    let differences = String::from_iter(differences);
+    assert!(differences.is_empty(), "{differences}");
+}
+
+#[test]
+fn words_that_share_a_position_count_in_the_mean_length_but_not_in_the_documents() {
+    let schema = schema_with(json!({"tokenizer": "standard", "filter": {"type": "edge_ngram", "max_gram": 9}}));
+    let mut analysis = Analysis::default();
+    analysis.read(&schema, br#"{"title": ["oak chair", "ash"]}"#).unwrap();
+    assert_eq!(Vec::from_iter(analysis.lengths()), [(FieldId(0), 11)]);
+    assert_eq!(analysis.covered().next().unwrap().1, Covered::Number(length::encode(3).into()));
+}
+
+#[test]
+fn whatever_multiplies_a_text_stops_at_what_the_write_can_pay() {
+    const LIMIT: u64 = 2_000_000;
+    let wide = json!({"type": "ngram", "max_gram": 1024});
+    let shingles = json!({"type": "shingle", "max_shingle_size": 16});
+    let tenfold = json!({"type": "mapping", "mappings": ["a => aaaaaaaaaa"]});
+    let doubling = json!({"type": "pattern_replace", "pattern": ".+", "replacement": "$0$0$0$0$0$0$0$0"});
+    // Each search for a match reads to the end of the text.
+    let quadratic = json!({"type": "pattern", "pattern": ".*!|a"});
+    for (analyzer, text) in [
+        (json!({"tokenizer": wide}), "a".repeat(2000)),
+        (json!({"tokenizer": "keyword", "filter": vec![wide.clone(); 16]}), "a".repeat(30)),
+        (json!({"tokenizer": "standard", "filter": vec![shingles; 16]}), "a b c d e f g".into()),
+        (json!({"tokenizer": "standard", "filter": vec!["keyword_repeat"; 16]}), "a".into()),
+        (json!({"tokenizer": "standard", "char_filter": vec![tenfold; 16]}), "a".into()),
+        (json!({"tokenizer": "standard", "filter": vec![doubling; 16]}), "a".into()),
+        (json!({"tokenizer": "path_hierarchy"}), "/".repeat(10_000)),
+        (json!({"tokenizer": quadratic}), "a".repeat(10_000)),
+    ] {
+        let meter = CostMeter::new(LIMIT);
+        let source = json!({"title": text}).to_string();
+        let outcome = Analysis::default().read_metered(&schema_with(analyzer.clone()), source.as_bytes(), &meter);
+        assert_eq!(outcome.unwrap_err().kind, ErrorKind::BadDocument, "{analyzer}");
+        assert!((LIMIT..2 * LIMIT).contains(&meter.spent()), "{analyzer} cost {}", meter.spent());
+    }
+}
+
+/// Any tokenizer of the cases, between any of their filters.
+fn mixtures() -> impl Strategy<Value = Json> {
+    let all = |key: &str| Vec::from_iter(cases().filter_map(|(request, _)| request.get(key).cloned()));
+    let some = |key: &str, most| {
+        let stages = all(key).into_iter().flat_map(|stages| stages.as_array().unwrap().clone());
+        let stages = Vec::from_iter(stages.filter(|stage| stage.get("synonyms").is_none()));
+        prop::collection::vec(prop::sample::select(stages), 0..most)
+    };
+    let custom = (some("char_filter", 3), prop::sample::select(all("tokenizer")), some("filter", 4))
+        .prop_map(|(before, tokenizer, after)| json!({"char_filter": before, "tokenizer": tokenizer, "filter": after}));
+    prop_oneof![3 => custom, 1 => prop::sample::select(all("analyzer")).prop_map(|name| json!({"analyzer": name}))]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1000))]
+
+    #[test]
+    fn positions_never_fall_and_offsets_stay_in_order(
+        mut request in mixtures(),
+        text in "(oak|of|é|𐐀|東|ﾋﾞ|es|aux|<b>|<p|<!--|<!\\[CDATA\\[|<style>|&amp;|&#|[-/,'\" =>;2]){0,12}",
+    ) {
+        request["text"] = text.as_str().into();
+        let tokens = tokens(&request);
+        prop_assert!(tokens.is_sorted_by_key(|token| token["position"].as_u64()));
+        prop_assert!(tokens.iter().all(|token| token["start_offset"].as_u64() <= token["end_offset"].as_u64()));
+    }
+}

@@ -1,0 +1,50 @@
+# Analyzers that multiply
+
+## The problem
+
+Of eleven real integrations, none worked completely, and many stopped at their first request: the definition of an index with n-grams, shingles,
+a character filter or a normalizer. Epochal had one tokenizer, and filters that made at most one word of one.
+
+Analysis runs while an epoch is applied, on every replica, and [an epoch cannot be refused](bounding-an-epoch.md). Until now its work was
+proportional to the text, so it was paid for by the byte. That is no longer so. Sixteen `keyword_repeat` filters make 65,536 words of one, sixteen
+character filters that each turn `a` into ten make 10^16 bytes, and finding all matches of `.*!|a` is quadratic in any engine.
+
+## Bounding it
+
+Only the last was built. The others fail by argument.
+
+| Option | Why not |
+| --- | --- |
+| Limit each stage, as `max_ngram_diff` does | Stages compose. And real software raises that limit to 49 for prefixes, which are harmless. |
+| Price a text by the worst that its analyzer could do | For two n-gram stages the worst is millions of times the usual. |
+| Run each stage over the whole text, and count between stages | One stage's output is already too large to hold. |
+| **Push each word through all stages, and charge as it goes** | Chosen. A stage holds a word or a window of them, and the first charge that fails unwinds all. |
+
+- **Regular expressions are stepped by hand** through the library's DFA, since no engine says how much it has read. So a pattern has no look-around,
+  and its automaton is at most 1 MB. Building it is not charged, since whether a node has it at hand differs between replicas. A node keeps 128.
+- **The standard analyzer keeps its own path,** and a keyword without a normalizer pays one more branch.
+- **Several words may now share a position.** Lucene leaves those out of a document's length but counts them in the field's mean, and
+  scores match only if that is copied. Phrases and highlights had assumed one word to a position, and highlights that no two overlap.
+
+## Stemmers
+
+Three crates hold the output of Snowball's compiler. Each was run on up to 40,000 words for each of 23 languages, from Snowball's test vocabularies and
+Debian's translations, beside OpenSearch 3.9. None panicked on 100,000 mangled words a language. The table counts words whose stems differ.
+
+| Crate | Snowball | Languages missing | German, of 32,242 | Swedish, of 37,298 | Romanian, of 33,660 | All others that it has |
+| --- | --- | --: | --: | --: | --: | --: |
+| `rust-stemmers` 1.2.0 | Older than Lucene's | 7 | 140 | 6 | 3,534 | 276 |
+| `waken_snowball` 0.1.0 | 3.0 | 0 | 740 | 331 | 0 | 70 |
+| **`snowball_stemmers_rs` 1.1.0** | 3.2 | 0 | 740 | 331 | 0 | 168 |
+
+Lucene's version lies between them, so none is exact. The last is the only one that follows Snowball's releases. It is pinned, because an edit
+finds the postings to remove by analyzing the old version again.
+
+**A wrong guess was that Snowball would do for the language analyzers.** OpenSearch's `french`, `german`, `italian`, `portuguese` and `spanish`
+use Savoy's light stemmers instead. They are short lists of endings, so they are written here, and agree on all 141,146 words of those vocabularies.
+The stop words of the `stop-words` crate are NLTK's edition of Snowball's, and differ from Lucene's in 9 of 12 languages, by up to 29 words. A table corrects them.
+
+## Against OpenSearch
+
+`tools/differential/analyzers.py` gave 71 analyzers 200 random texts and 200 searches each. The tokens of 7 texts differed, and so the scores of 9 searches:
+all under `danish` and `norwegian`, whose stemmers in Snowball 3.2 treat an apostrophe otherwise. The script reports these, and does not allow for them.
