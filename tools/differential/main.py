@@ -27,7 +27,9 @@ class Server:
         elif body is not None:
             body = json.dumps(body)
         self.connection.request(method, path, body, {"Content-Type": "application/json"})
-        return json.loads(self.connection.getresponse().read())
+        # OpenSearch gives an empty `meta` to the aggregations whose filters it has simplified.
+        without_empty_meta = lambda members: {key: it for key, it in members.items() if (key, it) != ("meta", {})}
+        return json.loads(self.connection.getresponse().read(), object_hook=without_empty_meta)
 
     def create(self, index, shards):
         self.send("DELETE", f"/{index}")
@@ -160,7 +162,7 @@ def compare_search(epochal, opensearch, search, tally):
         tally["with a fragment cut elsewhere"] += 1
         whole = search | {"highlight": search["highlight"] | {"number_of_fragments": 0, "order": "none"}}
         return compare_search(epochal, opensearch, whole, tally)
-    if hits and "sort" in search and "search_after" not in search and not unlike:
+    if hits and "sort" in search and not {"search_after", "collapse"} & set(search) and not unlike:
         return compare_search(epochal, opensearch, search | {"from": 0, "search_after": hits[-1]["sort"]}, tally)
     return unlike
 

@@ -33,6 +33,13 @@ class Searches:
         # Inside a `function_score`, OpenSearch loses track of which words are a phrase, and marks the wrong ones.
         if rng.random() < 0.3 and "function_score" not in str(search["query"]):
             search["highlight"] = self.highlight()
+        # For these, OpenSearch marks words by rules that Epochal does not copy.
+        if re.search("slop|phrase_prefix|query_string|cross_fields", str(search["query"])):
+            search.pop("highlight", None)
+        if "sort" in search and "highlight" not in search and rng.random() < 0.3:
+            search["collapse"] = {"field": rng.choice(["category", "seller.city", "price"])}
+            search["collapse"] |= self.some(0.5, inner_hits=[{"name": "others", **self.inner_hits()}])
+            search.pop("track_scores", None)
         return search
 
     def sort_key(self):
@@ -45,7 +52,52 @@ class Searches:
         options |= self.some(0.2, fragment_size=[30, 300], order=["score"])
         return {"fields": fields, **options, **self.rng.choice([{}, {"pre_tags": ["["], "post_tags": ["]"]}])}
 
-    def aggregation(self):
+    def inner_hits(self):
+        options = self.some(0.4, size=[1, 5], _source=[False, ["title"]], **{"from": [1]})
+        return {"sort": [self.sort_key(), {"number": "asc"}], **options}
+
+    def aggregation(self, depth=0):
+        rng = self.rng
+        make = rng.choice([self.by_value, self.by_value, self.by_value, self.by_filter, self.by_date, self.without_buckets])
+        aggregation = make()
+        [(kind, options)] = aggregation.items()
+        has_buckets = kind in ["terms", "range", "histogram", "date_histogram", "filter", "filters", "missing"]
+        # Each bucket with aggregations inside takes a search, so there are many buckets at one level only.
+        if has_buckets and depth < 2 and rng.random() < 0.5 and "d" not in options.get("fixed_interval", ""):
+            below = depth + (1 if kind in ["filter", "missing"] else 2)
+            aggregation["aggs"] = {f"b{place}": self.aggregation(below) for place in range(rng.randint(1, 2))}
+            # OpenSearch counts nothing in a bucket if all that is inside it is a `min` or `max` of an unmapped field.
+            if all((it.get("min") or it.get("max")) == {"field": "nothing"} for it in aggregation["aggs"].values()):
+                del aggregation["aggs"]
+            elif kind == "terms" and options["field"] in ["category", "seller.city"] and rng.random() < 0.3:
+                aggregation["aggs"]["by"] = {rng.choice(["min", "max", "avg", "sum"]): {"field": "price"}}
+                options["order"] = {"by": rng.choice(["asc", "desc"])}
+        return aggregation | self.some(0.1, meta=[{"label": "mine"}])
+
+    def by_filter(self):
+        rng = self.rng
+        filters = [self.query(rng.randint(0, 1)) for _ in range(rng.randint(1, 3))]
+        several = {"filters": rng.choice([filters, dict(zip("zam", filters))])}
+        several |= self.some(0.3, other_bucket=[True], other_bucket_key=["rest"])
+        missing = {"field": rng.choice(["category", "sizes", "nothing"])}
+        return rng.choice([{"filter": filters[0]}, {"filter": filters[0]}, {"filters": several}, {"missing": missing}])
+
+    def by_date(self):
+        calendar = {"calendar_interval": self.rng.choice(["week", "month", "1M", "quarter", "year"])}
+        options = self.rng.choice([calendar, calendar, {"fixed_interval": self.rng.choice(["10d", "1001h"])}])
+        options |= self.some(0.4, time_zone=["Europe/Paris", "America/Santiago", "+05:30"], min_doc_count=[1, 3])
+        options |= self.some(0.2, offset=["+6h", "-1d"], keyed=[True], format=["yyyy-MM-dd'T'HH:mm"])
+        if "offset" not in options:
+            options |= self.some(0.2, extended_bounds=[{"min": 1730000000000, "max": 1770000000000}])
+        return {"date_histogram": {"field": "listed", **options}}
+
+    def without_buckets(self):
+        # OpenSearch estimates a cardinality, and is only sure to be right about a small one.
+        field = self.rng.choice(["category", "seller.city", "sizes", "new", "nothing"])
+        counts = [{kind: {"field": field}} for kind in ["cardinality", "value_count"]]
+        return self.rng.choice([*counts, {"top_hits": self.inner_hits()}])
+
+    def by_value(self):
         rng = self.rng
         kind = rng.choice(["terms", "terms", "range", "range", "histogram", "histogram", "stats", "min", "max", "sum", "avg"])
         field = rng.choice([*NUMBERS, "listed", "nothing"])
@@ -55,6 +107,10 @@ class Searches:
             field = rng.choice([field, "category", "seller.city", "new"])
             orders = [{"_key": "asc"}, {"_key": "desc"}, {"_count": "desc"}]
             options = {"shard_size": 100000, **self.some(0.4, size=[3, 50], order=orders, min_doc_count=[2])}
+            if field in ["category", "seller.city"]:
+                lists = [[self.corpus.value(field) for _ in range(3)] for _ in range(2)]
+                patterns = rng.choice([["c1.*", ".*o.*", "c[2-5]|York", "([a-zA-Z]+ )+?[yY].*"], lists])
+                options |= self.some(0.25, include=patterns, exclude=patterns)
         elif kind == "range":
             if field == "seller.stars":
                 # OpenSearch rounds these bounds to a `float` only if the query matches everything.
@@ -74,6 +130,7 @@ class Searches:
     def query(self, depth):
         rng = self.rng
         leaves = [self.match, self.match, self.multi_match, self.phrase, self.as_typed, self.spelling, self.exact]
+        leaves += [self.loose_phrase, self.wildcard, self.cross_fields, self.simple_query_string, self.query_string]
         kind, options = self.compound(depth - 1) if depth else rng.choice(leaves)()
         inner = next(iter(options.values())) if kind in ON_A_FIELD else options
         inner |= self.some(0.15, boost=[0.5, 3])
@@ -157,6 +214,70 @@ class Searches:
         fields = [field + rng.choice(["", "^2", "^0.3"]) for field in fields]
         return "multi_match", {"type": kind, "fields": fields, **make(source), **self.some(0.3, tie_breaker=[0.4])}
 
+    def loose_phrase(self):
+        rng = self.rng
+        field = rng.choice(TYPED)
+        words = self.text(field, 5).split() or ["the"]
+        if rng.random() < 0.4:
+            options = {"query": " ".join(words)[: rng.choice([None, -1, -2])], **self.some(0.3, slop=[1, 3])}
+            return "match_phrase_prefix", {field: options | {"max_expansions": 1000}}
+        words = rng.choice([words, words[::2], rng.sample(words, min(len(words), 3))])
+        return "match_phrase", {field: {"query": " ".join(words), "slop": rng.choice([1, 2, 5, 20])}}
+
+    def word(self, field):
+        return max(re.findall(r"[a-zA-Z]+", self.text(field, 2)), key=len, default="the").replace("OR", "or")
+
+    def pattern(self, word):
+        return "".join(self.rng.choice([letter] * 6 + ["*", "?"]) if at else letter for at, letter in enumerate(word))
+
+    def wildcard(self):
+        field = self.rng.choice([*TEXTS, *KEYWORDS])
+        word = self.corpus.value(field) if field in KEYWORDS else self.word(field).lower()
+        pattern = self.rng.choice([self.pattern(word), f"*{word[-4:]}", f"*{word[:3]}*"])
+        kind, value = self.rng.choice([("wildcard", pattern)] * 4 + [("prefix", word[:3]), ("term", word)])
+        if self.rng.random() < 0.3 and value.isascii():
+            return kind, {field: {"value": value.swapcase(), "case_insensitive": True}}
+        return kind, {field: {"value": value}}
+
+    def fields(self):
+        return [field + self.rng.choice(["", "^2"]) for field in self.rng.sample(TYPED, self.rng.randint(1, 3))]
+
+    def cross_fields(self):
+        options = self.some(0.3, operator=["and"], tie_breaker=[0.4], analyzer=["standard"])
+        return "multi_match", {"type": "cross_fields", "fields": self.fields(), "query": self.text("title", 3), **options}
+
+    def operand(self, depth, sequence):
+        rng, word = self.rng, self.word("title")
+        if depth and rng.random() < 0.2:
+            return f"({sequence(depth - 1)})"
+        phrase = '"' + " ".join(re.findall(r"[a-zA-Z]+", self.text("title", 3))) + '"' + rng.choice(["", "~2 "])
+        return rng.choice([word, word, word, word[:4] + "*", phrase, f"{word}-{self.word('title')}"])
+
+    def simple_query_string(self):
+        rng = self.rng
+        joint = lambda: rng.choice([" ", " ", " ", " + ", " | ", " -", " +-", " ) ", "|"])
+        sequence = lambda depth: "".join(joint() + self.operand(depth, sequence) for _ in range(rng.randint(1, 3)))
+        text = rng.choice([sequence(2)] * 8 + [sequence(1)[:-1], self.misspelled(self.word("title")) + "~1"])
+        options = self.some(0.3, default_operator=["and"]) | self.some(0.1, minimum_should_match=[2], flags=["OR|PHRASE"])
+        return "simple_query_string", {"query": text, "fields": self.fields(), **options}
+
+    def query_string(self):
+        rng = self.rng
+
+        def clause(depth):
+            low, high = sorted(self.corpus.value("price") for _ in range(2))
+            others = [f"price:[{low} TO {high}}}", f"price:>={low}", "category:c1", "_exists_:sizes", "new:true"]
+            others += [self.pattern(self.word("title")), "notes:*", f"body:{self.operand(depth, sequence)}"]
+            operand = rng.choice([self.operand(depth, sequence)] * 2 + [rng.choice(others)])
+            boost = rng.choice(["", "", "", "^2"])
+            return rng.choice(["", "", "", "", "+", "-", "NOT "]) + operand + boost
+
+        joint = lambda: rng.choice([" ", " ", " AND ", " OR "])
+        sequence = lambda depth: clause(depth) + "".join(joint() + clause(depth) for _ in range(rng.randint(0, 3)))
+        text = rng.choice([sequence(2)] * 9 + [self.misspelled(self.word("title")) + "x~1"])
+        options = self.some(0.3, default_operator=["and"]) | self.some(0.1, tie_breaker=[0.4], phrase_slop=[1])
+        return "query_string", {"query": text, "fields": self.fields(), **options}
+
     def spelling(self):
         field = self.rng.choice([*TEXTS, *KEYWORDS])
         word = self.corpus.value(field) if field in KEYWORDS else self.text(field, 1).lower()
@@ -187,4 +308,5 @@ class Searches:
         return self.rng.choice([lower, upper, lower | upper])
 
 
-ON_A_FIELD = {"match", "match_phrase", "match_bool_prefix", "prefix", "fuzzy", "term", "range"}
+ON_A_FIELD = {"match", "match_phrase", "match_phrase_prefix", "match_bool_prefix"}
+ON_A_FIELD |= {"prefix", "wildcard", "fuzzy", "term", "range"}

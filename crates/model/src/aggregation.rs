@@ -10,13 +10,17 @@ pub enum Aggregation {
     Terms(TermsAggregation),
     /// Something that only numbers have.
     Numbers(FieldId, Arithmetic),
+    /// How many different values there are.
+    Distinct(FieldId),
 }
 
 impl Aggregation {
     /// The field that it is about.
     pub fn field(&self) -> FieldId {
         match *self {
-            Aggregation::Terms(TermsAggregation { field, .. }) | Aggregation::Numbers(field, _) => field,
+            Aggregation::Terms(TermsAggregation { field, .. })
+            | Aggregation::Numbers(field, _)
+            | Aggregation::Distinct(field) => field,
         }
     }
 }
@@ -35,6 +39,8 @@ pub enum Arithmetic {
     },
     /// See [`Stats`].
     Stats,
+    /// A bucket from each of these, which ascend, up to the next. The last has no end. Its key is its place here.
+    Intervals(Vec<f64>),
 }
 
 /// The answer to an [`Aggregation`].
@@ -46,6 +52,8 @@ pub enum Aggregated {
     Counts(Vec<(f64, u64)>),
     /// `None` if no match has a value.
     Stats(Option<Stats>),
+    /// To [`Aggregation::Distinct`].
+    Distinct(u64),
 }
 
 impl Aggregated {
@@ -54,7 +62,7 @@ impl Aggregated {
         match self {
             Aggregated::Terms(terms) => terms.buckets.iter().map(|it| it.value.bytes() + size_of_val(&it.count)).sum(),
             Aggregated::Counts(counts) => size_of_val(&counts[..]),
-            Aggregated::Stats(_) => 0,
+            Aggregated::Stats(_) | Aggregated::Distinct(_) => 0,
         }
     }
 }

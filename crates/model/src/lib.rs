@@ -26,6 +26,7 @@ mod signature;
 mod split;
 mod status;
 mod term;
+mod wildcard;
 mod write;
 
 pub use account::{Account, Holder, Pool};
@@ -49,8 +50,8 @@ pub use orders::{Order, Policy, Size};
 pub use partitioning::Partitioning;
 pub use pattern::Pattern;
 pub use query::{
-    Bool, Bucket, BucketOrder, Effect, Factor, Found, Fuzzy, Hit, Modifier, Query, Search, SortBy, SortKey, SortMode,
-    SourceFilter, TermsAggregation, TermsResult, Total, Value, Weight,
+    Bool, Bucket, BucketOrder, Effect, Factor, Found, Fuzzy, Hit, LoosePhrase, Modifier, Query, Search, SortBy,
+    SortKey, SortMode, SourceFilter, TermsAggregation, TermsResult, Total, Value, Weight,
 };
 pub use schema::{
     ColumnId, Field, FieldId, FieldKind, FieldOption, Index, IndexId, Schema, Sharding, UnknownFields, number,
@@ -62,6 +63,7 @@ pub use status::{
     TableUsage, Usage,
 };
 pub use term::Term;
+pub use wildcard::{Symbol, Wildcard};
 pub use write::{
     Action, Change, Document, Expect, ExternalVersion, Extras, IdempotencyKey, Update, Write, WriteOutcome, Written,
 };

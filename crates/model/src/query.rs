@@ -1,6 +1,6 @@
 //! Searches and their answers. Field names are already resolved, and text is already cut into words.
 
-use crate::{Aggregated, Aggregation, FieldId, Seq, Slot, Stretch};
+use crate::{Aggregated, Aggregation, FieldId, Seq, Slot, Stretch, Wildcard};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::ops::Bound;
@@ -47,6 +47,31 @@ pub enum Query {
     Weighed(FieldId, Vec<String>, Weight),
     /// These versions, ascending, each with its score. Likewise.
     Versions(Vec<(Seq, f32)>),
+    /// Any word or keyword that fits a pattern, with score 1.
+    Wildcard(Wildcard),
+    /// A phrase whose words may be out of place, or whose last is unfinished.
+    LoosePhrase(LoosePhrase),
+    /// Like [`Query::Best`] of some words, each in its field and with its boost, but all weighed as the commonest is.
+    Blended(Vec<(FieldId, String, f32)>, f32),
+}
+
+/// Scored as a [`Query::Phrase`] is, but an occurrence that takes *n* moves counts as 1 / (1 + *n*) of one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LoosePhrase {
+    /// A text.
+    pub field: FieldId,
+    /// For each place, the words that may fill it, or none for a gap. At most [`LoosePhrase::MAX_PLACES`], of which
+    /// neither the first nor the last is a gap.
+    pub places: Vec<Vec<String>>,
+    /// How many moves of a word by one place it may take to make the phrase.
+    pub slop: u32,
+    /// If set, the words of the last place stand for the first so many that begin with them.
+    pub completions: Option<usize>,
+}
+
+impl LoosePhrase {
+    /// The places that a word can fill are the bits of one number.
+    pub const MAX_PLACES: usize = 64;
 }
 
 /// What BM25 needs to know of the whole collection.

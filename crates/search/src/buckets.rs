@@ -104,6 +104,7 @@ impl Buckets {
         };
         match aggregation {
             Aggregation::Terms(terms) => Aggregated::Terms(self.first(terms)),
+            Aggregation::Distinct(_) => Aggregated::Distinct(self.counts.len() as u64),
             Aggregation::Numbers(_, Arithmetic::Stats) => {
                 Aggregated::Stats(self.summary.as_deref().and_then(Summary::stats))
             }

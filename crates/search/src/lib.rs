@@ -48,13 +48,15 @@ mod order;
 mod packing;
 mod place;
 mod score;
+mod slop;
 mod spelling;
 mod step;
 #[cfg(test)]
 mod tests;
 
-pub use gateway::{Estimates, Groups, Plan, Profile, Watched, holders, occurrences, search};
+pub use gateway::{Estimates, Groups, Plan, Profile, Watched, holders, occurrences, rewrite, search};
 pub use group::{FilterCache, Peers, answer};
 pub use limits::Limits;
+pub use slop::windows;
 pub use spelling::Speller;
 pub use step::{Answer, Step};

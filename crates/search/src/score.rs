@@ -136,10 +136,9 @@ impl Score {
         match self {
             Score::Term(term) if term.mean_length.is_none() => {
                 let Some((holders, field)) = statistics(term) else { return };
-                let (holders, documents) = (holders as f64, field.documents.max(1) as f64);
-                // The platform's own logarithm may round differently from one machine to the next.
-                term.weight *= libm::log(1.0 + (documents - holders + 0.5) / (holders + 0.5)) as f32;
-                term.mean_length = Some((field.length.max(1) as f64 / documents) as f32);
+                let weight = field.weight(holders);
+                term.weight *= weight.rarity;
+                term.mean_length = Some(weight.mean_length);
             }
             Score::Term(_) | Score::Constant(_) | Score::Pooled(_) | Score::Listed(..) => {}
             Score::Sum(parts) | Score::Best(parts, _) => parts.iter_mut().for_each(|part| part.weigh(statistics)),
@@ -223,10 +222,23 @@ impl Score {
     }
 }
 
+impl FieldStatistics {
+    /// That of a word which so many documents have.
+    pub fn weight(&self, holders: u64) -> Weight {
+        let holders = holders as f64;
+        let documents = self.documents.max(1) as f64;
+        Weight {
+            // The platform's own logarithm may round differently from one machine to the next.
+            rarity: libm::log(1.0 + (documents - holders + 0.5) / (holders + 0.5)) as f32,
+            mean_length: (self.length.max(1) as f64 / documents) as f32,
+        }
+    }
+}
+
 impl Bm25 {
     /// The score of something that has no list, in a text whose length has this code.
-    pub fn of_weight(Weight { rarity, mean_length }: Weight, frequency: u32, length_code: u8) -> f32 {
-        rarity - rarity / (1.0 + frequency as f32 * norm(length::decode(length_code), mean_length))
+    pub fn of_weight(Weight { rarity, mean_length }: Weight, frequency: f32, length_code: u8) -> f32 {
+        rarity - rarity / (1.0 + frequency * norm(length::decode(length_code), mean_length))
     }
 
     /// The length normalization: what each occurrence is worth in a field whose length has this one-byte code.

@@ -8,7 +8,7 @@ use crate::place::Place;
 use crate::score::{FieldStatistics, Score};
 use epochal_model::{
     Aggregation, Arithmetic, ColumnId, Error, ErrorKind, FieldId, FieldKind, Fuzzy, GroupId, Hit, Mark, Schema, Seq,
-    SortKey, Term, Value, WordWeight,
+    SortKey, Term, Value, Wildcard, WordWeight,
 };
 use serde::{Deserialize, Deserializer, Serialize, de};
 use smallvec::SmallVec;
@@ -75,6 +75,8 @@ pub enum Request {
         to: Bound<Term>,
         /// If set, only those that are spelled nearly so.
         near: Option<Fuzzy>,
+        /// If set, only those that fit this.
+        like: Option<Wildcard>,
         budget: u32,
     },
     Pass(Box<Pass>),
@@ -261,7 +263,7 @@ pub struct Counted {
 impl Counted {
     pub fn new(schema: &Schema, aggregation: &Aggregation, condition: &Condition) -> Counted {
         let arithmetic = match aggregation {
-            Aggregation::Terms(_) => None,
+            Aggregation::Terms(_) | Aggregation::Distinct(_) => None,
             Aggregation::Numbers(field, arithmetic) => Some((schema.field(*field).kind, arithmetic.clone())),
         };
         let column = aggregation.field().column();
@@ -279,6 +281,7 @@ impl Counted {
     fn column_reads(&self) -> usize {
         match &self.arithmetic {
             Some((_, Arithmetic::Ranges(ranges))) => 2 + ranges.len() / 4,
+            Some((_, Arithmetic::Intervals(_))) => 4,
             _ => 2,
         }
     }

@@ -16,7 +16,7 @@ fn what_is_not_supported_is_refused_by_name() {
         ("GET", "/shop/_search?min_epoch=soon", "", "[min_epoch]"),
         ("GET", "/shop/_search?timeout=5", "", "[timeout]"),
         ("POST", "/shop/_search", r#"{"collapse":{}}"#, "[collapse]"),
-        ("POST", "/shop/_search", r#"{"query":{"wildcard":{"tags":"a*"}}}"#, "[wildcard]"),
+        ("POST", "/shop/_search", r#"{"query":{"regexp":{"tags":"a*"}}}"#, "[regexp]"),
         ("POST", "/shop/_search", r#"{"query":{"term":{"price":"cheap"}}}"#, "cheap"),
         ("POST", "/shop/_search", r#"{"aggs":{"a":{"percentiles":{"field":"price"}}}}"#, "[percentiles]"),
         ("POST", "/shop/_search", r#"{"size":1,"size":2}"#, "duplicate field [size]"),

@@ -83,6 +83,28 @@ fn answers_are_opensearchs() {
 }
 
 #[test]
+fn further_searches_are_limited_and_a_value_with_many_hits_takes_few() {
+    let server = Server::start();
+    let client = server.client();
+    let variant =
+        |n: u32| [json!({"index": {}}), json!({"n": n, "product": n.saturating_sub(1100) / 2, "sizes": [1, 2]})];
+    assert_eq!(client.post_lines("/shop/_bulk", (0..1200).flat_map(variant)).ok()["errors"], false);
+
+    let search = json!({"sort": ["n"], "from": 1, "size": 2, "collapse": {"field": "product"}, "profile": true});
+    let answer = client.post("/shop/_search", search).ok();
+    let firsts = answer["hits"]["hits"].as_array().unwrap().iter().map(|hit| &hit["_source"]["n"]);
+    assert_eq!(Vec::from_iter(firsts), [1102, 1104]);
+    assert_eq!(answer["hits"]["total"]["value"], 1200);
+    assert_eq!(answer["profile"]["plans"].as_array().unwrap().len(), 2);
+    let by_sizes = client.post("/shop/_search", json!({"collapse": {"field": "sizes"}}));
+    refused(by_sizes, 400, "illegal_argument_exception", "several values");
+
+    let each = json!({"terms": {"field": "n", "size": 1200}, "aggs": {"b": {"max": {"field": "product"}}}});
+    let too_many = client.post("/shop/_search", json!({"aggs": {"a": each}}));
+    refused(too_many, 400, "too_many_buckets_exception", "1024 further searches");
+}
+
+#[test]
 fn paging_with_search_after_visits_every_hit_once() {
     let server = Server::start();
     let client = server.client();

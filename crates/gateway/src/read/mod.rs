@@ -17,7 +17,7 @@ use bytes::Bytes;
 use epochal_coordinator::{Catalog, Intent};
 use epochal_model::{
     Account, Alias, Document, Epoch, Error, ErrorKind, Found, GroupId, Hit, Index, IndexId, PartitionId, Partitioning,
-    ReplicaSet, Search, Seq, Slot, SourceFilter, Term,
+    Query, ReplicaSet, Search, Seq, Slot, SourceFilter, Term,
 };
 use epochal_platform::Deadline;
 use epochal_replica::messages::{Fetch, Insistence, Refusal, RunStep, StepReply, Wanted};
@@ -339,6 +339,23 @@ impl Reader {
     pub async fn profile(&self, index: &Index, search: &Search, profile: &Mutex<Profile>) -> Result<Found, Error> {
         let groups = Watched { groups: IndexAtEpoch::new(self, index), index, profile };
         self.keep(epochal_search::search(&groups, &self.gateway.estimates, index, search).await?)
+    }
+
+    /// A query that means the same at this epoch, and has no phrases or fuzzy words left to look up.
+    pub async fn rewrite(
+        &self,
+        index: &Index,
+        query: &Query,
+        profile: Option<&Mutex<Profile>>,
+    ) -> Result<Query, Error> {
+        let groups = IndexAtEpoch::new(self, index);
+        let estimates = &self.gateway.estimates;
+        match profile {
+            None => epochal_search::rewrite(&groups, estimates, index, query).await,
+            Some(profile) => {
+                epochal_search::rewrite(&Watched { groups, index, profile }, estimates, index, query).await
+            }
+        }
     }
 
     fn keep(&self, found: Found) -> Result<Found, Error> {

@@ -1,7 +1,8 @@
 //! Writes a search's response.
 
-use super::aggregations::{self, Aggregation};
+use super::aggregations::Aggregations;
 use super::body::SearchBody;
+use super::collapse::Collapse;
 use super::sort::Order;
 use crate::reply::{Quoted, emit, escaped_len, separated};
 use crate::{PRIMARY_TERM, get, pins};
@@ -17,12 +18,13 @@ pub struct Answer {
     /// For each hit, the place of its index. Empty if there is only one index.
     pub origins: Vec<usize>,
     pub order: Order,
-    pub aggregations: Vec<Aggregation>,
+    pub aggregations: Aggregations,
     pub found: Found,
     /// One for each hit.
     pub documents: Vec<Document>,
     /// One for each hit, if they were asked for.
     pub highlights: Vec<Map<String, Json>>,
+    pub collapse: Option<Box<Collapse>>,
     pub profile: Option<Json>,
 }
 
@@ -45,7 +47,17 @@ impl Answer {
         }
         emit!(out, r#""took":"#, took_ms, r#","timed_out":false"#);
         self.write_shards(out);
-        emit!(out, r#","hits":{"#);
+        out.push(b',');
+        self.write_hits(out, body);
+        self.aggregations.write(out, typed_keys);
+        if let Some(profile) = &self.profile {
+            emit!(out, r#","profile":"#, Quoted(profile));
+        }
+    }
+
+    /// Writes `"hits":{…}`.
+    pub fn write_hits(&self, out: &mut Vec<u8>, body: &SearchBody) {
+        emit!(out, r#""hits":{"#);
         if body.total_as_number {
             emit!(out, r#""total":"#, Quoted(body.count_up_to.map_or(-1, |_| self.total().0 as i64)), ",");
         } else if body.count_up_to.is_some() {
@@ -60,19 +72,18 @@ impl Answer {
         };
         let (openings, mut origins) = (Vec::from_iter(self.indexes.iter().map(opening)), self.origins.iter());
         let mut highlights = self.highlights.iter();
-        separated(out, self.found.hits.iter().zip(&self.documents), |out, (hit, document)| {
+        separated(out, self.found.hits.iter().zip(&self.documents).enumerate(), |out, (place, (hit, document))| {
             emit!(out, &openings[*origins.next().unwrap_or(&0)][..], Quoted(&document.id));
             self.write_hit(out, body, hit, document);
             if let Some(highlights) = highlights.next().filter(|fields| !fields.is_empty()) {
                 emit!(out, r#","highlight":"#, Quoted(highlights));
             }
+            if let Some(collapse) = &self.collapse {
+                collapse.write(out, place);
+            }
             out.push(b'}');
         });
         emit!(out, "]}");
-        aggregations::write(out, &self.aggregations, typed_keys);
-        if let Some(profile) = &self.profile {
-            emit!(out, r#","profile":"#, Quoted(profile));
-        }
     }
 
     pub fn write_count(&self, out: &mut Vec<u8>) {

@@ -1,6 +1,6 @@
 //! The top level of a search's body, and the parameters that override it.
 
-use super::aggregations::{self, Aggregation};
+use super::aggregations::Aggregations;
 use super::sort::Order;
 use super::{Target, query};
 use crate::failure::{Failure, Result};
@@ -15,6 +15,8 @@ use std::time::Duration;
 
 const DEFAULT_SIZE: u64 = 10;
 const MAX_WINDOW: u64 = 10_000;
+const DEFAULT_INNER_SIZE: u64 = 3;
+const MAX_INNER_WINDOW: usize = 100;
 const DEFAULT_COUNT_UP_TO: u64 = 10_000;
 const COUNT_ALL: u64 = i64::MAX as u64;
 /// A running search holds its query again, compiled and in its steps. These are far denser than a tree of JSON, but a
@@ -40,9 +42,12 @@ pub struct SearchBody {
     pub show_seq_no: bool,
     pub profile: bool,
     pub highlight: Option<Json>,
+    pub collapse: Option<Json>,
     from: usize,
     size: usize,
     query: Option<Json>,
+    /// Takes the place of `query`, for the hits inside another search.
+    compiled_query: Option<Query>,
     post_filter: Option<Json>,
     sort: Vec<Json>,
     search_after: Option<Vec<Json>>,
@@ -55,7 +60,7 @@ pub struct Plan {
     /// What the hits must match too, but not what is aggregated.
     pub post_filter: Option<Query>,
     pub order: Order,
-    pub aggregations: Vec<Aggregation>,
+    pub aggregations: Aggregations,
 }
 
 impl SearchBody {
@@ -81,6 +86,41 @@ impl SearchBody {
         body.finish()?;
         let search = SearchBody::parse_without_url(Object::empty("count"), index)?;
         Ok(SearchBody { query, size: 0, count_up_to: Some(COUNT_ALL), ..search })
+    }
+
+    /// The options of `top_hits` or `inner_hits`.
+    pub fn parse_inner(mut options: Object) -> Result<SearchBody> {
+        const OPTIONS: &[&str] = &[
+            "from",
+            "size",
+            "sort",
+            "_source",
+            "highlight",
+            "version",
+            "seq_no_primary_term",
+            "track_scores",
+            "explain",
+            "stored_fields",
+            "docvalue_fields",
+            "fields",
+        ];
+        let mut body = Object::empty("inner hits");
+        body.set("size", DEFAULT_INNER_SIZE.into());
+        body.set("track_total_hits", true.into());
+        for (name, value) in OPTIONS.iter().filter_map(|name| Some((name, options.take(name)?))) {
+            body.set(name, value);
+        }
+        options.finish()?;
+        let search = SearchBody::parse_without_url(body, None)?;
+        if search.from + search.size > MAX_INNER_WINDOW {
+            let reason = format!("[from] + [size] of top hits and inner hits is limited to {MAX_INNER_WINDOW}");
+            return Err(Failure::illegal(reason).in_search_phase());
+        }
+        Ok(search)
+    }
+
+    pub fn with_query(&self, query: Query) -> SearchBody {
+        SearchBody { compiled_query: Some(query), ..self.clone() }
     }
 
     pub fn parse_without_url(mut body: Object, index: Option<&str>) -> Result<SearchBody> {
@@ -116,12 +156,17 @@ impl SearchBody {
             size: size as usize,
             profile: body.read("profile", json::flag)?.unwrap_or(false),
             highlight: body.take("highlight"),
+            collapse: body.take("collapse"),
             query: body.take("query"),
+            compiled_query: None,
             post_filter: body.take("post_filter"),
             sort: body.take("sort").map(json::one_or_many).unwrap_or_default(),
             search_after: body.read("search_after", json::array)?,
             aggregations: body.take("aggs").or_else(|| body.take("aggregations")),
         };
+        if search.search_after.is_some() && search.collapse.is_some() {
+            return Err(Failure::illegal("[collapse] cannot be used with [search_after]").in_search_phase());
+        }
         if search.search_after.is_some() && from > 0 {
             return Err(Failure::illegal("[from] must be 0 when [search_after] is used").in_search_phase());
         }
@@ -147,6 +192,9 @@ impl SearchBody {
                 "[sort], [search_after], [aggs] and [profile] need one index, not several indexes",
             ));
         }
+        if self.collapse.is_some() {
+            return Err(Failure::illegal("[collapse] needs one index, not several indexes"));
+        }
         Ok((self.from, SearchBody { from: 0, size: self.from + self.size, ..self.clone() }))
     }
 
@@ -164,13 +212,17 @@ impl SearchBody {
     }
 
     fn compile(&self, schema: &Schema, meter: Meter) -> Result<Plan> {
-        let query = self.query.clone().map_or(Ok(Query::All), |query| query::compile(schema, query, meter))?;
+        let query = match &self.query {
+            Some(query) => query::compile(schema, query.clone(), meter)?,
+            None => self.compiled_query.clone().unwrap_or(Query::All),
+        };
         let order = Order::parse(schema, self.sort.clone(), self.track_scores)?;
         if self.search_after.is_some() && self.pit().is_none() && order.needs_pit_to_page() {
             return Err(Failure::invalid("paging by [_shard_doc] needs a point in time, as it changes between epochs"));
         }
         let after = self.search_after.as_deref().map(|values| order.after(values)).transpose()?;
-        let aggregations = self.aggregations.clone().map_or(Ok(Vec::new()), |all| aggregations::parse(schema, all))?;
+        let aggregations = self.aggregations.clone().map(|all| Aggregations::parse(schema, all, meter));
+        let aggregations = aggregations.transpose()?.unwrap_or_default();
         let search = Search {
             query,
             sort: order.keys(),
@@ -178,7 +230,7 @@ impl SearchBody {
             from: self.from,
             size: self.size,
             count_up_to: self.count_up_to.unwrap_or(0),
-            aggregations: aggregations.iter().filter_map(Aggregation::request).collect(),
+            aggregations: aggregations.requests(),
         };
         let post_filter = self.post_filter.clone().map(|filter| query::compile(schema, filter, meter)).transpose()?;
         Ok(Plan { search, post_filter, order, aggregations })
@@ -212,7 +264,7 @@ mod tests {
     #[test]
     fn a_bad_body_names_its_fault() {
         for (body, fault) in [
-            (json!({"collapse": {}}), "[collapse]"),
+            (json!({"collapse": {}, "search_after": [1]}), "[collapse]"),
             (json!({"explain": true}), "[explain]"),
             (json!({"size": -1}), "[size]"),
             (json!({"from": 9991}), "[10001]"),

@@ -6,10 +6,12 @@
 mod aggregations;
 mod answer;
 mod body;
+mod collapse;
 #[cfg(test)]
 mod fixture;
 mod highlight;
 mod minimum_should_match;
+mod narrowing;
 mod profile;
 mod query;
 mod several;
@@ -23,10 +25,12 @@ use crate::request::Request;
 use crate::{in_proportion_to, manage::indexes};
 use answer::Answer;
 use body::{Plan, SearchBody};
+use collapse::Collapse;
 use epochal_gateway::{PinUse, Read, Reader};
 use epochal_model::{Bool, Document, Error, ErrorKind, Found, Index, Query, Search, SourceFilter};
 use futures::{StreamExt, TryStreamExt, stream};
 use highlight::Highlighter;
+use narrowing::Narrower;
 use profile::Searcher;
 use std::sync::Arc;
 
@@ -216,12 +220,31 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
         Search { query, aggregations: Vec::new(), ..search.clone() }
     });
     let for_hits = filtered.as_ref().unwrap_or(&search);
-    let mut found = searcher.search(for_hits).await?;
+    let collapse = body.collapse.clone().map(|options| Collapse::parse(&index.schema, options, for_plan).map(Box::new));
+    let mut collapse = collapse.transpose()?;
+    let mut found = match &mut collapse {
+        None => searcher.search(for_hits).await?,
+        Some(collapse) => {
+            let search = async {
+                collapse.search(&Narrower::new(&searcher, &index, body, &for_hits.query).await?, for_hits).await
+            };
+            Box::pin(search).await?
+        }
+    };
     if filtered.is_some() && !search.aggregations.is_empty() {
         let counts = Search { size: 0, count_up_to: 0, ..search.clone() };
         found.aggregations = searcher.search(&counts).await?.aggregations;
     }
-    aggregations::finish(&mut aggregations, std::mem::take(&mut found.aggregations), meter)?;
+    let results = std::mem::take(&mut found.aggregations);
+    if aggregations.need_more_searches() {
+        let finish = async {
+            let narrower = Narrower::new(&searcher, &index, body, &search.query).await?;
+            aggregations.finish_with(results, &narrower).await
+        };
+        Box::pin(finish).await?;
+    } else {
+        aggregations.finish(results, meter)?;
+    }
     if body.track_scores && found.max_score.is_none() && !found.hits.is_empty() {
         // The best match need not be on a page that is sorted by something else.
         let (query, sort, aggregations) = (for_hits.query.clone(), vec![sort::BEST_FIRST], Vec::new());
@@ -249,6 +272,7 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
         found,
         documents,
         highlights,
+        collapse,
         profile,
     };
     meter.account.charge(answer.room_for_hits())?;

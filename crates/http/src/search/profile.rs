@@ -1,7 +1,7 @@
 //! `"profile": true`. What a search costs here is steps and postings, so those are shown in place of Lucene's timings.
 
 use epochal_gateway::{Phase, Profile, Reader};
-use epochal_model::{Error, Found, Index, Search};
+use epochal_model::{Error, Found, Index, Query, Search};
 use parking_lot::Mutex;
 use serde_json::{Value as Json, json};
 
@@ -21,6 +21,10 @@ impl Searcher<'_> {
             None => self.reader.search(self.index, search).await,
             Some(profile) => Box::pin(self.reader.profile(self.index, search, profile)).await,
         }
+    }
+
+    pub async fn rewrite(&self, query: &Query) -> Result<Query, Error> {
+        self.reader.rewrite(self.index, query, self.profile.as_ref()).await
     }
 
     /// About how much memory [`Searcher::into_profile`] takes.

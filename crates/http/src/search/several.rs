@@ -37,5 +37,15 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
     let (hits, documents, highlights, origins) = page.collect();
     let total = if is_more || count > limit { Total::MoreThan(limit) } else { Total::Exactly(count) };
     let found = Found { total, hits, max_score: ranked.first().map(|&(best, _)| best), aggregations: Vec::new() };
-    Ok(Answer { indexes, origins, order, aggregations: Vec::new(), found, documents, highlights, profile: None })
+    Ok(Answer {
+        indexes,
+        origins,
+        order,
+        aggregations: Default::default(),
+        found,
+        documents,
+        highlights,
+        collapse: None,
+        profile: None,
+    })
 }

@@ -167,7 +167,12 @@ impl Compiler<'_> {
                 let seqs = scores.iter().map(|&(seq, _)| seq).collect();
                 return Ok((Condition::among(seqs), boost.map_or(Score::ZERO, |boost| Score::listed(scores, boost))));
             }
-            Query::Synonyms(..) | Query::Fuzzy(_) | Query::Phrase(..) => unreachable!("these have been rewritten"),
+            Query::Synonyms(..)
+            | Query::Fuzzy(_)
+            | Query::Phrase(..)
+            | Query::Wildcard(_)
+            | Query::LoosePhrase(_)
+            | Query::Blended(..) => unreachable!("these have been rewritten"),
         };
         Ok((condition, Score::Constant(boost.unwrap_or(0.0))))
     }

@@ -2,7 +2,7 @@
 
 use super::{Groups, Searcher};
 use crate::step::{Reply, Request, unexpected};
-use epochal_model::{Error, ErrorKind, FieldId, Fuzzy, GroupId, Term};
+use epochal_model::{Error, ErrorKind, FieldId, Fuzzy, GroupId, Term, Wildcard};
 use futures::future::try_join_all;
 use std::ops::Bound;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -17,6 +17,9 @@ pub struct TermRange {
     from: Bound<Term>,
     to: Bound<Term>,
     near: Option<Fuzzy>,
+    like: Option<Wildcard>,
+    /// If set, each group need give only its first so many.
+    first: Option<usize>,
 }
 
 impl TermRange {
@@ -26,13 +29,31 @@ impl TermRange {
             _ => bound.as_ref().map(|value| Term::new(field, value.as_bytes())),
         };
         // No UTF-8 string has the byte 0xff.
-        TermRange { field, from: within_field(from, b""), to: within_field(to, b"\xff"), near: None }
+        TermRange {
+            field,
+            from: within_field(from, b""),
+            to: within_field(to, b"\xff"),
+            near: None,
+            like: None,
+            first: None,
+        }
     }
 
     pub fn near(fuzzy: &Fuzzy) -> TermRange {
         let fixed: String = fuzzy.word.chars().take(fuzzy.fixed).collect();
-        let bound = |end: &[u8]| Bound::Included(Term::new(fuzzy.field, &[fixed.as_bytes(), end].concat()));
-        TermRange { field: fuzzy.field, from: bound(b""), to: bound(b"\xff"), near: Some(fuzzy.clone()) }
+        TermRange { near: Some(fuzzy.clone()), ..TermRange::beginning_with(fuzzy.field, &fixed, None) }
+    }
+
+    pub fn like(wildcard: &Wildcard) -> TermRange {
+        TermRange {
+            like: Some(wildcard.clone()),
+            ..TermRange::beginning_with(wildcard.field, &wildcard.prefix(), None)
+        }
+    }
+
+    pub fn beginning_with(field: FieldId, prefix: &str, first: Option<usize>) -> TermRange {
+        let bound = |end: &[u8]| Bound::Included(Term::new(field, &[prefix.as_bytes(), end].concat()));
+        TermRange { field, from: bound(b""), to: bound(b"\xff"), near: None, like: None, first }
     }
 }
 
@@ -45,25 +66,39 @@ impl<G: Groups> Searcher<'_, G> {
         Ok(try_join_all(each).await?.concat())
     }
 
+    /// Their words, distinct and in order.
+    pub(super) async fn words_in(&self, range: &TermRange) -> Result<Vec<String>, Error> {
+        let terms = self.expand(range).await?;
+        let word = |term: &Term| Some(str::from_utf8(term.field_and_value()?.1).ok()?.to_owned());
+        let words: std::collections::BTreeSet<String> = terms.iter().filter_map(word).collect();
+        Ok(words.into_iter().take(range.first.unwrap_or(usize::MAX)).collect())
+    }
+
     async fn expand_in(&self, range: &TermRange, group: GroupId, found: &AtomicUsize) -> Result<Vec<Term>, Error> {
         let mut all = Vec::new();
         let mut from = range.from.clone();
         loop {
-            let budget = self.groups.limits().expanded_terms;
-            let request = Request::Expand { from, to: range.to.clone(), near: range.near.clone(), budget };
+            let budget = range.first.unwrap_or(usize::MAX).min(self.groups.limits().expanded_terms as usize) as u32;
+            let request = Request::Expand {
+                from,
+                to: range.to.clone(),
+                near: range.near.clone(),
+                like: range.like.clone(),
+                budget,
+            };
             let reply = self.ask(group, request).await?;
             self.groups.account().charge(COPIES_OF_A_TERM * reply.bytes())?;
             let Reply::Expanded { terms, resume_after } = reply else {
                 return Err(unexpected(group));
             };
-            if found.fetch_add(terms.len(), Ordering::Relaxed) + terms.len() > MAX_TERMS {
+            if range.first.is_none() && found.fetch_add(terms.len(), Ordering::Relaxed) + terms.len() > MAX_TERMS {
                 return Err(ErrorKind::IllegalArgument.because(format!(
-                    "a range, prefix or fuzzy word on [{}] covers more than {MAX_TERMS} terms; narrow it",
+                    "a range, prefix, pattern or fuzzy word on [{}] covers more than {MAX_TERMS} terms; narrow it",
                     self.index.schema.field(range.field).name
                 )));
             }
             all.extend(terms);
-            match resume_after {
+            match resume_after.filter(|_| range.first.is_none_or(|first| all.len() < first)) {
                 Some(term) => from = Bound::Excluded(term),
                 None => return Ok(all),
             }

@@ -1,5 +1,6 @@
 //! The gateway's side of a search: compile it, learn what is needed to plan it, run its passes, and merge their results.
 
+mod blend;
 mod compile;
 mod estimates;
 mod execute;
@@ -65,6 +66,16 @@ pub async fn search(
     }
     let query = searcher.rewrite(&search.query, &[]).await?;
     searcher.run(&Search { query, ..search.clone() }, 0..Seq::MAX).await
+}
+
+/// A query that means the same at this epoch, with its phrases and fuzzy words looked up. It is for running several times.
+pub async fn rewrite(
+    groups: &impl Groups,
+    estimates: &Estimates,
+    index: &Index,
+    query: &Query,
+) -> Result<Query, Error> {
+    Searcher { groups, estimates, index }.rewrite(query, &[]).await
 }
 
 /// The newest versions below a seq that have a word or keyword, up to so many.

@@ -4,6 +4,7 @@ use super::compile::field;
 use super::rewrite::bare_search;
 use super::{Groups, Searcher};
 use crate::score::Bm25;
+use crate::slop::windows;
 use epochal_model::{
     Account, Bool, Error, ErrorKind, FieldId, Hit, Query, Reading, Seq, SortBy, Stretch, Weight, length,
 };
@@ -26,8 +27,9 @@ const READS_AT_ONCE: usize = 6;
 /// Comparing so many words takes about a millisecond, as does analyzing an eighth as many bytes.
 const COMPARISONS_BETWEEN_PAUSES: usize = 512 << 10;
 const COMPARISONS_FOR_A_BYTE: usize = 8;
-/// A text has a word, and so a [`Word`], for every two of its bytes at most. Their buffer grows by doubling.
-const MEMORY_FOR_A_BYTE: usize = size_of::<Word>();
+/// A text has a word, and so a [`Word`], for every two of its bytes at most. Their buffer grows by doubling. With a slop,
+/// each word also has the places that it can fill.
+const MEMORY_FOR_A_BYTE: usize = size_of::<Word>() + size_of::<u64>() / 2;
 const MEMORY_FOR_AN_ADDED_WORD: usize = 2 * size_of::<(usize, u32)>();
 /// A version that has the phrase stays in the query, and is copied into the steps that are under way.
 const MEMORY_FOR_A_MATCH: usize = 256;
@@ -35,11 +37,13 @@ const MEMORY_FOR_A_MATCH: usize = 256;
 /// A word's number among those of the phrase. In a text, `None` is any other word or a gap.
 type Word = Option<u32>;
 
-/// A query for the documents that have the phrase, of those that match the `context`.
+/// A query for the documents that have the phrase, of those that match the `context`. With a `slop`, every reading must be
+/// one word or a gap.
 pub(super) async fn find(
     searcher: &Searcher<'_, impl Groups>,
     id: FieldId,
     stretches: &[Stretch],
+    slop: u32,
     context: &[&Query],
 ) -> Result<Query, Error> {
     let Searcher { groups, index, .. } = *searcher;
@@ -91,11 +95,14 @@ pub(super) async fn find(
             let scratch = account.part();
             scratch.charge(MEMORY_FOR_AN_ADDED_WORD * excess)?;
             pace.spend(2 * COMPARISONS_FOR_A_BYTE * excess).await?;
-            let mut frequency = 0;
+            let mut frequency = 0.0;
             for place in places {
-                frequency += phrase.frequency(&words, place, &mut pace).await?;
+                frequency += match slop {
+                    0 => phrase.frequency(&words, place, &mut pace).await? as f32,
+                    _ => phrase.sloppy_frequency(&words, place, slop as usize, &mut pace).await?,
+                };
             }
-            if frequency > 0 {
+            if frequency > 0.0 {
                 scores.push((hit.seq, Bm25::of_weight(weight, frequency, length::encode(length))));
             }
         }
@@ -187,6 +194,35 @@ impl<'a> Phrase<'a> {
             let starts = first..text.end.min(first + starts_at_once);
             pace.spend(starts.len() * self.comparisons).await?;
             frequency += occurrences(&self.stretches, has, starts).count() as u32;
+        }
+        Ok(frequency)
+    }
+
+    async fn sloppy_frequency(
+        &self,
+        words: &Words,
+        text: Range<usize>,
+        slop: usize,
+        pace: &mut Pace<'_, impl Groups>,
+    ) -> Result<f32, Error> {
+        let mut fills = HashMap::<u32, u64>::default();
+        let mut places = Vec::new();
+        for (place, stretch) in self.stretches.iter().enumerate().filter(|(_, stretch)| stretch[0][0].is_some()) {
+            stretch.iter().flatten().flatten().for_each(|&word| *fills.entry(word).or_default() |= 1 << place);
+            places.push(place);
+        }
+        let start = text.start;
+        let [first, beyond] =
+            [start, text.end].map(|end| words.others.partition_point(|&(position, _)| position < end));
+        let mut text: Vec<u64> = words.first[text].iter().map(|word| word.map_or(0, |word| fills[&word])).collect();
+        words.others[first..beyond].iter().for_each(|(position, word)| text[position - start] |= fills[word]);
+        pace.spend(self.comparisons + places.len() * text.len()).await?;
+        let mut frequency = 0.0;
+        for window in windows(&text, places.into_iter()) {
+            pace.spend(self.stretches.len().pow(2)).await?;
+            if window.moves <= slop {
+                frequency += 1.0 / (1.0 + window.moves as f32);
+            }
         }
         Ok(frequency)
     }

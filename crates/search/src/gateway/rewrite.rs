@@ -1,13 +1,13 @@
 //! Replaces the queries that postings cannot answer by themselves with ones that they can.
 //!
-//! A fuzzy word becomes the words that it stands for, synonyms get a weight to share, and a [`phrase`] becomes the
+//! A fuzzy word or a pattern becomes the words that it stands for, synonyms get a weight to share, and a [`phrase`] becomes the
 //! versions that have it. All of it is read at the search's epoch, so the new query means just what the old one did.
 
 use super::compile::field;
 use super::expand::TermRange;
 use super::{Groups, Searcher, phrase};
 use crate::spelling::Speller;
-use epochal_model::{Bool, Error, FieldId, Fuzzy, Query, Search, SortBy, SortKey, Term, Weight};
+use epochal_model::{Bool, Error, FieldId, Fuzzy, LoosePhrase, Query, Search, SortBy, SortKey, Stretch, Term, Weight};
 use futures::future::{BoxFuture, FutureExt, try_join_all};
 
 /// How many clauses are rewritten at a time.
@@ -17,6 +17,7 @@ const CLAUSES_AT_ONCE: usize = 6;
 pub fn is_plain(query: &Query) -> bool {
     match query {
         Query::Synonyms(..) | Query::Fuzzy(_) | Query::Phrase(..) => false,
+        Query::Wildcard(_) | Query::LoosePhrase(_) | Query::Blended(..) => false,
         Query::Constant(inner) | Query::Boost(inner, _) | Query::Scaled(inner, _) => is_plain(inner),
         Query::Best(options, _) => options.iter().all(is_plain),
         Query::Bool(Bool { must, filter, should, must_not, .. }) => {
@@ -47,7 +48,13 @@ impl<G: Groups> Searcher<'_, G> {
                     None => Query::None,
                 },
                 Query::Fuzzy(fuzzy) => self.respell(fuzzy).await?,
-                Query::Phrase(field, stretches) => phrase::find(self, *field, stretches, context).await?,
+                Query::Phrase(field, stretches) => phrase::find(self, *field, stretches, 0, context).await?,
+                Query::LoosePhrase(loose) => self.complete(loose, context).await?,
+                Query::Wildcard(wildcard) => {
+                    field(self.index, wildcard.field)?;
+                    Query::Terms(wildcard.field, self.words_in(&TermRange::like(wildcard)).await?)
+                }
+                Query::Blended(words, others) => self.blend(words, *others).await?,
                 Query::Constant(inner) => Query::Constant(self.rewrite(inner, context).await?.into()),
                 Query::Boost(inner, factor) => Query::Boost(self.rewrite(inner, context).await?.into(), *factor),
                 Query::Scaled(inner, factor) => Query::Scaled(self.rewrite(inner, context).await?.into(), *factor),
@@ -76,6 +83,33 @@ impl<G: Groups> Searcher<'_, G> {
             rewritten.extend(try_join_all(some.iter().map(|query| self.rewrite(query, context))).await?);
         }
         Ok(rewritten)
+    }
+
+    /// Finishes the last word of a phrase, if need be, and then finds it.
+    async fn complete(&self, loose: &LoosePhrase, context: &[&Query]) -> Result<Query, Error> {
+        let LoosePhrase { field: id, slop, .. } = *loose;
+        field(self.index, id)?;
+        let mut places = loose.places.clone();
+        let last = places.last_mut().expect("a phrase has a word");
+        if let Some(max) = loose.completions {
+            for prefix in std::mem::take(last) {
+                last.extend(self.words_in(&TermRange::beginning_with(id, &prefix, Some(max))).await?);
+            }
+            last.sort_unstable();
+            last.dedup();
+            last.truncate(max);
+        }
+        if last.is_empty() {
+            return Ok(Query::None);
+        }
+        if let [words] = &places[..] {
+            let should = words.iter().map(|word| Query::Term(id, word.clone())).collect();
+            return Ok(Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() }));
+        }
+        let stretch = |words: Vec<String>| -> Stretch {
+            if words.is_empty() { vec![vec![None]] } else { words.into_iter().map(|word| vec![Some(word)]).collect() }
+        };
+        phrase::find(self, id, &Vec::from_iter(places.into_iter().map(stretch)), slop, context).await
     }
 
     /// The weight of the commonest of some words, unless no document has any.

@@ -4,7 +4,7 @@ use crate::condition::ListId;
 use crate::score::FieldStatistics;
 use crate::spelling::Speller;
 use crate::step::{ListStatistics, Reply};
-use epochal_model::{FieldId, Fuzzy, GroupId, Term};
+use epochal_model::{FieldId, Fuzzy, GroupId, Term, Wildcard};
 use epochal_store::Snapshot;
 use std::ops::Bound;
 
@@ -27,12 +27,23 @@ pub fn field_statistics(snapshot: &Snapshot, field: FieldId) -> FieldStatistics 
     }
 }
 
-pub fn expand(snapshot: &Snapshot, from: &Bound<Term>, to: &Bound<Term>, near: Option<&Fuzzy>, budget: usize) -> Reply {
+pub fn expand(
+    snapshot: &Snapshot,
+    from: &Bound<Term>,
+    to: &Bound<Term>,
+    near: Option<&Fuzzy>,
+    like: Option<&Wildcard>,
+    budget: usize,
+) -> Reply {
     let budget = budget.max(1);
-    let mut speller = near.map(|fuzzy| (Term::prefix(fuzzy.field).1, Speller::new(fuzzy)));
+    let field = near.map(|fuzzy| fuzzy.field).or(like.map(|wildcard| wildcard.field));
+    let prefix = field.map(|field| Term::prefix(field).1);
+    let mut speller = near.map(Speller::new);
+    let fits = like.map(Wildcard::matcher);
     let mut is_wanted = |term: &[u8]| {
-        let Some((prefix, speller)) = &mut speller else { return true };
-        term.get(*prefix..).and_then(|word| str::from_utf8(word).ok()).is_none_or(|word| speller.edits(word).is_some())
+        let Some(word) = prefix.and_then(|prefix| str::from_utf8(term.get(prefix..)?).ok()) else { return true };
+        speller.as_mut().is_none_or(|speller| speller.edits(word).is_some())
+            && fits.as_ref().is_none_or(|fits| fits(word))
     };
     // Where each part ran out of looks, if it did.
     let (mut terms, mut stops) = (Vec::new(), Vec::new());

@@ -2,8 +2,8 @@
 
 use epochal_model::{
     Aggregated, Aggregation, Arithmetic, Bucket, BucketOrder, Effect, Factor, FieldId, FieldKind, Found, Fuzzy, Hit,
-    Modifier, Query, Reading, Schema, Search, Seq, Slot, SortBy, SortMode, Stats, Stretch, TermsAggregation,
-    TermsResult, Total, Value, length, number,
+    LoosePhrase, Modifier, Query, Reading, Schema, Search, Seq, Slot, SortBy, SortMode, Stats, Stretch, Symbol,
+    TermsAggregation, TermsResult, Total, Value, length, number,
 };
 use std::cell::RefCell;
 use std::cmp::{Ordering, Reverse};
@@ -18,7 +18,13 @@ pub type Fields = Vec<Vec<Value>>;
 pub type Collection = BTreeMap<String, (Seq, Arc<Fields>)>;
 
 pub fn search(schema: &Schema, collection: &Collection, search: &Search) -> Found {
-    let naive = Naive { schema, collection, statistics: RefCell::default(), spellings: RefCell::default() };
+    let naive = Naive {
+        schema,
+        collection,
+        statistics: RefCell::default(),
+        spellings: RefCell::default(),
+        dictionaries: RefCell::default(),
+    };
     let matches: Vec<_> = (collection.iter())
         .filter_map(|(id, (seq, fields))| Some((id, *seq, &**fields, naive.score(&search.query, 1.0, id, fields)?)))
         .collect();
@@ -64,6 +70,10 @@ fn compare(search: &Search, a: &[Option<Value>], b: &[Option<Value>]) -> Orderin
 fn aggregate<'a>(aggregation: &Aggregation, matches: impl Iterator<Item = &'a Fields>) -> Aggregated {
     let (field, arithmetic) = match aggregation {
         Aggregation::Terms(terms) => return Aggregated::Terms(count_terms(terms, matches)),
+        Aggregation::Distinct(field) => {
+            let values = BTreeSet::from_iter(matches.flat_map(|fields| &fields[usize::from(field.0)]));
+            return Aggregated::Distinct(values.len() as u64);
+        }
         Aggregation::Numbers(field, arithmetic) => (*field, arithmetic),
     };
     let documents: Vec<Vec<i64>> = matches.map(|fields| numbers_of(fields, field)).collect();
@@ -82,6 +92,11 @@ fn aggregate<'a>(aggregation: &Aggregation, matches: impl Iterator<Item = &'a Fi
             let mut keys: Vec<f64> = BTreeSet::from_iter(all()).into_iter().map(|it| key_of(it as f64)).collect();
             keys.dedup();
             Aggregated::Counts(keys.into_iter().filter_map(|key| count(key, &|it| key_of(it) == key)).collect())
+        }
+        Arithmetic::Intervals(starts) => {
+            let ends = starts.iter().skip(1).chain([&f64::INFINITY]);
+            let each = |(key, (&from, &to)): (usize, (&f64, &f64))| count(key as f64, &|it| (from..to).contains(&it));
+            Aggregated::Counts(starts.iter().zip(ends).enumerate().filter_map(each).collect())
         }
         Arithmetic::Stats => Aggregated::Stats(all().min().zip(all().max()).map(|(min, max)| Stats {
             count: all().count() as u64,
@@ -117,16 +132,17 @@ fn count_terms<'a>(aggregation: &TermsAggregation, matches: impl Iterator<Item =
     TermsResult { buckets, others }
 }
 
-type Statistics<'a> = BTreeMap<(FieldId, &'a str), Option<[f32; 2]>>;
+type Statistics<'a> = BTreeMap<(FieldId, &'a str), [f64; 3]>;
 type Spellings<'a> = Vec<(&'a str, f32)>;
 
 struct Naive<'a> {
     schema: &'a Schema,
     collection: &'a Collection,
-    /// Each scored term's rarity and its field's mean length.
+    /// Each scored term's [counts](Naive::counts).
     statistics: RefCell<Statistics<'a>>,
     /// The words that each fuzzy one stands for, with their likeness.
     spellings: RefCell<Vec<(&'a Fuzzy, Spellings<'a>)>>,
+    dictionaries: RefCell<BTreeMap<FieldId, BTreeSet<&'a str>>>,
 }
 
 impl<'a> Naive<'a> {
@@ -197,6 +213,26 @@ impl<'a> Naive<'a> {
                 let together = [each.iter().map(|it| f64::from(it[0])).sum::<f64>() as f32, each.first()?[1]];
                 return self.bm25(*field, together, 1.0, frequency, fields).map(|score| f64::from(score * boost));
             }
+            Query::Wildcard(wildcard) => words(&wildcard.field).any(|word| fits(word.as_bytes(), &wildcard.symbols)),
+            Query::LoosePhrase(loose) => return self.loose_phrase(loose, boost, fields),
+            Query::Blended(wanted, others) => {
+                let counts: Vec<[f64; 3]> = wanted.iter().map(|(field, word, _)| self.counts(*field, word)).collect();
+                let held = || counts.iter().filter(|counts| counts[1] > 0.0);
+                let ceiling = held().map(|counts| counts[2]).reduce(f64::min)?;
+                let commonest = held().map(|counts| counts[1]).reduce(f64::max)?.min(ceiling);
+                let score =
+                    |((field, word, factor), &[documents, holders, total]): (&(FieldId, String, f32), &[f64; 3])| {
+                        let steps =
+                            BTreeSet::from_iter(held().filter(|it| it[1] > holders).map(|it| it[1] as u64)).len();
+                        let statistics = weigh([documents, (commonest + steps as f64).min(documents), total])?;
+                        let frequency =
+                            fields[usize::from(field.0)].iter().filter(|it| **it == Value::Keyword(word.clone()));
+                        self.bm25(*field, statistics, boost * factor, frequency.count(), fields).map(f64::from)
+                    };
+                let scores: Vec<f64> = wanted.iter().zip(&counts).filter_map(score).collect();
+                let (best, others) = (scores.iter().copied().reduce(f64::max)?, f64::from(*others));
+                return Some(best * (1.0 - others) + scores.iter().sum::<f64>() * others);
+            }
             Query::Weighed(..) | Query::Versions(_) => unreachable!("only the engine makes these"),
             Query::Bool(clauses) => {
                 let scores = |queries: &'a [Query]| queries.iter().map(|query| self.score(query, boost, id, fields));
@@ -213,6 +249,33 @@ impl<'a> Naive<'a> {
 
     /// `None` if no document has the word.
     fn statistics(&self, field: FieldId, word: &'a str) -> Option<[f32; 2]> {
+        weigh(self.counts(field, word))
+    }
+
+    /// Without a slop. That is held to OpenSearch's recorded answers, since only Lucene's own steps define its score.
+    fn loose_phrase(&self, loose: &'a LoosePhrase, boost: f32, fields: &Fields) -> Option<f64> {
+        let LoosePhrase { field, ref places, slop: 0, completions: Some(max) } = *loose else { unreachable!() };
+        let word = |value: &'a Value| if let Value::Keyword(word) = value { Some(word.as_str()) } else { None };
+        let all = self.collection.values().flat_map(|(_, fields)| &fields[usize::from(field.0)]);
+        let mut dictionaries = self.dictionaries.borrow_mut();
+        let dictionary = dictionaries.entry(field).or_insert_with(|| all.filter_map(word).collect());
+        let mut places: Vec<Vec<&str>> =
+            places.iter().map(|words| words.iter().map(String::as_str).collect()).collect();
+        let prefix = places.pop()?[0];
+        places
+            .push(dictionary.range(prefix..).copied().take_while(|word| word.starts_with(prefix)).take(max).collect());
+
+        let fills =
+            |(value, words): (&Value, &Vec<&str>)| matches!(value, Value::Keyword(it) if words.contains(&&**it));
+        let runs = fields[usize::from(field.0)].windows(places.len());
+        let frequency = runs.filter(|run| run.iter().zip(&places).all(fills)).count();
+        let each: Vec<[f32; 2]> = places.iter().flatten().filter_map(|word| self.statistics(field, word)).collect();
+        let together = [each.iter().map(|it| f64::from(it[0])).sum::<f64>() as f32, each.first()?[1]];
+        self.bm25(field, together, 1.0, frequency, fields).map(|score| f64::from(score * boost))
+    }
+
+    /// How many documents have the field, how many have the word, and how many words they have in all.
+    fn counts(&self, field: FieldId, word: &'a str) -> [f64; 3] {
         let is_text = self.schema.field(field).kind == FieldKind::Text;
         *self.statistics.borrow_mut().entry((field, word)).or_insert_with(|| {
             let (mut documents, mut holders, mut total) = (0.0, 0.0, 0.0);
@@ -221,8 +284,7 @@ impl<'a> Naive<'a> {
                 holders += f64::from(values.iter().any(|value| matches!(value, Value::Keyword(it) if it == word)));
                 total += if is_text { values.len() } else { BTreeSet::from_iter(values).len() } as f64;
             }
-            let rarity = libm::log(1.0 + (documents - holders + 0.5) / (holders + 0.5));
-            (holders > 0.0).then_some([rarity as f32, (total / documents) as f32])
+            [documents, holders, total]
         })
     }
 
@@ -265,6 +327,23 @@ impl<'a> Naive<'a> {
         };
         let inverse_norm = 1.0 / (1.2 * (0.25 + 0.75 * words as f32 / mean));
         (frequency > 0).then(|| boost * rarity - boost * rarity / (1.0 + counted as f32 * inverse_norm))
+    }
+}
+
+/// A word's rarity and its field's mean length.
+fn weigh([documents, holders, total]: [f64; 3]) -> Option<[f32; 2]> {
+    let rarity = libm::log(1.0 + (documents - holders + 0.5) / (holders + 0.5));
+    (holders > 0.0).then_some([rarity as f32, (total / documents) as f32])
+}
+
+fn fits(word: &[u8], symbols: &[Symbol]) -> bool {
+    match (word, symbols) {
+        (_, []) => word.is_empty(),
+        (_, [Symbol::Any, rest @ ..]) => (0..=word.len()).any(|skipped| fits(&word[skipped..], rest)),
+        ([], _) => false,
+        ([first, word @ ..], [symbol, rest @ ..]) => {
+            [Symbol::One, Symbol::Just(char::from(*first))].contains(symbol) && fits(word, rest)
+        }
     }
 }
 

@@ -3,8 +3,8 @@
 use super::naive::Fields;
 use crate::Limits;
 use epochal_model::{
-    Aggregation, Arithmetic, Bool, BucketOrder, Effect, Factor, Field, FieldId, FieldKind, Fuzzy, Modifier, Query,
-    Schema, Search, SortBy, SortKey, SortMode, Stretch, TermsAggregation, Value,
+    Aggregation, Arithmetic, Bool, BucketOrder, Effect, Factor, Field, FieldId, FieldKind, Fuzzy, LoosePhrase,
+    Modifier, Query, Schema, Search, SortBy, SortKey, SortMode, Stretch, Symbol, TermsAggregation, Value, Wildcard,
 };
 use fastrand::Rng;
 use std::collections::BTreeSet;
@@ -152,12 +152,35 @@ impl Random {
     /// A query that the engine has to rewrite.
     fn rewritten(&mut self) -> Query {
         let text = self.field(|field| field.kind == FieldKind::Text);
-        match self.rng.usize(..3) {
+        match self.rng.usize(..6) {
             0 => Query::Synonyms(text, Vec::from_iter((0..3).map(|_| self.word()).collect::<BTreeSet<_>>())),
             1 => {
                 let mut stretches: Vec<Stretch> = (0..self.pick(&[2, 2, 3])).map(|_| self.stretch()).collect();
                 stretches.splice(1..1, self.pick(&[None, None, Some(vec![vec![None]])]));
                 Query::Phrase(text, stretches)
+            }
+            2 => {
+                let word = self.word();
+                let symbol = |letter| match self.rng.usize(..2 * word.len()) {
+                    0 => Symbol::One,
+                    1 | 2 => Symbol::Any,
+                    _ => Symbol::Just(letter),
+                };
+                let symbols = word.chars().map(symbol).collect();
+                let field = self.field(|field| field.indexed && field.kind != FieldKind::Long);
+                Query::Wildcard(Wildcard { field, symbols, ignores_case: false })
+            }
+            3 => {
+                let places = vec![vec![self.word()], vec![self.pick(&["w", "w1", "w2", "av", "x"]).into()]];
+                let completions = Some(self.pick(&[1, 3, 12]));
+                Query::LoosePhrase(LoosePhrase { field: text, places, slop: 0, completions })
+            }
+            4 => {
+                let word = self.word();
+                let other = self.field(|field| field.kind == FieldKind::Text);
+                let words =
+                    vec![(text, word.clone(), 1.0), (other, if other == text { self.word() } else { word }, 2.0)];
+                Query::Blended(words, self.pick(&[0.0, 0.3]))
             }
             _ => Query::Fuzzy(Fuzzy {
                 field: self.field(|field| field.indexed && field.kind != FieldKind::Long),
@@ -203,10 +226,12 @@ impl Random {
     }
 
     fn aggregation(&mut self) -> Aggregation {
-        let arithmetic = match self.rng.usize(..6) {
+        let arithmetic = match self.rng.usize(..8) {
             0 => Arithmetic::Ranges((0..4).map(|_| (self.number() as f64 / 2.0, self.number() as f64)).collect()),
             1 => Arithmetic::Histogram { width: self.pick(&[0.5, 7.0, 1e4]), offset: self.pick(&[0.0, 2.5]) },
             2 => Arithmetic::Stats,
+            3 => Arithmetic::Intervals(vec![self.pick(&[-1e6, -3.0]), 0.0, 2.5, self.pick(&[3.0, 20.0])]),
+            4 => return Aggregation::Distinct(self.field(|field| field.doc_values)),
             _ => return Aggregation::Terms(self.terms_aggregation()),
         };
         Aggregation::Numbers(self.field(|field| field.kind == FieldKind::Long && field.doc_values), arithmetic)

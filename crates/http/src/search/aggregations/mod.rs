@@ -1,68 +1,241 @@
-//! Aggregations. None has others inside it.
+//! Aggregations: their tree, as it is read and written. [`evaluate`] works it out.
 
+mod calendar;
+mod count;
+mod dates;
+mod evaluate;
+mod filters;
 mod numbers;
+mod selector;
 mod terms;
 
+use super::answer::Answer;
+use super::body::SearchBody;
+use super::narrowing::{Narrower, Scope};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::meter::Meter;
 use crate::reply::{Quoted, emit, escaped_len, separated};
-use epochal_model::{Aggregated, Field, FieldId, Schema, Value};
+use count::Count;
+use dates::Dates;
+use epochal_model::{Aggregated, Field, FieldId, Schema};
+use evaluate::Evaluation;
+use filters::Filters;
 use numbers::Numbers;
 use serde_json::Value as Json;
 use terms::Terms;
 
+/// Side by side.
 const MAX_AGGREGATIONS: usize = 64;
+const MAX_IN_ALL: usize = 256;
+const MAX_DEPTH: usize = 8;
 const MAX_BUCKETS: usize = 65_535;
 /// A bucket without its keyword, in a result and in the response.
 const BUCKET_BYTES: usize = 160;
 
-pub struct Aggregation {
+/// The aggregations of a search.
+#[derive(Default)]
+pub struct Aggregations {
+    asked: Vec<Aggregation>,
+    /// One for each, once they are answered.
+    outcomes: Vec<Outcome>,
+}
+
+struct Aggregation {
     name: String,
+    type_name: &'static str,
     kind: Kind,
-    /// `None` until it is answered, and for good if the field is not mapped.
-    result: Option<Aggregated>,
+    /// The client's own notes, which come back with the answer.
+    meta: Option<Json>,
+    /// What the client's own words take in the response, each time that it is shown.
+    label_bytes: usize,
+    /// Those that are worked out for each of its buckets.
+    inner: Vec<Aggregation>,
 }
 
 enum Kind {
     Terms(Terms),
     Numbers(Numbers),
+    Dates(Dates),
+    Filters(Filters),
+    Count(Count),
+    TopHits(Box<SearchBody>),
+}
+
+/// The answer to one aggregation, in one bucket of those around it.
+#[derive(Default)]
+struct Outcome {
+    /// `None` if the field is not mapped, or there was nothing to search.
+    result: Option<Aggregated>,
+    /// For each of its buckets, those of the aggregations inside it.
+    inner: Vec<Vec<Outcome>>,
+    hits: Option<Box<Answer>>,
+}
+
+/// Writes the aggregations inside the bucket at some place, each after a comma.
+type WriteInner<'a> = &'a dyn Fn(&mut Vec<u8>, usize);
+
+impl Aggregations {
+    pub fn parse(schema: &Schema, all: Json, meter: Meter) -> Result<Aggregations> {
+        Ok(Aggregations { asked: Parser { schema, meter, count: 0 }.level(all, 0)?, outcomes: Vec::new() })
+    }
+
+    /// What the search itself is to count.
+    pub fn requests(&self) -> Vec<epochal_model::Aggregation> {
+        self.asked.iter().filter_map(Aggregation::request).collect()
+    }
+
+    pub fn need_more_searches(&self) -> bool {
+        let is_plain = |it: &Aggregation| matches!(it.kind, Kind::Terms(_) | Kind::Numbers(_) | Kind::Count(_));
+        !self.asked.iter().all(|aggregation| is_plain(aggregation) && aggregation.inner.is_empty())
+    }
+
+    /// Takes the answers to the requests, if those are all that is needed.
+    pub fn finish(&mut self, results: Vec<Aggregated>, meter: Meter) -> Result<()> {
+        self.outcomes = Evaluation::new(meter).begin(&self.asked, results)?;
+        Ok(())
+    }
+
+    /// Takes the answers to the requests, and makes the further searches.
+    pub async fn finish_with(&mut self, results: Vec<Aggregated>, narrower: &Narrower<'_>) -> Result<()> {
+        let evaluation = Evaluation::new(narrower.meter());
+        self.outcomes = evaluation.begin(&self.asked, results)?;
+        evaluation.complete(narrower, &Scope::default(), &Vec::from_iter(&self.asked), &mut self.outcomes).await
+    }
+
+    /// Writes `,"aggregations":{…}`, if there are any.
+    pub fn write(&self, out: &mut Vec<u8>, typed_keys: bool) {
+        if self.asked.is_empty() {
+            return;
+        }
+        emit!(out, r#","aggregations":{"#);
+        separated(out, self.asked.iter().zip(&self.outcomes), |out, (it, outcome)| it.write(out, outcome, typed_keys));
+        out.push(b'}');
+    }
 }
 
 impl Aggregation {
-    /// What to ask the engine, if the field is mapped.
-    pub fn request(&self) -> Option<epochal_model::Aggregation> {
+    /// What to ask of the search for its level.
+    fn request(&self) -> Option<epochal_model::Aggregation> {
         match &self.kind {
             Kind::Terms(terms) => terms.request(),
             Kind::Numbers(numbers) => numbers.request(),
+            Kind::Dates(dates) => dates.request(),
+            Kind::Count(count) => count.request.clone(),
+            Kind::Filters(_) | Kind::TopHits(_) => None,
         }
     }
-}
 
-pub fn parse(schema: &Schema, all: Json) -> Result<Vec<Aggregation>> {
-    let all = json::members("aggs", all)?;
-    if all.len() > MAX_AGGREGATIONS {
-        return Err(Failure::illegal(format!("[aggs] is limited to {MAX_AGGREGATIONS} aggregations")));
+    fn is_global(&self) -> bool {
+        self.type_name == "global"
     }
-    all.into_iter().map(|(name, definition)| parse_one(schema, name, definition)).collect()
+
+    fn write(&self, out: &mut Vec<u8>, outcome: &Outcome, typed_keys: bool) {
+        let Aggregation { name, type_name, kind, .. } = self;
+        match kind {
+            _ if !typed_keys => emit!(out, Quoted(name), ":{"),
+            Kind::Terms(terms) => emit!(out, Quoted(format_args!("{}#{name}", terms.type_name())), ":{"),
+            _ => emit!(out, Quoted(format_args!("{type_name}#{name}")), ":{"),
+        }
+        if let Some(meta) = &self.meta {
+            emit!(out, r#""meta":"#, Quoted(meta), ",");
+        }
+        let inner = |out: &mut Vec<u8>, bucket: usize| {
+            for (aggregation, outcome) in self.inner.iter().zip(outcome.inner.get(bucket).into_iter().flatten()) {
+                out.push(b',');
+                aggregation.write(out, outcome, typed_keys);
+            }
+        };
+        match kind {
+            Kind::Terms(terms) => terms.write(out, &outcome.result, &inner),
+            Kind::Numbers(numbers) => numbers.write(out, &outcome.result, &inner),
+            Kind::Dates(dates) => dates.write(out, &outcome.result, &inner),
+            Kind::Filters(filters) => filters.write(out, &outcome.result, &inner),
+            Kind::Count(_) => emit!(out, r#""value":"#, count::value(&outcome.result)),
+            Kind::TopHits(body) => outcome.hits.as_ref().expect("they were searched for").write_hits(out, body),
+        }
+        out.push(b'}');
+    }
 }
 
-fn parse_one(schema: &Schema, name: String, definition: Json) -> Result<Aggregation> {
-    let mut definition = Object::new("aggregation", definition)?;
-    let given = ["terms"].iter().chain(numbers::TYPES).find_map(|&kind| Some((kind, definition.take(kind)?)));
-    definition.finish()?;
-    let (kind, options) = given.ok_or_else(|| Failure::malformed(format!("the aggregation [{name}] needs a type")))?;
+struct Parser<'a> {
+    schema: &'a Schema,
+    meter: Meter<'a>,
+    /// The aggregations so far.
+    count: usize,
+}
 
-    let mut options = Object::new(kind, options)?;
-    let field = options.read("field", json::string)?;
-    let mapped = field.as_deref().map(|field| look_up(schema, field)).transpose()?.flatten();
-    let kind = match kind {
-        "terms" => Kind::Terms(Terms::parse(&name, mapped, &mut options)?),
-        _ => Kind::Numbers(Numbers::parse(kind, mapped, &mut options)?),
-    };
-    options.finish()?;
-    field.ok_or_else(|| Failure::malformed(format!("the aggregation [{name}] needs a [field]")))?;
-    Ok(Aggregation { name, kind, result: None })
+impl Parser<'_> {
+    fn level(&mut self, all: Json, depth: usize) -> Result<Vec<Aggregation>> {
+        let all = json::members("aggs", all)?;
+        self.count += all.len();
+        if all.len() > MAX_AGGREGATIONS || self.count > MAX_IN_ALL || depth >= MAX_DEPTH {
+            return Err(Failure::illegal(format!(
+                "[aggs] is limited to {MAX_AGGREGATIONS} aggregations side by side, {MAX_IN_ALL} in all, and \
+                 {MAX_DEPTH} levels"
+            )));
+        }
+        all.into_iter().map(|(name, definition)| self.aggregation(name, definition, depth)).collect()
+    }
+
+    fn aggregation(&mut self, name: String, definition: Json, depth: usize) -> Result<Aggregation> {
+        let mut definition = Object::new("aggregation", definition)?;
+        let meta = definition.read("meta", json::members)?.map(Json::Object);
+        let inner = definition.take("aggs").or_else(|| definition.take("aggregations"));
+        let inner = inner.map_or(Ok(Vec::new()), |inner| self.level(inner, depth + 1))?;
+        let types = [&["terms", "date_histogram", "top_hits"], numbers::TYPES, filters::TYPES, count::TYPES];
+        let given = types.into_iter().flatten().find_map(|&kind| Some((kind, definition.take(kind)?)));
+        definition.finish()?;
+        let (type_name, options) =
+            given.ok_or_else(|| Failure::malformed(format!("the aggregation [{name}] needs a type")))?;
+
+        let kind = match type_name {
+            "global" if depth > 0 => {
+                return Err(Failure::illegal(format!("[{name}] is [global], so must be at the top")));
+            }
+            "top_hits" => {
+                let body = SearchBody::parse_inner(Object::new(type_name, options)?)?;
+                body.plan(self.schema, self.meter)?;
+                Kind::TopHits(Box::new(body))
+            }
+            _ if filters::TYPES.contains(&type_name) => {
+                Kind::Filters(Filters::parse(type_name, self.schema, options, self.meter)?)
+            }
+            _ => self.on_field(&name, type_name, Object::new(type_name, options)?, &inner)?,
+        };
+        let (has_buckets, name_bytes) = match &kind {
+            Kind::Filters(filters) => (true, filters.name_bytes()),
+            Kind::Numbers(numbers) => (numbers.has_buckets(), numbers.name_bytes()),
+            Kind::Terms(_) | Kind::Dates(_) => (true, 0),
+            Kind::Count(_) | Kind::TopHits(_) => (false, 0),
+        };
+        if !has_buckets && !inner.is_empty() {
+            return Err(Failure::illegal(format!("[{name}] of type [{type_name}] has no buckets to hold [aggs]")));
+        }
+        let meta_bytes = meta.as_ref().map_or(0, |meta| meta.to_string().len());
+        let label_bytes = BUCKET_BYTES + escaped_len(&name) + name_bytes + meta_bytes;
+        Ok(Aggregation { name, type_name, kind, meta, label_bytes, inner })
+    }
+
+    fn on_field(
+        &self,
+        name: &str,
+        type_name: &'static str,
+        mut options: Object,
+        inner: &[Aggregation],
+    ) -> Result<Kind> {
+        let field = options.read("field", json::string)?;
+        let mapped = field.as_deref().map(|field| look_up(self.schema, field)).transpose()?.flatten();
+        let kind = match type_name {
+            "terms" => Kind::Terms(Terms::parse(name, mapped, &mut options, inner, self.meter)?),
+            "date_histogram" => Kind::Dates(Dates::parse(mapped, &mut options)?),
+            _ if count::TYPES.contains(&type_name) => Kind::Count(Count::parse(type_name, mapped, &mut options)?),
+            _ => Kind::Numbers(Numbers::parse(type_name, mapped, &mut options)?),
+        };
+        options.finish()?;
+        field.ok_or_else(|| Failure::malformed(format!("the aggregation [{name}] needs a [field]")))?;
+        Ok(kind)
+    }
 }
 
 fn look_up<'a>(schema: &'a Schema, field: &str) -> Result<Option<(FieldId, &'a Field)>> {
@@ -70,54 +243,6 @@ fn look_up<'a>(schema: &'a Schema, field: &str) -> Result<Option<(FieldId, &'a F
         return Err(Failure::illegal(format!("aggregating on [{field}] is not supported")));
     }
     Ok(schema.find(field))
-}
-
-/// Takes the engine's results, one for each request, and checks that they are not too large together. It charges for
-/// their place in the response.
-pub fn finish(aggregations: &mut [Aggregation], results: Vec<Aggregated>, meter: Meter) -> Result<()> {
-    let (mut results, mut buckets) = (results.into_iter(), 0);
-    for aggregation in aggregations {
-        aggregation.result = aggregation.request().and_then(|_| results.next());
-        buckets += match &aggregation.kind {
-            Kind::Terms(terms) => terms.finish(&mut aggregation.result),
-            Kind::Numbers(numbers) => numbers.finish(&mut aggregation.result),
-        };
-        if buckets > MAX_BUCKETS {
-            let reason = format!("a search is limited to {MAX_BUCKETS} buckets; lower a [size] or widen an [interval]");
-            return Err(Failure::bad_request("too_many_buckets_exception", reason).in_search_phase());
-        }
-        meter.account.charge(aggregation.result.as_ref().map_or(0, room_for))?;
-    }
-    Ok(())
-}
-
-fn room_for(result: &Aggregated) -> usize {
-    let of_key = |key: &Value| if let Value::Keyword(keyword) = key { escaped_len(keyword) } else { 0 };
-    match result {
-        Aggregated::Terms(terms) => terms.buckets.iter().map(|bucket| BUCKET_BYTES + of_key(&bucket.value)).sum(),
-        Aggregated::Counts(counts) => BUCKET_BYTES * counts.len(),
-        Aggregated::Stats(_) => BUCKET_BYTES,
-    }
-}
-
-/// Writes `,"aggregations":{…}`, if there are any.
-pub fn write(out: &mut Vec<u8>, aggregations: &[Aggregation], typed_keys: bool) {
-    if aggregations.is_empty() {
-        return;
-    }
-    emit!(out, r#","aggregations":{"#);
-    separated(out, aggregations, |out, Aggregation { name, kind, result }| {
-        match kind {
-            _ if !typed_keys => emit!(out, Quoted(name), ":"),
-            Kind::Terms(terms) => emit!(out, Quoted(format_args!("{}#{name}", terms.type_name())), ":"),
-            Kind::Numbers(numbers) => emit!(out, Quoted(format_args!("{}#{name}", numbers.type_name)), ":"),
-        }
-        match kind {
-            Kind::Terms(terms) => terms.write(out, result),
-            Kind::Numbers(numbers) => numbers.write(out, result),
-        }
-    });
-    out.push(b'}');
 }
 
 #[cfg(test)]
@@ -128,7 +253,7 @@ mod tests {
     use serde_json::json;
 
     fn request(definition: Json) -> Result<Option<epochal_model::Aggregation>> {
-        Ok(parse(&schema(), json!({"a": definition}))?[0].request())
+        Ok(Aggregations::parse(&schema(), json!({"a": definition}), Meter::unlimited())?.requests().pop())
     }
 
     #[test]
@@ -143,9 +268,9 @@ mod tests {
 
     #[test]
     fn a_histogram_is_not_filled_beyond_the_limit_on_buckets() {
-        let mut all = parse(&schema(), json!({"a": {"histogram": {"field": "price", "interval": 1}}})).unwrap();
-        let failure =
-            finish(&mut all, vec![Aggregated::Counts(vec![(0.0, 1), (1e18, 1)])], Meter::unlimited()).unwrap_err();
+        let all = json!({"a": {"histogram": {"field": "price", "interval": 1}}});
+        let mut all = Aggregations::parse(&schema(), all, Meter::unlimited()).unwrap();
+        let failure = all.finish(vec![Aggregated::Counts(vec![(0.0, 1), (1e18, 1)])], Meter::unlimited()).unwrap_err();
         assert_eq!(failure.name, "too_many_buckets_exception");
     }
 
@@ -153,7 +278,17 @@ mod tests {
     fn a_bad_aggregation_names_its_fault() {
         for (definition, fault) in [
             (json!({"percentiles": {"field": "price"}}), "[percentiles]"),
-            (json!({"terms": {"field": "tags"}, "aggs": {}}), "[aggs]"),
+            (json!({"min": {"field": "price"}, "aggs": {"b": {"global": {}}}}), "[global]"),
+            (json!({"min": {"field": "price"}, "aggs": {"b": {"min": {"field": "price"}}}}), "[aggs]"),
+            (json!({"terms": {"field": "tags", "order": {"cheapest": "asc"}}}), "[cheapest]"),
+            (json!({"terms": {"field": "price", "include": "1.*"}}), "[include]"),
+            (json!({"filters": {"filters": []}}), "[filters]"),
+            (json!({"date_histogram": {"field": "listed", "calendar_interval": "2d"}}), "[calendar_interval]"),
+            (json!({"top_hits": {"size": 101}}), "[size]"),
+            (
+                (0..MAX_DEPTH).fold(json!({}), |inner, _| json!({"missing": {"field": "tags"}, "aggs": {"b": inner}})),
+                "levels",
+            ),
             (json!({"terms": {"field": "tags", "missing": "none"}}), "[missing]"),
             (json!({"terms": {"script": "1"}}), "[script]"),
             (json!({"terms": {"field": "tags", "min_doc_count": 0}}), "[min_doc_count]"),

@@ -1,11 +1,11 @@
 //! The aggregations of numbers: `range`, `histogram`, and `stats` with its parts.
 
-use super::MAX_BUCKETS;
+use super::{MAX_BUCKETS, WriteInner};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
-use crate::reply::{Quoted, emit, separated};
+use crate::reply::{Quoted, emit, escaped_len, separated};
 use crate::search::sort::kind_with_doc_values;
-use epochal_model::{Aggregated, Aggregation, Arithmetic, Field, FieldId, FieldKind, Stats};
+use epochal_model::{Aggregated, Aggregation, Arithmetic, Field, FieldId, FieldKind, Query, Stats, number};
 use epochal_source::{key_as_string, parse_number};
 use serde_json::{Map, Value as Json};
 
@@ -14,7 +14,7 @@ pub const TYPES: &[&str] = &["range", "histogram", "stats", "min", "max", "sum",
 const MAX_RANGES: usize = 256;
 
 pub struct Numbers {
-    pub type_name: &'static str,
+    type_name: &'static str,
     field: Option<FieldId>,
     kind: FieldKind,
     /// Whether the buckets are an object, rather than an array.
@@ -92,14 +92,80 @@ impl Numbers {
         buckets
     }
 
-    pub fn write(&self, out: &mut Vec<u8>, result: &Option<Aggregated>) {
+    pub fn has_buckets(&self) -> bool {
+        !matches!(self.shape, Shape::Stats)
+    }
+
+    /// What the names that the client gave to ranges take in a response.
+    pub fn name_bytes(&self) -> usize {
+        let Shape::Ranges(ranges) = &self.shape else { return 0 };
+        ranges.iter().flat_map(|range| &range.key).map(|key| escaped_len(key)).sum()
+    }
+
+    /// What each bucket stands for. Its ends are found by the groups' own arithmetic, so that roundings agree.
+    pub fn filters(&self, buckets: &[(f64, u64)]) -> Vec<Query> {
+        let filter = |&(key, count): &(f64, u64)| {
+            let field = self.field.filter(|_| count > 0)?;
+            let (first, beyond) = match self.shape {
+                Shape::Ranges(ref ranges) => {
+                    let Range { from, to, .. } = ranges[key as usize];
+                    (self.first_that(|value| value >= from), self.first_that(|value| value >= to))
+                }
+                Shape::Histogram { width, offset, .. } => {
+                    let key_of = |value: f64| ((value - offset) / width).floor();
+                    (self.first_that(|value| key_of(value) >= key), self.first_that(|value| key_of(value) > key))
+                }
+                Shape::Stats => return None,
+            };
+            Some(Query::NumberRange(field, first.try_into().ok()?, (beyond - 1).try_into().ok()?))
+        };
+        buckets.iter().map(|bucket| filter(bucket).unwrap_or(Query::None)).collect()
+    }
+
+    /// The lowest encoded number from which on a test holds, or one more than the highest.
+    fn first_that(&self, holds: impl Fn(f64) -> bool) -> i128 {
+        let ends = match self.kind {
+            FieldKind::Float | FieldKind::Double => [f64::NEG_INFINITY, f64::INFINITY].map(number::from_f64),
+            _ => [i64::MIN, i64::MAX],
+        };
+        let mut low = i128::from(ends[0]);
+        let mut high = i128::from(ends[1]) + 1;
+        while low < high {
+            let middle = (low + high) >> 1;
+            if holds(number::decode(self.kind, middle as i64)) { high = middle } else { low = middle + 1 }
+        }
+        low
+    }
+
+    /// Whether it has one number by this name, by which buckets can be ordered.
+    pub fn has_metric(&self, name: &str) -> bool {
+        match self.type_name {
+            "stats" => ["count", "min", "max", "avg", "sum"].contains(&name),
+            _ => !self.has_buckets() && name == "value",
+        }
+    }
+
+    /// As in OpenSearch, the lowest of no numbers is infinite, and their mean is NaN.
+    pub fn metric(&self, name: &str, result: &Option<Aggregated>) -> f64 {
+        let stats = if let Some(Aggregated::Stats(stats)) = result { *stats } else { None };
+        let stats = stats.unwrap_or(Stats { count: 0, min: f64::INFINITY, max: f64::NEG_INFINITY, sum: 0.0 });
+        match if name == "value" { self.type_name } else { name } {
+            "count" => stats.count as f64,
+            "min" => stats.min,
+            "max" => stats.max,
+            "avg" => stats.sum / stats.count as f64,
+            _ => stats.sum,
+        }
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>, result: &Option<Aggregated>, inner: WriteInner) {
         let counts = match result {
             Some(Aggregated::Counts(counts)) => counts,
-            Some(Aggregated::Stats(stats)) => return emit!(out, Quoted(self.render_stats(*stats))),
-            _ => return emit!(out, Quoted(self.render_stats(None))),
+            Some(Aggregated::Stats(stats)) => return write_members(out, &self.render_stats(*stats)),
+            _ => return write_members(out, &self.render_stats(None)),
         };
-        emit!(out, r#"{"buckets":"#, if self.keyed { "{" } else { "[" });
-        separated(out, counts, |out, &(key, count)| {
+        emit!(out, r#""buckets":"#, if self.keyed { "{" } else { "[" });
+        separated(out, counts.iter().enumerate(), |out, (place, &(key, count))| {
             let mut bucket = Map::new();
             let name = match self.shape {
                 Shape::Ranges(ref ranges) => self.describe_range(&mut bucket, &ranges[key as usize]),
@@ -113,9 +179,12 @@ impl Numbers {
             if self.keyed {
                 emit!(out, Quoted(name), ":");
             }
-            emit!(out, Quoted(bucket));
+            out.push(b'{');
+            write_members(out, &bucket);
+            inner(out, place);
+            out.push(b'}');
         });
-        emit!(out, if self.keyed { "}}" } else { "]}" });
+        emit!(out, if self.keyed { "}" } else { "]" });
     }
 
     /// Returns its name.
@@ -131,7 +200,7 @@ impl Numbers {
         name
     }
 
-    fn render_stats(&self, stats: Option<Stats>) -> Json {
+    fn render_stats(&self, stats: Option<Stats>) -> Map<String, Json> {
         let parts = [
             ("min", stats.map(|stats| stats.min)),
             ("max", stats.map(|stats| stats.max)),
@@ -146,7 +215,7 @@ impl Numbers {
             parts.into_iter().for_each(|(name, value)| self.put(&mut out, name, value));
             out.retain(|name, _| stats.is_some() || !name.ends_with("_as_string"));
         }
-        out.into()
+        out
     }
 
     /// Adds a number, and for a date or a boolean how it reads.
@@ -164,6 +233,10 @@ impl Numbers {
             text => text.replace('E', ".0E"),
         })
     }
+}
+
+fn write_members(out: &mut Vec<u8>, members: &Map<String, Json>) {
+    separated(out, members, |out, (name, value)| emit!(out, Quoted(name), ":", Quoted(value)));
 }
 
 fn parse_ranges(kind: FieldKind, ranges: Json) -> Result<Vec<Range>> {

@@ -1,11 +1,17 @@
 //! The `terms` aggregation.
 
-use super::MAX_BUCKETS;
+use super::selector::Selector;
+use super::{Kind, MAX_BUCKETS, Outcome, WriteInner, count};
 use crate::failure::{Failure, Result};
+use crate::in_proportion_to;
 use crate::json::{self, Object};
+use crate::meter::Meter;
 use crate::reply::{Quoted, emit, separated};
 use crate::search::sort::kind_with_doc_values;
-use epochal_model::{Aggregated, Aggregation, Bucket, BucketOrder, Field, FieldId, FieldKind, TermsAggregation, Value};
+use epochal_model::{
+    Aggregated, Aggregation, Bucket, BucketOrder, Field, FieldId, FieldKind, Query, TermsAggregation, TermsResult,
+    Value,
+};
 use epochal_source::{key_as_string, render_number};
 use serde_json::Value as Json;
 
@@ -15,13 +21,30 @@ pub struct Terms {
     kind: FieldKind,
     /// `None` if the field is not mapped, which leaves no buckets.
     asked: Option<TermsAggregation>,
+    include: Option<Selector>,
+    exclude: Option<Selector>,
+    by_metric: Option<MetricOrder>,
+}
+
+/// An order by a number that one of the aggregations inside gives for each bucket.
+struct MetricOrder {
+    place: usize,
+    metric: String,
+    descending: bool,
 }
 
 impl Terms {
-    pub fn parse(name: &str, field: Option<(FieldId, &Field)>, options: &mut Object) -> Result<Terms> {
+    pub fn parse(
+        name: &str,
+        field: Option<(FieldId, &Field)>,
+        options: &mut Object,
+        inner: &[super::Aggregation],
+        meter: Meter,
+    ) -> Result<Terms> {
         let size = options.read("size", json::count)?.unwrap_or(DEFAULT_SIZE);
         let min_count = options.read("min_doc_count", json::count)?.unwrap_or(1);
-        let order = options.take("order").map_or(Ok(BucketOrder::CountDescending), parse_order)?;
+        let order = options.read("order", |_, order| parse_order(order, inner))?;
+        let (order, by_metric) = order.unwrap_or((BucketOrder::CountDescending, None));
         options.allow("show_term_doc_count_error", false)?;
         // These trade accuracy for speed in OpenSearch. Counts are exact here.
         options.ignore(&["shard_size", "shard_min_doc_count", "execution_hint", "collect_mode"]);
@@ -30,31 +53,80 @@ impl Terms {
         }
         // Clients ask for a huge size to mean "all". One bucket over the limit shows that there are too many.
         let size = size.min(MAX_BUCKETS as u64 + 1) as usize;
+        let kind = field.map_or(Ok(FieldKind::Keyword), |(_, field)| kind_with_doc_values(field))?;
+        let mut selector = |name| options.read(name, |name, json| Selector::parse(name, json, kind, meter));
         Ok(Terms {
-            kind: field.map_or(Ok(FieldKind::Keyword), |(_, field)| kind_with_doc_values(field))?,
+            kind,
+            include: selector("include")?,
+            exclude: selector("exclude")?,
+            by_metric,
             asked: field.map(|(field, _)| TermsAggregation { field, size, min_count, order }),
         })
     }
 
-    /// OpenSearch leaves the buckets below `min_doc_count` out of the sum of the others, and the engine does not. So
-    /// with that option it is asked for all that are large enough, and [`finish`](Self::finish) cuts them.
+    /// The engine knows nothing of selectors and metrics. And OpenSearch leaves the buckets below `min_doc_count` out of
+    /// the sum of the others, which the engine does not. So with any of those, it is asked for all the buckets.
+    fn is_cut_here(&self) -> bool {
+        let has_min_count = self.asked.as_ref().is_some_and(|asked| asked.min_count > 1);
+        has_min_count || self.include.is_some() || self.exclude.is_some() || self.by_metric.is_some()
+    }
+
     pub fn request(&self) -> Option<Aggregation> {
         let terms = self.asked.clone()?;
-        Some(Aggregation::Terms(if terms.min_count > 1 {
+        Some(Aggregation::Terms(if self.is_cut_here() {
             TermsAggregation { size: usize::MAX, ..terms }
         } else {
             terms
         }))
     }
 
-    /// Brings the engine's result to the size asked for, and tells how many buckets it has.
-    pub fn finish(&self, result: &mut Option<Aggregated>) -> usize {
-        let (Some(asked), Some(Aggregated::Terms(result))) = (&self.asked, result) else { return 0 };
-        if asked.min_count > 1 {
-            result.others = result.buckets.iter().skip(asked.size).map(|bucket| bucket.count).sum();
-            result.buckets.truncate(asked.size);
+    /// Brings the engine's result to the size asked for, unless metrics are to decide, and tells how many buckets it has.
+    pub fn finish(&self, result: &mut Option<Aggregated>, meter: Meter) -> Result<usize> {
+        let bytes = result.as_ref().filter(|_| self.is_cut_here()).map(Aggregated::bytes);
+        let (Some(asked), Some(Aggregated::Terms(result))) = (&self.asked, result) else { return Ok(0) };
+        if let Some(bytes) = bytes {
+            meter.check_time()?;
+            let is_selected = |Bucket { value, .. }: &Bucket| {
+                self.include.as_ref().is_none_or(|it| it.has(value)) && !self.exclude.iter().any(|it| it.has(value))
+            };
+            in_proportion_to(bytes, || result.buckets.retain(is_selected));
+            if self.by_metric.is_none() {
+                cut(result, asked.size);
+            }
         }
-        result.buckets.len()
+        Ok(result.buckets.len())
+    }
+
+    /// What each bucket stands for.
+    pub fn filters(&self, result: &TermsResult) -> Vec<Query> {
+        let Some(TermsAggregation { field, .. }) = self.asked else { return Vec::new() };
+        let filter = |bucket: &Bucket| match &bucket.value {
+            Value::Keyword(keyword) => Query::Term(field, keyword.clone()),
+            Value::Number(number) => Query::Numbers(field, vec![*number]),
+        };
+        result.buckets.iter().map(filter).collect()
+    }
+
+    /// Keeps the best buckets, once the aggregations inside all of them are known.
+    pub fn order_by_metric(&self, inner: &[super::Aggregation], outcome: &mut Outcome) {
+        let (Some(asked), Some(order), Some(Aggregated::Terms(result))) =
+            (&self.asked, &self.by_metric, &mut outcome.result)
+        else {
+            return;
+        };
+        let rank = |outcomes: &[Outcome]| {
+            let result = &outcomes[order.place].result;
+            let metric = match (&inner[order.place].kind, result) {
+                (Kind::Numbers(numbers), _) => numbers.metric(&order.metric, result),
+                (Kind::Filters(_), Some(Aggregated::Counts(counts))) => counts[0].1 as f64,
+                _ => count::value(result) as f64,
+            };
+            (metric.is_nan(), if order.descending { -metric } else { metric })
+        };
+        let mut buckets: Vec<_> = result.buckets.drain(..).zip(outcome.inner.drain(..)).collect();
+        buckets.sort_by(|a, b| rank(&a.1).partial_cmp(&rank(&b.1)).unwrap_or(std::cmp::Ordering::Equal));
+        (result.buckets, outcome.inner) = buckets.into_iter().unzip();
+        cut(result, asked.size);
     }
 
     pub fn type_name(&self) -> &'static str {
@@ -65,37 +137,76 @@ impl Terms {
         }
     }
 
-    pub fn write(&self, out: &mut Vec<u8>, result: &Option<Aggregated>) {
+    pub fn write(&self, out: &mut Vec<u8>, result: &Option<Aggregated>, inner: WriteInner) {
         let (others, buckets) = match result {
             Some(Aggregated::Terms(result)) => (result.others, &result.buckets[..]),
             _ => (0, &[][..]),
         };
-        emit!(out, r#"{"doc_count_error_upper_bound":0,"sum_other_doc_count":"#, others, r#","buckets":["#);
-        separated(out, buckets, |out, bucket| write_bucket(out, self.kind, bucket));
-        emit!(out, "]}");
+        emit!(out, r#""doc_count_error_upper_bound":0,"sum_other_doc_count":"#, others, r#","buckets":["#);
+        separated(out, buckets.iter().enumerate(), |out, (place, bucket)| {
+            open_bucket(out, self.kind, bucket);
+            inner(out, place);
+            out.push(b'}');
+        });
+        out.push(b']');
     }
 }
 
-fn parse_order(json: Json) -> Result<BucketOrder> {
+fn cut(result: &mut TermsResult, size: usize) {
+    result.others = result.buckets.iter().skip(size).map(|bucket| bucket.count).sum();
+    result.buckets.truncate(size);
+}
+
+fn parse_metric(path: &str, direction: Json, inner: &[super::Aggregation]) -> Result<MetricOrder> {
+    let metric_of = |aggregation: &super::Aggregation| {
+        let rest = path.strip_prefix(&aggregation.name)?;
+        let metric = if rest.is_empty() { "value" } else { rest.strip_prefix('.')? };
+        let is_known = match &aggregation.kind {
+            Kind::Numbers(numbers) => numbers.has_metric(metric),
+            Kind::Count(_) => metric == "value",
+            _ => aggregation.type_name == "filter" && ["value", "doc_count"].contains(&metric),
+        };
+        is_known.then_some(metric)
+    };
+    let Some((place, metric)) = inner.iter().enumerate().find_map(|(place, it)| Some((place, metric_of(it)?))) else {
+        let reason = format!("[order] does not support [{path}], only [_count], [_key] or a metric just inside");
+        return Err(Failure::malformed(reason));
+    };
+    let descending = json::choice("order", direction, &[("asc", false), ("desc", true)])?;
+    Ok(MetricOrder { place, metric: metric.into(), descending })
+}
+
+/// The order of the engine's buckets, which breaks the ties of any metric.
+fn parse_order(json: Json, inner: &[super::Aggregation]) -> Result<(BucketOrder, Option<MetricOrder>)> {
+    let mut by_metric = None;
     let mut levels = Vec::new();
     for level in json::one_or_many(json) {
         let (by, direction) = Object::new("order", level)?.only()?;
         let (ascending, descending) = match by.as_str() {
             "_count" => (BucketOrder::CountAscending, BucketOrder::CountDescending),
             "_key" => (BucketOrder::ValueAscending, BucketOrder::ValueDescending),
-            _ => return Err(Failure::malformed(format!("[order] does not support [{by}], only [_count, _key]"))),
+            _ if levels.is_empty() && by_metric.is_none() => {
+                by_metric = Some(parse_metric(&by, direction, inner)?);
+                continue;
+            }
+            _ => {
+                return Err(Failure::malformed(format!(
+                    "[order] supports a metric such as [{by}] only in first place"
+                )));
+            }
         };
         levels.push(json::choice("order", direction, &[("asc", ascending), ("desc", descending)])?);
     }
     match levels[..] {
+        [] if by_metric.is_some() => Ok((BucketOrder::ValueAscending, by_metric)),
         // Keys never tie, and equal counts go by ascending key anyway.
-        [by_key @ (BucketOrder::ValueAscending | BucketOrder::ValueDescending), ..] => Ok(by_key),
-        [by_count] | [by_count, BucketOrder::ValueAscending] => Ok(by_count),
+        [by_key @ (BucketOrder::ValueAscending | BucketOrder::ValueDescending), ..] => Ok((by_key, by_metric)),
+        [by_count] | [by_count, BucketOrder::ValueAscending] => Ok((by_count, by_metric)),
         _ => Err(Failure::malformed("[order] supports only [_key] ascending after [_count]")),
     }
 }
 
-fn write_bucket(out: &mut Vec<u8>, kind: FieldKind, Bucket { value, count }: &Bucket) {
+fn open_bucket(out: &mut Vec<u8>, kind: FieldKind, Bucket { value, count }: &Bucket) {
     match *value {
         Value::Keyword(ref keyword) => emit!(out, r#"{"key":"#, Quoted(keyword)),
         Value::Number(number) => {
@@ -105,5 +216,5 @@ fn write_bucket(out: &mut Vec<u8>, kind: FieldKind, Bucket { value, count }: &Bu
             }
         }
     }
-    emit!(out, r#","doc_count":"#, *count, "}");
+    emit!(out, r#","doc_count":"#, *count);
 }

@@ -6,8 +6,8 @@ use crate::failure::{Failure, Result};
 use crate::in_proportion_to;
 use crate::json::{self, Object};
 use crate::meter::Meter;
-use epochal_gateway::{Reader, Speller, occurrences};
-use epochal_model::{Document, Field, FieldId, FieldKind, Query, Schema, SourceFilter};
+use epochal_gateway::{Reader, Speller, occurrences, windows};
+use epochal_model::{Document, Field, FieldId, FieldKind, LoosePhrase, Query, Schema, SourceFilter};
 use epochal_source::{Analyzer, normalized, texts};
 use fragments::{Mark, Style, Text};
 use serde_json::{Map, Value as Json};
@@ -198,6 +198,16 @@ fn mark(leaf: &Query, words: &[Word], stretch: Range<usize>, is_marked: &mut [bo
             let mut speller = Speller::new(fuzzy);
             mark(stretch, &mut |word| word.starts_with(&fixed) && speller.edits(word).is_some());
         }
+        Query::Wildcard(wildcard) => {
+            let fits = wildcard.matcher();
+            mark(stretch, &mut |word| fits(word));
+        }
+        Query::Blended(wanted, _) => mark(stretch, &mut |word| wanted.iter().any(|(_, other, _)| other == word)),
+        Query::LoosePhrase(phrase) => {
+            for span in loose_occurrences(phrase, words, stretch) {
+                mark(span, &mut |word| places_of(phrase, word) != 0);
+            }
+        }
         Query::Phrase(_, stretches) => {
             let mut has = |word: &String| stretches.iter().flatten().flatten().flatten().any(|other| other == word);
             let is_at =
@@ -214,11 +224,44 @@ fn mark(leaf: &Query, words: &[Word], stretch: Range<usize>, is_marked: &mut [bo
     Ok(())
 }
 
+/// The places in a phrase that a word can fill, as bits.
+fn places_of(LoosePhrase { places, completions, .. }: &LoosePhrase, word: &str) -> u64 {
+    let is_prefix = |place: usize| completions.is_some() && place + 1 == places.len();
+    let can_fill = |&place: &usize| {
+        places[place].iter().any(|wanted| if is_prefix(place) { word.starts_with(wanted) } else { word == wanted })
+    };
+    (0..places.len()).filter(can_fill).map(|place| 1 << place).sum()
+}
+
+/// The runs of words that hold the phrase, in a stretch and the next. They do not overlap.
+fn loose_occurrences(phrase: &LoosePhrase, words: &[Word], stretch: Range<usize>) -> Vec<Range<usize>> {
+    if phrase.places.len() == 1 {
+        return vec![stretch];
+    }
+    let origin = words[stretch.start].position;
+    let near = words[stretch.start..].iter().take(2 * WORDS_AT_A_STRETCH);
+    let mut text = Vec::new();
+    for word in near {
+        text.resize(word.position - origin + 1, 0);
+        text[word.position - origin] |= places_of(phrase, &word.word);
+    }
+    let first_at = |position: usize| words.partition_point(|word| word.position < origin + position);
+    let filled = (0..phrase.places.len()).filter(|&place| !phrase.places[place].is_empty());
+    let mut runs: Vec<Range<usize>> = Vec::new();
+    for window in windows(&text, filled).filter(|window| window.moves <= phrase.slop as usize) {
+        let end_of_last = runs.last().map_or(0, |run| run.end);
+        runs.push(first_at(window.span.start).max(end_of_last)..first_at(window.span.end).max(end_of_last));
+    }
+    runs
+}
+
 /// About how many scans of a text it is worth to look for this in it.
 fn cost_of(leaf: &Query) -> usize {
     match leaf {
         Query::Phrase(_, stretches) => 8 * stretches.len(),
-        Query::Fuzzy(_) => 32,
+        Query::LoosePhrase(loose) => 16 * loose.places.iter().map(Vec::len).sum::<usize>(),
+        Query::Blended(words, _) => words.len(),
+        Query::Fuzzy(_) | Query::Wildcard(_) => 32,
         Query::Terms(..) => 8,
         Query::Synonyms(_, words) => words.len(),
         _ => 1,
@@ -234,6 +277,9 @@ fn find_leaves<'a>(query: &'a Query, out: &mut Vec<(FieldId, &'a Query)>) {
         | Query::Synonyms(field, _)
         | Query::Phrase(field, _) => out.push((*field, query)),
         Query::Fuzzy(fuzzy) => out.push((fuzzy.field, query)),
+        Query::Wildcard(wildcard) => out.push((wildcard.field, query)),
+        Query::LoosePhrase(loose) => out.push((loose.field, query)),
+        Query::Blended(words, _) => out.extend(words.chunk_by(|a, b| a.0 == b.0).map(|alike| (alike[0].0, query))),
         Query::Constant(inner) | Query::Boost(inner, _) | Query::Scaled(inner, _) => find_leaves(inner, out),
         Query::Best(options, _) => options.iter().for_each(|option| find_leaves(option, out)),
         Query::Bool(clauses) => {

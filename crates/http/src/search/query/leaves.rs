@@ -26,7 +26,9 @@ pub enum Searched<'a> {
 
 impl Compiler<'_> {
     pub(super) fn term(&mut self, name: &str, options: &mut Object) -> Result<Query> {
-        options.allow("case_insensitive", false)?;
+        if options.read("case_insensitive", json::flag)? == Some(true) {
+            return self.in_any_case(name, &text(name, &options.require("value")?)?, None);
+        }
         self.equal_to(name, self.look_up(name)?, &options.require("value")?)
     }
 
@@ -202,7 +204,7 @@ fn bound(options: &mut Object, [closed, open, old, old_is_closed]: [&str; 4]) ->
     }
 }
 
-fn is_searchable(field: &Field) -> bool {
+pub fn is_searchable(field: &Field) -> bool {
     field.indexed || field.doc_values
 }
 

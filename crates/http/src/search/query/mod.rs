@@ -1,11 +1,17 @@
 //! The query DSL. Every default of OpenSearch's is spelled out here, as the engine's [`Query`] has none.
 
+mod fields;
 pub mod flat;
 mod leaves;
+mod patterns;
+mod query_string;
 mod scoring;
+mod simple_query_string;
+mod strings;
 #[cfg(test)]
 mod tests;
 mod text;
+mod tokens;
 
 use super::minimum_should_match;
 use crate::failure::{Failure, Result};
@@ -26,6 +32,17 @@ const NO_CHOICE: Query = Query::Best(Vec::new(), 0.0);
 
 pub fn compile(schema: &Schema, query: Json, meter: Meter) -> Result<Query> {
     Compiler { schema, meter, depth: 0, clauses: 0, expansions: 0, scoring: true }.query(query)
+}
+
+/// For a query whose scores are not wanted.
+pub fn compile_filter(schema: &Schema, filter: Json, meter: Meter) -> Result<Query> {
+    Ok(compile_filters(schema, vec![filter], meter)?.remove(0))
+}
+
+/// They share the limits of one query.
+pub fn compile_filters(schema: &Schema, filters: Vec<Json>, meter: Meter) -> Result<Vec<Query>> {
+    let mut compiler = Compiler { schema, meter, depth: 0, clauses: 0, expansions: 0, scoring: false };
+    filters.into_iter().map(|filter| compiler.query(filter)).collect()
 }
 
 struct Compiler<'a> {
@@ -63,6 +80,12 @@ impl Compiler<'_> {
             "match" => self.on_text("match", Manner::Words, body),
             "match_bool_prefix" => self.on_text("match_bool_prefix", Manner::AsTyped, body),
             "match_phrase" => self.on_text("match_phrase", Manner::Phrase, body),
+            "match_phrase_prefix" => self.on_text("match_phrase_prefix", Manner::PhraseAsTyped, body),
+            "wildcard" => self.on_field("wildcard", Some("value"), body, Self::wildcard),
+            "query_string" => self.with_options(Object::new("query_string", body)?, Self::query_string),
+            "simple_query_string" => {
+                self.with_options(Object::new("simple_query_string", body)?, Self::simple_query_string)
+            }
             "multi_match" => self.with_options(Object::new("multi_match", body)?, Self::multi_match),
             "dis_max" => self.with_options(Object::new("dis_max", body)?, Self::dis_max),
             "function_score" => self.with_options(Object::new("function_score", body)?, Self::function_score),
@@ -154,7 +177,9 @@ impl Compiler<'_> {
     fn add_expansions(&mut self, count: usize) -> Result<()> {
         self.expansions += count;
         if self.expansions > MAX_EXPANSIONS {
-            let reason = format!("the [max_expansions] of all fuzzy words together are limited to {MAX_EXPANSIONS}");
+            let reason = format!(
+                "the [max_expansions] of all fuzzy words, patterns and unfinished phrases are limited to {MAX_EXPANSIONS}"
+            );
             return Err(Failure::bad_request("too_many_clauses", reason).in_search_phase());
         }
         Ok(())

@@ -1,11 +1,11 @@
 //! The queries whose text is analyzed, and those for words that are unfinished or misspelled.
 
 use super::leaves::{Searched, text};
-use super::{COPIES_OF_A_KEYWORD, Compiler, MAX_CLAUSES, NO_CHOICE, boost, fraction, require_optional};
+use super::{COPIES_OF_A_KEYWORD, Compiler, MAX_CLAUSES, NO_CHOICE, require_optional};
 use crate::failure::{Failure, Result};
 use crate::in_proportion_to;
 use crate::json::{self, Object};
-use epochal_model::{Bool, FieldId, Fuzzy, Query, Stretch};
+use epochal_model::{Bool, FieldId, Fuzzy, LoosePhrase, Query, Stretch, Symbol};
 use epochal_source::Analyzer;
 use serde_json::Value as Json;
 use std::ops::Bound;
@@ -23,65 +23,49 @@ pub enum Manner {
     AsTyped,
     /// `match_phrase`
     Phrase,
+    /// `match_phrase_prefix`
+    PhraseAsTyped,
 }
 
 /// A text, and the options that hold for every field that it is looked for in.
-struct Wanted {
-    manner: Manner,
-    value: Json,
-    analyzer: Option<String>,
-    needs_all: bool,
-    rule: Option<String>,
-    wordless_matches: bool,
+#[derive(Clone)]
+pub struct Wanted {
+    pub manner: Manner,
+    pub value: Json,
+    pub analyzer: Option<String>,
+    pub needs_all: bool,
+    pub rule: Option<String>,
+    pub wordless_matches: bool,
     /// Whether a synonym of several words is a phrase.
-    keeps_synonyms_whole: bool,
-    fuzziness: Option<Fuzziness>,
+    pub keeps_synonyms_whole: bool,
+    pub fuzziness: Option<Fuzziness>,
+    pub slop: u32,
+    /// How many words the unfinished last one of a phrase may stand for.
+    pub completions: usize,
 }
 
-struct Fuzziness {
+#[derive(Clone, Copy)]
+pub struct Fuzziness {
     /// The lengths from which a word may have one edit, and two.
-    lengths: [usize; 2],
-    swaps: bool,
-    fixed: usize,
-    most_words: usize,
+    pub lengths: [usize; 2],
+    pub swaps: bool,
+    pub fixed: usize,
+    pub most_words: usize,
 }
 
 impl Compiler<'_> {
     pub(super) fn full_text(&mut self, manner: Manner, name: &str, options: &mut Object) -> Result<Query> {
-        self.in_field(name, &Wanted::parse(manner, options)?)
-    }
-
-    pub(super) fn multi_match(&mut self, options: &mut Object) -> Result<Query> {
-        const TYPES: &[(&str, (Manner, f32))] = &[
-            ("best_fields", (Manner::Words, 0.0)),
-            ("most_fields", (Manner::Words, 1.0)),
-            ("phrase", (Manner::Phrase, 0.0)),
-            ("bool_prefix", (Manner::AsTyped, 1.0)),
-        ];
-        let (manner, others) = options.choice("type", TYPES)?.unwrap_or(TYPES[0].1);
-        let others = options.read("tie_breaker", fraction)?.unwrap_or(others);
-        let (wanted, fields) = (Wanted::parse(manner, options)?, options.read("fields", json::strings)?);
-        let fields = fields.filter(|fields| !fields.is_empty() && !fields.iter().any(|field| field.contains('*')));
-        let fields = fields.ok_or_else(|| Failure::malformed("[multi_match] needs [fields], named without [*]"))?;
-
-        let mut boosts = std::collections::BTreeMap::new();
-        for field in &fields {
-            let (name, factor) = field.split_once('^').unwrap_or((field, "1"));
-            boosts.insert(name, boost(field, factor.into())?);
-        }
-        let mut queries = Vec::new();
-        for (name, factor) in boosts {
-            self.meter.spend(COPIES_OF_A_KEYWORD * wanted.value.as_str().map_or(0, str::len))?;
-            let query = self.in_field(name, &wanted)?;
-            self.add_clauses(1)?;
-            queries.extend((query != NO_CHOICE).then(|| self.boosted(query, factor)));
-        }
-        Ok(if queries.len() == 1 { queries.remove(0) } else { Query::Best(queries, others) })
+        let is_lenient = options.read("lenient", json::flag)?.unwrap_or(false);
+        let query = self.in_field(name, &Wanted::parse(manner, options)?);
+        self.forgiven(query, name, is_lenient)
     }
 
     pub(super) fn prefix(&mut self, name: &str, options: &mut Object) -> Result<Query> {
-        options.allow("case_insensitive", false)?;
         let value = text(name, &options.require("value")?)?;
+        super::patterns::allow_constant_rewrite(options)?;
+        if options.read("case_insensitive", json::flag)? == Some(true) {
+            return self.in_any_case(name, &value, Some(Symbol::Any));
+        }
         if let Searched::Flat(key) = self.look_up(name)? {
             return Ok(beginning_with(key.field(), key.term(&value)));
         }
@@ -96,7 +80,7 @@ impl Compiler<'_> {
     }
 
     /// The field, if it is mapped, for a query that only texts and keywords have.
-    fn words_of(&self, query: &str, name: &str) -> Result<Option<FieldId>> {
+    pub(super) fn words_of(&self, query: &str, name: &str) -> Result<Option<FieldId>> {
         match self.look_up(name)? {
             Searched::Unmapped => Ok(None),
             Searched::Text(field) | Searched::Keyword(field) => Ok(Some(field)),
@@ -104,11 +88,14 @@ impl Compiler<'_> {
         }
     }
 
-    fn in_field(&mut self, name: &str, wanted: &Wanted) -> Result<Query> {
+    pub(super) fn in_field(&mut self, name: &str, wanted: &Wanted) -> Result<Query> {
         let text = text(name, &wanted.value)?;
         let field = match (self.look_up(name)?, &wanted.fuzziness) {
             (Searched::Text(field), _) => field,
             (Searched::Unmapped, _) => return Ok(NO_CHOICE),
+            _ if wanted.manner == Manner::PhraseAsTyped => {
+                return Err(Failure::against_mapping(format!("a phrase prefix needs a text, and [{name}] is not one")));
+            }
             _ if wanted.analyzer.is_some() => {
                 return Err(Failure::against_mapping(format!("[analyzer] needs a text, and [{name}] is not one")));
             }
@@ -143,7 +130,11 @@ impl Compiler<'_> {
         if stretches.is_empty() {
             return Ok(if wanted.wordless_matches { Query::All } else { NO_CHOICE });
         }
-        if wanted.manner == Manner::Phrase && (stretches.len() > 1 || has_several_words(&stretches[0])) {
+        let is_phrase = wanted.manner == Manner::Phrase && (stretches.len() > 1 || has_several_words(&stretches[0]));
+        if wanted.manner == Manner::PhraseAsTyped || is_phrase && wanted.slop > 0 {
+            return self.loose_phrase(field, &stretches, wanted);
+        }
+        if is_phrase {
             return Ok(Query::Phrase(field, stretches));
         }
         let has_late_synonyms = skipped > 0 && stretches[0].len() > 1;
@@ -164,6 +155,49 @@ impl Compiler<'_> {
             _ if is_lone => Ok(clauses.remove(0)),
             true => require_optional(Bool { must: clauses, ..Bool::default() }, wanted.rule.as_deref()),
             false => require_optional(Bool { should: clauses, ..Bool::default() }, wanted.rule.as_deref()),
+        }
+    }
+
+    /// With synonyms of several words, each way to read the text is a phrase of its own.
+    fn loose_phrase(&mut self, field: FieldId, stretches: &[Stretch], wanted: &Wanted) -> Result<Query> {
+        let mut ways: Vec<Vec<Vec<String>>> = vec![Vec::new()];
+        for stretch in stretches {
+            if has_several_words(stretch) {
+                let words: usize = ways.iter().flatten().map(Vec::len).sum();
+                self.add_clauses((words + ways.len()) * (stretch.len() - 1))?;
+                let longer = |way: &Vec<Vec<String>>| {
+                    let places =
+                        |reading: &[Option<String>]| Vec::from_iter(reading.iter().cloned().map(Vec::from_iter));
+                    Vec::from_iter(stretch.iter().map(|reading| [way.clone(), places(reading)].concat()))
+                };
+                ways = ways.iter().flat_map(longer).collect();
+            } else {
+                self.add_clauses((ways.len() - 1) * stretch.len())?;
+                ways.iter_mut().for_each(|way| way.push(stretch.iter().flatten().flatten().cloned().collect()));
+            }
+            if ways.iter().any(|way| way.len() > LoosePhrase::MAX_PLACES) {
+                let limit = LoosePhrase::MAX_PLACES;
+                return Err(Failure::illegal(format!(
+                    "a phrase with a [slop] or a prefix is limited to {limit} words"
+                )));
+            }
+        }
+        let completions = (wanted.manner == Manner::PhraseAsTyped).then_some(wanted.completions);
+        self.add_expansions(ways.len() * completions.unwrap_or(0))?;
+        let phrase = |mut places: Vec<Vec<String>>| {
+            while places.pop_if(|words| words.is_empty()).is_some() {}
+            places.drain(..places.iter().take_while(|words| words.is_empty()).count());
+            (!places.is_empty()).then_some(Query::LoosePhrase(LoosePhrase {
+                field,
+                places,
+                slop: wanted.slop,
+                completions,
+            }))
+        };
+        let mut should: Vec<Query> = ways.into_iter().filter_map(phrase).collect();
+        match should.len() {
+            0 | 1 => Ok(should.pop().unwrap_or(NO_CHOICE)),
+            _ => require_optional(Bool { should, ..Bool::default() }, None),
         }
     }
 
@@ -196,7 +230,7 @@ impl Compiler<'_> {
         require_optional(Bool { should, ..Bool::default() }, None)
     }
 
-    fn near(&mut self, field: FieldId, word: String, fuzziness: &Fuzziness) -> Result<Query> {
+    pub(super) fn near(&mut self, field: FieldId, word: String, fuzziness: &Fuzziness) -> Result<Query> {
         let word = self.normalized(field, word)?;
         let (length, mapped) = (word.chars().count(), self.schema.field(field));
         if length > Fuzzy::LONGEST || !mapped.indexed {
@@ -218,13 +252,10 @@ impl Compiler<'_> {
 }
 
 impl Wanted {
-    fn parse(manner: Manner, options: &mut Object) -> Result<Wanted> {
-        if options.read("slop", json::count)?.is_some_and(|slop| slop > 0) {
-            return Err(Failure::malformed("[slop] is not supported: the words of a phrase must be side by side"));
-        }
-        options.allow("lenient", false)?;
+    pub fn parse(manner: Manner, options: &mut Object) -> Result<Wanted> {
+        let slop = options.read("slop", json::count)?.unwrap_or(0).try_into().unwrap_or(u32::MAX);
         let lengths = options.read("fuzziness", lengths)?;
-        if lengths.is_some() && manner == Manner::Phrase {
+        if lengths.is_some() && matches!(manner, Manner::Phrase | Manner::PhraseAsTyped) {
             return Err(Failure::malformed("[fuzziness] is not allowed in a phrase"));
         }
         let fuzziness = Fuzziness::parse(lengths.unwrap_or(AUTO), "fuzzy_transpositions", options)?;
@@ -237,12 +268,14 @@ impl Wanted {
             wordless_matches: options.choice("zero_terms_query", &[("none", false), ("all", true)])?.unwrap_or(false),
             keeps_synonyms_whole: options.read("auto_generate_synonyms_phrase_query", json::flag)?.unwrap_or(true),
             fuzziness: lengths.map(|_| fuzziness),
+            slop,
+            completions: fuzziness.most_words,
         })
     }
 }
 
 impl Fuzziness {
-    fn parse(lengths: [usize; 2], swaps: &str, options: &mut Object) -> Result<Fuzziness> {
+    pub fn parse(lengths: [usize; 2], swaps: &str, options: &mut Object) -> Result<Fuzziness> {
         let most_words = options.read("max_expansions", json::count)?.unwrap_or(DEFAULT_EXPANSIONS);
         if most_words == 0 {
             return Err(Failure::illegal("[max_expansions] must be at least 1"));
@@ -256,10 +289,15 @@ impl Fuzziness {
     }
 }
 
-const AUTO: [usize; 2] = [3, 6];
+pub const AUTO: [usize; 2] = [3, 6];
+
+/// So many edits for a word of any length, but at most two.
+pub fn lengths_for(edits: u32) -> [usize; 2] {
+    [1, 2].map(|needed| if edits >= needed { 0 } else { usize::MAX })
+}
 
 /// Reads `fuzziness`. See [`Fuzziness::lengths`].
-fn lengths(name: &str, json: Json) -> Result<[usize; 2]> {
+pub fn lengths(name: &str, json: Json) -> Result<[usize; 2]> {
     let given = json::string(name, json.clone())?.to_ascii_uppercase();
     let chosen = || {
         let (one, two) = given.strip_prefix("AUTO:")?.split_once(',')?;
@@ -267,14 +305,14 @@ fn lengths(name: &str, json: Json) -> Result<[usize; 2]> {
     };
     match given.as_str() {
         "AUTO" => Ok(AUTO),
-        "0" => Ok([usize::MAX; 2]),
-        "1" => Ok([0, usize::MAX]),
-        "2" => Ok([0; 2]),
+        "0" => Ok(lengths_for(0)),
+        "1" => Ok(lengths_for(1)),
+        "2" => Ok(lengths_for(2)),
         _ => chosen().ok_or_else(|| json::expected(name, "0, 1, 2, AUTO or AUTO:low,high", &json)),
     }
 }
 
-fn beginning_with(field: FieldId, prefix: String) -> Query {
+pub fn beginning_with(field: FieldId, prefix: String) -> Query {
     // The first string that is above all of them has the next character in stretch of the last that has a next.
     let next = |(at, last): (usize, char)| Some(format!("{}{}", &prefix[..at], (last..=char::MAX).nth(1)?));
     let end = prefix.char_indices().rev().find_map(next).map_or(Bound::Unbounded, Bound::Excluded);

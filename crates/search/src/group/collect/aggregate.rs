@@ -143,6 +143,13 @@ impl<'a> Aggregator<'a> {
                 let keys = row.iter().map(|it| key_of(((value(it) - offset) / width).floor()));
                 self.numbers.extend(keys.filter(|&key| last.replace(key) != Some(key)));
             }
+            Arithmetic::Intervals(starts) => {
+                let mut last = None;
+                let places =
+                    row.iter().filter_map(|it| starts.partition_point(|&start| start <= value(it)).checked_sub(1));
+                self.numbers
+                    .extend(places.filter(|&place| last.replace(place) != Some(place)).map(|it| key_of(it as f64)));
+            }
             Arithmetic::Stats => row
                 .iter()
                 .for_each(|&it| self.buckets.summary.get_or_insert_with(Box::<Summary>::default).add(kind, it)),

@@ -1,0 +1,186 @@
+//! Cutting time into the intervals of a `date_histogram`, and naming them. Times are milliseconds since 1970.
+
+use crate::failure::{Failure, Result};
+use crate::json::{self, Object};
+use jiff::civil::Date;
+use jiff::tz::{Offset, TimeZone};
+use jiff::{Timestamp, fmt::strtime};
+use serde_json::Value as Json;
+
+const SECOND: i64 = 1000;
+const MINUTE: i64 = 60 * SECOND;
+const HOUR: i64 = 60 * MINUTE;
+const DAY: i64 = 24 * HOUR;
+/// No interval or offset is longer, so that sums cannot overflow.
+const MAX_SPAN: i64 = 1_000_000 * DAY;
+const MAX_FORMAT_BYTES: usize = 64;
+
+#[derive(Clone, Copy)]
+enum Interval {
+    Millis(i64),
+    Week,
+    Months(i8),
+}
+
+const UNITS: &[(&str, &str, Interval)] = &[
+    ("second", "1s", Interval::Millis(SECOND)),
+    ("minute", "1m", Interval::Millis(MINUTE)),
+    ("hour", "1h", Interval::Millis(HOUR)),
+    ("day", "1d", Interval::Millis(DAY)),
+    ("week", "1w", Interval::Week),
+    ("month", "1M", Interval::Months(1)),
+    ("quarter", "1q", Interval::Months(3)),
+    ("year", "1y", Interval::Months(12)),
+];
+
+pub struct Calendar {
+    interval: Interval,
+    zone: TimeZone,
+    offset: i64,
+    /// For `strftime`. `None` is ISO 8601.
+    format: Option<String>,
+}
+
+impl Calendar {
+    pub fn parse(options: &mut Object) -> Result<Calendar> {
+        let unit = |text: &str| UNITS.iter().find(|unit| text == unit.0 || text == unit.1).map(|unit| unit.2);
+        let fixed = |text: &str| span(text).filter(|&millis| millis > 0).map(Interval::Millis);
+        let mut given = |name| options.read(name, json::string);
+        let interval = match (given("calendar_interval")?, given("fixed_interval")?, given("interval")?) {
+            (Some(text), None, None) => unit(&text),
+            (None, Some(text), None) => fixed(&text),
+            (None, None, Some(text)) => unit(&text).or_else(|| fixed(&text)),
+            _ => None,
+        };
+        let reason =
+            "[date_histogram] needs one [calendar_interval], such as [month], or [fixed_interval], such as [12h]";
+        let offset = |name: &str, json: Json| {
+            let millis =
+                json.as_i64().filter(|it| it.unsigned_abs() <= MAX_SPAN as u64).or_else(|| span(json.as_str()?));
+            millis.ok_or_else(|| json::expected(name, "a time such as [+6h]", &json))
+        };
+        Ok(Calendar {
+            interval: interval.ok_or_else(|| Failure::illegal(reason))?,
+            zone: options.read("time_zone", zone)?.unwrap_or(TimeZone::UTC),
+            offset: options.read("offset", offset)?.unwrap_or(0),
+            format: options.read("format", format)?.flatten(),
+        })
+    }
+
+    /// Where the interval that holds a time starts. `None` outside the years -9999 to 9999.
+    pub fn start_of(&self, time: i64) -> Option<i64> {
+        let mut time = time.checked_sub(self.offset)?;
+        // Each turn goes back over one change of the clocks.
+        loop {
+            let shift = self.shift_at(time)?;
+            let local = self.round_down(time + shift)?;
+            let just_after = Timestamp::from_second(time.div_euclid(SECOND) + 1).ok()?;
+            let change = self.zone.preceding(just_after).next().map(|change| change.timestamp().as_millisecond());
+            match change.filter(|&change| change > local - shift) {
+                None => return Some(local - shift + self.offset),
+                // The clocks skipped the time at which it should have started.
+                Some(change) if local >= change + self.shift_at(change - 1)? => return Some(change + self.offset),
+                Some(change) => time = change - 1,
+            }
+        }
+    }
+
+    /// The time at which clocks in the zone show what those of UTC do at this one.
+    pub fn as_local(&self, time: i64) -> Option<i64> {
+        let shown = Offset::UTC.to_datetime(Timestamp::from_millisecond(time).ok()?);
+        Some(self.zone.to_timestamp(shown).ok()?.as_millisecond())
+    }
+
+    pub fn offset(&self) -> i64 {
+        self.offset
+    }
+
+    fn shift_at(&self, time: i64) -> Option<i64> {
+        let second = Timestamp::from_second(time.div_euclid(SECOND)).ok()?;
+        Some(i64::from(self.zone.to_offset(second).seconds()) * SECOND)
+    }
+
+    fn round_down(&self, local: i64) -> Option<i64> {
+        Some(match self.interval {
+            Interval::Millis(width) => local - local.rem_euclid(width),
+            // 1970 began three days after a Monday.
+            Interval::Week => local - (local + 3 * DAY).rem_euclid(7 * DAY),
+            Interval::Months(months) => {
+                let date = Offset::UTC.to_datetime(Timestamp::from_millisecond(local).ok()?);
+                let first = Date::new(date.year(), date.month() - (date.month() - 1) % months, 1).ok()?;
+                Offset::UTC.to_timestamp(first.into()).ok()?.as_millisecond()
+            }
+        })
+    }
+
+    pub fn spell(&self, time: i64) -> String {
+        let Ok(zoned) = Timestamp::from_millisecond(time).map(|it| it.to_zoned_datetime(self.zone.clone())) else {
+            return time.to_string();
+        };
+        let usual = if zoned.offset().is_zero() { "%Y-%m-%dT%H:%M:%S.%3fZ" } else { "%Y-%m-%dT%H:%M:%S.%3f%:z" };
+        strtime::format(self.format.as_deref().unwrap_or(usual), &zoned).unwrap_or_else(|_| time.to_string())
+    }
+}
+
+fn span(text: &str) -> Option<i64> {
+    let units = [("ms", 1), ("s", SECOND), ("m", MINUTE), ("h", HOUR), ("d", DAY)];
+    let millis =
+        units.iter().find_map(|(unit, millis)| text.strip_suffix(unit)?.parse::<i64>().ok()?.checked_mul(*millis));
+    millis.filter(|millis| (-MAX_SPAN..=MAX_SPAN).contains(millis))
+}
+
+fn zone(name: &str, json: Json) -> Result<TimeZone> {
+    let parser = jiff::fmt::temporal::DateTimeParser::new();
+    let zone = json.as_str().and_then(|text| parser.parse_time_zone(if text == "Z" { "UTC" } else { text }).ok());
+    zone.ok_or_else(|| json::expected(name, "a zone such as [Europe/Paris] or [+01:00]", &json))
+}
+
+/// From Java's patterns.
+fn format(name: &str, json: Json) -> Result<Option<String>> {
+    const PARTS: &[(&str, &str)] = &[
+        ("yyyy", "%Y"),
+        ("uuuu", "%Y"),
+        ("yy", "%y"),
+        ("MMMM", "%B"),
+        ("MMM", "%b"),
+        ("MM", "%m"),
+        ("dd", "%d"),
+        ("HH", "%H"),
+        ("mm", "%M"),
+        ("ss", "%S"),
+        ("SSS", "%3f"),
+        ("'T'", "T"),
+    ];
+    let mut rest = match json.as_str().filter(|text| text.len() <= MAX_FORMAT_BYTES) {
+        Some("strict_date_optional_time" | "date_optional_time" | "date_time" | "strict_date_time") => return Ok(None),
+        Some("date" | "strict_date") => "yyyy-MM-dd",
+        other => other.unwrap_or("?"),
+    };
+    let mut format = String::new();
+    while !rest.is_empty() {
+        let separator = rest.get(..1).filter(|it| " -/:.,".contains(it)).map(|it| (it, it));
+        let part = PARTS.iter().copied().find(|(java, _)| rest.starts_with(java)).or(separator);
+        let (java, ours) =
+            part.ok_or_else(|| json::expected(name, "made of yyyy, MM, dd, HH, mm, ss and SSS", &json))?;
+        format.push_str(ours);
+        rest = &rest[java.len()..];
+    }
+    Ok(Some(format))
+}
+
+#[test]
+fn intervals_follow_the_clocks_of_a_zone() {
+    for (interval, zone, time, start) in [
+        ("day", "Europe/Paris", "2025-03-30T20:00:00Z", "2025-03-30T00:00:00.000+01:00"),
+        ("day", "America/Sao_Paulo", "2018-11-04T12:00:00Z", "2018-11-04T01:00:00.000-02:00"),
+        ("hour", "Europe/Paris", "2025-10-26T01:30:00Z", "2025-10-26T02:00:00.000+01:00"),
+        ("year", "Europe/Paris", "2025-12-30T20:00:00Z", "2025-01-01T00:00:00.000+01:00"),
+        ("quarter", "-03:00", "2025-04-01T02:00:00Z", "2025-01-01T00:00:00.000-03:00"),
+        ("week", "UTC", "1969-12-31T02:00:00Z", "1969-12-29T00:00:00.000Z"),
+    ] {
+        let options = serde_json::json!({"calendar_interval": interval, "time_zone": zone});
+        let calendar = Calendar::parse(&mut Object::new("date_histogram", options).unwrap()).unwrap();
+        let time = time.parse::<Timestamp>().unwrap().as_millisecond();
+        assert_eq!(calendar.spell(calendar.start_of(time).unwrap()), start);
+    }
+}

@@ -1,0 +1,154 @@
+//! The `date_histogram` aggregation.
+//!
+//! Only the gateway knows of calendars and zones. It asks for the earliest and the latest date, cuts the time between
+//! them into intervals, and has those counted by a second search.
+
+use super::calendar::Calendar;
+use super::{BUCKET_BYTES, MAX_BUCKETS, WriteInner};
+use crate::failure::{Failure, Result};
+use crate::in_proportion_to;
+use crate::json::{self, Object};
+use crate::reply::{Quoted, emit, separated};
+use crate::search::narrowing::{Narrower, Scope};
+use crate::search::sort::kind_with_doc_values;
+use epochal_model::{Aggregated, Aggregation, Arithmetic, Field, FieldId, FieldKind, Query};
+use epochal_source::parse_number;
+use serde_json::Value as Json;
+
+/// Finding where an interval starts is like scanning so many bytes.
+const WORK_FOR_AN_INTERVAL: usize = 256;
+
+pub struct Dates {
+    field: Option<FieldId>,
+    calendar: Calendar,
+    min_count: u64,
+    /// Times that have a bucket even if it is empty.
+    extent: Vec<i64>,
+    keyed: bool,
+}
+
+impl Dates {
+    pub fn parse(field: Option<(FieldId, &Field)>, options: &mut Object) -> Result<Dates> {
+        if let Some((_, field)) = field
+            && !matches!(kind_with_doc_values(field)?, FieldKind::Date | FieldKind::Long)
+        {
+            let reason = format!("[date_histogram] needs a date, and [{}] is not one", field.name);
+            return Err(Failure::illegal(reason).in_search_phase());
+        }
+        let calendar = Calendar::parse(options)?;
+        let min_count = options.read("min_doc_count", json::count)?.unwrap_or(0);
+        let mut extent = Vec::new();
+        if let Some(bounds) = options.take("extended_bounds") {
+            let mut bounds = Object::new("extended_bounds", bounds)?;
+            for bound in [bounds.take("min"), bounds.take("max")].into_iter().flatten().filter(|it| !it.is_null()) {
+                let time = parse_number(FieldKind::Date, &bound)?;
+                let time = if lacks_zone(&bound) { time.and_then(|time| calendar.as_local(time)) } else { time };
+                let time = time.ok_or_else(|| json::expected("extended_bounds", "dates", &bound))?;
+                // As in OpenSearch, the offset moves the bounds with the buckets.
+                extent.extend((min_count == 0).then_some(time.saturating_add(calendar.offset())));
+            }
+            bounds.finish()?;
+        }
+        if !extent.is_sorted() {
+            return Err(Failure::illegal("[extended_bounds] has its [max] below its [min]"));
+        }
+        let keyed = options.read("keyed", json::flag)?.unwrap_or(false);
+        Ok(Dates { field: field.map(|(id, _)| id), calendar, min_count, extent, keyed })
+    }
+
+    pub fn request(&self) -> Option<Aggregation> {
+        Some(Aggregation::Numbers(self.field?, Arithmetic::Stats))
+    }
+
+    /// A bucket may show its date twice.
+    pub fn bucket_bytes(&self) -> usize {
+        BUCKET_BYTES * (2 + usize::from(self.keyed))
+    }
+
+    /// The start and the count of each bucket to show, given the answer to the [request](Self::request).
+    pub async fn count(
+        &self,
+        narrower: &Narrower<'_>,
+        scope: &Scope<'_>,
+        extremes: Option<Aggregated>,
+    ) -> Result<Vec<(f64, u64)>> {
+        let stats = if let Some(Aggregated::Stats(stats)) = extremes { stats } else { None };
+        let times = stats.iter().flat_map(|it| [it.min as i64, it.max as i64]).chain(self.extent.iter().copied());
+        let Some((first, last)) = times.clone().min().zip(times.max()) else { return Ok(Vec::new()) };
+        let starts = in_proportion_to(WORK_FOR_AN_INTERVAL * MAX_BUCKETS, || self.starts(first, last))?;
+        narrower.meter().spend(2 * size_of::<(f64, u64)>() * starts.len())?;
+
+        let mut buckets: Vec<(f64, u64)> = starts.iter().map(|&start| (start, 0)).collect();
+        if let Some((field, _)) = self.field.zip(stats) {
+            let request = Aggregation::Numbers(field, Arithmetic::Intervals(starts));
+            if let [Aggregated::Counts(counts)] = &narrower.count(scope, vec![request]).await?.1[..] {
+                counts.iter().for_each(|&(place, count)| buckets[place as usize].1 = count);
+            }
+        }
+        // The empty buckets stay, if they are not shown, only where they end one that is.
+        let mut follows_shown = false;
+        buckets.retain(|&(_, count)| std::mem::replace(&mut follows_shown, count >= self.min_count) || follows_shown);
+        Ok(buckets)
+    }
+
+    fn starts(&self, first: i64, last: i64) -> Result<Vec<f64>> {
+        let mut starts = Vec::new();
+        let mut time = last;
+        while time >= first {
+            let Some(start) = self.calendar.start_of(time).filter(|_| starts.len() < MAX_BUCKETS) else {
+                let reason = format!(
+                    "a [date_histogram] is limited to {MAX_BUCKETS} intervals between its first date and its last, \
+                     in years of four digits; filter the dates or widen the interval"
+                );
+                return Err(Failure::bad_request("too_many_buckets_exception", reason).in_search_phase());
+            };
+            starts.push(start as f64);
+            time = start - 1;
+        }
+        starts.reverse();
+        Ok(starts)
+    }
+
+    /// What each bucket stands for.
+    pub fn filters(&self, buckets: &[(f64, u64)]) -> Vec<Query> {
+        let filter = |(place, &(start, count)): (usize, &(f64, u64))| match self.field {
+            Some(field) if count >= self.min_count.max(1) => Query::NumberRange(
+                field,
+                start as i64,
+                buckets.get(place + 1).map_or(i64::MAX, |next| next.0 as i64 - 1),
+            ),
+            _ => Query::None,
+        };
+        buckets.iter().enumerate().map(filter).collect()
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>, result: &Option<Aggregated>, inner: WriteInner) {
+        let buckets = if let Some(Aggregated::Counts(buckets)) = result { &buckets[..] } else { &[] };
+        emit!(out, r#""buckets":"#, if self.keyed { "{" } else { "[" });
+        let shown = buckets.iter().enumerate().filter(|(_, (_, count))| *count >= self.min_count);
+        separated(out, shown, |out, (place, &(start, count))| {
+            let name = self.calendar.spell(start as i64);
+            if self.keyed {
+                emit!(out, Quoted(&name), ":");
+            }
+            emit!(
+                out,
+                r#"{"key_as_string":"#,
+                Quoted(&name),
+                r#","key":"#,
+                Quoted(start as i64),
+                r#","doc_count":"#,
+                count
+            );
+            inner(out, place);
+            out.push(b'}');
+        });
+        emit!(out, if self.keyed { "}" } else { "]" });
+    }
+}
+
+/// Whether it is a date in words that does not say where.
+fn lacks_zone(date: &Json) -> bool {
+    let has_zone = |text: &str| text.split_once('T').is_some_and(|(_, time)| time.contains(['Z', '+', '-']));
+    date.as_str().is_some_and(|text| text.contains('-') && !has_zone(text))
+}

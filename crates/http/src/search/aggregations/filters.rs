@@ -1,0 +1,96 @@
+//! The aggregations whose buckets are queries: `filter`, `filters`, `missing` and `global`.
+
+use super::WriteInner;
+use crate::failure::{Failure, Result};
+use crate::json::{self, Object};
+use crate::meter::Meter;
+use crate::reply::{Quoted, emit, separated};
+use crate::search::query;
+use epochal_model::{Aggregated, Bool, Query, Schema};
+use serde_json::{Value as Json, json};
+
+pub const TYPES: &[&str] = &["filter", "filters", "missing", "global"];
+const MAX_FILTERS: usize = 256;
+
+pub struct Filters {
+    shape: Shape,
+    /// Each with its name.
+    buckets: Vec<(String, Query)>,
+}
+
+#[derive(PartialEq)]
+enum Shape {
+    Single,
+    Keyed,
+    Listed,
+}
+
+impl Filters {
+    pub fn parse(type_name: &'static str, schema: &Schema, options: Json, meter: Meter) -> Result<Filters> {
+        let filter = match type_name {
+            "filters" => return Filters::parse_several(schema, Object::new(type_name, options)?, meter),
+            "global" => Object::new(type_name, options)?.finish().map(|()| Query::All)?,
+            "missing" => query::compile_filter(schema, json!({"bool": {"must_not": {"exists": options}}}), meter)?,
+            _ => query::compile_filter(schema, options, meter)?,
+        };
+        Ok(Filters { shape: Shape::Single, buckets: vec![(String::new(), filter)] })
+    }
+
+    fn parse_several(schema: &Schema, mut options: Object, meter: Meter) -> Result<Filters> {
+        let (shape, mut given): (_, Vec<(String, Json)>) = match options.require("filters")? {
+            Json::Array(filters) => (Shape::Listed, filters.into_iter().map(|it| (String::new(), it)).collect()),
+            filters => (Shape::Keyed, json::members("filters", filters)?.into_iter().collect()),
+        };
+        let other_key = options.read("other_bucket_key", json::string)?;
+        let has_other = options.read("other_bucket", json::flag)?.unwrap_or(other_key.is_some());
+        options.finish()?;
+        if !(1..=MAX_FILTERS).contains(&given.len()) {
+            return Err(Failure::illegal(format!("[filters] must have 1 to {MAX_FILTERS} filters")));
+        }
+        given.sort_by(|a, b| a.0.cmp(&b.0));
+        let (names, filters): (Vec<String>, Vec<Json>) = given.into_iter().unzip();
+        let mut buckets: Vec<_> = names.into_iter().zip(query::compile_filters(schema, filters, meter)?).collect();
+        if has_other {
+            let must_not = buckets.iter().map(|(_, filter)| filter.clone()).collect();
+            buckets.push((other_key.unwrap_or("_other_".into()), Query::Bool(Bool { must_not, ..Bool::default() })));
+        }
+        Ok(Filters { shape, buckets })
+    }
+
+    pub fn queries(&self) -> impl Iterator<Item = &Query> {
+        self.buckets.iter().map(|(_, filter)| filter)
+    }
+
+    /// What the buckets' names take in a response.
+    pub fn name_bytes(&self) -> usize {
+        self.buckets.iter().map(|(name, _)| crate::reply::escaped_len(name)).sum()
+    }
+
+    /// Makes room for the counts, and tells how many they are.
+    pub fn begin(&self, result: &mut Option<Aggregated>) -> usize {
+        *result = Some(Aggregated::Counts(vec![(0.0, 0); self.buckets.len()]));
+        self.buckets.len()
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>, result: &Option<Aggregated>, inner: WriteInner) {
+        let Some(Aggregated::Counts(counts)) = result else { unreachable!("it was begun") };
+        let write_members = |out: &mut Vec<u8>, place: usize| {
+            emit!(out, r#""doc_count":"#, counts[place].1);
+            inner(out, place);
+        };
+        if self.shape == Shape::Single {
+            return write_members(out, 0);
+        }
+        let is_keyed = self.shape == Shape::Keyed;
+        emit!(out, r#""buckets":"#, if is_keyed { "{" } else { "[" });
+        separated(out, self.buckets.iter().enumerate(), |out, (place, (name, _))| {
+            if is_keyed {
+                emit!(out, Quoted(name), ":");
+            }
+            out.push(b'{');
+            write_members(out, place);
+            out.push(b'}');
+        });
+        emit!(out, if is_keyed { "}" } else { "]" });
+    }
+}

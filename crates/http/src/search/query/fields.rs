@@ -1,0 +1,171 @@
+//! Looking for one text in several fields: `multi_match`, and what query strings are made of.
+
+use super::leaves::{Searched, is_searchable};
+use super::text::{Manner, Wanted};
+use super::{COPIES_OF_A_KEYWORD, Compiler, MAX_CLAUSES, NO_CHOICE, boost, fraction};
+use crate::failure::{Failure, Result};
+use crate::json::{self, Object};
+use epochal_model::{Bool, FieldId, Pattern, Query};
+use std::collections::BTreeMap;
+
+/// Some fields, and how what is found in them is combined.
+#[derive(Clone)]
+pub struct Fields {
+    /// By name.
+    pub boosts: BTreeMap<String, f32>,
+    /// The share of the score that all but the best field have.
+    pub others: f32,
+    /// Whether the words of a text may each be in another field.
+    pub are_blended: bool,
+    /// Whether a field that cannot hold the text is passed over, rather than refused.
+    pub is_lenient: bool,
+}
+
+impl Compiler<'_> {
+    pub(super) fn multi_match(&mut self, options: &mut Object) -> Result<Query> {
+        let names = options.read("fields", json::strings)?.unwrap_or_default();
+        let (manner, fields) = self.fields_of_type(&names, options)?;
+        let wanted = Wanted::parse(manner, options)?;
+        Ok(self.in_fields(&fields, &wanted)?.unwrap_or(NO_CHOICE))
+    }
+
+    /// Reads `type` and `tie_breaker` too.
+    pub(super) fn fields_of_type(&self, names: &[String], options: &mut Object) -> Result<(Manner, Fields)> {
+        const TYPES: &[(&str, (Manner, f32, bool))] = &[
+            ("best_fields", (Manner::Words, 0.0, false)),
+            ("most_fields", (Manner::Words, 1.0, false)),
+            ("cross_fields", (Manner::Words, 0.0, true)),
+            ("phrase", (Manner::Phrase, 0.0, false)),
+            ("phrase_prefix", (Manner::PhraseAsTyped, 0.0, false)),
+            ("bool_prefix", (Manner::AsTyped, 1.0, false)),
+        ];
+        let (manner, others, are_blended) = options.choice("type", TYPES)?.unwrap_or(TYPES[0].1);
+        let others = options.read("tie_breaker", fraction)?.unwrap_or(others);
+        Ok((manner, Fields { others, are_blended, ..self.fields(names, options)? }))
+    }
+
+    /// Reads `lenient` too. No names at all stand for every field.
+    pub(super) fn fields(&self, names: &[String], options: &mut Object) -> Result<Fields> {
+        if names.len() > MAX_CLAUSES {
+            return Err(Failure::illegal(format!("[fields] is limited to {MAX_CLAUSES} names")));
+        }
+        let mut given = BTreeMap::new();
+        for field in names {
+            let (name, factor) = field.split_once('^').unwrap_or((field, "1"));
+            given.insert(name, boost(field, factor.into())?);
+        }
+        given.extend(names.is_empty().then_some(("*", 1.0)));
+        let is_lenient = options.read("lenient", json::flag)?.unwrap_or(given.contains_key("*"));
+        let mut boosts = BTreeMap::new();
+        for (pattern, factor) in given {
+            for name in self.names_like(pattern)? {
+                let product = boosts.entry(name).or_insert(1.0_f32);
+                *product = (*product * factor).min(f32::MAX);
+            }
+        }
+        Ok(Fields { boosts, others: 0.0, are_blended: false, is_lenient })
+    }
+
+    pub(super) fn names_like(&self, pattern: &str) -> Result<Vec<String>> {
+        self.meter.check_time()?;
+        if !pattern.contains('*') {
+            return Ok(vec![pattern.into()]);
+        }
+        let pattern = Pattern::new(pattern);
+        let fitting = self.schema.iter().filter(|(_, field)| is_searchable(field) && pattern.fits(&field.name));
+        Ok(fitting.map(|(_, field)| field.name.clone()).collect())
+    }
+
+    /// `None` if the text has no words to look for, as when all are stop words.
+    pub(super) fn in_fields(&mut self, fields: &Fields, wanted: &Wanted) -> Result<Option<Query>> {
+        let bytes = wanted.value.as_str().map_or(0, str::len);
+        let query = if fields.are_blended {
+            self.blended(fields, wanted, bytes)?
+        } else {
+            self.across(fields, bytes, |compiler, name| compiler.in_field(name, wanted))?
+        };
+        let mut kinds = fields.boosts.keys().map(|name| self.look_up(name).ok());
+        let has_text = kinds.clone().any(|kind| matches!(kind, Some(Searched::Text(_))));
+        let are_texts = has_text && kinds.all(|kind| matches!(kind, Some(Searched::Text(_) | Searched::Unmapped)));
+        Ok(Some(query).filter(|query| !(are_texts && matches!(query, Query::Best(options, _) if options.is_empty()))))
+    }
+
+    /// The best of one query for each field. Each holds about so many bytes of the client's text.
+    pub(super) fn across(
+        &mut self,
+        fields: &Fields,
+        bytes: usize,
+        mut build: impl FnMut(&mut Self, &str) -> Result<Query>,
+    ) -> Result<Query> {
+        let mut queries = Vec::new();
+        for (name, &factor) in &fields.boosts {
+            self.meter.spend(COPIES_OF_A_KEYWORD * bytes)?;
+            let query = build(self, name);
+            let query = self.forgiven(query, name, fields.is_lenient)?;
+            if query != NO_CHOICE {
+                self.add_clauses(1)?;
+                queries.push(self.boosted(query, factor));
+            }
+        }
+        Ok(if queries.len() == 1 { queries.remove(0) } else { Query::Best(queries, fields.others) })
+    }
+
+    /// A lenient query matches nothing in a field of the wrong type. Limits hold all the same.
+    pub(super) fn forgiven(&self, query: Result<Query>, name: &str, is_lenient: bool) -> Result<Query> {
+        let is_text = || matches!(self.look_up(name), Ok(Searched::Text(_)));
+        match query {
+            Err(failure) if is_lenient && failure.name == "query_shard_exception" && !is_text() => Ok(NO_CHOICE),
+            query => query,
+        }
+    }
+
+    /// Texts that have the same analyzer are searched as if they were one field.
+    fn blended(&mut self, fields: &Fields, wanted: &Wanted, bytes: usize) -> Result<Query> {
+        if wanted.fuzziness.is_some() {
+            return Err(Failure::malformed("[fuzziness] is not allowed with [cross_fields]"));
+        }
+        let mut groups = BTreeMap::<_, Vec<(FieldId, f32)>>::new();
+        let mut alone = Fields { boosts: BTreeMap::new(), ..*fields };
+        for (name, &factor) in &fields.boosts {
+            if let Ok(Searched::Text(id)) = self.look_up(name) {
+                let field = self.schema.field(id);
+                let own = field.search_analyzer().or(field.analyzer.as_deref());
+                groups.entry(wanted.analyzer.as_deref().or(own)).or_default().push((id, factor));
+            } else {
+                alone.boosts.insert(name.clone(), factor);
+            }
+        }
+        let mut queries = vec![self.across(&alone, bytes, |compiler, name| compiler.in_field(name, wanted))?];
+        for group in groups.into_values() {
+            let clauses_before = self.clauses;
+            let query = self.in_field(&self.schema.field(group[0].0).name, wanted)?;
+            self.add_clauses((self.clauses - clauses_before) * (group.len() - 1))?;
+            queries.push(match group[..] {
+                [(_, factor)] if query != NO_CHOICE => self.boosted(query, factor),
+                _ => spread(query, &group, fields.others),
+            });
+        }
+        queries.retain(|query| !matches!(query, Query::Best(options, _) if options.is_empty()));
+        Ok(if queries.len() == 1 { queries.remove(0) } else { Query::Best(queries, fields.others) })
+    }
+}
+
+/// Makes a query for one field's words look for each of them in all of some fields.
+fn spread(query: Query, fields: &[(FieldId, f32)], others: f32) -> Query {
+    let blend = |words: &[String]| {
+        let each = fields.iter().flat_map(|&(field, boost)| words.iter().map(move |word| (field, word.clone(), boost)));
+        Query::Blended(each.collect(), others)
+    };
+    let each = |queries: Vec<Query>| queries.into_iter().map(|query| spread(query, fields, others)).collect();
+    match query {
+        Query::Term(_, word) => blend(&[word]),
+        Query::Synonyms(_, words) => blend(&words),
+        Query::Phrase(_, stretches) => {
+            let phrase =
+                |&(field, boost): &(FieldId, f32)| Query::Boost(Query::Phrase(field, stretches.clone()).into(), boost);
+            Query::Best(fields.iter().map(phrase).collect(), others)
+        }
+        Query::Bool(clauses) => Query::Bool(Bool { must: each(clauses.must), should: each(clauses.should), ..clauses }),
+        other => other,
+    }
+}

@@ -1,0 +1,240 @@
+//! `query_string`: Lucene's syntax, with fields, ranges, `AND` and `OR`.
+
+use super::fields::Fields;
+use super::patterns::{allow_constant_rewrite, symbols};
+use super::strings::{Settings, check_depth};
+use super::text::{AUTO, lengths, lengths_for};
+use super::tokens::{self, Token, malformed, unescaped};
+use super::{Compiler, boost, require_optional};
+use crate::failure::{Failure, Result};
+use crate::json::{self, Object};
+use epochal_model::{Bool, Query, Symbol};
+
+impl Compiler<'_> {
+    pub(super) fn query_string(&mut self, options: &mut Object) -> Result<Query> {
+        let mut names = options.read("fields", json::strings)?.unwrap_or_default();
+        if let Some(name) = options.read("default_field", json::string)? {
+            if !names.is_empty() {
+                return Err(Failure::malformed("[query_string] takes only one of [fields] and [default_field]"));
+            }
+            names.push(name);
+        }
+        let (manner, fields) = self.fields_of_type(&names, options)?;
+        let mut settings = Settings::parse(manner, options)?;
+        settings.fuzziness.lengths = options.read("fuzziness", lengths)?.unwrap_or(AUTO);
+        if options.read("escape", json::flag)? == Some(true) {
+            let escape = |&letter: &char| letter.is_ascii_punctuation().then_some('\\').into_iter().chain([letter]);
+            settings.text = settings.text.iter().flat_map(escape).collect();
+        }
+        let slop = options.read("phrase_slop", json::count)?.unwrap_or(0).try_into().unwrap_or(u32::MAX);
+        let allows_leading_wildcard = options.read("allow_leading_wildcard", json::flag)?.unwrap_or(true);
+        options.allow("enable_position_increments", true)?;
+        options.ignore(&["max_determinized_states"]);
+        allow_constant_rewrite(options)?;
+
+        let tokens = tokens::cut(&settings.text)?;
+        let depth = self.depth;
+        let mut parser = Parser { compiler: self, settings: &settings, tokens: &tokens, slop, allows_leading_wildcard };
+        let place = Place { fields, is_named: false, is_everywhere: names.is_empty() || names == ["*"] };
+        let query = if tokens.is_empty() { None } else { parser.sequence(&place, depth)? };
+        if !parser.tokens.is_empty() {
+            return Err(malformed("a bracket is closed that was never opened"));
+        }
+        settings.finish(query)
+    }
+}
+
+struct Parser<'a, 'b> {
+    compiler: &'a mut Compiler<'b>,
+    settings: &'a Settings,
+    /// Those that are left.
+    tokens: &'a [Token],
+    slop: u32,
+    allows_leading_wildcard: bool,
+}
+
+/// Where words are looked for.
+struct Place {
+    fields: Fields,
+    /// Whether the text itself names it.
+    is_named: bool,
+    is_everywhere: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Occur {
+    Must,
+    Should,
+    MustNot,
+}
+
+impl<'a> Parser<'a, '_> {
+    fn take(&mut self, token: &Token) -> bool {
+        self.tokens.first() == Some(token) && self.tokens.split_off_first().is_some()
+    }
+
+    /// As in Lucene, there is no precedence: `AND` and `OR` only say whether their neighbours are required.
+    fn sequence(&mut self, place: &Place, depth: usize) -> Result<Option<Query>> {
+        check_depth(depth)?;
+        let usual = if self.settings.wanted.needs_all { Occur::Must } else { Occur::Should };
+        let mut clauses: Vec<(Occur, Query)> = Vec::new();
+        let mut is_first = true;
+        while is_first || !matches!(self.tokens, [] | [Token::Close, ..]) {
+            self.compiler.meter.check_time()?;
+            let may_be_joined = !std::mem::take(&mut is_first);
+            if let Some(text) = self.run_of_words() {
+                match self.compiler.plain_words(self.settings, &place.fields, &text)? {
+                    Some(Query::Bool(words)) => {
+                        clauses.extend(words.must.into_iter().chain(words.should).map(|word| (usual, word)));
+                    }
+                    query => clauses.extend(query.map(|query| (usual, query))),
+                }
+                continue;
+            }
+            let joins = [(Token::And, Occur::Must), (Token::Or, Occur::Should)];
+            let joined = joins.into_iter().find(|(token, _)| may_be_joined && self.take(token)).map(|(_, occur)| occur);
+            if let Some((last, _)) = clauses.last_mut().filter(|(occur, _)| *occur != Occur::MustNot)
+                && let Some(joined) = joined.filter(|&joined| joined == Occur::Must || usual == Occur::Must)
+            {
+                *last = joined;
+            }
+            let occur = if self.take(&Token::Not) {
+                Occur::MustNot
+            } else if self.take(&Token::Plus) && usual == Occur::Should {
+                Occur::Must
+            } else {
+                joined.unwrap_or(usual)
+            };
+            clauses.extend(self.clause(place, depth)?.map(|query| (occur, query)));
+        }
+        if clauses.len() < 2 && clauses.iter().all(|(occur, _)| *occur == usual) {
+            return Ok(clauses.pop().map(|(_, query)| query));
+        }
+        let mut all = Bool::default();
+        for (occur, query) in clauses {
+            match occur {
+                Occur::Must => all.must.push(query),
+                Occur::Should => all.should.push(query),
+                Occur::MustNot => all.must_not.push(query),
+            }
+        }
+        require_optional(all, None).map(Some)
+    }
+
+    /// Takes two or more words that no operator touches. They are analyzed together, so that synonyms are found.
+    fn run_of_words(&mut self) -> Option<String> {
+        let plain_word = |at: usize| match &self.tokens[at..] {
+            [_, Token::Colon | Token::Distance(_) | Token::Boost(_) | Token::And | Token::Or, ..] => None,
+            [_, Token::Word(next), ..] if next == "*" => None,
+            [Token::Word(word), ..] if !has_wildcard(&symbols(word)) => Some(unescaped(word)),
+            _ => None,
+        };
+        let words: Vec<String> = (0..self.tokens.len()).map_while(plain_word).collect();
+        (words.len() > 1).then(|| {
+            self.tokens = &self.tokens[words.len()..];
+            words.join(" ")
+        })
+    }
+
+    fn clause(&mut self, place: &Place, depth: usize) -> Result<Option<Query>> {
+        let [Token::Word(name), Token::Colon, rest @ ..] = self.tokens else { return self.operand(place, depth) };
+        self.tokens = rest;
+        let name = unescaped(name);
+        let boosts = self.compiler.names_like(&name)?.into_iter().map(|name| (name, 1.0)).collect();
+        let is_everywhere = name == "*";
+        let fields = Fields { boosts, is_lenient: place.fields.is_lenient || is_everywhere, ..place.fields };
+        self.operand(&Place { fields, is_named: true, is_everywhere }, depth)
+    }
+
+    fn operand(&mut self, place: &Place, depth: usize) -> Result<Option<Query>> {
+        let token = self.tokens.split_off_first().ok_or_else(|| malformed("it ends where a word should follow"))?;
+        let mut factor = self.boost()?;
+        let query = match token {
+            Token::Open if factor.is_none() => {
+                let query = self.sequence(place, depth + 1)?;
+                self.take(&Token::Close).then_some(query).ok_or_else(|| malformed("a bracket is never closed"))?
+            }
+            Token::Word(word) => self.word(place, word)?,
+            Token::Quoted(text) => {
+                let slop =
+                    self.distance().and_then(|slop| slop.parse::<f32>().ok()).map_or(self.slop, |slop| slop as u32);
+                self.compiler.quoted(self.settings, &place.fields, text, slop)?
+            }
+            Token::Range(ends) => Some(self.range(place, ends)?),
+            _ => return Err(malformed("an operator stands where a word should")),
+        };
+        if factor.is_none() {
+            factor = self.boost()?;
+        }
+        Ok(query.map(|query| self.compiler.boosted(query, factor.unwrap_or(1.0))))
+    }
+
+    fn boost(&mut self) -> Result<Option<f32>> {
+        let [Token::Boost(factor), rest @ ..] = self.tokens else { return Ok(None) };
+        self.tokens = rest;
+        boost("^", factor.as_str().into()).map(Some)
+    }
+
+    fn distance(&mut self) -> Option<&'a str> {
+        let [Token::Distance(distance), rest @ ..] = self.tokens else { return None };
+        self.tokens = rest;
+        Some(distance)
+    }
+
+    fn word(&mut self, place: &Place, word: &str) -> Result<Option<Query>> {
+        let Place { fields, is_named, is_everywhere } = place;
+        let distance = self.distance();
+        let text = unescaped(word);
+        let exists = |compiler: &mut Compiler, name: &str| {
+            let mut options = Object::empty("exists");
+            options.set("field", name.into());
+            compiler.exists(&mut options)
+        };
+        let comparison = [">=", "<=", ">", "<"].into_iter().find_map(|sign| Some((sign, word.strip_prefix(sign)?)));
+        let query = match &symbols(word)[..] {
+            _ if fields.boosts.contains_key("_exists_") => exists(self.compiler, &text),
+            [Symbol::Any] if *is_everywhere => Ok(Query::All),
+            [Symbol::Any] => self.compiler.across(fields, 0, exists),
+            [start @ .., Symbol::Any] if !has_wildcard(start) => {
+                self.compiler.unfinished(self.settings, fields, &text[..text.len() - 1])
+            }
+            [Symbol::Any | Symbol::One, ..] if !self.allows_leading_wildcard => {
+                Err(malformed("a word begins with a wildcard, and [allow_leading_wildcard] is false"))
+            }
+            symbols if has_wildcard(symbols) => self.compiler.patterned(self.settings, fields, symbols),
+            _ => match (distance, comparison) {
+                (Some(""), _) => {
+                    self.compiler.misspelled(self.settings, fields, &text, self.settings.fuzziness.lengths)
+                }
+                (Some(edits), _) => {
+                    let edits = edits.parse().ok().filter(|&edits| edits <= 2);
+                    let edits = edits.ok_or_else(|| malformed("a word may have 0, 1 or 2 edits"))?;
+                    self.compiler.misspelled(self.settings, fields, &text, lengths_for(edits))
+                }
+                (None, Some((sign, value))) if *is_named && !value.is_empty() => {
+                    let end = Some((unescaped(value), sign.ends_with('=')));
+                    self.range(place, &if sign.starts_with('>') { [end, None] } else { [None, end] })
+                }
+                (None, _) => return self.compiler.plain_words(self.settings, fields, &text),
+            },
+        };
+        query.map(Some)
+    }
+
+    fn range(&mut self, place: &Place, ends: &[Option<(String, bool)>; 2]) -> Result<Query> {
+        let bytes = ends.iter().flatten().map(|(value, _)| value.len()).sum();
+        self.compiler.across(&place.fields, bytes, |compiler, name| {
+            let mut options = Object::empty("range");
+            for (end, keys) in ends.iter().zip([["gt", "gte"], ["lt", "lte"]]) {
+                if let Some((value, is_included)) = end {
+                    options.set(keys[usize::from(*is_included)], compiler.folded(self.settings, name, value).into());
+                }
+            }
+            compiler.range(name, &mut options)
+        })
+    }
+}
+
+fn has_wildcard(symbols: &[Symbol]) -> bool {
+    symbols.iter().any(|symbol| !matches!(symbol, Symbol::Just(_)))
+}

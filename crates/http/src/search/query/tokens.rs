@@ -1,0 +1,108 @@
+//! Cuts a `query_string` into the tokens of Lucene's syntax.
+
+use crate::failure::{Failure, Result};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Token {
+    And,
+    Or,
+    /// `NOT`, `!` or `-`
+    Not,
+    Plus,
+    Open,
+    Close,
+    Colon,
+    /// With its backslashes, which tell a `*` that is a wildcard from one that is not.
+    Word(String),
+    Quoted(String),
+    /// What follows a `~`.
+    Distance(String),
+    /// What follows a `^`.
+    Boost(String),
+    /// Each end that is not `*`, and whether it is included.
+    Range([Option<(String, bool)>; 2]),
+}
+
+pub fn malformed(why: &str) -> Failure {
+    Failure::against_mapping(format!("Failed to parse the [query_string]: {why}"))
+}
+
+pub fn cut(mut text: &[char]) -> Result<Vec<Token>> {
+    let mut tokens = Vec::new();
+    while let Some((&first, rest)) = text.split_first() {
+        let whole = std::mem::replace(&mut text, rest);
+        tokens.push(match first {
+            _ if first.is_whitespace() => continue,
+            '+' | '-' | '!' if rest.first().is_some_and(|next| next.is_whitespace()) => Token::Word(first.into()),
+            '+' => Token::Plus,
+            '-' | '!' => Token::Not,
+            '(' => Token::Open,
+            ')' => Token::Close,
+            ':' => Token::Colon,
+            '~' => Token::Distance(take_until(&mut text, ends_a_word)?),
+            '^' => Token::Boost(take_until(&mut text, |letter| !letter.is_ascii_digit() && letter != '.')?),
+            '"' => Token::Quoted(quoted(&mut text)?),
+            '[' | '{' => range(&mut text, first == '[')?,
+            '/' => return Err(malformed("regular expressions are not supported; write a plain [/] as [\\/]")),
+            ']' | '}' => return Err(malformed("a range ends that never began")),
+            _ => {
+                text = whole;
+                let word = take_until(&mut text, ends_a_word)?;
+                match word.as_str() {
+                    "AND" | "&&" => Token::And,
+                    "OR" | "||" => Token::Or,
+                    "NOT" => Token::Not,
+                    _ => Token::Word(word),
+                }
+            }
+        });
+    }
+    Ok(tokens)
+}
+
+pub fn unescaped(text: &str) -> String {
+    let mut letters = text.chars();
+    std::iter::from_fn(|| letters.next().and_then(|it| if it == '\\' { letters.next() } else { Some(it) })).collect()
+}
+
+fn ends_a_word(letter: char) -> bool {
+    letter.is_whitespace() || "!():^[]\"{}~/".contains(letter)
+}
+
+fn take_until(text: &mut &[char], ends: impl Fn(char) -> bool) -> Result<String> {
+    let mut taken = String::new();
+    while let Some(&letter) = text.first().filter(|&&letter| !ends(letter)) {
+        let some = text.split_off(..1 + usize::from(letter == '\\'));
+        taken.extend(some.ok_or_else(|| malformed("it ends in a backslash"))?);
+    }
+    Ok(taken)
+}
+
+fn quoted(text: &mut &[char]) -> Result<String> {
+    let inside = take_until(text, |letter| letter == '"')?;
+    text.split_off_first().map(|_| unescaped(&inside)).ok_or_else(|| malformed("a quote is never closed"))
+}
+
+fn range(text: &mut &[char], includes_low: bool) -> Result<Token> {
+    let mut parts = Vec::new();
+    let includes_high = loop {
+        match text.first().ok_or_else(|| malformed("a range is never closed"))? {
+            ']' | '}' => break text.split_off_first() == Some(&']'),
+            ' ' => *text = &text[1..],
+            '"' => {
+                *text = &text[1..];
+                parts.push(Some(quoted(text)?));
+            }
+            _ => {
+                let part = take_until(text, |letter| " ]}".contains(letter))?;
+                parts.push((part != "*").then(|| unescaped(&part)));
+            }
+        }
+    };
+    match <[_; 3]>::try_from(parts) {
+        Ok([low, Some(to), high]) if to == "TO" => {
+            Ok(Token::Range([low.map(|low| (low, includes_low)), high.map(|high| (high, includes_high))]))
+        }
+        _ => Err(malformed("a range must be like [1 TO 5]")),
+    }
+}

@@ -1,0 +1,49 @@
+//! Weighs a word alike in several fields. Otherwise it would score best in the field where it is most out of place.
+
+use super::compile::field;
+use super::{Groups, Searcher};
+use crate::condition::ListId;
+use crate::place::Place;
+use crate::score::FieldStatistics;
+use crate::step::{Reply, Request, Terms, unexpected};
+use epochal_model::{Error, FieldId, Query, Term};
+use futures::future::try_join_all;
+use std::cmp::Reverse;
+
+impl<G: Groups> Searcher<'_, G> {
+    /// As in OpenSearch, each is taken to be as common as the commonest, and by one more for each step that it is rarer.
+    pub(super) async fn blend(&self, words: &[(FieldId, String, f32)], others: f32) -> Result<Query, Error> {
+        let statistics = try_join_all(words.iter().map(|(field, word, _)| self.statistics_of(*field, word))).await?;
+        let mut found: Vec<_> = words.iter().zip(statistics).filter(|(_, (holders, _))| *holders > 0).collect();
+        found.sort_by_key(|(_, (holders, _))| Reverse(*holders));
+        let ceiling = found.iter().map(|(_, (_, totals))| totals.length).min().unwrap_or(0);
+        let commonest = found.first().map_or(0, |(_, (holders, _))| ceiling.min(*holders));
+
+        let mut options = Vec::new();
+        for (steps, alike) in (0..).zip(found.chunk_by(|a, b| a.1.0 == b.1.0)) {
+            for ((field, word, boost), (_, totals)) in alike {
+                let weight = totals.weight(totals.documents.min(commonest + steps));
+                options.push(Query::Boost(Query::Weighed(*field, vec![word.clone()], weight).into(), *boost));
+            }
+        }
+        Ok(Query::Best(options, others))
+    }
+
+    /// How many documents have a word, and its field's totals.
+    async fn statistics_of(&self, id: FieldId, word: &str) -> Result<(u64, FieldStatistics), Error> {
+        field(self.index, id)?;
+        let term = Term::new(id, word.as_bytes());
+        let measure = async |group| {
+            let lists = vec![(ListId(0), Terms::from_iter([term.clone()]))];
+            let Reply::Measured { lists, fields } =
+                self.ask(group, Request::Measure { lists, fields: vec![id] }).await?
+            else {
+                return Err(unexpected(group));
+            };
+            let (list, (_, totals)) = lists.first().zip(fields.first()).ok_or_else(|| unexpected(group))?;
+            Ok((list.postings(), *totals))
+        };
+        let pieces = try_join_all(Place::of(self.index, &term).groups().into_iter().map(measure)).await?;
+        Ok((pieces.iter().map(|(holders, _)| holders).sum(), pieces[0].1))
+    }
+}
