@@ -3,8 +3,9 @@
 use crate::{Pin, Roster, Target};
 use epochal_compat::{ClusterVersion, Supported};
 use epochal_model::{
-    Alias, AliasChange, Epoch, EpochHead, Error, Grouping, IdempotencyKey, Index, IndexId, LogTime, MappingChange,
-    Member, NodeId, PartitionId, Partitioning, ReplicaSet, Schema, Seq, Sharding, Size, Term, WordHash,
+    Alias, AliasChange, Epoch, EpochHead, Error, Grouping, IdempotencyKey, Index, IndexId, IndexTemplate, LogTime,
+    MappingChange, Member, NodeId, PartitionId, Partitioning, ReplicaSet, Schema, Seq, Sharding, Size, TemplateKind,
+    Term, WordHash,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -90,6 +91,15 @@ pub enum Intent {
     },
     /// Transfer some older rows to the new partitions, or just tell where the next stride would begin.
     AdvanceTransfer(Option<Stride>),
+    /// Keep an index template.
+    PutTemplate {
+        /// The template.
+        template: Arc<IndexTemplate>,
+        /// Whether to refuse it if there is one of its kind and name, and not to replace that.
+        must_be_new: bool,
+    },
+    /// Forget the index templates of these names.
+    DeleteTemplates(TemplateKind, Vec<String>),
 }
 
 /// As many older rows as one epoch should transfer.

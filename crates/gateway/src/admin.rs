@@ -1,9 +1,11 @@
-//! Indexes, aliases and pins: one proposal each, answered once it is visible.
+//! Indexes, aliases, templates and pins: one proposal each, answered once it is visible.
 
 use crate::{Gateway, Pin, PinInfo, Shared, deadline, no_majority, proposal_deadline};
 use epochal_coordinator::{Intent, Outcome, Proposal, Unanswered, Verdict};
-use epochal_model::{Alias, AliasChange, Error, ErrorKind, MappingChange, Order, Schema, Sharding};
-use std::time::Duration;
+use epochal_model::{
+    Alias, AliasChange, Error, ErrorKind, IndexTemplate, MappingChange, Order, Schema, Sharding, TemplateKind,
+};
+use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
 impl Gateway {
@@ -49,6 +51,32 @@ impl Gateway {
     /// Deletes an index, and closes its points in time.
     pub async fn delete_index(&self, name: &str, timeout: Duration) -> Result<(), Error> {
         self.0.decide(Intent::DeleteIndex(name.into()), deadline(timeout)).await.map(drop)
+    }
+
+    /// Keeps an index template, in place of any of its kind and name unless it must be new.
+    pub async fn put_template(
+        &self,
+        template: IndexTemplate,
+        must_be_new: bool,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        self.0.decide(Intent::PutTemplate { template: template.into(), must_be_new }, deadline(timeout)).await.map(drop)
+    }
+
+    /// Forgets index templates.
+    pub async fn delete_templates(
+        &self,
+        kind: TemplateKind,
+        names: Vec<String>,
+        timeout: Duration,
+    ) -> Result<(), Error> {
+        self.0.decide(Intent::DeleteTemplates(kind, names), deadline(timeout)).await.map(drop)
+    }
+
+    /// The index templates, with every change that has been acknowledged.
+    pub async fn templates(&self, timeout: Duration) -> Result<Vec<Arc<IndexTemplate>>, Error> {
+        let view = timeout_at(deadline(timeout), self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
+        Ok(view.catalog.templates.clone())
     }
 
     /// Has a change to the cluster begun. [`Gateway::status`] shows how it goes on.

@@ -40,12 +40,23 @@ impl Right {
             ("GET" | "POST", _, ["_search" | "_count" | "_msearch" | "_mget" | "_analyze"])
             | ("GET" | "HEAD", Some(_), ["_doc" | "_source", _])
             | ("POST" | "DELETE", _, ["_search", "point_in_time"])
-            | ("GET" | "HEAD", _, [] | ["_mapping" | "_settings" | "_alias" | "_aliases"] | ["_alias", _])
-            | ("GET", None, ["_cluster", "health", ..] | ["_cat", "nodes" | "indices" | "shards", ..])
+            | ("GET" | "POST" | "DELETE", None, ["_search", "scroll", ..])
+            | ("GET" | "HEAD", None, ["_index_template" | "_template" | "_nodes", ..])
+            | (
+                "GET" | "HEAD",
+                _,
+                [] | ["_mapping" | "_settings" | "_alias" | "_aliases"] | ["_alias" | "_settings", _],
+            )
+            | (
+                "GET",
+                None,
+                ["_cluster", "health", ..] | ["_cat", "nodes" | "indices" | "shards" | "health" | "aliases", ..],
+            )
             | ("GET", None, ["_epochal", "status"] | ["_epochal", "console", ..])
             | ("GET", Some("metrics"), ["gateway"]) => Right::Read,
 
             ("POST" | "PUT", _, ["_bulk"])
+            | ("POST", Some(_), ["_delete_by_query"])
             | ("POST" | "PUT" | "DELETE", Some(_), ["_doc"] | ["_doc" | "_create" | "_update", _])
             | ("GET" | "POST", _, ["_refresh" | "_flush"]) => Right::Write,
 
@@ -146,13 +157,16 @@ mod tests {
         let read = "GET /, HEAD /shop, POST /shop/_search, POST /_msearch, POST /_mget, GET /shop/_count, \
             GET /shop/_doc/1, HEAD /shop/_source/1, POST /shop/_search/point_in_time, DELETE /_search/point_in_time, \
             GET /_mapping, GET /shop/_settings, GET /_alias/live, GET /_cluster/health/shop, GET /_cat/shards, \
-            GET /_epochal/status, GET /_epochal/console, GET /metrics, GET /metrics/gateway";
+            GET /_epochal/status, GET /_epochal/console, GET /metrics, GET /metrics/gateway, \
+            POST /_search/scroll, DELETE /_search/scroll/a, GET /_nodes/http, GET /_cat/aliases, GET /_template";
         let write = "POST /_bulk, PUT /shop/_bulk, POST /shop/_doc, PUT /shop/_doc/_search, DELETE /shop/_doc/1, \
-            PUT /shop/_create/1, POST /shop/_update/1, POST /shop/_refresh, POST /shop/%5Fbulk";
+            PUT /shop/_create/1, POST /shop/_update/1, POST /shop/_refresh, POST /shop/%5Fbulk, \
+            POST /shop/_delete_by_query";
         let admin = "PUT /shop, DELETE /shop, DELETE /metrics, PUT /shop/_mapping, POST /_aliases, PUT /shop/_alias/a, \
             DELETE /shop/_alias/a, GET /_search/point_in_time/_all, DELETE /_search/point_in_time/_all, \
             DELETE /_epochal/nodes/a1, PUT /_epochal/policy, POST /_epochal/backup, GET /_epochal/backup/1, \
-            GET /_new, POST /_epochal/ready, GET /_epochal/ready/../backup/1, GET /shop/_epochal/ready, GET //";
+            GET /_new, POST /_epochal/ready, GET /_epochal/ready/../backup/1, GET /shop/_epochal/ready, GET //, \
+            PUT /shop/_settings, PUT /_index_template/a, DELETE /_template/a, POST /shop/_close";
         let [r, w, a] = Right::ALL.map(Some);
         for (needed, requests) in [(None, open), (r, read), (w, write), (a, admin)] {
             for request in requests.split(", ") {

@@ -16,7 +16,7 @@ const MAX_DOCUMENTS: usize = 65_536;
 /// What a document has around its source in a response, or what an error has around its reason.
 const WRAPPING_BYTES: usize = 256;
 /// The most that a byte of a source takes, as part of a stored field's value and again in the response.
-const STORED_FIELD_EXPANSION: usize = 96;
+pub const STORED_FIELD_EXPANSION: usize = 96;
 
 /// Neighbours in a request that can be looked up together.
 #[derive(Debug, PartialEq)]

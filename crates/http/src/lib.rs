@@ -4,7 +4,8 @@
 //! nothing about consistency, and never looks inside a document, which it hands on and splices back as bytes.
 //!
 //! Nothing that a client sends is silently dropped. URL parameters and JSON objects are both read by *taking* the
-//! entries that are understood, and whatever is left over is refused by name before any work starts.
+//! entries that are understood, and whatever is left over is refused by name before any work starts. What is
+//! accepted but not done is named in a `Warning` header.
 //!
 //! Whatever a request makes is charged to its account first, and every loop that it can prolong looks at its deadline.
 //! A `Meter` does both.
@@ -35,6 +36,7 @@ mod search;
 mod server;
 mod shares;
 mod source_filter;
+mod warnings;
 mod write;
 
 use epochal_platform::in_proportion_to;

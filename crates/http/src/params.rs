@@ -62,6 +62,11 @@ impl<'a> Params<'a> {
         parse(&value).map(Some).ok_or_else(wrong)
     }
 
+    /// Those that are left, as [`Params::parse`] reads them.
+    pub fn to_query(&self) -> String {
+        form_urlencoded::Serializer::new(String::new()).extend_pairs(&self.0).finish()
+    }
+
     /// Refuses whatever is left.
     pub fn finish(&self) -> Result<()> {
         match self.0.first() {

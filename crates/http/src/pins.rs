@@ -2,6 +2,7 @@
 
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use crate::manage::selection::Selection;
 use crate::params::parse_duration;
 use crate::reply::Reply;
 use crate::request::Request;
@@ -16,7 +17,9 @@ const MAX_IDS_TO_CLOSE: usize = 1000;
 
 pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
     let keep_alive = request.params.take("keep_alive").ok_or_else(|| Failure::invalid("[keep_alive] is missing"))?;
-    let keep_alive = parse_keep_alive(&keep_alive)?;
+    let keep_alive = parse_keep_alive("keep_alive", &keep_alive)?;
+    // They have nothing to choose among, as the one index must exist.
+    Selection::from_params(&mut request.params)?;
     request.params.flag("allow_partial_pit_creation")?;
     let options = request.read_options(None)?;
     request.finish_without_body()?;
@@ -36,12 +39,17 @@ pub async fn open(mut request: Request<'_>, index: &str) -> Result<Reply> {
 pub async fn close(request: Request<'_>) -> Result<Reply> {
     let mut body = request.object("point_in_time")?;
     let ids = json::strings("pit_id", body.require("pit_id")?)?;
-    if ids.len() > MAX_IDS_TO_CLOSE {
-        return Err(Failure::illegal(format!("[pit_id] may have at most {MAX_IDS_TO_CLOSE} ids, not {}", ids.len())));
-    }
+    check_count("pit_id", ids.len())?;
     body.finish()?;
     request.params.finish()?;
     close_these(&request, ids.iter().map(|id| decode(id)).collect::<Result<_>>()?).await
+}
+
+pub fn check_count(name: &str, ids: usize) -> Result<()> {
+    if ids > MAX_IDS_TO_CLOSE {
+        return Err(Failure::illegal(format!("[{name}] may have at most {MAX_IDS_TO_CLOSE} ids, not {ids}")));
+    }
+    Ok(())
 }
 
 pub async fn close_all(request: Request<'_>) -> Result<Reply> {
@@ -73,14 +81,14 @@ pub async fn list(request: Request<'_>) -> Result<Reply> {
 pub fn parse_use(json: Json) -> Result<PinUse> {
     let mut pit = Object::new("pit", json)?;
     let pin = decode(&json::string("id", pit.require("id")?)?)?;
-    let keep_alive = pit.read("keep_alive", json::string)?.as_deref().map(parse_keep_alive).transpose()?;
+    let keep_alive = pit.read("keep_alive", |name, time| parse_keep_alive(name, &json::string(name, time)?))?;
     pit.finish().map(|()| PinUse { pin, keep_alive })
 }
 
-fn parse_keep_alive(text: &str) -> Result<Duration> {
-    let keep_alive = parse_duration("keep_alive", text)?;
+pub fn parse_keep_alive(name: &str, text: &str) -> Result<Duration> {
+    let keep_alive = parse_duration(name, text)?;
     if keep_alive.is_zero() || keep_alive > LONGEST_KEEP_ALIVE {
-        return Err(Failure::illegal(format!("[keep_alive] must be above zero and at most 24h, not [{text}]")));
+        return Err(Failure::illegal(format!("[{name}] must be above zero and at most 24h, not [{text}]")));
     }
     Ok(keep_alive)
 }

@@ -4,6 +4,7 @@ use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::meter::Meter;
 use crate::params::Params;
+use crate::warnings::Warnings;
 use bytes::Bytes;
 use epochal_gateway::{Gateway, PinUse, Read, ReadOptions, Reader};
 use epochal_model::{Account, Epoch, Error, IdempotencyKey};
@@ -23,6 +24,7 @@ pub struct Request<'a> {
     pub body: Bytes,
     pub account: &'a Account,
     pub deadline: &'a Deadline,
+    pub warnings: &'a Warnings,
 }
 
 impl<'a> Request<'a> {

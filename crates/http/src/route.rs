@@ -2,13 +2,15 @@
 
 use crate::failure::{Failure, Result};
 use crate::manage::indexes::{self, Part};
-use crate::manage::{aliases, analyze, backup, orders};
-use crate::observe::{self, Traffic, cat, cluster, console, metrics, metrics::Scope};
+use crate::manage::{aliases, analyze, backup, orders, settings, templates};
+use crate::observe::{self, Traffic, cat, cluster, console, metrics, metrics::Scope, nodes};
 use crate::reply::Reply;
 use crate::request::Request;
+use crate::search::scroll;
 use crate::write::{self, Verb};
 use crate::{get, pins, search};
 use epochal_gateway::Work;
+use epochal_model::TemplateKind;
 use hyper::Method;
 use percent_encoding::percent_decode_str;
 use std::borrow::Cow;
@@ -32,6 +34,12 @@ pub async fn route(
     // hyper leaves out the body of a reply to HEAD.
     match (method.as_str(), index, rest) {
         ("GET" | "POST", _, ["_search"]) => search::search(request, index).await,
+        ("GET" | "POST", None, ["_search", "scroll", id @ ..]) if id.len() < 2 => {
+            Box::pin(scroll::resume(request, id.first().copied())).await
+        }
+        ("DELETE", None, ["_search", "scroll", ids @ ..]) if ids.len() < 2 => {
+            scroll::clear(request, ids.first().copied()).await
+        }
         ("GET" | "POST", _, ["_count"]) => search::count(request, index).await,
         ("GET" | "POST", _, ["_msearch"]) => search::multi_search(request, index).await,
         ("GET" | "POST", _, ["_mget"]) => get::multi_get(request, index).await,
@@ -44,6 +52,7 @@ pub async fn route(
         ("POST" | "PUT", Some(index), ["_create", id]) => write::single(request, Verb::Create, index, Some(id)).await,
         ("POST", Some(index), ["_update", id]) => write::single(request, Verb::Update, index, Some(id)).await,
         ("DELETE", Some(index), ["_doc", id]) => write::single(request, Verb::Delete, index, Some(id)).await,
+        ("POST", Some(index), ["_delete_by_query"]) => Box::pin(write::by_query::delete(request, index)).await,
 
         ("POST", Some(index), ["_search", "point_in_time"]) => pins::open(request, indexes::single(index)?).await,
         ("DELETE", None, ["_search", "point_in_time"]) => pins::close(request).await,
@@ -52,12 +61,29 @@ pub async fn route(
 
         ("PUT", Some(index), []) => indexes::create(request, index).await,
         ("DELETE", Some(index), []) => indexes::delete(request, indexes::single(index)?).await,
-        ("GET" | "HEAD", Some(_), []) => indexes::describe(request, index, Part::All).await,
+        ("HEAD", Some(index), []) => indexes::exists(request, index).await,
+        ("GET", Some(_), []) => indexes::describe(request, index, Part::All).await,
         ("GET", _, ["_mapping"]) => indexes::describe(request, index, Part::Mappings).await,
         ("PUT" | "POST", Some(index), ["_mapping"]) => indexes::remap(request, indexes::single(index)?).await,
         ("GET", _, ["_settings"]) => indexes::describe(request, index, Part::Settings).await,
         ("GET" | "POST", _, ["_analyze"]) => analyze::analyze(request, index).await,
-        ("GET" | "POST", _, ["_refresh" | "_flush"]) => indexes::refresh(request, index).await,
+        ("GET", _, ["_settings", names]) => indexes::describe_with(request, index, Part::Settings, Some(names)).await,
+        ("PUT", _, ["_settings"]) => settings::change(request, index).await,
+        ("GET" | "POST", _, ["_refresh" | "_flush"]) | ("POST", _, ["_forcemerge"]) => {
+            indexes::refresh(request, index).await
+        }
+        ("POST", Some(index), ["_close"]) => indexes::close(request, index).await,
+        ("POST", Some(index), ["_open"]) => indexes::open(request, index).await,
+
+        ("PUT" | "POST", None, [api @ ("_index_template" | "_template"), name]) => {
+            templates::put(request, template_kind(api), name).await
+        }
+        ("GET" | "HEAD", None, [api @ ("_index_template" | "_template"), names @ ..]) if names.len() < 2 => {
+            templates::get(request, template_kind(api), names.first().copied()).await
+        }
+        ("DELETE", None, [api @ ("_index_template" | "_template"), names]) => {
+            templates::delete(request, template_kind(api), names).await
+        }
 
         ("POST", None, ["_aliases"]) => aliases::change(request).await,
         ("PUT" | "POST", Some(index), ["_alias" | "_aliases", name]) => aliases::add(request, index, name).await,
@@ -76,6 +102,11 @@ pub async fn route(
         ("GET" | "HEAD", None, ["_epochal", "ready"]) => observe::ready(request),
         ("GET", None, ["_epochal", "console"]) => console::file(request, None),
         ("GET", None, ["_epochal", "console", name]) => console::file(request, Some(name)),
+        ("GET", None, ["_nodes", parts @ ..]) => nodes::describe(request, parts, node_name).await,
+        ("GET", None, ["_cat", "health"]) => cat::health(request).await,
+        ("GET", None, ["_cat", "aliases", names @ ..]) if names.len() < 2 => {
+            cat::aliases(request, names.first().copied()).await
+        }
         ("GET", None, ["_cat", "nodes"]) => cat::nodes(request).await,
         ("GET", None, ["_cat", "indices", index @ ..]) if index.len() < 2 => {
             cat::indices(request, index.first().copied()).await
@@ -95,15 +126,20 @@ pub async fn route(
     }
 }
 
+fn template_kind(api: &str) -> TemplateKind {
+    if api == "_template" { TemplateKind::Legacy } else { TemplateKind::Composable }
+}
+
 /// The work that a request is, if it is of a kind that an overload refuses. An operator's requests never are.
 pub fn work(method: &Method, path: &str) -> Option<Work> {
     let segments = path.split('/').map(|segment| percent_decode_str(segment).decode_utf8_lossy());
     let mut endpoint = segments.skip_while(|segment| !segment.starts_with('_') || segment == "_all");
     match (endpoint.next()?.as_ref(), endpoint.next().as_deref()) {
         ("_search", Some("point_in_time")) => None,
+        ("_search", Some("scroll")) if method == Method::DELETE => None,
         ("_search" | "_count" | "_msearch" | "_mget" | "_source" | "_analyze", _) => Some(Work::Read),
         ("_doc", _) if matches!(method.as_str(), "GET" | "HEAD") => Some(Work::Read),
-        ("_doc" | "_bulk" | "_create" | "_update", _) => Some(Work::Write),
+        ("_doc" | "_bulk" | "_create" | "_update" | "_delete_by_query", _) => Some(Work::Write),
         _ => None,
     }
 }

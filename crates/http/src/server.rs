@@ -12,6 +12,7 @@ use crate::params::Params;
 use crate::reply::{Reply, accepts_gzip};
 use crate::request::{Deadline, Request};
 use crate::route::{route, work};
+use crate::warnings::Warnings;
 use bytes::Bytes;
 use epochal_gateway::{Gateway, Work};
 use epochal_model::{Account, ErrorKind, Holder};
@@ -147,13 +148,15 @@ impl Server {
         let passage = self.traffic.begin(request.method(), request.uri().path());
         let (mut pretty, may_compress) = (false, accepts_gzip(request.headers()));
         let account = self.gateway.pool().open();
-        let outcome =
-            AssertUnwindSafe(self.answer(request, &account, &deadline, visit, &mut pretty)).catch_unwind().await;
+        let warnings = Warnings::default();
+        let answer = self.answer(request, &account, &deadline, &warnings, visit, &mut pretty);
+        let outcome = AssertUnwindSafe(answer).catch_unwind().await;
         let reply = outcome.unwrap_or_else(|_| Err(Failure::panic())).unwrap_or_else(Reply::from);
         let meter = deadline.meter(&account);
         let end = meter.deadline;
         let reply = if pretty { reply.indented(meter) } else { reply };
         let mut response = reply.into_response(may_compress, account, end);
+        warnings.write_to(response.headers_mut());
         if !visit.may_stay_open() {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
@@ -166,6 +169,7 @@ impl Server {
         request: hyper::Request<Incoming>,
         account: &Account,
         deadline: &Deadline,
+        warnings: &Warnings,
         visit: &Visit<'_>,
         pretty: &mut bool,
     ) -> Result<Reply> {
@@ -191,7 +195,8 @@ impl Server {
             account.assign_to(holder);
         }
         account.charge(head.uri.query().map_or(0, str::len) * URL_EXPANSION + body.len())?;
-        let request = Request { gateway: &self.gateway, headers: &head.headers, params, body, account, deadline };
+        let request =
+            Request { gateway: &self.gateway, headers: &head.headers, params, body, account, deadline, warnings };
         let endpoint = pin!(Some(route(&head.method, head.uri.path(), request, &self.node_name, &self.traffic)));
         let mut reply = self.aside.run(account, deadline, endpoint).await?;
         match filter.map(|filter| reply.filter(&filter, deadline.meter(account))) {

@@ -1,7 +1,8 @@
 //! How a mapping grows. Fields and objects are only ever appended, so each earlier mapping is a prefix of the latest.
 
-use crate::{Epoch, Error, ErrorKind, Field, Schema, UnknownFields};
+use crate::{Analyzers, Epoch, Error, ErrorKind, Field, Schema, UnknownFields};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// How much of a [`Schema`] there was at some epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +24,12 @@ pub struct MappingChange {
     pub unknown_fields: Option<UnknownFields>,
     /// Replaces [`Schema::templates`].
     pub templates: Option<Vec<String>>,
+    /// Replaces [`Schema::meta`].
+    pub meta: Option<String>,
+    /// Sets some of [`Schema::settings`], or with `None` removes them.
+    pub settings: BTreeMap<String, Option<String>>,
+    /// Replaces [`Schema::analyzers`], which is possible only while nothing can have used them.
+    pub analyzers: Option<Analyzers>,
 }
 
 impl Schema {
@@ -31,6 +38,9 @@ impl Schema {
 
     /// Any document can add a name, and every epoch carries the mappings of the indexes that it writes to.
     const MOST_NAME_BYTES: usize = 255;
+
+    /// Every epoch carries these too.
+    const MAX_SETTINGS: usize = 64;
 
     /// All of it.
     pub fn extent(&self) -> Extent {
@@ -52,6 +62,20 @@ impl Schema {
     /// The mapping after a change in an epoch.
     pub fn changed(&self, change: MappingChange, epoch: Epoch) -> Result<Schema, Error> {
         let mut schema = self.clone();
+        if let Some(analyzers) = change.analyzers.filter(|analyzers| *analyzers != self.analyzers) {
+            if !self.is_blank() {
+                let reason = "[analysis] cannot be changed once an index has fields or dynamic templates";
+                return Err(ErrorKind::IllegalArgument.because(reason));
+            }
+            schema.analyzers = analyzers;
+        }
+        for (name, value) in change.settings {
+            match value {
+                Some(value) => schema.settings.insert(name, value),
+                None => schema.settings.remove(&name),
+            };
+        }
+        Schema::check_settings(schema.settings.len())?;
         for object in change.objects.into_iter().filter(|object| !self.objects.contains(object)) {
             schema.check_room(&object)?;
             schema.objects.push(object);
@@ -76,7 +100,22 @@ impl Schema {
         }
         schema.unknown_fields = change.unknown_fields.unwrap_or(schema.unknown_fields);
         schema.templates = change.templates.unwrap_or(schema.templates);
+        schema.meta = change.meta.or(schema.meta);
         Ok(schema)
+    }
+
+    /// Whether nothing in it depends on an analyzer.
+    pub fn is_blank(&self) -> bool {
+        self.fields.is_empty() && self.templates.is_empty()
+    }
+
+    /// Checks that it could keep so many settings.
+    pub fn check_settings(count: usize) -> Result<(), Error> {
+        if count > Schema::MAX_SETTINGS {
+            let reason = format!("an index keeps at most {} settings", Schema::MAX_SETTINGS);
+            return Err(ErrorKind::IllegalArgument.because(reason));
+        }
+        Ok(())
     }
 
     /// Checks that it can take one more field or object, of this name.

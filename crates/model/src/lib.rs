@@ -25,6 +25,7 @@ mod schema;
 mod signature;
 mod split;
 mod status;
+mod template;
 mod term;
 mod wildcard;
 mod write;
@@ -62,6 +63,7 @@ pub use status::{
     CatchUp, DiskSpace, MoveStatus, NodeState, NodeStatus, Progress, SetProgress, ShardStatus, SplitStatus, Status,
     TableUsage, Usage,
 };
+pub use template::{IndexTemplate, TemplateKind};
 pub use term::Term;
 pub use wildcard::{Symbol, Wildcard};
 pub use write::{

@@ -2,7 +2,7 @@
 
 use crate::{Analyzers, CommonWords, Epoch, Extent, GroupId, Grouping, Mark, Regrouping, Seq, Split, Term};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// An index's number. A name can be used again after a deletion; a number cannot.
@@ -169,6 +169,10 @@ pub struct Schema {
     pub templates: Vec<String>,
     /// The epochs in which fields or objects were added, ascending, each with what there was before.
     pub growth: Vec<(Epoch, Extent)>,
+    /// The mapping's `_meta`, as JSON. It means something only to clients.
+    pub meta: Option<String>,
+    /// The index's settings that can change, by their dotted names. Only gateways look at them.
+    pub settings: BTreeMap<String, String>,
 }
 
 impl Schema {

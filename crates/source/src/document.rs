@@ -105,7 +105,11 @@ pub fn flat_term(key: &str, value: &str) -> String {
 pub fn stored_values(schema: &Schema, source: &[u8], names: &[String]) -> Json {
     let names = Vec::from_iter(names.iter().map(|name| Pattern::new(name)));
     let is_named = |field: &Field| field.stored && names.iter().any(|name| name.fits(&field.name));
-    let is_wanted = Vec::from_iter(schema.fields.iter().map(is_named));
+    field_values(schema, source, &Vec::from_iter(schema.fields.iter().map(is_named)))
+}
+
+/// The same for any fields. `is_wanted` has an entry for each of the schema's.
+pub fn field_values(schema: &Schema, source: &[u8], is_wanted: &[bool]) -> Json {
     let mut found = serde_json::Map::new();
     let collect = |FieldId(place), field: &Field, text: &str| {
         let value = match field.kind {

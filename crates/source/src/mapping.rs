@@ -10,6 +10,8 @@ type Object = Map<String, Json>;
 /// The most parts that a dotted name may have.
 const MAX_DEPTH: usize = 20;
 const MAX_NESTING: usize = 64;
+/// It travels with every epoch that writes to its index.
+const MAX_META_BYTES: usize = 16 << 10;
 
 const KINDS: [(&str, FieldKind); 8] = [
     ("text", FieldKind::Text),
@@ -44,13 +46,15 @@ pub fn parse_mapping_with(analyzers: Analyzers, mappings: &Json) -> Result<Schem
 
 /// Reads a request to add to the mapping of an index that has this one.
 pub fn parse_mapping_change(schema: &Schema, mappings: &Json) -> Result<MappingChange, Error> {
-    let Schema { fields, objects, unknown_fields, templates, .. } = read_into(emptied(schema), mappings)?;
+    let Schema { fields, objects, unknown_fields, templates, meta, .. } = read_into(emptied(schema), mappings)?;
     let unknown_fields = mappings.get("dynamic").map(|_| unknown_fields);
     Ok(MappingChange {
         fields,
         objects,
         unknown_fields,
         templates: mappings.get("dynamic_templates").map(|_| templates),
+        meta: mappings.get("_meta").and(meta),
+        ..MappingChange::default()
     })
 }
 
@@ -63,6 +67,7 @@ fn read_into(mut schema: Schema, mappings: &Json) -> Result<Schema, Error> {
     for (parameter, value) in as_object(mappings, "mappings")? {
         match parameter.as_str() {
             "properties" => {}
+            "_meta" => schema.meta = Some(parse_meta(value)?),
             "dynamic" => schema.unknown_fields = parse_dynamic(value)?,
             "dynamic_templates" => schema.templates = Templates::parse(&schema, value)?,
             _ => return Err(invalid(format!("mapping parameter [{}] is not supported", excerpt(parameter)))),
@@ -82,6 +87,9 @@ pub fn render_mapping(schema: &Schema) -> Json {
     }
     if !schema.templates.is_empty() {
         root["dynamic_templates"] = Templates::render(schema);
+    }
+    if let Some(meta) = schema.meta.as_deref().and_then(|meta| meta.parse().ok()) {
+        root["_meta"] = meta;
     }
     if let Some(properties) = render_properties(schema, "") {
         root["properties"] = properties;
@@ -107,6 +115,16 @@ pub(crate) fn type_name(field: &Field) -> &'static str {
 /// The value of `dynamic` in a mapping.
 pub(crate) fn dynamic_name(unknown_fields: UnknownFields) -> &'static str {
     DYNAMIC.iter().find(|(_, other)| *other == unknown_fields).map_or("", |(name, _)| name)
+}
+
+fn parse_meta(value: &Json) -> Result<String, Error> {
+    as_object(value, "_meta")?;
+    check_nesting(value, "_meta")?;
+    let text = value.to_string();
+    if text.len() > MAX_META_BYTES {
+        return Err(invalid(format!("[_meta] is limited to {} KB", MAX_META_BYTES >> 10)));
+    }
+    Ok(text)
 }
 
 fn parse_dynamic(value: &Json) -> Result<UnknownFields, Error> {

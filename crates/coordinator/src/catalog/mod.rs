@@ -1,4 +1,5 @@
-//! The catalog: the indexes, their aliases and the open pins. It is the part of the state that gateways keep a copy of.
+//! The catalog: the indexes, their aliases and templates, and the open pins. It is the part of the state that gateways
+//! keep a copy of.
 
 mod names;
 mod placement_limits;
@@ -8,7 +9,7 @@ pub(crate) use names::Link;
 pub use names::Target;
 
 use epochal_compat::ClusterVersion;
-use epochal_model::{Epoch, Error, ErrorKind, Index, IndexId};
+use epochal_model::{Epoch, Error, ErrorKind, Index, IndexId, IndexTemplate};
 use postings::FormerPlaces;
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -29,6 +30,8 @@ pub struct Catalog {
     pub complete_from: Epoch,
     pub(crate) entries: Vec<Entry>,
     pub(crate) links: Vec<Link>,
+    /// The latest ones. No read of documents depends on them, so their history is not kept.
+    pub templates: Vec<Arc<IndexTemplate>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,7 +39,7 @@ pub(crate) struct Entry {
     pub index: Arc<Index>,
     pub created: Epoch,
     pub deleted: Option<Epoch>,
-    /// Counts the changes to the rules for unknown fields.
+    /// Counts the changes to the analyzers and to the rules for unknown fields.
     pub rules: u64,
     /// Oldest first.
     pub former_places: Vec<FormerPlaces>,

@@ -63,8 +63,9 @@ impl State {
         if schema == old.schema {
             return Ok(Outcome::Done);
         }
-        let has_new_rules =
-            (schema.unknown_fields, &schema.templates) != (old.schema.unknown_fields, &old.schema.templates);
+        let has_new_rules = schema.unknown_fields != old.schema.unknown_fields
+            || schema.templates != old.schema.templates
+            || schema.analyzers != old.schema.analyzers;
         let index = Arc::new(Index { schema, ..Index::clone(&old) });
         for entry in self.edit_catalog().entries.iter_mut().filter(|entry| entry.index.id == index.id) {
             entry.index = index.clone();

@@ -8,6 +8,7 @@ mod keys;
 mod pins;
 mod regrouping;
 mod repartitioning;
+mod templates;
 mod writes;
 
 pub use keys::KEY_LIFE;
@@ -216,6 +217,8 @@ impl State {
             Intent::DeleteIndex(name) => self.change_aliases(vec![AliasChange::DeleteIndex(name)]),
             Intent::Remap(target, change) => self.remap(&target, change, draft),
             Intent::ChangeAliases(changes) => self.change_aliases(changes),
+            Intent::PutTemplate { template, must_be_new } => self.put_template(template, must_be_new),
+            Intent::DeleteTemplates(kind, names) => Ok(self.delete_templates(kind, &names)),
             Intent::PlaceTerm(index, term, pieces) => self.place_term(index, &term, pieces, draft),
             Intent::SetCommonWords(index, words) => self.set_common_words(index, words, draft),
             Intent::MarkFilter(index, term) => self.mark_filter(index, &term, draft),

@@ -133,7 +133,7 @@ fn create(gateways: &mut Gateways, name: &str, index: &SavedIndex) -> Result<()>
     let body = json!({"settings": settings});
     // The name was free a moment ago, so this is an earlier attempt whose answer was lost.
     let exists = |refused: &Refused| refused.kind == "resource_already_exists_exception";
-    match gateways.ask::<Value>("PUT", &format!("/{}", segment(name)), &body.to_string()) {
+    match gateways.ask::<Value>("PUT", &format!("/{}?ignore_templates", segment(name)), &body.to_string()) {
         Err(error) if !error.downcast_ref().is_some_and(exists) => Err(error),
         _ => Ok(()),
     }

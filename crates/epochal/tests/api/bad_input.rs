@@ -7,12 +7,12 @@ fn what_is_not_supported_is_refused_by_name() {
     let (_server, client) = shop();
     for (method, path, body, cause) in [
         ("GET", "/_cat/plugins", "", "/_cat/plugins"),
-        ("PUT", "/shop/_mapping", r#"{"_meta":{}}"#, "[_meta]"),
+        ("PUT", "/shop/_mapping", r#"{"_source":{"enabled":false}}"#, "[_source]"),
         ("GET", "/shop,other/_doc/1", "", "several indexes"),
-        ("GET", "/shop*,-other/_search", "", "excludes none"),
+        ("GET", "/shop*/_search?expand_wildcards=frozen", "", "[frozen]"),
         ("DELETE", "/*", "", "several indexes"),
         ("GET", "/shop/_search?q=oak", "", "[q]"),
-        ("GET", "/shop/_search?scroll=1m", "", "[scroll]"),
+        ("GET", "/shop/_search?scroll=soon", "", "[scroll]"),
         ("GET", "/shop/_search?min_epoch=soon", "", "[min_epoch]"),
         ("GET", "/shop/_search?timeout=5", "", "[timeout]"),
         ("POST", "/shop/_search", r#"{"collapse":{}}"#, "[collapse]"),

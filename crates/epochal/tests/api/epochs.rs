@@ -99,8 +99,8 @@ fn points_in_time_expire_or_are_closed_together() {
 fn every_gateway_gives_the_same_answers() {
     let cluster = Cluster::start(3);
     let [a, b, c] = [0, 1, 2].map(|node| cluster.client(node));
-    let one_replica = a.put("/shop", json!({"settings": {"number_of_replicas": 1}}));
-    refused(one_replica, 400, "illegal_argument_exception", "number_of_replicas");
+    let one_replica = a.put("/notes", json!({"settings": {"number_of_replicas": 1}}));
+    assert!(one_replica.header("Warning").unwrap().contains("[index.number_of_replicas] is 2"));
     create_shop(&a);
 
     let write = |client: &Client| client.with_header("Idempotency-Key", "k").post("/shop/_doc", json!({})).expect(201);

@@ -12,9 +12,12 @@ mod indexes;
 mod listings;
 mod mappings;
 mod multiplying;
+mod options;
 mod overload;
 mod pins;
+mod scrolls;
 mod searches;
+mod templates;
 mod transport;
 mod writes;
 

@@ -7,7 +7,9 @@
 use crate::{Shared, no_majority};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Intent, Target};
-use epochal_model::{Account, Action, Error, ErrorKind, Expect, Index, Schema, Sharding, Write, check_index_name};
+use epochal_model::{
+    Account, Action, Error, ErrorKind, Expect, Index, IndexTemplate, Schema, Sharding, Write, check_index_name,
+};
 use epochal_platform::{Deadline, in_proportion_to};
 use epochal_source::{Discovery, Leave};
 use futures::future::join_all;
@@ -133,7 +135,12 @@ async fn survey(
         }
     }
 
-    let create = |name: &str| Intent::CreateIndex(name.into(), Sharding::default(), Schema::default(), Vec::new());
+    let create = |name: &str| match IndexTemplate::choose(&catalog.templates, name) {
+        Some(IndexTemplate { sharding, schema, aliases, .. }) => {
+            Intent::CreateIndex(name.into(), *sharding, schema.clone(), aliases.clone())
+        }
+        None => Intent::CreateIndex(name.into(), Sharding::default(), Schema::default(), Vec::new()),
+    };
     let mut needs = Vec::from_iter(missing.into_iter().map(create));
     let mut by_name = BTreeMap::new();
     for (target, index, discovery) in found.into_values().flatten() {

@@ -1,6 +1,7 @@
 //! Adding, removing and listing aliases: `_aliases` and `_alias`.
 
 use super::indexes;
+use super::selection::Selection;
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::reply::Reply;
@@ -42,10 +43,11 @@ pub async fn remove(request: Request<'_>, indexes: &str, names: &str) -> Result<
 /// Without `names`, it also lists the indexes that have no alias.
 pub async fn list(mut request: Request<'_>, expression: Option<&str>, names: Option<&str>) -> Result<Reply> {
     request.params.ignore(&["local"]);
+    let selection = Selection::from_params(&mut request.params)?;
     let options = request.read_options(None)?;
     request.finish_without_body()?;
     let look_up = |reader: Reader| {
-        let listed = indexes::select(&reader, expression.unwrap_or("*"), false).and_then(|indexes| {
+        let listed = selection.select(&reader, expression.unwrap_or("*")).and_then(|indexes| {
             let described =
                 indexes.iter().map(|index| (index, describe(reader.aliases(), index, names.unwrap_or("*"))));
             let described = described.filter(|(_, aliases)| names.is_none() || !aliases.is_empty());

@@ -1,8 +1,13 @@
-//! Requests that look after the collection and the cluster: indexes, aliases, backups and an operator's orders.
+//! Requests that look after the collection and the cluster: indexes, aliases, templates, backups and an operator's orders.
 
 pub mod aliases;
 pub mod analyze;
 pub mod backup;
 mod common_filters;
+mod definition;
+mod idle_options;
 pub mod indexes;
 pub mod orders;
+pub mod selection;
+pub mod settings;
+pub mod templates;

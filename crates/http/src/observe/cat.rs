@@ -1,15 +1,15 @@
 //! `_cat`: tables for people, or with `format=json` for scripts. An empty cell is something that nobody answered for.
 
-use super::cluster::Health;
+use super::cluster::{Health, describe_health};
 use super::{role_names, state_name};
 use crate::failure::{Failure, Result};
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::{manage::indexes, search};
 use epochal_gateway::{Gateway, ReadOptions, Reader, ReplicaUsage};
-use epochal_model::{Index, NodeState, NodeStatus, ReplicaSet, TableUsage};
+use epochal_model::{Alias, Index, NodeState, NodeStatus, Pattern, ReplicaSet, TableUsage};
 use futures::future::{join, join_all, join3};
-use serde_json::{Map, json};
+use serde_json::{Map, Value as Json, json};
 use std::{collections::BTreeMap, time::Duration};
 
 /// These tables are wanted most when part of the cluster does not answer.
@@ -67,7 +67,63 @@ pub async fn nodes(mut request: Request<'_>) -> Result<Reply> {
     Ok(table.finish())
 }
 
-/// About what a row of [`shards`] takes, with its cells and their text.
+pub async fn health(mut request: Request<'_>) -> Result<Reply> {
+    /// With their names in `_cluster/health`.
+    const COLUMNS: [(&str, &str); 11] = [
+        ("cluster", "cluster_name"),
+        ("status", "status"),
+        ("node.total", "number_of_nodes"),
+        ("node.data", "number_of_data_nodes"),
+        ("discovered_cluster_manager", "discovered_cluster_manager"),
+        ("shards", "active_shards"),
+        ("pri", "active_primary_shards"),
+        ("relo", "relocating_shards"),
+        ("init", "initializing_shards"),
+        ("unassign", "unassigned_shards"),
+        ("pending_tasks", "number_of_pending_tasks"),
+    ];
+    let health = describe_health(&request.gateway.status().await, None, request.gateway.copies(), false);
+    let cell = |value: &Json| Cell::Text(value.as_str().map_or_else(|| value.to_string(), String::from));
+    // OpenSearch's `epoch` is the time in seconds since 1970.
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let time = format!("{:02}:{:02}:{:02}", now / 3600 % 24, now / 60 % 60, now % 60);
+    let percent = format!("{:.1}%", health["active_shards_percent_as_number"].as_f64().unwrap_or_default());
+    let mut row = vec![("epoch", Cell::Number(now)), ("timestamp", Cell::Text(time))];
+    row.extend(COLUMNS.map(|(head, key)| (head, cell(&health[key]))));
+    row.extend([("max_task_wait_time", "-".into()), ("active_shards_percent", Cell::Text(percent))]);
+
+    let mut table = Table::<15>::new(std::array::from_fn(|column| row[column].0), &mut request)?;
+    if request.params.flag("ts")? == Some(false) {
+        table.shown.retain(|&column| !matches!(row[column].0, "epoch" | "timestamp"));
+    }
+    request.finish_without_body()?;
+    table.rows.push(std::array::from_fn(|column| std::mem::replace(&mut row[column].1, Cell::Unknown)));
+    Ok(table.finish())
+}
+
+pub async fn aliases(mut request: Request<'_>, names: Option<&str>) -> Result<Reply> {
+    const MAX_NAMES: usize = 1024;
+    let heads = ["alias", "index", "filter", "routing.index", "routing.search", "is_write_index"];
+    let mut table = Table::new(heads, &mut request)?;
+    let patterns = Vec::from_iter(indexes::patterns(names.unwrap_or("*")).take(MAX_NAMES + 1).map(Pattern::new));
+    if patterns.len() > MAX_NAMES {
+        return Err(Failure::illegal(format!("a list of aliases has at most {MAX_NAMES} parts")));
+    }
+    let rows_of = |reader: &Reader, index: &Index| {
+        let own = reader.aliases().filter(|&(_, id)| id == index.id).map(|(alias, _)| alias);
+        let row = |alias: &Alias| {
+            let takes_writes = alias.takes_writes.map_or("-".into(), |it| it.to_string());
+            [alias.name.as_str(), &index.name, "-", "-", "-", &takes_writes].map(Cell::from)
+        };
+        Vec::from_iter(own.filter(|alias| patterns.iter().any(|pattern| pattern.fits(&alias.name))).map(row))
+    };
+    table.rows.extend(indexes::read(&mut request, None, rows_of).await?.value?.into_iter().flatten());
+    request.account.charge(table.rows.len() * ROW_BYTES)?;
+    table.rows.sort();
+    Ok(table.finish())
+}
+
+/// About what a row takes, with its cells and their text.
 const ROW_BYTES: usize = 1536;
 
 /// A row for each replica of each term shard.
@@ -106,8 +162,8 @@ pub async fn shards(mut request: Request<'_>, name: Option<&str>) -> Result<Repl
     Ok(table.finish())
 }
 
-async fn read_indexes(request: Request<'_>, name: Option<&str>) -> Result<Vec<Index>> {
-    let mut indexes = indexes::read(request, name, |_, index| index.clone()).await?.value?;
+async fn read_indexes(mut request: Request<'_>, name: Option<&str>) -> Result<Vec<Index>> {
+    let mut indexes = indexes::read(&mut request, name, |_, index| index.clone()).await?.value?;
     indexes.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(indexes)
 }

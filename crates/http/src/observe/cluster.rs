@@ -9,7 +9,9 @@ use serde_json::{Value as Json, json};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
-const CLUSTER_NAME: &str = "epochal";
+pub const CLUSTER_NAME: &str = "epochal";
+/// Of OpenSearch.
+pub const API_VERSION: &str = "3.0.0";
 const PAUSE_BETWEEN_HEALTH_CHECKS: Duration = Duration::from_millis(50);
 
 /// Clients choose their dialect by the version here, so it is that of the API, and Epochal's own is beside it.
@@ -21,7 +23,7 @@ pub fn greet(request: Request<'_>, node_name: &str) -> Result<Reply> {
         "cluster_uuid": "_na_",
         "version": {
             "distribution": "opensearch",
-            "number": "3.0.0",
+            "number": API_VERSION,
             "build_type": "epochal",
             "build_hash": "unknown",
             "build_date": "unknown",
@@ -159,6 +161,7 @@ pub async fn health(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
     }
     let must_be_still = params.flag("wait_for_no_relocating_shards")? == Some(true);
     params.allow("level", &["cluster"])?;
+    params.ignore(&["expand_wildcards", "wait_for_events"]);
     params.ignore(&["local", "cluster_manager_timeout", "master_timeout"]);
     request.finish_without_body()?;
 
@@ -176,7 +179,7 @@ pub async fn health(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
 }
 
 /// Replicas are not reported one by one, so their counts go by the share of the data nodes in each state.
-fn describe_health(status: &Status, index: Option<&str>, copies: usize, timed_out: bool) -> Json {
+pub fn describe_health(status: &Status, index: Option<&str>, copies: usize, timed_out: bool) -> Json {
     let is_running = |node: &&NodeStatus| node.state != NodeState::Unreachable;
     let data_nodes = || status.nodes.iter().filter(|node| node.member.roles.documents || node.member.roles.terms);
     let share =

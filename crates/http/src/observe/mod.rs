@@ -7,6 +7,7 @@ pub mod cat;
 pub mod cluster;
 pub mod console;
 pub mod metrics;
+pub mod nodes;
 mod traffic;
 
 pub use traffic::Traffic;

@@ -24,6 +24,8 @@ pub struct Answer {
     pub documents: Vec<Document>,
     /// One for each hit, if they were asked for.
     pub highlights: Vec<Map<String, Json>>,
+    /// Likewise, more members of its JSON.
+    pub extras: Vec<Vec<u8>>,
     pub collapse: Option<Box<Collapse>>,
     pub profile: Option<Json>,
 }
@@ -67,21 +69,25 @@ impl Answer {
         emit!(out, r#""max_score":"#, Quoted(self.found.max_score), r#","hits":["#);
         let opening = |index: &Arc<Index>| {
             let mut opening = Vec::new();
-            emit!(&mut opening, r#"{"_index":"#, Quoted(&index.name), r#","_id":"#);
+            emit!(&mut opening, r#"{"_index":"#, Quoted(&index.name));
             opening
         };
         let (openings, mut origins) = (Vec::from_iter(self.indexes.iter().map(opening)), self.origins.iter());
+        let mut extras = self.extras.iter();
         let mut highlights = self.highlights.iter();
         separated(out, self.found.hits.iter().zip(&self.documents).enumerate(), |out, (place, (hit, document))| {
-            emit!(out, &openings[*origins.next().unwrap_or(&0)][..], Quoted(&document.id));
+            emit!(out, &openings[*origins.next().unwrap_or(&0)][..]);
+            if !body.fields.hides_metadata {
+                emit!(out, r#","_id":"#, Quoted(&document.id));
+            }
             self.write_hit(out, body, hit, document);
             if let Some(highlights) = highlights.next().filter(|fields| !fields.is_empty()) {
                 emit!(out, r#","highlight":"#, Quoted(highlights));
             }
             if let Some(collapse) = &self.collapse {
-                collapse.write(out, place);
+                collapse.write(out, place, body.fields.is_empty());
             }
-            out.push(b'}');
+            emit!(out, extras.next().map_or(&[][..], Vec::as_slice), "}");
         });
         emit!(out, "]}");
     }

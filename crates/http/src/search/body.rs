@@ -1,20 +1,22 @@
 //! The top level of a search's body, and the parameters that override it.
 
 use super::aggregations::Aggregations;
-use super::sort::Order;
-use super::{Target, query};
+use super::fields::Wishes;
+use super::sort::{self, Order};
+use super::{Target, query, scroll};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use crate::manage::selection::Selection;
+use crate::manage::settings::{MAX_RESULT_WINDOW, result_window};
 use crate::meter::Meter;
 use crate::params::{Params, parse_duration};
 use crate::{in_proportion_to, pins, source_filter};
 use epochal_gateway::PinUse;
-use epochal_model::{Query, Schema, Search, SourceFilter};
+use epochal_model::{Query, Schema, Search, SortBy, SourceFilter, Value};
 use serde_json::{Value as Json, json};
 use std::time::Duration;
 
 const DEFAULT_SIZE: u64 = 10;
-const MAX_WINDOW: u64 = 10_000;
 const DEFAULT_INNER_SIZE: u64 = 3;
 const MAX_INNER_WINDOW: usize = 100;
 const DEFAULT_COUNT_UP_TO: u64 = 10_000;
@@ -29,8 +31,10 @@ pub struct SearchBody {
     /// What its JSON was charged.
     pub bytes: usize,
     pub target: Target,
+    pub selection: Selection,
     pub timeout: Option<Duration>,
     pub source: SourceFilter,
+    pub fields: Wishes,
     /// `None` leaves the total out.
     pub count_up_to: Option<u64>,
     /// Whether the total is a bare number, as it was before Elasticsearch 7.
@@ -52,6 +56,8 @@ pub struct SearchBody {
     sort: Vec<Json>,
     search_after: Option<Vec<Json>>,
     aggregations: Option<Json>,
+    /// Set for a page of a scroll, with the engine's sort values of the hit before it.
+    scrolls_after: Option<Option<Vec<Option<Value>>>>,
 }
 
 /// A search for the engine, and what is needed to read its result.
@@ -61,6 +67,8 @@ pub struct Plan {
     pub post_filter: Option<Query>,
     pub order: Order,
     pub aggregations: Aggregations,
+    /// The queries that have a `_name`.
+    pub named: Vec<(String, Query)>,
 }
 
 impl SearchBody {
@@ -70,7 +78,13 @@ impl SearchBody {
                 body.set(name, if value.is_empty() { true.into() } else { value.into() });
             }
         }
+        for name in ["stored_fields", "docvalue_fields"] {
+            if let Some(names) = params.take(name) {
+                body.set(name, names.split_terminator(',').collect());
+            }
+        }
         let mut search = SearchBody::parse_without_url(body, index)?;
+        search.selection = Selection::from_params(params)?;
         if let Some(source) = source_filter::from_params(params)? {
             search.source = source;
         }
@@ -132,22 +146,20 @@ impl SearchBody {
         };
         let from = body.read("from", json::count)?.unwrap_or(0);
         let size = body.read("size", json::count)?.unwrap_or(DEFAULT_SIZE);
-        let window = from.saturating_add(size);
-        if window > MAX_WINDOW {
-            let reason = format!(
-                "Result window is too large, from + size must be less than or equal to: [{MAX_WINDOW}] but was \
-                 [{window}]. Page further with [search_after]."
-            );
-            return Err(Failure::illegal(reason).in_search_phase());
-        }
+        check_window(from.saturating_add(size), MAX_RESULT_WINDOW)?;
+        let fields = Wishes::take(&mut body)?;
+        let usual_source = if fields.hides_source { SourceFilter::Nothing } else { SourceFilter::All };
         let given_limit = body.read("track_total_hits", count_up_to)?;
-        let search = SearchBody {
+        let mut search = SearchBody {
             bytes: 0,
+            selection: Selection::default(),
+            scrolls_after: None,
             target,
             total_as_number: false,
             has_count_limit: given_limit.flatten().is_some_and(|limit| limit != COUNT_ALL),
             timeout: body.read("timeout", |name, time| parse_duration(name, &json::string(name, time)?))?,
-            source: body.read("_source", source_filter::from_json)?.unwrap_or_default(),
+            source: body.read("_source", source_filter::from_json)?.unwrap_or(usual_source),
+            fields,
             count_up_to: given_limit.unwrap_or(Some(DEFAULT_COUNT_UP_TO)),
             track_scores: body.read("track_scores", json::flag)?.unwrap_or(false),
             show_version: body.read("version", json::flag)?.unwrap_or(false),
@@ -170,6 +182,9 @@ impl SearchBody {
         if search.search_after.is_some() && from > 0 {
             return Err(Failure::illegal("[from] must be 0 when [search_after] is used").in_search_phase());
         }
+        if let Some(name) = search.collapse.as_ref().and_then(|collapse| collapse["field"].as_str()) {
+            search.fields.add_collapsed(name);
+        }
         body.allow("explain", false)?;
         body.finish().map(|()| search)
     }
@@ -185,8 +200,55 @@ impl SearchBody {
         Ok(())
     }
 
-    /// `from`, and what to ask of each of several indexes: all hits up to the end of the page.
-    pub fn for_each_index(&self) -> Result<(usize, SearchBody)> {
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    pub fn check_scroll(&self) -> Result<()> {
+        let obstacle = match self {
+            SearchBody { target: Target::Pit(_), .. } => "using [point in time] is not allowed",
+            SearchBody { from: 1.., .. } => "using [from] is not allowed",
+            SearchBody { size: 0, .. } => "[size] cannot be [0]",
+            SearchBody { search_after: Some(_), .. } => "[search_after] cannot be used",
+            SearchBody { collapse: Some(_), .. } => "[collapse] cannot be used",
+            SearchBody { count_up_to: None, .. } => "disabling [track_total_hits] is not allowed",
+            _ => return Ok(()),
+        };
+        Err(Failure::invalid(&format!("{obstacle} in a scroll context")))
+    }
+
+    /// Such a scroll goes through one index after another, so its hits must need no order.
+    pub fn check_scroll_of_several(&self) -> Result<()> {
+        let is_unordered = match &self.sort[..] {
+            [] => self.query.as_ref().is_none_or(|query| query.get("match_all").is_some()),
+            [key] => key == "_doc" || key.get("_doc").is_some(),
+            _ => false,
+        };
+        if !is_unordered || self.aggregations.is_some() {
+            return Err(Failure::illegal("a scroll of several indexes needs a [sort] by [_doc] alone, and no [aggs]"));
+        }
+        Ok(())
+    }
+
+    /// A page of a scroll. Only one of them has to look at every match.
+    pub fn for_scroll(&self, after: Option<Vec<Option<Value>>>, counts: bool) -> SearchBody {
+        let mut page = SearchBody { scrolls_after: Some(after), ..self.clone() };
+        page.count_up_to = counts.then_some(COUNT_ALL);
+        page.aggregations.take_if(|_| !counts);
+        page
+    }
+
+    pub fn for_count(&self) -> SearchBody {
+        SearchBody { size: 0, count_up_to: Some(COUNT_ALL), ..self.clone() }
+    }
+
+    /// `from`, and what to ask of each of so many indexes: all hits up to the end of the page.
+    pub fn for_each_index(&self, count: usize) -> Result<(usize, SearchBody)> {
+        if count == 0 {
+            let mut bare = SearchBody::parse_without_url(Object::empty("search"), None)?;
+            bare.count_up_to = self.count_up_to;
+            return Ok((0, bare));
+        }
         if !self.sort.is_empty() || self.search_after.is_some() || self.aggregations.is_some() || self.profile {
             return Err(Failure::illegal(
                 "[sort], [search_after], [aggs] and [profile] need one index, not several indexes",
@@ -212,10 +274,14 @@ impl SearchBody {
     }
 
     fn compile(&self, schema: &Schema, meter: Meter) -> Result<Plan> {
+        check_window((self.from + self.size) as u64, result_window(schema))?;
+        let mut named = Vec::new();
+        let mut compile = |query| query::compile_naming(schema, query, meter, &mut named);
         let query = match &self.query {
-            Some(query) => query::compile(schema, query.clone(), meter)?,
+            Some(query) => compile(query.clone())?,
             None => self.compiled_query.clone().unwrap_or(Query::All),
         };
+        let post_filter = self.post_filter.clone().map(compile).transpose()?;
         let order = Order::parse(schema, self.sort.clone(), self.track_scores)?;
         if self.search_after.is_some() && self.pit().is_none() && order.needs_pit_to_page() {
             return Err(Failure::invalid("paging by [_shard_doc] needs a point in time, as it changes between epochs"));
@@ -223,7 +289,7 @@ impl SearchBody {
         let after = self.search_after.as_deref().map(|values| order.after(values)).transpose()?;
         let aggregations = self.aggregations.clone().map(|all| Aggregations::parse(schema, all, meter));
         let aggregations = aggregations.transpose()?.unwrap_or_default();
-        let search = Search {
+        let mut search = Search {
             query,
             sort: order.keys(),
             after,
@@ -232,9 +298,29 @@ impl SearchBody {
             count_up_to: self.count_up_to.unwrap_or(0),
             aggregations: aggregations.requests(),
         };
-        let post_filter = self.post_filter.clone().map(|filter| query::compile(schema, filter, meter)).transpose()?;
-        Ok(Plan { search, post_filter, order, aggregations })
+        if let Some(after) = &self.scrolls_after {
+            // Ties fall this way in any case, but only a key can say where among them the last page ended.
+            if search.sort.iter().all(|key| key.by != SortBy::Seq) {
+                search.sort.push(sort::NEWEST_FIRST);
+            }
+            if after.as_ref().is_some_and(|after| !sort::fit_keys(schema, &search.sort, after)) {
+                return Err(scroll::not_an_id());
+            }
+            search.after = after.clone();
+        }
+        Ok(Plan { search, post_filter, order, aggregations, named })
     }
+}
+
+fn check_window(window: u64, limit: u64) -> Result<()> {
+    if window > limit {
+        let reason = format!(
+            "Result window is too large, from + size must be less than or equal to: [{limit}] but was [{window}]. \
+             Page further with [search_after] or a scroll, or raise [index.max_result_window]."
+        );
+        return Err(Failure::illegal(reason).in_search_phase());
+    }
+    Ok(())
 }
 
 fn count_up_to(name: &str, json: Json) -> Result<Option<u64>> {
@@ -267,7 +353,7 @@ mod tests {
             (json!({"collapse": {}, "search_after": [1]}), "[collapse]"),
             (json!({"explain": true}), "[explain]"),
             (json!({"size": -1}), "[size]"),
-            (json!({"from": 9991}), "[10001]"),
+            (json!({"from": 99_991}), "[100001]"),
             (json!({"from": u64::MAX}), "too large"),
             (json!({"from": 1, "search_after": [1]}), "[from]"),
             (json!({"aggs": {}, "aggregations": {}}), "[aggregations]"),

@@ -148,9 +148,10 @@ impl Collapse {
         stream::iter((0..self.values.len() * lists).map(find)).buffered(CONCURRENT_SEARCHES).try_collect().await
     }
 
-    /// Writes what the hit at some place has besides, each after a comma.
-    pub fn write(&self, out: &mut Vec<u8>, place: usize) {
-        if let Some(value) = &self.values[place] {
+    /// Writes what the hit at some place has besides, each after a comma. Its value is left out if it is shown
+    /// among other `fields`.
+    pub fn write(&self, out: &mut Vec<u8>, place: usize, shows_value: bool) {
+        if let Some(value) = self.values[place].as_ref().filter(|_| shows_value) {
             let value = match value {
                 Value::Keyword(keyword) => keyword.as_str().into(),
                 Value::Number(number) => render_number(self.kind, *number),

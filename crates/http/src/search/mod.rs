@@ -7,6 +7,8 @@ mod aggregations;
 mod answer;
 mod body;
 mod collapse;
+mod extras;
+mod fields;
 #[cfg(test)]
 mod fixture;
 mod highlight;
@@ -14,6 +16,7 @@ mod minimum_should_match;
 mod narrowing;
 mod profile;
 mod query;
+pub mod scroll;
 mod several;
 mod sort;
 
@@ -22,9 +25,9 @@ use crate::json::{self, Object};
 use crate::meter::Meter;
 use crate::reply::{Reply, emit, separated};
 use crate::request::Request;
-use crate::{in_proportion_to, manage::indexes};
+use crate::{in_proportion_to, manage::selection::Selection};
 use answer::Answer;
-use body::{Plan, SearchBody};
+use body::Plan;
 use collapse::Collapse;
 use epochal_gateway::{PinUse, Read, Reader};
 use epochal_model::{Bool, Document, Error, ErrorKind, Found, Index, Query, Search, SourceFilter};
@@ -34,11 +37,17 @@ use narrowing::Narrower;
 use profile::Searcher;
 use std::sync::Arc;
 
+pub use body::SearchBody;
+pub use scroll::Scroll;
+
 const MAX_SEARCHES: usize = 1024;
 /// How many searches of one `_msearch` run at once.
 const CONCURRENT_SEARCHES: usize = 8;
 
 pub async fn search(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
+    if let Some(keep_alive) = request.params.take("scroll") {
+        return Box::pin(scroll::begin(request, index, &keep_alive)).await;
+    }
     let before = request.account.charged();
     let mut body = SearchBody::parse(request.object("search")?, index, &mut request.params)?;
     body.bytes = request.account.charged() - before;
@@ -56,6 +65,7 @@ pub async fn count(mut request: Request<'_>, index: Option<&str>) -> Result<Repl
     let before = request.account.charged();
     let mut body = SearchBody::parse_count(request.object("count")?, index)?;
     body.bytes = request.account.charged() - before;
+    body.selection = Selection::from_params(&mut request.params)?;
     Ok(Reply::of_read(read_one(&mut request, &body).await?, |answer, snapshot| {
         let mut out = vec![b'{'];
         answer.write_count(&mut out);
@@ -81,8 +91,9 @@ async fn read_one(request: &mut Request<'_>, body: &SearchBody) -> Result<Read<R
 
 pub async fn multi_search(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
     json::check_size(&request.body)?;
+    let selection = Selection::from_params(&mut request.params)?;
     let mut bodies =
-        in_proportion_to(request.body.len() * 10, || parse_searches(&request.body, index, request.meter()))?;
+        in_proportion_to(request.body.len() * 10, || parse_searches(&request.body, index, selection, request.meter()))?;
     let typed_keys = take_common_params(&mut request, &mut bodies)?;
     let bodies = &bodies;
     request.params.ignore(&["max_concurrent_searches"]);
@@ -140,7 +151,12 @@ fn take_common_params(request: &mut Request<'_>, bodies: &mut [SearchBody]) -> R
 }
 
 /// At least one, and all under the same point in time or under none.
-fn parse_searches(text: &[u8], default_index: Option<&str>, meter: Meter) -> Result<Vec<SearchBody>> {
+fn parse_searches(
+    text: &[u8],
+    default_index: Option<&str>,
+    selection: Selection,
+    meter: Meter,
+) -> Result<Vec<SearchBody>> {
     let object = |name, line: &[u8]| match line {
         [] => Ok(Object::empty(name)),
         line => Object::new(name, json::parse(line, meter)?),
@@ -159,12 +175,14 @@ fn parse_searches(text: &[u8], default_index: Option<&str>, meter: Meter) -> Res
         let mut header = object("msearch header", header_line)?;
         let index = header.read("index", json::strings)?.map(|names| names.join(",")).filter(|name| !name.is_empty());
         header.ignore(HARMLESS_OPTIONS);
+        let selection = selection.overridden_by(&mut header)?;
         header.finish()?;
         let index = index.as_deref().or(default_index);
         meter.spend(size_of::<SearchBody>() + index.map_or(0, str::len))?;
         let before = meter.account.charged();
         let mut body = SearchBody::parse_without_url(object("search", line)?, index)?;
         body.bytes = meter.account.charged() - before;
+        body.selection = selection;
         bodies.push(body);
     }
     let pin = |body: &SearchBody| body.pit().map(|pit| pit.pin);
@@ -179,16 +197,16 @@ fn parse_searches(text: &[u8], default_index: Option<&str>, meter: Meter) -> Res
 
 /// What a search looks in.
 #[derive(Clone)]
-enum Target {
+pub enum Target {
     Index(String),
     Pit(PinUse),
 }
 
-impl Target {
-    fn resolve(&self, reader: &Reader) -> Result<Vec<Arc<Index>>> {
-        match self {
+impl SearchBody {
+    fn indexes(&self, reader: &Reader) -> Result<Vec<Arc<Index>>> {
+        match &self.target {
             Target::Index(name) => {
-                reader.index(name).map(|index| vec![index]).or_else(|_| indexes::select(reader, name, false))
+                reader.index(name).map(|index| vec![index]).or_else(|_| self.selection.select(reader, name))
             }
             Target::Pit(_) => Ok(vec![
                 reader.pinned_index().ok_or_else(|| ErrorKind::PinMissing.because("the point in time has ended"))?,
@@ -198,7 +216,7 @@ impl Target {
 }
 
 async fn run(reader: &Reader, body: &SearchBody) -> Result<Answer> {
-    match <[_; 1]>::try_from(body.target.resolve(reader)?) {
+    match <[_; 1]>::try_from(body.indexes(reader)?) {
         Ok([index]) => run_on(reader, body, index).await,
         // Boxed, lest every search's future be twice as large.
         Err(indexes) => Box::pin(several::run(reader, body, indexes)).await,
@@ -209,7 +227,7 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
     let meter = Meter::of(reader);
     let plan_account = meter.account.part();
     let for_plan = meter.on(&plan_account);
-    let Plan { search, post_filter, order, mut aggregations } = body.plan(&index.schema, for_plan)?;
+    let Plan { search, post_filter, order, mut aggregations, named } = body.plan(&index.schema, for_plan)?;
     let highlighter =
         body.highlight.clone().map(|options| Highlighter::parse(&index.schema, &search.query, options, for_plan));
     let highlighter = highlighter.transpose()?;
@@ -262,6 +280,10 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
             Box::pin(highlighter.apply_to_all(reader, &texts)).await?
         }
     };
+    let extras = match named.is_empty() && body.fields.is_empty() {
+        true => Vec::new(),
+        false => Box::pin(extras::of_hits(&searcher, body, named, &found, &documents)).await?,
+    };
     meter.account.charge(searcher.room_for_profile())?;
     let profile = searcher.into_profile();
     let answer = Answer {
@@ -272,6 +294,7 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
         found,
         documents,
         highlights,
+        extras,
         collapse,
         profile,
     };
@@ -296,7 +319,10 @@ mod tests {
             Target::Index(name) => name,
             Target::Pit(_) => "pit".into(),
         };
-        Ok(parse_searches(text.as_bytes(), Some("a"), Meter::unlimited())?.into_iter().map(name).collect())
+        Ok(parse_searches(text.as_bytes(), Some("a"), Selection::default(), Meter::unlimited())?
+            .into_iter()
+            .map(name)
+            .collect())
     }
 
     #[test]

@@ -13,7 +13,7 @@ use std::sync::Arc;
 const MAX_HITS: usize = 50_000;
 
 pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -> Result<Answer> {
-    let (from, of_each) = body.for_each_index()?;
+    let (from, of_each) = body.for_each_index(indexes.len())?;
     let plan = of_each.plan(&Schema::default(), Meter::of(reader))?;
     if plan.search.size * indexes.len() > MAX_HITS {
         return Err(Failure::illegal(format!(
@@ -22,11 +22,13 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
     }
     let (mut count, mut is_more, mut rows) = (0, false, Vec::new());
     for (origin, index) in indexes.iter().enumerate() {
-        let Answer { found, documents, highlights, .. } = run_on(reader, &of_each, index.clone()).await?;
+        let Answer { found, documents, highlights, extras, .. } = run_on(reader, &of_each, index.clone()).await?;
         let (Total::Exactly(part) | Total::MoreThan(part)) = found.total;
         (count, is_more) = (count + part, is_more || found.total == Total::MoreThan(part));
         let highlights = highlights.into_iter().chain(std::iter::repeat_with(Default::default));
-        rows.extend(found.hits.into_iter().zip(documents).zip(highlights).map(|((a, b), c)| (a, b, c, origin)));
+        let extras = extras.into_iter().chain(std::iter::repeat_with(Vec::new));
+        let parts = found.hits.into_iter().zip(documents).zip(highlights.zip(extras));
+        rows.extend(parts.map(|((hit, document), (highlights, extras))| (hit, document, highlights, extras, origin)));
     }
 
     let (order, limit) = (plan.order, plan.search.count_up_to);
@@ -34,7 +36,7 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
     let mut ranked = Vec::from_iter(rows.iter().map(|(hit, ..)| score(hit)).zip(0..));
     ranked.sort_by(|a, b| b.0.total_cmp(&a.0));
     let page = ranked.iter().take(plan.search.size).skip(from).map(|&(_, place): &(f32, usize)| rows[place].clone());
-    let (hits, documents, highlights, origins) = page.collect();
+    let (hits, documents, highlights, extras, origins) = page.collect();
     let total = if is_more || count > limit { Total::MoreThan(limit) } else { Total::Exactly(count) };
     let found = Found { total, hits, max_score: ranked.first().map(|&(best, _)| best), aggregations: Vec::new() };
     Ok(Answer {
@@ -45,6 +47,7 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
         found,
         documents,
         highlights,
+        extras,
         collapse: None,
         profile: None,
     })

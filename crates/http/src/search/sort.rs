@@ -9,7 +9,7 @@ use serde_json::Value as Json;
 
 const MAX_KEYS: usize = 32;
 pub const BEST_FIRST: SortKey = SortKey { by: SortBy::Score, descending: true, missing_first: false };
-const NEWEST_FIRST: SortKey = SortKey { by: SortBy::Seq, descending: true, missing_first: false };
+pub const NEWEST_FIRST: SortKey = SortKey { by: SortBy::Seq, descending: true, missing_first: false };
 
 const DIRECTIONS: &[(&str, bool)] = &[("asc", false), ("desc", true)];
 const KINDS: &[(&str, FieldKind)] = &[
@@ -198,6 +198,18 @@ impl Level {
         };
         Some((!can_be_missing || Some(number) != self.stand_in()).then_some(Value::Number(number)))
     }
+}
+
+/// Whether these could be the values of a hit.
+pub fn fit_keys(schema: &Schema, keys: &[SortKey], values: &[Option<Value>]) -> bool {
+    let fits = |(key, value): (&SortKey, &Option<Value>)| match (key.by, value) {
+        (SortBy::Field(..), None) => true,
+        (SortBy::Field(field, _), Some(value)) => {
+            matches!(value, Value::Keyword(_)) == (schema.field(field).kind == FieldKind::Keyword)
+        }
+        (_, value) => matches!(value, Some(Value::Number(_))),
+    };
+    keys.len() == values.len() && keys.iter().zip(values).all(fits)
 }
 
 /// The type of a field that is to be sorted or aggregated on.

@@ -1,6 +1,7 @@
 //! Writes: one document at a time, or in `_bulk`.
 
 mod bulk;
+pub mod by_query;
 mod item;
 mod shown;
 

@@ -27,11 +27,21 @@ const MAX_CLAUSES: usize = 1024;
 const MAX_EXPANSIONS: usize = 4096;
 /// A keyword is held by the query, by the search's plan, and by the steps that are under way.
 const COPIES_OF_A_KEYWORD: usize = 4;
+/// Each takes a search of its own, among the hits of the page.
+const MAX_NAMED: usize = 128;
+/// The most that the copies of a named query take, for each byte of it as JSON.
+const NAMED_EXPANSION: usize = 16;
 /// Matches nothing, where OpenSearch finds that out too late to treat it as `match_none`.
 const NO_CHOICE: Query = Query::Best(Vec::new(), 0.0);
 
+#[cfg(test)]
 pub fn compile(schema: &Schema, query: Json, meter: Meter) -> Result<Query> {
-    Compiler { schema, meter, depth: 0, clauses: 0, expansions: 0, scoring: true }.query(query)
+    compile_naming(schema, query, meter, &mut Vec::new())
+}
+
+/// The same, adding the parts that have a `_name` to a list.
+pub fn compile_naming(schema: &Schema, query: Json, meter: Meter, named: &mut Vec<(String, Query)>) -> Result<Query> {
+    Compiler { schema, meter, depth: 0, clauses: 0, expansions: 0, scoring: true, named }.query(query)
 }
 
 /// For a query whose scores are not wanted.
@@ -41,7 +51,8 @@ pub fn compile_filter(schema: &Schema, filter: Json, meter: Meter) -> Result<Que
 
 /// They share the limits of one query.
 pub fn compile_filters(schema: &Schema, filters: Vec<Json>, meter: Meter) -> Result<Vec<Query>> {
-    let mut compiler = Compiler { schema, meter, depth: 0, clauses: 0, expansions: 0, scoring: false };
+    let named = &mut Vec::new();
+    let mut compiler = Compiler { schema, meter, depth: 0, clauses: 0, expansions: 0, scoring: false, named };
     filters.into_iter().map(|filter| compiler.query(filter)).collect()
 }
 
@@ -56,6 +67,7 @@ struct Compiler<'a> {
     expansions: usize,
     /// False inside a filter, where whatever only shapes the score is left out.
     scoring: bool,
+    named: &'a mut Vec<(String, Query)>,
 }
 
 impl Compiler<'_> {
@@ -97,16 +109,28 @@ impl Compiler<'_> {
         Ok(query)
     }
 
-    /// Applies the `boost` that any query may have, and refuses the options that `build` leaves.
+    /// Takes the `boost` and the `_name` that any query may have, and refuses the options that `build` leaves.
     fn with_options(
         &mut self,
         mut options: Object,
         build: impl FnOnce(&mut Self, &mut Object) -> Result<Query>,
     ) -> Result<Query> {
         let boost = options.read("boost", boost)?.unwrap_or(1.0);
+        let name = options.read("_name", json::string)?;
         let query = build(self, &mut options)?;
         options.finish()?;
+        name.map_or(Ok(()), |name| self.add_named(name, &query))?;
         Ok(self.boosted(query, boost))
+    }
+
+    fn add_named(&mut self, name: String, query: &Query) -> Result<()> {
+        if self.named.len() == MAX_NAMED {
+            return Err(Failure::illegal(format!("at most {MAX_NAMED} queries of a search may have a [_name]")));
+        }
+        let text = serde_json::to_vec(query).expect("plain values serialize");
+        self.meter.spend(text.len() * NAMED_EXPANSION)?;
+        self.named.push((name, query.clone()));
+        Ok(())
     }
 
     fn boosted(&self, query: Query, boost: f32) -> Query {

@@ -157,7 +157,7 @@ fn a_bad_query_names_its_fault() {
         (json!({"range": {"price": {"gt": 1, "gte": 2}}}), "[gte]"),
         (json!({"range": {"listed": {"gt": 1, "time_zone": "+01:00"}}}), "[time_zone]"),
         (json!({"match_all": {"boost": -1}}), "[boost]"),
-        (json!({"bool": {"_name": "a"}}), "[_name]"),
+        (json!({"bool": {"name": "a"}}), "[name]"),
         (json!({}), "exactly one key"),
         (json!({"match": {"title": "a ".repeat(MAX_CLAUSES + 1)}}), "too many clauses"),
         (json!({"bool": {"should": vec![json!({"bool": {}}); MAX_CLAUSES + 1]}}), "too many clauses"),

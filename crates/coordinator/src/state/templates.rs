@@ -1,0 +1,36 @@
+//! Keeps the index templates. It is gateways that apply them, as they propose an index.
+
+use super::State;
+use crate::proposal::Outcome;
+use epochal_model::{Error, ErrorKind, IndexTemplate, TemplateKind};
+use std::sync::Arc;
+
+impl State {
+    pub(super) fn put_template(&mut self, template: Arc<IndexTemplate>, must_be_new: bool) -> Result<Outcome, Error> {
+        let refuse = |reason: String| Err(ErrorKind::IllegalArgument.because(reason));
+        let name = &template.name;
+        let mut templates = self.catalog.templates.clone();
+        templates.retain(|other| other.kind != template.kind || other.name != *name);
+        if must_be_new && templates.len() < self.catalog.templates.len() {
+            return refuse(format!("index template [{name}] already exists"));
+        }
+        if templates.len() >= IndexTemplate::MAX_COUNT {
+            return refuse(format!("a cluster holds at most {} index templates", IndexTemplate::MAX_COUNT));
+        }
+        if let Some(other) = templates.iter().find(|other| other.clashes_with(&template)) {
+            return refuse(format!(
+                "index template [{name}] has patterns that overlap those of [{}]; templates are never merged, so use \
+                 [_index_template] and give each a different [priority]",
+                other.name
+            ));
+        }
+        templates.push(template);
+        self.edit_catalog().templates = templates;
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn delete_templates(&mut self, kind: TemplateKind, names: &[String]) -> Outcome {
+        self.edit_catalog().templates.retain(|template| template.kind != kind || !names.contains(&template.name));
+        Outcome::Done
+    }
+}

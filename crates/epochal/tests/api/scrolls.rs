@@ -1,0 +1,130 @@
+//! Scrolls, and `_delete_by_query`, which is built on them.
+
+use crate::harness::Cluster;
+use crate::*;
+use std::collections::BTreeSet;
+
+/// Many tie, on both their prices and their scores, and some have no price.
+fn load(client: &Client, index: &str, count: u64) {
+    let listing = |id: u64| {
+        let title = ["oak", "oak table", "pine"][id as usize % 3];
+        json!({"title": title, "tags": format!("t{}", id % 2), "price": (!id.is_multiple_of(7)).then_some(id % 4)})
+    };
+    let lines = (0..count).flat_map(|id| [json!({"index": {"_id": id}}), listing(id)]);
+    assert_eq!(client.post_lines(&format!("/{index}/_bulk"), lines).ok()["errors"], false);
+}
+
+fn next(client: &Client, page: &Value) -> Reply {
+    client.post("/_search/scroll", json!({"scroll": "1m", "scroll_id": page["_scroll_id"]}))
+}
+
+/// Asks the gateways in turn.
+fn rest_of(clients: &[Client], mut page: Value) -> Vec<Value> {
+    let mut all = Vec::new();
+    for client in clients.iter().cycle() {
+        if hits(&page).is_empty() {
+            break;
+        }
+        all.extend_from_slice(hits(&page));
+        let following = next(client, &page).ok();
+        assert_eq!((&following["epoch"], &following["hits"]["total"]), (&page["epoch"], &page["hits"]["total"]));
+        page = following;
+    }
+    all
+}
+
+#[test]
+fn a_scroll_gives_the_hits_of_its_epoch_in_their_order_through_any_gateway() {
+    let cluster = Cluster::start(3);
+    let clients = [0, 1, 2].map(|node| cluster.client(node));
+    let client = &clients[0];
+    create_shop(client);
+    for search in [
+        json!({}),
+        json!({"query": {"match": {"title": "oak table"}}}),
+        json!({"sort": "_doc"}),
+        json!({"sort": ["tags", {"price": "desc"}], "track_scores": true, "query": {"match": {"title": "oak"}}}),
+    ] {
+        load(client, "shop", 100);
+        let first = client.post("/shop/_search?scroll=1m&size=9&_source=price", search.clone()).ok();
+        let whole = client.post("/shop/_search?size=100&_source=price", search.clone()).ok();
+        client.post("/shop/_delete_by_query", json!({"query": {"term": {"tags": "t1"}}})).ok();
+        client.put("/shop/_doc/0", json!({"title": "oak", "price": 2})).ok();
+        assert_eq!(first["hits"]["total"], whole["hits"]["total"]);
+        assert_eq!(rest_of(&clients, first), hits(&whole), "{search}");
+    }
+}
+
+#[test]
+fn a_page_can_be_asked_for_again_until_the_scroll_is_cleared() {
+    let (_server, client) = shop();
+    load(&client, "shop", 10);
+    let aggs = json!({"tags": {"terms": {"field": "tags"}}});
+    let first = client.post("/shop/_search?scroll=1m", json!({"size": 4, "aggs": aggs})).ok();
+    let second = next(&client, &first).ok();
+    assert!(first["aggregations"].is_object() && second["aggregations"].is_null());
+    let id = first["_scroll_id"].as_str().unwrap();
+    assert_eq!(ids(&client.get(&format!("/_search/scroll/{id}")).ok()), ids(&second));
+
+    let both = json!({"scroll_id": [id, second["_scroll_id"]]}).to_string();
+    assert_eq!(client.send("DELETE", "/_search/scroll", &both).ok()["num_freed"], 1);
+    client.send("DELETE", "/_search/scroll", &both).expect(404);
+    refused(next(&client, &second), 404, "search_context_missing_exception", "closed");
+}
+
+#[test]
+fn a_scroll_goes_through_several_indexes_if_their_hits_need_no_order() {
+    let (_server, client) = shop();
+    client.put("/shop-empty", json!({})).ok();
+    load(&client, "shop", 8);
+    load(&client, "shop-old", 5);
+    let first = client.post("/shop*/_search?scroll=1m&size=4", json!({"sort": "_doc"})).ok();
+    assert_eq!(first["hits"]["total"]["value"], 13);
+    let all = rest_of(std::slice::from_ref(&client), first);
+    let distinct = BTreeSet::from_iter(all.iter().map(|hit| format!("{}{}", hit["_index"], hit["_id"])));
+    assert_eq!((all.len(), distinct.len()), (13, 13));
+    refused(client.get("/shop*/_search?scroll=1m&sort=price"), 400, "illegal_argument_exception", "[_doc]");
+    assert!(hits(&client.get("/none*/_search?scroll=1m&sort=_doc").ok()).is_empty());
+}
+
+#[test]
+fn a_scroll_that_is_refused_pins_nothing() {
+    let (_server, client) = shop();
+    for wrong in ["from=1", "size=0", "size=10001", "sort=nothing", "track_total_hits=false", "colour=red"] {
+        client.get(&format!("/shop/_search?scroll=1m&{wrong}")).expect(400);
+    }
+    assert_eq!(client.get("/_search/point_in_time/_all").ok()["pits"], json!([]));
+    for id in ["", "é", &"0".repeat(40)] {
+        refused(next(&client, &json!({"_scroll_id": id})), 400, "illegal_argument_exception", "scroll id");
+    }
+}
+
+#[test]
+fn a_query_deletes_its_matches_in_batches() {
+    let (_server, client) = shop();
+    load(&client, "shop", 60);
+    client.put("/shop/_doc/routed?routing=r", json!({"title": "oak"})).ok();
+    let oak = json!({"query": {"match": {"title": "oak"}}});
+    assert_eq!(client.post("/shop/_delete_by_query?max_docs=11&scroll_size=4", oak.clone()).ok()["deleted"], 11);
+    let done = client.post("/shop/_delete_by_query?scroll_size=7&refresh=true", oak.clone()).ok();
+    assert_eq!(["total", "deleted", "batches"].map(|key| done[key].as_u64().unwrap()), [30, 30, 5]);
+    assert_eq!((count(&client), &client.post("/shop/_count", oak).ok()["count"]), (20, &json!(0)));
+    assert_eq!(client.get("/_search/point_in_time/_all").ok()["pits"], json!([]));
+    refused(client.post("/shop/_delete_by_query", json!({})), 400, "action_request_validation_exception", "query");
+}
+
+#[test]
+fn a_document_that_changes_meanwhile_is_not_deleted() {
+    let (_server, client) = shop();
+    load(&client, "shop", 400);
+    let done = std::thread::scope(|scope| {
+        let path = "/shop/_delete_by_query?scroll_size=1&conflicts=proceed";
+        let deletion = scope.spawn(|| client.post(path, json!({"query": {"exists": {"field": "tags"}}})).ok());
+        while count(&client) == 400 && !deletion.is_finished() {}
+        let lines = (0..400).flat_map(|id| [json!({"index": {"_id": id}}), json!({"title": "kept"})]);
+        client.post_lines("/shop/_bulk", lines).ok();
+        deletion.join().unwrap()
+    });
+    assert_eq!(count(&client), 400);
+    assert_eq!(done["deleted"].as_u64().unwrap() + done["version_conflicts"].as_u64().unwrap(), 400);
+}

@@ -1,0 +1,69 @@
+//! Index templates.
+
+use crate::*;
+
+fn template(pattern: &str, priority: u32, kind: &str) -> Value {
+    let mappings = json!({"properties": {"price": {"type": kind}, "seller": {"properties": {"id": {"type": kind}}}}});
+    let parts =
+        json!({"settings": {"index": {"number_of_shards": "16"}}, "mappings": mappings, "aliases": {"all": {}}});
+    json!({"index_patterns": [pattern], "priority": priority, "composed_of": [], "template": parts})
+}
+
+fn price_type(client: &Client, index: &str) -> Value {
+    client.put(&format!("/{index}/_doc/1"), json!({"price": 1})).ok();
+    client.get(&format!("/{index}/_mapping")).ok()[index]["mappings"]["properties"]["price"]["type"].take()
+}
+
+#[test]
+fn the_template_of_the_highest_priority_shapes_an_index_that_a_write_creates() {
+    let server = Server::start();
+    let client = server.client();
+    let legacy = json!({"index_patterns": "s*", "order": 9, "mappings": {"properties": {"price": {"type": "float"}}}});
+    client.put("/_template/old", legacy).ok();
+    client.put("/_index_template/shops", template("shop-*", 1, "integer")).ok();
+    client.put("/_index_template/german", template("*-de", 2, "double")).ok();
+    let types = ["shop-fr", "shop-de", "stall", "other"].map(|index| price_type(&client, index));
+    assert_eq!(types, ["integer", "double", "float", "long"]);
+    assert_eq!(client.get("/all/_count").ok()["count"], 2);
+
+    let listed = client.get("/_index_template/sh*").ok();
+    assert_eq!(
+        listed["index_templates"],
+        json!([{"name": "shops", "index_template": template("shop-*", 1, "integer")}])
+    );
+    client.delete("/_index_template/shops").ok();
+    assert_eq!(client.send("HEAD", "/_index_template/shops", "").status, 404);
+    assert_eq!(price_type(&client, "shop-it"), "float");
+}
+
+#[test]
+fn a_request_to_create_an_index_overrides_its_template() {
+    let server = Server::start();
+    let client = server.client();
+    client.put("/_index_template/shops", template("shop*", 0, "integer")).ok();
+    let own = json!({"price": {"type": "long"}, "seller": {"properties": {"name": {"type": "text"}}}});
+    client.put("/shop", json!({"mappings": {"properties": own}})).ok();
+    let shop = client.get("/shop").ok()["shop"].take();
+    let seller = json!({"properties": {"id": {"type": "integer"}, "name": {"type": "text"}}});
+    assert_eq!(shop["mappings"]["properties"], json!({"price": {"type": "long"}, "seller": seller}));
+    assert_eq!((&shop["aliases"], &shop["settings"]["index"]["number_of_shards"]), (&json!({"all": {}}), &json!("16")));
+    client.put("/shop2?ignore_templates", json!({})).ok();
+    assert_eq!(client.get("/shop2/_mapping").ok()["shop2"]["mappings"], json!({}));
+}
+
+#[test]
+fn a_template_that_is_bad_or_ambiguous_is_refused() {
+    let server = Server::start();
+    let client = server.client();
+    client.put("/_index_template/shops", template("shop*", 0, "integer")).ok();
+    refused(
+        client.put("/_index_template/b", template("*-de", 0, "long")),
+        400,
+        "illegal_argument_exception",
+        "overlap",
+    );
+    refused(client.put("/_index_template/b", template("b", 0, "colour")), 400, "mapper_parsing_exception", "colour");
+    let again = client.put("/_index_template/shops?create=true", template("shop*", 0, "long"));
+    refused(again, 400, "illegal_argument_exception", "already exists");
+    refused(client.delete("/_template/shops"), 404, "index_template_missing_exception", "shops");
+}

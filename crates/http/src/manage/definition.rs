@@ -1,0 +1,135 @@
+//! What an index is created with: its settings, mappings and aliases.
+
+use super::settings::{self, Changes, Flat};
+use super::{aliases, common_filters, idle_options};
+use crate::failure::{Failure, Result};
+use crate::json::{self, Object};
+use crate::warnings::Warnings;
+use epochal_model::{Alias, Schema, Sharding, Term};
+use serde_json::{Value as Json, json};
+
+const MAX_SHARDS: u64 = 1024;
+/// A large cluster has more groups than this, and fewer shards would leave some of them idle.
+const FEW_SHARDS: u64 = 16;
+
+/// A definition whose parts have not been read yet.
+#[derive(Default)]
+pub struct Draft {
+    pub settings: Flat,
+    pub mappings: Option<Json>,
+    pub aliases: Vec<Alias>,
+}
+
+pub struct Definition {
+    pub sharding: Sharding,
+    pub schema: Schema,
+    pub aliases: Vec<Alias>,
+    pub common_filters: Vec<Term>,
+}
+
+impl Draft {
+    pub fn take(body: &mut Object) -> Result<Draft> {
+        Ok(Draft {
+            settings: body.read("settings", settings::flatten)?.unwrap_or_default(),
+            mappings: body.take("mappings"),
+            aliases: body.read("aliases", aliases::parse_all)?.unwrap_or_default(),
+        })
+    }
+
+    /// Adds what a template says, where this says nothing.
+    pub fn fill_from(&mut self, mut template: Draft) {
+        template.settings.append(&mut self.settings);
+        self.settings = template.settings;
+        template.aliases.retain(|alias| self.aliases.iter().all(|own| own.name != alias.name));
+        self.aliases.append(&mut template.aliases);
+        if let Some(mappings) = template.mappings {
+            fill_object(self.mappings.get_or_insert_with(|| json!({})), mappings);
+        }
+    }
+
+    pub fn finish(self, copies: usize, warnings: &Warnings) -> Result<Definition> {
+        let Draft { mut settings, mappings, aliases } = self;
+        let mut sharding = Sharding::default();
+        if let Some(shards) = settings.remove("number_of_shards") {
+            sharding.shards = shards_for(json::count("number_of_shards", shards)?, warnings)?;
+        }
+        if let Some(splits) = settings.remove("split_hot_terms") {
+            sharding.splits_hot_terms = json::flag("split_hot_terms", splits)?;
+        }
+        let filters =
+            settings.remove("common_filters").map_or(Ok(Vec::new()), |it| json::strings("common_filters", it))?;
+        let Changes { kept, analyzers } = Changes::parse(settings, copies, warnings)?;
+
+        let mut mappings = mappings.unwrap_or_else(|| json!({}));
+        idle_options::remove(&mut mappings, warnings);
+        let schema = epochal_source::parse_mapping_with(analyzers.unwrap_or_default(), &mappings);
+        let mut schema = schema.map_err(|error| Failure::bad_request("mapper_parsing_exception", error.reason))?;
+        schema.settings = kept.into_iter().filter_map(|(name, value)| Some((name, value?))).collect();
+        if !filters.is_empty() && !sharding.splits_hot_terms {
+            return Err(Failure::illegal("[common_filters] moves terms, and so needs [split_hot_terms]"));
+        }
+        let common_filters = common_filters::parse(&filters, &schema)?;
+        Ok(Definition { sharding, schema, aliases, common_filters })
+    }
+}
+
+pub fn shards_for(asked: u64, warnings: &Warnings) -> Result<u32> {
+    let usual = Sharding::default().shards;
+    match asked {
+        // It is OpenSearch's default, which libraries send on behalf of people who never chose it.
+        1 => {
+            warnings.add(&format!("[number_of_shards] of 1 would put every term on one shard, so {usual} are used"));
+            Ok(usual)
+        }
+        2..FEW_SHARDS => {
+            warnings.add(&format!(
+                "[number_of_shards] spreads terms, and with {asked} no more nodes of a zone can share the searches; \
+                 leave it out to get {usual}"
+            ));
+            Ok(asked as u32)
+        }
+        FEW_SHARDS..=MAX_SHARDS => Ok(asked as u32),
+        _ => Err(Failure::illegal(format!("[number_of_shards] must be 1 to {MAX_SHARDS}, not [{asked}]"))),
+    }
+}
+
+/// Objects are merged field by field. A field that both define is taken whole, and so is a dynamic template.
+fn fill_object(own: &mut Json, template: Json) {
+    let (Json::Object(own), Json::Object(template)) = (own, template) else { return };
+    for (key, value) in template {
+        match (key.as_str(), own.get_mut(&key), value) {
+            ("properties", Some(Json::Object(own_fields)), Json::Object(fields)) => {
+                for (name, field) in fields {
+                    match own_fields.get_mut(&name) {
+                        Some(own) if own.get("properties").and(field.get("properties")).is_some() => {
+                            fill_object(own, field);
+                        }
+                        Some(_) => {}
+                        None => drop(own_fields.insert(name, field)),
+                    }
+                }
+            }
+            ("dynamic_templates", Some(Json::Array(own_rules)), Json::Array(mut rules)) => {
+                let name = |rule: &Json| rule.as_object().and_then(|rule| rule.keys().next().cloned());
+                let own_names = std::collections::BTreeSet::from_iter(own_rules.iter().map(name));
+                rules.retain(|rule| !own_names.contains(&name(rule)));
+                own_rules.splice(..0, rules);
+            }
+            (_, Some(_), _) => {}
+            (_, None, value) => drop(own.insert(key, value)),
+        }
+    }
+}
+
+#[test]
+fn settings_are_nested_or_dotted() {
+    let shards = |settings: Json| {
+        let draft = Draft::take(&mut Object::new("create index", json!({"settings": settings}))?)?;
+        draft.finish(3, &Warnings::default()).map(|definition| definition.sharding.shards)
+    };
+    assert_eq!(shards(json!({})).unwrap(), 240);
+    assert_eq!(shards(json!({"index": {"number_of_shards": "8", "translog": {"durability": "async"}}})).unwrap(), 8);
+    assert_eq!(shards(json!({"index.number_of_shards": 4, "refresh_interval": "-1"})).unwrap(), 4);
+    assert!(shards(json!({"number_of_shards": 0})).is_err());
+    assert!(shards(json!({"sort": {"field": "a"}})).unwrap_err().reason.contains("[index.sort.field]"));
+}

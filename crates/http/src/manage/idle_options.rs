@@ -1,0 +1,112 @@
+//! The options of a mapping that have no effect here. They are taken out before it is read, and are not kept.
+
+use crate::warnings::Warnings;
+use serde_json::{Map, Value as Json};
+
+/// Of a field. They say what Lucene is to prepare in order to be quick, or are notes for people.
+const TUNING: [&str; 7] = [
+    "eager_global_ordinals",
+    "fielddata_frequency_filter",
+    "index_phrases",
+    "index_prefixes",
+    "meta",
+    "store_term_vectors",
+    "term_vector",
+];
+
+/// Of a field or an object, with the value that says what happens anyway. Some clients spell out every default.
+const FIELD_DEFAULTS: [(&str, &str); 9] = [
+    ("boost", "1"),
+    ("boost", "1.0"),
+    ("coerce", "true"),
+    ("enabled", "true"),
+    ("fielddata", "false"),
+    ("ignore_malformed", "false"),
+    ("position_increment_gap", "100"),
+    ("similarity", "BM25"),
+    ("split_queries_on_whitespace", "false"),
+];
+
+/// Likewise, of the whole mapping.
+const ROOT_DEFAULTS: [(&str, &str); 5] = [
+    ("_routing", r#"{"required":false}"#),
+    ("_source", r#"{"enabled":true}"#),
+    ("date_detection", "true"),
+    ("enabled", "true"),
+    ("numeric_detection", "false"),
+];
+
+/// Whatever has the wrong shape is left for the mapping's reader to refuse.
+pub fn remove(mappings: &mut Json, warnings: &Warnings) {
+    let Json::Object(root) = mappings else { return };
+    root.retain(|option, value| !is_among(&ROOT_DEFAULTS, option, value));
+    remove_below(root, warnings);
+    let templates = root.get_mut("dynamic_templates").and_then(Json::as_array_mut).into_iter().flatten();
+    for template in templates.filter_map(Json::as_object_mut).flat_map(Map::values_mut) {
+        if let Some(Json::Object(field)) = template.get_mut("mapping") {
+            remove_from_field(field, warnings);
+        }
+    }
+}
+
+fn remove_below(parent: &mut Map<String, Json>, warnings: &Warnings) {
+    for key in ["properties", "fields"] {
+        let children = parent.get_mut(key).and_then(Json::as_object_mut).into_iter().flat_map(Map::values_mut);
+        children.filter_map(Json::as_object_mut).for_each(|field| remove_from_field(field, warnings));
+    }
+}
+
+fn remove_from_field(field: &mut Map<String, Json>, warnings: &Warnings) {
+    let is_text = field.get("type").is_some_and(|kind| kind == "text");
+    field.retain(|option, value| {
+        let warning = match (option.as_str(), text_of(value).as_str()) {
+            _ if is_among(&FIELD_DEFAULTS, option, value) => return false,
+            ("norms", given @ ("true" | "false")) if (given == "true") == is_text => return false,
+            ("norms", "true" | "false") => {
+                "[norms] has no effect: a text's length always counts in its score, and a keyword's never".into()
+            }
+            ("index_options", "docs") if is_text => {
+                "[index_options] has no effect: a word's frequency always counts in a text's score".into()
+            }
+            ("index_options", "docs" | "freqs" | "positions" | "offsets") => return false,
+            _ if TUNING.contains(&option.as_str()) => format!("[{option}] has no effect here, and is not kept"),
+            _ => return true,
+        };
+        warnings.add(&warning);
+        false
+    });
+    remove_below(field, warnings);
+}
+
+fn is_among(defaults: &[(&str, &str)], option: &str, value: &Json) -> bool {
+    defaults.iter().any(|&(name, default)| name == option && text_of(value) == default)
+}
+
+/// OpenSearch takes `"false"` for `false`. The fields inside a definition are no option's value, and may be many.
+fn text_of(value: &Json) -> String {
+    match value {
+        Json::String(text) => text.clone(),
+        Json::Object(members) if members.values().any(Json::is_object) => String::new(),
+        other => other.to_string(),
+    }
+}
+
+#[test]
+fn options_are_removed_at_any_depth_and_fields_of_the_same_names_stay() {
+    use serde_json::json;
+    let mut mappings = json!({
+        "date_detection": true,
+        "dynamic_templates": [{"all": {"mapping": {"type": "keyword", "norms": false}}}],
+        "properties": {"meta": {"properties": {"norms": {
+            "type": "text", "term_vector": "yes", "coerce": false,
+            "fields": {"raw": {"type": "keyword", "eager_global_ordinals": true}},
+        }}}},
+    });
+    remove(&mut mappings, &Warnings::default());
+    let norms = json!({"type": "text", "coerce": false, "fields": {"raw": {"type": "keyword"}}});
+    let expected = json!({
+        "dynamic_templates": [{"all": {"mapping": {"type": "keyword"}}}],
+        "properties": {"meta": {"properties": {"norms": norms}}},
+    });
+    assert_eq!(mappings, expected);
+}

@@ -1,0 +1,96 @@
+//! Which indexes an expression such as `shop,old-*,-old-7` stands for.
+
+use super::indexes::{find, patterns};
+use crate::failure::{Failure, Result};
+use crate::json::{self, Object};
+use crate::params::Params;
+use epochal_gateway::Reader;
+use epochal_model::{Error, Index, Pattern};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+const MAX_PATTERNS: usize = 1024;
+const OPTIONS: [&str; 4] = ["ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled"];
+
+/// How an expression is read.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Selection {
+    /// Whether a part without a wildcard may name nothing.
+    pub ignore_unavailable: bool,
+    /// Whether a wildcard, or the whole expression, may stand for nothing.
+    allow_no_indices: bool,
+    /// Whether wildcards stand for open indexes, which all are.
+    expands_wildcards: bool,
+}
+
+impl Default for Selection {
+    fn default() -> Selection {
+        Selection { ignore_unavailable: false, allow_no_indices: true, expands_wildcards: true }
+    }
+}
+
+impl Selection {
+    pub fn from_params(params: &mut Params<'_>) -> Result<Selection> {
+        let mut options = Object::empty("indices options");
+        for name in OPTIONS {
+            if let Some(value) = params.take(name) {
+                options.set(name, if value.is_empty() { true.into() } else { value.into() });
+            }
+        }
+        Selection::default().overridden_by(&mut options)
+    }
+
+    pub fn overridden_by(self, options: &mut Object) -> Result<Selection> {
+        options.read("ignore_throttled", json::flag)?;
+        let states = options.read("expand_wildcards", json::strings)?;
+        Ok(Selection {
+            ignore_unavailable: options.read("ignore_unavailable", json::flag)?.unwrap_or(self.ignore_unavailable),
+            allow_no_indices: options.read("allow_no_indices", json::flag)?.unwrap_or(self.allow_no_indices),
+            expands_wildcards: states.as_deref().map_or(Ok(self.expands_wildcards), includes_open)?,
+        })
+    }
+
+    /// In the order of their creation.
+    pub fn select(self, reader: &Reader, expression: &str) -> Result<Vec<Arc<Index>>> {
+        if patterns(expression).count() > MAX_PATTERNS {
+            return Err(Failure::illegal(format!("a list of indexes has at most {MAX_PATTERNS} parts")));
+        }
+        let missing = |name: &str| Failure::from(Error::no_such_index(name)).about(name);
+        let mut indexes = reader.indexes();
+        let mut chosen = BTreeSet::new();
+        let mut has_met_wildcard = false;
+        for part in patterns(expression) {
+            let excluded = part.strip_prefix('-').filter(|_| has_met_wildcard);
+            let is_wildcard = part.contains('*');
+            has_met_wildcard |= is_wildcard;
+            let pattern = Pattern::new(excluded.unwrap_or(part));
+            let fits = |name: &str| (self.expands_wildcards || !is_wildcard) && pattern.fits(name);
+            let named = indexes.iter().filter(|index| fits(&index.name)).map(|index| index.id);
+            let aliased = reader.aliases().filter(|(alias, _)| fits(&alias.name)).map(|(_, id)| id);
+            let ids = BTreeSet::from_iter(named.chain(aliased));
+            if excluded.is_some() {
+                chosen.retain(|id| !ids.contains(id));
+            } else if !ids.is_empty() {
+                chosen.extend(ids);
+            } else if is_wildcard && !self.allow_no_indices {
+                return Err(missing(part));
+            } else if !is_wildcard && !self.ignore_unavailable {
+                // This tells an index that is missing from one that a gateway in the minority has not heard of.
+                find(reader, part)?;
+            }
+        }
+        indexes.retain(|index| chosen.contains(&index.id));
+        if indexes.is_empty() && !self.allow_no_indices {
+            return Err(missing(expression));
+        }
+        Ok(indexes)
+    }
+}
+
+fn includes_open(lists: &[String]) -> Result<bool> {
+    lists.iter().flat_map(|list| list.split(',')).try_fold(false, |is_included, state| match state {
+        "open" | "all" => Ok(true),
+        "closed" | "hidden" | "none" => Ok(is_included),
+        other => Err(Failure::illegal(format!("[expand_wildcards] does not support [{other}]"))),
+    })
+}

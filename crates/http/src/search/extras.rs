@@ -1,0 +1,60 @@
+//! What a hit may show besides its source and highlights: its `fields`, and the named queries that it matches.
+
+use super::body::SearchBody;
+use super::profile::Searcher;
+use super::{fetch, sort};
+use crate::failure::Result;
+use crate::meter::Meter;
+use crate::reply::{Quoted, emit, escaped_len};
+use epochal_model::{Bool, Document, Found, Query, Search, SourceFilter};
+use std::collections::BTreeSet;
+
+/// For each hit, members of its JSON, each with its leading comma.
+pub async fn of_hits(
+    searcher: &Searcher<'_>,
+    body: &SearchBody,
+    named: Vec<(String, Query)>,
+    found: &Found,
+    documents: &[Document],
+) -> Result<Vec<Vec<u8>>> {
+    let meter = Meter::of(searcher.reader);
+    let mut extras = vec![Vec::new(); documents.len()];
+    if let Some(fields) = body.fields.resolve(&searcher.index.schema, meter)? {
+        let has_sources = body.source == SourceFilter::All;
+        let fetched = if has_sources { Vec::new() } else { fetch(searcher, found, &SourceFilter::All).await? };
+        for (out, whole) in extras.iter_mut().zip(if has_sources { documents } else { &fetched }) {
+            if let Some(fields) = fields.of(whole.source.as_deref().unwrap_or_default(), meter)? {
+                emit!(out, r#","fields":"#, fields.as_str());
+            }
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    let mut matched = vec![BTreeSet::new(); documents.len()];
+    for (name, query) in named.iter().filter(|_| !documents.is_empty()) {
+        let seqs = matches_among(searcher, query, documents).await?;
+        meter.spend(seqs.len() * 2 * (size_of::<String>() + escaped_len(name)))?;
+        for (names, _) in matched.iter_mut().zip(&found.hits).filter(|(_, hit)| seqs.contains(&hit.seq)) {
+            names.insert(name);
+        }
+    }
+    for (out, names) in extras.iter_mut().zip(matched).filter(|(_, names)| !names.is_empty()) {
+        emit!(out, r#","matched_queries":"#, Quoted(names));
+    }
+    Ok(extras)
+}
+
+/// The versions of those documents that a query matches.
+async fn matches_among(searcher: &Searcher<'_>, query: &Query, documents: &[Document]) -> Result<BTreeSet<u64>> {
+    let ids = Query::Ids(documents.iter().map(|document| document.id.clone()).collect());
+    let search = Search {
+        query: Query::Bool(Bool { filter: vec![ids, query.clone()], ..Bool::default() }),
+        sort: vec![sort::NEWEST_FIRST],
+        after: None,
+        from: 0,
+        size: documents.len(),
+        count_up_to: 0,
+        aggregations: Vec::new(),
+    };
+    Ok(searcher.search(&search).await?.hits.iter().map(|hit| hit.seq).collect())
+}

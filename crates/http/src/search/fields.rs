@@ -1,0 +1,191 @@
+//! The `fields` of a hit, which `stored_fields`, `docvalue_fields` and `fields` ask for. All come from its source.
+
+use super::sort::kind_with_doc_values;
+use crate::failure::{Failure, Result};
+use crate::get::STORED_FIELD_EXPANSION;
+use crate::in_proportion_to;
+use crate::json::{self, Object};
+use crate::meter::Meter;
+use epochal_model::{Field, FieldKind, Pattern, Schema};
+use serde_json::{Map, Value as Json};
+
+/// Each is tried on every field of the mapping.
+const MAX_PATTERNS: usize = 1024;
+/// The names of the format in which dates are shown anyway.
+const USUAL_FORMATS: [&str; 4] = ["strict_date_optional_time", "date_optional_time", "strict_date_time", "date_time"];
+
+/// Which key of a search asked for a field. If several did, the last of these decides how it is shown.
+#[derive(Clone, Copy, PartialEq)]
+enum Manner {
+    Stored,
+    /// Sorted, and for keywords distinct.
+    DocValues,
+    Mapped,
+}
+
+#[derive(Clone)]
+struct Wish {
+    manner: Manner,
+    name: String,
+    format: Option<String>,
+}
+
+/// What a search asks for.
+#[derive(Clone, Default)]
+pub struct Wishes {
+    all: Vec<Wish>,
+    /// Whether there is no `_source` unless the search asks for it.
+    pub hides_source: bool,
+    /// Whether there is not even an `_id`.
+    pub hides_metadata: bool,
+}
+
+impl Wishes {
+    pub fn take(body: &mut Object) -> Result<Wishes> {
+        let mut wishes = Wishes::default();
+        if let Some(names) = body.read("stored_fields", json::strings)? {
+            wishes.hides_source = !names.iter().any(|name| name == "_source");
+            wishes.hides_metadata = names.iter().any(|name| name == "_none_");
+            if wishes.hides_metadata && names.len() > 1 {
+                return Err(Failure::illegal("cannot combine _none_ with other fields"));
+            }
+            wishes.all.extend(names.into_iter().map(|name| Wish { manner: Manner::Stored, name, format: None }));
+        }
+        for (key, manner) in [("docvalue_fields", Manner::DocValues), ("fields", Manner::Mapped)] {
+            for entry in body.read(key, json::array)?.unwrap_or_default() {
+                let mut entry = Object::or_shorthand(key, "field", entry)?;
+                let name = json::string("field", entry.require("field")?)?;
+                let format = entry.read("format", json::string)?.filter(|format| format != "use_field_mapping");
+                entry.finish()?;
+                wishes.all.push(Wish { manner, name, format });
+            }
+        }
+        if wishes.all.len() > MAX_PATTERNS {
+            return Err(Failure::illegal(format!("a search may ask for at most {MAX_PATTERNS} fields")));
+        }
+        Ok(wishes)
+    }
+
+    /// A hit has one `fields`, so if any are asked for, the one that it is collapsed on has to be among them.
+    pub fn add_collapsed(&mut self, name: &str) {
+        if !self.is_empty() {
+            self.all.insert(0, Wish { manner: Manner::DocValues, name: name.into(), format: None });
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    /// `None` if no field of this mapping is asked for.
+    pub fn resolve<'a>(&self, schema: &'a Schema, meter: Meter) -> Result<Option<Fields<'a>>> {
+        let mut views = vec![None; schema.fields.len()];
+        for Wish { manner, name, format } in &self.all {
+            meter.check_time()?;
+            let pattern = Pattern::new(name);
+            for (field, view) in schema.fields.iter().zip(&mut views).filter(|(field, _)| pattern.fits(&field.name)) {
+                match manner {
+                    Manner::Stored if !field.stored => continue,
+                    Manner::DocValues if name.contains('*') && !field.doc_values => continue,
+                    Manner::DocValues => drop(kind_with_doc_values(field)?),
+                    _ if field.flat => continue,
+                    _ => {}
+                }
+                *view = Some(View { manner: *manner, as_millis: is_millis(field, format.as_deref())? });
+            }
+        }
+        Ok(views.iter().any(Option::is_some).then_some(Fields { schema, views }))
+    }
+}
+
+fn is_millis(field: &Field, format: Option<&str>) -> Result<bool> {
+    match (field.kind, format) {
+        (_, None) => Ok(false),
+        (FieldKind::Date, Some("epoch_millis")) => Ok(true),
+        (FieldKind::Date, Some(format)) if USUAL_FORMATS.contains(&format) => Ok(false),
+        (_, Some(format)) => {
+            Err(Failure::illegal(format!("the [format] [{format}] is not supported for [{}]", field.name)))
+        }
+    }
+}
+
+/// How one field is shown.
+#[derive(Clone, Copy)]
+struct View {
+    manner: Manner,
+    as_millis: bool,
+}
+
+/// What a search asks for of one mapping.
+pub struct Fields<'a> {
+    schema: &'a Schema,
+    /// By field.
+    views: Vec<Option<View>>,
+}
+
+impl Fields<'_> {
+    /// The JSON of a hit's `fields`, or `None` if it has none of them.
+    pub fn of(&self, source: &[u8], meter: Meter) -> Result<Option<String>> {
+        let is_wanted = Vec::from_iter(self.views.iter().map(Option::is_some));
+        let tree = meter.account.part();
+        meter.on(&tree).spend(source.len() * STORED_FIELD_EXPANSION * self.max_views_of_a_value())?;
+        let text = in_proportion_to(tree.charged() / 8, || {
+            let mut found = epochal_source::field_values(self.schema, source, &is_wanted);
+            let mut shown = Map::new();
+            for (field, view) in self.schema.fields.iter().zip(&self.views) {
+                let (Some(view), Some(Json::Array(values))) = (view, found.get_mut(&field.name)) else { continue };
+                self.normalize(field, values, meter)?;
+                view.arrange(field, values);
+                if !values.is_empty() {
+                    shown.insert(field.name.clone(), std::mem::take(values).into());
+                }
+            }
+            Ok::<_, Failure>((!shown.is_empty()).then(|| Json::from(shown).to_string()))
+        })?;
+        meter.spend(2 * text.as_ref().map_or(0, String::len)).map(|()| text)
+    }
+
+    /// Makes keywords what they are in the index.
+    fn normalize(&self, field: &Field, values: &mut Vec<Json>, meter: Meter) -> Result<()> {
+        if let Some(limit) = field.ignore_above {
+            values.retain(|value| value.as_str().is_none_or(|text| text.encode_utf16().count() <= limit as usize));
+        }
+        for value in values.iter_mut().filter(|_| field.kind == FieldKind::Keyword && field.analyzer.is_some()) {
+            let keyword = epochal_source::normalized(self.schema, field, value.as_str().unwrap_or_default())?;
+            meter.spend(keyword.len())?;
+            *value = keyword.into_owned().into();
+        }
+        Ok(())
+    }
+
+    /// Multi-fields repeat the values of their field.
+    fn max_views_of_a_value(&self) -> usize {
+        let wanted = self.schema.fields.iter().zip(&self.views).filter(|(_, view)| view.is_some());
+        let mut paths = Vec::from_iter(wanted.map(|(field, _)| &field.path));
+        paths.sort_unstable();
+        paths.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap_or(1)
+    }
+}
+
+impl View {
+    fn arrange(self, field: &Field, values: &mut Vec<Json>) {
+        let encoded = |value: &Json| epochal_source::parse_number(field.kind, value).ok().flatten();
+        match (self.manner, field.kind) {
+            (Manner::DocValues, FieldKind::Keyword) => {
+                values.sort_by(|a, b| a.as_str().cmp(&b.as_str()));
+                values.dedup();
+            }
+            (Manner::DocValues, kind) => {
+                values.sort_by_cached_key(encoded);
+                // Doc values show all the digits of a double.
+                for value in values.iter_mut().filter(|_| kind == FieldKind::Float) {
+                    *value = value.as_f64().map(|float| f64::from(float as f32)).into();
+                }
+            }
+            _ => {}
+        }
+        for value in values.iter_mut().filter(|_| self.as_millis) {
+            *value = encoded(value).map(|millis| millis.to_string()).into();
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! Scrolls: every hit of a search, page by page, at one pinned epoch.
+//!
+//! Nothing is kept but the pin. A scroll's id holds the search and the place of its last hit, so any gateway can give
+//! the next page, and a request whose answer was lost can be sent again.
+
+use super::answer::Answer;
+use super::body::SearchBody;
+use super::{run_on, several, take_common_params};
+use crate::failure::{Failure, Result, own_fault};
+use crate::json;
+use crate::manage::selection::Selection;
+use crate::meter::Meter;
+use crate::params::Params;
+use crate::reply::{Quoted, Reply, emit};
+use crate::request::Request;
+use crate::{in_proportion_to, pins};
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use epochal_gateway::{Pin, PinUse, Read, ReadOptions, Reader};
+use epochal_model::{Account, Epoch, ErrorKind, Index, Total, Value};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// An id begins with that of its point in time.
+const PIN_CHARACTERS: usize = 32;
+/// The search is sent back and forth with every page, and has to fit in a body.
+const MAX_SEARCH_BYTES: usize = 2 << 20;
+/// An id's text, its bytes, and what they are parsed into.
+const ID_EXPANSION: usize = 16;
+
+/// How far a scroll has come.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Cursor {
+    /// The indexes that it has not finished, by number. The last is the one that it is in.
+    indexes: Vec<u32>,
+    /// The engine's sort values of the last hit there.
+    after: Option<Vec<Option<Value>>>,
+    /// Of all matches. The first page counts them.
+    total: Option<u64>,
+}
+
+/// What an id holds besides its pin. Clients can forge one, so it is trusted no more than a request.
+#[derive(Serialize, Deserialize)]
+struct Id {
+    parameters: String,
+    body: String,
+    cursor: Cursor,
+}
+
+/// An open scroll.
+#[derive(Clone)]
+pub struct Scroll {
+    pit: PinUse,
+    cursor: Cursor,
+}
+
+impl Scroll {
+    /// `None` if the search is of no index, and so has nothing to pin.
+    pub async fn open(request: &Request<'_>, body: &SearchBody, keep_alive: Duration) -> Result<Option<Scroll>> {
+        let options = ReadOptions { min_epoch: None, pin: None, timeout: request.deadline.left() };
+        let first = |reader| async move { own_fault(body.indexes(&reader).map(|all| all.first().cloned())) };
+        let Some(index) = request.read(options, first).await?.value? else { return Ok(None) };
+        let pin = request.gateway.open_pin(&index.name, keep_alive, request.deadline.left()).await?;
+        Ok(Some(Scroll { pit: PinUse { pin, keep_alive: None }, cursor: Cursor::default() }))
+    }
+
+    /// The next page, which is empty at the end.
+    pub async fn next(
+        &mut self,
+        request: &Request<'_>,
+        account: &Account,
+        body: &SearchBody,
+        min_epoch: Option<Epoch>,
+    ) -> Result<Read<Answer>> {
+        let options = ReadOptions { min_epoch, pin: Some(self.pit), timeout: request.deadline.left() };
+        let cursor = &self.cursor;
+        let read = |reader| async move { own_fault(page(&reader, body, cursor.clone()).await) };
+        let Read { epoch, stale, value } = request.gateway.read_for(account, options, read).await?;
+        let (answer, cursor) = value?;
+        self.cursor = cursor;
+        Ok(Read { epoch, stale, value: answer })
+    }
+
+    /// If this fails, the pin expires.
+    pub async fn close(self, request: &Request<'_>) {
+        let _ = request.gateway.close_pins(vec![self.pit.pin], request.deadline.left()).await;
+    }
+}
+
+async fn page(reader: &Reader, body: &SearchBody, mut cursor: Cursor) -> Result<(Answer, Cursor)> {
+    let ended = || ErrorKind::PinMissing.because("the scroll has ended");
+    reader.pinned_index().ok_or_else(ended)?;
+    let is_first = cursor.total.is_none();
+    if is_first {
+        let indexes = body.indexes(reader)?;
+        cursor.indexes = indexes.iter().rev().map(|index| index.id.0).collect();
+        if indexes.len() > 1 {
+            body.check_scroll_of_several()?;
+            cursor.total = Some(count(reader, body, &indexes).await?);
+        }
+    }
+
+    let all = reader.indexes();
+    let mut answer = loop {
+        let Some(&number) = cursor.indexes.last() else { break several::run(reader, body, Vec::new()).await? };
+        let index = all.iter().find(|index| index.id.0 == number).ok_or_else(ended)?;
+        Meter::of(reader).check_time()?;
+        let of_page = body.for_scroll(cursor.after.take(), cursor.total.is_none());
+        let answer = run_on(reader, &of_page, index.clone()).await?;
+        cursor.total.get_or_insert(answer.total().0);
+        cursor.after = answer.found.hits.last().map(|hit| hit.sort.to_vec());
+        if answer.found.hits.len() < body.size() {
+            cursor.indexes.pop();
+            cursor.after = None;
+        }
+        if !answer.found.hits.is_empty() || cursor.indexes.is_empty() {
+            break answer;
+        }
+    };
+    answer.found.total = Total::Exactly(*cursor.total.get_or_insert(0));
+    Ok((answer, cursor))
+}
+
+async fn count(reader: &Reader, body: &SearchBody, indexes: &[Arc<Index>]) -> Result<u64> {
+    let mut total = 0;
+    for index in indexes {
+        total += run_on(reader, &body.for_count(), index.clone()).await?.total().0;
+    }
+    Ok(total)
+}
+
+/// `_search?scroll=`.
+pub async fn begin(mut request: Request<'_>, index: Option<&str>, keep_alive: &str) -> Result<Reply> {
+    let keep_alive = pins::parse_keep_alive("scroll", keep_alive)?;
+    let min_epoch = request.read_options(None)?.min_epoch;
+    let selection = Selection::from_params(&mut request.params)?;
+    let parameters = request.params.to_query();
+    if parameters.len() + request.body.len() > MAX_SEARCH_BYTES {
+        return Err(Failure::illegal(format!("the search of a scroll is limited to {} MB", MAX_SEARCH_BYTES >> 20)));
+    }
+    let (mut body, typed_keys) = parse_search(&mut request, index)?;
+    body.selection = selection;
+    if let Some(timeout) = body.timeout {
+        request.deadline.set(timeout);
+    }
+    let Some(mut scroll) = Scroll::open(&request, &body, keep_alive).await? else {
+        let options = ReadOptions { min_epoch, pin: None, timeout: request.deadline.left() };
+        let body = &body;
+        let nothing = |reader| async move { own_fault(several::run(&reader, body, Vec::new()).await) };
+        return Ok(render(&request, request.read(options, nothing).await?, body, None, typed_keys));
+    };
+    let first = scroll.next(&request, request.account, &body, min_epoch).await;
+    let outcome = first.and_then(|page| reply(&request, &scroll, parameters, page, &body, typed_keys));
+    if outcome.is_err() {
+        scroll.close(&request).await;
+    }
+    outcome
+}
+
+/// `_search/scroll`.
+pub async fn resume(mut request: Request<'_>, in_path: Option<&str>) -> Result<Reply> {
+    let mut given = request.object("scroll")?;
+    let in_url = request.params.take("scroll_id").map(String::from).or(in_path.map(String::from));
+    let id =
+        given.read("scroll_id", json::string)?.or(in_url).ok_or_else(|| Failure::invalid("scrollId is missing"))?;
+    let in_url = request.params.take("scroll").map(String::from);
+    let keep_alive = given.read("scroll", json::string)?.or(in_url);
+    let keep_alive = keep_alive.map(|time| pins::parse_keep_alive("scroll", &time)).transpose()?;
+    given.finish()?;
+    let total_as_number = request.params.flag("rest_total_hits_as_int")?.unwrap_or(false);
+    let min_epoch = request.read_options(None)?.min_epoch;
+    request.params.finish()?;
+
+    let pit = PinUse { pin: pin_of(&id)?, keep_alive };
+    request.account.charge(id.len() * ID_EXPANSION)?;
+    let Id { parameters, body, cursor } = in_proportion_to(id.len() * 10, || decode(&id)).ok_or_else(not_an_id)?;
+    let mut original = Request { params: Params::parse(&parameters)?, body: body.into(), ..request };
+    let (mut body, typed_keys) = parse_search(&mut original, None)?;
+    body.total_as_number = total_as_number;
+    let mut scroll = Scroll { pit, cursor };
+    let page = scroll.next(&original, original.account, &body, min_epoch).await?;
+    reply(&original, &scroll, parameters.clone(), page, &body, typed_keys)
+}
+
+/// `DELETE _search/scroll`.
+pub async fn clear(mut request: Request<'_>, in_path: Option<&str>) -> Result<Reply> {
+    let mut given = request.object("clear scroll")?;
+    let in_url = request.params.take("scroll_id");
+    let in_url = in_url.as_deref().or(in_path).into_iter().flat_map(|ids| ids.split(',')).map(String::from);
+    let ids = given.read("scroll_id", json::strings)?.unwrap_or_else(|| in_url.collect());
+    given.finish()?;
+    request.params.finish()?;
+    if ids.is_empty() || ids.iter().any(|id| id == "_all") {
+        return Err(Failure::invalid("name the scrolls, or end them all with [DELETE /_search/point_in_time/_all]"));
+    }
+    // Some clients send the id of every page.
+    let pins = ids.iter().map(|id| pin_of(id)).collect::<Result<BTreeSet<_>>>()?;
+    pins::check_count("scroll_id", pins.len())?;
+    let were_open = request.gateway.close_pins(Vec::from_iter(pins), request.deadline.left()).await?;
+    let freed = were_open.into_iter().filter(|&was_open| was_open).count();
+    let body = json!({"succeeded": true, "num_freed": freed});
+    Ok(Reply::new(if freed == 0 { 404 } else { 200 }, body.to_string().into_bytes()))
+}
+
+/// Also returns `typed_keys`.
+fn parse_search(request: &mut Request<'_>, index: Option<&str>) -> Result<(SearchBody, bool)> {
+    let before = request.account.charged();
+    let mut body = SearchBody::parse(request.object("search")?, index, &mut request.params)?;
+    body.bytes = request.account.charged() - before;
+    let typed_keys = take_common_params(request, std::slice::from_mut(&mut body))?;
+    request.params.finish()?;
+    body.check_scroll().map(|()| (body, typed_keys))
+}
+
+fn reply(
+    request: &Request<'_>,
+    scroll: &Scroll,
+    parameters: String,
+    Read { epoch, stale, value }: Read<Answer>,
+    body: &SearchBody,
+    typed_keys: bool,
+) -> Result<Reply> {
+    let id = Id { parameters, body: String::from_utf8_lossy(&request.body).into(), cursor: scroll.cursor.clone() };
+    let id = serde_json::to_vec(&id).expect("plain values serialize");
+    request.account.charge(id.len() * 4)?;
+    let id = pins::encode(scroll.pit.pin) + &BASE64_URL_SAFE_NO_PAD.encode(id);
+    Ok(render(request, Read { epoch, stale, value: Ok(value) }, body, Some(id), typed_keys))
+}
+
+fn render(
+    request: &Request<'_>,
+    page: Read<Result<Answer>>,
+    body: &SearchBody,
+    id: Option<String>,
+    typed_keys: bool,
+) -> Reply {
+    Reply::of_read(page, |answer, snapshot| {
+        let mut out = vec![b'{'];
+        if let Some(id) = id {
+            emit!(&mut out, r#""_scroll_id":"#, Quoted(id), ",");
+        }
+        let took_ms = request.deadline.took_ms();
+        in_proportion_to(request.account.total(), || answer.write_members(&mut out, body, took_ms, typed_keys));
+        emit!(&mut out, snapshot, "}");
+        Reply::new(200, out)
+    })
+}
+
+fn pin_of(id: &str) -> Result<Pin> {
+    id.get(..PIN_CHARACTERS).and_then(|pin| pins::decode(pin).ok()).ok_or_else(not_an_id)
+}
+
+fn decode(id: &str) -> Option<Id> {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(id.get(PIN_CHARACTERS..)?).ok()?;
+    serde_json::from_slice(&bytes).ok().filter(|id: &Id| id.cursor.total.is_some())
+}
+
+pub fn not_an_id() -> Failure {
+    Failure::illegal("Cannot parse scroll id")
+}

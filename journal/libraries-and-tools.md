@@ -1,0 +1,50 @@
+# What libraries and tools ask for
+
+Of eleven real integrations, none worked completely. Most did not fail on a search, but before it: on an option that they
+send whether or not their user chose it. The tests in `tools/clients` run real software, with OpenSearch 3.9 as the control.
+
+## Refuse, ignore or warn
+
+Until now, whatever was not done was refused. That is safe, and it stopped every library at its first request. Ignoring options would let
+them all start, and would some day give a wrong answer in silence. So there are three kinds. What changes which documents an answer has
+is done or refused. What states our own behaviour, such as `"coerce": true`, is accepted. The rest gets a `Warning` header, which
+OpenSearch's clients log.
+
+`norms: false` is the one uneasy case. It changes scores, and obeying it needs a change to the bounds that prune a search. It gets a warning
+that says so. Refusing it would have stopped mappings that set it only on fields which they never rank by.
+
+## One shard
+
+Spring sends `number_of_shards: 1` for everybody. There it means "small". Here it would put every term on one node of each zone, for good. A
+warning alone would not be read until the index was large. So 1 becomes 240. Other small numbers were chosen by somebody, and are obeyed with a warning.
+
+That had a consequence which we did not foresee. Python's `Index.save()` compares the settings with its own, finds 240, and sends
+`number_of_shards: 1` as a change. It failed at an application's second start. So a change is accepted if it would have given the number that the index has.
+
+## Scrolls keep no state
+
+OpenSearch keeps a scroll's place on the nodes. We had three places for it. The gateway's memory would tie a client to one gateway, and lose the
+scroll with it. The coordinator's log would cost an epoch for each page, and a page whose answer was lost could never be had again. So it is in
+the id, with the search and the pin. This was chosen by reasoning, and the others were not built.
+
+It has two prices. The id is as long as the search. And a client that keeps sending the first id gets the second page for ever, where OpenSearch,
+whose ids seldom change, forgives it. OpenSearch's manual says to send the latest, and Python's `scan`, elasticdump and Spring all do.
+
+The place is the engine's own sort values, with the version's number as a last key, and not the values that a hit shows: those do not tell a
+missing number from the largest one. An id can be forged, so its values are checked against the sort, and its search is parsed like any other.
+
+## Deleting by a query
+
+It is a scroll and conditional deletes. One epoch for all of it would have been nicer to explain, but has no bound on its cost. A 429 or a 503
+promises that nothing was applied, so once a batch has been, it waits out an overload itself, and gives a 504 for anything else.
+
+## Templates
+
+A write that creates its index must apply a template, and the gateway cannot read settings, which is the work of `http`. So a template is kept
+twice: as JSON, to be shown and to be merged with a request, and ready to use. That is why two templates are never merged with each other.
+
+## Why elasticdump lost the mapping
+
+It sends each top-level key of a mapping in a request of its own, and looks only at the last answer. So a refusal went unseen, and the data then
+made a mapping of its own. Its recipe also creates the index bare, closes it, and only then sends the analyzers. Analyzers can therefore
+change while an index has no fields, when nothing can have been analyzed. A mapping that we refuse in part can still go unseen by it.
