@@ -46,5 +46,15 @@ The stop words of the `stop-words` crate are NLTK's edition of Snowball's, and d
 
 ## Against OpenSearch
 
-`tools/differential/analyzers.py` gave 71 analyzers 200 random texts and 200 searches each. The tokens of 7 texts differed, and so the scores of 9 searches:
-all under `danish` and `norwegian`, whose stemmers in Snowball 3.2 treat an apostrophe otherwise. The script reports these, and does not allow for them.
+`tools/differential/analyzers.py` gave 81 analyzers 200 random texts and 200 searches each. Of the 16,200 texts 7 had other tokens, and so 9 searches other scores:
+all under `danish` and `norwegian`, whose stemmers in Snowball 3.2 treat an apostrophe otherwise. One more search differed in a score: a phrase that `word_delimiter_graph`
+gave several readings. The script reports these, and does not allow for them.
+
+## Copies, scales and formats
+
+- **An edit passes over members that it leaves as they were,** and keeps their postings. A field that is copied to has its terms from several members, so neither end
+  of a `copy_to` is ever passed over. Other fields of the same index still are.
+- **A phrase in such a field reads all its sources by today's mapping.** So it can also be found in a source that was mapped only after the document was written,
+  if the document has all its words from elsewhere.
+- **A `scaled_float` is kept as a double.** Whole numbers would be smaller, but every sort, range and sum would have to know the factor. The peer has no such type, so it was not compared.
+- **Date patterns are interpreted here,** since the `jiff` crate's are those of `strftime`, which have no optional sections. No rules of time zones are used, because replicas could have different ones.

@@ -15,6 +15,7 @@ INDEX = "analyzers"
 SHOP = "The Joiner's 2 oak-chairs,  and a Crème TABLE of the"
 HTML = ('<p class="a>b">Oak<b>en</b> &amp; pine&nbsp;caf&eacute;</p><!-- no -->a < b<br/>x&#65;&#x42; &bad; '
         "<script>if (a<b) c</script>end")
+CODES = "Wi-Fi - PowerShot XL-500-42-b (oak) O'Neil's 3.5mm"
 CJK = "東京タワー の ﾃﾚﾋ ＴＶ 한국어 sofa椅子 桌 www"
 LANGUAGES = {
     "danish": "Stolene og bordene er hvide", "dutch": "De fietsen en het kind, fiets stoelen",
@@ -65,6 +66,15 @@ def cases():
         ["lowercase", of("synonym_graph", synonyms=["oak chairs, seats", "table => writing desk"])],
     ]:
         yield {"tokenizer": "standard", "filter": filters, "text": SHOP}
+    for kind in ["word_delimiter", "word_delimiter_graph"]:
+        for options in [
+            {}, {"preserve_original": True, "catenate_all": True, "catenate_words": True, "catenate_numbers": True},
+            {"split_on_case_change": False, "split_on_numerics": False, "stem_english_possessive": False},
+            {"generate_word_parts": False, "catenate_words": True}, {"protected_words": ["Wi-Fi"], "type_table": [". => DIGIT"]},
+        ]:
+            if kind.endswith("graph") or "generate_word_parts" not in options:
+                yield {"tokenizer": "whitespace", "filter": [of(kind, **options), "lowercase"], "text": CODES}
+    yield {"tokenizer": "whitespace", "filter": [of("word_delimiter_graph", catenate_all=True), "flatten_graph"], "text": CODES}
     yield {"tokenizer": "standard", "filter": ["cjk_width", of("cjk_bigram", output_unigrams=True)], "text": CJK}
     yield {"tokenizer": "keyword", "filter": ["cjk_width"], "text": "ﾃﾚﾋﾞ ﾊﾟﾝ ｱﾞ ＴＶ"}
     yield {"tokenizer": "keyword", "filter": ["trim", "asciifolding"], "text": " “Crème” – ① "}

@@ -85,7 +85,9 @@ impl Lookup {
 fn stored_values(index: &Index, source: &[u8], names: &[String], meter: Meter) -> Result<Vec<u8>> {
     let mut out = Vec::new();
     let tree = meter.account.part();
-    meter.on(&tree).spend(source.len() * STORED_FIELD_EXPANSION)?;
+    let views =
+        index.schema.max_views_of_a_value(&Vec::from_iter(index.schema.fields.iter().map(|field| field.stored)));
+    meter.on(&tree).spend(source.len() * STORED_FIELD_EXPANSION * views)?;
     in_proportion_to(source.len() * (10 + names.len()), || {
         let values = epochal_source::stored_values(&index.schema, source, names);
         if values.as_object().is_some_and(|values| !values.is_empty()) {

@@ -157,6 +157,58 @@ pub enum WordFilter {
         /// Whether only words at its own position count.
         within_position: bool,
     },
+    /// Cuts a word into parts.
+    Delimit(Delimiting),
+}
+
+/// Where to cut a word, and what to make of its parts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delimiting {
+    /// Whether parts that are joined cover the positions of them all.
+    pub is_graph: bool,
+    /// Whether a capital after a small letter begins a part.
+    pub splits_on_case: bool,
+    /// Whether letters and digits are parted.
+    pub splits_on_numbers: bool,
+    /// Whether a part loses its `'s`.
+    pub removes_possessives: bool,
+    /// Whether each part of letters is a word.
+    pub gives_words: bool,
+    /// Whether each part of digits is.
+    pub gives_numbers: bool,
+    /// Whether each run of parts of letters is, joined.
+    pub joins_words: bool,
+    /// Whether each run of parts of digits is.
+    pub joins_numbers: bool,
+    /// Whether all parts together are.
+    pub joins_all: bool,
+    /// Whether the word stays too.
+    pub keeps_word: bool,
+    /// Whether a part has its own offsets, or else the word's.
+    pub adjusts_offsets: bool,
+    /// Whether words that are protected from stemmers are left whole.
+    pub spares_protected: bool,
+    /// These always are.
+    pub protected_words: BTreeSet<String>,
+    /// The characters that are not to be taken for what they are.
+    pub classes: BTreeMap<char, PartClass>,
+}
+
+/// What a character is to [`Delimiting`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PartClass {
+    /// A small letter.
+    Lower,
+    /// A capital.
+    Upper,
+    /// A letter that has no case.
+    Letter,
+    /// A digit.
+    Digit,
+    /// Both a letter and a digit.
+    Alphanumeric,
+    /// It is in no part.
+    Delimiter,
 }
 
 /// What is done to one word. One that is dropped leaves a gap, which a phrase must have too.
@@ -194,6 +246,8 @@ pub enum WordEdit {
     OverrideStems(BTreeMap<String, String>),
     /// Removes endings.
     Stem(Stemmer),
+    /// Changes nothing.
+    Keep,
 }
 
 /// Words to look for.

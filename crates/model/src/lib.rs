@@ -33,8 +33,8 @@ mod write;
 pub use account::{Account, Holder, Pool};
 pub use aggregation::{Aggregated, Aggregation, Arithmetic, Stats};
 pub use analyzer::{
-    Analyzers, CharFilter, CharacterClass, Characters, Grams, Namesakes, Pipeline, Reading, Replacement, Shingles,
-    Stemmer, Stretch, Tokenizer, WordEdit, WordFilter, WordSet,
+    Analyzers, CharFilter, CharacterClass, Characters, Delimiting, Grams, Namesakes, PartClass, Pipeline, Reading,
+    Replacement, Shingles, Stemmer, Stretch, Tokenizer, WordEdit, WordFilter, WordSet,
 };
 pub use common_words::{CommonWords, MAX_COMMON_WORDS, WordHash, WordWeight, WordWeights};
 pub use epoch::{Epoch, EpochHead, LogTime, Seq};

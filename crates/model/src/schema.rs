@@ -186,6 +186,23 @@ impl Schema {
         &self.fields[usize::from(id.0)]
     }
 
+    /// The paths in a document from which a field gets its values: its own, and those that are copied to it.
+    pub fn paths_into(&self, field: &Field) -> Vec<String> {
+        let copied = self.fields.iter().filter(|other| other.copy_targets().any(|target| target == field.path));
+        [field].into_iter().chain(copied).map(|field| field.path.clone()).collect()
+    }
+
+    /// In how many of some fields one value can be, through multi-fields and copies. `is_meant` has an entry for each field.
+    pub fn max_views_of_a_value(&self, is_meant: &[bool]) -> usize {
+        let mut by_path: BTreeMap<&str, usize> = BTreeMap::new();
+        for (field, _) in self.fields.iter().zip(is_meant).filter(|(_, is_meant)| **is_meant) {
+            *by_path.entry(&field.path).or_default() += 1;
+        }
+        let views =
+            |field: &Field| field.copy_targets().chain([&*field.path]).filter_map(|path| by_path.get(path)).sum();
+        self.fields.iter().map(views).fold(1, usize::max)
+    }
+
     /// Every field with its id.
     pub fn iter(&self) -> impl Iterator<Item = (FieldId, &Field)> {
         (0..).map(FieldId).zip(&self.fields)
@@ -238,6 +255,13 @@ pub struct Field {
 pub enum FieldOption {
     /// The name of the analyzer for searches of a text.
     SearchAnalyzer(String),
+    /// The path of a field that gets this one's values too. It does not pass them on.
+    CopyTo(String),
+    /// Of a double that is a `scaled_float`, as [`number::from_f64`] encodes it. Values are rounded to whole multiples of
+    /// its inverse.
+    ScalingFactor(i64),
+    /// The `format` of a date.
+    DateFormat(String),
 }
 
 impl Field {
@@ -259,7 +283,37 @@ impl Field {
 
     /// The name of the analyzer for searches of a text, if that is another.
     pub fn search_analyzer(&self) -> Option<&str> {
-        self.options.iter().map(|FieldOption::SearchAnalyzer(name)| name.as_str()).next()
+        self.options.iter().find_map(|option| match option {
+            FieldOption::SearchAnalyzer(name) => Some(name.as_str()),
+            _ => None,
+        })
+    }
+
+    /// See [`FieldOption::CopyTo`].
+    #[inline]
+    pub fn copy_targets(&self) -> impl Iterator<Item = &str> {
+        self.options.iter().filter_map(|option| match option {
+            FieldOption::CopyTo(path) => Some(path.as_str()),
+            _ => None,
+        })
+    }
+
+    /// See [`FieldOption::ScalingFactor`].
+    #[inline]
+    pub fn scaling_factor(&self) -> Option<f64> {
+        self.options.iter().find_map(|option| match *option {
+            FieldOption::ScalingFactor(factor) => Some(number::to_f64(factor)),
+            _ => None,
+        })
+    }
+
+    /// That of a date, if it is not the default.
+    #[inline]
+    pub fn date_format(&self) -> Option<&str> {
+        self.options.iter().find_map(|option| match option {
+            FieldOption::DateFormat(format) => Some(format.as_str()),
+            _ => None,
+        })
     }
 }
 

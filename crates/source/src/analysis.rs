@@ -19,6 +19,8 @@ const MAX_RETAINED_BYTES: usize = 64 * 1024;
 const SCHEMA_FIELD_COST: usize = 3;
 const VALUE_COST: usize = 40;
 const VALUE_BYTE_COST: usize = 4;
+/// For each date that is read by it.
+const DATE_FORMAT_BYTE_COST: usize = 8;
 const TERM_COST: usize = 100;
 const LONG_TERM_BYTE_COST: usize = 16;
 /// Beyond so many terms, a document's are mostly rare ones, each of which misses every cache on its way.
@@ -182,7 +184,8 @@ impl Findings {
                 Some(normalizer) => self.add_keyword(id, field, &normalizer.normalize(text, meter)?)?,
             },
             kind => {
-                let number = coerce(kind, text)?.filter(|_| field.indexed || field.doc_values);
+                meter.charge(DATE_FORMAT_BYTE_COST * field.date_format().map_or(0, str::len))?;
+                let number = coerce(field, text)?.filter(|_| field.indexed || field.doc_values);
                 self.cells.extend(number.map(|number| (id, Cell::Number(number))));
                 if kind == FieldKind::Boolean && field.indexed {
                     // BM25 needs to know how many documents have each value.

@@ -61,7 +61,8 @@ pub fn walk(
     let extent = accepted.unwrap_or(schema.extent());
     let (fields, objects) = (&schema.fields[..extent.fields], &schema.objects[..extent.objects]);
     let unknown_fields = accepted.is_none().then_some(schema.unknown_fields);
-    Walk { fields, objects, unknown_fields, known, buffers, meter, visit }.members(&mut cursor)?;
+    let has_copies = fields.iter().any(|field| field.copy_targets().next().is_some());
+    Walk { fields, objects, unknown_fields, has_copies, known, buffers, meter, visit }.members(&mut cursor)?;
     cursor.finish()
 }
 
@@ -105,21 +106,24 @@ pub fn flat_term(key: &str, value: &str) -> String {
 pub fn stored_values(schema: &Schema, source: &[u8], names: &[String]) -> Json {
     let names = Vec::from_iter(names.iter().map(|name| Pattern::new(name)));
     let is_named = |field: &Field| field.stored && names.iter().any(|name| name.fits(&field.name));
-    field_values(schema, source, &Vec::from_iter(schema.fields.iter().map(is_named)))
+    let mut found = field_values(schema, source, &Vec::from_iter(schema.fields.iter().map(is_named)));
+    for field in schema.fields.iter().filter(|field| field.kind == FieldKind::Date) {
+        for value in found.get_mut(&field.name).and_then(Json::as_array_mut).into_iter().flatten() {
+            *value = value.as_i64().and_then(|millis| key_as_string(field, millis)).into();
+        }
+    }
+    found
 }
 
-/// The same for any fields. `is_wanted` has an entry for each of the schema's.
+/// The same for any fields, but with dates in milliseconds. `is_wanted` has an entry for each of the schema's.
 pub fn field_values(schema: &Schema, source: &[u8], is_wanted: &[bool]) -> Json {
     let mut found = serde_json::Map::new();
     let collect = |FieldId(place), field: &Field, text: &str| {
         let value = match field.kind {
             _ if !is_wanted[usize::from(place)] => None,
             FieldKind::Text | FieldKind::Keyword => Some(text.into()),
-            FieldKind::Boolean => coerce(field.kind, text).ok().flatten().map(|number| (number != 0).into()),
-            kind => coerce(kind, text)
-                .ok()
-                .flatten()
-                .map(|it| key_as_string(kind, it).map_or(render_sort_value(kind, it), Json::from)),
+            FieldKind::Boolean => coerce(field, text).ok().flatten().map(|number| (number != 0).into()),
+            kind => coerce(field, text).ok().flatten().map(|number| render_sort_value(kind, number)),
         };
         if let Some(value) = value
             && let Json::Array(values) = found.entry(&field.name).or_insert(Json::Array(Vec::new()))
@@ -136,6 +140,8 @@ struct Walk<'a, V> {
     objects: &'a [String],
     /// `None` if the source was accepted long ago.
     unknown_fields: Option<UnknownFields>,
+    /// Whether any field has a `copy_to`.
+    has_copies: bool,
     known: Known<'a>,
     buffers: &'a mut Buffers,
     meter: &'a CostMeter,
@@ -183,7 +189,9 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
                 return self.flat(cursor, first, "");
             }
             self.values(cursor, first)?;
-            if is_only {
+            // Neither end of a copy may be passed over, since a target's terms come from several members.
+            let is_in_a_copy = self.has_copies && self.copy(first.1, &start, cursor.distance_from(&start))?;
+            if is_only && !is_in_a_copy {
                 self.buffers.spans[usize::from(place)] = cursor.closed_span(&start);
             }
             return others.into_iter().try_for_each(|other| {
@@ -201,6 +209,31 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
             }
             cursor.check()
         }
+    }
+
+    /// Gives a member's values to the fields that it is copied to. Tells whether its field is at either end of a copy.
+    #[cold]
+    fn copy(&mut self, field: &Field, member: &Cursor, bytes: usize) -> Result<bool, Error> {
+        let fields = self.fields;
+        for target in field.copy_targets() {
+            self.meter.charge(MEMBER_COST + 2 * (fields.len() + self.objects.len()))?;
+            let mut is_mapped = false;
+            for (id, other) in (0..).map(FieldId).zip(fields).filter(|(_, other)| other.path == target && !other.flat) {
+                is_mapped = true;
+                self.meter.charge(REREAD_BYTE_COST * bytes)?;
+                self.values(&mut member.clone(), (id, other))?;
+            }
+            if let Some(unknown_fields) = self.unknown_fields.filter(|_| !is_mapped) {
+                if self.objects.iter().chain(fields.iter().map(|it| &it.path)).any(|path| path == target) {
+                    return Err(unfit(field, &format!("it cannot be copied to [{target}], which is an object")));
+                }
+                check_path(fields, target)?;
+                check_unknown(unknown_fields, target)?;
+            }
+        }
+        self.meter.charge(fields.iter().map(|other| 2 + 2 * other.options.len()).sum())?;
+        let is_target = || fields.iter().flat_map(Field::copy_targets).any(|target| target == field.path);
+        Ok(field.copy_targets().next().is_some() || is_target())
     }
 
     fn values(&mut self, cursor: &mut Cursor, (id, field): (FieldId, &Field)) -> Result<(), Error> {

@@ -128,8 +128,12 @@ fn glance(
         Shape::Object => cursor.object(|cursor, key| {
             pacer.tick()?;
             path.push_str(&key.decode());
-            if schema.fields.iter().any(|field| field.path == *path) {
-                cursor.skip()?;
+            if let Some(field) = schema.fields.iter().find(|field| field.path == *path) {
+                let is_empty = matches!(cursor.skip()?, "null" | "[]");
+                for target in field.copy_targets().filter(|_| !is_empty) {
+                    pacer.tick()?;
+                    *all_known &= schema.fields.iter().any(|other| other.path == target);
+                }
             } else if schema.objects.contains(path) {
                 path.push('.');
                 glance(schema, path, cursor, all_known, pacer)?;
@@ -159,10 +163,21 @@ impl Growth<'_> {
         if cursor.shape() == Shape::Array {
             return cursor.array(|cursor| self.value(path, cursor));
         }
+        self.map_if_unknown(path, cursor)?;
+        if cursor.shape() == Shape::Object && self.schema.objects.iter().any(|object| object == path) {
+            return self.members(&format!("{path}."), cursor);
+        }
+        let field = self.schema.fields.iter().find(|field| field.path == path && cursor.shape() == Shape::Scalar);
+        for target in Vec::from_iter(field.into_iter().flat_map(|field| field.copy_targets().map(String::from))) {
+            self.map_if_unknown(&target, cursor)?;
+        }
+        cursor.skip().map(drop)
+    }
+
+    fn map_if_unknown(&mut self, path: &str, cursor: &Cursor) -> Result<(), Error> {
         self.pacer.tick()?;
-        let is_field = |schema: &Schema| schema.fields.iter().any(|field| field.path == path);
-        let is_object = |schema: &Schema| schema.objects.iter().any(|object| object == path);
-        if !is_field(self.schema) && !is_object(self.schema) {
+        let is_field = self.schema.fields.iter().any(|field| field.path == path);
+        if !is_field && !self.schema.objects.iter().any(|object| object == path) {
             check_path(&self.schema.fields, path)?;
             let detected = match cursor.shape() {
                 Shape::Scalar => detect(cursor.clone().scalar()?),
@@ -172,11 +187,7 @@ impl Growth<'_> {
                 add_properties(self.schema, "", &json!({path: definition}))?;
             }
         }
-        if cursor.shape() == Shape::Object && is_object(self.schema) {
-            self.members(&format!("{path}."), cursor)
-        } else {
-            cursor.skip().map(drop)
-        }
+        Ok(())
     }
 
     fn choose(&self, path: &str, detected: Detected) -> Option<Json> {
@@ -192,6 +203,9 @@ struct Detected {
     definition: Json,
 }
 
+/// OpenSearch takes these for dates too.
+const SLASHED_DATES: &str = "yyyy/MM/dd HH:mm:ss||yyyy/MM/dd";
+
 fn detect(value: Scalar) -> Option<Detected> {
     let (name, definition) = match value {
         Scalar::Null => return None,
@@ -199,6 +213,9 @@ fn detect(value: Scalar) -> Option<Detected> {
         Scalar::Number(digits) if digits.contains(['.', 'e', 'E']) => ("double", json!({"type": "float"})),
         Scalar::Number(_) => ("long", json!({"type": "long"})),
         Scalar::String(text) if is_date(&text.decode()) => ("date", json!({"type": "date"})),
+        Scalar::String(text) if date::parse_in(SLASHED_DATES, &text.decode(), date::Round::Down).is_some() => {
+            ("date", json!({"type": "date", "format": format!("{SLASHED_DATES}||epoch_millis")}))
+        }
         Scalar::String(_) => {
             ("string", json!({"type": "text", "fields": {"keyword": {"type": "keyword", "ignore_above": 256}}}))
         }

@@ -46,7 +46,7 @@ pub use mapping::{parse_mapping, parse_mapping_change, parse_mapping_with, rende
 pub use merge::{merge, merge_metered};
 pub use projection::Projection;
 pub use value::{
-    key_as_string, parse_keyword, parse_number, parse_range, parse_term, render_number, render_sort_value,
+    Notation, key_as_string, parse_keyword, parse_number, parse_range, parse_term, render_number, render_sort_value,
 };
 pub use words::words;
 

@@ -2,7 +2,9 @@
 
 use crate::templates::Templates;
 use crate::{Analyzer, date, excerpt};
-use epochal_model::{Analyzers, Error, ErrorKind, Field, FieldKind, FieldOption, MappingChange, Schema, UnknownFields};
+use epochal_model::{
+    Analyzers, Error, ErrorKind, Field, FieldKind, FieldOption, MappingChange, Schema, UnknownFields, number,
+};
 use serde_json::{Map, Value as Json, json};
 
 type Object = Map<String, Json>;
@@ -25,6 +27,8 @@ const KINDS: [(&str, FieldKind); 8] = [
 ];
 
 const FLAT: &str = "flat_object";
+const SCALED: &str = "scaled_float";
+const MAX_COPY_TARGETS: usize = 16;
 
 const DYNAMIC: [(&str, UnknownFields); 5] = [
     ("true", UnknownFields::Add),
@@ -108,6 +112,8 @@ pub(crate) fn is_metadata(name: &str) -> bool {
 pub(crate) fn type_name(field: &Field) -> &'static str {
     if field.flat {
         return FLAT;
+    } else if field.scaling_factor().is_some() {
+        return SCALED;
     }
     KINDS.iter().find(|(_, other)| *other == field.kind).map_or("", |(name, _)| name)
 }
@@ -203,8 +209,9 @@ fn add_flat_object(schema: &mut Schema, name: &str, definition: &Object) -> Resu
 
 fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -> Result<(), Error> {
     let given = definition.get("type").ok_or_else(|| invalid(format!("no type specified for field [{name}]")))?;
-    let &(type_name, kind) = KINDS.iter().find(|(type_name, _)| given == type_name).ok_or_else(|| {
-        let supported = KINDS.map(|(type_name, _)| type_name).join(", ");
+    let types = || KINDS.into_iter().chain([(SCALED, FieldKind::Double)]);
+    let (type_name, kind) = types().find(|(type_name, _)| given == type_name).ok_or_else(|| {
+        let supported = Vec::from_iter(types().map(|(type_name, _)| type_name)).join(", ");
         invalid(format!("type [{}] of field [{name}] is not supported; the types are {supported}", show(given)))
     })?;
 
@@ -237,9 +244,25 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
                 Some(_) => field.analyzer = Some(show(value)),
             },
             ("format", FieldKind::Date) if value == date::FORMAT => {}
+            ("format", FieldKind::Date) => {
+                let format = value.as_str().ok_or_else(|| unfit("a string"))?;
+                date::check(format)?;
+                field.options.push(FieldOption::DateFormat(format.into()));
+            }
+            ("scaling_factor", _) if type_name == SCALED => {
+                let factor = show(value).parse().ok().filter(|factor: &f64| factor.is_normal() && *factor > 0.0);
+                let factor = factor.ok_or_else(|| unfit("a positive number"))?;
+                field.options.push(FieldOption::ScalingFactor(number::from_f64(factor)));
+            }
+            ("copy_to", _) if name == path => field.options.extend(parse_copy_targets(name, value)?),
             _ => return Err(unsupported(parameter, name, type_name)),
         }
     }
+    if type_name == SCALED && field.scaling_factor().is_none() {
+        return Err(invalid(format!("field [{name}] of type [{SCALED}] needs a [scaling_factor]")));
+    }
+    field.options.sort_unstable();
+    field.options.dedup();
     schema.check_room(name)?;
     schema.fields.push(field);
 
@@ -253,6 +276,21 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
         }
     }
     Ok(())
+}
+
+fn parse_copy_targets(name: &str, value: &Json) -> Result<Vec<FieldOption>, Error> {
+    let targets = value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice);
+    let unfit =
+        || invalid(format!("[copy_to] on field [{name}] must be the names of at most {MAX_COPY_TARGETS} fields"));
+    if targets.len() > MAX_COPY_TARGETS {
+        return Err(unfit());
+    }
+    let parse = |target: &Json| {
+        let target = target.as_str().ok_or_else(unfit)?;
+        check_name(target)?;
+        Schema::default().check_room(target).map(|()| FieldOption::CopyTo(target.into()))
+    };
+    targets.iter().map(parse).collect()
 }
 
 fn render_properties(schema: &Schema, prefix: &str) -> Option<Json> {
@@ -281,6 +319,15 @@ fn render_field(schema: &Schema, field: &Field) -> Json {
     }
     if let Some(limit) = field.ignore_above {
         definition["ignore_above"] = limit.into();
+    }
+    if let Some(factor) = field.scaling_factor() {
+        definition["scaling_factor"] = factor.into();
+    }
+    if let Some(format) = field.date_format() {
+        definition["format"] = format.into();
+    }
+    if field.copy_targets().next().is_some() {
+        definition["copy_to"] = field.copy_targets().collect();
     }
     let analyzer = if field.kind == FieldKind::Keyword { "normalizer" } else { "analyzer" };
     for (parameter, name) in [(analyzer, field.analyzer.as_deref()), ("search_analyzer", field.search_analyzer())] {

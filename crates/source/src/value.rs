@@ -3,10 +3,44 @@
 use crate::date::{self, Round};
 use crate::decimal::Decimal;
 use crate::excerpt;
-use epochal_model::{Error, ErrorKind, FieldKind, number};
+use epochal_model::{Error, ErrorKind, Field, FieldKind, number};
 use serde_json::Value as Json;
 use std::borrow::Cow;
 use std::ops::{Bound, RangeInclusive};
+
+/// How a field's values are written. A [`FieldKind`] alone stands for its usual way.
+#[derive(Clone, Copy)]
+pub struct Notation<'a> {
+    kind: FieldKind,
+    date_format: Option<&'a str>,
+    scaling_factor: Option<f64>,
+}
+
+impl From<FieldKind> for Notation<'_> {
+    fn from(kind: FieldKind) -> Self {
+        Notation::new(kind, None)
+    }
+}
+
+impl<'a> From<&'a Field> for Notation<'a> {
+    #[inline]
+    fn from(field: &'a Field) -> Self {
+        Notation { kind: field.kind, date_format: field.date_format(), scaling_factor: field.scaling_factor() }
+    }
+}
+
+impl<'a> Notation<'a> {
+    /// For a field's kind, and its format if it has one.
+    pub fn new(kind: FieldKind, date_format: Option<&'a str>) -> Notation<'a> {
+        Notation { kind, date_format, scaling_factor: None }
+    }
+
+    /// With another format for dates, if one is given.
+    pub fn with_date_format(self, format: Option<&'a str>) -> Result<Notation<'a>, Error> {
+        format.map(date::check).transpose()?;
+        Ok(Notation { date_format: format.or(self.date_format), ..self })
+    }
+}
 
 /// Reads a string, number or boolean of a query as a keyword, or as a text to analyze.
 pub fn parse_keyword(value: &Json) -> Result<Cow<'_, str>, Error> {
@@ -19,17 +53,23 @@ pub fn parse_keyword(value: &Json) -> Result<Cow<'_, str>, Error> {
 
 /// The encoded numbers that a `term` query matches. There are none for a fraction on a field of whole numbers, and
 /// many for a date that leaves out part of the time of day.
-pub fn parse_term(kind: FieldKind, value: &Json) -> Result<Option<RangeInclusive<i64>>, Error> {
-    parse_range(kind, Bound::Included(value), Bound::Included(value))
+pub fn parse_term<'a>(notation: impl Into<Notation<'a>>, value: &Json) -> Result<Option<RangeInclusive<i64>>, Error> {
+    let notation = notation.into();
+    if let Some(factor) = notation.scaling_factor {
+        let number = scaled(factor, &parse_keyword(value)?)?;
+        return Ok(Some(number..=number));
+    }
+    parse_range(notation, Bound::Included(value), Bound::Included(value))
 }
 
 /// The encoded numbers that a `range` query matches, if any.
-pub fn parse_range(
-    kind: FieldKind,
+pub fn parse_range<'a>(
+    notation: impl Into<Notation<'a>>,
     lower: Bound<&Json>,
     upper: Bound<&Json>,
 ) -> Result<Option<RangeInclusive<i64>>, Error> {
-    let bracket = |value, round| bracket(kind, &parse_keyword(value)?, round);
+    let notation = notation.into();
+    let bracket = |value, round| bracket(notation, &parse_keyword(value)?, round);
     let first = match lower {
         Bound::Included(value) => Some(bracket(value, Round::Down)?.1),
         Bound::Excluded(value) => bracket(value, Round::Up)?.0.checked_add(1),
@@ -45,7 +85,8 @@ pub fn parse_range(
 
 /// Reads back a hit's sort value, or gives `None` if no stored value can equal it. This also takes what no document
 /// may hold but a hit may show: the extremes that stand for a missing value, and booleans as 0 and 1.
-pub fn parse_number(kind: FieldKind, value: &Json) -> Result<Option<i64>, Error> {
+pub fn parse_number<'a>(notation: impl Into<Notation<'a>>, value: &Json) -> Result<Option<i64>, Error> {
+    let notation @ Notation { kind, .. } = notation.into();
     let text = parse_keyword(value)?;
     let kind = match (kind, &*text) {
         (FieldKind::Float | FieldKind::Double, "Infinity") => return Ok(Some(number::from_f64(f64::INFINITY))),
@@ -54,7 +95,7 @@ pub fn parse_number(kind: FieldKind, value: &Json) -> Result<Option<i64>, Error>
         (FieldKind::Date | FieldKind::Boolean, _) if value.is_number() => FieldKind::Long,
         _ => kind,
     };
-    let (floor, ceiling) = bracket(kind, &text, Round::Down)?;
+    let (floor, ceiling) = bracket(Notation { kind, ..notation }, &text, Round::Down)?;
     Ok((floor == ceiling).then_some(floor))
 }
 
@@ -75,9 +116,10 @@ pub fn render_sort_value(kind: FieldKind, number: i64) -> Json {
 }
 
 /// The `key_as_string` that the buckets of dates and booleans have.
-pub fn key_as_string(kind: FieldKind, number: i64) -> Option<String> {
+pub fn key_as_string<'a>(notation: impl Into<Notation<'a>>, number: i64) -> Option<String> {
+    let Notation { kind, date_format, .. } = notation.into();
     match kind {
-        FieldKind::Date => Some(date::render(number)),
+        FieldKind::Date => Some(date::render_in(date_format.unwrap_or(date::FORMAT), number)),
         FieldKind::Boolean => Some((number != 0).to_string()),
         _ => None,
     }
@@ -85,7 +127,8 @@ pub fn key_as_string(kind: FieldKind, number: i64) -> Option<String> {
 
 /// Encodes a value of a document, given as the text of a string, number or boolean.
 /// Fractions of whole numbers are cut off, and an empty number is as good as null.
-pub(crate) fn coerce(kind: FieldKind, text: &str) -> Result<Option<i64>, Error> {
+pub(crate) fn coerce(field: &Field, text: &str) -> Result<Option<i64>, Error> {
+    let kind = field.kind;
     match kind {
         FieldKind::Boolean if text.is_empty() => Ok(Some(0)),
         FieldKind::Integer | FieldKind::Long | FieldKind::Float | FieldKind::Double if text.is_empty() => Ok(None),
@@ -93,18 +136,31 @@ pub(crate) fn coerce(kind: FieldKind, text: &str) -> Result<Option<i64>, Error> 
             let (floor, ceiling) = whole(kind, text)?;
             Ok(Some(if floor < 0 { ceiling } else { floor }))
         }
-        _ => Ok(Some(bracket(kind, text, Round::Down)?.0)),
+        _ => match field.scaling_factor() {
+            Some(factor) => scaled(factor, text).map(Some),
+            None => Ok(Some(bracket(field.into(), text, Round::Down)?.0)),
+        },
     }
 }
 
+/// A `scaled_float` is rounded as Java rounds, and kept as the double that is nearest to the result.
+fn scaled(factor: f64, text: &str) -> Result<i64, Error> {
+    let product = number::to_f64(finite(text, text.trim().parse().ok())?) * factor;
+    let whole = product.floor() + f64::from(product - product.floor() >= 0.5);
+    finite(text, Some((whole as i64) as f64 / factor))
+}
+
 /// The nearest encoded numbers at or below, and at or above, a value. They differ only around a fraction.
-fn bracket(kind: FieldKind, text: &str, round: Round) -> Result<(i64, i64), Error> {
+fn bracket(Notation { kind, date_format, .. }: Notation, text: &str, round: Round) -> Result<(i64, i64), Error> {
     let exact = match kind {
         FieldKind::Integer | FieldKind::Long => return whole(kind, text),
         FieldKind::Float | FieldKind::Double if text == "-0" => number::from_f64(0.0),
         FieldKind::Float => finite(text, text.trim().parse::<f32>().ok().map(f64::from))?,
         FieldKind::Double => finite(text, text.trim().parse().ok())?,
-        FieldKind::Date => date::parse(text, round).ok_or_else(|| not_a_date(text))?,
+        FieldKind::Date => match date_format {
+            None => date::parse(text, round).ok_or_else(|| not_a_date(text, date::FORMAT))?,
+            Some(format) => date::parse_in(format, text, round).ok_or_else(|| not_a_date(text, format))?,
+        },
         FieldKind::Boolean => text.parse::<bool>().map_err(|_| unfit(text, "is neither [true] nor [false]"))?.into(),
         FieldKind::Text | FieldKind::Keyword => return Err(unfit(text, "cannot be a number in a field of strings")),
     };
@@ -128,11 +184,11 @@ fn finite(text: &str, float: Option<f64>) -> Result<i64, Error> {
     }
 }
 
-fn not_a_date(text: &str) -> Error {
+fn not_a_date(text: &str, format: &str) -> Error {
     if text.starts_with("now") || text.contains("||") {
         unfit(text, "uses date math, which is not supported: give the date itself")
     } else {
-        unfit(text, &format!("is not a date in the format [{}]", date::FORMAT))
+        unfit(text, &format!("is not a date in the format [{format}]"))
     }
 }
 

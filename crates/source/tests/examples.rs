@@ -169,7 +169,7 @@ fn an_unsupported_mapping_is_refused_by_name() {
         (field(json!({"type": "nested"})), "[nested]"),
         (field(json!({"type": "text", "analyzer": "thai"})), "[analyzer]"),
         (field(json!({"type": "text", "doc_values": true})), "[doc_values]"),
-        (field(json!({"type": "date", "format": "yyyy"})), "[format]"),
+        (field(json!({"type": "date", "format": "YYYY-ww"})), "[format]"),
         (field(json!({"type": "long", "ignore_above": 5})), "[ignore_above]"),
         (field(json!({"type": "long", "index": "no"})), "true or false"),
         (field(json!({"type": "object", "enabled": false})), "[enabled]"),

@@ -8,9 +8,13 @@ fn catalogue() -> (Server, Client) {
     let analysis = json!({
         "char_filter": {"and": {"type": "mapping", "mappings": ["& => and"]}},
         "tokenizer": {"threes": {"type": "ngram", "min_gram": 3, "max_gram": 3}},
-        "filter": {"starts": {"type": "edge_ngram", "min_gram": 1, "max_gram": 20}},
+        "filter": {
+            "starts": {"type": "edge_ngram", "min_gram": 1, "max_gram": 20},
+            "parts": {"type": "word_delimiter_graph", "catenate_all": true},
+        },
         "analyzer": {
             "typed": {"char_filter": ["html_strip", "and"], "tokenizer": "standard", "filter": ["lowercase", "starts"]},
+            "model": {"tokenizer": "whitespace", "filter": ["parts", "lowercase"]},
             "inside": {"tokenizer": "threes", "filter": "lowercase"},
         },
         "normalizer": {"plain": {"filter": ["lowercase", "asciifolding"]}},
@@ -18,6 +22,7 @@ fn catalogue() -> (Server, Client) {
     let properties = json!({
         "title": {"type": "text", "analyzer": "typed", "search_analyzer": "standard"},
         "code": {"type": "text", "analyzer": "inside"},
+        "model": {"type": "text", "analyzer": "model"},
         "german": {"type": "text", "analyzer": "german"},
         "brand": {"type": "keyword", "normalizer": "plain"},
     });
@@ -31,7 +36,7 @@ fn catalogue() -> (Server, Client) {
 }
 
 #[track_caller]
-fn found(client: &Client, query: Value) -> String {
+pub fn found(client: &Client, query: Value) -> String {
     let answer = client.post("/shop/_search", json!({"query": query})).ok();
     let mut found = ids(&answer);
     found.sort_unstable();
@@ -53,6 +58,17 @@ fn n_grams_find_parts_of_words_until_an_edit_removes_them() {
     client.post("/shop/_update/2", json!({"doc": {"title": "Table"}})).ok();
     assert_eq!(found(&client, json!({"match": {"title": "cha"}})), "1");
     assert_eq!(found(&client, json!({"match": {"title": "ta"}})), "2");
+}
+
+#[test]
+fn a_word_is_found_by_its_parts_in_a_row_or_joined() {
+    let (_server, client) = catalogue();
+    for (id, model) in [(3, "Wi-Fi box"), (4, "wifi box"), (5, "wi fi box"), (6, "fi wi box")] {
+        client.put(&format!("/shop/_doc/{id}"), json!({"model": model})).ok();
+    }
+    assert_eq!(found(&client, json!({"match": {"model": "wifi"}})), "3 4");
+    assert_eq!(found(&client, json!({"match": {"model": "WiFi"}})), "3 4 5");
+    assert_eq!(found(&client, json!({"match_phrase": {"model": "wi-fi box"}})), "3 4 5");
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod bad_input;
 mod browsers;
 mod costly_writes;
 mod epochs;
+mod fields;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod indexes;

@@ -561,8 +561,8 @@ impl Groups for IndexAtEpoch<'_> {
         self.reader.gateway.work.count(self.index, group, term, postings);
     }
 
-    async fn sources(&self, hits: &[Hit], path: &str) -> Result<Vec<Bytes>, Error> {
-        let filter = SourceFilter::Paths { includes: vec![path.into()], excludes: Vec::new() };
+    async fn sources(&self, hits: &[Hit], paths: &[String]) -> Result<Vec<Bytes>, Error> {
+        let filter = SourceFilter::Paths { includes: paths.to_vec(), excludes: Vec::new() };
         // From here on, the search is charged for them.
         let part = self.reader.account().part();
         let documents = self.reader.fetch_for(&part, self.index, hits, &filter).await?;

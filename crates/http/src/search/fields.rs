@@ -7,12 +7,11 @@ use crate::in_proportion_to;
 use crate::json::{self, Object};
 use crate::meter::Meter;
 use epochal_model::{Field, FieldKind, Pattern, Schema};
+use epochal_source::{Notation, key_as_string};
 use serde_json::{Map, Value as Json};
 
 /// Each is tried on every field of the mapping.
 const MAX_PATTERNS: usize = 1024;
-/// The names of the format in which dates are shown anyway.
-const USUAL_FORMATS: [&str; 4] = ["strict_date_optional_time", "date_optional_time", "strict_date_time", "date_time"];
 
 /// Which key of a search asked for a field. If several did, the last of these decides how it is shown.
 #[derive(Clone, Copy, PartialEq)]
@@ -91,29 +90,27 @@ impl Wishes {
                     _ if field.flat => continue,
                     _ => {}
                 }
-                *view = Some(View { manner: *manner, as_millis: is_millis(field, format.as_deref())? });
+                *view = Some(View { manner: *manner, date_format: date_format(field, format.as_deref())? });
             }
         }
         Ok(views.iter().any(Option::is_some).then_some(Fields { schema, views }))
     }
 }
 
-fn is_millis(field: &Field, format: Option<&str>) -> Result<bool> {
-    match (field.kind, format) {
-        (_, None) => Ok(false),
-        (FieldKind::Date, Some("epoch_millis")) => Ok(true),
-        (FieldKind::Date, Some(format)) if USUAL_FORMATS.contains(&format) => Ok(false),
-        (_, Some(format)) => {
-            Err(Failure::illegal(format!("the [format] [{format}] is not supported for [{}]", field.name)))
-        }
+/// That of the request, or else the mapping's.
+fn date_format(field: &Field, asked: Option<&str>) -> Result<Option<String>> {
+    if let Some(format) = asked.filter(|_| field.kind != FieldKind::Date) {
+        return Err(Failure::illegal(format!("the [format] [{format}] is not supported for [{}]", field.name)));
     }
+    Notation::from(field).with_date_format(asked)?;
+    Ok(asked.or(field.date_format()).map(String::from))
 }
 
 /// How one field is shown.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct View {
     manner: Manner,
-    as_millis: bool,
+    date_format: Option<String>,
 }
 
 /// What a search asks for of one mapping.
@@ -128,7 +125,7 @@ impl Fields<'_> {
     pub fn of(&self, source: &[u8], meter: Meter) -> Result<Option<String>> {
         let is_wanted = Vec::from_iter(self.views.iter().map(Option::is_some));
         let tree = meter.account.part();
-        meter.on(&tree).spend(source.len() * STORED_FIELD_EXPANSION * self.max_views_of_a_value())?;
+        meter.on(&tree).spend(source.len() * STORED_FIELD_EXPANSION * self.schema.max_views_of_a_value(&is_wanted))?;
         let text = in_proportion_to(tree.charged() / 8, || {
             let mut found = epochal_source::field_values(self.schema, source, &is_wanted);
             let mut shown = Map::new();
@@ -157,18 +154,10 @@ impl Fields<'_> {
         }
         Ok(())
     }
-
-    /// Multi-fields repeat the values of their field.
-    fn max_views_of_a_value(&self) -> usize {
-        let wanted = self.schema.fields.iter().zip(&self.views).filter(|(_, view)| view.is_some());
-        let mut paths = Vec::from_iter(wanted.map(|(field, _)| &field.path));
-        paths.sort_unstable();
-        paths.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap_or(1)
-    }
 }
 
 impl View {
-    fn arrange(self, field: &Field, values: &mut Vec<Json>) {
+    fn arrange(&self, field: &Field, values: &mut Vec<Json>) {
         let encoded = |value: &Json| epochal_source::parse_number(field.kind, value).ok().flatten();
         match (self.manner, field.kind) {
             (Manner::DocValues, FieldKind::Keyword) => {
@@ -184,8 +173,9 @@ impl View {
             }
             _ => {}
         }
-        for value in values.iter_mut().filter(|_| self.as_millis) {
-            *value = encoded(value).map(|millis| millis.to_string()).into();
+        for value in values.iter_mut().filter(|_| field.kind == FieldKind::Date) {
+            let notation = Notation::new(field.kind, self.date_format.as_deref());
+            *value = value.as_i64().and_then(|millis| key_as_string(notation, millis)).into();
         }
     }
 }

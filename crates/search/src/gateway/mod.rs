@@ -30,8 +30,8 @@ pub trait Groups: Sized + Sync {
     /// Has some replica of the group [`answer`](crate::answer) the step. Retrying and hedging are up to this method.
     fn ask(&self, group: GroupId, step: Step) -> impl Future<Output = Result<Answer, Error>> + Send;
 
-    /// The sources of some hits, in order. Each may leave out all but this dotted path. Only phrases need them.
-    fn sources(&self, hits: &[Hit], path: &str) -> impl Future<Output = Result<Vec<Bytes>, Error>> + Send;
+    /// The sources of some hits, in order. Each may leave out all but these dotted paths. Only phrases need them.
+    fn sources(&self, hits: &[Hit], paths: &[String]) -> impl Future<Output = Result<Vec<Bytes>, Error>> + Send;
 
     /// What the search's working memory is charged to.
     fn account(&self) -> &Account;

@@ -63,9 +63,10 @@ pub(super) async fn find(
     }
 
     let analyzer = Analyzer::of_documents(&index.schema, field);
+    let paths = index.schema.paths_into(field);
     let phrase = Phrase::new(stretches);
     let check = async |hits: &[Hit]| {
-        let sources = groups.sources(hits, &field.path).await?;
+        let sources = groups.sources(hits, &paths).await?;
         let account = groups.account().part();
         let sizes = || sources.iter().map(|source| source.len());
         account.charge(sizes().sum::<usize>() + MEMORY_FOR_A_BYTE * sizes().max().unwrap_or(0))?;

@@ -71,9 +71,9 @@ impl<G: Groups> Groups for Watched<'_, G> {
         Ok(answer)
     }
 
-    async fn sources(&self, hits: &[Hit], path: &str) -> Result<Vec<Bytes>, Error> {
+    async fn sources(&self, hits: &[Hit], paths: &[String]) -> Result<Vec<Bytes>, Error> {
         self.profile.lock().documents_checked += hits.len() as u64;
-        self.groups.sources(hits, path).await
+        self.groups.sources(hits, paths).await
     }
 
     fn account(&self) -> &Account {

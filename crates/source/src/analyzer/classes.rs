@@ -10,6 +10,8 @@ static DIGITS: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{Nd}"));
 static WHITESPACE: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{Z}\t-\r\x1c-\x1f--[\u00a0\u2007\u202f]"));
 static PUNCTUATION: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{P}"));
 static SYMBOLS: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{S}"));
+static MARKS: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{M}"));
+static NUMBERS: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{N}"));
 
 static HAN: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{Han}"));
 static HIRAGANA: LazyLock<Class> = LazyLock::new(|| Class::new(r"\p{Hiragana}"));
@@ -50,6 +52,14 @@ pub(super) fn is_in(class: CharacterClass, character: char) -> bool {
         CharacterClass::Punctuation => PUNCTUATION.has(character),
         CharacterClass::Symbol => SYMBOLS.has(character),
     }
+}
+
+pub(super) fn is_mark(character: char) -> bool {
+    MARKS.has(character)
+}
+
+pub(super) fn is_number(character: char) -> bool {
+    NUMBERS.has(character)
 }
 
 pub(super) fn is_among(characters: &Characters, character: char) -> bool {

@@ -39,6 +39,7 @@ pub(super) fn apply<'a>(
             buffer.extend(word.chars().map(|it| single(it).unwrap_or(it)));
             buffer
         }
+        WordEdit::Keep => word,
         WordEdit::FoldToAscii | WordEdit::FoldWidth if word.is_ascii() => word,
         WordEdit::FoldToAscii => {
             meter.charge(FOLDED_BYTE_COST * word.len())?;

@@ -1,7 +1,8 @@
 //! The filters that words go through. Those that look at one word alone are [`edits`].
 
+use super::token::Numbering;
 use super::tokenizers::{ADDED_WORD_COST, grams};
-use super::{Sink, Source, Token, TokenType, edits, synonyms};
+use super::{Sink, Source, Token, TokenType, delimiter, edits, synonyms};
 use epochal_model::cost::CostMeter;
 use epochal_model::{Error, Grams, Shingles, WordEdit, WordFilter};
 use std::collections::VecDeque;
@@ -14,7 +15,7 @@ const KEPT_WORD_COST: usize = 100;
 
 /// The analysis of one text.
 pub(super) struct Run<'a> {
-    pub text_end: usize,
+    pub text: &'a str,
     pub meter: &'a CostMeter,
 }
 
@@ -40,6 +41,7 @@ impl Run<'_> {
                 sink(Token { is_protected: true, ..token.clone() })?;
                 sink(Token { is_protected: false, ..token })
             }),
+            WordFilter::Delimit(rules) => delimiter::delimit(rules, self.text, self.meter, source, sink),
             WordFilter::Unique { within_position } => self.unique(*within_position, source, sink),
         }
     }
@@ -95,7 +97,7 @@ impl Run<'_> {
             window.fill(numbering.advance_to(token.position).saturating_sub(1), token.span.start)?;
             window.push(Some(token.word.to_owned()), token.with_word(""))
         })?;
-        window.fill(numbering.gap_before(positions), self.text_end)?;
+        window.fill(numbering.gap_before(positions), self.text.len())?;
         let keeps_words = shingles.keeps_words
             || shingles.keeps_too_few && window.positions == 0 && window.words.len() < shingles.min;
         while !window.words.is_empty() {
@@ -118,44 +120,11 @@ impl Run<'_> {
             }
             token.word.char_indices().try_for_each(|(at, character)| {
                 self.meter.charge(2 * ADDED_WORD_COST)?;
-                // A word that was edited has no offsets for its characters.
-                let span = match token.word.len() == token.span.len() {
-                    true => token.span.start + at..token.span.start + at + character.len_utf8(),
-                    false => token.span.clone(),
-                };
-                run.push(character, span)
+                run.push(character, token.span_of(at..at + character.len_utf8(), self.text))
             })
         })?;
         run.finish()?;
         Ok(run.numbering.finish(positions))
-    }
-}
-
-/// The positions of a filter that adds or removes some.
-#[derive(Default)]
-struct Numbering {
-    taken: u32,
-    given: u32,
-}
-
-impl Numbering {
-    /// How far a word of the input lies beyond the last.
-    fn advance_to(&mut self, position: u32) -> u32 {
-        (position + 1).saturating_sub(std::mem::replace(&mut self.taken, position + 1))
-    }
-
-    /// The position of a word of the output that lies so far beyond the last.
-    fn next(&mut self, advance: u32) -> u32 {
-        self.given = (self.given + advance).max(1);
-        self.given - 1
-    }
-
-    fn gap_before(&self, end: u32) -> u32 {
-        end.saturating_sub(self.taken)
-    }
-
-    fn finish(self, end: u32) -> u32 {
-        self.given + self.gap_before(end)
     }
 }
 

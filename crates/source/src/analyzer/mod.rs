@@ -8,9 +8,11 @@
 
 mod char_filters;
 mod classes;
+mod delimiter;
 mod edits;
 mod filters;
 mod folding;
+mod graph;
 mod html;
 mod inspection;
 mod light;
@@ -126,7 +128,7 @@ impl<'a> Analyzer<'a> {
                 sink(Token { span: filtered.original(&token.span), ..token })
             })
         };
-        filters::Run { text_end: text.len(), meter }.through(self.filters, &words, sink)
+        filters::Run { text, meter }.through(self.filters, &words, sink)
     }
 
     /// The one word that a normalizer makes.
@@ -162,33 +164,33 @@ impl<'a> Analyzer<'a> {
         Some(stretches.into_iter().flat_map(synonyms::tidied).collect())
     }
 
-    /// A stretch for each position, with a reading for each distinct word there.
+    /// The stretches that its tokens make, each with its distinct readings.
     fn by_position(self, text: &str, most: usize, meter: &CostMeter) -> Option<Vec<Stretch>> {
-        let gap = || vec![vec![None]];
-        let mut stretches: Vec<Stretch> = Vec::new();
+        // Shingles and bigrams cover several positions too, but OpenSearch takes them for synonyms of their first words.
+        let has = |is_meant: fn(&WordFilter) -> bool| self.filters.iter().any(is_meant);
+        let is_graph = has(|filter| matches!(filter, WordFilter::Delimit(_)))
+            && !has(|filter| matches!(filter, WordFilter::Shingles(_) | WordFilter::CjkBigrams { .. }));
+        let gap = || vec![(None, 1)];
+        let mut edges: Vec<Vec<graph::Edge>> = Vec::new();
         let mut words = 0;
         let mut add = |token: Token| {
             words += 1;
             if words.max(token.position as usize + 1) > most {
                 return Err(crate::mapping::invalid("too many words".into()));
             }
-            let reading = vec![Some(token.word.to_owned())];
-            match stretches.get_mut(token.position as usize) {
-                Some(stretch) => stretch.push(reading),
+            let edge = (Some(token.word.to_owned()), if is_graph { token.positions as usize } else { 1 });
+            match edges.get_mut(token.position as usize) {
+                Some(others) => others.push(edge),
                 None => {
-                    stretches.resize_with(token.position as usize, gap);
-                    stretches.push(vec![reading]);
+                    edges.resize_with(token.position as usize, gap);
+                    edges.push(vec![edge]);
                 }
             }
             Ok(())
         };
         let positions = self.run(text, meter, &mut add).ok().filter(|&positions| positions as usize <= most)?;
-        stretches.resize_with(stretches.len().max(positions as usize), gap);
-        for stretch in &mut stretches {
-            stretch.sort_unstable();
-            stretch.dedup();
-        }
-        Some(stretches)
+        edges.resize_with(edges.len().max(positions as usize), gap);
+        graph::stretches(edges, most, meter)
     }
 }
 

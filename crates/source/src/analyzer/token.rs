@@ -33,6 +33,13 @@ impl Token<'_> {
         let Token { position, positions, kind, is_protected, .. } = *self;
         Token { word, position, span: self.span.clone(), positions, kind, is_protected }
     }
+
+    /// Where in the text a part of the word is. If edits have made that unknown, it is the whole word's place.
+    pub(super) fn span_of(&self, part: Range<usize>, text: &str) -> Range<usize> {
+        let span = self.span.start + part.start..self.span.start + part.end;
+        let is_known = self.word.len() == self.span.len() && text.get(span.clone()).is_some();
+        if is_known { span } else { self.span.clone() }
+    }
 }
 
 /// Lucene's types. They decide what is made into bigrams, and are otherwise only shown.
@@ -70,5 +77,37 @@ impl TokenType {
             TokenType::Double => "<DOUBLE>",
             TokenType::Synonym => "SYNONYM",
         }
+    }
+}
+
+/// The positions of a filter that adds or removes some.
+#[derive(Default)]
+pub(super) struct Numbering {
+    taken: u32,
+    given: u32,
+}
+
+impl Numbering {
+    /// How far a word of the input lies beyond the last.
+    pub fn advance_to(&mut self, position: u32) -> u32 {
+        (position + 1).saturating_sub(std::mem::replace(&mut self.taken, position + 1))
+    }
+
+    /// The position of a word of the output that lies so far beyond the last.
+    pub fn next(&mut self, advance: u32) -> u32 {
+        self.given = (self.given + advance).max(1);
+        self.given - 1
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.given > 0
+    }
+
+    pub fn gap_before(&self, end: u32) -> u32 {
+        end.saturating_sub(self.taken)
+    }
+
+    pub fn finish(self, end: u32) -> u32 {
+        self.given + self.gap_before(end)
     }
 }

@@ -2,6 +2,8 @@
 
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use epochal_model::FieldKind;
+use epochal_source::{Notation, key_as_string};
 use jiff::civil::Date;
 use jiff::tz::{Offset, TimeZone};
 use jiff::{Timestamp, fmt::strtime};
@@ -39,10 +41,12 @@ pub struct Calendar {
     offset: i64,
     /// For `strftime`. `None` is ISO 8601.
     format: Option<String>,
+    /// The field's own, unless the request names one. It can show only UTC.
+    mapped_format: Option<String>,
 }
 
 impl Calendar {
-    pub fn parse(options: &mut Object) -> Result<Calendar> {
+    pub fn parse(options: &mut Object, mapped_format: Option<&str>) -> Result<Calendar> {
         let unit = |text: &str| UNITS.iter().find(|unit| text == unit.0 || text == unit.1).map(|unit| unit.2);
         let fixed = |text: &str| span(text).filter(|&millis| millis > 0).map(Interval::Millis);
         let mut given = |name| options.read(name, json::string);
@@ -59,11 +63,13 @@ impl Calendar {
                 json.as_i64().filter(|it| it.unsigned_abs() <= MAX_SPAN as u64).or_else(|| span(json.as_str()?));
             millis.ok_or_else(|| json::expected(name, "a time such as [+6h]", &json))
         };
+        let format = options.read("format", format)?;
         Ok(Calendar {
             interval: interval.ok_or_else(|| Failure::illegal(reason))?,
             zone: options.read("time_zone", zone)?.unwrap_or(TimeZone::UTC),
             offset: options.read("offset", offset)?.unwrap_or(0),
-            format: options.read("format", format)?.flatten(),
+            mapped_format: mapped_format.filter(|_| format.is_none()).map(String::from),
+            format: format.flatten(),
         })
     }
 
@@ -117,6 +123,9 @@ impl Calendar {
         let Ok(zoned) = Timestamp::from_millisecond(time).map(|it| it.to_zoned_datetime(self.zone.clone())) else {
             return time.to_string();
         };
+        if let Some(format) = self.mapped_format.as_deref().filter(|_| zoned.offset().is_zero()) {
+            return key_as_string(Notation::new(FieldKind::Date, Some(format)), time).unwrap_or_default();
+        }
         let usual = if zoned.offset().is_zero() { "%Y-%m-%dT%H:%M:%S.%3fZ" } else { "%Y-%m-%dT%H:%M:%S.%3f%:z" };
         strtime::format(self.format.as_deref().unwrap_or(usual), &zoned).unwrap_or_else(|_| time.to_string())
     }
@@ -179,7 +188,7 @@ fn intervals_follow_the_clocks_of_a_zone() {
         ("week", "UTC", "1969-12-31T02:00:00Z", "1969-12-29T00:00:00.000Z"),
     ] {
         let options = serde_json::json!({"calendar_interval": interval, "time_zone": zone});
-        let calendar = Calendar::parse(&mut Object::new("date_histogram", options).unwrap()).unwrap();
+        let calendar = Calendar::parse(&mut Object::new("date_histogram", options).unwrap(), None).unwrap();
         let time = time.parse::<Timestamp>().unwrap().as_millisecond();
         assert_eq!(calendar.spell(calendar.start_of(time).unwrap()), start);
     }

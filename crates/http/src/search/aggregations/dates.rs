@@ -12,7 +12,7 @@ use crate::reply::{Quoted, emit, separated};
 use crate::search::narrowing::{Narrower, Scope};
 use crate::search::sort::kind_with_doc_values;
 use epochal_model::{Aggregated, Aggregation, Arithmetic, Field, FieldId, FieldKind, Query};
-use epochal_source::parse_number;
+use epochal_source::{Notation, parse_number};
 use serde_json::Value as Json;
 
 /// Finding where an interval starts is like scanning so many bytes.
@@ -35,13 +35,15 @@ impl Dates {
             let reason = format!("[date_histogram] needs a date, and [{}] is not one", field.name);
             return Err(Failure::illegal(reason).in_search_phase());
         }
-        let calendar = Calendar::parse(options)?;
+        let date_format = field.and_then(|(_, field)| field.date_format());
+        let calendar = Calendar::parse(options, date_format)?;
         let min_count = options.read("min_doc_count", json::count)?.unwrap_or(0);
         let mut extent = Vec::new();
         if let Some(bounds) = options.take("extended_bounds") {
             let mut bounds = Object::new("extended_bounds", bounds)?;
             for bound in [bounds.take("min"), bounds.take("max")].into_iter().flatten().filter(|it| !it.is_null()) {
-                let time = parse_number(FieldKind::Date, &bound)?;
+                let time = parse_number(Notation::new(FieldKind::Date, date_format), &bound)
+                    .or_else(|_| parse_number(FieldKind::Date, &bound))?;
                 let time = if lacks_zone(&bound) { time.and_then(|time| calendar.as_local(time)) } else { time };
                 let time = time.ok_or_else(|| json::expected("extended_bounds", "dates", &bound))?;
                 // As in OpenSearch, the offset moves the bounds with the buckets.

@@ -6,7 +6,7 @@ use crate::json::{self, Object};
 use crate::reply::{Quoted, emit, escaped_len, separated};
 use crate::search::sort::kind_with_doc_values;
 use epochal_model::{Aggregated, Aggregation, Arithmetic, Field, FieldId, FieldKind, Query, Stats, number};
-use epochal_source::{key_as_string, parse_number};
+use epochal_source::{Notation, key_as_string, parse_number};
 use serde_json::{Map, Value as Json};
 
 pub const TYPES: &[&str] = &["range", "histogram", "stats", "min", "max", "sum", "avg"];
@@ -17,6 +17,7 @@ pub struct Numbers {
     type_name: &'static str,
     field: Option<FieldId>,
     kind: FieldKind,
+    date_format: Option<String>,
     /// Whether the buckets are an object, rather than an array.
     keyed: bool,
     shape: Shape,
@@ -47,13 +48,21 @@ impl Numbers {
             let reason = format!("Field [{name}] of type [keyword] is not supported for aggregation [{type_name}]");
             return Err(Failure::illegal(reason).in_search_phase());
         }
+        let date_format = field.and_then(|(_, field)| field.date_format());
         let shape = match type_name {
-            "range" => Shape::Ranges(parse_ranges(kind, options.require("ranges")?)?),
+            "range" => Shape::Ranges(parse_ranges(kind, date_format, options.require("ranges")?)?),
             "histogram" => parse_histogram(options)?,
             _ => Shape::Stats,
         };
         let keyed = !matches!(shape, Shape::Stats) && options.read("keyed", json::flag)?.unwrap_or(false);
-        Ok(Numbers { type_name, field: field.map(|(id, _)| id), kind, keyed, shape })
+        Ok(Numbers {
+            type_name,
+            field: field.map(|(id, _)| id),
+            kind,
+            date_format: date_format.map(String::from),
+            keyed,
+            shape,
+        })
     }
 
     pub fn request(&self) -> Option<Aggregation> {
@@ -221,13 +230,17 @@ impl Numbers {
     /// Adds a number, and for a date or a boolean how it reads.
     fn put(&self, out: &mut Map<String, Json>, name: &str, value: Option<f64>) {
         out.insert(name.into(), value.into());
-        let text = value.and_then(|value| key_as_string(self.kind, value as i64));
+        let text = value.and_then(|value| self.as_string(value));
         out.extend(text.map(|text| (format!("{name}_as_string"), text.into())));
+    }
+
+    fn as_string(&self, value: f64) -> Option<String> {
+        key_as_string(Notation::new(self.kind, self.date_format.as_deref()), value as i64)
     }
 
     /// As Java writes it, since clients find buckets by these names.
     fn spell(&self, value: f64) -> String {
-        key_as_string(self.kind, value as i64).unwrap_or_else(|| match format!("{value:E}") {
+        self.as_string(value).unwrap_or_else(|| match format!("{value:E}") {
             _ if value == 0.0 || (1e-3..1e7).contains(&value.abs()) => format!("{value:?}"),
             text if text.contains('.') => text,
             text => text.replace('E', ".0E"),
@@ -239,10 +252,12 @@ fn write_members(out: &mut Vec<u8>, members: &Map<String, Json>) {
     separated(out, members, |out, (name, value)| emit!(out, Quoted(name), ":", Quoted(value)));
 }
 
-fn parse_ranges(kind: FieldKind, ranges: Json) -> Result<Vec<Range>> {
+fn parse_ranges(kind: FieldKind, date_format: Option<&str>, ranges: Json) -> Result<Vec<Range>> {
     let end = |name: &str, value: Json| match value {
         Json::Null => Ok(None),
-        Json::String(_) if kind == FieldKind::Date => Ok(parse_number(kind, &value)?.map(|date| date as f64)),
+        Json::String(_) if kind == FieldKind::Date => {
+            Ok(parse_number(Notation::new(kind, date_format), &value)?.map(|date| date as f64))
+        }
         value => json::number(name, value).map(Some),
     };
     let mut parsed = Vec::new();

@@ -4,7 +4,7 @@ use crate::failure::{Failure, Result};
 use crate::json;
 use crate::meter::Meter;
 use epochal_model::{FieldKind, Value};
-use epochal_source::{parse_keyword, parse_number};
+use epochal_source::{Notation, parse_keyword, parse_number};
 use regex_automata::dfa::{Automaton, StartKind, dense};
 use regex_automata::nfa::thompson;
 use regex_automata::{Anchored, Input, MatchKind};
@@ -23,12 +23,12 @@ pub enum Selector {
 }
 
 impl Selector {
-    pub fn parse(name: &str, json: Json, kind: FieldKind, meter: Meter) -> Result<Selector> {
+    pub fn parse(name: &str, json: Json, kind: FieldKind, date_format: Option<&str>, meter: Meter) -> Result<Selector> {
         match json {
             Json::Array(values) => {
                 let value = |json: &Json| match kind {
                     FieldKind::Keyword => parse_keyword(json).map(|keyword| Some(Value::Keyword(keyword.into()))),
-                    _ => parse_number(kind, json).map(|number| number.map(Value::Number)),
+                    _ => parse_number(Notation::new(kind, date_format), json).map(|number| number.map(Value::Number)),
                 };
                 let values = values.iter().filter_map(|json| value(json).transpose());
                 Ok(Selector::Values(values.collect::<std::result::Result<_, _>>()?))
@@ -140,7 +140,7 @@ fn translate(pattern: &str) -> std::result::Result<String, String> {
 #[test]
 fn patterns_mean_what_they_do_in_lucene() {
     let has = |pattern: &str, keyword: &str| {
-        let selector = Selector::parse("include", pattern.into(), FieldKind::Keyword, Meter::unlimited());
+        let selector = Selector::parse("include", pattern.into(), FieldKind::Keyword, None, Meter::unlimited());
         selector.map(|selector| selector.has(&Value::Keyword(keyword.into())))
     };
     for (pattern, yes, no) in [

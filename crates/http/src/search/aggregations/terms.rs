@@ -12,13 +12,14 @@ use epochal_model::{
     Aggregated, Aggregation, Bucket, BucketOrder, Field, FieldId, FieldKind, Query, TermsAggregation, TermsResult,
     Value,
 };
-use epochal_source::{key_as_string, render_number};
+use epochal_source::{Notation, key_as_string, render_number};
 use serde_json::Value as Json;
 
 const DEFAULT_SIZE: u64 = 10;
 
 pub struct Terms {
     kind: FieldKind,
+    date_format: Option<String>,
     /// `None` if the field is not mapped, which leaves no buckets.
     asked: Option<TermsAggregation>,
     include: Option<Selector>,
@@ -54,9 +55,12 @@ impl Terms {
         // Clients ask for a huge size to mean "all". One bucket over the limit shows that there are too many.
         let size = size.min(MAX_BUCKETS as u64 + 1) as usize;
         let kind = field.map_or(Ok(FieldKind::Keyword), |(_, field)| kind_with_doc_values(field))?;
-        let mut selector = |name| options.read(name, |name, json| Selector::parse(name, json, kind, meter));
+        let date_format = field.and_then(|(_, field)| field.date_format());
+        let mut selector =
+            |name| options.read(name, |name, json| Selector::parse(name, json, kind, date_format, meter));
         Ok(Terms {
             kind,
+            date_format: date_format.map(String::from),
             include: selector("include")?,
             exclude: selector("exclude")?,
             by_metric,
@@ -144,7 +148,7 @@ impl Terms {
         };
         emit!(out, r#""doc_count_error_upper_bound":0,"sum_other_doc_count":"#, others, r#","buckets":["#);
         separated(out, buckets.iter().enumerate(), |out, (place, bucket)| {
-            open_bucket(out, self.kind, bucket);
+            open_bucket(out, self.kind, self.date_format.as_deref(), bucket);
             inner(out, place);
             out.push(b'}');
         });
@@ -206,12 +210,12 @@ fn parse_order(json: Json, inner: &[super::Aggregation]) -> Result<(BucketOrder,
     }
 }
 
-fn open_bucket(out: &mut Vec<u8>, kind: FieldKind, Bucket { value, count }: &Bucket) {
+fn open_bucket(out: &mut Vec<u8>, kind: FieldKind, date_format: Option<&str>, Bucket { value, count }: &Bucket) {
     match *value {
         Value::Keyword(ref keyword) => emit!(out, r#"{"key":"#, Quoted(keyword)),
         Value::Number(number) => {
             emit!(out, r#"{"key":"#, Quoted(render_number(kind, number)));
-            if let Some(text) = key_as_string(kind, number) {
+            if let Some(text) = key_as_string(Notation::new(kind, date_format), number) {
                 emit!(out, r#","key_as_string":"#, Quoted(text));
             }
         }

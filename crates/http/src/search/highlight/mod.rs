@@ -11,7 +11,7 @@ use epochal_model::{Document, Field, FieldId, FieldKind, LoosePhrase, Query, Sch
 use epochal_source::{Analyzer, normalized, texts};
 use fragments::{Mark, Style, Text};
 use serde_json::{Map, Value as Json};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeBounds};
 
 const MAX_PATTERNS: usize = 64;
@@ -72,7 +72,8 @@ impl<'a> Highlighter<'a> {
 
     /// What it needs of a source.
     pub fn source(&self) -> SourceFilter {
-        let includes: Vec<String> = self.fields.keys().map(|&id| self.schema.field(id).path.clone()).collect();
+        let paths = self.fields.keys().flat_map(|&id| self.schema.paths_into(self.schema.field(id)));
+        let includes = Vec::from_iter(BTreeSet::from_iter(paths));
         // A star in a field's name would be taken for a pattern, and many of those are slow to match.
         if includes.iter().any(|path| path.contains('*')) {
             return SourceFilter::All;

@@ -4,7 +4,7 @@ use super::{COPIES_OF_A_KEYWORD, Compiler, NO_CHOICE, flat};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use epochal_model::{Bool, Error, Field, FieldId, FieldKind, Query};
-use epochal_source::{normalized, parse_keyword, parse_range, parse_term};
+use epochal_source::{Notation, normalized, parse_keyword, parse_range, parse_term};
 use serde_json::Value as Json;
 use std::borrow::Cow;
 use std::ops::{Bound, RangeInclusive};
@@ -52,8 +52,8 @@ impl Compiler<'_> {
                 let values = strings.into_iter().map(|value| self.normalized(field, value));
                 Query::Terms(field, distinct(values.collect::<Result<_>>()?))
             }
-            Searched::Number(field, kind) => {
-                let ranges = values.iter().filter_map(|value| parse_term(kind, value).transpose());
+            Searched::Number(field, _) => {
+                let ranges = values.iter().filter_map(|value| parse_term(self.schema.field(field), value).transpose());
                 let ranges = ranges.collect::<std::result::Result<Vec<_>, _>>().map_err(unfit(&name))?;
                 if ranges.is_empty() {
                     return Ok(NO_CHOICE);
@@ -75,6 +75,7 @@ impl Compiler<'_> {
     pub(super) fn range(&mut self, name: &str, options: &mut Object) -> Result<Query> {
         let lower = bound(options, ["gte", "gt", "from", "include_lower"])?;
         let upper = bound(options, ["lte", "lt", "to", "include_upper"])?;
+        let format = options.read("format", json::string)?;
         let as_text = |bound: &Bound<Json>| match bound {
             Bound::Included(value) => text(name, value).map(Bound::Included),
             Bound::Excluded(value) => text(name, value).map(Bound::Excluded),
@@ -96,7 +97,8 @@ impl Compiler<'_> {
                 }
             },
             Searched::Number(field, kind) => {
-                let range = parse_range(kind, lower.as_ref(), upper.as_ref()).map_err(unfit(name))?;
+                let notation = Notation::from(self.schema.field(field)).with_date_format(format.as_deref())?;
+                let range = parse_range(notation, lower.as_ref(), upper.as_ref()).map_err(unfit(name))?;
                 range.map_or(NO_CHOICE, |range| match kind {
                     FieldKind::Boolean => self.numbers(field, (0..=1).filter(|it| range.contains(it)).collect()),
                     _ => between(field, range),
@@ -134,7 +136,7 @@ impl Compiler<'_> {
             Searched::Text(field) => Query::Term(field, text),
             // OpenSearch 3.9 gives every match of a keyword the same score.
             Searched::Keyword(field) => self.constant(Query::Term(field, self.normalized(field, text)?)),
-            Searched::Number(field, kind) => match parse_term(kind, value).map_err(unfit(name))? {
+            Searched::Number(field, _) => match parse_term(self.schema.field(field), value).map_err(unfit(name))? {
                 None => NO_CHOICE,
                 Some(point) if point.start() == point.end() => self.numbers(field, vec![*point.start()]),
                 Some(span) => between(field, span),

@@ -1,5 +1,6 @@
 //! The definitions of the filters that follow a tokenizer.
 
+use super::char_filters::unescaped;
 use super::tokenizers::grams;
 use super::{MAX_WORDS, Options, Reader};
 use crate::analyzer::synonyms::Rules;
@@ -7,7 +8,7 @@ use crate::analyzer::{Analyzer, snowball};
 use crate::excerpt;
 use crate::mapping::invalid;
 use crate::words::lower_case_into;
-use epochal_model::{Error, Pipeline, Shingles, Stemmer, WordEdit, WordFilter, WordSet};
+use epochal_model::{Delimiting, Error, PartClass, Pipeline, Shingles, Stemmer, WordEdit, WordFilter, WordSet};
 use std::collections::BTreeMap;
 
 const MAX_SHINGLE_WORDS: usize = 16;
@@ -40,6 +41,11 @@ impl Reader<'_> {
             }
             "shingle" => WordFilter::Shingles(shingles(options)?),
             "cjk_bigram" => WordFilter::CjkBigrams { keeps_singles: options.flag("output_unigrams", false)? },
+            "word_delimiter" | "word_delimiter_graph" => {
+                WordFilter::Delimit(self.delimiting(kind != "word_delimiter", options)?)
+            }
+            // The only graphs that can be indexed are flat already.
+            "flatten_graph" => WordFilter::Edit(WordEdit::Keep),
             "keyword_repeat" => WordFilter::Repeat,
             "unique" => WordFilter::Unique { within_position: options.flag("only_on_same_position", false)? },
             "remove_duplicates" => WordFilter::Unique { within_position: true },
@@ -93,6 +99,43 @@ impl Reader<'_> {
             lower_case_into(&word.clone(), word);
         }
         Ok(WordSet { words: words.into_iter().collect(), ignores_case })
+    }
+
+    fn delimiting(&mut self, is_graph: bool, options: &Options) -> Result<Delimiting, Error> {
+        let mut classes = BTreeMap::new();
+        let table = options.strings("type_table")?.unwrap_or_default();
+        self.keep(&table)?;
+        for rule in table {
+            let problem =
+                || options.bad(&format!("has [{}], which is not a character, [=>] and a type", excerpt(&rule)));
+            let (character, class) = rule.rsplit_once("=>").ok_or_else(problem)?;
+            let class = match class.trim() {
+                "LOWER" => PartClass::Lower,
+                "UPPER" => PartClass::Upper,
+                "ALPHA" => PartClass::Letter,
+                "DIGIT" => PartClass::Digit,
+                "ALPHANUM" => PartClass::Alphanumeric,
+                "SUBWORD_DELIM" => PartClass::Delimiter,
+                _ => return Err(problem()),
+            };
+            classes.insert(unescaped(character).and_then(|it| it.parse().ok()).ok_or_else(problem)?, class);
+        }
+        Ok(Delimiting {
+            is_graph,
+            splits_on_case: options.flag("split_on_case_change", true)?,
+            splits_on_numbers: options.flag("split_on_numerics", true)?,
+            removes_possessives: options.flag("stem_english_possessive", true)?,
+            gives_words: options.flag("generate_word_parts", true)?,
+            gives_numbers: options.flag("generate_number_parts", true)?,
+            joins_words: options.flag("catenate_words", false)?,
+            joins_numbers: options.flag("catenate_numbers", false)?,
+            joins_all: options.flag("catenate_all", false)?,
+            keeps_word: options.flag("preserve_original", false)?,
+            adjusts_offsets: !is_graph || options.flag("adjust_offsets", true)?,
+            spares_protected: is_graph && options.flag("ignore_keywords", false)?,
+            protected_words: self.word_set(options.strings("protected_words")?.unwrap_or_default(), false)?.words,
+            classes,
+        })
     }
 
     fn stem_overrides(&mut self, options: &Options) -> Result<WordEdit, Error> {

@@ -1,10 +1,14 @@
-//! Dates in OpenSearch's default format, as milliseconds since 1970.
+//! Dates, as milliseconds since 1970. This file has OpenSearch's default format.
+
+mod format;
+mod pattern;
 
 use crate::decimal::Decimal;
+pub use format::{check, parse_in, render_in};
 use jiff::SignedDuration;
 use jiff::civil::{DateTime, date};
 
-/// OpenSearch's name for the one format that is supported.
+/// OpenSearch's name for the default format.
 pub const FORMAT: &str = "strict_date_optional_time||epoch_millis";
 
 const UNIX_EPOCH: DateTime = date(1970, 1, 1).at(0, 0, 0, 0);
@@ -23,12 +27,17 @@ pub fn parse(text: &str, round: Round) -> Option<i64> {
 
 /// Writes a date in UTC, such as `2024-03-05T00:00:00.000Z`.
 pub fn render(millis: i64) -> String {
+    let (year, time) = civil(millis);
+    let year = if (0..=9999).contains(&year) { format!("{year:04}") } else { format!("{year:+05}") };
+    format!("{year}-{}", time.strftime("%m-%dT%H:%M:%S%.3fZ"))
+}
+
+/// The year, and the same day and time in a year that has the same calendar.
+fn civil(millis: i64) -> (i64, DateTime) {
     // The calendar repeats every 400 years, which brings any date within the library's range.
     const CYCLE_MILLIS: i64 = 146_097 * 86_400_000;
     let time = UNIX_EPOCH.saturating_add(SignedDuration::from_millis(millis.rem_euclid(CYCLE_MILLIS)));
-    let year = i64::from(time.year()) + 400 * millis.div_euclid(CYCLE_MILLIS);
-    let year = if (0..=9999).contains(&year) { format!("{year:04}") } else { format!("{year:+05}") };
-    format!("{year}-{}", time.strftime("%m-%dT%H:%M:%S%.3fZ"))
+    (i64::from(time.year()) + 400 * millis.div_euclid(CYCLE_MILLIS), time)
 }
 
 fn epoch_millis(text: &str) -> Option<i64> {
@@ -82,7 +91,12 @@ impl Parts<'_> {
     /// One to nine digits after a point or comma, in milliseconds.
     fn fraction(&mut self) -> Option<i32> {
         let prefix = if self.0.starts_with(',') { "," } else { "." };
-        (1..=9).rev().find_map(|width| Some(self.number(prefix, width)? * 10_i32.pow(9 - width as u32) / 1_000_000))
+        (1..=9).rev().find_map(|width| self.millis(prefix, width))
+    }
+
+    /// A fraction of a second that has so many digits.
+    fn millis(&mut self, prefix: &str, width: usize) -> Option<i32> {
+        Some(self.number(prefix, width)? * 10_i32.pow(9 - width as u32) / 1_000_000)
     }
 
     /// `Z`, `UTC`, or an offset of `HH`, `HHmm` or `HH:mm`, in minutes.
