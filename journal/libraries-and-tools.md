@@ -33,9 +33,9 @@ whose ids seldom change, forgives it. OpenSearch's manual says to send the lates
 The place is the engine's own sort values, with the version's number as a last key, and not the values that a hit shows: those do not tell a
 missing number from the largest one. An id can be forged, so its values are checked against the sort, and its search is parsed like any other.
 
-## Deleting by a query
+## Deleting and copying by a query
 
-It is a scroll and conditional deletes. One epoch for all of it would have been nicer to explain, but has no bound on its cost. A 429 or a 503
+Each is a scroll, with a batch of writes for each page. One epoch for all of it would have been nicer to explain, but has no bound on its cost. A 429 or a 503
 promises that nothing was applied, so once a batch has been, it waits out an overload itself, and gives a 504 for anything else.
 
 ## Templates

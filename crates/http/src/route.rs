@@ -53,6 +53,7 @@ pub async fn route(
         ("POST", Some(index), ["_update", id]) => write::single(request, Verb::Update, index, Some(id)).await,
         ("DELETE", Some(index), ["_doc", id]) => write::single(request, Verb::Delete, index, Some(id)).await,
         ("POST", Some(index), ["_delete_by_query"]) => Box::pin(write::by_query::delete(request, index)).await,
+        ("POST", None, ["_reindex"]) => Box::pin(write::by_query::reindex(request)).await,
 
         ("POST", Some(index), ["_search", "point_in_time"]) => pins::open(request, indexes::single(index)?).await,
         ("DELETE", None, ["_search", "point_in_time"]) => pins::close(request).await,
@@ -139,7 +140,7 @@ pub fn work(method: &Method, path: &str) -> Option<Work> {
         ("_search", Some("scroll")) if method == Method::DELETE => None,
         ("_search" | "_count" | "_msearch" | "_mget" | "_source" | "_analyze", _) => Some(Work::Read),
         ("_doc", _) if matches!(method.as_str(), "GET" | "HEAD") => Some(Work::Read),
-        ("_doc" | "_bulk" | "_create" | "_update" | "_delete_by_query", _) => Some(Work::Write),
+        ("_doc" | "_bulk" | "_create" | "_update" | "_delete_by_query" | "_reindex", _) => Some(Work::Write),
         _ => None,
     }
 }

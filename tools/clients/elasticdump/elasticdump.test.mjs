@@ -5,7 +5,7 @@ import assert from 'node:assert/strict';
 import { execFileSync } from 'node:child_process';
 import { mkdtempSync, rmSync } from 'node:fs';
 import { tmpdir } from 'node:os';
-import { after, before, test } from 'node:test';
+import { before, test } from 'node:test';
 
 const [own, otherGateway] = process.env.EPOCHAL_URLS.split(',');
 const other = process.env.PEER_URL ?? otherGateway ?? own;
@@ -39,7 +39,12 @@ async function contents(index) {
   return { mappings, analysis: settings.index.analysis, documents };
 }
 
+function deleteIndexes() {
+  return Promise.all([original, copy, copyOfCopy, restored].map((index) => fetch(index, { method: 'DELETE' })));
+}
+
 before(async () => {
+  await deleteIndexes();
   const analysis = { analyzer: { stems: { tokenizer: 'standard', filter: ['lowercase', 'porter_stem'] } } };
   const properties = { title: { type: 'text', analyzer: 'stems' }, price: { type: 'integer' }, tags: { type: 'keyword' } };
   const mappings = { dynamic: 'strict', _meta: { owner: 'shop' }, properties };
@@ -50,8 +55,6 @@ before(async () => {
   ]);
   await send('POST', `${original}/_bulk?refresh=true`, lines.flat().map((line) => `${JSON.stringify(line)}\n`).join(''));
 });
-
-after(() => Promise.all([original, copy, copyOfCopy, restored].map((index) => fetch(index, { method: 'DELETE' }))));
 
 test('an index is copied in and out with its analyzers and its mapping', async () => {
   for (const [from, to] of [[original, copy], [copy, copyOfCopy]]) {

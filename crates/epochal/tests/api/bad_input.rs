@@ -11,7 +11,7 @@ fn what_is_not_supported_is_refused_by_name() {
         ("GET", "/shop,other/_doc/1", "", "several indexes"),
         ("GET", "/shop*/_search?expand_wildcards=frozen", "", "[frozen]"),
         ("DELETE", "/*", "", "several indexes"),
-        ("GET", "/shop/_search?q=oak", "", "[q]"),
+        ("GET", "/shop/_search?df=title", "", "[df]"),
         ("GET", "/shop/_search?scroll=soon", "", "[scroll]"),
         ("GET", "/shop/_search?min_epoch=soon", "", "[min_epoch]"),
         ("GET", "/shop/_search?timeout=5", "", "[timeout]"),

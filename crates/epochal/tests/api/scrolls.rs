@@ -1,4 +1,4 @@
-//! Scrolls, and `_delete_by_query`, which is built on them.
+//! Scrolls, and `_delete_by_query` and `_reindex`, which are built on them.
 
 use crate::harness::Cluster;
 use crate::*;
@@ -127,4 +127,33 @@ fn a_document_that_changes_meanwhile_is_not_deleted() {
     });
     assert_eq!(count(&client), 400);
     assert_eq!(done["deleted"].as_u64().unwrap() + done["version_conflicts"].as_u64().unwrap(), 400);
+}
+
+#[test]
+fn matches_are_copied_to_another_index() {
+    let (_server, client) = shop();
+    load(&client, "shop", 30);
+    client.put("/shop/_doc/routed?routing=r&version=7&version_type=external", json!({"title": "oak", "price": 1})).ok();
+    let source = json!({"index": "shop", "query": {"match": {"title": "oak"}}, "size": 8, "_source": ["title"]});
+    let reindex = |path, dest: Value| client.post(path, json!({"source": source, "dest": dest}));
+    let done = reindex("/_reindex", json!({"index": "copy", "version_type": "external"})).ok();
+    assert_eq!(["total", "created", "batches"].map(|key| done[key].as_u64().unwrap()), [21, 21, 3]);
+    let copy = client.get("/copy/_doc/routed?routing=r").ok();
+    assert_eq!((&copy["_version"], &copy["_source"]), (&json!(7), &json!({"title": "oak"})));
+
+    let only_new = json!({"index": "copy", "op_type": "create"});
+    assert_eq!(reindex("/_reindex", only_new.clone()).expect(409)["failures"].as_array().unwrap().len(), 8);
+    assert_eq!(reindex("/_reindex?conflicts=proceed", only_new).ok()["version_conflicts"], 21);
+    assert_eq!(reindex("/_reindex", json!({"index": "copy"})).ok()["updated"], 21);
+    refused(reindex("/_reindex", json!({"index": "shop"})), 400, "action_request_validation_exception", "reading");
+}
+
+#[test]
+fn a_query_can_be_in_the_url() {
+    let (_server, client) = shop();
+    load(&client, "shop", 30);
+    assert_eq!(client.get("/shop/_count?q=oak+table&df=title&default_operator=and").ok()["count"], 10);
+    let first = client.get("/shop/_search?q=title:oak&scroll=1m&size=6").ok();
+    assert_eq!(rest_of(std::slice::from_ref(&client), first).len(), 20);
+    assert_eq!(client.send("POST", "/shop/_delete_by_query?q=tags:t0", "").ok()["deleted"], 15);
 }

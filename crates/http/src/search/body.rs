@@ -3,7 +3,7 @@
 use super::aggregations::Aggregations;
 use super::fields::Wishes;
 use super::sort::{self, Order};
-use super::{Target, query, scroll};
+use super::{Target, query, scroll, url_query};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::manage::selection::Selection;
@@ -78,6 +78,7 @@ impl SearchBody {
                 body.set(name, if value.is_empty() { true.into() } else { value.into() });
             }
         }
+        url_query::move_into(&mut body, params);
         for name in ["stored_fields", "docvalue_fields"] {
             if let Some(names) = params.take(name) {
                 body.set(name, names.split_terminator(',').collect());

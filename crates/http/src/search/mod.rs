@@ -19,6 +19,7 @@ mod query;
 pub mod scroll;
 mod several;
 mod sort;
+pub mod url_query;
 
 use crate::failure::{Failure, Result, own_fault};
 use crate::json::{self, Object};
@@ -63,7 +64,9 @@ pub async fn search(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
 
 pub async fn count(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
     let before = request.account.charged();
-    let mut body = SearchBody::parse_count(request.object("count")?, index)?;
+    let mut given = request.object("count")?;
+    url_query::move_into(&mut given, &mut request.params);
+    let mut body = SearchBody::parse_count(given, index)?;
     body.bytes = request.account.charged() - before;
     body.selection = Selection::from_params(&mut request.params)?;
     Ok(Reply::of_read(read_one(&mut request, &body).await?, |answer, snapshot| {
