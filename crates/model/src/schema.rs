@@ -262,6 +262,8 @@ pub enum FieldOption {
     ScalingFactor(i64),
     /// The `format` of a date.
     DateFormat(String),
+    /// Of an integer that is a `short` or a `byte`: how many bits its values must fit in.
+    Bits(u8),
 }
 
 impl Field {
@@ -303,6 +305,15 @@ impl Field {
     pub fn scaling_factor(&self) -> Option<f64> {
         self.options.iter().find_map(|option| match *option {
             FieldOption::ScalingFactor(factor) => Some(number::to_f64(factor)),
+            _ => None,
+        })
+    }
+
+    /// See [`FieldOption::Bits`].
+    #[inline]
+    pub fn bits(&self) -> Option<u8> {
+        self.options.iter().find_map(|option| match *option {
+            FieldOption::Bits(bits) => Some(bits),
             _ => None,
         })
     }

@@ -28,6 +28,8 @@ const KINDS: [(&str, FieldKind); 8] = [
 
 const FLAT: &str = "flat_object";
 const SCALED: &str = "scaled_float";
+/// Integers of a smaller range, with their bits.
+const NARROW: [(&str, u8); 2] = [("short", 16), ("byte", 8)];
 const MAX_COPY_TARGETS: usize = 16;
 
 const DYNAMIC: [(&str, UnknownFields); 5] = [
@@ -114,6 +116,8 @@ pub(crate) fn type_name(field: &Field) -> &'static str {
         return FLAT;
     } else if field.scaling_factor().is_some() {
         return SCALED;
+    } else if let Some((name, _)) = NARROW.into_iter().find(|&(_, bits)| field.bits() == Some(bits)) {
+        return name;
     }
     KINDS.iter().find(|(_, other)| *other == field.kind).map_or("", |(name, _)| name)
 }
@@ -209,7 +213,9 @@ fn add_flat_object(schema: &mut Schema, name: &str, definition: &Object) -> Resu
 
 fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -> Result<(), Error> {
     let given = definition.get("type").ok_or_else(|| invalid(format!("no type specified for field [{name}]")))?;
-    let types = || KINDS.into_iter().chain([(SCALED, FieldKind::Double)]);
+    let types = || {
+        KINDS.into_iter().chain([(SCALED, FieldKind::Double)]).chain(NARROW.map(|(name, _)| (name, FieldKind::Integer)))
+    };
     let (type_name, kind) = types().find(|(type_name, _)| given == type_name).ok_or_else(|| {
         let supported = Vec::from_iter(types().map(|(type_name, _)| type_name)).join(", ");
         invalid(format!("type [{}] of field [{name}] is not supported; the types are {supported}", show(given)))
@@ -261,6 +267,7 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
     if type_name == SCALED && field.scaling_factor().is_none() {
         return Err(invalid(format!("field [{name}] of type [{SCALED}] needs a [scaling_factor]")));
     }
+    field.options.extend(NARROW.iter().find(|(name, _)| *name == type_name).map(|&(_, bits)| FieldOption::Bits(bits)));
     field.options.sort_unstable();
     field.options.dedup();
     schema.check_room(name)?;

@@ -134,6 +134,9 @@ pub(crate) fn coerce(field: &Field, text: &str) -> Result<Option<i64>, Error> {
         FieldKind::Integer | FieldKind::Long | FieldKind::Float | FieldKind::Double if text.is_empty() => Ok(None),
         FieldKind::Integer | FieldKind::Long => {
             let (floor, ceiling) = whole(kind, text)?;
+            if let Some(bits) = field.bits().filter(|bits| floor < -(1 << (bits - 1)) || ceiling >= 1 << (bits - 1)) {
+                return Err(unfit(text, &format!("is out of range for {bits} bits")));
+            }
             Ok(Some(if floor < 0 { ceiling } else { floor }))
         }
         _ => match field.scaling_factor() {

@@ -161,3 +161,16 @@ fn a_flat_object_is_searched_by_key_or_whole_and_adds_no_fields() {
     refused(client.post("/shop/_search", woods), 400, "illegal_argument_exception", "[details.wood]");
     assert_eq!(properties(&client, "shop")["details"], json!({"type": "flat_object"}));
 }
+
+#[test]
+fn a_short_and_a_byte_are_integers_of_a_smaller_range() {
+    let server = Server::start();
+    let client = server.client();
+    let properties = json!({"stars": {"type": "byte"}, "stock": {"type": "short"}});
+    client.put("/shop", json!({"mappings": {"properties": properties}})).ok();
+    assert_eq!(client.get("/shop/_mapping").ok()["shop"]["mappings"]["properties"], properties);
+    client.put("/shop/_doc/1", json!({"stars": -128, "stock": 32_767})).ok();
+    refused(client.put("/shop/_doc/2", json!({"stars": 128})), 400, "mapper_parsing_exception", "out of range");
+    refused(client.put("/shop/_doc/2", json!({"stock": -32_769})), 400, "mapper_parsing_exception", "out of range");
+    assert_eq!(client.post("/shop/_count", json!({"query": {"range": {"stock": {"gt": 5}}}})).ok()["count"], 1);
+}

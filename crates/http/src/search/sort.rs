@@ -14,6 +14,8 @@ pub const NEWEST_FIRST: SortKey = SortKey { by: SortBy::Seq, descending: true, m
 const DIRECTIONS: &[(&str, bool)] = &[("asc", false), ("desc", true)];
 const KINDS: &[(&str, FieldKind)] = &[
     ("keyword", FieldKind::Keyword),
+    ("byte", FieldKind::Integer),
+    ("short", FieldKind::Integer),
     ("integer", FieldKind::Integer),
     ("long", FieldKind::Long),
     ("float", FieldKind::Float),
