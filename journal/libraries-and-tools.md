@@ -43,6 +43,13 @@ promises that nothing was applied, so once a batch has been, it waits out an ove
 A write that creates its index must apply a template, and the gateway cannot read settings, which is the work of `http`. So a template is kept
 twice: as JSON, to be shown and to be merged with a request, and ready to use. That is why two templates are never merged with each other.
 
+## An epoch too many
+
+Spring Data could not tell a version conflict from any other failure. Our type and words were right. But Java's high-level client takes
+any member of an error besides `status` for the error itself, and gives up on the whole body when it meets `_epoch`. No order of the members
+helps. To drop the epoch from all errors would take it from clients that rely on it, so it is dropped for that client's `User-Agent` alone.
+Spring also wraps `match_all` in Base64, as a `wrapper` query. Neither was on any list that we had made by reading.
+
 ## Why elasticdump lost the mapping
 
 It sends each top-level key of a mapping in a request of its own, and looks only at the last answer. So a refusal went unseen, and the data then

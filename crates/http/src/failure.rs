@@ -143,6 +143,6 @@ impl From<Failure> for Reply {
         let mut out = vec![b'{'];
         failure.write_error(&mut out);
         emit!(&mut out, r#","status":"#, failure.status, "}");
-        Reply::new(failure.status, out)
+        Reply::error(failure.status, out)
     }
 }

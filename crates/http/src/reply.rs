@@ -12,7 +12,7 @@ use flate2::{Compression, write::GzEncoder};
 use http_body_util::Full;
 use hyper::header::{
     ACCEPT_ENCODING, CONTENT_ENCODING, CONTENT_SECURITY_POLICY, CONTENT_TYPE, HeaderName, HeaderValue, RETRY_AFTER,
-    WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS,
+    USER_AGENT, WWW_AUTHENTICATE, X_CONTENT_TYPE_OPTIONS,
 };
 use hyper::{HeaderMap, Response, StatusCode};
 use serde::Serialize;
@@ -36,11 +36,27 @@ pub struct Reply {
     content_type: Option<&'static str>,
     body: Vec<u8>,
     epoch: Option<Epoch>,
+    /// If it is an error, the length of the body before anything was added to it.
+    error_bytes: Option<usize>,
 }
 
 impl Reply {
     pub fn new(status: u16, body: Vec<u8>) -> Reply {
-        Reply { status, content_type: None, body, epoch: None }
+        Reply { status, content_type: None, body, epoch: None, error_bytes: None }
+    }
+
+    /// One whose body is `{"error":…,"status":…}`.
+    pub fn error(status: u16, body: Vec<u8>) -> Reply {
+        Reply { error_bytes: Some(body.len()), ..Reply::new(status, body) }
+    }
+
+    /// Takes from an error the members that OpenSearch's have not.
+    pub fn with_bare_error(mut self) -> Reply {
+        if let Some(bytes) = self.error_bytes {
+            self.body.truncate(bytes - 1);
+            self.body.push(b'}');
+        }
+        self
     }
 
     /// A success that is not JSON.
@@ -151,6 +167,12 @@ impl AsRef<[u8]> for Unsent {
     fn as_ref(&self) -> &[u8] {
         &self.body
     }
+}
+
+/// Whether it may be Java's high-level client, which has no name of its own. That cannot read an error with any other
+/// member than `error` and `status`, and so would not know a conflict or a missing index for what it is.
+pub fn needs_bare_errors(headers: &HeaderMap) -> bool {
+    headers.get(USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(b"Apache-HttpAsyncClient/"))
 }
 
 /// Whether a request's `Accept-Encoding` names gzip, and not with a weight of zero.

@@ -9,7 +9,7 @@ use crate::failure::{Failure, Result};
 use crate::filter_path::FilterPath;
 use crate::observe::Traffic;
 use crate::params::Params;
-use crate::reply::{Reply, accepts_gzip};
+use crate::reply::{Reply, accepts_gzip, needs_bare_errors};
 use crate::request::{Deadline, Request};
 use crate::route::{route, work};
 use crate::warnings::Warnings;
@@ -147,11 +147,13 @@ impl Server {
     ) -> hyper::Response<Full<Bytes>> {
         let passage = self.traffic.begin(request.method(), request.uri().path());
         let (mut pretty, may_compress) = (false, accepts_gzip(request.headers()));
+        let needs_bare_errors = needs_bare_errors(request.headers());
         let account = self.gateway.pool().open();
         let warnings = Warnings::default();
         let answer = self.answer(request, &account, &deadline, &warnings, visit, &mut pretty);
         let outcome = AssertUnwindSafe(answer).catch_unwind().await;
         let reply = outcome.unwrap_or_else(|_| Err(Failure::panic())).unwrap_or_else(Reply::from);
+        let reply = if needs_bare_errors { reply.with_bare_error() } else { reply };
         let meter = deadline.meter(&account);
         let end = meter.deadline;
         let reply = if pretty { reply.indented(meter) } else { reply };

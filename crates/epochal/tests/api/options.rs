@@ -142,3 +142,16 @@ fn nodes_health_and_aliases_are_listed() {
     assert_eq!(format!("http://{}", node["http"]["publish_address"].as_str().unwrap()), client.url);
     refused(client.get("/_nodes/stats"), 400, "illegal_argument_exception", "stats");
 }
+
+#[test]
+fn javas_high_level_client_is_understood_and_can_read_errors() {
+    let (_server, client) = shop();
+    let java = client.with_header("User-Agent", "Apache-HttpAsyncClient/4.1.5 (Java/17)");
+    java.put("/shop/_create/1", json!({})).ok();
+    let match_all = json!({"query": {"wrapper": {"query": "eyJtYXRjaF9hbGwiOnt9fQ=="}}});
+    assert_eq!(ids(&java.post("/shop/_search", match_all).ok()), ["1"]);
+    for error in [java.put("/shop/_create/1", json!({})).expect(409), java.get("/gone/_search").expect(404)] {
+        assert_eq!(Vec::from_iter(error.as_object().unwrap().keys()), ["error", "status"]);
+    }
+    assert!(client.put("/shop/_create/1", json!({})).expect(409)["_epoch"].is_u64());
+}

@@ -17,6 +17,7 @@ use super::minimum_should_match;
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::meter::Meter;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use epochal_model::{Bool, Query, Schema};
 use serde_json::Value as Json;
 use text::Manner;
@@ -102,6 +103,7 @@ impl Compiler<'_> {
             "dis_max" => self.with_options(Object::new("dis_max", body)?, Self::dis_max),
             "function_score" => self.with_options(Object::new("function_score", body)?, Self::function_score),
             "range" => self.on_field("range", None, body, Self::range),
+            "wrapper" => self.wrapper(Object::new("wrapper", body)?),
             _ => Err(Failure::malformed(format!("unknown query [{kind}]: it is not supported"))),
         }?;
         self.depth -= 1;
@@ -179,6 +181,16 @@ impl Compiler<'_> {
             (must, filter) => must.iter().chain(filter).any(is_match_none),
         };
         require_optional(bool, rule.as_deref()).map(|query| if is_void { Query::None } else { query })
+    }
+
+    /// Spring Data sends in this way every query that it has as text, even `match_all`.
+    fn wrapper(&mut self, mut options: Object) -> Result<Query> {
+        let encoded = json::string("query", options.require("query")?)?;
+        options.finish()?;
+        self.meter.spend(COPIES_OF_A_KEYWORD * encoded.len())?;
+        let text =
+            BASE64_STANDARD.decode(encoded).map_err(|_| Failure::malformed("[wrapper] needs a [query] in Base64"))?;
+        self.query(json::parse(&text, self.meter)?)
     }
 
     fn constant_score(&mut self, options: &mut Object) -> Result<Query> {
