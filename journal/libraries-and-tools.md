@@ -33,6 +33,15 @@ whose ids seldom change, forgives it. OpenSearch's manual says to send the lates
 The place is the engine's own sort values, with the version's number as a last key, and not the values that a hit shows: those do not tell a
 missing number from the largest one. An id can be forged, so its values are checked against the sort, and its search is parsed like any other.
 
+Each page is a search of its own. By `_doc` that is cheap, as the engine begins where the last page ended. But elasticdump sends no sort, and so
+had every document ranked again for each page. As all scores of a `match_all` are 1, such a scroll now goes by the version's number alone, which
+gives the same order. These are the median `took` of 20 pages of 1,000, on one process of a development build:
+
+| Documents | By `_doc` | No sort, before | No sort, now |
+| --- | --- | --- | --- |
+| 50,000 | 1 ms | 8 ms | 1 ms |
+| 500,000 | 1 ms | 59 ms | 1 ms |
+
 ## Deleting and copying by a query
 
 Each is a scroll, with a batch of writes for each page. One epoch for all of it would have been nicer to explain, but has no bound on its cost. A 429 or a 503

@@ -283,7 +283,10 @@ impl SearchBody {
             None => self.compiled_query.clone().unwrap_or(Query::All),
         };
         let post_filter = self.post_filter.clone().map(compile).transpose()?;
-        let order = Order::parse(schema, self.sort.clone(), self.track_scores)?;
+        let mut order = Order::parse(schema, self.sort.clone(), self.track_scores)?;
+        if self.scrolls_after.is_some() && query == Query::All {
+            order = order.knowing_equal_scores();
+        }
         if self.search_after.is_some() && self.pit().is_none() && order.needs_pit_to_page() {
             return Err(Failure::invalid("paging by [_shard_doc] needs a point in time, as it changes between epochs"));
         }

@@ -266,6 +266,7 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
     } else {
         aggregations.finish(results, meter)?;
     }
+    found.max_score = found.max_score.or(order.equal_score().filter(|_| !found.hits.is_empty()));
     if body.track_scores && found.max_score.is_none() && !found.hits.is_empty() {
         // The best match need not be on a page that is sorted by something else.
         let (query, sort, aggregations) = (for_hits.query.clone(), vec![sort::BEST_FIRST], Vec::new());

@@ -30,6 +30,8 @@ pub struct Order {
     levels: Vec<Level>,
     /// A last key that the client does not see: the score if it is to be shown, or else one where there would be none.
     hidden: Option<SortKey>,
+    /// The score of every hit, if the engine is not asked for it.
+    equal_score: Option<f32>,
 }
 
 struct Level {
@@ -60,13 +62,23 @@ impl Order {
         if matches!(levels[..], [Level { key: Some(BEST_FIRST), .. }]) {
             levels.clear();
         }
-        let mut order = Order { levels, hidden: None };
+        let mut order = Order { levels, hidden: None, equal_score: None };
         if order.levels.is_empty() || (track_scores && order.place_of_score().is_none()) {
             order.hidden = Some(BEST_FIRST);
         } else if order.each_key().next().is_none() {
             order.hidden = Some(NEWEST_FIRST);
         }
         Ok(order)
+    }
+
+    /// For a query that gives every match a score of 1. If that is all that hits go by, they fall newest first, and in
+    /// that order the engine can begin where the last page ended, and need not rank every match again.
+    pub fn knowing_equal_scores(self) -> Order {
+        if self.levels.is_empty() { Order { hidden: Some(NEWEST_FIRST), equal_score: Some(1.0), ..self } } else { self }
+    }
+
+    pub fn equal_score(&self) -> Option<f32> {
+        self.equal_score
     }
 
     /// The engine's keys.
@@ -118,7 +130,8 @@ impl Order {
     }
 
     pub fn score(&self, hit: &Hit) -> Option<f32> {
-        match hit.sort[self.place_of_score()?] {
+        let Some(place) = self.place_of_score() else { return self.equal_score };
+        match hit.sort[place] {
             Some(Value::Number(score)) => Some(number::to_f64(score) as f32),
             _ => None,
         }
@@ -275,6 +288,17 @@ mod tests {
         assert_eq!(order(json!([]), false).unwrap().keys(), [BEST_FIRST]);
         assert_eq!(order(json!("_score"), true).unwrap().keys(), [BEST_FIRST]);
         assert_eq!(order(json!("price"), true).unwrap().keys()[1], BEST_FIRST);
+    }
+
+    #[test]
+    fn the_values_of_a_forged_scroll_do_not_fit() {
+        let keys = order(json!(["tags", "_doc"]), false).unwrap().keys();
+        let keyword = || Some(Value::Keyword("a".into()));
+        let number = || Some(Value::Number(1));
+        assert!(fit_keys(&schema(), &keys, &[keyword(), number()]) && fit_keys(&schema(), &keys, &[None, number()]));
+        for forged in [vec![keyword()], vec![number(), number()], vec![keyword(), keyword()], vec![keyword(), None]] {
+            assert!(!fit_keys(&schema(), &keys, &forged), "{forged:?}");
+        }
     }
 
     #[test]
