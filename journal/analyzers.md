@@ -58,3 +58,9 @@ gave several readings. The script reports these, and does not allow for them.
   if the document has all its words from elsewhere.
 - **A `scaled_float` is kept as a double.** Whole numbers would be smaller, but every sort, range and sum would have to know the factor. The peer has no such type, so it was not compared.
 - **Date patterns are interpreted here,** since the `jiff` crate's are those of `strftime`, which have no optional sections. No rules of time zones are used, because replicas could have different ones.
+
+## What the main job pays
+
+Cachegrind counted this crate's part of a new price for a listing of `benches/listing.rs`: the glance, the merge, and the analysis of both versions, at `opt-level=2`.
+It took 39,990 instructions at `c1a8f7c`, 41,070 with all these features, and 40,470 once the rare paths were moved out of line. A whole edit takes about 190,000,
+so it is a quarter of a percent dearer.

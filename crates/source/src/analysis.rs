@@ -143,9 +143,9 @@ struct Findings {
     /// The bytes of the keywords in `cells`.
     keywords: Vec<u8>,
     lower_cased: String,
-    /// For each value that has any, how many words share the position of the one before. Lucene counts those in a
-    /// field's mean length, but not in a document's own.
-    overlaps: Vec<(FieldId, u32)>,
+    /// By field, as far as the last that has an analyzer, how many words share the position of the one before.
+    /// Lucene counts those in a field's mean length, but not in a document's own.
+    overlaps: Vec<u32>,
 }
 
 /// A [`Covered`] that borrows nothing.
@@ -170,7 +170,7 @@ impl Findings {
             + LONG_TERM_BYTE_COST * self.terms.long_bytes()
     }
 
-    #[inline]
+    #[inline(always)]
     fn add(&mut self, schema: &Schema, id: FieldId, field: &Field, text: &str, meter: &CostMeter) -> Result<(), Error> {
         match field.kind {
             FieldKind::Text if field.indexed => match Analyzer::of_documents(schema, field) {
@@ -179,12 +179,12 @@ impl Findings {
             },
             FieldKind::Text => {}
             FieldKind::Keyword if is_ignored(field, text) => {}
-            FieldKind::Keyword => match Analyzer::of_keywords(schema, field) {
-                None => self.add_keyword(id, field, text)?,
-                Some(normalizer) => self.add_keyword(id, field, &normalizer.normalize(text, meter)?)?,
-            },
+            FieldKind::Keyword if field.analyzer.is_none() => self.add_keyword(id, field, text)?,
+            FieldKind::Keyword => self.add_normalized(schema, id, field, text, meter)?,
             kind => {
-                meter.charge(DATE_FORMAT_BYTE_COST * field.date_format().map_or(0, str::len))?;
+                if let Some(format) = field.date_format() {
+                    meter.charge(DATE_FORMAT_BYTE_COST * format.len())?;
+                }
                 let number = coerce(field, text)?.filter(|_| field.indexed || field.doc_values);
                 self.cells.extend(number.map(|number| (id, Cell::Number(number))));
                 if kind == FieldKind::Boolean && field.indexed {
@@ -196,6 +196,20 @@ impl Findings {
         Ok(())
     }
 
+    #[inline(never)]
+    fn add_normalized(
+        &mut self,
+        schema: &Schema,
+        id: FieldId,
+        field: &Field,
+        keyword: &str,
+        meter: &CostMeter,
+    ) -> Result<(), Error> {
+        let normalized = Analyzer::of_keywords(schema, field).map(|it| it.normalize(keyword, meter)).transpose()?;
+        self.add_keyword(id, field, normalized.as_deref().unwrap_or(keyword))
+    }
+
+    #[inline(never)]
     fn add_tokens(&mut self, id: FieldId, analyzer: Analyzer, text: &str, meter: &CostMeter) -> Result<(), Error> {
         let paid = self.cost();
         let mut words = 0;
@@ -211,10 +225,12 @@ impl Findings {
             if unpaid as u64 > meter.left() { meter.charge(unpaid) } else { Ok(()) }
         })?;
         *self.lengths[usize::from(id.0)].get_or_insert(0) += words;
-        self.overlaps.extend((overlaps > 0).then_some((id, overlaps)));
+        self.overlaps.resize(self.overlaps.len().max(usize::from(id.0) + 1), 0);
+        self.overlaps[usize::from(id.0)] += overlaps;
         Ok(())
     }
 
+    #[inline]
     fn add_words(&mut self, id: FieldId, text: &str) {
         let length = self.lengths[usize::from(id.0)].get_or_insert(0);
         words_in(text, &mut self.lower_cased, |word| {
@@ -231,7 +247,7 @@ impl Findings {
         *frequency = 1;
     }
 
-    #[inline]
+    #[inline(always)]
     fn add_keyword(&mut self, id: FieldId, field: &Field, keyword: &str) -> Result<(), Error> {
         check_length(keyword)?;
         if field.indexed {
@@ -247,15 +263,11 @@ impl Findings {
 
     /// Adds the cells that stand for a whole field, and puts all in order.
     fn finish(&mut self, schema: &Schema) {
-        self.overlaps.sort_unstable();
-        let mut overlaps = self.overlaps.iter().peekable();
         for ((id, field), &length) in schema.iter().zip(&self.lengths) {
             match (field.kind, length) {
-                (FieldKind::Text, Some(mut words)) => {
-                    while let Some((_, count)) = overlaps.next_if(|(other, _)| *other == id) {
-                        words -= count;
-                    }
-                    self.cells.push((id, Cell::Number(length::encode(words).into())));
+                (FieldKind::Text, Some(words)) => {
+                    let overlaps = self.overlaps.get(usize::from(id.0)).unwrap_or(&0);
+                    self.cells.push((id, Cell::Number(length::encode(words - overlaps).into())));
                 }
                 (FieldKind::Keyword, Some(_)) if !field.doc_values => self.cells.push((id, Cell::Number(0))),
                 _ => {}
@@ -280,14 +292,16 @@ fn is_ignored(field: &Field, keyword: &str) -> bool {
 
 #[inline]
 fn check_length(term: &str) -> Result<(), Error> {
-    if term.len() > MAX_KEYWORD_BYTES {
-        return Err(ErrorKind::BadDocument.because(format!(
-            "an immense term of {} bytes exceeds the limit of [{MAX_KEYWORD_BYTES}]: map the field as text that is cut \
+    if term.len() > MAX_KEYWORD_BYTES { Err(immense(term)) } else { Ok(()) }
+}
+
+#[cold]
+fn immense(term: &str) -> Error {
+    ErrorKind::BadDocument.because(format!(
+        "an immense term of {} bytes exceeds the limit of [{MAX_KEYWORD_BYTES}]: map the field as text that is cut \
              into words, or set [ignore_above]",
-            term.len()
-        )));
-    }
-    Ok(())
+        term.len()
+    ))
 }
 
 impl Cell {

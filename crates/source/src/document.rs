@@ -61,7 +61,7 @@ pub fn walk(
     let extent = accepted.unwrap_or(schema.extent());
     let (fields, objects) = (&schema.fields[..extent.fields], &schema.objects[..extent.objects]);
     let unknown_fields = accepted.is_none().then_some(schema.unknown_fields);
-    let has_copies = fields.iter().any(|field| field.copy_targets().next().is_some());
+    let has_copies = fields.iter().any(|field| !field.options.is_empty() && field.copy_targets().next().is_some());
     Walk { fields, objects, unknown_fields, has_copies, known, buffers, meter, visit }.members(&mut cursor)?;
     cursor.finish()
 }

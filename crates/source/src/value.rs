@@ -127,6 +127,7 @@ pub fn key_as_string<'a>(notation: impl Into<Notation<'a>>, number: i64) -> Opti
 
 /// Encodes a value of a document, given as the text of a string, number or boolean.
 /// Fractions of whole numbers are cut off, and an empty number is as good as null.
+#[inline]
 pub(crate) fn coerce(field: &Field, text: &str) -> Result<Option<i64>, Error> {
     let kind = field.kind;
     match kind {
