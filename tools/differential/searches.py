@@ -36,6 +36,8 @@ class Searches:
         # For these, OpenSearch marks words by rules that Epochal does not copy.
         if re.search("slop|phrase_prefix|query_string|cross_fields", str(search["query"])):
             search.pop("highlight", None)
+        if "wildcard" in str(search["query"]):
+            search.get("highlight", {}).pop("require_field_match", None)
         if "sort" in search and "highlight" not in search and rng.random() < 0.3:
             search["collapse"] = {"field": rng.choice(["category", "seller.city", "price"])}
             search["collapse"] |= self.some(0.5, inner_hits=[{"name": "others", **self.inner_hits()}])
@@ -61,6 +63,8 @@ class Searches:
         make = rng.choice([self.by_value, self.by_value, self.by_value, self.by_filter, self.by_date, self.without_buckets])
         aggregation = make()
         [(kind, options)] = aggregation.items()
+        if kind == "terms" and depth == 0 and options["field"] in ["category", "seller.city", "sizes"]:
+            options |= self.some(0.2, min_doc_count=[0])
         has_buckets = kind in ["terms", "range", "histogram", "date_histogram", "filter", "filters", "missing"]
         # Each bucket with aggregations inside takes a search, so there are many buckets at one level only.
         if has_buckets and depth < 2 and rng.random() < 0.5 and "d" not in options.get("fixed_interval", ""):
@@ -107,6 +111,8 @@ class Searches:
             field = rng.choice([field, "category", "seller.city", "new"])
             orders = [{"_key": "asc"}, {"_key": "desc"}, {"_count": "desc"}]
             options = {"shard_size": 100000, **self.some(0.4, size=[3, 50], order=orders, min_doc_count=[2])}
+            if field not in ["nothing", "seller.stars"]:
+                options |= self.some(0.15, missing=[self.corpus.value(field)])
             if field in ["category", "seller.city"]:
                 lists = [[self.corpus.value(field) for _ in range(3)] for _ in range(2)]
                 patterns = rng.choice([["c1.*", ".*o.*", "c[2-5]|York", "([a-zA-Z]+ )+?[yY].*"], lists])

@@ -119,14 +119,18 @@ impl SearchBody {
             "docvalue_fields",
             "fields",
         ];
+        const TREE_BYTES_FOR_A_BYTE: usize = 16;
+        let mut text_bytes = 0;
         let mut body = Object::empty("inner hits");
         body.set("size", DEFAULT_INNER_SIZE.into());
         body.set("track_total_hits", true.into());
         for (name, value) in OPTIONS.iter().filter_map(|name| Some((name, options.take(name)?))) {
+            text_bytes += value.to_string().len();
             body.set(name, value);
         }
         options.finish()?;
-        let search = SearchBody::parse_without_url(body, None)?;
+        let search =
+            SearchBody { bytes: TREE_BYTES_FOR_A_BYTE * text_bytes, ..SearchBody::parse_without_url(body, None)? };
         if search.from + search.size > MAX_INNER_WINDOW {
             let reason = format!("[from] + [size] of top hits and inner hits is limited to {MAX_INNER_WINDOW}");
             return Err(Failure::illegal(reason).in_search_phase());

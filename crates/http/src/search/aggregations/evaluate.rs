@@ -42,14 +42,18 @@ impl<'a> Evaluation<'a> {
     ) -> Result<Vec<Outcome>> {
         let mut results = results.into_iter();
         let begin = |aggregation: &Aggregation| {
+            self.meter.spend(aggregation.label_bytes)?;
             let mut result = aggregation.request().and_then(|_| results.next());
             let buckets = match &aggregation.kind {
+                Kind::Terms(terms) if terms.needs_more_searches() => {
+                    return Ok(Outcome { result, ..Outcome::default() });
+                }
                 Kind::Terms(terms) => terms.finish(&mut result, self.meter)?,
                 Kind::Numbers(numbers) => numbers.finish(&mut result),
                 Kind::Filters(filters) => filters.begin(&mut result),
                 Kind::Dates(_) | Kind::Count(_) | Kind::TopHits(_) => 0,
             };
-            self.meter.spend(aggregation.label_bytes + result.as_ref().map_or(0, room_for))?;
+            self.meter.spend(result.as_ref().map_or(0, room_for))?;
             self.add_buckets(buckets)?;
             Ok(Outcome { result, ..Outcome::default() })
         };
@@ -80,6 +84,11 @@ impl<'a> Evaluation<'a> {
                         self.add_buckets(counts.len())?;
                         self.meter.spend(dates.bucket_bytes() * counts.len())?;
                         outcome.result = Some(Aggregated::Counts(counts));
+                    }
+                    Kind::Terms(terms) if terms.needs_more_searches() => {
+                        outcome.result = Some(terms.add_buckets(narrower, scope, outcome.result.take()).await?);
+                        self.add_buckets(terms.finish(&mut outcome.result, self.meter)?)?;
+                        self.meter.spend(outcome.result.as_ref().map_or(0, room_for))?;
                     }
                     Kind::TopHits(body) => outcome.hits = Some(Box::new(narrower.answer(scope, body).await?)),
                     _ => {}

@@ -86,7 +86,10 @@ impl Aggregations {
     }
 
     pub fn need_more_searches(&self) -> bool {
-        let is_plain = |it: &Aggregation| matches!(it.kind, Kind::Terms(_) | Kind::Numbers(_) | Kind::Count(_));
+        let is_plain = |it: &Aggregation| match &it.kind {
+            Kind::Terms(terms) => !terms.needs_more_searches(),
+            kind => matches!(kind, Kind::Numbers(_) | Kind::Count(_)),
+        };
         !self.asked.iter().all(|aggregation| is_plain(aggregation) && aggregation.inner.is_empty())
     }
 
@@ -289,9 +292,9 @@ mod tests {
                 (0..MAX_DEPTH).fold(json!({}), |inner, _| json!({"missing": {"field": "tags"}, "aggs": {"b": inner}})),
                 "levels",
             ),
-            (json!({"terms": {"field": "tags", "missing": "none"}}), "[missing]"),
+            (json!({"terms": {"field": "price", "missing": 1.5}}), "[missing]"),
             (json!({"terms": {"script": "1"}}), "[script]"),
-            (json!({"terms": {"field": "tags", "min_doc_count": 0}}), "[min_doc_count]"),
+            (json!({"terms": {"field": "tags", "size": 0}}), "[size]"),
             (json!({"terms": {"field": "tags", "order": [{"_count": "asc"}, {"_key": "desc"}]}}), "[order]"),
             (json!({"terms": {"field": "title"}}), "[title]"),
             (json!({"min": {"field": "tags"}}), "[tags]"),

@@ -26,12 +26,8 @@ impl Selector {
     pub fn parse(name: &str, json: Json, kind: FieldKind, date_format: Option<&str>, meter: Meter) -> Result<Selector> {
         match json {
             Json::Array(values) => {
-                let value = |json: &Json| match kind {
-                    FieldKind::Keyword => parse_keyword(json).map(|keyword| Some(Value::Keyword(keyword.into()))),
-                    _ => parse_number(Notation::new(kind, date_format), json).map(|number| number.map(Value::Number)),
-                };
-                let values = values.iter().filter_map(|json| value(json).transpose());
-                Ok(Selector::Values(values.collect::<std::result::Result<_, _>>()?))
+                let values = values.iter().filter_map(|json| value(kind, date_format, json).transpose());
+                Ok(Selector::Values(values.collect::<Result<_>>()?))
             }
             Json::String(pattern) if kind == FieldKind::Keyword => {
                 meter.check_time()?;
@@ -53,6 +49,14 @@ impl Selector {
             (Selector::Pattern(_), Value::Number(_)) => false,
         }
     }
+}
+
+/// `None` for a number that the field cannot have.
+pub fn value(kind: FieldKind, date_format: Option<&str>, json: &Json) -> Result<Option<Value>> {
+    Ok(match kind {
+        FieldKind::Keyword => Some(Value::Keyword(parse_keyword(json)?.into())),
+        _ => parse_number(Notation::new(kind, date_format), json)?.map(Value::Number),
+    })
 }
 
 fn build(pattern: &str) -> std::result::Result<dense::DFA<Vec<u32>>, String> {

@@ -1,27 +1,36 @@
 //! The `terms` aggregation.
 
-use super::selector::Selector;
+use super::selector::{self, Selector};
 use super::{Kind, MAX_BUCKETS, Outcome, WriteInner, count};
 use crate::failure::{Failure, Result};
 use crate::in_proportion_to;
 use crate::json::{self, Object};
 use crate::meter::Meter;
 use crate::reply::{Quoted, emit, separated};
+use crate::search::narrowing::{Narrower, Scope};
 use crate::search::sort::kind_with_doc_values;
 use epochal_model::{
-    Aggregated, Aggregation, Bucket, BucketOrder, Field, FieldId, FieldKind, Query, TermsAggregation, TermsResult,
-    Value,
+    Aggregated, Aggregation, Bool, Bucket, BucketOrder, Field, FieldId, FieldKind, Query, TermsAggregation,
+    TermsResult, Value,
 };
 use epochal_source::{Notation, key_as_string, render_number};
 use serde_json::Value as Json;
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 const DEFAULT_SIZE: u64 = 10;
 
 pub struct Terms {
     kind: FieldKind,
     date_format: Option<String>,
-    /// `None` if the field is not mapped, which leaves no buckets.
-    asked: Option<TermsAggregation>,
+    /// `None` if the field is not mapped.
+    field: Option<FieldId>,
+    size: usize,
+    /// At 0, every value that any document has gets a bucket.
+    min_count: u64,
+    order: BucketOrder,
+    /// What documents without a value count as having.
+    missing: Option<Value>,
     include: Option<Selector>,
     exclude: Option<Selector>,
     by_metric: Option<MetricOrder>,
@@ -49,13 +58,17 @@ impl Terms {
         options.allow("show_term_doc_count_error", false)?;
         // These trade accuracy for speed in OpenSearch. Counts are exact here.
         options.ignore(&["shard_size", "shard_min_doc_count", "execution_hint", "collect_mode"]);
-        if size == 0 || min_count == 0 {
-            return Err(Failure::illegal(format!("[size] and [min_doc_count] of [{name}] must be at least 1")));
+        if size == 0 {
+            return Err(Failure::illegal(format!("[size] of [{name}] must be at least 1")));
         }
         // Clients ask for a huge size to mean "all". One bucket over the limit shows that there are too many.
         let size = size.min(MAX_BUCKETS as u64 + 1) as usize;
         let kind = field.map_or(Ok(FieldKind::Keyword), |(_, field)| kind_with_doc_values(field))?;
         let date_format = field.and_then(|(_, field)| field.date_format());
+        let missing = options.read("missing", |name, json| {
+            selector::value(kind, date_format, &json)?
+                .ok_or_else(|| json::expected(name, "a value that the field can have", &json))
+        })?;
         let mut selector =
             |name| options.read(name, |name, json| Selector::parse(name, json, kind, date_format, meter));
         Ok(Terms {
@@ -64,30 +77,85 @@ impl Terms {
             include: selector("include")?,
             exclude: selector("exclude")?,
             by_metric,
-            asked: field.map(|(field, _)| TermsAggregation { field, size, min_count, order }),
+            field: field.map(|(field, _)| field),
+            size,
+            min_count,
+            order,
+            missing,
         })
     }
 
     /// The engine knows nothing of selectors and metrics. And OpenSearch leaves the buckets below `min_doc_count` out of
     /// the sum of the others, which the engine does not. So with any of those, it is asked for all the buckets.
     fn is_cut_here(&self) -> bool {
-        let has_min_count = self.asked.as_ref().is_some_and(|asked| asked.min_count > 1);
-        has_min_count || self.include.is_some() || self.exclude.is_some() || self.by_metric.is_some()
+        let has_selector = self.include.is_some() || self.exclude.is_some();
+        self.min_count != 1 || has_selector || self.by_metric.is_some() || self.missing.is_some()
+    }
+
+    /// Whether it has buckets that the values of the matches do not give.
+    pub fn needs_more_searches(&self) -> bool {
+        self.min_count == 0 || self.missing.is_some()
     }
 
     pub fn request(&self) -> Option<Aggregation> {
-        let terms = self.asked.clone()?;
-        Some(Aggregation::Terms(if self.is_cut_here() {
-            TermsAggregation { size: usize::MAX, ..terms }
-        } else {
-            terms
+        Some(Aggregation::Terms(TermsAggregation {
+            field: self.field?,
+            size: if self.is_cut_here() { usize::MAX } else { self.size },
+            min_count: if self.needs_more_searches() { 1 } else { self.min_count },
+            order: self.order,
         }))
     }
 
-    /// Brings the engine's result to the size asked for, unless metrics are to decide, and tells how many buckets it has.
+    /// Adds the bucket of the matches that have no value, and the empty ones.
+    pub async fn add_buckets(
+        &self,
+        narrower: &Narrower<'_>,
+        scope: &Scope<'_>,
+        result: Option<Aggregated>,
+    ) -> Result<Aggregated> {
+        let buckets_of =
+            |result| if let Some(Aggregated::Terms(result)) = result { result.buckets } else { Vec::new() };
+        let mut added = Vec::new();
+        if self.min_count == 0 && self.field.is_some() {
+            let everything = Scope { is_global: true, filters: Vec::new() };
+            let (_, mut all) = narrower.count(&everything, Vec::from_iter(self.request())).await?;
+            added.extend(buckets_of(all.pop()).into_iter().map(|bucket| Bucket { count: 0, ..bucket }));
+        }
+        if let Some(value) = self.missing.clone() {
+            let (count, _) = narrower.count(&scope.and(&self.lacking()), Vec::new()).await?;
+            added.push(Bucket { value, count });
+        }
+        let found = buckets_of(result);
+        let bytes = 2 * (size_of_val(&found[..]) + size_of_val(&added[..]));
+        narrower.meter().spend(bytes)?;
+        let buckets = in_proportion_to(10 * bytes, || self.in_order(found.into_iter().chain(added)));
+        Ok(Aggregated::Terms(TermsResult { buckets, others: 0 }))
+    }
+
+    /// Joins the buckets that have the same value, and drops those that are too small.
+    fn in_order(&self, buckets: impl Iterator<Item = Bucket>) -> Vec<Bucket> {
+        let mut counts = BTreeMap::<Value, u64>::new();
+        buckets.for_each(|bucket| *counts.entry(bucket.value).or_default() += bucket.count);
+        counts.retain(|_, count| *count >= self.min_count);
+        let mut buckets = Vec::from_iter(counts.into_iter().map(|(value, count)| Bucket { value, count }));
+        match self.order {
+            BucketOrder::CountDescending => buckets.sort_by_key(|bucket| Reverse(bucket.count)),
+            BucketOrder::CountAscending => buckets.sort_by_key(|bucket| bucket.count),
+            BucketOrder::ValueAscending => {}
+            BucketOrder::ValueDescending => buckets.reverse(),
+        }
+        buckets
+    }
+
+    /// The documents without a value.
+    fn lacking(&self) -> Query {
+        Query::Bool(Bool { must_not: Vec::from_iter(self.field.map(Query::Exists)), ..Bool::default() })
+    }
+
+    /// Brings the result to the size asked for, unless metrics are to decide, and tells how many buckets it has.
     pub fn finish(&self, result: &mut Option<Aggregated>, meter: Meter) -> Result<usize> {
         let bytes = result.as_ref().filter(|_| self.is_cut_here()).map(Aggregated::bytes);
-        let (Some(asked), Some(Aggregated::Terms(result))) = (&self.asked, result) else { return Ok(0) };
+        let Some(Aggregated::Terms(result)) = result else { return Ok(0) };
         if let Some(bytes) = bytes {
             meter.check_time()?;
             let is_selected = |Bucket { value, .. }: &Bucket| {
@@ -95,7 +163,7 @@ impl Terms {
             };
             in_proportion_to(bytes, || result.buckets.retain(is_selected));
             if self.by_metric.is_none() {
-                cut(result, asked.size);
+                cut(result, self.size);
             }
         }
         Ok(result.buckets.len())
@@ -103,19 +171,24 @@ impl Terms {
 
     /// What each bucket stands for.
     pub fn filters(&self, result: &TermsResult) -> Vec<Query> {
-        let Some(TermsAggregation { field, .. }) = self.asked else { return Vec::new() };
-        let filter = |bucket: &Bucket| match &bucket.value {
-            Value::Keyword(keyword) => Query::Term(field, keyword.clone()),
-            Value::Number(number) => Query::Numbers(field, vec![*number]),
+        let filter = |Bucket { value, count }: &Bucket| {
+            let having = match (self.field, value) {
+                _ if *count == 0 => return Query::None,
+                (Some(field), Value::Keyword(keyword)) => Query::Term(field, keyword.clone()),
+                (Some(field), Value::Number(number)) => Query::Numbers(field, vec![*number]),
+                (None, _) => Query::None,
+            };
+            if self.missing.as_ref() != Some(value) {
+                return having;
+            }
+            Query::Bool(Bool { should: vec![having, self.lacking()], minimum_should_match: 1, ..Bool::default() })
         };
         result.buckets.iter().map(filter).collect()
     }
 
     /// Keeps the best buckets, once the aggregations inside all of them are known.
     pub fn order_by_metric(&self, inner: &[super::Aggregation], outcome: &mut Outcome) {
-        let (Some(asked), Some(order), Some(Aggregated::Terms(result))) =
-            (&self.asked, &self.by_metric, &mut outcome.result)
-        else {
+        let (Some(order), Some(Aggregated::Terms(result))) = (&self.by_metric, &mut outcome.result) else {
             return;
         };
         let rank = |outcomes: &[Outcome]| {
@@ -130,7 +203,7 @@ impl Terms {
         let mut buckets: Vec<_> = result.buckets.drain(..).zip(outcome.inner.drain(..)).collect();
         buckets.sort_by(|a, b| rank(&a.1).partial_cmp(&rank(&b.1)).unwrap_or(std::cmp::Ordering::Equal));
         (result.buckets, outcome.inner) = buckets.into_iter().unzip();
-        cut(result, asked.size);
+        cut(result, self.size);
     }
 
     pub fn type_name(&self) -> &'static str {

@@ -4,9 +4,15 @@ use super::leaves::{Searched, is_searchable};
 use super::text::{Manner, Wanted};
 use super::{COPIES_OF_A_KEYWORD, Compiler, MAX_CLAUSES, NO_CHOICE, boost, fraction};
 use crate::failure::{Failure, Result};
+use crate::in_proportion_to;
 use crate::json::{self, Object};
 use epochal_model::{Bool, FieldId, Pattern, Query};
 use std::collections::BTreeMap;
+
+/// Trying a field takes time even if it gives no clause.
+const FIELDS_FOR_A_CLAUSE: usize = 16;
+/// Analyzing a text, at worst a letter at a time, is like scanning it so many times.
+const WORK_FOR_A_BYTE: usize = 100;
 
 /// Some fields, and how what is found in them is combined.
 #[derive(Clone)]
@@ -97,10 +103,11 @@ impl Compiler<'_> {
         bytes: usize,
         mut build: impl FnMut(&mut Self, &str) -> Result<Query>,
     ) -> Result<Query> {
+        self.add_clauses(fields.boosts.len() / FIELDS_FOR_A_CLAUSE)?;
         let mut queries = Vec::new();
         for (name, &factor) in &fields.boosts {
             self.meter.spend(COPIES_OF_A_KEYWORD * bytes)?;
-            let query = build(self, name);
+            let query = in_proportion_to(WORK_FOR_A_BYTE * bytes * fields.boosts.len(), || build(self, name));
             let query = self.forgiven(query, name, fields.is_lenient)?;
             if query != NO_CHOICE {
                 self.add_clauses(1)?;

@@ -95,10 +95,8 @@ impl Compiler<'_> {
             "match_phrase" => self.on_text("match_phrase", Manner::Phrase, body),
             "match_phrase_prefix" => self.on_text("match_phrase_prefix", Manner::PhraseAsTyped, body),
             "wildcard" => self.on_field("wildcard", Some("value"), body, Self::wildcard),
-            "query_string" => self.with_options(Object::new("query_string", body)?, Self::query_string),
-            "simple_query_string" => {
-                self.with_options(Object::new("simple_query_string", body)?, Self::simple_query_string)
-            }
+            "query_string" => self.on_string("query_string", body, Self::query_string),
+            "simple_query_string" => self.on_string("simple_query_string", body, Self::simple_query_string),
             "multi_match" => self.with_options(Object::new("multi_match", body)?, Self::multi_match),
             "dis_max" => self.with_options(Object::new("dis_max", body)?, Self::dis_max),
             "function_score" => self.with_options(Object::new("function_score", body)?, Self::function_score),
@@ -137,6 +135,20 @@ impl Compiler<'_> {
 
     fn boosted(&self, query: Query, boost: f32) -> Query {
         if self.scoring && boost != 1.0 { Query::Boost(Box::new(query), boost) } else { query }
+    }
+
+    /// Boosts are kept even in a filter, since they hide clauses from `minimum_should_match`, as in OpenSearch.
+    fn on_string(
+        &mut self,
+        kind: &'static str,
+        body: Json,
+        build: impl FnOnce(&mut Self, &mut Object) -> Result<Query>,
+    ) -> Result<Query> {
+        let options = Object::new(kind, body)?;
+        let outer = std::mem::replace(&mut self.scoring, true);
+        let query = self.with_options(options, build);
+        self.scoring = outer;
+        query
     }
 
     fn on_text(&mut self, kind: &'static str, manner: Manner, body: Json) -> Result<Query> {
