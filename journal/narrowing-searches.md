@@ -20,6 +20,7 @@ If histograms with metrics inside them turn out to be common, the first design w
 the earliest and latest date first, so that only the gateway knows of calendars. Merging finer buckets at the gateway would have saved that search,
 but counts a document twice if it has two dates in one month.
 
-**What the comparison with OpenSearch found.** Two mistakes of ours: a collapsed hit without a value has no `fields` at all, and `""~2` in a
-`simple_query_string` is an empty phrase and not the word `2`. It also found four faults of OpenSearch, which
+**What the comparison with OpenSearch found.** Three mistakes of ours: a collapsed hit without a value has no `fields` at all; a field's boost keeps
+`minimum_should_match` from a query string's words even in a filter; and `""~2` in a
+`simple_query_string` is an empty phrase and not the word `2`. It also found five faults of OpenSearch, which
 [compatibility.md](../docs/compatibility.md#searches) lists. `tools/differential` has [the runs](../tools/differential/README.md#the-last-runs).
