@@ -102,6 +102,11 @@ fn further_searches_are_limited_and_a_value_with_many_hits_takes_few() {
     let each = json!({"terms": {"field": "n", "size": 1200}, "aggs": {"b": {"max": {"field": "product"}}}});
     let too_many = client.post("/shop/_search", json!({"aggs": {"a": each}}));
     refused(too_many, 400, "too_many_buckets_exception", "1024 further searches");
+
+    let inner = Value::from_iter((0..5).map(|name| (name.to_string(), json!({"max": {"field": "n"}}))));
+    let empty = json!({"field": "nothing", "interval": 1, "extended_bounds": {"min": 0, "max": 60_000}});
+    let too_many = client.post("/shop/_search?timeout=1m", json!({"aggs": {"a": {"histogram": empty, "aggs": inner}}}));
+    refused(too_many, 400, "too_many_buckets_exception", "262144 aggregations");
 }
 
 #[test]

@@ -15,10 +15,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use std::borrow::Cow;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+/// An empty bucket takes no search, but has an outcome for each aggregation inside it.
+const MAX_OUTCOMES: usize = 256 << 10;
+
 /// What all the aggregations of one search share.
 pub struct Evaluation<'a> {
     meter: Meter<'a>,
     buckets: AtomicUsize,
+    outcomes: AtomicUsize,
 }
 
 /// The buckets of one level that have the same documents, and so share a search.
@@ -31,7 +35,7 @@ struct Selection<'a> {
 
 impl<'a> Evaluation<'a> {
     pub fn new(meter: Meter<'a>) -> Evaluation<'a> {
-        Evaluation { meter, buckets: AtomicUsize::new(0) }
+        Evaluation { meter, buckets: AtomicUsize::new(0), outcomes: AtomicUsize::new(0) }
     }
 
     /// Takes the engine's results for a level, one for each request, or none if nothing matches.
@@ -42,6 +46,11 @@ impl<'a> Evaluation<'a> {
     ) -> Result<Vec<Outcome>> {
         let mut results = results.into_iter();
         let begin = |aggregation: &Aggregation| {
+            if self.outcomes.fetch_add(1, Relaxed) >= MAX_OUTCOMES {
+                let reason =
+                    format!("the buckets of a search are limited to {MAX_OUTCOMES} aggregations inside them all");
+                return Err(Failure::bad_request("too_many_buckets_exception", reason).in_search_phase());
+            }
             self.meter.spend(aggregation.label_bytes)?;
             let mut result = aggregation.request().and_then(|_| results.next());
             let buckets = match &aggregation.kind {
