@@ -22,7 +22,7 @@ each search at its count of 1,000. These are the mean candidates for counting, o
 | Ranked, in 30 bits | 2,476 | 1,750 | 194 | The same, and it saves 45 B |
 | Weighted: 1 to 5 bits, by the word's frequency | 1,098 | 1,594 | 126 | A table of 30,000 words |
 | 5 bits for words in one listing of 2,048, and 1 for others | 1,093 | 1,578 | 126 | A set of about 2,000 words |
-| **5 bits for words in one listing of 1,024, and 2 for others** | **1,270** | **1,707** | **142** | **A set of under 1,000 words** |
+| **5 bits for words in one listing of 1,024, and 2 for others** | **1,270** | **1,707** | **142** | **A set of about 1,000 words** |
 | No false positives at all | 249 | 1,157 | 60 | |
 
 **We chose the set, with 2 bits and 5.** It halves the false positives for no bytes.
@@ -39,7 +39,7 @@ each search at its count of 1,000. These are the mean candidates for counting, o
 
 A word's bits are one sequence, and its weight is how many of them it sets. So a search may test any number up to what was set. The index records
 the seq from which each word has been common, as it does for placements, and a search goes by the fewest bits in the superblock's range of seqs. A
-word that leaves the set is tested for 2 bits everywhere, so no history is kept. The set travels with every epoch that writes to its index, and takes about a kilobyte.
+word that leaves the set is tested for 2 bits everywhere, so no history is kept. The set travels with every epoch that writes to its index, and takes up to 2 KB: sampling noise fills it to its limit of 1,536 words.
 
 The gateway that looks for hot terms proposes it from the same samples, once an index has 50,000 versions. It changes the set only for a
 newcomer that is four times as common as it need be.

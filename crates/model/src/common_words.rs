@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-/// Each takes about a byte of every epoch that writes to its index. Titles have under a thousand.
+/// Each takes about a byte of every epoch that writes to its index. With more, they would fill the signatures.
 pub const MAX_COMMON_WORDS: usize = 1536;
 const MAX_COHORTS: usize = 8;
 
