@@ -116,7 +116,7 @@ impl Watermarks {
             heard,
             shunned,
             rounds_begun,
-            waves: Waves::new(),
+            waves: Waves::new(host.has_own_cores()),
             wanted,
             latest,
         });

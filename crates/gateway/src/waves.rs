@@ -12,11 +12,14 @@ use tokio::time::Instant;
 const CALM_FETCHES: f64 = 1200.0;
 /// The gap between waves grows by this for each fetch a second above that.
 const GAP_PER_FETCH: Duration = Duration::from_nanos(1250);
+/// Nodes that share a machine run out of CPU first. With a machine each, a search's round trips leave less time to wait.
 const MAX_GAP: Duration = Duration::from_millis(5);
+const MAX_GAP_WITH_OWN_CORES: Duration = Duration::from_millis(2);
 /// The rate of reads is taken over about this long.
 const RATE_SPAN: Duration = Duration::from_millis(250);
 
 pub(crate) struct Waves {
+    max_gap: Duration,
     /// Since the gap was last worked out.
     reads: AtomicU32,
     state: Mutex<State>,
@@ -31,10 +34,11 @@ struct State {
 }
 
 impl Waves {
-    pub fn new() -> Waves {
+    pub fn new(has_own_cores: bool) -> Waves {
+        let max_gap = if has_own_cores { MAX_GAP_WITH_OWN_CORES } else { MAX_GAP };
         let now = Instant::now();
         let state = State { reads_per_second: 0.0, rated_at: now, gap: Duration::ZERO, fetches_leave: now };
-        Waves { reads: AtomicU32::new(0), state: Mutex::new(state) }
+        Waves { max_gap, reads: AtomicU32::new(0), state: Mutex::new(state) }
     }
 
     pub fn count_read(&self) {
@@ -49,13 +53,13 @@ impl Waves {
         let reads = state.reads_per_second * RATE_SPAN.as_secs_f64() + f64::from(self.reads.swap(0, Relaxed));
         state.reads_per_second = reads / (RATE_SPAN + elapsed).as_secs_f64();
         let fetches = state.reads_per_second * partitions as f64;
-        state.gap = GAP_PER_FETCH.mul_f64((fetches - CALM_FETCHES).max(0.0)).min(MAX_GAP);
+        state.gap = GAP_PER_FETCH.mul_f64((fetches - CALM_FETCHES).max(0.0)).min(self.max_gap);
         state.gap
     }
 
     /// Whether waves are as far apart as they get, so that each has many reads.
     pub fn are_full(&self) -> bool {
-        self.state.lock().gap == MAX_GAP
+        self.state.lock().gap == self.max_gap
     }
 
     /// When a page's fetches should leave, unless that is now.
@@ -72,7 +76,7 @@ impl Waves {
 #[test]
 fn only_a_busy_gateway_makes_fetches_wait_and_for_no_longer_than_the_gap() {
     epochal_platform::sim::World::run(0, |_| async {
-        let waves = Waves::new();
+        let waves = Waves::new(false);
         let departures_in_a_second = async |reads_per_tick: u32, tick: Duration| {
             let mut departures = std::collections::BTreeSet::new();
             for _ in 0..1000 / tick.as_millis() {

@@ -72,6 +72,11 @@ impl Host {
         Host { has_own_cores, ..self }
     }
 
+    /// What it was told by [`with_own_cores`](Self::with_own_cores).
+    pub fn has_own_cores(&self) -> bool {
+        self.has_own_cores
+    }
+
     /// The same host, for a process that is to pass for an older build.
     pub fn with_versions(self, versions: Supported) -> Host {
         Host { versions, ..self }

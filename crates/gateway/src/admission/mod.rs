@@ -166,7 +166,8 @@ impl Door {
             Work::Read => !self.reads.refuses(now),
             Work::Write => {
                 let is_usual = self.is_usual_write(now);
-                let is_over_share = self.refusals.refuses_write(now);
+                // The count of refusals outlives a flood by a second, but with no read in hand there is none to make room for.
+                let is_over_share = self.refusals.refuses_write(now) && self.reads.in_hand() > 0;
                 let admitted = !self.writes.refuses(now) && (is_usual || !(is_over_share || self.reads.refuses(now)));
                 if admitted {
                     self.allowance -= 1.0;

@@ -149,3 +149,20 @@ fn a_sudden_flood_is_refused_before_it_has_piled_up_what_would_time_out() {
     let seconds_of_work = model.door.writes.in_hand() as f64 * COSTS[1];
     assert!(tally.refused[1] > 0 && seconds_of_work < 5.0, "{seconds_of_work} s, {tally:?}");
 }
+
+#[test]
+fn a_write_just_after_a_flood_has_ended_is_let_in() {
+    let mut door = Door::new(Duration::ZERO);
+    let mut now = Duration::ZERO;
+    let mut refused_writes = 0;
+    door.reads.enter();
+    for number in 0..10_000 {
+        now = Duration::from_micros(50) * number;
+        door.reads.enter();
+        door.end_refused_read(number % 2 == 0, now);
+        refused_writes += usize::from(!door.admits(Work::Write, now));
+    }
+    assert!(refused_writes > 1000);
+    door.finish(Work::Read, now);
+    assert!((0..100).all(|_| door.admits(Work::Write, now)));
+}

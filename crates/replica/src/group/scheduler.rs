@@ -39,6 +39,8 @@ const RECOVERY: Duration = Duration::from_secs(1);
 
 /// A step is meant to pause twenty times as often.
 const SLOW_STRETCH: Duration = Duration::from_millis(5);
+/// Ordinary searches of hundreds of millions of listings have a slow stretch every second, and need all of the workers.
+const COSTLY_STRETCH: Duration = Duration::from_millis(50);
 /// One costly search is seldom alone, so for this long after a slow stretch others are expected.
 const SLOW_SPELL: Duration = Duration::from_secs(1);
 
@@ -134,7 +136,7 @@ impl Scheduler {
 
     /// Is told how much of a core's time a stretch took. A slow one may only have been waiting for a core.
     pub fn note_cpu_time(&self, time: Duration) {
-        if time > SLOW_STRETCH {
+        if time > COSTLY_STRETCH {
             self.0.lock().costly_until = Some(Instant::now() + SLOW_SPELL);
         }
     }

@@ -134,9 +134,9 @@ fn while_steps_are_costly_a_third_of_the_workers_are_left_to_other_tasks() {
         let scheduler = Scheduler::new(6);
         let take_all =
             || Vec::from_iter(std::iter::from_fn(|| scheduler.acquire(Class::Brief, Instant::now()).now_or_never()));
-        scheduler.note_cpu_time(MILLI);
-        assert_eq!(take_all().len(), 12);
         scheduler.note_cpu_time(20 * MILLI);
+        assert_eq!(take_all().len(), 12);
+        scheduler.note_cpu_time(60 * MILLI);
         assert_eq!(take_all().len(), 4);
         sleep(SLOW_SPELL).await;
         assert_eq!(take_all().len(), 12);
