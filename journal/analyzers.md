@@ -54,8 +54,8 @@ gave several readings. The script reports these, and does not allow for them.
 
 - **An edit passes over members that it leaves as they were,** and keeps their postings. A field that is copied to has its terms from several members, so neither end
   of a `copy_to` is ever passed over. Other fields of the same index still are.
-- **A phrase in such a field reads all its sources by today's mapping.** So it can also be found in a source that was mapped only after the document was written,
-  if the document has all its words from elsewhere.
+- **A phrase in such a field reads its sources by the mapping that the document was written under.** At first it went by today's, and so could be found in a
+  source that was mapped only later, if the document had all its words from elsewhere.
 - **A `scaled_float` is kept as a double.** Whole numbers would be smaller, but every sort, range and sum would have to know the factor. The peer has no such type, so it was not compared.
 - **Date patterns are interpreted here,** since the `jiff` crate's are those of `strftime`, which have no optional sections. No rules of time zones are used, because replicas could have different ones.
 

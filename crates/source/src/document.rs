@@ -76,9 +76,16 @@ fn walk_once(
     walk(schema, accepted, source, Known::default(), &mut Buffers::default(), &CostMeter::unlimited(), visit)
 }
 
-/// Visits the values that a stored source, or a part of one, has for a field.
-pub fn texts(schema: &Schema, source: &[u8], field: FieldId, mut each: impl FnMut(&str)) -> Result<(), Error> {
-    walk_once(schema, Some(schema.extent()), source, |id, mapped, text| {
+/// Visits the values that a stored source, or a part of one, has for a field. The extent is that of the mapping when it
+/// was written, since a field that was added later copies nothing of it.
+pub fn texts(
+    schema: &Schema,
+    extent: Extent,
+    source: &[u8],
+    field: FieldId,
+    mut each: impl FnMut(&str),
+) -> Result<(), Error> {
+    walk_once(schema, Some(extent), source, |id, mapped, text| {
         if id == field && !mapped.flat {
             each(text);
         }

@@ -150,3 +150,17 @@ fn the_total_stops_at_ten_thousand_unless_asked() {
     assert_eq!(ids(&client.get("/shop/_search?from=9998&size=2&sort=price:desc").ok()), ["2", "1"]);
     refused(client.get("/shop/_search?from=9999&size=2"), 400, "illegal_argument_exception", "Result window");
 }
+
+#[test]
+fn a_phrase_is_not_found_in_a_field_that_was_copied_only_after_the_document_was_written() {
+    let (_server, client) = shop();
+    let properties = json!({"all": {"type": "text"}, "title": {"type": "text", "copy_to": "all"}});
+    client.put("/copies", json!({"mappings": {"dynamic": false, "properties": properties}})).ok();
+    let document = json!({"title": "table of oak", "note": "oak table"});
+    client.put("/copies/_doc/before", document.clone()).ok();
+    client.put("/copies/_mapping", json!({"properties": {"note": {"type": "text", "copy_to": "all"}}})).ok();
+    client.put("/copies/_doc/after", document).ok();
+
+    let answer = client.post("/copies/_search", json!({"query": {"match_phrase": {"all": "oak table"}}})).ok();
+    assert_eq!(Vec::from_iter(hits(&answer).iter().map(|hit| &hit["_id"])), ["after"]);
+}

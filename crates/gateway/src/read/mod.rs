@@ -561,12 +561,12 @@ impl Groups for IndexAtEpoch<'_> {
         self.reader.gateway.work.count(self.index, group, term, postings);
     }
 
-    async fn sources(&self, hits: &[Hit], paths: &[String]) -> Result<Vec<Bytes>, Error> {
+    async fn sources(&self, hits: &[Hit], paths: &[String]) -> Result<Vec<(Epoch, Bytes)>, Error> {
         let filter = SourceFilter::Paths { includes: paths.to_vec(), excludes: Vec::new() };
         // From here on, the search is charged for them.
         let part = self.reader.account().part();
         let documents = self.reader.fetch_for(&part, self.index, hits, &filter).await?;
-        Ok(documents.into_iter().map(|document| document.source.unwrap_or_default()).collect())
+        Ok(documents.into_iter().map(|document| (document.epoch, document.source.unwrap_or_default())).collect())
     }
 }
 

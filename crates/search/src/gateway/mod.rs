@@ -21,7 +21,7 @@ use crate::Limits;
 use crate::step::{Answer, Reply, Request, Step};
 use bytes::Bytes;
 use compile::Compiled;
-use epochal_model::{Account, Error, Found, GroupId, Hit, Index, Query, Search, Seq, SortBy, Term};
+use epochal_model::{Account, Epoch, Error, Found, GroupId, Hit, Index, Query, Search, Seq, SortBy, Term};
 use execute::Outcome;
 use std::ops::Range;
 
@@ -30,8 +30,13 @@ pub trait Groups: Sized + Sync {
     /// Has some replica of the group [`answer`](crate::answer) the step. Retrying and hedging are up to this method.
     fn ask(&self, group: GroupId, step: Step) -> impl Future<Output = Result<Answer, Error>> + Send;
 
-    /// The sources of some hits, in order. Each may leave out all but these dotted paths. Only phrases need them.
-    fn sources(&self, hits: &[Hit], paths: &[String]) -> impl Future<Output = Result<Vec<Bytes>, Error>> + Send;
+    /// The sources of some hits, in order, with the epochs that wrote them. Each may leave out all but these dotted paths.
+    /// Only phrases need them.
+    fn sources(
+        &self,
+        hits: &[Hit],
+        paths: &[String],
+    ) -> impl Future<Output = Result<Vec<(Epoch, Bytes)>, Error>> + Send;
 
     /// What the search's working memory is charged to.
     fn account(&self) -> &Account;

@@ -68,19 +68,20 @@ pub(super) async fn find(
     let check = async |hits: &[Hit]| {
         let sources = groups.sources(hits, &paths).await?;
         let account = groups.account().part();
-        let sizes = || sources.iter().map(|source| source.len());
+        let sizes = || sources.iter().map(|(_, source)| source.len());
         account.charge(sizes().sum::<usize>() + MEMORY_FOR_A_BYTE * sizes().max().unwrap_or(0))?;
 
         let mut scores: Vec<(Seq, f32)> = Vec::new();
         let mut pace = Pace { groups, comparisons: 0 };
-        for (hit, source) in hits.iter().zip(&sources) {
+        for (hit, (written, source)) in hits.iter().zip(&sources) {
             pace.spend(COMPARISONS_FOR_A_BYTE * source.len()).await?;
             // The field's texts one after another, and where each is.
             let mut words = Words::default();
             let mut places = Vec::new();
             let mut length = 0;
             let mut tokens: usize = 0;
-            texts(&index.schema, source, id, |text| {
+            let extent = index.schema.extent_at(*written).unwrap_or(index.schema.extent());
+            texts(&index.schema, extent, source, id, |text| {
                 let start = words.first.len();
                 analyzer.tokens(text, |token| {
                     let position = start + token.position as usize;

@@ -4,7 +4,7 @@ use super::{Groups, Plan};
 use crate::Limits;
 use crate::step::{Answer, Reply, Request, Step};
 use bytes::Bytes;
-use epochal_model::{Account, Error, GroupId, Hit, Index, Term};
+use epochal_model::{Account, Epoch, Error, GroupId, Hit, Index, Term};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -71,7 +71,7 @@ impl<G: Groups> Groups for Watched<'_, G> {
         Ok(answer)
     }
 
-    async fn sources(&self, hits: &[Hit], paths: &[String]) -> Result<Vec<Bytes>, Error> {
+    async fn sources(&self, hits: &[Hit], paths: &[String]) -> Result<Vec<(Epoch, Bytes)>, Error> {
         self.profile.lock().documents_checked += hits.len() as u64;
         self.groups.sources(hits, paths).await
     }

@@ -105,7 +105,7 @@ impl<'a> Highlighter<'a> {
             let field = self.schema.field(id);
             let scratch = meter.account.part();
             let mut values = Ok(Vec::new());
-            texts(self.schema, source, id, |text| {
+            texts(self.schema, self.schema.extent(), source, id, |text| {
                 let Ok(so_far) = &mut values else { return };
                 match self.marks(field, leaves, text, meter.on(&scratch)) {
                     Ok(marks) => so_far.push(Text { marks, text: text.to_owned() }),
