@@ -187,8 +187,8 @@ another, which is a majority, and its fresh answer was right. The check was [cha
 
 ## By reading the store
 
-**A pin that was renewed for months would have lost rows.** A death keeps the low 32 bits of its epoch, and a pin shares
-its segments with the present, so after 2^31 epochs a new death would have looked older than the pin. It was never seen.
+**A pin that was renewed for months would have lost rows.** A delete keeps the low 32 bits of its epoch, and a pin shares
+its segments with the present, so after 2^31 epochs a new delete would have looked older than the pin. It was never seen.
 A pin now ends after 2^30 epochs. Test: `a_slow_read_gets_its_pin_however_many_clients_hold`.
 
 ## By the models
@@ -197,8 +197,8 @@ A pin now ends after 2^30 epochs. Test: `a_slow_read_gets_its_pin_however_many_c
 stopped lending its staged slices. If it held the last copy of a sealed slice, its donor waited for it, and it for its
 donor. [The steps](model-checking.md) were found by `a_laggard_holds_the_slice_that_its_only_donor_needs_to_catch_up`.
 
-**Staged slices could be dropped within one life**, while the coordinator still counted on that life to hold them. This
-was found by reading the code. Both were fixed in "Keep a partition's staged slices for its whole life, and lend them
+**Staged slices could be dropped within one incarnation**, while the coordinator still counted on that incarnation to hold them. This
+was found by reading the code. Both were fixed in "Keep a partition's staged slices for its whole incarnation, and lend them
 during a copy".
 
 **The way out of a poison epoch trusted old reports.** A member that no longer heard from a set could let a replica with an old disk count before it had caught up.
@@ -350,7 +350,7 @@ Nothing refused writes first. The tests missed it because a simulated disk was f
 switched it off again: no disk ever filled from the cluster's own writes. [Now there is a reserve,](full-disks.md) and simulated disks have a size. Test:
 `disks_that_fill_together_refuse_writes_in_time_and_resume_once_an_index_is_deleted`.
 
-**A single disk that was full of the node's own files stayed full,** even after the cluster had deleted them, because no life lasted long enough to
+**A single disk that was full of the node's own files stayed full,** even after the cluster had deleted them, because no incarnation lasted long enough to
 copy a peer. It was missed for the same reason. Test: `one_disk_that_fills_refuses_no_write_and_comes_back_once_an_index_is_deleted`.
 
 **A member that was restarted while a zone was down logged that it waited for a majority,** when it waited for one absent peer. The test of that
@@ -508,7 +508,7 @@ One benchmark allows more time than it did.** The others are as strict as they w
 | `DisksFull`, and a pin's 429 | Both only gained conditions. One leniency remains: a disk that was full once counts for the rest of the run, though it has long had room. |
 | The memory budget | It only adds an assertion. That looks for `--memory` in the answer to a `_msearch`, and not for the status or the type, as the old one for a single search did. |
 | `a_damaged_log_costs_no_copy_…` | The premise is the one in its name. The damage and the assertions are unchanged. |
-| The stragglers' unit test | As strict. The new one also fails if the wait for a core is taken for a pause between spells, and the limit of 30 s has its own test. |
+| The lagging replicas' unit test | As strict. The new one also fails if the wait for a core is taken for a pause between spells, and the limit of 30 s has its own test. |
 | The witness's `rot` | It only adds a fault. Unless it is named, the 17 are drawn as before. A bit that stays fails *recovers by itself*. |
 | `an_overloaded_group_refuses_…`: each step takes twice as long | **Its load was changed after it failed,** with 95 refusals where it wants 100. That floor was only its premise, and fewer refusals are no fault of the system's. The doubled load is harder on the writes and on the ceiling of 1,500. But nothing played a slight overload any more. `groups_that_can_hardly_keep_up_refuse_few_searches` now plays the old load, and wants some refusals and under 500. The reader added that, and nobody else has read it. |
 | Seeds that regroup skip `rot_while_lending` | No older seed regroups, so none loses it. Its assertion would be wrong where groups are deleted. A lender that goes bad during a regrouping is left to chance. |
@@ -532,7 +532,7 @@ Somebody who wrote none of them read the changes to existing checks up to `72162
 | `a_busy_replicas_…` bounds the 90th percentile | **The bound is new, but steps took 10 ms and not 20,** so nothing played the slower replica any more. The old test is back as it was, and the new one is `steps_do_not_wait_at_a_busy_replica_…`. |
 | The test of a tenth of the reads refused | Stricter: the old case, in its harder form, and a flood at one group. |
 | `both_kinds_keep_their_share_…` | Stricter: 80% and not 70, at five surges and not one. |
-| The straggler's story has a new name | Its body is unchanged, and slow steps now slow its records. It fails when the schedule is taken out. |
+| The lagging replica's story has a new name | Its body is unchanged, and slow steps now slow its records. It fails when the schedule is taken out. |
 | Three tests of idle time are gone, and one of `call_by` | So is the code. That resting ends at a stall and after a limit is still tested, and the limit is 15 s and not 30. |
 | The tests of marks run without copies of lists | As strict. A copy would spare the same steps, and so hide a mark that did nothing. |
 | `with_no_room_for_two_stores_…` waits for the rows to go, and not the manifest | As strict. The assertion is unchanged, and the rows are what takes the room. |

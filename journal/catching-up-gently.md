@@ -10,7 +10,7 @@ it can grow, and the sweep of the load's hot terms is still running when the fir
 | Option | What came of it |
 | --- | --- |
 | Replay at a lower priority | Not built. Where each node has its own scheduling group, a priority counts only within the node. |
-| A node's replicas take turns while far behind, for up to 15 s (`replica/keeper/stragglers.rs`), and the sweep slows when writes do | A lower p99 in 14 of 16 pairs of runs: for that row 57, 69, 77 and 110 ms before, and 55, 51, 91 and 53 after. Recovery takes about twice as long. **Kept.** |
+| A node's replicas take turns while far behind, for up to 15 s (`replica/keeper/lagging.rs`), and the sweep slows when writes do | A lower p99 in 14 of 16 pairs of runs: for that row 57, 69, 77 and 110 ms before, and 55, 51, 91 and 53 after. Recovery takes about twice as long. **Kept.** |
 | Fewer epochs at a moderate load: 6.4 ms apart there, not 3 | Not compared in pairs. Without the turns, the row had 105 ms. Kept, for the syncs that it saves. |
 
 **None of this met the limit in those runs,** and with both changes six rows missed it, which is the most of any build. Those six
@@ -61,7 +61,7 @@ competes with requests after 30, or as soon as nothing has been sealed for 1.2 s
 - A backlog of flushes hurries, and holds up applying, only while writes add to it. A node's jobs share their rests.
 - A member that both others have outrun is asked last for 300 ms. A replica far behind refuses a read at once, not after 12 ms.
 - Stores are checked at a low priority, and logs are lent a megabyte at a time.
-- A node with a full disk tries one small write before each new life. It used to check all its files every second.
+- A node with a full disk tries one small write before each new incarnation. It used to check all its files every second.
 
 **Together,** and with the other savings of that time in the store and the gateway, by turns with `9504961`, twice on each machine:
 
@@ -89,12 +89,12 @@ A load goes at the pace of each set's second replica, so the third gains only by
 
 **Seeing it.** Twelve nodes loaded 5 million listings, and one was frozen for 10 s after the first five. The machine was shared with compilers, at a
 load average of about 100, so it had no idle time to speak of. The node used 0.3 cores for the next 30 s, and *lost* ground, from 224
-epochs behind to 649. That was the half minute in which a straggler takes only idle time. And any five seconds without a turn, as while waiting for a flush or a
+epochs behind to 649. That was the half minute in which a lagging replica takes only idle time. And any five seconds without a turn, as while waiting for a flush or a
 copy, began that half minute anew.
 
 **What changed.**
 
-- A straggler must apply two epochs for each that is sealed. Whenever it is behind that schedule, it runs at normal priority, and takes no turns.
+- A lagging replica must apply two epochs for each that is sealed. Whenever it is behind that schedule, it runs at normal priority, and takes no turns.
   So it is as gentle as before wherever idle time is enough, and otherwise takes about twice what applying usually does.
 - It fetches the next records while it applies the last. A megabyte from a peer's log costs two round trips, which had been added to each.
 - The status says what is left, and how long that will take at the pace of the last ten seconds.
@@ -107,7 +107,7 @@ copy, began that half minute anew.
 
 **Not built: holding a bulk load to the pace of the slowest replica,** as MongoDB's flow control does for a majority. It is the only true
 guarantee, since a replica on a slower machine cannot gain on a load that fills its peers' one applying thread. But one bad disk would then slow
-every load, and telling that from a straggler takes a judgement that the coordinator does not make today. Such a node shows as not gaining.
+every load, and telling that from a lagging replica takes a judgement that the coordinator does not make today. Such a node shows as not gaining.
 
 ## When there is no idle time
 
@@ -117,7 +117,7 @@ for maintenance. If the piece loses its core while it holds one, both workers ma
 On a machine of its own this ends by itself, since a worker that waits frees a core.
 
 A thread cannot be raised from idle scheduling without privileges, and to keep the workers from every lock would take a change at each caller. So a piece that takes 200 ms now
-ends the spell's idle time. The first such piece can still hold a lock, but there is one of them where there were 30 s of them. The schedule alone would not do that, since a straggler that has
+ends the spell's idle time. The first such piece can still hold a lock, but there is one of them where there were 30 s of them. The schedule alone would not do that, since a lagging replica that has
 made up its arrears goes back to idle time.
 
 **That was not enough.** With it, the same seed had four late answers, from a stall of about 1 s just as catching up began. Two designs are left to try: to test for idle time with a job that takes no
@@ -128,11 +128,11 @@ lock, before the first piece; or to give up idle scheduling for turns and rests 
 The second design is what there is now. A test for idle time could pass a moment before the machine filled. And the store's locks are not the only ones: such a thread also
 takes the allocator's, the runtime's when it wakes a task, and the kernel's on the address space. No care in our own code removes those.
 
-So a straggler applies each record as any replica does, and then **rests, holding nothing.** A node's stragglers share one account, and together work for half of the time. Since
+So a lagging replica applies each record as any replica does, and then **rests, holding nothing.** A node's lagging replicas share one account, and together work for half of the time. Since
 work is measured by the clock, they rest longer where cores are short. The schedule is as it was. The turns, the pieces, the watch for starvation and the flag that kept requests away from a
-straggler's locks are all gone.
+lagging replica's locks are all gone.
 
-The story of a straggler in the simulation had passed with the schedule disabled, because the watch for starvation did its job too. It now fails without it.
+The story of a lagging replica in the simulation had passed with the schedule disabled, because the watch for starvation did its job too. It now fails without it.
 
 Each of these was then run once, at a raised priority on a machine with a load of about 100. `witness --seed 1 --overload` on two cores passed, with none of 152,014 answers late. It has passed by luck before, so that is
 no proof of a cure. `faults --nodes 6 --listings 300000` passed `empty-disk` and `older-disk-leader`, with a searches' p99 of 10 and 18 ms, and the node serving after 4 and 5 s.

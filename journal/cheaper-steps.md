@@ -73,7 +73,7 @@ After 200,000 searches a search still copied 2,627 values in segments. With four
   word, which the planner already kept for clipping. With the first form of the denser cache, p99 for one word went from 3.3 to 2.3 ms.
 - **Sorting by a field that is also filtered** defeats every block's bounds. The filter now bounds the merit, the two share
   one copy, and runs grow from 4 blocks to 64.
-- **A merged segment's inherited deaths** stayed doubtful until the next checkpoint, each a cache miss in turn. Now they
+- **A merged segment's inherited deletes** stayed doubtful until the next checkpoint, each a cache miss in turn. Now they
   age like others, and a batch's doubts are settled together. The program has no merges, so the first is reasoned only.
 
 ## Wrong guesses

@@ -10,11 +10,11 @@ takes part, adopts the highest term and the best log, and counts that term's vot
   other follower, which does not have entry E yet. The leader then commits E on that follower's word and on the wiped
   one's old word, loses power before its own sync, and answers without E. E is left on one disk though all seem well.
 - *One round, and a leader that commits only what it has synced.* Sound, but the leader's slow sync stalls every write.
-- *Two rounds*, the choice. A **fence** makes each peer forget what our earlier lives said. A **survey** then sees all
-  that was decided with their help. The reply to a call made in this life serves as the nonce's answer.
+- *Two rounds*, the choice. A **fence** makes each peer forget what our earlier incarnations said. A **survey** then sees all
+  that was decided with their help. The reply to a call made in this incarnation serves as the nonce's answer.
 
-To drop an earlier life's messages, the first idea was to name each life by a random number and have peers accept only
-the latest. But a frozen peer can read the fences of two lives in the wrong order, and would shut out the living one for
+To drop an earlier incarnation's messages, the first idea was to name each incarnation by a random number and have peers accept only
+the latest. But a frozen peer can read the fences of two incarnations in the wrong order, and would shut out the living one for
 good. So the *receiver* issues a ticket, renews it at each fence, and tells it to whoever shows a wrong one.
 
 The adopted log is saved as one atomically replaced file. Appending it piece by piece could leave, after a crash, a log

@@ -91,7 +91,7 @@ flushes and merges. The work for an edit itself does not depend on the partition
 | A memtable's signatures have no gaps, and a flush prefetches them. | Part of that quarter. |
 | Logs are scrubbed at 1 MiB a second, not 16. | The scrub had been over 1 µs an edit. |
 | Busy epochs are 50 ms apart, not 40, and up to 60 where nodes stage many slices each. | A fifth or a third fewer epochs. **An edit waits longer,** by up to twice the difference. |
-| Deaths are settled a run at a time, and a replica's chores are polled only when woken. | About 0.3 µs each by the profile; not timed apart. |
+| Deletes are settled a run at a time, and a replica's chores are polled only when woken. | About 0.3 µs each by the profile; not timed apart. |
 
 **A wrong guess:** that to prefetch a block's 128 rows at once would hide their misses. The processor seems to drop most. Twenty ahead took 40% off that read.
 

@@ -31,8 +31,8 @@ the same before and after the first three changes below. With edits, they were t
    into the masks that the signatures left, and the same code then counts and ranks it. A round still takes one step to each group. It serves
    every count, not only a facet's. It saved 13% for all-word facets, and 0 to 5% for searches that count to 1,000.
 4. **A segment remembers which postings of its longest lists are alive** (`store/segment/live_postings.rs`), with the epoch for which that is
-   right, and logs its deaths. A search first clears the bits of those who have died since. It saved 12% of all facets' CPU with `EDITS=7`, which is four times the
-   peak's share of deaths, and 19% for any-word ones. A search at an earlier epoch than the masks', as under a pin, does without them.
+   right, and logs its deletes. A search first clears the bits of those who have died since. It saved 12% of all facets' CPU with `EDITS=7`, which is four times the
+   peak's share of deletes, and 19% for any-word ones. A search at an earlier epoch than the masks', as under a pin, does without them.
    It costs a bit a posting and 8 bytes for every 256 rows, out of an allowance of half the groups' memtables.
 
 [facets.md](facets.md) had ruled out the fourth on paper, since 60,000 rows die each second. But few of those are in any one list, and a common word's map
@@ -55,7 +55,7 @@ tells which with one read. Following the log was 1% of the CPU of one-word facet
 
 ## How well the tests bite
 
-`search/tests/counting.rs` repeats such searches over 24 epochs, with pins, splits, merges, and more deaths than a log holds. The store's model
+`search/tests/counting.rs` repeats such searches over 24 epochs, with pins, splits, merges, and more deletes than a log holds. The store's model
 checks the masks too, across restarts. Ten bugs are planted in `crates/search/planted`, and `TESTS=counting:: hunt` catches each. One, a facet
 answered by the statistics although some rows have two keywords, got through until the test made that search in every round.
 

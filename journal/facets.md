@@ -31,12 +31,12 @@ busy threads as cores. No cluster was timed, and nothing was run at 40 million l
 ## What was built
 
 - **Bystanders** (`search/group/sieve.rs`). A match that cannot enter the page, and that the values beside it decide, is counted
-  from its block's masks and never becomes a candidate. The census says who is *sure* to be alive and who to be dead. Those in
-  doubt become ordinary candidates, and so does everyone in a memtable or under a snapshot that is too old for the census.
-  Nothing about life or death is cached, so no epoch needs a special case.
+  from its block's masks and never becomes a candidate. The live docs say who is *sure* to be alive and who to be dead. Those in
+  doubt become ordinary candidates, and so does everyone in a memtable or under a snapshot that is too old for the live docs.
+  Nothing about which rows are alive is cached, so no epoch needs a special case.
 - **Masks until the last moment** (`store/read/block.rs`). Earlier passes' matches are skipped by a mask too, and only the
   postings that are left become seqs and frequencies.
-- **One numbering of a facet's keywords** (`store/read/numbering.rs`). Buckets were spelled and merged in every part, which was
+- **Global ordinals for a facet's keywords** (`store/read/global_ordinals.rs`). Buckets were spelled and merged in every part, which was
   8% of a faceted search. Now they are spelled once a step.
 - **Fewer first copies.** A driver whose candidates must still meet a list in its own group copies a column only at its second
   use, as one whose candidates travel already did. So does a sort column, for a block of which few postings are left.
@@ -54,14 +54,14 @@ All of these were judged on paper.
 
 | | Why |
 | --- | --- |
-| Masks of the living, kept beside the postings | A mask must be corrected by the deaths since it was made. The commonest words get a plain facet about once a second at each replica, and 60,000 rows die meanwhile. `search_cost` never moves its snapshot, so it would have shown a gain that a cluster does not get. |
-| Counts kept for each segment | They need the same correction. Comparing a word's map with the census, 32 seqs at a time, would do it in perhaps a millisecond. But that serves only the two facets in five that have no filter, and not a union's second word: about 3% of the mean. It is the way to go if one-word facets matter most. |
+| Masks of the living, kept beside the postings | A mask must be corrected by the deletes since it was made. The commonest words get a plain facet about once a second at each replica, and 60,000 rows die meanwhile. `search_cost` never moves its snapshot, so it would have shown a gain that a cluster does not get. |
+| Counts kept for each segment | They need the same correction. Comparing a word's map with the live docs, 32 seqs at a time, would do it in perhaps a millisecond. But that serves only the two facets in five that have no filter, and not a union's second word: about 3% of the mean. It is the way to go if one-word facets matter most. |
 | A dense array of ordinals by row | Only 150 of the 2,170 values that a search copies are for a facet, and nearly all copies are for lists so sparse that each posting would still be a miss. |
 | Copying all of a row's columns while it is at hand | It triples the cost of a first use, and fills the cache that [was thrashing](cheaper-steps.md). |
 
 ## Wrong guesses
 
-- **That a tight loop would cost 2 or 3 ns.** Asking the census alone takes about that on this machine. The plain facet of a word
+- **That a tight loop would cost 2 or 3 ns.** Asking the live docs alone takes about that on this machine. The plain facet of a word
   with 1.1 million postings went only from about 11 ms to 10, in runs that were not side by side. Much of the gain is in unions.
 - **That the cache was still thrashing.** After 75,000 searches it was 50 to 80% full. Its misses were first copies, 17% of the time.
 - **That few probes find their seq.** A SIMD search of a block that branched on a hit was slower than bisecting: words go together.
@@ -70,7 +70,7 @@ All of these were judged on paper.
 
 ## How well the tests bite
 
-Eighteen bugs were planted, and each failed a test: the doubtful taken as alive or as dead, the gone as alive, a census used for too
+Eighteen bugs were planted, and each failed a test: the doubtful taken as alive or as dead, the gone as alive, live docs used for too
 old an epoch, a doubt at the wrong place, a former lender's numbers, a stranger given a number, a block's last skip lost, skips
 ignored in a list of many terms, a missing value given a code, and eight ways of counting bystanders wrongly. One of those,
 trusting a rounded filter, failed only the new `tests/facets.rs`.

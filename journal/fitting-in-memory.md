@@ -50,20 +50,20 @@ finds no room, the policy passes it over until some other merge has been made.
 That is the anonymous memory of `search_cost` once it has opened the 15 stores, for each listing. Memtables come on top, and do not
 grow with the collection: at most 250 MB each, or 9 B a listing at 400 million.
 
-**Every row had four bytes for the epoch of its death,** though only a reader from before the death can tell. Now deaths are listed for
-each run of 512 rows, and forgotten when no checkpoint, pin or snapshot that is still held is older (`store/death_epochs.rs`). Each run
+**Every row had four bytes for the epoch of its deletion,** though only a reader from before the deletion can tell. Now deletes are listed for
+each run of 512 rows, and forgotten when no checkpoint, pin or snapshot that is still held is older (`store/delete_epochs.rs`). Each run
 has its latest epoch in front, so a fresh reader takes no lock. We thought of a list that is never pruned, which needs no holds, but it
 would settle at 1.4 bytes a row. Taking the hold away from a pin's young segment fails four of the store's tests.
 
 A merge also listed every row that it kept, 4 bytes each, and now lists 1,024 at a time. And each flush visited every row of the table
-to tell the census of the dead. It now visits only words, and rows where one has newly died.
+to tell the live docs of the dead. It now visits only words, and rows where one has newly died.
 
-**Counting does not need rows.** `Part::alive` now reads one bit for each seq, where the census has four. It costs an eighth of a byte
+**Counting does not need rows.** `Part::alive` now reads one bit for each seq, where the live docs have four. It costs an eighth of a byte
 a seq. In a trial of the two loops over 400 million seqs, with 4,096 postings at a time, these were the nanoseconds for a posting:
 
 | One posting in | 16 | 128 | 512 | 4,096 |
 | --- | --: | --: | --: | --: |
-| The census, with rows | 3.3 | 5.2 | 12.2 | 12.6 |
+| The live docs, with rows | 3.3 | 5.2 | 12.2 | 12.6 |
 | The bitmap | 1.5 | 1.8 | 4.9 | 8.1 |
 
 ## When it does not fit

@@ -58,7 +58,7 @@ A search takes only two steps on average, so there were few messages left to rem
 | Profile-guided optimization, `tools/pgo` | 10% and 12% of the CPU outside the kernel and the merges, in two runs against the `dist` profile |
 | No allocation for a hit's one sort value, and fewer for a source; a row's columns read together | Under 1% each by the profile, and too little to measure |
 
-**Gathered columns** (`store/memtable/gathered.rs`). At the peak a tenth of 10 million listings are in memtables, and the counting scan begins there.
+**Cached columns** (`store/memtable/column_cache.rs`). At the peak a tenth of 10 million listings are in memtables, and the counting scan begins there.
 To write signatures and codes beside a memtable's postings would make every edit dearer, for lists of which few are ever searched. So a search copies a block's
 values once searches have read as many of its rows as it has. In `search_cost` at 10 million, 76% of the values wanted from memtables then came from copies, and
 reading rows fell from 142 µs a search to 83, while probing, which did not change, went from 93 to 90. The cache that `2cfd397` had

@@ -24,8 +24,8 @@ that queued for one allowance of the whole node would let it go to about 90%, wi
 Since other programs can take the reserve, a merge also waits until its result fits. It used to fail, and take the node with it.
 
 **The one disk that does fill could not come back.** The new simulated disks showed this. After the index was deleted, its node would have
-fitted again, by copying its peers. But each life ended within 70 ms, when some replica's log found no room, and before the large one had
-found out that it needed a copy. Now a replica on a full disk that has been left behind copies first, and sees that through even if the life ends.
+fitted again, by copying its peers. But each incarnation ended within 70 ms, when some replica's log found no room, and before the large one had
+found out that it needed a copy. Now a replica on a full disk that has been left behind copies first, and sees that through even if the incarnation ends.
 
 **Results,** on three nodes with a tmpfs each:
 

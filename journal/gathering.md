@@ -85,7 +85,7 @@ Two did not: a repeater's extra worth left out, and gathering under a factor. Th
 
 - **A facet over common words is still a cliff**: 11 ms in the mean, and a seventh of the peak's time in `search_cost`. It
   costs 13 ns a posting where the values are beside the postings and 25 to 40 where they must be copied first, and a second
-  long word still travels. Cached counts for each segment would need a log of deaths to correct them by, and serve only searches
+  long word still travels. Cached counts for each segment would need a log of deletes to correct them by, and serve only searches
   without a filter, about two in five. Bitmaps would give a union's size but not its buckets. Neither was built.
 - **Deep pages** were not changed. One from 9,000 of every listing took 59 ms and 878 KB in this run.
 - A scored search for *all* of its words, or for any of two, still takes a round to measure a split word.

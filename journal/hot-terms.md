@@ -8,9 +8,9 @@ together when it cools. The store made that awkward: it only appends, in order o
 
 | Option | Verdict |
 | --- | --- |
-| **Backfill**, as first designed: copy the old postings while feeding both owners, then cut over. | Not built. The new owner needs a second table for old seqs, rows for them, and their deaths, and the cut-over is a protocol of its own. |
+| **Backfill**, as first designed: copy the old postings while feeding both owners, then cut over. | Not built. The new owner needs a second table for old seqs, rows for them, and their deletes, and the cut-over is a protocol of its own. |
 | **Never move anything.** New versions go to the pieces, and old ones stay at home until they are edited. | Not enough. Some listings are never edited, so a cooled term would cost its fan-out for ever. |
-| **Place by seq, and reissue.** As above, and a sweeper gives the stragglers new versions through the ordinary write path. | **Chosen.** |
+| **Place by seq, and reissue.** As above, and a sweeper gives the remaining documents new versions through the ordinary write path. | **Chosen.** |
 
 A placement says where the postings of versions *from this seq on* go. It is one proposal, is true of every epoch, and
 has no intermediate state for a crash to interrupt. A reissue is a write that keeps the document's `_version`, `_seq_no`

@@ -4,7 +4,7 @@
 
 A cluster allows 10,000 indexes, but 1,500 small ones kept all three nodes of a cluster failing. Every index has up to five
 segments of two files in each replica, every file was mapped, and Linux allows a process 65,530 maps by default. A flush that
-cannot map its file ends the node's life, and the next life fails at the same flush.
+cannot map its file ends the node's incarnation, and the next incarnation fails at the same flush.
 
 ## The options
 

@@ -61,7 +61,7 @@ after a crash finishes moving the rest in.
 - **Files that are here already are kept,** whether from an interrupted copy or in the old store. The peer with most of them is preferred.
   Replicas flush at different moments, so the old store helps mostly when it came from the same peer.
 - **A damaged log costs no copy,** if a peer's log reaches back to this replica's checkpoint.
-- **A replica is mended within its node's life.** Before, damage found while running closed all of the node's replicas.
+- **A replica is mended within its node's incarnation.** Before, damage found while running closed all of the node's replicas.
 
 With two replicas damaged, both copy the third. With all three, nobody lends and nobody deletes, each tries its own files again every 20 s, and one
 sound disk put back mends the rest. We did not build a repair from the sound parts of three damaged stores. Their segments differ, so it would have to go row by row.

@@ -28,9 +28,9 @@ model confirmed it in 12 steps:
 
 So a replica must lend its slices even while its store is closed: `LendSlicesWhileClosed`.
 
-**A wrong guess.** Dropping the reports of a node's earlier lives looked like a safeguard. The model holds without it,
-because a new life counts only once it has all that was sealed before it registered. That is as well, since a member
-that lags behind the log cannot know of the new life.
+**A wrong guess.** Dropping the reports of a node's earlier incarnations looked like a safeguard. The model holds without it,
+because a new incarnation counts only once it has all that was sealed before it registered. That is as well, since a member
+that lags behind the log cannot know of the new incarnation.
 
 **Not covered.** Raft and the recovery of its disks; splits and moves, which do not exist yet; two processes alive
 under one name; and progress, beyond the absence of states in which no replica can move.

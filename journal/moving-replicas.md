@@ -30,7 +30,7 @@ last three from the code as well:
 | The bound on a member's tally | A member that is behind with the log counts the old node for ever. | Its story. |
 | The old node's lingering | It leaves with one of only two copies. | Its story. |
 
-The third was the surprise. Restarts never needed it, because an old life is dead before the new one registers, whereas an
+The third was the surprise. Restarts never needed it, because an old incarnation is dead before the new one registers, whereas an
 old owner lives on. Members work the watermark out without the log on purpose. Three cures were weighed:
 
 - Put the roster's version into every epoch's head and every report. That touches each hot message.
@@ -44,7 +44,7 @@ everything, whichever two. The state knows the horizon, so it ends moves by itse
 gateways time to learn. An idle cluster seals an epoch a second, so there the wait is about 11 s.
 
 Two smaller rules keep a node from deleting what counts. It acts on no roster older than its registration. And it asks for
-the hand-over itself, naming the move and its life, after any deletions, so no stale report can speak for it.
+the hand-over itself, naming the move and its incarnation, after any deletions, so no stale report can speak for it.
 
 ## Replacing a member of the coordinator
 

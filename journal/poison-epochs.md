@@ -8,7 +8,7 @@ found what followed: after a restart no search was answered, no backup could be 
 
 Three separate things stood in the way:
 
-1. An error passed for a failing disk, so the node began a new life every second. A panic ended the replica's task in silence.
+1. An error passed for a failing disk, so the node began a new incarnation every second. A panic ended the replica's task in silence.
 2. A replica answers only once it holds all that was sealed when it started, and a member of the coordinator gives out no watermark
    until that has got as far. Both rules make up for what a restart forgets, and neither could ever be met.
 3. A backup opens a pin, which takes an epoch.
@@ -40,7 +40,7 @@ A second reader found that the proof could be out of date. A member kept each re
 the set then got past the epoch, it went on telling every replica that restarted that the epoch before was enough. One with an old disk would then count, and show as
 serving, without the writes that it had lost. No answer would be wrong, but the next lost disk could take those writes along.
 
-So a receipt now says how many registrations the member has applied, and the next report echoes that. Only reports that know of the latest are evidence, and a life that the
+So a receipt now says how many registrations the member has applied, and the next report echoes that. Only reports that know of the latest are evidence, and an incarnation that the
 member has not yet applied is told nothing. Forgetting old reports after some seconds would have been simpler, but would rest on clocks. The price is that each restart of any node
 puts the proof off by two rounds of reports. `crates/spec/src/standstill.rs` checks the rule in 218,643 states, and shows the old history as
 `a_member_that_no_longer_hears_the_set_believes_in_a_standstill_that_is_over`. The model has no moves.

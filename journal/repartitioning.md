@@ -86,7 +86,7 @@ One check does not apply to these seeds, as it does not to those that move or re
 It was going to take a day at 400 million. A batch had 100 documents for each new group, and the gateway then rested for three times as
 long as the batch had taken. But in a large cluster a write takes 80 ms, nearly all of it waiting for its epoch, so the replicas were
 idle for far more than three quarters of the time. Now every sixteenth round has next to nothing in it, which tells how long the waiting is,
-and the rest is in proportion to the work alone (`gateway/regroup/pace.rs`). Transfers are paced in the same way. By arithmetic, 15
+and the rest is in proportion to the work alone (`gateway/regroup/duty_cycle.rs`). Transfers are paced in the same way. By arithmetic, 15
 groups then get 2,250 documents every 100 ms, and 400 million take five hours. That was not measured.
 
 Groups could be filled by a cursor too, with no reissue, and the old groups would be spared their half of the work. It was not built: the

@@ -17,11 +17,11 @@ nodes. It was not built.
 second in an idle cluster of 1,000 nodes. So silence counts against a feed only once the epoch is known to be sealed,
 which other feeds and the coordinator's receipts tell.
 
-**Lives.** Rather than a case for each way in which a disk can go wrong, there is one: any start, and any failed write
-or sync, begins a new life, whose replicas count only after reaching the epoch at which it registered.
+**Incarnations.** Rather than a case for each way in which a disk can go wrong, there is one: any start, and any failed write
+or sync, begins a new incarnation, whose replicas count only after reaching the epoch at which it registered.
 Registering is not an epoch. The first sketch made it one, and would have deadlocked: with two replicas down the
-watermark stalls, sealing stops, and neither could have come back. It is also a compare-and-swap on the life's
-number, or a delayed request from a dead process could end the life of its successor.
+watermark stalls, sealing stops, and neither could have come back. It is also a compare-and-swap on the incarnation's
+number, or a delayed request from a dead process could end the incarnation of its successor.
 
 **What it costs.** Growing a cluster means splitting a group, which is not built yet. A partition writes each slice
 twice, once staged and once in its log.

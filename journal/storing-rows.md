@@ -16,7 +16,7 @@ merges finish.
 - **Epochs only in memory.** A generation is flushed once the horizon has passed it, so a segment has no epochs, and a
   pin is just a checkpoint that is kept. Epochs in each posting were considered and not built: they would cost every
   search, for the sake of the last seven seconds.
-- **Deaths** are an immutable bitmap for each checkpoint, and for later ones a bit and 32 bits of epoch for each row.
+- **Deletes** are an immutable bitmap for each checkpoint, and for later ones a bit and 32 bits of epoch for each row.
   A new segment takes them over in two passes, the second with the writer locked out, so no kill is sent twice.
 - **Changes are grouped by term**, sorted and front-coded, with one net count each. A term that an edit keeps is written
   once, and adds nothing to the history of counts. An edit is 100 bytes for a group, and takes it 2.2 to 3.0 µs.
@@ -54,5 +54,5 @@ For a driving list with about 5,500 living rows:
 
 **A wrong guess:** that decoding would matter. A dependent cache miss took 210 to 370 ns on this machine, and
 overlapped ones 10 to 15 ns each, so only the number of cache lines and their overlap count. The gains came with
-prefetching both bitmaps of deaths, and the second line of a load that straddles two. Huge pages did not speed up
+prefetching both bitmaps of deletes, and the second line of a load that straddles two. Huge pages did not speed up
 overlapped misses in a separate test. Reading a whole such list still costs over 400 µs, so a search has to skip blocks.

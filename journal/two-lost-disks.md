@@ -26,7 +26,7 @@ the others ahead, and the coordinator's log wherever the third member was. The o
 | Option | Why not |
 | --- | --- |
 | Let the members adopt the survivor's log on an operator's word | Right only if no replica is ahead of it. Those that are have applied other contents under the same epochs and `Seq`s, and a store cannot go back below its checkpoint. |
-| Seal an epoch that may follow any other, and rebuild the groups in place | Groups would hold postings of documents that partitions have lost, so all must be rebuilt anyway. Index numbers, `Seq`s, lives, pins, moves and log time would each need a leap of their own, in code that runs once in a cluster's life, on the only copy that is left. |
+| Seal an epoch that may follow any other, and rebuild the groups in place | Groups would hold postings of documents that partitions have lost, so all must be rebuilt anyway. Index numbers, `Seq`s, incarnations, pins, moves and log time would each need a leap of their own, in code that runs once in a cluster's life, on the only copy that is left. |
 | Restore the last backup | Loses a day where the survivor had lost a second. |
 | **Make a backup from the surviving directories, and restore it into a new cluster** | Chosen. It only reads the last copy, treats every case alike, and the restore makes postings that agree with the documents. |
 

@@ -7,7 +7,7 @@
 2. Postings hold 32-bit offsets, so segments were never merged across 2^32 seqs. At the peak that is 20 hours, after
    which a table would gain a segment a day for ever.
 3. Nothing refused a pin for want of space, and 300 clients' pins could deny a slow search its own.
-4. Deaths keep 32 bits of their epoch. A pin that was renewed for 2^31 epochs would have seen later deaths as earlier.
+4. Deletes keep 32 bits of their epoch. A pin that was renewed for 2^31 epochs would have seen later deletes as earlier.
 5. The disk took about 814 bytes for each listing and replica at 50,000 edits a second, where 700 are allowed.
 
 ## Pins
@@ -17,10 +17,10 @@
 | Let pins wait for the next flush, or share an epoch a second | Opening one would take seconds. Not built. |
 | Merges keep the rows that pins can see, as in most LSM trees | Each version is stored once, but fresh searches wade through them all. Not built. |
 | A side segment for each pin | Writes half a memtable for each pin. Not built. |
-| **One *past* for all the pins of a generation** | Built. |
+| **One *pinned snapshot* for all the pins of a generation** | Built. |
 
-A past is the checkpoint before the generation, and the segments that the generation was flushed to. Those keep the few
-dead rows that a pin can see. Three small things then give each pin its exact epoch: the generation's deaths, each with
+A pinned snapshot is the checkpoint before the generation, and the segments that the generation was flushed to. Those keep the few
+dead rows that a pin can see. Three small things then give each pin its exact epoch: the generation's deletes, each with
 the first pin that it hides from; how many rows had been born at each pin; and a dictionary of *rewinds*, the steps by
 which each count goes back. The last was the hard part, since BM25 needs every count at the pin's own epoch.
 
@@ -33,7 +33,7 @@ in the second, against 114 and 132 with no pins. Fresh snapshots had 9 and 7 par
 processes, with 200,000 listings, 300 searches a second and the referee's checks and limits holding, a client opened 300
 pins in 30 s. Each gave the same scored page and count 45 s later, through another gateway.
 
-**What it does not achieve.** A past keeps whole segments. So one pin also keeps the rows that were already dead in
+**What it does not achieve.** A pinned snapshot keeps whole segments. So one pin also keeps the rows that were already dead in
 them, about a quarter. And long-lived pins that are minutes apart each keep their own copy of a row that was merged in
 between. Rewriting what pins hold was only reasoned about. The bound is refusal instead: a replica whose pins keep more
 than twice its checkpoint (and 256 MiB), or whose disk has less free than twice its checkpoint, has the coordinator
@@ -54,9 +54,9 @@ does, at the size of a living one.
 
 So the factor is two to four and does not grow with their number, and one pin keeps at most the checkpoint of its day. With the
 refusal, all pins together come to keep about three checkpoints at most. **The price is that an index which is edited this hard
-takes only a handful of long pins from different times.** Rewriting a past without its dead rows would save a quarter. The rest is
-rows that are still alive, and to share those a past would have to read segments that were merged after it, whose counts
-and settled deaths have no epochs. Neither was built.
+takes only a handful of long pins from different times.** Rewriting a pinned snapshot without its dead rows would save a quarter. The rest is
+rows that are still alive, and to share those a pinned snapshot would have to read segments that were merged after it, whose counts
+and settled deletes have no epochs. Neither was built.
 
 ## Rows that are never edited
 
@@ -71,7 +71,7 @@ Now a replica asks its peers, and keeps the 20 s only if one is behind or silent
 passed its epoch. By arithmetic, logs and staging at the peak fall from about 250 bytes a listing to about 100.
 
 **Merges.** The old figures for size had left out the segments that were being written, and the policy liked to
-rewrite nearly the whole table at once. A throwaway model of the benchmark's edits (rows and deaths only, 12 stores,
+rewrite nearly the whole table at once. A throwaway model of the benchmark's edits (rows and deletes only, 12 stores,
 30 minutes) compared policies. Sizes are multiples of the living rows, with merges under way.
 
 | Most dead | Most of the table in one merge | Mean size | Peak | Rows written for each edit | Segments |

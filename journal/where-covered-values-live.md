@@ -3,7 +3,7 @@
 > This describes the search of `2cfd397`. The cache is gone, and long lists store codes: see [driver-runs-the-pass.md](driver-runs-the-pass.md).
 
 **The problem.** A group filters, sorts, scores and counts by values that it *covers*. They were only in rows, one for
-each version, shared by all of a group's terms. Reading one took three dependent cache misses (rank, deaths, record),
+each version, shared by all of a group's terms. Reading one took three dependent cache misses (rank, deletes, record),
 and that was the largest part of a search's profile. The dearest 1% of searches took a quarter of the time.
 
 ## The two ways
@@ -65,7 +65,7 @@ limit a large cluster.
 
 ## What else was changed
 
-- **A census** (`store/segment/census.rs`) answers "which row, and is it alive?" in one miss, for any fresh snapshot.
+- **Live docs** (`store/segment/live_docs.rs`) answer "which row, and is it alive?" in one miss, for any fresh snapshot.
 - **Dense terms' maps go by seq**, not by row, and hold small frequencies. A probe is one miss, and the disk grew by 2%.
 - **Hits are built only for a step's winners**, and a table remembers where its searched terms are in all its segments.
 

@@ -108,7 +108,7 @@ So it saves 3 to 10% of the 850 B that files take with 15 groups. That is little
 each. It would save more with more groups, but a version cannot have more rows than terms.
 
 An edit would about break even. Going from 4 rows to 14 cost 8 µs, so all 14 cost at most 11, against the record's 9. Every group would
-still have to hear of each death, to know which postings are alive.
+still have to hear of each delete, to know which postings are alive.
 
 Searches would pay. Short lists and the lists of tags have no values beside their postings, so today the driver filters and ranks those
 by its rows. At the peak, 3,500 such postings a search pass the signatures (89,000 at the p99), and they would all travel, where 750 do

@@ -3,7 +3,7 @@
 #![no_main]
 
 use bytes::Bytes;
-use epochal_platform::{Log, is_damage, sim::World};
+use epochal_platform::{Wal, is_damage, sim::World};
 use std::io::Write;
 
 libfuzzer_sys::fuzz_target!(|input: (Vec<Vec<u8>>, Vec<(u16, &[u8])>, Option<u16>)| {
@@ -11,7 +11,7 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<Vec<u8>>, Vec<(u16, &[u8])>, Option<u16
     let records: Vec<Bytes> = records.into_iter().map(Bytes::from).collect();
     World::run(0, |world| async move {
         let dir = world.machine("a").boot().dir();
-        let log = Log::open(dir.clone(), 200).unwrap();
+        let log = Wal::open(dir.clone(), 200).unwrap();
         for (first, record) in records.iter().enumerate() {
             log.append(first as u64, std::slice::from_ref(record)).unwrap();
         }
@@ -27,7 +27,7 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<Vec<u8>>, Vec<(u16, &[u8])>, Option<u16
         let mut file = dir.create(name).unwrap();
         file.write_all(&bytes).and_then(|()| file.sync()).unwrap();
 
-        match Log::open(dir, 200) {
+        match Wal::open(dir, 200) {
             Err(error) => assert!(is_damage(&error), "{error}"),
             Ok(log) => {
                 for number in log.range() {

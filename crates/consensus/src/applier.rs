@@ -1,6 +1,6 @@
 //! Applies committed commands to the state machine, and tells each proposer its result.
 //!
-//! It is not started again with each life of the replica, so the state machine only ever moves forward.
+//! It is not started again with each incarnation of the replica, so the state machine only ever moves forward.
 
 use std::collections::VecDeque;
 use std::io;
@@ -14,7 +14,7 @@ use crate::inbox::Proposer;
 
 /// A snapshot is due once the entries since the last one outweigh both this and that snapshot. So a restart replays a
 /// bounded tail, and snapshots take no more than about half of the bytes written.
-const LEAST_TAIL_BYTES: usize = 512 << 10;
+const MIN_TAIL_BYTES: usize = 512 << 10;
 
 /// What an entry weighs besides its command.
 const ENTRY_BYTES: usize = 64;
@@ -88,7 +88,7 @@ impl<S: StateMachine> Applier<S> {
     }
 
     pub fn snapshot_if_due(&mut self, host: &Host, previous: &Snapshot) -> Option<Snapshot> {
-        (self.tail_bytes > host.limit(LEAST_TAIL_BYTES).max(previous.bytes())).then(|| {
+        (self.tail_bytes > host.limit(MIN_TAIL_BYTES).max(previous.bytes())).then(|| {
             self.tail_bytes = 0;
             tracing::debug!(index = self.applied.index, "took a snapshot");
             Snapshot { last: self.applied, state: self.machine.snapshot() }

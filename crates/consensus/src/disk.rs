@@ -12,7 +12,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use epochal_platform::{Dir, Host, Log};
+use epochal_platform::{Dir, Host, Wal};
 use futures::future::{BoxFuture, join};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard, mpsc};
@@ -86,7 +86,7 @@ impl Writes {
 pub struct Disk {
     host: Host,
     dir: Dir,
-    log: Log,
+    log: Wal,
 }
 
 impl Disk {
@@ -95,7 +95,7 @@ impl Disk {
         let (root, owner) = (host.dir(), host.clone());
         host.blocking(move || {
             let dir = root.subdir(DIR)?;
-            let log = Log::open(dir.subdir(LOG_DIR)?, LOG_FILE_BYTES)?;
+            let log = Wal::open(dir.subdir(LOG_DIR)?, LOG_FILE_BYTES)?;
             let disk = Self { host: owner, dir, log };
             let image = disk.replay()?;
             Ok((disk, image))
@@ -113,7 +113,7 @@ impl Disk {
         .await
     }
 
-    /// Saves the image with which a life begins.
+    /// Saves the image with which an incarnation begins.
     pub async fn begin(&self, image: Image) -> io::Result<()> {
         // With a record before every image, a log that has vanished cannot pass for one that was never written.
         self.append(vec![encode(&Record::Ballot(image.ballot))]).await?;

@@ -61,7 +61,7 @@ impl<S: StateMachine> Inbox<S> {
             };
             match (event, image) {
                 (Event::Propose { reply, .. }, _) => drop(reply.send(Err(ProposeError::NotLeader))),
-                // There is nothing to forget: tickets and acknowledgements last for one life, and none is under way.
+                // There is nothing to forget: tickets and acknowledgements last for one incarnation, and none is under way.
                 (Event::Fence(_, reply), _) => drop(reply.send(())),
                 (Event::Survey(survey, reply), Some(image)) => drop(reply.send(survey.answer(image))),
                 (Event::Survey(..), None) | (Event::Deliver(_), _) => {}

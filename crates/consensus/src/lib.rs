@@ -1,7 +1,7 @@
 //! The coordinator's replicated log: every replica's [`StateMachine`] is given the same commands in the same order.
 //!
 //! Elections and replication are the `raft` crate's. Raft trusts each disk to keep what it synced, and we do not: a
-//! disk may come back empty, corrupt, or as an older copy that passes every checksum. So a replica begins each *life*
+//! disk may come back empty, corrupt, or as an older copy that passes every checksum. So a replica begins each *incarnation*
 //! by recovering from both of its peers, and only then takes part.
 //!
 //! ```text
@@ -18,7 +18,7 @@ mod applier;
 mod disk;
 mod image;
 mod inbox;
-mod life;
+mod incarnation;
 mod links;
 mod recovery;
 mod replica;
@@ -38,7 +38,7 @@ use crate::applier::Applier;
 use crate::disk::Disk;
 use crate::image::Image;
 use crate::inbox::{Event, Inbox};
-use crate::life::Context;
+use crate::incarnation::Context;
 
 /// The state that is replicated. It is shared with its owner, through interior locking.
 ///
@@ -132,7 +132,7 @@ impl<S: StateMachine> Consensus<S> {
         let context =
             Context { host: host.clone(), rpc: rpc.clone(), config, standing: publisher, obstacle: Default::default() };
         let obstacle = context.obstacle.subscribe();
-        host.spawn(life::run(context, inbox, Applier::new(machine))).detach();
+        host.spawn(incarnation::run(context, inbox, Applier::new(machine))).detach();
         Self { events, standing, obstacle }
     }
 

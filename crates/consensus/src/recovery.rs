@@ -1,9 +1,9 @@
 //! How a replica that cannot trust its disk learns what it may have promised.
 //!
 //! An older copy of a disk looks like any other, so this runs after every start. It takes two rounds, and each needs
-//! an answer from *both* peers. An answer is the reply to a call made in this life, so none can be left from another.
+//! an answer from *both* peers. An answer is the reply to a call made in this incarnation, so none can be left from another.
 //!
-//! 1. **Fence.** The peer refuses any message of our earlier lives that is still on its way, and forgets what they
+//! 1. **Fence.** The peer refuses any message of our earlier incarnations that is still on its way, and forgets what they
 //!    acknowledged. From here on, nothing more can be decided on their word.
 //! 2. **Survey.** Whatever *was* decided on their word took a second replica, which had synced it before the first
 //!    round ended. So every term in which we voted is at most the highest of the three, and every committed entry is
@@ -27,7 +27,7 @@ use tracing::{debug, info};
 
 use crate::Obstacle;
 use crate::image::{Ballot, Image};
-use crate::life::Context;
+use crate::incarnation::Context;
 use crate::wire::{Fence, Report, Survey, raft_id};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);

@@ -1,4 +1,4 @@
-//! Drives the Raft library for one life.
+//! Drives the Raft library for one incarnation.
 //!
 //! Nothing here waits for the disk. Changes go into the image in memory and onto the queue of writes, and only the
 //! messages that vouch for the disk are held back until it has caught up. So heartbeats flow during a slow sync, a
@@ -19,7 +19,7 @@ use crate::applier::Applier;
 use crate::disk::{Disk, Record, Write, Writes};
 use crate::image::{Ballot, COMMAND_MARK, Entry, Image, Position, Snapshot, Storage};
 use crate::inbox::{Event, Inbox, Proposer};
-use crate::life::Context;
+use crate::incarnation::Context;
 use crate::links::Links;
 use crate::wire::{Envelope, peer_of, raft_id};
 use crate::{ProposeError, Standing, StateMachine};

@@ -110,7 +110,7 @@ impl Client {
         heard + left
     }
 
-    /// Begins a new life of this node, however long that takes, or gives the reason why it is not allowed one.
+    /// Begins a new incarnation of this node, however long that takes, or gives the reason why it is not allowed one.
     /// It is `new` if its directory has not been in the cluster before.
     pub async fn register(
         &self,
@@ -130,7 +130,7 @@ impl Client {
                     self.learn_sealed(joined.sealed);
                     return Ok(joined);
                 }
-                Ok((Answer::Admission(Admission::Replace(life)), _)) => replaces = life,
+                Ok((Answer::Admission(Admission::Replace(incarnation)), _)) => replaces = incarnation,
                 Ok((Answer::Admission(Admission::Refused(reason)), _)) => return Err(reason),
                 Ok(_) => sleep(CALM_RETRY).await,
                 Err(_) => tracing::warn!("cannot register yet: {}", self.why_unanswered().await),

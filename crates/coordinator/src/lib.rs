@@ -24,13 +24,13 @@ pub use client::{Client, Unanswered};
 pub use epochal_consensus::Config as Seat;
 pub use messages::{Overview, ReadWatermark, Receipt, Report, Watermark};
 pub use proposal::{
-    Allotment, Batch, Decision, Founding, Incarnation, Intent, Joined, Outcome, PROPOSAL_LIFE, Proposal, ProposalId,
+    Allotment, Batch, Decision, Founding, Incarnation, Intent, Joined, Outcome, PROPOSAL_TTL, Proposal, ProposalId,
     RESULTS, Repeat, Sealed, SealedBatch, Share, Stride, Transfer, Verdict,
 };
 pub use roster::{Move, Room, Roster, SpaceReport};
 pub use salvage::Remains;
 pub use server::Coordinator;
-pub use state::{KEY_LIFE, PIN_GRACE, PIN_REFUSAL};
+pub use state::{KEY_TTL, PIN_GRACE, PIN_REFUSAL};
 
 /// How many of `replicas` make a majority.
 pub fn majority(replicas: usize) -> usize {

@@ -83,7 +83,7 @@ pub struct Report {
     pub from: Incarnation,
     /// Every epoch up to this is on its disk. `None` until it has caught up.
     pub durable: Option<Epoch>,
-    /// By what its disk says, none of its lives has reported a later epoch.
+    /// By what its disk says, none of its incarnations has reported a later epoch.
     pub max_reported: Epoch,
     /// An epoch that it cannot apply.
     pub poison: Option<Epoch>,

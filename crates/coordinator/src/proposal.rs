@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::{ops::Range, sync::Arc, time::Duration};
 
 /// How far ahead a proposal's deadline is set. Staged slices and past decisions are kept for this long.
-pub const PROPOSAL_LIFE: Duration = Duration::from_secs(30);
+pub const PROPOSAL_TTL: Duration = Duration::from_secs(30);
 
 /// The hidden index in which partitions keep the results of requests that have an idempotency key.
 pub const RESULTS: IndexId = IndexId(0);
@@ -147,7 +147,7 @@ pub struct Share {
     pub writes: u32,
 }
 
-/// One life of a node, from a registration to the next. What it said in an earlier life may not be on its disk.
+/// One incarnation of a node, from a registration to the next. What it said in an earlier incarnation may not be on its disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Incarnation {
     /// The node.
@@ -267,7 +267,7 @@ pub struct Founding {
     pub copies: usize,
 }
 
-/// A node announces a new life.
+/// A node announces a new incarnation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Registration {
     pub member: Member,
@@ -275,8 +275,8 @@ pub(crate) struct Registration {
     pub seat: Option<usize>,
     /// Whether its directory has not been in the cluster before.
     pub new: bool,
-    /// The number of the life that this one ends. A delayed request from an old life names a wrong one, and so
-    /// cannot end the present life.
+    /// The number of the incarnation that this one ends. A delayed request from an old incarnation names a wrong one, and so
+    /// cannot end the present incarnation.
     pub replaces: u64,
     pub founding: Option<Founding>,
     pub versions: Supported,
@@ -285,25 +285,25 @@ pub(crate) struct Registration {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Admission {
     Joined(Joined),
-    /// Ask again, to replace this life.
+    /// Ask again, to replace this incarnation.
     Replace(u64),
     NotFounded,
     Refused(String),
 }
 
-/// A node's place in the cluster, for one life.
+/// A node's place in the cluster, for one incarnation.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Joined {
     /// The cluster's name.
     pub cluster: u64,
     /// The epoch that an empty replica is at.
     pub origin: Epoch,
-    /// This life.
+    /// This incarnation.
     pub incarnation: Incarnation,
-    /// The last epoch sealed before it began. Earlier lives promised nothing beyond this, so once the node holds
+    /// The last epoch sealed before it began. Earlier incarnations promised nothing beyond this, so once the node holds
     /// this epoch it has made up for whatever it forgot.
     pub sealed: Epoch,
-    /// The version of the roster then. Earlier lives knew no later one.
+    /// The version of the roster then. Earlier incarnations knew no later one.
     pub roster: u64,
     /// The cluster version then.
     pub cluster_version: ClusterVersion,

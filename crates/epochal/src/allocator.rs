@@ -17,7 +17,7 @@ const LARGEST: usize = 256 << 10;
 const CLASSES: usize = class_of(LARGEST).0 + 1;
 /// A stack takes no more blocks once it holds this much.
 const STACK_BYTES: usize = 32 << 10;
-const FEWEST_BLOCKS: usize = 3;
+const MIN_BLOCKS: usize = 3;
 
 pub struct Allocator;
 
@@ -111,7 +111,7 @@ impl Stack {
     #[inline]
     unsafe fn push(&self, block: *mut u8, size: usize) -> bool {
         let blocks = self.blocks.get();
-        let has_room = blocks < FEWEST_BLOCKS || blocks * size < STACK_BYTES;
+        let has_room = blocks < MIN_BLOCKS || blocks * size < STACK_BYTES;
         if has_room {
             // SAFETY: the block is ours, and is large enough and aligned for an address.
             unsafe { block.cast::<*mut u8>().write(self.top.replace(block)) };

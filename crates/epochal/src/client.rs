@@ -18,7 +18,7 @@ const LONG_TIMEOUT: Duration = Duration::from_secs(15);
 /// Within the life of a backup's pin, and well within that of an idempotency key.
 const PATIENCE: Duration = Duration::from_secs(4 * 60);
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+const MAX_PAUSE: Duration = Duration::from_secs(2);
 
 /// Which cluster a command is for.
 #[derive(clap::Args)]
@@ -167,7 +167,7 @@ impl Gateways {
             if began.elapsed() > PATIENCE {
                 return Err(error.context(format!("giving up after {} s", began.elapsed().as_secs())));
             }
-            (self.next, pause) = (self.next + 1, (2 * pause).min(LONGEST_PAUSE));
+            (self.next, pause) = (self.next + 1, (2 * pause).min(MAX_PAUSE));
         }
     }
 

@@ -5,8 +5,8 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 /// Below this, what every node needs leaves no room for the shares.
-const LEAST_MEBIBYTES: usize = 768;
-const LEAST_FOR_HUGE_PAGES: usize = 2 << 30;
+const MIN_MEBIBYTES: usize = 768;
+const MIN_BYTES_FOR_HUGE_PAGES: usize = 2 << 30;
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 const LOOK_AT_MACHINE_EVERY: Duration = Duration::from_secs(5);
 /// Of a machine's memory. A merge needs most of the rest.
@@ -31,8 +31,8 @@ impl FromStr for Memory {
     fn from_str(text: &str) -> Result<Memory, String> {
         let number = |unit| text.to_ascii_uppercase().strip_suffix(unit)?.parse::<u32>().ok().map(|n| n as usize);
         match number('M').or(number('G').map(|gibibytes| gibibytes << 10)) {
-            Some(mebibytes) if mebibytes >= LEAST_MEBIBYTES => Ok(Memory(mebibytes)),
-            Some(_) => Err(format!("a node needs at least {LEAST_MEBIBYTES}M")),
+            Some(mebibytes) if mebibytes >= MIN_MEBIBYTES => Ok(Memory(mebibytes)),
+            Some(_) => Err(format!("a node needs at least {MIN_MEBIBYTES}M")),
             None => Err(format!("`{text}` is not a size such as 768M or 8G")),
         }
     }
@@ -57,7 +57,7 @@ impl From<Memory> for String {
 /// Such a node would give them up in its first surge anyway, but only after clearing them had taken a quarter of its
 /// cores' time, just when requests were waiting.
 pub fn spare_a_small_node_huge_pages(budget: usize) {
-    if budget < LEAST_FOR_HUGE_PAGES {
+    if budget < MIN_BYTES_FOR_HUGE_PAGES {
         huge_pages::allow(false);
     }
 }
@@ -86,14 +86,14 @@ fn set_purge_delay(millis: i32) {
 
 /// Looks after the allocator for ever, and tells `report` how much memory the process has.
 pub fn give_back_freed_pages(budget: usize, report: impl Fn(usize)) -> ! {
-    let thrift = Thrift::new(budget);
+    let purge_policy = PurgePolicy::new(budget);
     let mut peaks = Peaks::default();
     let mut looked = Instant::now();
     let mut looked_at_machine = Instant::now();
     loop {
         let bytes = anonymous_bytes().unwrap_or(0);
         report(bytes);
-        thrift.meet(bytes);
+        purge_policy.meet(bytes);
         peaks.note_large_blocks(crate::allocator::large_block_bytes());
         if looked_at_machine.elapsed() >= LOOK_AT_MACHINE_EVERY {
             looked_at_machine = Instant::now();
@@ -172,16 +172,16 @@ impl Peaks {
 ///
 /// It keeps freed pages. And it asks for huge pages, so that touching one byte makes 2 MiB resident, and the kernel
 /// fills the holes in again where parts of one were given back.
-struct Thrift {
+struct PurgePolicy {
     budget: usize,
     /// Somebody has turned them off for good.
     never_huge: bool,
     usual_purge_delay: i32,
 }
 
-impl Thrift {
-    fn new(budget: usize) -> Thrift {
-        Thrift { budget, never_huge: !huge_pages::are_allowed(), usual_purge_delay: usual_purge_delay() }
+impl PurgePolicy {
+    fn new(budget: usize) -> PurgePolicy {
+        PurgePolicy { budget, never_huge: !huge_pages::are_allowed(), usual_purge_delay: usual_purge_delay() }
     }
 
     /// Past this, threads give up what they keep for themselves. That is as much in a small node as in a large one, and
@@ -261,9 +261,9 @@ fn a_size_needs_a_unit_and_must_be_enough() {
 
 #[test]
 fn a_node_that_is_short_of_memory_does_without_huge_pages_until_it_has_plenty() {
-    let (were_allowed, thrift) = (huge_pages::are_allowed(), Thrift::new(600));
+    let (were_allowed, purge_policy) = (huge_pages::are_allowed(), PurgePolicy::new(600));
     let allowed = [250, 350, 250, 150].map(|bytes| {
-        thrift.meet(bytes);
+        purge_policy.meet(bytes);
         huge_pages::are_allowed()
     });
     assert_eq!(allowed, [were_allowed, false, false, were_allowed]);
@@ -271,7 +271,7 @@ fn a_node_that_is_short_of_memory_does_without_huge_pages_until_it_has_plenty() 
 
 #[test]
 fn only_a_node_that_is_near_its_budget_gives_pages_back_at_once() {
-    let is_prompt = |budget: usize, mebibytes: usize| Thrift::new(budget << 20).purge_delay(mebibytes << 20) == 0;
+    let is_prompt = |budget: usize, mebibytes: usize| PurgePolicy::new(budget << 20).purge_delay(mebibytes << 20) == 0;
     assert!(is_prompt(1024, 400) && is_prompt(8192, 7600));
     assert!(!is_prompt(1024, 200) && !is_prompt(8192, 6000));
 }

@@ -39,7 +39,7 @@ fn a_hot_tag_is_split_outlives_its_sweeper_and_goes_home_with_every_answer_right
         .ok();
 
     let mut shop = Shop::default();
-    shop.write(client, 0..LISTINGS, |id| is_straggler(id).then_some("sale"));
+    shop.write(client, 0..LISTINGS, |id| is_never_rewritten(id).then_some("sale"));
     let mut pins = vec![shop.pin(client)];
     let check = |shop: &Shop, pins: &[(Value, Shop)], client: &Client| {
         shop.check(client, None);
@@ -47,7 +47,7 @@ fn a_hot_tag_is_split_outlives_its_sweeper_and_goes_home_with_every_answer_right
     };
     check(&shop, &pins, client);
     assert_eq!(split_of_sale(client), None);
-    let straggler = client.get(&format!("/shop/_doc/{EDITED}?routing=stall")).ok();
+    let untouched = client.get(&format!("/shop/_doc/{EDITED}?routing=stall")).ok();
 
     wait_until("the tag is split", || {
         shop.write(client, 0..EDITED, |_| Some("sale"));
@@ -75,9 +75,9 @@ fn a_hot_tag_is_split_outlives_its_sweeper_and_goes_home_with_every_answer_right
 
     let now = client.get(&format!("/shop/_doc/{EDITED}?routing=stall")).ok();
     for key in ["_version", "_seq_no", "_epoch", "_routing", "_source"] {
-        assert!(now[key] == straggler[key] && !now[key].is_null(), "{now} was {straggler}");
+        assert!(now[key] == untouched[key] && !now[key].is_null(), "{now} was {untouched}");
     }
-    let guarded = format!("/shop/_doc/{EDITED}?routing=stall&if_seq_no={}&if_primary_term=1", straggler["_seq_no"]);
+    let guarded = format!("/shop/_doc/{EDITED}?routing=stall&if_seq_no={}&if_primary_term=1", untouched["_seq_no"]);
     assert_eq!(client.put(&guarded, source(EDITED, None)).ok()["_version"], 2);
     client.put(&guarded, source(EDITED, None)).expect(409);
 }
@@ -143,13 +143,13 @@ fn source(id: usize, tag: Option<&str>) -> Value {
     let word =
         |place| if tag == Some("sale") && place < bargains(id) { "bargain".into() } else { format!("w{id}x{place}") };
     // Those that must be reissued are too large for one epoch to take them all.
-    let photo = "x".repeat(if is_straggler(id) { 400_000 } else { 0 });
+    let photo = "x".repeat(if is_never_rewritten(id) { 400_000 } else { 0 });
     let title = Vec::from_iter((0..4).map(word)).join(" ");
     json!({"title": title, "tag": tag, "brand": brand(id), "price": price(id), "photo": photo})
 }
 
 /// It is on sale from the start, and is never edited.
-fn is_straggler(id: usize) -> bool {
+fn is_never_rewritten(id: usize) -> bool {
     id >= EDITED && id.is_multiple_of(300)
 }
 

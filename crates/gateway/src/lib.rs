@@ -28,7 +28,7 @@ pub use relay::serve_as_relay;
 pub use status::{Health, Queues, ReadHealth, ReplicaUsage};
 
 use admission::turns::Turns;
-use epochal_coordinator::{Client, PROPOSAL_LIFE, ProposalId};
+use epochal_coordinator::{Client, PROPOSAL_TTL, ProposalId};
 use epochal_model::{Error, ErrorKind, LogTime, Pool};
 use epochal_platform::{Host, rpc::Rpc};
 use epochal_replica::Routes;
@@ -92,7 +92,7 @@ impl Gateway {
             ids_made: AtomicU64::new(0),
         }));
         host.spawn(gateway.clone().tend_hot_terms()).detach();
-        host.spawn(write::gather_batches(gateway.0.clone())).detach();
+        host.spawn(write::form_batches(gateway.0.clone())).detach();
         gateway
     }
 
@@ -135,7 +135,7 @@ impl Shared {
 }
 
 fn proposal_deadline(now: LogTime) -> LogTime {
-    now + PROPOSAL_LIFE
+    now + PROPOSAL_TTL
 }
 
 /// A little before the timeout, so that the error too arrives within it.

@@ -7,7 +7,7 @@ use std::{pin::Pin, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
 /// A longer delay was a pause of the process, and says nothing of the next.
-const LONGEST_LAG: Duration = Duration::from_millis(500);
+const MAX_LAG: Duration = Duration::from_millis(500);
 /// With no more time left than this, there is no use in another look.
 const LAST_STRETCH: Duration = Duration::from_millis(50);
 
@@ -20,7 +20,7 @@ pub(crate) async fn by<T>(deadline: Instant, mut work: Pin<&mut impl Future<Outp
             return Some(done);
         }
         now = Instant::now();
-        end = end.min(deadline - LONGEST_LAG.min(now - look));
+        end = end.min(deadline - MAX_LAG.min(now - look));
         if now >= end {
             return None;
         }

@@ -26,11 +26,11 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// Five seconds are promised. The rest allows for clocks whose rates differ, and for sending the answer.
-const MOST_STALE: Duration = Duration::from_millis(4900);
+const MAX_STALENESS: Duration = Duration::from_millis(4900);
 /// Rounds go on while nobody reads, so that there is a recent view to fall back on if the gateway is cut off.
 const IDLE_ROUND: Duration = Duration::from_millis(400);
 const HEDGE_WHEN_WAITING: Duration = Duration::from_millis(40);
-const LONGEST_HEDGE: Duration = Duration::from_millis(200);
+const MAX_HEDGE: Duration = Duration::from_millis(200);
 /// A member that has just restarted answers pings, but holds its watermark back until that is safe. One that both
 /// others have outrun is asked last for this long.
 const SHUN: Duration = Duration::from_millis(300);
@@ -38,7 +38,7 @@ const CATALOG_RETRY: Duration = Duration::from_millis(5);
 /// A fruitless round is timed by counting ticks, so that a pause of this process does not look like a cut.
 const TICK: Duration = Duration::from_millis(100);
 const TICKS_UNTIL_CUT_OFF: u32 = 10;
-const FEWEST_TICKS_UNTIL_CUT_OFF: u32 = 3;
+const MIN_TICKS_UNTIL_CUT_OFF: u32 = 3;
 const TICKS_UNTIL_REFUSING: u32 = 30;
 
 pub(crate) struct Watermarks {
@@ -137,7 +137,7 @@ impl Watermarks {
     /// A fresh view; or, if the gateway is cut off and a recent view reaches `least`, that one and `true`.
     /// A read that has less time than it takes to be sure of a cut waits for half of that time.
     pub async fn fresh_or_stale(&self, least: Option<Epoch>, time: Duration) -> Result<(View, bool), Error> {
-        let patience = (time.div_duration_f32(2 * TICK) as u32).clamp(FEWEST_TICKS_UNTIL_CUT_OFF, TICKS_UNTIL_CUT_OFF);
+        let patience = (time.div_duration_f32(2 * TICK) as u32).clamp(MIN_TICKS_UNTIL_CUT_OFF, TICKS_UNTIL_CUT_OFF);
         // A round that has already begun may have had its answers before the request came.
         let round = self.rounds_begun.load(SeqCst) + 1;
         self.waves.count_read();
@@ -160,7 +160,7 @@ impl Watermarks {
 
     /// Whether an answer from this view may still be given, marked as stale.
     pub fn is_recent(&self, view: &View) -> bool {
-        self.host.now() < view.asked + MOST_STALE
+        self.host.now() < view.asked + MAX_STALENESS
     }
 
     /// The last view if all is well, and otherwise a fresh one. Writes need no better, as the coordinator checks them.
@@ -185,7 +185,7 @@ impl Watermarks {
             let (round, asked) = (self.rounds_begun.fetch_add(1, SeqCst) + 1, self.host.now());
             let count_ticks = async {
                 loop {
-                    if matches!(self.latest.borrow().ticks + 1, FEWEST_TICKS_UNTIL_CUT_OFF | TICKS_UNTIL_CUT_OFF) {
+                    if matches!(self.latest.borrow().ticks + 1, MIN_TICKS_UNTIL_CUT_OFF | TICKS_UNTIL_CUT_OFF) {
                         let (epoch, ()) = join(self.learn_held(), sleep(TICK)).await;
                         let held = recent.iter().rfind(|view| Some(view.epoch) <= epoch).cloned();
                         self.latest.send_modify(|latest| latest.held = held);
@@ -205,7 +205,7 @@ impl Watermarks {
                 recent.pop_back();
             }
             recent.push_back(view.clone());
-            recent.drain(..recent.partition_point(|view| view.asked + MOST_STALE < asked));
+            recent.drain(..recent.partition_point(|view| view.asked + MAX_STALENESS < asked));
             self.latest.send_replace(Latest { round, view: Some(view), ticks: 0, held: None });
             let _ = timeout(IDLE_ROUND, self.wanted.notified()).await;
 
@@ -339,7 +339,7 @@ impl Watermarks {
                 }
             }
             silent.iter().for_each(|&member| self.rpc.suspect(&members[member]));
-            (to_ask, patience) = (members.len(), (patience * 2).min(LONGEST_HEDGE));
+            (to_ask, patience) = (members.len(), (patience * 2).min(MAX_HEDGE));
         }
     }
 

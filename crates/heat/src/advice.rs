@@ -18,16 +18,16 @@ const TOLERATED_IF_LARGE: f64 = 0.1;
 const FILLED: f64 = 1.18;
 const PIECE: RangeInclusive<f64> = 0.15..=0.6;
 /// A term with less load is not worth moving, and one with half of that goes home.
-const LEAST_MOVED: f64 = 0.08;
+const MIN_MOVED: f64 = 0.08;
 /// The most of a mean group's writes that one term should bring to it.
 const SHARE_OF_A_GROUP: f64 = 0.03;
-const MOST_PIECES: usize = 32;
+const MAX_PIECES: usize = 32;
 /// More groups than this are taken to be small ones that share machines. Several times the searching of such a group is
 /// still little for a core, and one that does have to wait is relieved in any case.
 const MAX_GROUPS_TO_WEIGH: u16 = 16;
 /// Smaller samples count for nothing.
-pub(crate) const FEWEST_WRITES: u64 = 1000;
-pub(crate) const FEWEST_SEARCHES: u64 = 20_000;
+pub(crate) const MIN_WRITES: u64 = 1000;
+pub(crate) const MIN_SEARCHES: u64 = 20_000;
 
 /// New pieces for some terms. A term that is to go home has just its home shard.
 pub type Advice = BTreeMap<Term, Vec<u32>>;
@@ -54,10 +54,10 @@ impl Heat {
         let weight =
             |sample: &Sample, fewest, weight| if sample.events >= fewest && sample.mean() > 0.0 { weight } else { 0.0 };
         let samples = [
-            (writes, if self.is_unwritten { 0.0 } else { weight(writes, FEWEST_WRITES, 1.0) }),
-            (searches, weight(searches, FEWEST_SEARCHES, search_weight(index))),
+            (writes, if self.is_unwritten { 0.0 } else { weight(writes, MIN_WRITES, 1.0) }),
+            (searches, weight(searches, MIN_SEARCHES, search_weight(index))),
         ];
-        let forecast = if writes.events >= FEWEST_WRITES { Forecast::new(index, writes) } else { Forecast::default() };
+        let forecast = if writes.events >= MIN_WRITES { Forecast::new(index, writes) } else { Forecast::default() };
         let mut draft = Draft::new(index, samples, forecast);
         if self.is_sure() || self.is_unwritten {
             draft.shrink();
@@ -70,7 +70,7 @@ impl Heat {
         );
         if searches.events >= FULL_SEARCHES / 2 {
             searches.busy_groups(index).for_each(|group| draft.relieve_group(group));
-        } else if searches.events < FEWEST_SEARCHES && self.is_sure() && self.is_being_filled() {
+        } else if searches.events < MIN_SEARCHES && self.is_sure() && self.is_being_filled() {
             draft.follow_forecast();
         }
         draft.advice
@@ -92,7 +92,7 @@ impl<'a> Draft<'a> {
             Draft { index, shards, terms: BTreeMap::new(), piece: [0.0; 2], forecast, advice: Advice::new() };
         for term in terms {
             let load = samples.map(|(sample, weight)| weight * sample.share(term));
-            let is_warm = peak(load) >= LEAST_MOVED || draft.forecast.is_heavy(term);
+            let is_warm = peak(load) >= MIN_MOVED || draft.forecast.is_heavy(term);
             // Only words and keywords can be split.
             if term.field_and_value().is_some() && (is_warm || index.split(term).is_some()) {
                 draft.terms.insert(term, (load, vec![index.shard_of(term.as_bytes())]));
@@ -116,7 +116,7 @@ impl<'a> Draft<'a> {
         for split in index.splits.iter().filter(|split| index.can_place(&split.term, 0)) {
             let (term, home) = (&split.term, vec![self.index.shard_of(split.term.as_bytes())]);
             let (load, pieces) = &self.terms[term];
-            if peak(*load) < LEAST_MOVED / 2.0 && !self.forecast.is_heavy(term) && *pieces != home {
+            if peak(*load) < MIN_MOVED / 2.0 && !self.forecast.is_heavy(term) && *pieces != home {
                 self.lift(term);
                 self.put(term, home.clone());
                 self.advice.insert(term.clone(), home);
@@ -143,8 +143,8 @@ impl<'a> Draft<'a> {
             let helps = |&(term, size): &(&Term, f64)| {
                 let (load, _) = self.terms[term];
                 let new_size = load[kind] / self.pieces_for(term, load) as f64;
-                size >= LEAST_MOVED
-                    && idlest + new_size + LEAST_MOVED < self.shards[shard as usize][kind]
+                size >= MIN_MOVED
+                    && idlest + new_size + MIN_MOVED < self.shards[shard as usize][kind]
                     && (new_size <= self.piece[kind] || 2.0 * new_size <= size)
             };
             match sizes.filter(helps).max_by(|a, b| a.1.total_cmp(&b.1)) {
@@ -161,7 +161,7 @@ impl<'a> Draft<'a> {
 
     fn pieces_for(&self, term: &Term, load: Load) -> usize {
         let pieces = peak([0, 1].map(|kind| load[kind] / self.piece[kind])).ceil() as usize;
-        pieces.max(self.forecast.pieces_for(term)).clamp(1, MOST_PIECES.min(self.shards.len()))
+        pieces.max(self.forecast.pieces_for(term)).clamp(1, MAX_PIECES.min(self.shards.len()))
     }
 
     /// Cuts a term that has been lifted into pieces, for the shards that they would leave least loaded.

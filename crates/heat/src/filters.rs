@@ -4,7 +4,7 @@
 //! A mark costs every document some bytes, whether or not anybody searches.
 
 use crate::Heat;
-use crate::advice::FEWEST_SEARCHES;
+use crate::advice::MIN_SEARCHES;
 use crate::sample::is_word;
 use epochal_model::{Index, Term};
 use std::cmp::Reverse;
@@ -25,7 +25,7 @@ impl Heat {
             return self.commonest_keywords(index);
         }
         let is_much_searched =
-            |term: &Term| self.searches.events >= FEWEST_SEARCHES && self.searches.share(term) >= MIN_FILTER_LOAD;
+            |term: &Term| self.searches.events >= MIN_SEARCHES && self.searches.share(term) >= MIN_FILTER_LOAD;
         let is_cheap = |term: &Term| self.share_of_documents(term) * self.versions as f64 <= MAX_REISSUED;
         index.unmarked_terms().find(|term| is_much_searched(term) && is_cheap(term)).cloned().into_iter().collect()
     }

@@ -17,7 +17,7 @@ mod tests;
 pub use advice::Advice;
 pub use sample::{Counter, Sample};
 
-use advice::{FEWEST_SEARCHES, FEWEST_WRITES};
+use advice::{MIN_SEARCHES, MIN_WRITES};
 use common_words::WordCounts;
 use epochal_model::{Index, WordHash};
 use std::collections::BTreeSet;
@@ -73,7 +73,7 @@ impl Heat {
         self.first_versions.get_or_insert(versions);
         self.sampled += sample.events;
         self.period.writes += sample.events;
-        self.is_unwritten &= self.period.writes < FEWEST_WRITES;
+        self.is_unwritten &= self.period.writes < MIN_WRITES;
         // After a sudden change, what came before would only make the first split too small.
         if sample.has_newcomer_to(&self.writes) {
             self.writes = Sample::default();
@@ -98,17 +98,17 @@ impl Heat {
             return;
         }
         let ended = std::mem::replace(&mut self.period, Period { began: age, ..Period::default() });
-        if ended.writes < FEWEST_WRITES {
+        if ended.writes < MIN_WRITES {
             self.is_unwritten = true;
         }
-        if ended.searches < FEWEST_SEARCHES {
+        if ended.searches < MIN_SEARCHES {
             self.searches = Sample::default();
         }
     }
 
     /// Whether the index is still small and being written, so that a guess about its searches is cheap to act on.
     fn is_being_filled(&self) -> bool {
-        self.writes.events >= FEWEST_WRITES && !self.is_unwritten && !self.is_large()
+        self.writes.events >= MIN_WRITES && !self.is_unwritten && !self.is_large()
     }
 
     /// A fast load makes a new index large before enough of it has been sampled. It counts as small until then.

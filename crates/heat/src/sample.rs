@@ -11,11 +11,11 @@ use std::collections::BTreeMap;
 /// A term is named in a sample if its work is at least this share of a mean shard's.
 const NAMED: f64 = 0.02;
 /// A counter that has more terms than this drops the lesser half.
-const MOST_TERMS: usize = 1 << 13;
+const MAX_TERMS: usize = 1 << 13;
 /// In bytes. Longer terms are never split, since a split travels with every epoch.
-const LONGEST_TERM: usize = 48;
+const MAX_TERM_BYTES: usize = 48;
 /// A smaller sample is no evidence of a sudden change.
-const FEWEST_FOR_NEWCOMER: u64 = 200;
+const MIN_FOR_NEWCOMER: u64 = 200;
 
 /// A group is busy if it has kept one step waiting for every so many lists that a mean group reads.
 const LISTS_FOR_A_DELAY: u64 = 50;
@@ -85,12 +85,12 @@ impl Counter {
         self.by_home.resize(index.shards as usize, 0);
         self.by_home[index.shard_of(term) as usize] += postings;
         self.words += if is_word(index, term) { postings } else { 0 };
-        if term.len() <= LONGEST_TERM {
+        if term.len() <= MAX_TERM_BYTES {
             *self.terms.entry(Term::from_bytes(term)).or_default() += postings;
         }
-        if self.terms.len() > MOST_TERMS {
+        if self.terms.len() > MAX_TERMS {
             let mut counts: Vec<u64> = self.terms.values().copied().collect();
-            let median = *counts.select_nth_unstable(MOST_TERMS / 2).1;
+            let median = *counts.select_nth_unstable(MAX_TERMS / 2).1;
             self.terms.retain(|_, count| *count > median);
         }
     }
@@ -124,7 +124,7 @@ impl Sample {
 
     /// Whether some term is hot here that was far from it in an earlier sample.
     pub(crate) fn has_newcomer_to(&self, earlier: &Sample) -> bool {
-        self.events >= FEWEST_FOR_NEWCOMER
+        self.events >= MIN_FOR_NEWCOMER
             && self.terms.keys().any(|term| self.share(term) > 2.0 * earlier.share(term) + 0.5)
     }
 

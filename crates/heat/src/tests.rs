@@ -285,12 +285,12 @@ fn terms_go_home_some_time_after_their_writes_or_searches_have_ceased() {
 fn nothing_is_advised_that_the_coordinator_would_refuse() {
     let (mut bench, hot) = (Bench::new(), [("new", 60), ("sale", 30)]);
     // They are cold, but have been placed so often that they cannot go home before they have been swept.
-    for term in (1..Index::MOST_SPLITS).map(|number| term(&format!("cold{number}"))) {
+    for term in (1..Index::MAX_SPLITS).map(|number| term(&format!("cold{number}"))) {
         let placements = (1..5).map(|from| Placement { from, pieces: vec![0, from as u32] });
         bench.index.edit_split(&term, |split| placements.for_each(|placement| split.place(placement)));
     }
     assert_eq!(bench.write(10, &hot), 1);
-    assert_eq!(bench.index.splits.len(), Index::MOST_SPLITS);
+    assert_eq!(bench.index.splits.len(), Index::MAX_SPLITS);
 }
 
 /// Samples hardly fade while little is written, so advice that went in a circle would reissue documents all night.

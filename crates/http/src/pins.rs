@@ -11,7 +11,7 @@ use epochal_model::Epoch;
 use serde_json::{Value as Json, json};
 use std::time::{Duration, UNIX_EPOCH};
 
-const LONGEST_KEEP_ALIVE: Duration = Duration::from_secs(24 * 60 * 60);
+const MAX_KEEP_ALIVE: Duration = Duration::from_secs(24 * 60 * 60);
 /// Several times as many as can be open. They all go into the coordinator's log.
 const MAX_IDS_TO_CLOSE: usize = 1000;
 
@@ -87,7 +87,7 @@ pub fn parse_use(json: Json) -> Result<PinUse> {
 
 pub fn parse_keep_alive(name: &str, text: &str) -> Result<Duration> {
     let keep_alive = parse_duration(name, text)?;
-    if keep_alive.is_zero() || keep_alive > LONGEST_KEEP_ALIVE {
+    if keep_alive.is_zero() || keep_alive > MAX_KEEP_ALIVE {
         return Err(Failure::illegal(format!("[{name}] must be above zero and at most 24h, not [{text}]")));
     }
     Ok(keep_alive)

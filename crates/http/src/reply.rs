@@ -20,7 +20,7 @@ use serde_json::Value as Json;
 use std::io::Write;
 
 /// A shorter body fits in one packet anyway.
-const LEAST_BYTES_TO_COMPRESS: usize = 1024;
+const MIN_BYTES_TO_COMPRESS: usize = 1024;
 
 /// A body is indented or compressed this much at a time. One that is no longer is always finished, whatever the time.
 const STRETCH_BYTES: usize = 64 << 10;
@@ -110,7 +110,7 @@ impl Reply {
     /// A reply that there is no time or no memory to compress is sent as it is. The account stays charged for the body,
     /// and for no more, until the client has taken it.
     pub fn into_response(self, may_compress: bool, account: Account, deadline: Deadline) -> Response<Full<Bytes>> {
-        let compressed = (may_compress && self.body.len() >= LEAST_BYTES_TO_COMPRESS).then(|| {
+        let compressed = (may_compress && self.body.len() >= MIN_BYTES_TO_COMPRESS).then(|| {
             in_proportion_to(self.body.len() * 4, || gzip(&self.body, Meter { account: &account, deadline }).ok())
         });
         let compressed = compressed.flatten();

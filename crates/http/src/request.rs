@@ -13,7 +13,7 @@ use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
-const LONGEST_TIMEOUT: Duration = Duration::from_secs(60 * 60);
+const MAX_TIMEOUT: Duration = Duration::from_secs(60 * 60);
 /// The most of a timeout that is kept back for writing the answer.
 const TIME_TO_REPLY: Duration = Duration::from_millis(10);
 
@@ -99,7 +99,7 @@ impl Deadline {
 
     /// The first call wins, so that the URL overrides the body.
     pub fn set(&self, timeout: Duration) {
-        self.timeout.get_or_init(|| timeout.min(LONGEST_TIMEOUT));
+        self.timeout.get_or_init(|| timeout.min(MAX_TIMEOUT));
     }
 
     /// How much longer the work may take.

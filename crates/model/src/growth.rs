@@ -34,10 +34,10 @@ pub struct MappingChange {
 
 impl Schema {
     /// Counts objects and multi-fields too, as OpenSearch's `total_fields` limit does.
-    pub const MOST_FIELDS: usize = 1000;
+    pub const MAX_FIELDS: usize = 1000;
 
     /// Any document can add a name, and every epoch carries the mappings of the indexes that it writes to.
-    const MOST_NAME_BYTES: usize = 255;
+    const MAX_NAME_BYTES: usize = 255;
 
     /// Every epoch carries these too.
     const MAX_SETTINGS: usize = 64;
@@ -120,12 +120,12 @@ impl Schema {
 
     /// Checks that it can take one more field or object, of this name.
     pub fn check_room(&self, name: &str) -> Result<(), Error> {
-        let problem = if name.len() > Schema::MOST_NAME_BYTES {
-            format!("a field's name has {} bytes, and the limit is [{}]", name.len(), Schema::MOST_NAME_BYTES)
+        let problem = if name.len() > Schema::MAX_NAME_BYTES {
+            format!("a field's name has {} bytes, and the limit is [{}]", name.len(), Schema::MAX_NAME_BYTES)
         } else if self.find(name).is_some() || self.objects.iter().any(|object| object == name) {
             format!("[{name}] is defined twice, or as both a field and an object")
-        } else if self.fields.len() + self.objects.len() >= Schema::MOST_FIELDS {
-            format!("the limit of total fields [{}] has been exceeded", Schema::MOST_FIELDS)
+        } else if self.fields.len() + self.objects.len() >= Schema::MAX_FIELDS {
+            format!("the limit of total fields [{}] has been exceeded", Schema::MAX_FIELDS)
         } else {
             return Ok(());
         };

@@ -89,7 +89,7 @@ pub struct Weight {
 pub struct Fuzzy {
     /// A text or keyword that is indexed.
     pub field: FieldId,
-    /// Of at most [`Fuzzy::LONGEST`] characters.
+    /// Of at most [`Fuzzy::MAX_CHARS`] characters.
     pub word: String,
     /// How many characters may be added, removed or replaced.
     pub edits: u8,
@@ -98,12 +98,12 @@ pub struct Fuzzy {
     /// How many of the first characters must be as they are. At most all.
     pub fixed: usize,
     /// How many words it may stand for.
-    pub most_words: usize,
+    pub max_words: usize,
 }
 
 impl Fuzzy {
     /// No word of a text is longer.
-    pub const LONGEST: usize = 255;
+    pub const MAX_CHARS: usize = 255;
 }
 
 /// A function of a document's lowest number in a field. It is 0 where it would be negative or undefined.

@@ -49,9 +49,9 @@ impl Default for Sharding {
 
 impl Index {
     /// They travel with every epoch that writes to it.
-    pub const MOST_SPLITS: usize = 256;
+    pub const MAX_SPLITS: usize = 256;
     /// The superseded placements of one term.
-    const MOST_UNSETTLED: usize = 4;
+    const MAX_UNSETTLED: usize = 4;
 
     /// The home shard of a term, given as [`Term::as_bytes`]. Its postings are there unless it is split.
     #[inline]
@@ -73,8 +73,8 @@ impl Index {
     /// Whether a term can be given another placement now, if so many others are about to be split.
     pub fn can_place(&self, term: &Term, other_newcomers: usize) -> bool {
         match self.split(term) {
-            Some(split) => split.unsettled() < Index::MOST_UNSETTLED,
-            None => self.splits.len() + other_newcomers < Index::MOST_SPLITS,
+            Some(split) => split.unsettled() < Index::MAX_UNSETTLED,
+            None => self.splits.len() + other_newcomers < Index::MAX_SPLITS,
         }
     }
 

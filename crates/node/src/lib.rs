@@ -1,7 +1,7 @@
 //! One process of a cluster: its roles put together, on a real host or a simulated one.
 //!
-//! A process goes through one or more *lives*. Each begins by registering with the coordinator, which from then on
-//! disregards whatever earlier lives promised. The node then catches up, and only then counts or answers. A life ends
+//! A process goes through one or more *incarnations*. Each begins by registering with the coordinator, which from then on
+//! disregards whatever earlier incarnations promised. The node then catches up, and only then counts or answers. An incarnation ends
 //! when the disk fails, and the next begins a moment later, so a node recovers by itself once there is room.
 //! Before it comes to that, [`space`] has the cluster refuse writes.
 
@@ -20,9 +20,9 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 const IDENTITY_FILE: &str = "identity";
-const BETWEEN_LIVES: Duration = Duration::from_secs(1);
-/// Then a life is tried anyway, as it may free some room, or have something to lend.
-const MOST_DISK_PROBES: usize = 10;
+const RESTART_PAUSE: Duration = Duration::from_secs(1);
+/// Then an incarnation is tried anyway, as it may free some room, or have something to lend.
+const MAX_DISK_PROBES: usize = 10;
 const VERIFY_IDENTITY_EVERY: Duration = Duration::from_secs(10);
 const TRACK_PEERS: Duration = Duration::from_millis(500);
 
@@ -54,7 +54,7 @@ pub struct Node {
     pool: Arc<Pool>,
     /// The newest that it knows the cluster to have reached.
     cluster_version: Mutex<ClusterVersion>,
-    /// Why the last life ended, and until when that explains the node's state.
+    /// Why the last incarnation ended, and until when that explains the node's state.
     failure: Mutex<Option<(String, Duration)>>,
     /// As it was last measured.
     disk: Mutex<Option<DiskSpace>>,
@@ -231,17 +231,17 @@ impl Node {
         }
     }
 
-    /// A life begins by checking every file, which is in vain while the disk takes not even a small write.
+    /// An incarnation begins by checking every file, which is in vain while the disk takes not even a small write.
     async fn wait_for_disk(&self, reason: String, cluster: u64) {
         self.fail(reason, Duration::MAX);
-        for _ in 0..MOST_DISK_PROBES {
-            sleep(BETWEEN_LIVES).await;
+        for _ in 0..MAX_DISK_PROBES {
+            sleep(RESTART_PAUSE).await;
             if self.save_identity(cluster).await.is_ok() {
                 break;
             }
         }
         if let Some((_, until)) = &mut *self.failure.lock() {
-            *until = self.host.now() + 2 * BETWEEN_LIVES;
+            *until = self.host.now() + 2 * RESTART_PAUSE;
         }
     }
 

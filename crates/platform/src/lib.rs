@@ -1,6 +1,6 @@
 //! Everything that a node takes from the outside world: time, randomness, tasks, disk and network.
 //!
-//! A [`Host`] is one process's view of that world. It gives out a [`Dir`] for files, on which a [`Log`] keeps numbered
+//! A [`Host`] is one process's view of that world. It gives out a [`Dir`] for files, on which a [`Wal`] keeps numbered
 //! records, and [`rpc`] lets it call other processes. A host is either real or, with the `sim` feature, one of many in
 //! a simulated world that replays exactly from a seed. The two part ways only at the level of system calls, so the
 //! simulator runs the same file formats, framing and failure detection as production.
@@ -12,7 +12,6 @@ mod deadline;
 mod dir;
 mod envelope;
 mod host;
-mod log;
 mod long_work;
 mod real;
 pub mod rpc;
@@ -20,10 +19,11 @@ pub mod rpc;
 pub mod sim;
 mod system;
 pub mod tls;
+mod wal;
 
 pub use arrival::since_arrival;
 pub use deadline::Deadline;
 pub use dir::{Dir, FileWriter, is_damage};
 pub use host::{Host, Task};
-pub use log::Log;
 pub use long_work::{copying, cpu_time_of, in_proportion_to, off_the_workers};
+pub use wal::Wal;

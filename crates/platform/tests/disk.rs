@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochal_platform::sim::World;
-use epochal_platform::{Dir, Log, is_damage};
+use epochal_platform::{Dir, Wal, is_damage};
 
 const FILE_BYTES: u64 = 600;
 
@@ -16,8 +16,8 @@ fn records(numbers: Range<u64>) -> Vec<Bytes> {
 }
 
 /// A log of records 5 to 44, in several files.
-fn filled(dir: Dir) -> Log {
-    let log = Log::open(dir, FILE_BYTES).unwrap();
+fn filled(dir: Dir) -> Wal {
+    let log = Wal::open(dir, FILE_BYTES).unwrap();
     for first in (5..45).step_by(4) {
         log.append(first, &records(first..first + 4)).unwrap();
     }
@@ -28,7 +28,7 @@ fn filled(dir: Dir) -> Log {
 fn a_log_keeps_what_it_promised_wherever_it_crashes() {
     /// Works until the disk fails. `promised` is what the log has shown or acknowledged, and not been told to trim.
     fn work(world: &World, dir: Dir, promised: &mut Range<u64>) -> io::Result<()> {
-        let log = Log::open(dir, FILE_BYTES)?;
+        let log = Wal::open(dir, FILE_BYTES)?;
         let held = log.range();
         assert!(promised.is_empty() || held.start <= promised.start && promised.end <= held.end);
         assert_eq!(log.read(held.start, usize::MAX)?, records(held.clone()));
@@ -65,7 +65,7 @@ fn a_flipped_byte_never_silently_changes_a_log() {
             let log = filled(machine.boot().dir());
             let file = machine.corrupt_disk().unwrap();
             let reread = log.read(5, usize::MAX);
-            let reopened = Log::open(machine.boot().dir(), FILE_BYTES).and_then(|log| log.read(5, usize::MAX));
+            let reopened = Wal::open(machine.boot().dir(), FILE_BYTES).and_then(|log| log.read(5, usize::MAX));
             for outcome in [&reread, &reopened] {
                 match outcome {
                     Ok(read) => assert_eq!(*read, records(5..45)),
@@ -85,7 +85,7 @@ fn a_missing_log_file_is_damage() {
         let dir = world.machine("a").boot().dir();
         filled(dir.clone());
         dir.remove(&dir.list().unwrap()[1]).unwrap();
-        assert_eq!(Log::open(dir, FILE_BYTES).err().unwrap().kind(), ErrorKind::InvalidData);
+        assert_eq!(Wal::open(dir, FILE_BYTES).err().unwrap().kind(), ErrorKind::InvalidData);
     });
 }
 
@@ -95,14 +95,14 @@ fn a_log_never_appends_again_after_a_disk_error() {
         World::run(seed, async |world| {
             let machine = world.machine("a");
             let fault = |on| if seed % 2 == 0 { machine.set_disk_full(on) } else { machine.set_syncs_failing(on) };
-            let log = Log::open(machine.boot().dir(), FILE_BYTES).unwrap();
+            let log = Wal::open(machine.boot().dir(), FILE_BYTES).unwrap();
             log.append(1, &records(1..2)).unwrap();
             fault(true);
             assert!(!is_damage(&log.append(2, &records(2..4)).unwrap_err()));
             fault(false);
             assert!(log.append(2, &records(2..4)).is_err());
             assert_eq!(log.range(), 1..2);
-            let log = Log::open(machine.boot().dir(), FILE_BYTES).unwrap();
+            let log = Wal::open(machine.boot().dir(), FILE_BYTES).unwrap();
             assert_eq!(log.read(1, usize::MAX).unwrap(), records(1..log.range().end.max(2)));
         });
     }
@@ -158,7 +158,7 @@ fn a_disk_can_be_wiped_and_rolled_back() {
         machine.wipe();
         assert!(log.read(5, 0).is_err() && machine.boot().dir().list().unwrap().is_empty());
         machine.restore_disk(&copy);
-        assert_eq!(Log::open(machine.boot().dir(), FILE_BYTES).unwrap().range(), 5..45);
+        assert_eq!(Wal::open(machine.boot().dir(), FILE_BYTES).unwrap().range(), 5..45);
     });
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use epochal_platform::rpc::{Error, Request, Rpc};
-use epochal_platform::{Host, Log, is_damage};
+use epochal_platform::{Host, Wal, is_damage};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
@@ -140,14 +140,14 @@ fn files_read_back_and_maps_outlive_them() {
 fn a_log_rolls_trims_and_reopens() {
     let (host, _dir) = host();
     let record = |number: u64| Bytes::from(vec![number as u8; 100]);
-    let log = Log::open(host.dir(), 500).unwrap();
+    let log = Wal::open(host.dir(), 500).unwrap();
     for first in (10..30).step_by(2) {
         log.append(first, &[record(first), record(first + 1)]).unwrap();
     }
     assert_eq!(log.append(31, &[record(31)]).unwrap_err().kind(), ErrorKind::InvalidInput);
     log.trim(21).unwrap();
 
-    let log = Log::open(host.dir(), 500).unwrap();
+    let log = Wal::open(host.dir(), 500).unwrap();
     assert_eq!(log.range(), 18..30);
     assert_eq!(log.read(19, 750).unwrap(), (19..26).map(record).collect::<Vec<_>>());
     assert_eq!(log.read(29, 0).unwrap(), [record(29)]);

@@ -1,6 +1,6 @@
 //! What all replicas of a node share, and how a replica asks its peers for something.
 
-use crate::keeper::stragglers::Stragglers;
+use crate::keeper::lagging::CatchUpThrottle;
 use crate::messages::Refusal;
 use crate::routes::Routes;
 use epochal_coordinator::Client;
@@ -20,7 +20,7 @@ pub(crate) struct Context {
     pub rpc: Rpc,
     pub coordinator: Arc<Client>,
     pub routes: Arc<Routes>,
-    pub stragglers: Stragglers,
+    pub catch_up_throttle: CatchUpThrottle,
     /// Held by a replica that would be blamed if the process died now.
     pub counted_try: tokio::sync::Mutex<()>,
 }

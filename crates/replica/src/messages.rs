@@ -1,7 +1,7 @@
 //! The requests that replicas answer.
 
 use crate::keeper::lineage::Lineage;
-use crate::partition::digests::Testimony;
+use crate::partition::digests::DigestReport;
 use crate::partition::transfer::Parcel;
 use crate::timing::Timing;
 use bytes::Bytes;
@@ -33,7 +33,7 @@ requests! {
     309 => BeginCopy -> Result<CopyOffer, Refusal>,
     310 => ReadCopy -> Result<Bytes, Refusal>,
     330 => SampleWrites -> Result<(Sample, Seq), Refusal>,
-    311 => ReadDigests -> Result<Testimony, Refusal>,
+    311 => ReadDigests -> Result<DigestReport, Refusal>,
     314 => VerifyStore -> Result<(), Refusal>,
     370 => ReadLogged -> Result<Epoch, Refusal>,
     375 => Lacks -> Result<bool, Refusal>,

@@ -4,13 +4,13 @@ use crate::countdown::Countdown;
 use crate::group::pause::Pause;
 use crate::home::Home;
 use crate::jobs::Jobs;
+use crate::keeper::lagging::FAR;
 use crate::keeper::lineage::Lineage;
 use crate::keeper::loans::Loans;
-use crate::keeper::stragglers::FAR;
 use crate::messages::{BeginCopy, CopyOffer, ReadCopy, ReadLog, Refusal};
 use bytes::Bytes;
 use epochal_model::{Epoch, EpochHead, IndexId, ReplicaSet};
-use epochal_platform::{Dir, Host, Log};
+use epochal_platform::{Dir, Host, Wal};
 use epochal_store::{Damage, Options, Snapshot, Store, Unreadable};
 use parking_lot::Mutex;
 use std::{io, time::Duration};
@@ -26,12 +26,12 @@ const BRIEF_WAIT: Duration = Duration::from_millis(12);
 /// A borrower has often heard of an epoch just before its lender has it on disk.
 const LENDING_WAIT: Duration = Duration::from_millis(250);
 /// How many threads may run steps of expensive searches.
-const MOST_STEPS_ASIDE: usize = 2;
+const MAX_STEPS_ASIDE: usize = 2;
 
 pub(crate) struct Replica {
     pub host: Host,
     pub store: Store,
-    pub log: Log,
+    pub log: Wal,
     pub progress: watch::Sender<Progress>,
     pub loans: Loans,
     pub jobs: Jobs,
@@ -44,7 +44,7 @@ pub(crate) struct Replica {
     pub gap: Mutex<Option<String>>,
     pub lineage: Lineage,
     pub steps_aside: Semaphore,
-    /// No earlier life, and no store that this one replaces, has promised a later epoch.
+    /// No earlier incarnation, and no store that this one replaces, has promised a later epoch.
     pub joined_at: Epoch,
     /// How far the disk went when it was opened.
     pub logged_at_start: Epoch,
@@ -104,7 +104,7 @@ impl Replica {
             countdown: Countdown::default(),
             gap: Mutex::default(),
             lineage,
-            steps_aside: Semaphore::new(MOST_STEPS_ASIDE),
+            steps_aside: Semaphore::new(MAX_STEPS_ASIDE),
         })
     }
 
@@ -114,7 +114,7 @@ impl Replica {
         self.store.close().await;
     }
 
-    /// The epoch through which this replica counts towards a majority, once it has made up for its earlier lives.
+    /// The epoch through which this replica counts towards a majority, once it has made up for its earlier incarnations.
     pub fn durable(&self) -> Option<Epoch> {
         let Progress { applied, logged, owed } = *self.progress.borrow();
         Some(applied.min(logged)).filter(|&durable| durable >= owed)
@@ -169,8 +169,8 @@ impl Replica {
 
     /// Some records from `first` on. None if the log does not hold that one.
     pub async fn records(&self, first: Epoch) -> io::Result<Vec<Bytes>> {
-        let (log, most_bytes) = (self.log.clone(), self.host.limit(LOG_READ_BYTES));
-        self.host.blocking(move || log.read(first.0, most_bytes)).await
+        let (log, max_bytes) = (self.log.clone(), self.host.limit(LOG_READ_BYTES));
+        self.host.blocking(move || log.read(first.0, max_bytes)).await
     }
 
     /// A log is true however old it is, so a replica lends it even while it is catching up itself.
@@ -206,8 +206,8 @@ impl From<Damage> for Refusal {
     }
 }
 
-fn open_log(dir: Dir, checkpoint: Epoch) -> io::Result<Log> {
-    let log = Log::open(dir.clone(), LOG_FILE_BYTES)?;
+fn open_log(dir: Dir, checkpoint: Epoch) -> io::Result<Wal> {
+    let log = Wal::open(dir.clone(), LOG_FILE_BYTES)?;
     let held = log.range();
     if held.is_empty() || (held.start..=held.end).contains(&checkpoint.next().0) {
         return Ok(log);
@@ -219,5 +219,5 @@ fn open_log(dir: Dir, checkpoint: Epoch) -> io::Result<Log> {
     // While catching up, a checkpoint can reach the disk before the records that led to it. They are of no use now.
     drop(log);
     dir.clear()?;
-    Log::open(dir, LOG_FILE_BYTES)
+    Wal::open(dir, LOG_FILE_BYTES)
 }

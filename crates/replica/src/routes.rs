@@ -27,7 +27,7 @@ const RETRY: Duration = Duration::from_millis(15);
 /// hedge costs this many unless it wins.
 const HEDGE_COST: u32 = 20;
 /// Enough for all the requests that are under way to a node when it freezes.
-const MOST_CREDITS: u32 = 1000 * HEDGE_COST;
+const MAX_CREDITS: u32 = 1000 * HEDGE_COST;
 
 type Replicas = SmallVec<[NodeId; 4]>;
 
@@ -80,7 +80,7 @@ impl Routes {
             busy_until: Mutex::default(),
             refusing_until: Mutex::default(),
             silent: Mutex::default(),
-            credits: AtomicU32::new(MOST_CREDITS),
+            credits: AtomicU32::new(MAX_CREDITS),
             patience: Patience::default(),
         })
     }
@@ -240,7 +240,7 @@ impl Routes {
     }
 
     fn earn(&self, credits: u32) {
-        if credits > 0 && self.credits.load(Relaxed) < MOST_CREDITS {
+        if credits > 0 && self.credits.load(Relaxed) < MAX_CREDITS {
             self.credits.fetch_add(credits, Relaxed);
         }
     }

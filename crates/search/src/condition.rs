@@ -171,20 +171,20 @@ impl Condition {
     }
 
     /// The cheapest lists that between them hold every match, and their cost. `None` if no lists do.
-    pub fn cover(&self, cost: &impl Fn(ListId) -> u64) -> Option<(u64, Vec<ListId>)> {
+    pub fn driver_set(&self, cost: &impl Fn(ListId) -> u64) -> Option<(u64, Vec<ListId>)> {
         match self {
             Condition::In(list) => Some((cost(*list), vec![*list])),
             Condition::Column { twins, .. } if !twins.is_empty() => {
                 Some((twins.iter().map(|&list| cost(list)).fold(0, u64::saturating_add), twins.clone()))
             }
             Condition::Column { .. } | Condition::Not(_) | Condition::Among(_) => None,
-            Condition::All(clauses) => clauses.iter().filter_map(|clause| clause.cover(cost)).min(),
+            Condition::All(clauses) => clauses.iter().filter_map(|clause| clause.driver_set(cost)).min(),
             Condition::AtLeast(needed, clauses) => {
                 // A match fails at most `len - needed` clauses, so it meets one of any `len - needed + 1`.
                 let enough = (clauses.len() + 1).saturating_sub(*needed);
-                let mut covers: Vec<_> = clauses.iter().filter_map(|clause| clause.cover(cost)).collect();
-                covers.sort_unstable();
-                let cheapest = covers.get(..enough)?;
+                let mut driver_sets: Vec<_> = clauses.iter().filter_map(|clause| clause.driver_set(cost)).collect();
+                driver_sets.sort_unstable();
+                let cheapest = driver_sets.get(..enough)?;
                 let total = cheapest.iter().map(|(cost, _)| *cost).fold(0, u64::saturating_add);
                 Some((total, cheapest.iter().flat_map(|(_, lists)| lists).copied().collect()))
             }

@@ -15,8 +15,8 @@
 //!     |<-- top k ---  (another round, if the page or the count is still open)
 //! ```
 //!
-//! A *list* is the postings of one term, or of several in one group. A *cover* is a set of lists such that every match is
-//! in one of them: the rarest word if all are required, or every word if any will do. Each list of the cover *drives* one
+//! A *list* is the postings of one term, or of several in one group. A *driver set* is a set of lists such that every match is
+//! in one of them: the rarest word if all are required, or every word if any will do. Each list of the driver set *drives* one
 //! *pass*, which its group runs from start to end:
 //!
 //! 1. It scans the list 4,096 postings at a time. Signatures rule out most documents that lack another word, and codes

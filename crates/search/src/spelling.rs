@@ -18,7 +18,7 @@ pub struct Speller<'a> {
 impl<'a> Speller<'a> {
     /// Prepares to measure against a fuzzy word.
     pub fn new(fuzzy: &'a Fuzzy) -> Speller<'a> {
-        let wanted: Vec<char> = fuzzy.word.chars().skip(fuzzy.fixed).take(Fuzzy::LONGEST).collect();
+        let wanted: Vec<char> = fuzzy.word.chars().skip(fuzzy.fixed).take(Fuzzy::MAX_CHARS).collect();
         Speller { fuzzy, distances: (0..=wanted.len()).collect(), wanted, seen: Vec::new(), is_hopeless: false }
     }
 

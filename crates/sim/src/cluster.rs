@@ -33,7 +33,7 @@ pub enum Condition {
     SlowDisk(Duration),
     /// All that it sends or receives takes this much longer.
     SlowNetwork(Duration),
-    /// Each stretch of a search's step takes this long, and so does each record after which a straggler may rest.
+    /// Each stretch of a search's step takes this long, and so does each record after which a lagging replica may rest.
     SlowSteps(Duration),
     /// Writes fail.
     DiskFull,

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 /// A log goes once a checkpoint has passed it (27 s, or 87 s in a store that nothing is written to) and 20 s more.
 const COLLECTION: Duration = Duration::from_secs(130);
 /// The merge policy's twelve segments, and one on its way, for each of three indexes; two files each, and a manifest.
-const MOST_STORE_FILES: usize = 13 * 3 * 2 + 1;
+const MAX_STORE_FILES: usize = 13 * 3 * 2 + 1;
 
 /// Returns every document of the main index.
 pub(crate) async fn recover(simulation: &Simulation) -> Vec<Document> {
@@ -102,7 +102,7 @@ async fn await_collection(simulation: &Simulation) {
             let old = before.get(&place).and_then(|files| files.split_last()).map_or(&[][..], |(_, old)| old);
             let is_log = |file: &String| file.ends_with(".log") && !place.1.starts_with("data/coordinator");
             let is_left_over = |file: &&String| file.starts_with("pin-") || (is_log(file) && old.contains(file));
-            let crowded = place.1.ends_with("store") && files.len() > MOST_STORE_FILES;
+            let crowded = place.1.ends_with("store") && files.len() > MAX_STORE_FILES;
             leftovers.extend(
                 files.iter().filter(|file| crowded || is_left_over(file)).map(|it| (place.0, place.1.join(it))),
             );

@@ -16,7 +16,8 @@ struct Arguments {
     threads: Option<NonZeroUsize>,
     /// Stop once this many have failed.
     #[arg(long, default_value_t = 10)]
-    most_failures: usize,
+    #[arg(alias = "most-failures")]
+    max_failures: usize,
     /// Run them one by one, and print what the nodes log, what befalls them and what the clients do.
     #[arg(long)]
     log: bool,
@@ -30,14 +31,14 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, ParseIntError> {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, threads, most_failures, log } = Arguments::parse();
+    let Arguments { seeds, threads, max_failures, log } = Arguments::parse();
     if log {
         seeds.for_each(|seed| println!("{:?}", run_seed(seed, true)));
         return ExitCode::SUCCESS;
     }
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     let began = Instant::now();
-    let sweep = sweep(seeds, threads, most_failures);
+    let sweep = sweep(seeds, threads, max_failures);
     for (landmark, count) in sweep.coverage.counts() {
         println!("{count:>10} {landmark:?}");
     }

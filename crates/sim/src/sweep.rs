@@ -20,10 +20,10 @@ pub struct Sweep {
     pub failures: BTreeMap<u64, String>,
 }
 
-/// Runs seeds in ascending order, and starts no more once `most_failures` have failed.
-pub fn sweep(seeds: Range<u64>, threads: usize, most_failures: usize) -> Sweep {
+/// Runs seeds in ascending order, and starts no more once `max_failures` have failed.
+pub fn sweep(seeds: Range<u64>, threads: usize, max_failures: usize) -> Sweep {
     let (seeds, sweep) = (Mutex::new(seeds), Mutex::new(Sweep::default()));
-    let next = || seeds.lock().next().filter(|_| sweep.lock().failures.len() < most_failures);
+    let next = || seeds.lock().next().filter(|_| sweep.lock().failures.len() < max_failures);
     let work = || {
         while let Some(seed) = next() {
             let outcome = catch_unwind(|| run_seed(seed, false));

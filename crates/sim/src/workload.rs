@@ -21,7 +21,7 @@ use tokio::time::timeout;
 
 /// The seconds for which a pin is kept: some expire during a run, and some outlast it.
 const KEEP_ALIVES: [u64; 3] = [6, 30, 3600];
-const MOST_PINS: usize = 3;
+const MAX_PINS: usize = 3;
 
 pub(crate) struct Workload<'a> {
     simulation: &'a Simulation,
@@ -125,19 +125,19 @@ impl<'a> Workload<'a> {
     }
 
     async fn open_or_close_pin(&self, client: &mut Client<'_>) -> Result<(), Error> {
-        if self.pins.borrow().len() < MOST_PINS {
+        if self.pins.borrow().len() < MAX_PINS {
             let keep_alive = Duration::from_secs(*self.simulation.dice.pick(&KEEP_ALIVES));
             let pin = client.open_pin(self.gateway(), keep_alive).await?;
             self.pins.borrow_mut().push(pin);
             return Ok(());
         }
-        let pin = self.pins.borrow_mut().swap_remove(self.simulation.dice.within(0..MOST_PINS));
+        let pin = self.pins.borrow_mut().swap_remove(self.simulation.dice.within(0..MAX_PINS));
         client.ask(self.gateway(), Question::ClosePin(pin)).await?;
         client.read_pinned(self.gateway(), pin).await.map(drop)
     }
 
     async fn read_pinned(&self, client: &mut Client<'_>) -> Result<(), Error> {
-        let pin = self.pins.borrow().get(self.simulation.dice.within(0..MOST_PINS)).copied();
+        let pin = self.pins.borrow().get(self.simulation.dice.within(0..MAX_PINS)).copied();
         match pin {
             Some(pin) => client.read_pinned(self.gateway(), pin).await.map(drop),
             None => Ok(()),

@@ -157,9 +157,9 @@ fn overload_groups(step: Duration) -> usize {
 
 /// With its rests it would apply fewer epochs than are sealed, so only its schedule can save it.
 #[test]
-fn a_straggler_that_cannot_afford_to_rest_catches_up_all_the_same_and_the_status_tells_of_it() {
+fn a_lagging_replica_that_cannot_afford_to_rest_catches_up_all_the_same_and_the_status_tells_of_it() {
     Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {
-        const STRAGGLER: usize = 5;
+        const LAGGING: usize = 5;
         let catch_up = async || {
             let status = cluster.run_on(GATEWAY, async |gateway| gateway.status().await).unwrap().await.unwrap();
             status.nodes.iter().find_map(|node| node.catch_up)
@@ -172,8 +172,8 @@ fn a_straggler_that_cannot_afford_to_rest_catches_up_all_the_same_and_the_status
             }
         };
         let story = async {
-            cluster.hold(&[STRAGGLER], &[Frozen], 4 * SECOND).await;
-            let busy = cluster.impose(&[STRAGGLER], &[SlowSteps(SECOND / 50)]);
+            cluster.hold(&[LAGGING], &[Frozen], 4 * SECOND).await;
+            let busy = cluster.impose(&[LAGGING], &[SlowSteps(SECOND / 50)]);
             sleep(SECOND).await;
             assert!(catch_up().await.is_some_and(|it| it.epochs > 16));
             sleep(8 * SECOND).await;

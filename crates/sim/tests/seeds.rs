@@ -5,12 +5,12 @@ use std::time::Duration;
 
 /// Each takes about a second of one core.
 const SEEDS_FOR_EACH_CORE: usize = 100;
-const MOST_SEEDS: usize = 400;
+const MAX_SEEDS: usize = 400;
 
 #[test]
 fn every_promise_holds_under_random_faults() {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let seeds = (SEEDS_FOR_EACH_CORE * cores.max(2)).min(MOST_SEEDS);
+    let seeds = (SEEDS_FOR_EACH_CORE * cores.max(2)).min(MAX_SEEDS);
     let sweep = sweep(0..seeds as u64, cores, 1);
     assert!(sweep.failures.is_empty(), "replay with `--seeds N --log`: {:#?}", sweep.failures);
     let of_changes = [&Landmark::OF_MOVES[..], &Landmark::OF_REGROUPING, &Landmark::OF_REPARTITIONING].concat();

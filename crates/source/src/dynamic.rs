@@ -50,15 +50,15 @@ impl<'a> Discovery<'a> {
         let Ok(start) = Cursor::at_object(source) else { return Ok(()) };
         self.path.clear();
         let mut all_known = true;
-        let mut pacer = Pacer { leave, items: 0, is_refused: false };
+        let mut yielder = Yielder { leave, items: 0, is_refused: false };
         let glance = glance(
             self.grown.as_ref().unwrap_or(self.known),
             &mut self.path,
             &mut start.clone(),
             &mut all_known,
-            &mut pacer,
+            &mut yielder,
         );
-        if pacer.is_refused {
+        if yielder.is_refused {
             return glance;
         }
         if (glance.is_ok() && all_known) || start.clone().check().is_err() {
@@ -67,7 +67,7 @@ impl<'a> Discovery<'a> {
 
         let schema = self.grown.get_or_insert_with(|| self.known.clone());
         let (before, templates) = (schema.extent(), Templates::of(schema)?);
-        let outcome = Growth { schema, templates: &templates, pacer }.members("", &mut start.clone());
+        let outcome = Growth { schema, templates: &templates, yielder }.members("", &mut start.clone());
         let is_grown = schema.extent() != before;
         let outcome = outcome.and_then(|()| if is_grown { check_fit(schema, source, leave) } else { Ok(()) });
         outcome.inspect_err(|_| schema.truncate(before))
@@ -97,13 +97,13 @@ fn check_fit(schema: &Schema, source: &[u8], leave: Leave) -> Result<(), Error> 
 }
 
 /// Each key is compared with every field, so one source can take seconds.
-struct Pacer<'a> {
+struct Yielder<'a> {
     leave: Leave<'a>,
     items: u32,
     is_refused: bool,
 }
 
-impl Pacer<'_> {
+impl Yielder<'_> {
     fn tick(&mut self) -> Result<(), Error> {
         self.items += 1;
         if self.items.is_multiple_of(ITEMS_AT_A_STRETCH) {
@@ -119,24 +119,24 @@ fn glance(
     path: &mut String,
     cursor: &mut Cursor,
     all_known: &mut bool,
-    pacer: &mut Pacer,
+    yielder: &mut Yielder,
 ) -> Result<(), Error> {
     let parent = path.len();
     match cursor.shape() {
         Shape::Scalar => cursor.skip().map(drop),
-        Shape::Array => cursor.array(|cursor| glance(schema, path, cursor, all_known, pacer)),
+        Shape::Array => cursor.array(|cursor| glance(schema, path, cursor, all_known, yielder)),
         Shape::Object => cursor.object(|cursor, key| {
-            pacer.tick()?;
+            yielder.tick()?;
             path.push_str(&key.decode());
             if let Some(field) = schema.fields.iter().find(|field| field.path == *path) {
                 let is_empty = matches!(cursor.skip()?, "null" | "[]");
                 for target in field.copy_targets().filter(|_| !is_empty) {
-                    pacer.tick()?;
+                    yielder.tick()?;
                     *all_known &= schema.fields.iter().any(|other| other.path == target);
                 }
             } else if schema.objects.contains(path) {
                 path.push('.');
-                glance(schema, path, cursor, all_known, pacer)?;
+                glance(schema, path, cursor, all_known, yielder)?;
             } else {
                 // Some clients send every optional field, and those that are always empty are never mapped.
                 *all_known &= matches!(cursor.skip()?, "null" | "[]");
@@ -151,7 +151,7 @@ fn glance(
 struct Growth<'a> {
     schema: &'a mut Schema,
     templates: &'a Templates,
-    pacer: Pacer<'a>,
+    yielder: Yielder<'a>,
 }
 
 impl Growth<'_> {
@@ -175,7 +175,7 @@ impl Growth<'_> {
     }
 
     fn map_if_unknown(&mut self, path: &str, cursor: &Cursor) -> Result<(), Error> {
-        self.pacer.tick()?;
+        self.yielder.tick()?;
         let is_field = self.schema.fields.iter().any(|field| field.path == path);
         if !is_field && !self.schema.objects.iter().any(|object| object == path) {
             check_path(&self.schema.fields, path)?;

@@ -6,7 +6,7 @@ use std::{hash::BuildHasher, ops::Range};
 
 /// A table this empty seldom has anything where a new term belongs, so the branch on that is guessed right.
 const SLOTS_PER_TERM: usize = 8;
-const LEAST_SLOTS: usize = 2048;
+const MIN_SLOTS: usize = 2048;
 
 /// Distinct terms, in the order in which they were found. The hash table only finds repeats, so its random seed, which
 /// keeps a client from choosing collisions, has no effect on the outcome.
@@ -116,7 +116,7 @@ impl Terms {
 
     #[cold]
     fn grow(&mut self) {
-        self.slots = vec![0; LEAST_SLOTS.max(2 * self.slots.len())];
+        self.slots = vec![0; MIN_SLOTS.max(2 * self.slots.len())];
         for found in std::mem::take(&mut self.found) {
             let term = found.term(&self.long);
             let hash =

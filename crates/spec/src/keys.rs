@@ -3,11 +3,11 @@
 use crate::{THREE, assert_breaks, assert_holds, require};
 use stateright::{Model, Property};
 
-const APPLIED_ONCE: &str = "a key is applied once in its life";
+const APPLIED_ONCE: &str = "a key is applied once while it is remembered";
 const RESULT_FOUND: &str = "a retry finds the result of its own request";
 
 /// In ticks of log time.
-const KEY_LIFE: u8 = 2;
+const KEY_TTL: u8 = 2;
 const END_OF_TIME: u8 = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -82,8 +82,8 @@ impl Keys {
     }
 
     fn has_result(&self, state: &State, of: Use) -> bool {
-        let life = if self.has(Safeguard::ResultsOutliveKeys) { 2 * KEY_LIFE } else { KEY_LIFE };
-        state.requests.contains(&Request::Applied(of)) && state.now <= of.at + life
+        let ttl = if self.has(Safeguard::ResultsOutliveKeys) { 2 * KEY_TTL } else { KEY_TTL };
+        state.requests.contains(&Request::Applied(of)) && state.now <= of.at + ttl
     }
 }
 
@@ -130,11 +130,11 @@ impl Model for Keys {
                 state.requests[request] = Request::Over;
             }
             Step::Tick => {
-                // A request's timeout is taken to be shorter than a key's life.
+                // A request's timeout is taken to be shorter than a key's time to live.
                 let overdue = |request: &Request| matches!(*request, Request::Repeating { since, .. } if since < now);
                 require(now < END_OF_TIME && !last.requests.iter().any(overdue))?;
                 state.now += 1;
-                state.key = last.key.filter(|key| state.now <= key.at + KEY_LIFE);
+                state.key = last.key.filter(|key| state.now <= key.at + KEY_TTL);
             }
             Step::ClockJumps => {
                 require(!self.has(Safeguard::ExpireByLogTime))?;
@@ -148,7 +148,7 @@ impl Model for Keys {
         vec![
             Property::<Self>::always(APPLIED_ONCE, |_, state| {
                 [(0, 1), (0, 2), (1, 2)].into_iter().all(|(a, b)| match (state.requests[a], state.requests[b]) {
-                    (Request::Applied(a), Request::Applied(b)) => a.at.abs_diff(b.at) > KEY_LIFE,
+                    (Request::Applied(a), Request::Applied(b)) => a.at.abs_diff(b.at) > KEY_TTL,
                     _ => true,
                 })
             }),

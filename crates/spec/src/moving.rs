@@ -11,7 +11,7 @@ const VISIBLE: &str = "every visible epoch is in two zones";
 const SEALED: &str = "a sealed slice is in two zones";
 
 const LAST_EPOCH: Epoch = 3;
-const TALLY_AHEAD: Epoch = 1;
+const MAX_QUORUM_LEAD: Epoch = 1;
 
 /// The old and the new node of one zone, and the nodes of the other two.
 const NODES: [usize; 4] = [OLD, NEW, 2, 3];
@@ -22,8 +22,8 @@ const NEW: usize = 1;
 enum Safeguard {
     /// `Roster::hand_over` puts the new node in the old one's place, so the two never count together.
     OneForEachZone,
-    /// `Coordinator` trusts its tally only up to `TALLY_AHEAD` epochs beyond its log.
-    TallyNearLog,
+    /// `Coordinator` trusts its quorum epoch only up to `MAX_QUORUM_LEAD` epochs beyond its log.
+    QuorumNearLog,
     /// `State::write` turns away a batch that was staged by a roster from before the hand-over.
     RefuseOldRoster,
     /// `Move::is_over` keeps the old node until the watermark is beyond all that it may have been counted for.
@@ -60,7 +60,7 @@ enum Step {
     HandOver,
     GatewayLearns,
     MemberApplies,
-    Tally { by_member_behind: bool },
+    CountReports { by_member_behind: bool },
     DeleteOld,
 }
 
@@ -85,12 +85,12 @@ impl Moving {
         self.without != Some(safeguard)
     }
 
-    fn tally(&self, state: &State, sealed: Epoch, knows: bool) -> Epoch {
-        let mut tally = second_highest(holders(knows).map(|node| state.logged[node]));
+    fn quorum_epoch(&self, state: &State, sealed: Epoch, knows: bool) -> Epoch {
+        let mut quorum_epoch = second_highest(holders(knows).map(|node| state.logged[node]));
         if !self.has(Safeguard::OneForEachZone) {
-            tally = tally.max(state.logged[OLD].min(state.logged[NEW]));
+            quorum_epoch = quorum_epoch.max(state.logged[OLD].min(state.logged[NEW]));
         }
-        if self.has(Safeguard::TallyNearLog) { tally.min(sealed + TALLY_AHEAD) } else { tally }
+        if self.has(Safeguard::QuorumNearLog) { quorum_epoch.min(sealed + MAX_QUORUM_LEAD) } else { quorum_epoch }
     }
 }
 
@@ -105,7 +105,9 @@ impl Model for Moving {
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
         use Step::*;
         steps.extend(NODES.map(|node| [Stage(node), Log(node)]).as_flattened());
-        steps.extend([false, true].map(|it| [Seal { with_batch: it }, Tally { by_member_behind: it }]).as_flattened());
+        steps.extend(
+            [false, true].map(|it| [Seal { with_batch: it }, CountReports { by_member_behind: it }]).as_flattened(),
+        );
         steps.extend([HandOver, GatewayLearns, MemberApplies, DeleteOld]);
     }
 
@@ -132,16 +134,16 @@ impl Model for Moving {
                 state.member_knows = true;
             }
             Step::MemberApplies => state.member_sealed = last.sealed.min(last.member_sealed + 1),
-            Step::Tally { by_member_behind } => {
+            Step::CountReports { by_member_behind } => {
                 let (sealed, knows) = if by_member_behind {
                     (last.member_sealed, last.member_knows)
                 } else {
                     (last.sealed, is_handed_over)
                 };
-                state.watermark = last.watermark.max(self.tally(last, sealed, knows));
+                state.watermark = last.watermark.max(self.quorum_epoch(last, sealed, knows));
             }
             Step::DeleteOld => {
-                require(last.watermark > last.handed_over? + TALLY_AHEAD || !self.has(Safeguard::KeepOldNode))?;
+                require(last.watermark > last.handed_over? + MAX_QUORUM_LEAD || !self.has(Safeguard::KeepOldNode))?;
                 state.old_is_deleted = true;
             }
         }
@@ -176,7 +178,7 @@ fn two_nodes_of_one_zone_pass_for_a_majority() {
 
 #[test]
 fn trap_7_a_member_that_is_behind_counts_a_node_that_is_about_to_leave() {
-    assert_breaks(Moving { without: Some(Safeguard::TallyNearLog) }, VISIBLE);
+    assert_breaks(Moving { without: Some(Safeguard::QuorumNearLog) }, VISIBLE);
 }
 
 #[test]

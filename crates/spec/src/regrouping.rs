@@ -12,14 +12,14 @@ const FED: &str = "the new groups can get every epoch that they need";
 
 const LAST: Epoch = 6;
 /// How far beyond its own log a member goes by its roster.
-const TALLY_AHEAD: Epoch = 1;
+const MAX_QUORUM_LEAD: Epoch = 1;
 const DOCUMENTS: [usize; 2] = [0, 1];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Safeguard {
     /// `Roster::add_groups` puts the origin beyond the epochs that a member may count without knowing of the groups.
     HeadStart,
-    /// `Tally` waits for the new groups from their origin on.
+    /// `QuorumTracker` waits for the new groups from their origin on.
     CountNewGroups,
     /// `Indexers` writes to the old groups until the switch.
     WriteToBoth,
@@ -82,7 +82,7 @@ impl Regrouping {
     }
 
     fn origin(&self, state: &State) -> Option<Epoch> {
-        Some(state.added? + if self.has(Safeguard::HeadStart) { TALLY_AHEAD } else { 0 })
+        Some(state.added? + if self.has(Safeguard::HeadStart) { MAX_QUORUM_LEAD } else { 0 })
     }
 
     /// The first epoch whose versions the new groups get.
@@ -150,7 +150,7 @@ impl Model for Regrouping {
                 state.watermark += 1;
             }
             Step::RaiseWatermarkUnawares => {
-                require(last.watermark < last.sealed.min(last.added? + TALLY_AHEAD))?;
+                require(last.watermark < last.sealed.min(last.added? + MAX_QUORUM_LEAD))?;
                 state.watermark += 1;
             }
             Step::RaiseHorizon => state.horizon = last.watermark.min(last.horizon + 1),

@@ -48,7 +48,7 @@ struct State {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Replica {
-    life: Life,
+    phase: Phase,
     staged: bool,
     /// Its log has the epoch in which the batch was sealed.
     logged: bool,
@@ -61,7 +61,7 @@ struct Replica {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Life {
+enum Phase {
     #[default]
     Serving,
     /// Restarted, which the coordinator does not know yet.
@@ -73,8 +73,8 @@ enum Life {
 /// Incarnations are only ever compared with the present one, so the model needs no numbers for them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Word {
-    OfPresentLife,
-    OfEarlierLife,
+    OfPresentIncarnation,
+    OfEarlierIncarnation,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -95,7 +95,7 @@ enum Gateway {
 struct Attempt {
     /// The gateway is listening for its verdict.
     awaited: bool,
-    names_an_earlier_life: bool,
+    names_an_earlier_incarnation: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -129,7 +129,7 @@ impl Sealing {
             self.give_up(state)
         } else if remembered {
             Gateway::Decided
-        } else if attempt.names_an_earlier_life && self.has(Safeguard::CheckIncarnations) {
+        } else if attempt.names_an_earlier_incarnation && self.has(Safeguard::CheckIncarnations) {
             Gateway::Staging
         } else {
             state.times_sealed = (state.times_sealed + 1).min(2);
@@ -196,10 +196,10 @@ impl Model for Sealing {
         match step {
             Step::Stage(r) => {
                 let replica = &mut state.replicas[r];
-                require(replica.life != Life::Unregistered && last.is_petitioning())?;
+                require(replica.phase != Phase::Unregistered && last.is_petitioning())?;
                 replica.staged = true;
-                if replica.life == Life::Serving && stagers < self.quorum() {
-                    replica.word.get_or_insert(Word::OfPresentLife);
+                if replica.phase == Phase::Serving && stagers < self.quorum() {
+                    replica.word.get_or_insert(Word::OfPresentIncarnation);
                 }
             }
             Step::Propose(slot) => {
@@ -207,10 +207,11 @@ impl Model for Sealing {
                 if last.gateway == Gateway::Staging {
                     state.gateway = Gateway::Proposing { lost_an_attempt: false };
                 }
-                let names_an_earlier_life = last.count(|replica| replica.word == Some(Word::OfEarlierLife)) > 0;
-                state.attempts[slot] = Some(Attempt { awaited: true, names_an_earlier_life });
+                let names_an_earlier_incarnation =
+                    last.count(|replica| replica.word == Some(Word::OfEarlierIncarnation)) > 0;
+                state.attempts[slot] = Some(Attempt { awaited: true, names_an_earlier_incarnation });
                 for replica in &mut state.replicas {
-                    replica.named_by[slot] = replica.word == Some(Word::OfPresentLife);
+                    replica.named_by[slot] = replica.word == Some(Word::OfPresentIncarnation);
                 }
             }
             Step::TurnAway(slot) => drop(state.take_attempt(slot)?),
@@ -229,8 +230,8 @@ impl Model for Sealing {
             Step::PassDeadline => state.past_deadline = true,
             Step::Log(r) => {
                 let replica = &mut state.replicas[r];
-                require(replica.life != Life::Unregistered && sealed && last.has_slice())?;
-                (replica.logged, replica.life, replica.rebuilding) = (true, Life::Serving, false);
+                require(replica.phase != Phase::Unregistered && sealed && last.has_slice())?;
+                (replica.logged, replica.phase, replica.rebuilding) = (true, Phase::Serving, false);
             }
             Step::DropSlice(r) => {
                 // The deadline is compared with the time of an epoch that the watermark covers.
@@ -238,22 +239,22 @@ impl Model for Sealing {
                 require(settled || !(sealed || self.has(Safeguard::KeepUntilDeadline)))?;
                 state.replicas[r].staged = false;
             }
-            Step::Restart(r) => state.replicas[r].life = Life::Unregistered,
+            Step::Restart(r) => state.replicas[r].phase = Phase::Unregistered,
             Step::LoseDisk(r) => {
                 require(THREE.iter().all(|&other| other == r || !last.replicas[other].rebuilding))?;
                 let replica = &mut state.replicas[r];
                 *replica =
-                    Replica { life: Life::Unregistered, staged: false, logged: false, rebuilding: true, ..*replica };
+                    Replica { phase: Phase::Unregistered, staged: false, logged: false, rebuilding: true, ..*replica };
             }
             Step::Register(r) => {
                 let replica = &mut state.replicas[r];
-                require(replica.life == Life::Unregistered)?;
+                require(replica.phase == Phase::Unregistered)?;
                 let behind = sealed && !replica.logged && self.has(Safeguard::CatchUpFirst);
-                replica.life = if behind { Life::CatchingUp } else { Life::Serving };
+                replica.phase = if behind { Phase::CatchingUp } else { Phase::Serving };
                 replica.rebuilding &= behind;
-                replica.word = replica.word.and(Some(Word::OfEarlierLife));
+                replica.word = replica.word.and(Some(Word::OfEarlierIncarnation));
                 for (attempt, named) in state.attempts.iter_mut().zip(std::mem::take(&mut replica.named_by)) {
-                    attempt.iter_mut().for_each(|attempt| attempt.names_an_earlier_life |= named);
+                    attempt.iter_mut().for_each(|attempt| attempt.names_an_earlier_incarnation |= named);
                 }
             }
         }

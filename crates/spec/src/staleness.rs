@@ -16,7 +16,7 @@ enum Safeguard {
     TimeFromSending,
     /// `Host::now` runs on while the machine is suspended.
     CountSuspension,
-    /// `MOST_STALE` is a little less than what is promised.
+    /// `MAX_STALENESS` is a little less than what is promised.
     AllowForDrift,
     /// `Gateway::read_newest` looks at the clock again when the answer is ready.
     LookAgain,

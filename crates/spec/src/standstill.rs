@@ -23,8 +23,8 @@ enum Safeguard {
     ClearBeforeReport,
     /// `Standstill::ceiling` takes only reports that were made after the last registration that the member knows.
     RecentReports,
-    /// `Server::weigh_standstill` tells no life whose registration the member has yet to apply.
-    KnownLife,
+    /// `Server::weigh_standstill` tells no incarnation whose registration the member has yet to apply.
+    KnownIncarnation,
 }
 
 #[derive(Debug)]
@@ -50,7 +50,7 @@ struct Replica {
     is_applied: bool,
     /// The file `unapplied` names the epoch.
     has_note: bool,
-    /// In any life, to any member.
+    /// In any incarnation, to any member.
     has_reported: bool,
     in_flight: Option<Report>,
 }
@@ -176,7 +176,7 @@ impl Model for Standstill {
             Step::ApplyRegistration => state.member_knows = last.returner != Returner::Away,
             Step::Excuse => {
                 let Returner::Owing { was_visible } = last.returner else { return None };
-                require(last.member_knows || !self.has(Safeguard::KnownLife))?;
+                require(last.member_knows || !self.has(Safeguard::KnownIncarnation))?;
                 require(self.has_ceiling(last))?;
                 // Nothing that follows matters.
                 state = State { returner: Returner::Excused { was_visible }, ..State::default() };
@@ -223,5 +223,5 @@ fn a_member_that_no_longer_hears_the_set_believes_in_a_standstill_that_is_over()
 
 #[test]
 fn so_does_a_member_that_is_behind_with_the_log() {
-    assert_breaks(Standstill { without: Some(Safeguard::KnownLife) }, NOT_HIDDEN);
+    assert_breaks(Standstill { without: Some(Safeguard::KnownIncarnation) }, NOT_HIDDEN);
 }

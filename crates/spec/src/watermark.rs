@@ -17,9 +17,9 @@ const GROUP: usize = 2;
 enum Safeguard {
     /// `Replica::durable` is the lower of what is applied and what is logged.
     ReportAfterSync,
-    /// `Tally::held_by_majority` takes the second-highest report.
+    /// `QuorumTracker::held_by_majority` takes the second-highest report.
     CountMajorities,
-    /// `Tally::watermark` takes the minimum over partitions as well as groups.
+    /// `QuorumTracker::watermark` takes the minimum over partitions as well as groups.
     CountEverySet,
     /// `Feeds::fetch` waits for every partition, even one with nothing to say.
     AwaitEveryFeed,
@@ -56,7 +56,7 @@ impl Watermark {
         self.without != Some(safeguard)
     }
 
-    fn tally(&self, state: &State) -> Epoch {
+    fn quorum_epoch(&self, state: &State) -> Epoch {
         let report =
             |replica: Replica| if self.has(Safeguard::ReportAfterSync) { replica.logged } else { replica.applied };
         let held = state.sets.map(|set| match set.map(report) {
@@ -105,7 +105,7 @@ impl Model for Watermark {
                 replica.applied = replica.logged;
             }
         }
-        state.watermark = last.watermark.max(self.tally(&state));
+        state.watermark = last.watermark.max(self.quorum_epoch(&state));
         Some(state)
     }
 

@@ -3,8 +3,8 @@
 //! | File | Contents |
 //! | --- | --- |
 //! | `manifest` | a [`Manifest`]: the last checkpoint, and the pins that it has reached |
-//! | `pin-E` | a [`PastRecord`], for the pins of the generation that ended with epoch E |
-//! | `N.rows`, `N.terms` | segment N, which the checkpoint and any number of pasts may share |
+//! | `pin-E` | a [`PinnedRecord`], for the pins of the generation that ended with epoch E |
+//! | `N.rows`, `N.terms` | segment N, which the checkpoint and any number of pinned snapshots may share |
 //! | `N.rewinds` | segment N's counts at those pins |
 //!
 //! The first two are written by `Dir::save`, with its version and checksum. Replacing the manifest is the only step
@@ -12,9 +12,9 @@
 
 use crate::RowId;
 use crate::codec::damaged;
-use crate::death_epochs::Hold;
-use crate::deaths::RowSet;
-use crate::past::{Past, Young};
+use crate::delete_epochs::Hold;
+use crate::deletes::RowSet;
+use crate::pinned::{PinnedSnapshot, Young};
 use crate::segment::{Rewinds, Segment};
 use bytes::Bytes;
 use epochal_model::{Epoch, IndexId, LogTime};
@@ -45,26 +45,26 @@ impl Settled {
     /// A segment at its first checkpoint, or at one that has been read from the disk.
     pub fn new(segment: Arc<Segment>, dead: Arc<RowSet>, epoch: Epoch) -> Settled {
         segment.settle(&dead, &RowSet::default(), epoch);
-        Settled { _hold: segment.deaths.epochs.hold(epoch), segment, dead }
+        Settled { _hold: segment.deletes.epochs.hold(epoch), segment, dead }
     }
 
     /// Moves on to a later checkpoint.
     pub fn advance(&mut self, dead: RowSet, epoch: Epoch) {
         self.segment.settle(&dead, &self.dead, epoch);
         self.dead = Arc::new(dead);
-        self._hold = self.segment.deaths.epochs.hold(epoch);
-        self.segment.deaths.epochs.forget();
+        self._hold = self.segment.deletes.epochs.hold(epoch);
+        self.segment.deletes.epochs.forget();
     }
 }
 
 /// By their last epochs. A pin's is the first that does not end before it.
-pub type Pasts = BTreeMap<Epoch, Arc<Past>>;
+pub type PinnedSnapshots = BTreeMap<Epoch, Arc<PinnedSnapshot>>;
 
 #[derive(Serialize, Deserialize)]
 struct Manifest {
     checkpoint: Record,
     pins: BTreeSet<Epoch>,
-    pasts: Vec<Epoch>,
+    pinned_snapshots: Vec<Epoch>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,14 +82,14 @@ struct SegmentName {
 }
 
 #[derive(Serialize, Deserialize)]
-struct PastRecord {
+struct PinnedRecord {
     epoch: Epoch,
     pins: Vec<Epoch>,
     base: Record,
     young: BTreeMap<IndexId, Vec<YoungRecord>>,
-    /// For each of [`Past::segments`], the generation's deaths up to its last pin. Each is the row's distance from
+    /// For each of [`PinnedSnapshot::segments`], the generation's deletes up to its last pin. Each is the row's distance from
     /// the one before, and the place of the first pin that does not see it.
-    deaths: Vec<Vec<(u32, u32)>>,
+    deletes: Vec<Vec<(u32, u32)>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -138,14 +138,19 @@ impl Export {
         successor.remove_others(dir, self.files.iter().map(|(name, _)| name))
     }
 
-    fn new(dir: &Dir, checkpoint: &Checkpoint, pasts: &Pasts, before: &Export) -> io::Result<Export> {
+    fn new(
+        dir: &Dir,
+        checkpoint: &Checkpoint,
+        pinned_snapshots: &PinnedSnapshots,
+        before: &Export,
+    ) -> io::Result<Export> {
         let bytes = |files: &BTreeMap<String, Bytes>| files.values().map(|bytes| bytes.len() as u64).sum::<u64>();
         let mut files: BTreeMap<_, _> =
             checkpoint.tables.values().flatten().flat_map(|it| it.segment.files()).collect();
         let current_bytes = bytes(&files);
-        for past in pasts.values() {
-            files.extend(past.segments().flat_map(|(segment, _)| segment.files()).chain(past.rewinds_files()));
-            let name = past_name(past.epoch);
+        for pinned in pinned_snapshots.values() {
+            files.extend(pinned.segments().flat_map(|(segment, _)| segment.files()).chain(pinned.rewinds_files()));
+            let name = pinned_name(pinned.epoch);
             let record = before.file(&name).map_or_else(|| dir.map(&name), Ok)?;
             files.insert(name, record);
         }
@@ -169,22 +174,29 @@ impl Export {
 pub fn save(
     dir: &Dir,
     checkpoint: &Checkpoint,
-    (pins, pasts): (BTreeSet<Epoch>, &Pasts),
+    (pins, pinned_snapshots): (BTreeSet<Epoch>, &PinnedSnapshots),
     before: &Export,
 ) -> io::Result<Export> {
     dir.sync()?;
-    for past in pasts.values().filter(|past| past.epoch > before.epoch) {
-        dir.save(&past_name(past.epoch), &PastRecord::of(past))?;
+    for pinned in pinned_snapshots.values().filter(|pinned| pinned.epoch > before.epoch) {
+        dir.save(&pinned_name(pinned.epoch), &PinnedRecord::of(pinned))?;
     }
-    dir.save(MANIFEST, &Manifest { checkpoint: Record::of(checkpoint), pins, pasts: pasts.keys().copied().collect() })?;
-    Export::new(dir, checkpoint, pasts, before)
+    dir.save(
+        MANIFEST,
+        &Manifest {
+            checkpoint: Record::of(checkpoint),
+            pins,
+            pinned_snapshots: pinned_snapshots.keys().copied().collect(),
+        },
+    )?;
+    Export::new(dir, checkpoint, pinned_snapshots, before)
 }
 
 #[derive(Default)]
 pub struct Loaded {
     pub checkpoint: Arc<Checkpoint>,
     pub pins: BTreeSet<Epoch>,
-    pub pasts: Pasts,
+    pub pinned_snapshots: PinnedSnapshots,
     pub export: Export,
     pub next_segment: u64,
 }
@@ -197,20 +209,20 @@ pub fn load(dir: &Dir) -> io::Result<Loaded> {
     if let Some(manifest) = dir.load::<Manifest>(MANIFEST)? {
         let mut opener = Opener { dir, opened: BTreeMap::new() };
         (loaded.checkpoint, loaded.pins) = (opener.checkpoint(manifest.checkpoint)?, manifest.pins);
-        for epoch in manifest.pasts {
-            let name = past_name(epoch);
-            let record = dir.load::<PastRecord>(&name)?.filter(|record| record.epoch == epoch);
+        for epoch in manifest.pinned_snapshots {
+            let name = pinned_name(epoch);
+            let record = dir.load::<PinnedRecord>(&name)?.filter(|record| record.epoch == epoch);
             let record = record.ok_or_else(|| damaged(format!("{name} is missing, or of another epoch")))?;
-            loaded.pasts.insert(epoch, opener.past(record)?);
+            loaded.pinned_snapshots.insert(epoch, opener.pinned_snapshot(record)?);
         }
-        loaded.export = Export::new(dir, &loaded.checkpoint, &loaded.pasts, &Export::default())?;
+        loaded.export = Export::new(dir, &loaded.checkpoint, &loaded.pinned_snapshots, &Export::default())?;
         loaded.next_segment = opener.opened.last_key_value().map_or(0, |(id, _)| id + 1);
     }
     loaded.export.remove_others(dir, dir.list()?.iter())?;
     Ok(loaded)
 }
 
-fn past_name(epoch: Epoch) -> String {
+fn pinned_name(epoch: Epoch) -> String {
     format!("pin-{epoch}")
 }
 
@@ -228,29 +240,29 @@ impl Record {
     }
 }
 
-impl PastRecord {
-    fn of(past: &Past) -> PastRecord {
+impl PinnedRecord {
+    fn of(pinned: &PinnedSnapshot) -> PinnedRecord {
         let record = |young: &Arc<Young>| YoungRecord {
             segment: SegmentName::of(&young.segment),
             born: young.born.clone(),
             rewinds_checksum: young.rewinds.checksum(),
         };
-        let deaths = past.segments().map(|(segment, settled)| {
-            let (mut deaths, mut last) = (Vec::new(), 0);
-            for row in segment.deaths.unsettled(settled.unwrap_or(&RowSet::default())) {
-                let pin = past.pins.partition_point(|&pin| !segment.deaths.is_dead(row, pin));
-                if pin < past.pins.len() {
-                    deaths.push((row - std::mem::replace(&mut last, row), pin as u32));
+        let deletes = pinned.segments().map(|(segment, settled)| {
+            let (mut deletes, mut last) = (Vec::new(), 0);
+            for row in segment.deletes.unsettled(settled.unwrap_or(&RowSet::default())) {
+                let pin = pinned.pins.partition_point(|&pin| !segment.deletes.is_dead(row, pin));
+                if pin < pinned.pins.len() {
+                    deletes.push((row - std::mem::replace(&mut last, row), pin as u32));
                 }
             }
-            deaths
+            deletes
         });
-        PastRecord {
-            epoch: past.epoch,
-            pins: past.pins.clone(),
-            base: Record::of(&past.base),
-            young: past.young.iter().map(|(&index, young)| (index, young.iter().map(record).collect())).collect(),
-            deaths: deaths.collect(),
+        PinnedRecord {
+            epoch: pinned.epoch,
+            pins: pinned.pins.clone(),
+            base: Record::of(&pinned.base),
+            young: pinned.young.iter().map(|(&index, young)| (index, young.iter().map(record).collect())).collect(),
+            deletes: deletes.collect(),
         }
     }
 }
@@ -284,8 +296,11 @@ impl Opener<'_> {
         Ok(Arc::new(checkpoint))
     }
 
-    fn past(&mut self, PastRecord { epoch, pins, base, young, deaths }: PastRecord) -> io::Result<Arc<Past>> {
-        let mut past = Past { epoch, pins, base: self.checkpoint(base)?, young: BTreeMap::new() };
+    fn pinned_snapshot(
+        &mut self,
+        PinnedRecord { epoch, pins, base, young, deletes }: PinnedRecord,
+    ) -> io::Result<Arc<PinnedSnapshot>> {
+        let mut pinned = PinnedSnapshot { epoch, pins, base: self.checkpoint(base)?, young: BTreeMap::new() };
         for (index, records) in young {
             for YoungRecord { segment, born, rewinds_checksum } in records {
                 let segment = self.segment(segment)?;
@@ -293,18 +308,18 @@ impl Opener<'_> {
                 if rewinds.checksum() != rewinds_checksum {
                     return Err(damaged(format!("segment {}'s rewinds are not those that were saved", segment.id)));
                 }
-                // This keeps the pins from its census, which takes no row for unborn.
+                // This keeps the pins from its live docs, which take no row for unborn.
                 segment.settle(&RowSet::default(), &RowSet::default(), epoch);
-                past.young.entry(index).or_default().push(Arc::new(Young::new(segment, born, rewinds, &past.pins)));
+                pinned.young.entry(index).or_default().push(Arc::new(Young::new(segment, born, rewinds, &pinned.pins)));
             }
         }
-        for ((segment, _), deaths) in past.segments().zip(deaths) {
+        for ((segment, _), deletes) in pinned.segments().zip(deletes) {
             let mut row = 0;
-            for (distance, pin) in deaths {
+            for (distance, pin) in deletes {
                 row += distance;
-                segment.inherit_death(row, past.pins[pin as usize]);
+                segment.inherit_delete(row, pinned.pins[pin as usize]);
             }
         }
-        Ok(Arc::new(past))
+        Ok(Arc::new(pinned))
     }
 }

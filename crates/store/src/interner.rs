@@ -54,7 +54,7 @@ pub struct Interner<T> {
     overflow: Vec<u8>,
 }
 
-const LEAST_SLOTS: usize = 256;
+const MIN_SLOTS: usize = 256;
 
 /// With the value of a memtable's term, it is half a cache line.
 #[derive(Clone)]
@@ -198,7 +198,7 @@ impl<T: Clone + Default> Interner<T> {
 
     #[cold]
     fn grow(&mut self) {
-        self.entries.reserve(LEAST_SLOTS / 2);
+        self.entries.reserve(MIN_SLOTS / 2);
         self.slots = self.rehashed(self.len() + 1);
     }
 
@@ -216,5 +216,5 @@ impl<T: Clone + Default> Interner<T> {
 }
 
 fn slots_for(entries: usize) -> usize {
-    (entries * 2).next_power_of_two().max(LEAST_SLOTS)
+    (entries * 2).next_power_of_two().max(MIN_SLOTS)
 }

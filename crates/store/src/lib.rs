@@ -38,7 +38,7 @@
 //! All tables' memtables freeze at the same epoch, as one *generation*. Once the horizon reaches that epoch, nobody
 //! will ask for an earlier one, so the generation is flushed to segments that know nothing of epochs, and that epoch
 //! becomes the *checkpoint*. Merges join neighbouring segments and leave out the rows that were dead at the checkpoint.
-//! The pins of a generation share a *past*, which keeps the segments of that time.
+//! The pins of a generation share a *pinned snapshot*, which keeps the segments of that time.
 //!
 //! # Damage
 //!
@@ -55,13 +55,13 @@ mod checkpoint;
 mod codec;
 mod column;
 mod damage;
-mod death_epochs;
-mod deaths;
+mod delete_epochs;
+mod deletes;
 mod interner;
 mod maintain;
 mod mask;
 mod memtable;
-mod past;
+mod pinned;
 mod rank;
 mod read;
 mod segment;
@@ -75,7 +75,7 @@ pub use damage::Damage;
 pub use interner::Key;
 pub use mask::{Mask, Masks, Verdict};
 pub use read::{
-    Interval, Keywords, Liveness, Numbering, Numbers, Part, Postings, Renumbering, Row, Snapshot, Superblock,
+    GlobalOrdinals, Interval, Keywords, Liveness, Numbers, OrdinalMap, Part, Postings, Row, Snapshot, Superblock,
 };
 pub use read::{OutOfTime, read_within};
 pub use segment::{Footprint, check_file};

@@ -1,13 +1,13 @@
 //! The store itself: applying epochs, and handing out snapshots.
 
 use crate::changes::Changes;
-use crate::checkpoint::{self, Checkpoint, Export, Pasts, Settled};
+use crate::checkpoint::{self, Checkpoint, Export, PinnedSnapshots, Settled};
 use crate::codec::damaged;
 use crate::damage::Damage;
 use crate::maintain::{Maintenance, Policy};
 use crate::memtable::{self, Memtable};
-use crate::past::Rewind;
-use crate::read::{Glossary, Snapshot};
+use crate::pinned::Rewind;
+use crate::read::{Snapshot, TermCache};
 use crate::segment::{self, Allowance};
 use bytes::Bytes;
 use epochal_model::{Epoch, EpochHead, IndexId, LogTime, Seq};
@@ -72,7 +72,7 @@ pub(crate) struct Shared {
 pub(crate) struct Table {
     pub segments: Vec<Settled>,
     pub memtables: Vec<Arc<Memtable>>,
-    pub glossary: Arc<Glossary>,
+    pub term_cache: Arc<TermCache>,
     pub rewind: Rewind,
 }
 
@@ -94,7 +94,7 @@ pub(crate) struct State {
     /// The epochs that are pinned.
     pub pins: BTreeSet<Epoch>,
     /// For the pins that the checkpoint has reached. One whose pins have all ended goes with the next commit.
-    pub pasts: Pasts,
+    pub pinned_snapshots: PinnedSnapshots,
     /// What is on disk.
     pub export: Export,
 }
@@ -132,7 +132,7 @@ impl Store {
             let dir = dir.clone();
             move || Damage::catch(|| checkpoint::load(&dir))?
         });
-        let checkpoint::Loaded { mut checkpoint, pins, pasts, export, next_segment } = loaded.await?;
+        let checkpoint::Loaded { mut checkpoint, pins, pinned_snapshots, export, next_segment } = loaded.await?;
         if export.files().is_empty() {
             checkpoint = Arc::new(Checkpoint { epoch: origin, ..Checkpoint::default() });
         }
@@ -150,7 +150,7 @@ impl Store {
             frozen: VecDeque::new(),
             applied_over_backlog: 0,
             pins,
-            pasts,
+            pinned_snapshots,
             export,
         };
         Ok(Store(Arc::new(Shared {
@@ -245,9 +245,14 @@ impl Store {
             drop(state);
             table.unwrap_or_default()
         } else {
-            let past = state.pasts.range(epoch..).next().filter(|_| state.pins.contains(&epoch)).map(|it| it.1.clone());
+            let pinned = state
+                .pinned_snapshots
+                .range(epoch..)
+                .next()
+                .filter(|_| state.pins.contains(&epoch))
+                .map(|it| it.1.clone());
             drop(state);
-            self.read(|| past?.table(index, epoch)).map_err(|_| Unreadable::Damaged)?.ok_or(Unreadable::Collected)?
+            self.read(|| pinned?.table(index, epoch)).map_err(|_| Unreadable::Damaged)?.ok_or(Unreadable::Collected)?
         };
         Ok(Snapshot::new(table, epoch, self.0.allowance.clone()))
     }
@@ -357,7 +362,8 @@ impl Store {
         }
         state.pins.extend(head.pinned.then_some(head.epoch));
         head.unpinned.iter().for_each(|epoch| _ = state.pins.remove(epoch));
-        let more_to_do = state.flushable().count() > flushable || (!head.unpinned.is_empty() && state.has_idle_past());
+        let more_to_do =
+            state.flushable().count() > flushable || (!head.unpinned.is_empty() && state.has_idle_pinned_snapshot());
         drop(state);
         if more_to_do {
             self.0.changed.send_replace(());
@@ -389,9 +395,9 @@ impl Shared {
 }
 
 impl State {
-    /// Whether some past is of no more use.
-    pub fn has_idle_past(&self) -> bool {
-        self.pasts.values().any(|past| !past.is_pinned(&self.pins))
+    /// Whether some pinned snapshot is of no more use.
+    pub fn has_idle_pinned_snapshot(&self) -> bool {
+        self.pinned_snapshots.values().any(|pinned| !pinned.is_pinned(&self.pins))
     }
 
     /// The frozen generations within which nobody will read any more.

@@ -4,7 +4,7 @@
 //! another client meanwhile, and looks at the nodes from outside.
 
 mod generate;
-mod tally;
+mod summary;
 mod trial;
 mod watch;
 
@@ -13,7 +13,7 @@ use clap::{Parser, builder::PossibleValuesParser};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
-use tally::Tally;
+use summary::Summary;
 
 const SHORT_CASES: u64 = 6;
 /// `--short` runs on a debug build and on any machine, so it tells only a hang from a delay.
@@ -102,16 +102,16 @@ fn run(cli: &Cli) -> Result<bool> {
     let count = cli.cases.unwrap_or(if cli.short { SHORT_CASES } else { u64::MAX });
     let end = Instant::now() + Duration::from_secs(60 * cli.minutes);
     let mut cases = (cli.first..cli.first.saturating_add(count)).take_while(|_| Instant::now() < end).peekable();
-    let mut tally = Tally::default();
+    let mut summary = Summary::default();
     while cases.peek().is_some() {
-        trial::run(cli, &epochal, &mut cases, &mut tally)?;
+        trial::run(cli, &epochal, &mut cases, &mut summary)?;
     }
-    tally.show();
-    if !tally.findings.is_empty() {
+    summary.show();
+    if !summary.findings.is_empty() {
         return Ok(false);
     }
     ensure!(
-        tally.cases < SHORT_CASES || tally.has_done_enough(),
+        summary.cases < SHORT_CASES || summary.has_done_enough(),
         "too few requests succeeded for this to mean anything"
     );
     Ok(true)

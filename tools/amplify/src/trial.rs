@@ -1,7 +1,7 @@
 //! Sends cases to one cluster until one of them finds something, and judges the answers.
 
 use crate::generate::{self, PREFIX, Shot};
-use crate::tally::Tally;
+use crate::summary::Summary;
 use crate::watch::{Watch, bystanders_write};
 use crate::{Cli, Limits};
 use anyhow::{Context, Result, anyhow, ensure};
@@ -34,7 +34,7 @@ struct Trial<'a> {
 }
 
 /// Starts a cluster, and takes cases until they run out or the cluster has to be replaced.
-pub fn run(cli: &Cli, epochal: &Path, cases: &mut impl Iterator<Item = u64>, tally: &mut Tally) -> Result<()> {
+pub fn run(cli: &Cli, epochal: &Path, cases: &mut impl Iterator<Item = u64>, summary: &mut Summary) -> Result<()> {
     let launch = Launch { epochal, dir: TempDir::with_prefix("amplify-")? };
     launch.run(&["up", "--port", &cli.port.to_string(), "--memory", &format!("{}M", cli.memory)])?;
     let cluster = Cluster::open(launch.dir.path())?;
@@ -48,8 +48,8 @@ pub fn run(cli: &Cli, epochal: &Path, cases: &mut impl Iterator<Item = u64>, tal
     std::thread::scope(|scope| {
         let _watching = watch.start(scope)?;
         for number in cases {
-            if let Some(finding) = trial.run_case(number, tally) {
-                tally.note_finding(cli.seed, number, finding);
+            if let Some(finding) = trial.run_case(number, summary) {
+                summary.note_finding(cli.seed, number, finding);
                 launch.show_complaints();
                 break;
             }
@@ -62,15 +62,15 @@ pub fn run(cli: &Cli, epochal: &Path, cases: &mut impl Iterator<Item = u64>, tal
 }
 
 impl Trial<'_> {
-    fn run_case(&self, number: u64, tally: &mut Tally) -> Option<String> {
-        tally.cases += 1;
+    fn run_case(&self, number: u64, summary: &mut Summary) -> Option<String> {
+        summary.cases += 1;
         let mut story = String::new();
         let shots = generate::case(self.cli.seed, number, self.gateways.len());
         for shot in shots.filter(|shot| !self.cli.skip.iter().any(|kind| kind == shot.kind.name)) {
-            let outcome = self.fire(&shot, tally);
+            let outcome = self.fire(&shot, summary);
             self.watch.wait_for_bystander();
             let peaks = self.watch.take_peaks();
-            tally.peaks.include(peaks);
+            summary.peaks.include(peaks);
             let line = format!(
                 "    {} x {}, {} KB, {}: {outcome}; {} MB, stood {:.1?}\n",
                 shot.copies,
@@ -96,7 +96,7 @@ impl Trial<'_> {
     }
 
     /// Sends all the copies at once, and tells how the slowest fared.
-    fn fire(&self, shot: &Shot, tally: &mut Tally) -> String {
+    fn fire(&self, shot: &Shot, summary: &mut Summary) -> String {
         let send = || {
             let began = Instant::now();
             let response = self.gateways[shot.gateway].call(&shot.request, shot.timeout + self.limits.lateness);
@@ -110,7 +110,7 @@ impl Trial<'_> {
             clients.into_iter().filter_map(|client| client.join().expect("a client does not panic")).collect()
         });
         for answer in &answers {
-            tally.note_answer(shot.kind.name, answer.status, answer.bytes);
+            summary.note_answer(shot.kind.name, answer.status, answer.bytes);
         }
         if shot.kind.only_reads && answers.iter().any(|answer| answer.status == 503) && !self.comes_to_rest() {
             self.watch.report(format!("work went on for {:?} after the timeout", self.limits.overrun));

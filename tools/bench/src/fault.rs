@@ -15,7 +15,7 @@ const CALM: Duration = Duration::from_secs(5);
 const LENGTH: Duration = Duration::from_secs(10);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
 /// The script ends the traffic before this.
-const LONGEST_RUN_SECONDS: f64 = 600.0;
+const MAX_RUN_SECONDS: f64 = 600.0;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -72,7 +72,7 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
         recovered
     };
     let mut played = Ok(());
-    let traffic = stage.traffic(options.rate, LONGEST_RUN_SECONDS)?;
+    let traffic = stage.traffic(options.rate, MAX_RUN_SECONDS)?;
     let Recording { history, .. } = stage.record(&traffic, Some(&mut |start| played = inflict(start)))?;
     played?;
 

@@ -6,7 +6,7 @@ use anyhow::Result;
 use referee::run::micros;
 use referee::target::positive;
 
-const MOST_SKEW: f64 = 1.5;
+const MAX_SKEW: f64 = 1.5;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -23,9 +23,8 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
     stage.verdicts.limits(&history, micros(WARMUP)..history.end, history.end);
     if !stage.target.options.peer {
         let skew = shards.and_then(|shards| shards.write_skew()).unwrap_or(f64::NAN);
-        let what =
-            format!("the busiest shard took {skew:.2} times the mean postings_written; the limit is {MOST_SKEW}");
-        stage.verdicts.expect(skew <= MOST_SKEW, what);
+        let what = format!("the busiest shard took {skew:.2} times the mean postings_written; the limit is {MAX_SKEW}");
+        stage.verdicts.expect(skew <= MAX_SKEW, what);
     }
     stage
         .save("steady.svg", timeline::plot(stage.title("Steady", options.rate), &history, "warm-up", 0..micros(WARMUP)))

@@ -15,11 +15,11 @@ const BEFORE: u64 = 10;
 const AFTER: u64 = 40;
 /// Of the capacity: the rate before and after, and the least that must be completed in the surge.
 const SHARE: f64 = 0.7;
-const MOST_RECOVERY_SECONDS: usize = 10;
+const MAX_RECOVERY_SECONDS: usize = 10;
 /// One good second is not yet a recovery.
 const CALM_SECONDS: usize = 5;
 /// With less of it sent in time, the cluster has not seen the surge that was asked for.
-const LEAST_SENT: f64 = 0.98;
+const MIN_SENT: f64 = 0.98;
 /// Of each kind. A client is a thread, and Linux's usual limit on mappings allows about 16,000 of those.
 const CLIENTS: usize = 6000;
 
@@ -53,7 +53,7 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
         [("searches", Flow::searches(&history), options.capacity), ("edits", Flow::edits(&history), edit_capacity)]
     {
         let [due, sent, completed] = [&flow.due, &flow.sent, &flow.completed].map(|counts| mean(counts, &span));
-        verdicts.expect(sent >= LEAST_SENT * due, format!("{sent:.0} {name}/s were sent, of {due:.0} due"));
+        verdicts.expect(sent >= MIN_SENT * due, format!("{sent:.0} {name}/s were sent, of {due:.0} due"));
         let percent = 100.0 * completed / capacity;
         let what = format!("{completed:.0} {name}/s were completed: {percent:.0}% of capacity");
         verdicts.expect(completed > SHARE * capacity, what);
@@ -63,7 +63,7 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
     println!("{refused} edits got 429; the referee's \"nothing resurrected\" above says whether any appeared");
     verdicts.expect(cluster.dead().is_empty(), format!("nodes that died: {:?}", cluster.dead()));
     match recovery_seconds(&history, span.end) {
-        Some(after) => verdicts.expect(after <= MOST_RECOVERY_SECONDS, format!("the limits returned after {after} s")),
+        Some(after) => verdicts.expect(after <= MAX_RECOVERY_SECONDS, format!("the limits returned after {after} s")),
         None => verdicts.expect(false, format!("the limits did not return within {AFTER} s")),
     }
     stage.save("surge.svg", plot)

@@ -15,9 +15,9 @@ use std::time::{Duration, Instant};
 
 const MINUTE: f64 = 60.0;
 const SAMPLE_GAP: Duration = Duration::from_secs(2);
-const MOST_GROWTH: f64 = 1.5;
+const MAX_GROWTH: f64 = 1.5;
 /// From the first half of the run's last sixth to its second. The catalogue itself grows by 2% meanwhile at the peak.
-const MOST_DRIFT: f64 = 1.05;
+const MAX_DRIFT: f64 = 1.05;
 const GB: f64 = 1e9;
 
 #[derive(clap::Args)]
@@ -68,8 +68,8 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
         let (growth, drift) = (after / before, drift(points, last..end));
         let what =
             format!("{name} reached {before:.2} GB before the pin, and {after:.2} GB at the end: {growth:.2} times");
-        verdicts.expect(growth <= MOST_GROWTH, what);
-        verdicts.expect(drift <= MOST_DRIFT, format!("{name} moved by {:+.1}% at the end", 100.0 * (drift - 1.0)));
+        verdicts.expect(growth <= MAX_GROWTH, what);
+        verdicts.expect(drift <= MAX_DRIFT, format!("{name} moved by {:+.1}% at the end", 100.0 * (drift - 1.0)));
     }
 
     let mut plot =
@@ -118,7 +118,7 @@ mod tests {
         let drift_of = |size: fn(f64) -> f64| {
             drift(&(0..300).map(f64::from).map(|time| (time, size(time))).collect::<Vec<_>>(), 0.0..300.0)
         };
-        assert!(drift_of(|time| 100.0 + time % 40.0) <= MOST_DRIFT);
-        assert!(drift_of(|time| 100.0 + time / 20.0) > MOST_DRIFT);
+        assert!(drift_of(|time| 100.0 + time % 40.0) <= MAX_DRIFT);
+        assert!(drift_of(|time| 100.0 + time / 20.0) > MAX_DRIFT);
     }
 }

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 const TRIAL_SECONDS: f64 = 10.0;
 /// Unmeasured seconds before each measurement, in which its connections open.
 const LEAD_SECONDS: f64 = 2.0;
-const MOST_TRIES: usize = 5;
+const MAX_TRIES: usize = 5;
 const HEADING: &str = "\
 | System | Kind | Searches a second | Search p50 / p99 / p99.9 | Edit p50 / p99 | Failed, % | Stolen, % | Limits |
 | --- | --- | --: | --- | --- | --: | --: | --- |
@@ -51,7 +51,7 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
     turn.steps.clear();
 
     let mut trials = Bracket::new(options.rate, 1.2);
-    for _ in 0..MOST_TRIES {
+    for _ in 0..MAX_TRIES {
         trials.record(turn.brief("trial", trials.next, TRIAL_SECONDS)?);
         if trials.is_within(1.1) {
             break;
@@ -59,7 +59,7 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
     }
 
     let mut confirmed = Bracket::new(trials.met.unwrap_or(trials.next), 1.07);
-    for _ in 0..MOST_TRIES {
+    for _ in 0..MAX_TRIES {
         let began = Instant::now();
         confirmed.record(turn.measure("confirming", turn.stage.traffic(confirmed.next, options.seconds)?)?);
         let no_time_for_another = Instant::now() + began.elapsed() > deadline;
@@ -135,7 +135,7 @@ struct Bracket {
 
 impl Bracket {
     /// No step is longer, so that one more try brings the bracket within a tenth.
-    const LONGEST_STEP: f64 = 1.2;
+    const MAX_STEP: f64 = 1.2;
 
     fn new(first: f64, step: f64) -> Bracket {
         Bracket { next: first.ceil(), step, met: None, missed: None }
@@ -148,7 +148,7 @@ impl Bracket {
             None if met => self.next * self.step,
             None => self.next / self.step,
         };
-        (self.next, self.step) = (next.round().max(1.0), self.step.powi(2).min(Self::LONGEST_STEP));
+        (self.next, self.step) = (next.round().max(1.0), self.step.powi(2).min(Self::MAX_STEP));
     }
 
     fn is_within(&self, ratio: f64) -> bool {
@@ -183,7 +183,7 @@ mod tests {
     fn five_trials_bracket_a_capacity_far_from_the_guess() {
         for capacity in (10_000..29_000).step_by(250).map(f64::from) {
             let mut bracket = Bracket::new(17_000.0, 1.2);
-            (0..super::MOST_TRIES).for_each(|_| bracket.record(bracket.next <= capacity));
+            (0..super::MAX_TRIES).for_each(|_| bracket.record(bracket.next <= capacity));
             assert!(bracket.is_within(1.1), "{capacity}");
             assert!((bracket.met.unwrap()..bracket.missed.unwrap()).contains(&capacity));
         }

@@ -13,7 +13,7 @@ use referee::target::Target;
 use std::fmt;
 
 /// The script ends the traffic long before this.
-const LONGEST_RUN_SECONDS: u32 = 3600;
+const MAX_RUN_SECONDS: u32 = 3600;
 
 /// A cluster with the referee's listings in it.
 pub struct Bench<'a> {
@@ -108,11 +108,11 @@ impl<'a> Bench<'a> {
     fn traffic(&self, script: &Script) -> Result<referee::run::Options> {
         let mut options = vec![
             format!("--rate={}", self.setup.rate),
-            format!("--seconds={LONGEST_RUN_SECONDS}"),
+            format!("--seconds={MAX_RUN_SECONDS}"),
             format!("--pin-seconds={}", (self.setup.fault + 2 * self.setup.calm).as_secs()),
         ];
         if script.needs_every_search_checked() {
-            options.push(format!("--check={}", self.setup.rate as u64 * u64::from(LONGEST_RUN_SECONDS)));
+            options.push(format!("--check={}", self.setup.rate as u64 * u64::from(MAX_RUN_SECONDS)));
         }
         if let Some(span) = script.isolation() {
             let (from, to) = (span.start.as_secs_f64(), span.end.as_secs_f64());

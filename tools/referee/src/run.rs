@@ -225,7 +225,7 @@ fn prepare(target: &Target, state: &mut State, options: &Options) -> Result<Opti
     let epoch = epoch.context("searches have no epoch; a server without epochs needs --peer")?;
     state.header.epoch = state.header.epoch.max(epoch);
     state.header.sales += u32::from(options.sale_from.is_some());
-    ensure!(state.header.sales <= sale::MOST, "one load has room for {} flash sales; load again", sale::MOST);
+    ensure!(state.header.sales <= sale::MAX_SALES, "one load has room for {} flash sales; load again", sale::MAX_SALES);
     Ok(options)
 }
 

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 const EDIT_BITS: u32 = 24;
 /// The highest number of a sale, as `rev` is a signed field of 32 bits.
-pub const MOST: u32 = i32::MAX as u32 >> EDIT_BITS;
+pub const MAX_SALES: u32 = i32::MAX as u32 >> EDIT_BITS;
 const LISTING_SHARE: f64 = 0.3;
 /// A prime above any number of listings, so that its multiples visit each once, out of order.
 const STRIDE: u128 = 2_654_435_761;
@@ -87,7 +87,7 @@ pub fn tag(sale: u32) -> Word {
 }
 
 pub fn of_tag(tag: Word) -> Option<u32> {
-    Some(Word::MAX - tag).filter(|&sale| sale <= MOST)
+    Some(Word::MAX - tag).filter(|&sale| sale <= MAX_SALES)
 }
 
 #[cfg(test)]

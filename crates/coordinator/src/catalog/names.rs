@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// Counts those that are kept only for older epochs, too.
-const MOST_ALIASES: usize = 10_000;
+const MAX_ALIASES: usize = 10_000;
 const LATEST: Epoch = Epoch(u64::MAX);
 
 /// An index's alias, over a span of epochs.
@@ -128,8 +128,8 @@ impl Catalog {
         }
         let ids = self.ids_fitting(indexes)?;
         self.unlink(epoch, |link| ids.contains(&link.index) && link.alias.name == *name);
-        if self.links.len() + ids.len() > MOST_ALIASES {
-            return Err(ErrorKind::IllegalArgument.because(format!("a cluster holds at most {MOST_ALIASES} aliases")));
+        if self.links.len() + ids.len() > MAX_ALIASES {
+            return Err(ErrorKind::IllegalArgument.because(format!("a cluster holds at most {MAX_ALIASES} aliases")));
         }
         let link = |index| Link { alias: alias.clone(), index, added: epoch, removed: None };
         self.links.extend(ids.into_iter().map(link));

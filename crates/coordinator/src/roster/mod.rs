@@ -8,7 +8,7 @@ mod space;
 mod versions;
 
 pub use moves::Move;
-pub(crate) use moves::{Change, TALLY_AHEAD};
+pub(crate) use moves::{Change, MAX_QUORUM_LEAD};
 pub use space::{Room, SpaceReport};
 
 use crate::Founding;

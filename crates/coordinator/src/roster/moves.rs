@@ -1,7 +1,7 @@
 //! Moving a replica to another node of its zone.
 //!
 //! ```text
-//!            planned                 handed over, after epoch S        the horizon passes S + TALLY_AHEAD
+//!            planned                 handed over, after epoch S        the horizon passes S + MAX_QUORUM_LEAD
 //!  old node  counts -----------------| keeps up, and lends to peers ---| deletes its files
 //!  new node  | copies, then keeps up | counts ---------------------------------------------->
 //! ```
@@ -23,9 +23,9 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 /// How far beyond the epochs in its own log a member goes by its roster. It is not zero, so that a follower which
 /// hears of an epoch a moment after the replicas do holds nothing up.
-pub(crate) const TALLY_AHEAD: u64 = 4;
+pub(crate) const MAX_QUORUM_LEAD: u64 = 4;
 /// Anything shorter would take a node for lost between two of its check-ins.
-const SHORTEST_REBUILD_DELAY: Duration = Duration::from_secs(10);
+const MIN_REBUILD_DELAY: Duration = Duration::from_secs(10);
 
 /// A replica on its way from one node to another.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,7 +61,7 @@ pub(crate) enum Change {
     Lost(NodeId, bool),
     /// How much room a node has.
     Space(NodeId, SpaceReport),
-    /// The new node, in the life of this number, has caught up.
+    /// The new node, in the incarnation of this number, has caught up.
     TakeOver(Move, u64),
 }
 
@@ -77,12 +77,12 @@ impl Roster {
     }
 
     /// Makes a change, or leaves all as it was and says why. Making one twice does no harm.
-    pub(crate) fn change(&mut self, change: Change, sealed: Epoch, lives: &[u64]) -> Result<(), String> {
+    pub(crate) fn change(&mut self, change: Change, sealed: Epoch, incarnations: &[u64]) -> Result<(), String> {
         match change {
             Change::Order(Order::Remove(names)) => self.give_notice(&names)?,
             Change::Order(Order::Set { rebuild_after, copy_rate }) => {
-                if rebuild_after.is_some_and(|delay| delay < SHORTEST_REBUILD_DELAY) {
-                    return Err(format!("the delay before rebuilding must be at least {SHORTEST_REBUILD_DELAY:?}"));
+                if rebuild_after.is_some_and(|delay| delay < MIN_REBUILD_DELAY) {
+                    return Err(format!("the delay before rebuilding must be at least {MIN_REBUILD_DELAY:?}"));
                 }
                 self.policy = Policy {
                     rebuild_after: rebuild_after.unwrap_or(self.policy.rebuild_after),
@@ -95,11 +95,11 @@ impl Roster {
                 let entry = self.nodes.get_mut(usize::from(node.0)).ok_or("no such node")?;
                 entry.space = entry.space.max(report);
             }
-            Change::TakeOver(it, life) => {
-                // A later life may have lost what this one had copied.
-                let is_alive = lives.get(usize::from(it.to.0)) == Some(&life);
+            Change::TakeOver(it, incarnation) => {
+                // A later incarnation may have lost what this one had copied.
+                let is_alive = incarnations.get(usize::from(it.to.0)) == Some(&incarnation);
                 if !is_alive || self.arriving_at(it.to) != Some(&it) {
-                    return Err("that move is no longer waiting for that life of its node".into());
+                    return Err("that move is no longer waiting for that incarnation of its node".into());
                 }
                 self.hand_over(it, sealed);
             }
@@ -148,7 +148,7 @@ impl Roster {
         let Some(layout) = &mut self.layout else { return };
         layout.replicas_mut(it.set).iter_mut().filter(|node| **node == it.from).for_each(|node| *node = it.to);
         for other in self.moves.iter_mut().filter(|other| **other == it) {
-            other.handed_over = Some(Epoch(sealed.0 + TALLY_AHEAD));
+            other.handed_over = Some(Epoch(sealed.0 + MAX_QUORUM_LEAD));
         }
         if let ReplicaSet::Partition(_) = it.set {
             self.stagers_since = self.version + 1;

@@ -1,6 +1,6 @@
 //! What partitions and groups have in common: how many sets suit the nodes, and where new ones go.
 
-use super::{MIN_SETS, Roster, TALLY_AHEAD};
+use super::{MAX_QUORUM_LEAD, MIN_SETS, Roster};
 use epochal_model::{Layout, NodeId, Roles};
 use std::collections::BTreeMap;
 
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 pub(super) const HEAD_START: u64 = 8;
 /// A member that has not heard of the new sets must not raise the watermark past their origin without them. The
 /// horizon would follow, and what they need from the partitions would be gone.
-const _: () = assert!(HEAD_START >= TALLY_AHEAD);
+const _: () = assert!(HEAD_START >= MAX_QUORUM_LEAD);
 /// The percentage by which a node's number of sets may differ from the mean.
 const MAX_UNEVENNESS: usize = 25;
 

@@ -1,6 +1,6 @@
 //! One member's copy of the replicated state, and its watermark, which is not replicated through the log.
 
-use super::LONGEST_WAIT;
+use super::MAX_WAIT;
 use crate::Verdict;
 use crate::messages::Answer;
 use crate::state::{Command, State};
@@ -27,7 +27,7 @@ pub(crate) struct Reached {
     /// It may be ahead of `sealed`, on a member that is behind with the log and has been told of it by a gateway.
     pub watermark: Epoch,
     /// What the replicas' reports add up to.
-    tallied: Epoch,
+    quorum_epoch: Epoch,
     /// The last epoch sealed before this process registered, or a tighter bound on the watermark of that time.
     pub rejoined_at: Option<Epoch>,
 }
@@ -57,17 +57,17 @@ impl Ledger {
         self.change_progress(|progress| progress.rejoined_at = progress.rejoined_at.min(Some(ceiling)));
     }
 
-    pub fn raise_tally(&self, tallied: Epoch) {
-        self.change_progress(|progress| progress.tallied = progress.tallied.max(tallied));
+    pub fn raise_quorum_epoch(&self, quorum_epoch: Epoch) {
+        self.change_progress(|progress| progress.quorum_epoch = progress.quorum_epoch.max(quorum_epoch));
     }
 
     /// Replicas can have an epoch that only the leader knows to be sealed. If the leader stopped just then, and the
-    /// others gave that epoch out, every read would wait for its catalog. So a tally counts only as far as the log.
+    /// others gave that epoch out, every read would wait for its catalog. So the quorum's epoch counts only as far as the log.
     fn change_progress(&self, change: impl FnOnce(&mut Reached)) {
         self.progress.send_if_modified(|progress| {
             let before = *progress;
             change(progress);
-            progress.watermark = progress.watermark.max(progress.tallied.min(progress.sealed));
+            progress.watermark = progress.watermark.max(progress.quorum_epoch.min(progress.sealed));
             *progress != before
         });
     }
@@ -81,7 +81,7 @@ impl Ledger {
             return Some(());
         }
         let mut progress = self.progress.subscribe();
-        timeout(LONGEST_WAIT, progress.wait_for(condition)).await.ok().map(drop)
+        timeout(MAX_WAIT, progress.wait_for(condition)).await.ok().map(drop)
     }
 }
 
@@ -121,10 +121,10 @@ impl StateMachine for Ledger {
 }
 
 #[test]
-fn a_tally_raises_the_watermark_only_as_far_as_the_log() {
+fn a_quorum_raises_the_watermark_only_as_far_as_the_log() {
     let ledger = Ledger::default();
     ledger.advance(Epoch(4), Epoch(0));
-    ledger.raise_tally(Epoch(5));
+    ledger.raise_quorum_epoch(Epoch(5));
     assert_eq!(ledger.progress.borrow().watermark, Epoch(4));
     ledger.advance(Epoch(6), Epoch(0));
     assert_eq!(ledger.progress.borrow().watermark, Epoch(5));

@@ -1,43 +1,43 @@
 //! One member of the coordinator, and the requests that it answers.
 //!
-//! Every member applies the log to its [`ledger`], and adds the replicas' reports up to a watermark ([`tally`]). The
-//! leader also seals epochs ([`sealer`]) at some [`pace`], and acts on nodes that have fallen silent ([`vigil`]). The
+//! Every member applies the log to its [`ledger`], and adds the replicas' reports up to a watermark ([`quorum`]). The
+//! leader also seals epochs ([`sealer`]) at some [`pace`], and acts on nodes that have fallen silent ([`failure_detector`]). The
 //! [`watchdog`] only tells operators of a stall, or of an [`obstacle`] to taking part. At a poison epoch, [`standstill`]
 //! keeps reads going.
 
+mod failure_detector;
 pub(crate) mod ledger;
 mod obstacle;
 mod pace;
+pub(crate) mod quorum;
 mod sealer;
 mod standstill;
-pub(crate) mod tally;
-mod vigil;
 mod watchdog;
 
 use crate::messages::*;
-use crate::roster::{Change, TALLY_AHEAD};
+use crate::roster::{Change, MAX_QUORUM_LEAD};
 use crate::state::{Command, State};
 use crate::{Incarnation, Joined, Roster, Seat};
 use epochal_consensus::{Consensus, ProposeError, Standing};
 use epochal_model::{Epoch, NodeState};
 use epochal_platform::Host;
 use epochal_platform::rpc::{self, Address, Rpc};
+use failure_detector::FailureDetector;
 use ledger::{Applied, Ledger};
 use parking_lot::Mutex;
+use quorum::QuorumTracker;
 use sealer::Sealer;
 use standstill::Standstill;
 use std::{
     sync::{Arc, OnceLock},
     time::Duration,
 };
-use tally::Tally;
 use tokio::sync::watch;
-use vigil::Vigil;
 use watchdog::Watchdog;
 
 /// How long a request may wait here for something to happen, before it is told to ask again.
-const LONGEST_WAIT: Duration = Duration::from_millis(1500);
-const MOST_EPOCHS_IN_A_REPLY: u64 = 64;
+const MAX_WAIT: Duration = Duration::from_millis(1500);
+const MAX_EPOCHS_IN_A_REPLY: u64 = 64;
 
 /// One member of the coordinator. It runs for as long as its process does.
 pub struct Coordinator {
@@ -49,12 +49,12 @@ pub struct Coordinator {
     consensus: Consensus<Ledger>,
     standing: watch::Receiver<Standing>,
     sealer: Arc<Sealer>,
-    tally: Mutex<Tally>,
+    quorum: Mutex<QuorumTracker>,
     standstill: Mutex<Standstill>,
     watchdog: Watchdog,
-    vigil: Vigil,
-    /// The first life of this process.
-    life: OnceLock<Incarnation>,
+    failure_detector: FailureDetector,
+    /// The first incarnation of this process.
+    incarnation: OnceLock<Incarnation>,
 }
 
 impl Coordinator {
@@ -64,7 +64,7 @@ impl Coordinator {
         let ledger = Arc::new(Ledger { versions: host.versions(), ..Ledger::default() });
         let consensus = Consensus::start(host, rpc, seat, ledger.clone());
         let sealer = Sealer::start(host, &consensus, &ledger);
-        let (standing, (tally, vigil, watchdog, life)) = (consensus.standing(), Default::default());
+        let (standing, (quorum, failure_detector, watchdog, incarnation)) = (consensus.standing(), Default::default());
         let this = Arc::new(Coordinator {
             host: host.clone(),
             rpc: rpc.clone(),
@@ -74,11 +74,11 @@ impl Coordinator {
             consensus,
             standing,
             sealer,
-            tally,
+            quorum,
             standstill: Mutex::default(),
-            vigil,
+            failure_detector,
             watchdog,
-            life,
+            incarnation,
         });
         host.spawn(Watchdog::run(this.clone())).detach();
         rpc.serve_with(&this, Self::petition);
@@ -89,14 +89,14 @@ impl Coordinator {
         rpc.serve_with(&this, |this, ReadLaidOut(than)| async move { newer_layout(&this.ledger.state.lock(), than) });
         rpc.serve_with(&this, Self::read_overview);
         rpc.serve_with(&this, Self::check_in);
-        host.spawn(this.clone().keep_vigil()).detach();
+        host.spawn(this.clone().detect_failures()).detach();
         this
     }
 
     /// Tells the member that its process has registered. Until then it gives nobody a watermark: its own log cannot
     /// say how much had been sealed before the restart, and nor can a leader that may have been deposed.
     pub fn rejoined(&self, joined: &Joined) {
-        self.life.get_or_init(|| joined.incarnation);
+        self.incarnation.get_or_init(|| joined.incarnation);
         self.ledger
             .progress
             .send_modify(|progress| progress.rejoined_at = progress.rejoined_at.or(Some(joined.sealed)));
@@ -105,7 +105,8 @@ impl Coordinator {
     /// How this member is doing.
     pub fn state(&self) -> NodeState {
         // The watermark can be learnt without the log, but until a member has the log no other may fail.
-        let has_log = self.life.get().is_some_and(|&life| self.ledger.state.lock().has_registered(life));
+        let has_log =
+            self.incarnation.get().is_some_and(|&incarnation| self.ledger.state.lock().has_registered(incarnation));
         match &*self.standing.borrow() {
             Standing::Failed(reason) => NodeState::Failed(reason.clone()),
             Standing::Recovering => self.loss().map_or(NodeState::CatchingUp, NodeState::Failed),
@@ -162,7 +163,7 @@ impl Coordinator {
     async fn follow(self: Arc<Self>, Follow { first, most }: Follow) -> Followed {
         self.ledger.wait_until(|progress| progress.sealed >= first).await;
         match self.ledger.state.lock().history(first) {
-            Some(epochs) => Followed::Epochs(epochs.take(most.min(MOST_EPOCHS_IN_A_REPLY) as usize).cloned().collect()),
+            Some(epochs) => Followed::Epochs(epochs.take(most.min(MAX_EPOCHS_IN_A_REPLY) as usize).cloned().collect()),
             None => Followed::BelowHorizon,
         }
     }
@@ -170,35 +171,36 @@ impl Coordinator {
     async fn report(self: Arc<Self>, report @ Report { from, roster, .. }: Report) -> Receipt {
         let state = self.ledger.state.lock();
         self.count(&state, &[report]);
-        let superseded = state.lives.get(usize::from(from.node.0)).is_some_and(|&life| life > from.number);
+        let superseded =
+            state.incarnations.get(usize::from(from.node.0)).is_some_and(|&incarnation| incarnation > from.number);
         let ceiling = self.weigh_standstill(&state, &report);
-        let registrations = standstill::registrations(&state.lives);
+        let registrations = standstill::registrations(&state.incarnations);
         Receipt { sealed: state.sealed, superseded, ceiling, registrations, roster: newer_roster(&state, roster) }
     }
 
     /// Gives the ceiling, if there is one. A report that was passed on may be too old to be evidence, and the roster of
     /// a member that is behind with the log may name the wrong witnesses.
     fn weigh_standstill(&self, state: &State, report: &Report) -> Option<Epoch> {
-        self.life.get().filter(|&&life| state.has_registered(life))?;
+        self.incarnation.get().filter(|&&incarnation| state.has_registered(incarnation))?;
         let mut standstill = self.standstill.lock();
         standstill.record(report);
-        let ceiling = standstill.ceiling(&state.roster, &state.lives)?;
+        let ceiling = standstill.ceiling(&state.roster, &state.incarnations)?;
         self.ledger.learn_ceiling(ceiling);
-        // The proof may be older than a life that this member has yet to hear of.
+        // The proof may be older than an incarnation that this member has yet to hear of.
         state.has_registered(report.from).then_some(ceiling)
     }
 
     async fn check_in(self: Arc<Self>, CheckIn { node, roster }: CheckIn) -> (Epoch, Option<Arc<Roster>>) {
-        self.vigil.hear(node);
+        self.failure_detector.hear(node);
         let state = self.ledger.state.lock();
         (state.sealed, newer_roster(&state, roster))
     }
 
-    async fn keep_vigil(self: Arc<Self>) {
+    async fn detect_failures(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(vigil::TICK).await;
+            tokio::time::sleep(failure_detector::TICK).await;
             let roster = self.ledger.state.lock().roster.clone();
-            for (node, lost) in self.vigil.tick(&roster) {
+            for (node, lost) in self.failure_detector.tick(&roster) {
                 if self.leader() == Some(self.me) {
                     let news = if lost { "has fallen silent for too long" } else { "is back" };
                     tracing::warn!("{} {news}", roster.member(node).name);
@@ -209,14 +211,14 @@ impl Coordinator {
     }
 
     fn count(&self, state: &State, reports: &[Report]) {
-        let mut tally = self.tally.lock();
+        let mut quorum = self.quorum.lock();
         for &Report { set, from, durable, .. } in reports {
-            durable.inspect(|&durable| tally.record(set, from, durable));
+            durable.inspect(|&durable| quorum.record(set, from, durable));
         }
         let known = self.ledger.progress.borrow().watermark;
-        if let Some(watermark) = tally.watermark_above(known, &state.roster, &state.lives) {
+        if let Some(watermark) = quorum.watermark_above(known, &state.roster, &state.incarnations) {
             // Further on, a replica may have been handed over without this member's knowing.
-            self.ledger.raise_tally(watermark.min(Epoch(state.sealed.0 + TALLY_AHEAD)));
+            self.ledger.raise_quorum_epoch(watermark.min(Epoch(state.sealed.0 + MAX_QUORUM_LEAD)));
         }
     }
 

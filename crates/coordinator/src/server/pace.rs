@@ -35,17 +35,17 @@ const MIN_EPOCH_ALLOWANCE: u64 = MAX_EPOCH_ALLOWANCE / 32;
 
 /// What the cost of an epoch depends on. Nodes that have been removed are no part of it.
 #[derive(Clone, Copy)]
-pub(crate) struct Breadth {
+pub(crate) struct ClusterSize {
     pub data_nodes: u32,
     /// Those of an epoch in which every gateway writes to every partition.
     slices: u32,
 }
 
-impl Breadth {
-    pub fn of(roster: &Roster) -> Breadth {
+impl ClusterSize {
+    pub fn of(roster: &Roster) -> ClusterSize {
         let count = |role: fn(Roles) -> bool| roster.members().filter(|(_, member)| role(member.roles)).count() as u32;
         let partitions = roster.layout.as_ref().map_or(0, |layout| layout.partitions().count.into());
-        Breadth {
+        ClusterSize {
             data_nodes: count(|roles| roles.documents || roles.terms),
             slices: count(|roles| roles.gateway) * partitions,
         }
@@ -82,7 +82,7 @@ impl Load {
 
     /// `transit` is how long epochs take to reach the watermark. If that is long then cores or disks are short, and
     /// fewer epochs are better.
-    pub fn pause(&self, transit: Duration, Breadth { data_nodes, slices }: Breadth) -> Duration {
+    pub fn pause(&self, transit: Duration, ClusterSize { data_nodes, slices }: ClusterSize) -> Duration {
         let for_size = PAUSE_PER_PAIR * data_nodes * data_nodes;
         let for_a_node = (PAUSE_PER_SLICE_OF_A_NODE * REPLICAS * slices / data_nodes.max(1)).min(MAX_PAUSE_FOR_A_NODE);
         let busy = (PAUSE_PER_SLICE * slices).max(for_a_node).clamp(MIN_BUSY_PAUSE, MAX_BUSY_PAUSE);
@@ -96,10 +96,10 @@ impl Load {
 mod tests {
     use super::*;
 
-    const TWELVE_NODES: Breadth = Breadth { data_nodes: 12, slices: 12 * 4 };
+    const TWELVE_NODES: ClusterSize = ClusterSize { data_nodes: 12, slices: 12 * 4 };
 
-    fn pause(rate: f64, transit: u64, breadth: Breadth) -> u128 {
-        Load { requests: rate, allowance: 0.0 }.pause(Duration::from_millis(transit), breadth).as_millis()
+    fn pause(rate: f64, transit: u64, cluster_size: ClusterSize) -> u128 {
+        Load { requests: rate, allowance: 0.0 }.pause(Duration::from_millis(transit), cluster_size).as_millis()
     }
 
     #[test]
@@ -138,8 +138,8 @@ mod tests {
     #[test]
     fn broader_clusters_pause_for_longer_up_to_a_bound() {
         let clusters = [(3, 3 * 4), (24, 24 * 8), (51, 18 * 6), (51, 51 * 17), (1 << 16, 1 << 24)];
-        let clusters = clusters.map(|(data_nodes, slices)| Breadth { data_nodes, slices });
-        assert_eq!(clusters.map(|breadth| pause(1.0, 2, breadth)), [3, 11, 50, 50, 50]);
-        assert_eq!(clusters.map(|breadth| pause(6000.0, 2, breadth)), [50, 60, 50, 80, 80]);
+        let clusters = clusters.map(|(data_nodes, slices)| ClusterSize { data_nodes, slices });
+        assert_eq!(clusters.map(|cluster_size| pause(1.0, 2, cluster_size)), [3, 11, 50, 50, 50]);
+        assert_eq!(clusters.map(|cluster_size| pause(6000.0, 2, cluster_size)), [50, 60, 50, 80, 80]);
     }
 }

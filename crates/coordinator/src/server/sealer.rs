@@ -1,7 +1,7 @@
 //! Runs on the leader: gathers proposals, decides when to seal the next epoch, and how far the horizon may move.
 
 use super::ledger::{Applied, Ledger};
-use super::pace::{Breadth, Load};
+use super::pace::{ClusterSize, Load};
 use crate::messages::Answer;
 use crate::state::{Command, Seal};
 use crate::{Intent, Proposal};
@@ -15,19 +15,19 @@ use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::timeout;
 
 /// How far sealing may run ahead of the watermark. Beyond this, proposals wait and epochs grow.
-const MOST_EPOCHS_AHEAD: u64 = 6;
+const MAX_EPOCHS_AHEAD: u64 = 6;
 /// Where hundreds of replicas share a few disks, each epoch under way only lengthens the queue for all syncs.
-const MOST_EPOCHS_AHEAD_IF_LARGE: u64 = 2;
+const MAX_EPOCHS_AHEAD_IF_LARGE: u64 = 2;
 const LARGE_CLUSTER: u32 = 250;
-const MOST_SEALS_UNCOMMITTED: usize = 2;
+const MAX_SEALS_UNCOMMITTED: usize = 2;
 /// An epoch that takes longer than this to reach the watermark calls for no longer a pause.
 const MAX_TRANSIT: Duration = Duration::from_millis(40);
 /// Empty epochs keep log time moving, so that pins expire and old versions are collected.
-const LONGEST_EPOCH: Duration = Duration::from_secs(1);
+const MAX_EPOCH_TIME: Duration = Duration::from_secs(1);
 /// How long an epoch stays readable after the watermark has passed it: a stale read's 5 s, and some slack.
 const WINDOW: Duration = Duration::from_secs(6);
 /// A proposal that has found no room for this long is handed back, while it is still certain that it had no effect.
-const LONGEST_QUEUEING: Duration = Duration::from_secs(1);
+const MAX_QUEUEING: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Sealer {
@@ -77,23 +77,24 @@ impl Sealer {
 
     async fn run(self: Arc<Self>, consensus: Consensus<Ledger>, ledger: Arc<Ledger>) {
         let (standing, mut progress) = (consensus.standing(), ledger.progress.subscribe());
-        let uncommitted = Arc::new(Semaphore::new(MOST_SEALS_UNCOMMITTED));
+        let uncommitted = Arc::new(Semaphore::new(MAX_SEALS_UNCOMMITTED));
         let (mut horizon, mut load) = (Horizon::default(), Load::default());
         let mut last_seal = self.host.now();
         loop {
             let now = self.host.now();
             horizon.observe(now, progress.borrow().watermark);
             let leading = *standing.borrow() == Standing::Leading && ledger.state.lock().roster.layout.is_some();
-            self.hand_back(|waiting| !leading || now > waiting.since + LONGEST_QUEUEING);
+            self.hand_back(|waiting| !leading || now > waiting.since + MAX_QUEUEING);
             if !leading {
                 last_seal = now;
             }
-            if !leading || (self.queue.lock().is_empty() && now < last_seal + LONGEST_EPOCH) {
+            if !leading || (self.queue.lock().is_empty() && now < last_seal + MAX_EPOCH_TIME) {
                 let _ = timeout(POLL, self.arrived.notified()).await;
                 continue;
             }
-            let breadth = Breadth::of(&ledger.state.lock().roster);
-            let ahead = if breadth.data_nodes < LARGE_CLUSTER { MOST_EPOCHS_AHEAD } else { MOST_EPOCHS_AHEAD_IF_LARGE };
+            let cluster_size = ClusterSize::of(&ledger.state.lock().roster);
+            let ahead =
+                if cluster_size.data_nodes < LARGE_CLUSTER { MAX_EPOCHS_AHEAD } else { MAX_EPOCHS_AHEAD_IF_LARGE };
             let room = async {
                 let _ = progress.wait_for(|at| at.sealed.0 < at.watermark.0 + ahead).await;
                 uncommitted.clone().acquire_owned().await
@@ -102,7 +103,7 @@ impl Sealer {
 
             // Log time may run slow but never fast: during a long gap another leader may have been counting too.
             let now = self.host.now();
-            let elapsed = (now - last_seal).min(2 * LONGEST_EPOCH);
+            let elapsed = (now - last_seal).min(2 * MAX_EPOCH_TIME);
             last_seal = now;
             let under_way = {
                 let at = progress.borrow();
@@ -111,7 +112,7 @@ impl Sealer {
             let waiting = take_one_epoch(&mut self.queue.lock(), |first| load.room(first, under_way));
             let (proposals, answers): (Vec<_>, Vec<_>) = waiting.into_iter().map(|w| (w.proposal, w.answer)).unzip();
             load.observe(elapsed, &proposals);
-            let pause = load.pause(*self.transit.lock(), breadth);
+            let pause = load.pause(*self.transit.lock(), cluster_size);
             *self.next_seal.lock() = now + pause;
             let committed = consensus.propose(Command::Seal(Seal { elapsed, horizon: horizon.epoch, proposals }));
             let (sealer, mut progress) = (self.clone(), progress.clone());

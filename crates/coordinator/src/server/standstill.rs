@@ -21,9 +21,9 @@ pub(crate) struct Standstill {
     poison: BTreeMap<(ReplicaSet, NodeId), (Incarnation, Epoch)>,
 }
 
-/// Each registration raises one node's life by one.
-pub(crate) fn registrations(lives: &[u64]) -> u64 {
-    lives.iter().sum()
+/// Each registration raises one node's incarnation by one.
+pub(crate) fn registrations(incarnations: &[u64]) -> u64 {
+    incarnations.iter().sum()
 }
 
 impl Standstill {
@@ -35,12 +35,12 @@ impl Standstill {
         };
     }
 
-    /// The first epoch that a majority of some set cannot get past, in their present lives.
-    pub fn poison_epoch(&self, roster: &Roster, lives: &[u64]) -> Option<Epoch> {
+    /// The first epoch that a majority of some set cannot get past, in their present incarnations.
+    pub fn poison_epoch(&self, roster: &Roster, incarnations: &[u64]) -> Option<Epoch> {
         let of_set = |set: ReplicaSet| {
             let replicas = roster.replicas(set);
             let reports = replicas.iter().filter_map(|&node| self.poison.get(&(set, node)));
-            let present = reports.filter(|(from, _)| from.number >= lives[usize::from(from.node.0)]);
+            let present = reports.filter(|(from, _)| from.number >= incarnations[usize::from(from.node.0)]);
             let mut epochs = Vec::from_iter(present.map(|&(_, epoch)| epoch));
             epochs.sort();
             epochs.get(majority(replicas.len()) - 1).copied()
@@ -49,10 +49,10 @@ impl Standstill {
         self.poison.keys().filter_map(|&(set, _)| of_set(set)).min()
     }
 
-    /// The epoch before that one, if it is certain that the watermark was no higher when any of these lives began.
-    pub fn ceiling(&self, roster: &Roster, lives: &[u64]) -> Option<Epoch> {
-        let poison = self.poison_epoch(roster, lives)?;
-        let latest = registrations(lives);
+    /// The epoch before that one, if it is certain that the watermark was no higher when any of these incarnations began.
+    pub fn ceiling(&self, roster: &Roster, incarnations: &[u64]) -> Option<Epoch> {
+        let poison = self.poison_epoch(roster, incarnations)?;
+        let latest = registrations(incarnations);
         let never_had = |set, node| {
             self.max_reported.get(&(set, node)).is_some_and(|&(known, epoch)| known >= latest && epoch < poison)
         };

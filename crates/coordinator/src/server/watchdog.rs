@@ -68,18 +68,22 @@ impl Coordinator {
     /// How far everything has got, by the reports that this member has had.
     pub(crate) fn progress(&self) -> Progress {
         let state = self.ledger.state.lock();
-        let (tally, roster, watermark) = (self.tally.lock(), &state.roster, self.watermark());
+        let (quorum, roster, watermark) = (self.quorum.lock(), &state.roster, self.watermark());
         let of_set = |set: ReplicaSet| {
             let replicas = roster.replicas(set);
-            let reported = |&node| (roster.member(node).name.clone(), tally.reported(set, node, &state.lives));
-            let durable = tally.held_by_majority(set, roster, &state.lives);
+            let reported = |&node| (roster.member(node).name.clone(), quorum.reported(set, node, &state.incarnations));
+            let durable = quorum.held_by_majority(set, roster, &state.incarnations);
             SetProgress { set, durable: durable.max(watermark), replicas: replicas.iter().map(reported).collect() }
         };
         Progress {
             sealed: state.sealed.max(watermark),
             watermark,
             watermark_age: self.watchdog.age(watermark, self.host.now()),
-            poison_epoch: self.standstill.lock().poison_epoch(roster, &state.lives).filter(|&epoch| epoch > watermark),
+            poison_epoch: self
+                .standstill
+                .lock()
+                .poison_epoch(roster, &state.incarnations)
+                .filter(|&epoch| epoch > watermark),
             pins: state.catalog.pins.iter().map(|info| info.pin.epoch).collect(),
             sets: roster.layout.iter().flat_map(|layout| layout.sets()).map(of_set).collect(),
         }

@@ -11,7 +11,7 @@ mod repartitioning;
 mod templates;
 mod writes;
 
-pub use keys::KEY_LIFE;
+pub use keys::KEY_TTL;
 pub use pins::{PIN_GRACE, PIN_REFUSAL};
 
 use crate::catalog::{Catalog, Pin};
@@ -52,8 +52,8 @@ pub(crate) struct State {
     pub catalog: Arc<Catalog>,
     pub sealed: Epoch,
     pub horizon: Epoch,
-    /// The present life of each node.
-    pub lives: Vec<u64>,
+    /// The present incarnation of each node.
+    pub incarnations: Vec<u64>,
     clock: Duration,
     pub founding: Option<Founding>,
     /// The epochs above the horizon. Whoever needs an older one finds it on a majority of its own peers.
@@ -99,9 +99,9 @@ impl State {
         Ok(state)
     }
 
-    /// Whether the log has got as far as the beginning of this life.
-    pub fn has_registered(&self, life: Incarnation) -> bool {
-        self.lives.get(usize::from(life.node.0)).is_some_and(|&number| number >= life.number)
+    /// Whether the log has got as far as the beginning of this incarnation.
+    pub fn has_registered(&self, incarnation: Incarnation) -> bool {
+        self.incarnations.get(usize::from(incarnation.node.0)).is_some_and(|&number| number >= incarnation.number)
     }
 
     /// The sealed epochs from `first` on, or `None` if that one is no longer kept.
@@ -120,9 +120,9 @@ impl State {
         }
         let Some(founding) = self.founding else { return Admission::NotFounded };
         let known = self.roster.find(&member.name);
-        let life = known.map_or(0, |node| self.lives[usize::from(node.0)]);
-        if life != replaces {
-            return Admission::Replace(life);
+        let present = known.map_or(0, |node| self.incarnations[usize::from(node.0)]);
+        if present != replaces {
+            return Admission::Replace(present);
         }
         let cluster_version = self.roster.cluster_version;
         let unsupported = versions.check("the cluster", cluster_version).err();
@@ -133,12 +133,12 @@ impl State {
         if self.roster.versions(node) != versions {
             Arc::make_mut(&mut self.roster).note_versions(node, versions);
         }
-        self.lives.resize(self.lives.len().max(usize::from(node.0) + 1), 0);
-        self.lives[usize::from(node.0)] = life + 1;
-        if self.roster.layout.is_none() && self.lives.len() >= founding.size.nodes {
+        self.incarnations.resize(self.incarnations.len().max(usize::from(node.0) + 1), 0);
+        self.incarnations[usize::from(node.0)] = present + 1;
+        if self.roster.layout.is_none() && self.incarnations.len() >= founding.size.nodes {
             Arc::make_mut(&mut self.roster).lay_out(founding);
         }
-        let incarnation = Incarnation { node, number: life + 1 };
+        let incarnation = Incarnation { node, number: present + 1 };
         let roster = self.roster.version;
         Admission::Joined(Joined {
             cluster: founding.cluster,
@@ -152,7 +152,7 @@ impl State {
 
     /// Changes the roster, and gives the new one.
     pub fn change(&mut self, change: Change) -> Result<Arc<Roster>, String> {
-        Arc::make_mut(&mut self.roster).change(change, self.sealed, &self.lives)?;
+        Arc::make_mut(&mut self.roster).change(change, self.sealed, &self.incarnations)?;
         Ok(self.roster.clone())
     }
 

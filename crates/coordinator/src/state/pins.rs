@@ -7,9 +7,9 @@ use epochal_model::{Epoch, Error, ErrorKind};
 use std::{collections::BTreeSet, time::Duration};
 
 /// Clients may have this many open, and gateways as many again for their own reads.
-pub(super) const MOST_PINS: usize = 300;
+pub(super) const MAX_PINS: usize = 300;
 /// A pin ends after so many epochs, which take a month at the least. Stores compare epochs by their low 32 bits.
-pub(super) const MOST_EPOCHS_PINNED: u64 = 1 << 30;
+pub(super) const MAX_EPOCHS_PINNED: u64 = 1 << 30;
 /// How long new pins are refused after a replica has asked for that.
 pub const PIN_REFUSAL: Duration = Duration::from_secs(10);
 /// A pin outlives its keep-alive by this, so that one renewal stands for the uses that follow soon after.
@@ -23,8 +23,8 @@ impl State {
             let reason = format!("the old versions that points in time keep press on the space of {set}; close some");
             return Err(ErrorKind::Overloaded.because(reason));
         }
-        if self.catalog.pins.iter().filter(|info| info.index.is_some() == index.is_some()).count() >= MOST_PINS {
-            return Err(ErrorKind::Overloaded.because(format!("{MOST_PINS} points in time are open; close some")));
+        if self.catalog.pins.iter().filter(|info| info.index.is_some() == index.is_some()).count() >= MAX_PINS {
+            return Err(ErrorKind::Overloaded.because(format!("{MAX_PINS} points in time are open; close some")));
         }
         let pin = Pin { epoch: self.sealed, token };
         self.pin_deadlines.insert(pin, self.time() + keep_alive + PIN_GRACE);
@@ -66,7 +66,7 @@ impl State {
 
     pub(super) fn close_expired_pins(&mut self) {
         let now = self.time();
-        let is_over = |pin: &Pin, deadline| deadline < now || self.sealed.0 - pin.epoch.0 > MOST_EPOCHS_PINNED;
+        let is_over = |pin: &Pin, deadline| deadline < now || self.sealed.0 - pin.epoch.0 > MAX_EPOCHS_PINNED;
         let expired = self.pin_deadlines.iter().filter(|(pin, deadline)| is_over(pin, **deadline)).map(|(&pin, _)| pin);
         for pin in expired.collect::<Vec<_>>() {
             self.close_pin(pin);

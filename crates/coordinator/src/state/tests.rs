@@ -1,7 +1,7 @@
-use super::pins::{MOST_EPOCHS_PINNED, MOST_PINS};
+use super::pins::{MAX_EPOCHS_PINNED, MAX_PINS};
 use super::*;
 use crate::Target;
-use crate::server::tally::Tally;
+use crate::server::quorum::QuorumTracker;
 use epochal_compat::{ClusterVersion, Supported};
 use epochal_model::{
     Alias, Error, ErrorKind, GroupId, IdempotencyKey, MappingChange, Member, NodeId, Order, PartitionId, Roles, Schema,
@@ -19,7 +19,7 @@ fn registration(node: u16, replaces: u64) -> Registration {
     Registration { member, seat: None, new: false, replaces, founding, versions: Supported::BUILD }
 }
 
-/// Three nodes in their first life, and one index, made in epoch 1.
+/// Three nodes in their first incarnation, and one index, made in epoch 1.
 fn cluster() -> State {
     let mut state = State::default();
     (0..3).for_each(|node| drop(state.register(registration(node, 0))));
@@ -36,14 +36,14 @@ fn cluster() -> State {
     state
 }
 
-fn life(node: u16, number: u64) -> Incarnation {
+fn incarnation(node: u16, number: u64) -> Incarnation {
     Incarnation { node: NodeId(node), number }
 }
 
 fn batch() -> Batch {
     let shares = vec![Share { index: INDEX, partition: PartitionId(0), writes: 2 }];
     let targets = vec![Target { name: "things".into(), index: INDEX, rules: 0 }];
-    Batch { targets, shares, stagers: vec![life(0, 1), life(1, 1)], ..Batch::default() }
+    Batch { targets, shares, stagers: vec![incarnation(0, 1), incarnation(1, 1)], ..Batch::default() }
 }
 
 fn propose(state: &mut State, number: u64, deadline: LogTime, intent: Intent) -> Verdict {
@@ -52,7 +52,7 @@ fn propose(state: &mut State, number: u64, deadline: LogTime, intent: Intent) ->
 }
 
 fn decide(state: &mut State, number: u64, intent: Intent) -> Decision {
-    match propose(state, number, state.time() + PROPOSAL_LIFE, intent) {
+    match propose(state, number, state.time() + PROPOSAL_TTL, intent) {
         Verdict::Decided(decision) => decision,
         verdict => panic!("{verdict:?}"),
     }
@@ -74,23 +74,26 @@ fn trap_3_a_batch_whose_stager_restarted_is_not_sealed() {
     assert!(matches!(propose(&mut state, 1, LogTime(9), Intent::Write(batch())), Verdict::StagerRestarted));
     assert_eq!(batches_sealed(&state), 0);
 
-    let restaged = Batch { stagers: vec![life(0, 1), life(1, 2)], ..batch() };
+    let restaged = Batch { stagers: vec![incarnation(0, 1), incarnation(1, 2)], ..batch() };
     assert!(matches!(propose(&mut state, 1, LogTime(9), Intent::Write(restaged)), Verdict::Decided(_)));
 }
 
 #[test]
-fn trap_3_reports_of_an_earlier_life_do_not_count() {
-    let (mut state, mut tally) = (cluster(), Tally::default());
+fn trap_3_reports_of_an_earlier_incarnation_do_not_count() {
+    let (mut state, mut quorum) = (cluster(), QuorumTracker::default());
     for set in [ReplicaSet::Partition(PartitionId(0)), ReplicaSet::Group(GroupId(0))] {
-        [9, 7, 2].into_iter().zip(0..).for_each(|(durable, node)| tally.record(set, life(node, 1), Epoch(durable)));
+        [9, 7, 2]
+            .into_iter()
+            .zip(0..)
+            .for_each(|(durable, node)| quorum.record(set, incarnation(node, 1), Epoch(durable)));
     }
-    assert_eq!(tally.watermark_above(Epoch(0), &state.roster, &state.lives), Some(Epoch(7)));
+    assert_eq!(quorum.watermark_above(Epoch(0), &state.roster, &state.incarnations), Some(Epoch(7)));
     state.register(registration(0, 1));
-    assert_eq!(tally.watermark_above(Epoch(0), &state.roster, &state.lives), Some(Epoch(2)));
+    assert_eq!(quorum.watermark_above(Epoch(0), &state.roster, &state.incarnations), Some(Epoch(2)));
 }
 
 #[test]
-fn a_delayed_registration_does_not_end_a_later_life() {
+fn a_delayed_registration_does_not_end_a_later_incarnation() {
     let mut state = cluster();
     assert!(matches!(state.register(registration(0, 1)), Admission::Joined(_)));
     assert!(matches!(state.register(registration(0, 1)), Admission::Replace(2)));
@@ -118,7 +121,7 @@ fn trap_5_a_key_has_one_owner_until_log_time_expires_it() {
     pass(&mut state, Duration::from_secs(600));
     assert!(matches!(repeat(&mut state, 2, 1), Some(Repeat::Of(Epoch(2)))));
     assert!(matches!(repeat(&mut state, 3, 2), Some(Repeat::Refused(Error { kind: ErrorKind::KeyReused, .. }))));
-    pass(&mut state, KEY_LIFE);
+    pass(&mut state, KEY_TTL);
     assert!(repeat(&mut state, 4, 2).is_none());
 }
 
@@ -160,11 +163,11 @@ fn a_deleted_index_is_dropped_only_when_no_pin_can_see_it() {
 fn a_slow_read_gets_its_pin_however_many_clients_hold() {
     let (mut state, day) = (cluster(), Duration::from_secs(86_400));
     let mut open = |number, index: Option<&str>| decide(&mut state, number, opening(index, day));
-    assert_eq!((1..400).filter(|&number| open(number, Some("things")).outcome.is_ok()).count(), MOST_PINS);
+    assert_eq!((1..400).filter(|&number| open(number, Some("things")).outcome.is_ok()).count(), MAX_PINS);
     assert!(open(400, None).outcome.is_ok());
 
-    state.sealed.0 += MOST_EPOCHS_PINNED;
-    assert_eq!(pass(&mut state, Duration::ZERO).unpinned.len(), MOST_PINS + 1);
+    state.sealed.0 += MAX_EPOCHS_PINNED;
+    assert_eq!(pass(&mut state, Duration::ZERO).unpinned.len(), MAX_PINS + 1);
 }
 
 fn point(state: &mut State, number: u64, index: &str) {
@@ -230,11 +233,11 @@ fn placements_and_what_settlements_leave_behind_are_bounded_in_bytes() {
     for index in 2..20 {
         let sharding = Sharding { shards: 1024, ..Sharding::default() };
         assert!(succeeds(&mut state, Intent::CreateIndex(index.to_string(), sharding, Schema::default(), Vec::new())));
-        for number in 0..Index::MOST_SPLITS {
+        for number in 0..Index::MAX_SPLITS {
             succeeds(&mut state, Intent::PlaceTerm(IndexId(index), term(number), (900..932).collect()));
         }
     }
-    assert!(terms_of(&state, 1) > 100 && terms_of(&state, 1) < Index::MOST_SPLITS);
+    assert!(terms_of(&state, 1) > 100 && terms_of(&state, 1) < Index::MAX_SPLITS);
     assert_eq!(terms_of(&state, 18), 0);
     assert!(catalog_bytes(&state) < 150 << 10, "{}", catalog_bytes(&state));
 
@@ -253,7 +256,7 @@ fn the_cluster_version_rises_only_when_every_node_supports_the_next_and_then_non
     let mut state = cluster();
     let [now, next, later] = [0, 1, 2].map(|step| ClusterVersion(ClusterVersion::NEWEST.0 + step));
     let restart = |state: &mut State, node, oldest, newest| {
-        let registration = registration(node, state.lives[usize::from(node)]);
+        let registration = registration(node, state.incarnations[usize::from(node)]);
         match state.register(Registration { versions: Supported { oldest, newest }, ..registration }) {
             Admission::Joined(joined) => Ok(joined.cluster_version),
             Admission::Refused(reason) => Err(reason),

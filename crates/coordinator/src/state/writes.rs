@@ -1,7 +1,7 @@
 //! Admits batches of writes to the epoch being sealed, claims their idempotency keys, and numbers their versions.
 
 use super::{Draft, State};
-use crate::proposal::{Allotment, Batch, Outcome, ProposalId, Repeat, SealedBatch, Share, Verdict};
+use crate::proposal::{Allotment, Batch, Incarnation, Outcome, ProposalId, Repeat, SealedBatch, Share, Verdict};
 use epochal_model::Seq;
 use std::collections::BTreeSet;
 
@@ -13,7 +13,8 @@ impl State {
             return Ok(Outcome::Outdated);
         }
         // A stager that has restarted may have lost its slice, and will not fetch it as it catches up.
-        if batch.stagers.iter().any(|stager| self.lives.get(usize::from(stager.node.0)) != Some(&stager.number)) {
+        let present = |stager: &Incarnation| self.incarnations.get(usize::from(stager.node.0));
+        if batch.stagers.iter().any(|stager| present(stager) != Some(&stager.number)) {
             tracing::debug!(?id, "a batch is turned away, as a stager has restarted");
             return Err(Verdict::StagerRestarted);
         }

@@ -13,7 +13,7 @@ use std::num::NonZeroUsize;
 const ZONES: [&str; 3] = ["a", "b", "c"];
 const DEFAULT_NODES: usize = 3;
 /// Up to this many nodes in a zone, each of them does everything, unless they are on many machines.
-const MOST_MIXED_NODES: usize = 24;
+const MAX_MIXED_NODES: usize = 24;
 /// From this many machines in a zone, the roles are parted.
 const MIN_MACHINES_TO_PART: usize = 9;
 /// A page's hits are fetched from every document node that has one, and a batch of writes is staged on each that it
@@ -107,7 +107,7 @@ impl Shape {
 
 /// The roles of the node at `place` in a zone of `size` nodes, which are dealt out to its `machines` in turn.
 fn roles(place: usize, size: usize, machines: usize) -> Vec<Role> {
-    if size <= MOST_MIXED_NODES && machines >= MIN_MACHINES_TO_PART {
+    if size <= MAX_MIXED_NODES && machines >= MIN_MACHINES_TO_PART {
         // Most messages pass between a gateway and a document node, so there are few of each. That is what their work
         // needs too, and it leaves the machines with terms to the searches.
         let documents = size.div_ceil(3);
@@ -117,13 +117,13 @@ fn roles(place: usize, size: usize, machines: usize) -> Vec<Role> {
             _ => vec![Terms],
         };
     }
-    if size <= MOST_MIXED_NODES {
+    if size <= MAX_MIXED_NODES {
         return match place {
             0 => vec![Gateway, Coordinator, Documents, Terms],
             _ => vec![Gateway, Documents, Terms],
         };
     }
-    let documents = ((DOCUMENT_NODES / machines).max(1) * machines).min(MOST_MIXED_NODES).min(size / 3);
+    let documents = ((DOCUMENT_NODES / machines).max(1) * machines).min(MAX_MIXED_NODES).min(size / 3);
     let spare = size - 1 - documents - size / 6; // At least a sixth are gateways.
     // The node with the most shards sets the pace, so term nodes that cannot share them evenly would gain nothing.
     let terms = (1..=spare.min(SHARDS)).rfind(|&nodes| SHARDS.is_multiple_of(nodes)).unwrap_or(1);
@@ -161,7 +161,7 @@ mod tests {
     }
 
     /// How many gateways, coordinators, document nodes and term nodes there are among some nodes.
-    fn census(plan: &Plan, among: impl Fn(&PlannedNode) -> bool) -> [usize; 4] {
+    fn counts(plan: &Plan, among: impl Fn(&PlannedNode) -> bool) -> [usize; 4] {
         let count = |role| plan.nodes.iter().filter(|node| among(node) && node.roles.contains(&role)).count();
         [Gateway, Coordinator, Documents, Terms].map(count)
     }
@@ -169,13 +169,13 @@ mod tests {
     #[test]
     fn small_clusters_mix_roles_and_large_ones_part_them() {
         let (small, large) = (local(12, 9200, 32).unwrap(), local(1000, 9200, 32).unwrap());
-        assert_eq!((census(&small, |node| node.zone == "c"), small.nodes[11].threads.get()), ([4, 1, 4, 4], 3));
-        assert_eq!((census(&large, |node| node.zone == "c"), large.nodes[99].threads.get()), ([84, 1, 8, 240], 1));
+        assert_eq!((counts(&small, |node| node.zone == "c"), small.nodes[11].threads.get()), ([4, 1, 4, 4], 3));
+        assert_eq!((counts(&large, |node| node.zone == "c"), large.nodes[99].threads.get()), ([84, 1, 8, 240], 1));
     }
 
     #[test]
     fn many_machines_part_the_roles_sooner() {
-        let in_a_zone = |machines| census(&spread(machines, machines, 0).unwrap(), |node| node.zone == "b");
+        let in_a_zone = |machines| counts(&spread(machines, machines, 0).unwrap(), |node| node.zone == "b");
         assert_eq!([24, 27, 51].map(in_a_zone), [[8, 1, 8, 8], [3, 1, 3, 6], [6, 1, 6, 11]]);
     }
 
@@ -184,8 +184,8 @@ mod tests {
         for count in 3..=1000 {
             let plan = local(count, 9200, 2).unwrap();
             for zone in ZONES {
-                let census = census(&plan, |node| node.zone == zone);
-                assert!(matches!(census, [(1..), 1, 1..=25, 1..=SHARDS]), "{count} nodes");
+                let counts = counts(&plan, |node| node.zone == zone);
+                assert!(matches!(counts, [(1..), 1, 1..=25, 1..=SHARDS]), "{count} nodes");
             }
             let addresses = || plan.nodes.iter().flat_map(|node| node.http.iter().chain([&node.listen]));
             assert_eq!(addresses().count(), addresses().collect::<BTreeSet<_>>().len());
@@ -197,7 +197,7 @@ mod tests {
         let mut started = BTreeSet::new();
         for machine in 0..15 {
             let plan = spread(1000, 15, machine).unwrap();
-            assert!(matches!(census(&plan, |node| node.here), [17 | 18, 0 | 1, 1, 48]));
+            assert!(matches!(counts(&plan, |node| node.here), [17 | 18, 0 | 1, 1, 48]));
             for node in plan.nodes.into_iter().filter(|node| node.here) {
                 assert!(node.zone == ZONES[machine % 3] && started.insert(node.name));
             }

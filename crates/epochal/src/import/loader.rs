@@ -30,7 +30,7 @@ pub struct Loader<'a> {
 }
 
 #[derive(Default)]
-struct Batch {
+struct Bulk {
     body: Vec<u8>,
     /// The line number of each item.
     lines: Vec<u64>,
@@ -76,8 +76,8 @@ impl<'a> Loader<'a> {
     pub fn load(&self, input: impl BufRead) -> Result<()> {
         std::thread::scope(|scope| {
             let start = |gateways| {
-                let (lane, batches) = sync_channel(1);
-                (lane, scope.spawn(move || self.send_all(gateways, batches)))
+                let (lane, bulks) = sync_channel(1);
+                (lane, scope.spawn(move || self.send_all(gateways, bulks)))
             };
             let (lanes, senders): (Vec<_>, Vec<_>) = self.gateways.spread(LANES).map(start).unzip();
             let read = self.read(input, lanes);
@@ -86,8 +86,8 @@ impl<'a> Loader<'a> {
         })
     }
 
-    fn read(&self, mut input: impl BufRead, lanes: Vec<SyncSender<Batch>>) -> Result<()> {
-        let (mut batches, hasher) = (<[Batch; LANES]>::default(), RandomState::new());
+    fn read(&self, mut input: impl BufRead, lanes: Vec<SyncSender<Bulk>>) -> Result<()> {
+        let (mut bulks, hasher) = (<[Bulk; LANES]>::default(), RandomState::new());
         let mut buffer = Vec::new();
         for number in 1.. {
             let Some(fits) = next_line(&mut input, &mut buffer).with_context(|| format!("reading line {number}"))?
@@ -103,23 +103,23 @@ impl<'a> Loader<'a> {
                 Ok(Line::Document { action, source }) => {
                     let lane = (action.id.as_ref().map_or(number, |id| hasher.hash_one(id)) % LANES as u64) as usize;
                     // A large document goes alone, since with others it could be more than a gateway takes.
-                    if !batches[lane].lines.is_empty() && batches[lane].body.len() + source.len() > BATCH_BYTES {
-                        lanes[lane].send(take(&mut batches[lane]))?;
+                    if !bulks[lane].lines.is_empty() && bulks[lane].body.len() + source.len() > BATCH_BYTES {
+                        lanes[lane].send(take(&mut bulks[lane]))?;
                     }
-                    batches[lane].push(number, &action, source)?;
+                    bulks[lane].push(number, &action, source)?;
                 }
                 Ok(Line::BulkAction) => bail!("line {number} is an action of `_bulk`; post such a file to /_bulk"),
                 Ok(Line::Skipped) => {}
                 Err(fault) => self.refuse(number, &fault),
             }
         }
-        let mut rests = lanes.iter().zip(batches).filter(|(_, batch)| !batch.lines.is_empty());
-        Ok(rests.try_for_each(|(lane, batch)| lane.send(batch))?)
+        let mut rests = lanes.iter().zip(bulks).filter(|(_, bulk)| !bulk.lines.is_empty());
+        Ok(rests.try_for_each(|(lane, bulk)| lane.send(bulk))?)
     }
 
-    fn send_all(&self, mut gateways: Gateways, batches: Receiver<Batch>) -> Result<()> {
+    fn send_all(&self, mut gateways: Gateways, bulks: Receiver<Bulk>) -> Result<()> {
         let path = format!("/{}/_bulk", segment(self.index));
-        for Batch { body, lines } in batches {
+        for Bulk { body, lines } in bulks {
             let mut key = [0; 16];
             getrandom::fill(&mut key).map_err(std::io::Error::from)?;
             let key = format!("import-{:032x}", u128::from_le_bytes(key));
@@ -145,7 +145,7 @@ impl<'a> Loader<'a> {
     }
 }
 
-impl Batch {
+impl Bulk {
     fn push(&mut self, number: u64, action: &Action, source: &[u8]) -> Result<()> {
         self.body.extend(br#"{"index":"#);
         serde_json::to_writer(&mut self.body, action)?;

@@ -27,7 +27,7 @@ const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const VALID_DAYS: u32 = 3650;
 const KEY_PREFIX: &str = "epochal_";
 /// A fast digest protects only a key that is too long to guess.
-const LEAST_KEY_BYTES: usize = 32;
+const MIN_KEY_BYTES: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -109,7 +109,7 @@ fn api_keys(dir: &Path) -> Result<String> {
         let right = Right::ALL.into_iter().find(|right| name.split('-').next() == Some(right.name()));
         let right = right.with_context(|| format!("{} is not named for read, write or admin", path.display()))?;
         let key = read(&path)?;
-        ensure!(key.trim().len() >= LEAST_KEY_BYTES, "{} has under {LEAST_KEY_BYTES} characters", path.display());
+        ensure!(key.trim().len() >= MIN_KEY_BYTES, "{} has under {MIN_KEY_BYTES} characters", path.display());
         lines.push(Keys::line(right, key.trim()));
     }
     lines.sort();

@@ -21,7 +21,7 @@ const SURGING: f64 = 1.25;
 const RATE_MEMORY: Duration = Duration::from_secs(1);
 const RECOVERY: Duration = Duration::from_secs(1);
 /// So few requests are never an overload, however slow they are.
-const LEAST_LIMIT: usize = 64;
+const MIN_LIMIT: usize = 64;
 
 pub(crate) struct Backlog {
     target: Duration,
@@ -41,7 +41,7 @@ pub(crate) struct Backlog {
 struct Period {
     began: Duration,
     finished: u32,
-    fewest_in_hand: usize,
+    min_in_hand: usize,
 }
 
 impl Backlog {
@@ -51,7 +51,7 @@ impl Backlog {
             may_surge: false,
             in_hand: 0,
             finished_per_second: 0.0,
-            period: Period { began: now, finished: 0, fewest_in_hand: 0 },
+            period: Period { began: now, finished: 0, min_in_hand: 0 },
             standing: 0,
             last_look: 0,
             first_look: 0,
@@ -94,7 +94,7 @@ impl Backlog {
     /// A request is no longer in hand, though it was not finished.
     pub fn leave(&mut self) {
         self.in_hand -= 1;
-        self.period.fewest_in_hand = self.period.fewest_in_hand.min(self.in_hand);
+        self.period.min_in_hand = self.period.min_in_hand.min(self.in_hand);
     }
 
     pub fn finish(&mut self, now: Duration) {
@@ -106,7 +106,7 @@ impl Backlog {
     /// Some work has got done, so the cluster is not stalled.
     pub fn see_progress(&mut self, now: Duration) {
         if now >= self.period.began + PERIOD {
-            let next = Period { began: now, finished: 0, fewest_in_hand: self.in_hand };
+            let next = Period { began: now, finished: 0, min_in_hand: self.in_hand };
             let ended = std::mem::replace(&mut self.period, next);
             self.judge(&ended, now);
         }
@@ -118,17 +118,17 @@ impl Backlog {
         let rate = f64::from(period.finished) / length.as_secs_f64();
         self.finished_per_second += weight * (rate - self.finished_per_second);
 
-        self.standing = if period.fewest_in_hand > self.limit() { self.standing + 1 } else { 0 };
+        self.standing = if period.min_in_hand > self.limit() { self.standing + 1 } else { 0 };
         if self.standing == 1 {
-            self.first_look = period.fewest_in_hand;
-        } else if self.standing >= SHORT_RUN && self.is_surging(period.fewest_in_hand, rate) {
+            self.first_look = period.min_in_hand;
+        } else if self.standing >= SHORT_RUN && self.is_surging(period.min_in_hand, rate) {
             self.shedding_until = now + RECOVERY;
         }
         if self.standing > 0 && self.standing.is_multiple_of(RUN) {
-            if self.standing > RUN && period.fewest_in_hand as f64 > DRAINING * self.last_look as f64 {
+            if self.standing > RUN && period.min_in_hand as f64 > DRAINING * self.last_look as f64 {
                 self.shedding_until = now + RECOVERY;
             }
-            self.last_look = period.fewest_in_hand;
+            self.last_look = period.min_in_hand;
         }
     }
 
@@ -138,6 +138,6 @@ impl Backlog {
     }
 
     fn limit(&self) -> usize {
-        LEAST_LIMIT.max((self.finished_per_second * self.target.as_secs_f64()) as usize)
+        MIN_LIMIT.max((self.finished_per_second * self.target.as_secs_f64()) as usize)
     }
 }

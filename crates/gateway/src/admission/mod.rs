@@ -19,7 +19,7 @@ use std::{sync::Arc, time::Duration};
 /// How long each kind may take during an overload.
 const READ_TARGET: Duration = Duration::from_millis(75);
 const WRITE_TARGET: Duration = Duration::from_millis(500);
-const LONGEST_QUEUEING: Duration = Duration::from_millis(500);
+const MAX_QUEUEING: Duration = Duration::from_millis(500);
 /// About what a small request holds while it waits.
 const REQUEST_BYTES: usize = 32 << 10;
 const USUAL_MEMORY: Duration = Duration::from_secs(20);
@@ -92,7 +92,7 @@ impl Ticket {
     pub async fn queue<T>(&self, wait: impl Future<Output = T>) -> Result<T, Error> {
         let Admission { host, door } = &*self.admission;
         let (began, reached, now) = (host.now(), wait.await, host.now());
-        let is_too_late = now > began + LONGEST_QUEUEING && door.lock().backlog(self.work).is_shedding(now);
+        let is_too_late = now > began + MAX_QUEUEING && door.lock().backlog(self.work).is_shedding(now);
         if is_too_late { Err(overloaded()) } else { Ok(reached) }
     }
 

@@ -22,7 +22,7 @@ struct Model {
 
 /// By kind: the work that was finished, as a share of capacity, and how many requests were refused.
 #[derive(Debug, Default)]
-struct Tally {
+struct Totals {
     finished: [f64; 2],
     refused: [u32; 2],
 }
@@ -41,8 +41,8 @@ impl Model {
     }
 
     /// Offers each kind at a share of its capacity, to a processor at a share of its speed.
-    fn run(&mut self, seconds: f64, loads: [f64; 2], speed: f64) -> Tally {
-        let (mut tally, end) = (Tally::default(), self.now + Duration::from_secs_f64(seconds));
+    fn run(&mut self, seconds: f64, loads: [f64; 2], speed: f64) -> Totals {
+        let (mut totals, end) = (Totals::default(), self.now + Duration::from_secs_f64(seconds));
         let capacities = [CAPACITY, WRITES_FOR_A_READ * CAPACITY];
         while self.now < end {
             self.now += STEP;
@@ -50,11 +50,11 @@ impl Model {
                 if self.chance(loads[kind] * capacities[kind] * STEP.as_secs_f64()) {
                     match self.door.admits(work, self.now) {
                         true => self.door.backlog(work).enter(),
-                        false => tally.refused[kind] += 1,
+                        false => totals.refused[kind] += 1,
                     }
                     if self.door.reads.in_hand() > self.room_at_groups {
                         self.door.end_refused_read(true, self.now);
-                        tally.refused[kind] += 1;
+                        totals.refused[kind] += 1;
                     }
                 }
             }
@@ -63,10 +63,10 @@ impl Model {
             if self.credit >= COSTS[kind] {
                 self.credit -= COSTS[kind];
                 self.door.finish(KINDS[kind], self.now);
-                tally.finished[kind] += 1.0 / (seconds * capacities[kind]);
+                totals.finished[kind] += 1.0 / (seconds * capacities[kind]);
             }
         }
-        tally
+        totals
     }
 
     fn chance(&mut self, probability: f64) -> bool {
@@ -90,8 +90,8 @@ fn nothing_is_refused_below_capacity_even_after_a_stall() {
 fn a_surge_leaves_both_kinds_their_share_and_is_soon_forgotten() {
     for surge in [1.2, 3.0, 8.0] {
         let mut model = Model::at(0.7);
-        let tally = model.run(60.0, [surge; 2], 1.0);
-        assert!(tally.finished.iter().all(|&share| share > 0.8), "at {surge}: {tally:?}");
+        let totals = model.run(60.0, [surge; 2], 1.0);
+        assert!(totals.finished.iter().all(|&share| share > 0.8), "at {surge}: {totals:?}");
         assert!(model.door.reads.in_hand() as f64 <= 1.5 * CAPACITY * READ_TARGET.as_secs_f64());
         model.run(2.0, [0.7; 2], 1.0);
         assert_eq!(model.run(10.0, [0.7; 2], 1.0).refused, [0; 2]);
@@ -104,8 +104,8 @@ fn both_kinds_keep_their_share_when_groups_refuse_reads_before_they_pile_up() {
     for surge in [1.2, 1.5, 2.0, 3.0, 8.0] {
         let mut model = Model::at(0.7);
         model.room_at_groups = 50;
-        let tally = model.run(60.0, [surge; 2], 1.0);
-        assert!(tally.finished.iter().all(|&share| share > 0.8), "at {surge}: {tally:?}");
+        let totals = model.run(60.0, [surge; 2], 1.0);
+        assert!(totals.finished.iter().all(|&share| share > 0.8), "at {surge}: {totals:?}");
         model.run(2.0, [0.5; 2], 1.0);
         assert_eq!(model.run(10.0, [0.5; 2], 1.0).refused, [0; 2]);
     }
@@ -130,24 +130,24 @@ fn neither_a_few_refusals_by_all_groups_nor_a_flood_at_one_costs_a_write() {
 
 #[test]
 fn a_flood_of_reads_leaves_writes_their_usual_rate() {
-    let tally = Model::at(0.5).run(30.0, [8.0, 0.5], 1.0);
-    assert!(tally.finished[0] > 1.2 && tally.finished[1] > 0.45, "{tally:?}");
+    let totals = Model::at(0.5).run(30.0, [8.0, 0.5], 1.0);
+    assert!(totals.finished[0] > 1.2 && totals.finished[1] > 0.45, "{totals:?}");
 }
 
 #[test]
 fn a_flood_of_writes_alone_is_refused_too() {
     let mut model = Model::at(0.5);
-    let tally = model.run(30.0, [0.0, 8.0], 1.0);
-    assert!(tally.finished[1] > 2.4 && tally.refused[1] > 0, "{tally:?}");
+    let totals = model.run(30.0, [0.0, 8.0], 1.0);
+    assert!(totals.finished[1] > 2.4 && totals.refused[1] > 0, "{totals:?}");
     assert!(model.door.writes.in_hand() as f64 <= 1.5 * WRITE_TARGET.as_secs_f64() / COSTS[1]);
 }
 
 #[test]
 fn a_sudden_flood_is_refused_before_it_has_piled_up_what_would_time_out() {
     let mut model = Model::at(0.5);
-    let tally = model.run(0.8, [0.0, 25.0], 1.0);
+    let totals = model.run(0.8, [0.0, 25.0], 1.0);
     let seconds_of_work = model.door.writes.in_hand() as f64 * COSTS[1];
-    assert!(tally.refused[1] > 0 && seconds_of_work < 5.0, "{seconds_of_work} s, {tally:?}");
+    assert!(totals.refused[1] > 0 && seconds_of_work < 5.0, "{seconds_of_work} s, {totals:?}");
 }
 
 #[test]

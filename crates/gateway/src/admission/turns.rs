@@ -11,9 +11,9 @@ use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 /// Enough to keep every replica busy. More would only lengthen their queues, which writes must get through too.
-const MOST_SHORT_READS: usize = 96;
-const MOST_LONG_READS: usize = 64;
-const MOST_LONG_STEPS: usize = 4;
+const MAX_SHORT_READS: usize = 96;
+const MAX_LONG_READS: usize = 64;
+const MAX_LONG_STEPS: usize = 4;
 /// In ordinary steps, each of which takes up to about a millisecond.
 const EFFORT_OF_A_SHORT_READ: u32 = 256;
 
@@ -40,15 +40,15 @@ struct Held {
 impl Turns {
     pub fn new() -> Arc<Turns> {
         Arc::new(Turns {
-            short_reads: Arc::new(Semaphore::new(MOST_SHORT_READS)),
-            long_reads: Arc::new(Semaphore::new(MOST_LONG_READS)),
-            long_steps: Semaphore::new(MOST_LONG_STEPS),
+            short_reads: Arc::new(Semaphore::new(MAX_SHORT_READS)),
+            long_reads: Arc::new(Semaphore::new(MAX_LONG_READS)),
+            long_steps: Semaphore::new(MAX_LONG_STEPS),
         })
     }
 
     /// How many short reads have their turn, and how many long ones.
     pub fn running(&self) -> (usize, usize) {
-        (MOST_SHORT_READS - self.short_reads.available_permits(), MOST_LONG_READS - self.long_reads.available_permits())
+        (MAX_SHORT_READS - self.short_reads.available_permits(), MAX_LONG_READS - self.long_reads.available_permits())
     }
 
     pub async fn take(self: &Arc<Self>, ticket: Ticket) -> Result<Turn, Error> {
@@ -69,7 +69,7 @@ impl Turn {
                     return Ok(None);
                 }
                 let Ok(place) = self.turns.long_reads.clone().try_acquire_owned() else {
-                    let reason = format!("{MOST_LONG_READS} very expensive reads are under way at this gateway");
+                    let reason = format!("{MAX_LONG_READS} very expensive reads are under way at this gateway");
                     return Err(ErrorKind::Overloaded.because(reason));
                 };
                 (held._place, held.ticket) = (place, None);
@@ -104,19 +104,19 @@ fn expensive_reads_make_way_for_cheap_ones() {
             let (admission, turns) = (Admission::new(&host), Turns::new());
             let take = || turns.take(admission.enter(Work::Read).unwrap()).now_or_never()?.ok();
             let reads: Vec<Turn> = std::iter::from_fn(take).collect();
-            assert_eq!(reads.len(), MOST_SHORT_READS);
+            assert_eq!(reads.len(), MAX_SHORT_READS);
 
             for _ in 0..EFFORT_OF_A_SHORT_READ {
                 assert!(reads[0].step(1).await.unwrap().is_none());
             }
             assert!(reads[0].step(1).await.unwrap().is_some());
             let steps: Vec<_> =
-                reads[1..MOST_LONG_READS].iter().filter_map(|read| read.step(1000).now_or_never()).collect();
-            assert_eq!(steps.len(), MOST_LONG_STEPS);
-            assert_eq!(reads[MOST_LONG_READS].step(1000).await.unwrap_err().kind, ErrorKind::Overloaded);
+                reads[1..MAX_LONG_READS].iter().filter_map(|read| read.step(1000).now_or_never()).collect();
+            assert_eq!(steps.len(), MAX_LONG_STEPS);
+            assert_eq!(reads[MAX_LONG_READS].step(1000).await.unwrap_err().kind, ErrorKind::Overloaded);
 
             let cheap: Vec<Turn> = std::iter::from_fn(take).collect();
-            assert_eq!(cheap.len(), MOST_LONG_READS);
+            assert_eq!(cheap.len(), MAX_LONG_READS);
             assert!(matches!(cheap[0].step(1).now_or_never(), Some(Ok(None))));
         })
     });

@@ -18,7 +18,7 @@ const CALM: Duration = Duration::from_secs(1);
 const WHILE_FULL: Duration = Duration::from_secs(30);
 /// How long a new index is watched eagerly, even if nothing is written to it.
 const NEW_FOR: Duration = Duration::from_secs(10);
-const MOST_GATEWAYS_ASKED: usize = 16;
+const MAX_GATEWAYS_ASKED: usize = 16;
 
 struct Watched {
     heat: Heat,
@@ -126,7 +126,7 @@ impl Shared {
         let first = self.host.random() as usize % gateways.len().max(1);
         gateways.rotate_left(first);
         let addresses = gateways.iter().map(|&(node, _)| roster.address(node));
-        let asked = addresses.filter(|address| self.rpc.is_responsive(address)).take(MOST_GATEWAYS_ASKED);
+        let asked = addresses.filter(|address| self.rpc.is_responsive(address)).take(MAX_GATEWAYS_ASKED);
         let replies = join_all(asked.map(|at| timeout(EAGER, self.rpc.call_bulk(at, &TakeWork))).collect::<Vec<_>>());
         for (index, sample) in replies.await.into_iter().flatten().flatten().flatten() {
             watched.entry(index).and_modify(|watched| watched.heat.add_searches(sample));

@@ -22,7 +22,7 @@ pub(crate) struct TakeWork;
 pub(crate) struct ReadWork;
 
 /// It is only statistics, so when more indexes than this have been searched, the oldest is forgotten.
-const MOST_INDEXES: usize = 64;
+const MAX_INDEXES: usize = 64;
 
 /// A step that waits longer for a core, and longer than it then runs, shows that its group is busy.
 const DELAY: Duration = Duration::from_millis(5);
@@ -57,7 +57,7 @@ impl Work {
 
     pub fn count(&self, index: &Index, group: GroupId, term: &Term, postings: u64) {
         let mut indexes = self.0.lock();
-        if indexes.len() >= MOST_INDEXES && !indexes.contains_key(&index.id) {
+        if indexes.len() >= MAX_INDEXES && !indexes.contains_key(&index.id) {
             indexes.pop_first();
         }
         let IndexWork { by_shard, recent } = indexes.entry(index.id).or_default();

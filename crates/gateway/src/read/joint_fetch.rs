@@ -6,7 +6,7 @@
 //! Each call is made once. If its reply stops short, or the epoch is gone, the reads fetch the rest for themselves. So one
 //! read's large documents cost the others no more than one full reply, and every error is found by the read that it concerns.
 
-use super::MOST_DOCUMENTS_IN_A_FETCH;
+use super::MAX_DOCUMENTS_IN_A_FETCH;
 use epochal_model::{Document, Epoch, IndexId, PartitionId, ReplicaSet, Seq, SourceFilter};
 use epochal_platform::Host;
 use epochal_replica::messages::{Fetch, Wanted};
@@ -107,7 +107,7 @@ async fn run(fetches: Arc<JointFetches>, Subject { index, epoch, filter }: Subje
     let shares = share_out(&pages);
     let mut calls = FuturesUnordered::new();
     for (&partition, share) in &shares {
-        for addresses in share.chunks(MOST_DOCUMENTS_IN_A_FETCH) {
+        for addresses in share.chunks(MAX_DOCUMENTS_IN_A_FETCH) {
             let wanted = addresses.iter().map(|at| Wanted::Seq(pages[at.page].versions[at.hit].1)).collect();
             let request = Fetch { partition, index, epoch, wanted, filter: filter.clone() };
             let routes = &fetches.routes;

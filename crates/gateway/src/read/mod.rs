@@ -32,7 +32,7 @@ use tokio::time::Instant;
 
 const HOUSEKEEPING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Keeps each request's work, and the size of its reply, within bounds.
-const MOST_DOCUMENTS_IN_A_FETCH: usize = 256;
+const MAX_DOCUMENTS_IN_A_FETCH: usize = 256;
 
 /// Which epoch a read may use.
 #[derive(Clone, Copy, Debug)]
@@ -87,7 +87,7 @@ struct Attempt {
 
 /// What a read may spend, over all of its attempts.
 #[derive(Clone, Copy)]
-struct Means<'a> {
+struct Resources<'a> {
     account: &'a Account,
     began: Instant,
     deadline: Instant,
@@ -121,11 +121,11 @@ impl Gateway {
         body: impl Fn(Reader) -> F + Send + Sync,
     ) -> Result<Read<T>, Error> {
         let deadline = deadline(options.timeout);
-        let means = Means { account, began: Instant::now(), deadline };
+        let resources = Resources { account, began: Instant::now(), deadline };
         let read = async {
             match options.pin {
-                Some(pin) => self.read_pinned(pin, options.min_epoch, means, &body).await,
-                None => self.read_newest(options.min_epoch, means, &body).await,
+                Some(pin) => self.read_pinned(pin, options.min_epoch, resources, &body).await,
+                None => self.read_newest(options.min_epoch, resources, &body).await,
             }
         };
         punctual::by(deadline, pin!(read)).await.unwrap_or_else(|| {
@@ -141,7 +141,7 @@ impl Gateway {
     async fn read_newest<T, F: Future<Output = Result<T, Error>>>(
         &self,
         min_epoch: Option<Epoch>,
-        means @ Means { deadline, .. }: Means<'_>,
+        resources @ Resources { deadline, .. }: Resources<'_>,
         body: impl Fn(Reader) -> F,
     ) -> Result<Read<T>, Error> {
         let watermarks = &self.0.watermarks;
@@ -154,22 +154,22 @@ impl Gateway {
             ticket = self.ticket()?;
             view = watermarks.fresh().await?;
         }
-        match self.run(ticket, means, &view, view.epoch, Kind::Newest { stale }, &body).await {
+        match self.run(ticket, resources, &view, view.epoch, Kind::Newest { stale }, &body).await {
             Some(_) if stale && !watermarks.is_recent(&view) => Err(crate::no_majority()),
             Some(value) => Ok(Read { epoch: view.epoch, stale, value: value? }),
-            None => self.read_under_own_pin(means, body).await,
+            None => self.read_under_own_pin(resources, body).await,
         }
     }
 
     async fn read_under_own_pin<T, F: Future<Output = Result<T, Error>>>(
         &self,
-        means @ Means { deadline, .. }: Means<'_>,
+        resources @ Resources { deadline, .. }: Resources<'_>,
         body: impl Fn(Reader) -> F,
     ) -> Result<Read<T>, Error> {
         let pin = self.0.open_pin(None, deadline - Instant::now(), deadline).await?;
         let _closer = ClosesPin(self.clone(), pin);
         let view = self.0.watermarks.fresh().await?;
-        let run = self.run(self.ticket()?, means, &view, pin.epoch, Kind::Newest { stale: false }, body);
+        let run = self.run(self.ticket()?, resources, &view, pin.epoch, Kind::Newest { stale: false }, body);
         let value = run.await.ok_or_else(collected)??;
         Ok(Read { epoch: pin.epoch, stale: false, value })
     }
@@ -178,7 +178,7 @@ impl Gateway {
         &self,
         PinUse { pin, keep_alive }: PinUse,
         min_epoch: Option<Epoch>,
-        means @ Means { deadline, .. }: Means<'_>,
+        resources @ Resources { deadline, .. }: Resources<'_>,
         body: impl Fn(Reader) -> F,
     ) -> Result<Read<T>, Error> {
         let epoch = pin.epoch;
@@ -191,7 +191,8 @@ impl Gateway {
         let view = self.0.watermarks.fresh().await?;
         let info = view.catalog.pin(pin).filter(|_| epoch <= view.epoch).ok_or_else(missing)?;
         let renewal = self.0.renew(pin, keep_alive.unwrap_or(info.keep_alive), deadline);
-        let (open, value) = join(renewal, self.run(ticket, means, &view, epoch, Kind::Pinned(info.index), body)).await;
+        let (open, value) =
+            join(renewal, self.run(ticket, resources, &view, epoch, Kind::Pinned(info.index), body)).await;
         let value = if open? { value.ok_or_else(missing)?? } else { return Err(missing()) };
         Ok(Read { epoch, stale: false, value })
     }
@@ -204,21 +205,21 @@ impl Gateway {
     async fn run<T, F: Future<Output = Result<T, Error>>>(
         &self,
         ticket: Ticket,
-        means: Means<'_>,
+        resources: Resources<'_>,
         view: &View,
         epoch: Epoch,
         kind: Kind,
         body: impl Fn(Reader) -> F,
     ) -> Option<F::Output> {
-        let timeline = Timeline::new(&self.0.recorder, epoch, means.began);
+        let timeline = Timeline::new(&self.0.recorder, epoch, resources.began);
         let turn = match timeline.during(Phase::GatewayQueue, self.0.turns.take(ticket)).await {
             Ok(turn) => turn,
             Err(overloaded) => return Some(Err(overloaded)),
         };
         let attempt = Arc::new(Attempt {
             turn,
-            account: means.account.part(),
-            deadline: Deadline::at(means.deadline),
+            account: resources.account.part(),
+            deadline: Deadline::at(resources.deadline),
             timeline,
             outlived: AtomicBool::new(false),
         });
@@ -228,7 +229,7 @@ impl Gateway {
         if attempt.outlived.load(Relaxed) {
             return None;
         }
-        means.account.absorb(&attempt.account);
+        resources.account.absorb(&attempt.account);
         Some(output)
     }
 
@@ -451,7 +452,7 @@ impl Reader {
             let mut found = Vec::new();
             rest.reverse(); // A stack, since a reply may stop short and leave some to be put back.
             while !rest.is_empty() {
-                let wanted = rest.drain(rest.len().saturating_sub(MOST_DOCUMENTS_IN_A_FETCH)..).rev().collect();
+                let wanted = rest.drain(rest.len().saturating_sub(MAX_DOCUMENTS_IN_A_FETCH)..).rev().collect();
                 let mut request =
                     Fetch { partition, index: index.id, epoch: self.epoch, wanted, filter: filter.clone() };
                 let _step = self.attempt.turn.step(1).await?;

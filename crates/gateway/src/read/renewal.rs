@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// How long a renewal stands for later uses. The rest of the grace allows for clocks whose rates differ.
-const COVER: Duration = PIN_GRACE.saturating_sub(Duration::from_millis(100));
+const SHARED_FOR: Duration = PIN_GRACE.saturating_sub(Duration::from_millis(100));
 /// The next renewal is asked for this long after the last, which leaves it time for an election.
 const AHEAD: Duration = Duration::from_millis(400);
 
@@ -26,10 +26,10 @@ impl Shared {
     /// Makes sure that a pin lasts this long from now, and tells whether it is still open.
     pub(crate) async fn renew(self: &Arc<Self>, pin: Pin, keep_alive: Duration, by: Instant) -> Result<bool, Error> {
         let now = self.host.now();
-        let covers = |last: &&mut Renewal| now < last.asked + COVER && last.keep_alive >= keep_alive;
-        if let Some(last) = self.renewals.lock().get_mut(&pin).filter(covers) {
+        let is_shared = |last: &&mut Renewal| now < last.asked + SHARED_FOR && last.keep_alive >= keep_alive;
+        if let Some(last) = self.renewals.lock().get_mut(&pin).filter(is_shared) {
             if now >= last.asked + AHEAD && !std::mem::replace(&mut last.has_successor, true) {
-                let (this, by) = (self.clone(), Instant::now() + COVER);
+                let (this, by) = (self.clone(), Instant::now() + SHARED_FOR);
                 self.host.spawn(async move { drop(this.ask_to_renew(pin, keep_alive, by).await) }).detach();
             }
             return Ok(true);
@@ -42,7 +42,7 @@ impl Shared {
         let no_leader = |_| ErrorKind::Unavailable.because("the coordinator has no leader to renew the point in time");
         let open = self.coordinator.renew(pin, keep_alive, by).await.map_err(no_leader)?;
         let mut renewals = self.renewals.lock();
-        renewals.retain(|_, last| asked < last.asked + COVER);
+        renewals.retain(|_, last| asked < last.asked + SHARED_FOR);
         if open {
             renewals.insert(pin, Renewal { asked, keep_alive, has_successor: false });
         }

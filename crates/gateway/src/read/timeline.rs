@@ -66,7 +66,7 @@ struct State {
 }
 
 /// The critical path up to the beginning of a call.
-pub(crate) struct Mark(Timing);
+pub(crate) struct CallStart(Timing);
 
 impl Timeline {
     /// For a read that began a while ago, and has waited for its epoch since.
@@ -77,21 +77,21 @@ impl Timeline {
 
     /// Waits for something that is all one phase.
     pub async fn during<T>(&self, phase: Phase, wait: impl Future<Output = T>) -> T {
-        let mark = Mark(self.state.lock().timing);
+        let start = CallStart(self.state.lock().timing);
         let began = Instant::now();
         let outcome = wait.await;
-        self.extend(mark, Timing::default().fill(phase, began.elapsed()));
+        self.extend(start, Timing::default().fill(phase, began.elapsed()));
         outcome
     }
 
-    pub fn begin_step(&self) -> Mark {
+    pub fn begin_step(&self) -> CallStart {
         let mut state = self.state.lock();
         state.is_search = true;
-        Mark(state.timing)
+        CallStart(state.timing)
     }
 
     /// A call has just ended, so the critical path leads through it, and through none that ran beside it.
-    pub fn extend(&self, Mark(before): Mark, call: Timing) {
+    pub fn extend(&self, CallStart(before): CallStart, call: Timing) {
         self.state.lock().timing = before.then(call);
     }
 
@@ -155,9 +155,9 @@ fn of_calls_side_by_side_only_the_last_counts_and_only_searches_are_added_up() {
         wait(3).await;
         let timeline = Timeline::new(&recorder, Epoch(1), began);
         let step = async |phase, millis| {
-            let mark = timeline.begin_step();
+            let start = timeline.begin_step();
             wait(millis).await;
-            timeline.extend(mark, Timing::default().fill(phase, Duration::from_millis(millis)));
+            timeline.extend(start, Timing::default().fill(phase, Duration::from_millis(millis)));
         };
         join(step(Phase::Working, 60), step(Phase::Paused, 20)).await;
         wait(1).await;

@@ -3,7 +3,7 @@
 //! No version below [`Regrouping::from`] is made from the epoch `since` on. So a stretch of seqs that has no live one
 //! at any such epoch never has one again, and looks at different epochs add up to a proof.
 
-use super::{TIMEOUT, pace::Pace};
+use super::{TIMEOUT, duty_cycle::DutyCycle};
 use crate::{Gateway, ReadOptions, Reader, deadline, no_majority};
 use epochal_coordinator::Intent;
 use epochal_model::{Error, ErrorKind, Index, IndexId, PartitionId, Regrouping, ReplicaSet, Seq, Write, WriteOutcome};
@@ -56,11 +56,11 @@ async fn fill(
     regrouping: Regrouping,
     unfinished: &mut Unfinished,
 ) -> Result<(), Error> {
-    let mut pace = Pace::default();
+    let mut duty_cycle = DutyCycle::default();
     while !unfinished.is_empty() {
         let began = Instant::now();
         let options = ReadOptions { min_epoch: Some(regrouping.since), pin: None, timeout: TIMEOUT };
-        let batch = if pace.wants_probe() { 1 } else { BATCH_FOR_A_GROUP * usize::from(regrouping.to.count) };
+        let batch = if duty_cycle.wants_probe() { 1 } else { BATCH_FOR_A_GROUP * usize::from(regrouping.to.count) };
         let lists =
             gateway.read(options, |reader| list_old(reader, index.id, regrouping, unfinished, batch)).await?.value;
         unfinished.clear();
@@ -71,7 +71,7 @@ async fn fill(
         }
         if !ids_to_reissue.is_empty() {
             reissue(gateway, index, ids_to_reissue).await?;
-            pace.rest(began, BETWEEN_BATCHES).await;
+            duty_cycle.rest(began, BETWEEN_BATCHES).await;
         }
     }
     gateway.0.decide(Intent::SwitchGroups(index.id, regrouping.to), deadline(TIMEOUT)).await?;

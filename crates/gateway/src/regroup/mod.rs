@@ -7,10 +7,10 @@
 //! - [`watch`] decides when to begin.
 //! - [`fill`] reissues each index's documents into the new groups, and has its searches switched to them.
 //! - [`transfer`] has the documents sent to the new partitions.
-//! - [`pace`] keeps both from taking too much.
+//! - [`duty_cycle`] keeps both from taking too much.
 
+mod duty_cycle;
 mod fill;
-mod pace;
 mod transfer;
 mod watch;
 

@@ -2,7 +2,7 @@
 //!
 //! This only sets the pace. The coordinator knows what is left, and makes the switch by itself.
 
-use super::{TIMEOUT, pace::Pace};
+use super::{TIMEOUT, duty_cycle::DutyCycle};
 use crate::{Gateway, ReadOptions, Reader, deadline};
 use epochal_coordinator::{Intent, Outcome, Stride};
 use epochal_model::{Error, IndexId, Partitioning, ReplicaSet, Seq};
@@ -31,12 +31,12 @@ pub(super) async fn run(gateway: &Gateway) {
 
 /// Returns when nothing is left, or nothing can be transferred yet.
 async fn fill(gateway: &Gateway, to: Partitioning) -> Result<(), Error> {
-    let mut pace = Pace::default();
+    let mut duty_cycle = DutyCycle::default();
     let mut stretch = 1;
     let mut left = advance(gateway, None).await?;
     while let Some((index, before)) = left {
         let began = Instant::now();
-        let is_probe = pace.wants_probe();
+        let is_probe = duty_cycle.wants_probe();
         let bytes = if is_probe { 0 } else { STRIDE_BYTES * stretch };
         let options = ReadOptions { min_epoch: None, pin: None, timeout: TIMEOUT };
         let (stride, backlog) =
@@ -48,7 +48,7 @@ async fn fill(gateway: &Gateway, to: Partitioning) -> Result<(), Error> {
         }
         let copy_rate = gateway.0.coordinator.roster().policy.copy_rate.get();
         let at_copy_rate = Duration::from_micros(gateway.0.host.limit(STRIDE_BYTES) as u64) / copy_rate;
-        pace.rest(began, at_copy_rate.max(backlog)).await;
+        duty_cycle.rest(began, at_copy_rate.max(backlog)).await;
     }
     Ok(())
 }

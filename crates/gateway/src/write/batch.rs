@@ -35,7 +35,7 @@ const RESULTS_PATIENCE: Duration = Duration::from_millis(200);
 /// A slice may wait this long at a replica before it is let in, and must not come in after the word to drop it.
 const UNSTAGE_AFTER: Duration = Duration::from_secs(1);
 
-pub(crate) struct Batch {
+pub(crate) struct BatchTask {
     gateway: Arc<Shared>,
     requests: Vec<Request>,
     /// The latest of the requests' deadlines.
@@ -55,11 +55,11 @@ struct Sliced {
     targets: Vec<Target>,
 }
 
-impl Batch {
+impl BatchTask {
     /// `turn` is given back as soon as the batch is sealed.
     pub async fn run(gateway: Arc<Shared>, requests: Vec<Request>, turn: Option<OwnedSemaphorePermit>) {
         let deadline = requests.iter().map(|request| request.deadline).max().unwrap_or_else(Instant::now);
-        let mut batch = Batch { gateway, requests, deadline, withdrawn: None };
+        let mut batch = BatchTask { gateway, requests, deadline, withdrawn: None };
         match batch.seal(turn).await {
             Ok((sliced, decision)) => {
                 // Dropping a request unanswered tells its client that the outcome is unknown.

@@ -12,7 +12,7 @@ mod timing;
 
 use crate::admin::outcome_unknown;
 use crate::admission::Work;
-use crate::write::batch::Batch;
+use crate::write::batch::BatchTask;
 use crate::write::space::LastRefresh;
 use crate::write::targets::Targets;
 use crate::write::timing::Timing;
@@ -42,7 +42,7 @@ pub(crate) struct Queue {
     timing: Timing,
     unanswered_bytes: Arc<AtomicUsize>,
     /// Beyond this, more are refused. One request of any size is let in if it is alone.
-    most_bytes: usize,
+    max_bytes: usize,
     /// How much in large requests may wait for a majority of the replicas. Every write waits for all that was sealed
     /// before it, so the rest is kept back here, where small requests can pass it. A larger request goes alone.
     window_bytes: usize,
@@ -129,7 +129,7 @@ impl Gateway {
         if let Some(window) = window {
             // Slicing it, sending it and sorting its results are each like scanning half of it.
             let work = request.size.bytes / 2;
-            let mut batch = Box::pin(Batch::run(self.0.clone(), vec![request], None));
+            let mut batch = Box::pin(BatchTask::run(self.0.clone(), vec![request], None));
             let batch = poll_fn(move |cx| in_proportion_to(work, || batch.poll_unpin(cx)));
             self.0.host.spawn(batch.map(|()| drop(window))).detach();
         } else {
@@ -161,7 +161,7 @@ fn would_hold_up_a_batch(writes: usize, bytes: usize, partitions: impl Fn() -> u
 
 impl Queue {
     pub fn new(memory: usize) -> Queue {
-        let ((requests, arrived, unanswered_bytes), most_bytes) = (Default::default(), Quota::Bodies.of(memory));
+        let ((requests, arrived, unanswered_bytes), max_bytes) = (Default::default(), Quota::Bodies.of(memory));
         let window_bytes = Quota::Window.of(memory);
         let window = Arc::new(Semaphore::new(window_bytes));
         Queue {
@@ -169,7 +169,7 @@ impl Queue {
             arrived,
             timing: Timing::default(),
             unanswered_bytes,
-            most_bytes,
+            max_bytes,
             window_bytes,
             window,
             last_refresh: LastRefresh::default(),
@@ -191,7 +191,7 @@ impl Queue {
     fn admit(&self, bytes: usize) -> Result<Admitted, Error> {
         let before = self.unanswered_bytes.fetch_add(bytes, SeqCst);
         let admitted = Admitted { bytes, of: self.unanswered_bytes.clone() };
-        if before > 0 && before + bytes > self.most_bytes {
+        if before > 0 && before + bytes > self.max_bytes {
             return Err(ErrorKind::Overloaded.because(format!("{before} bytes of writes are waiting at this gateway")));
         }
         Ok(admitted)
@@ -212,15 +212,15 @@ impl Queue {
 
 /// Batches clock themselves: the longer one takes to be sealed, the more requests the next one holds. Its
 /// [`timing`] has it gather for as much of that time as it can.
-pub(crate) async fn gather_batches(gateway: Arc<Shared>) {
+pub(crate) async fn form_batches(gateway: Arc<Shared>) {
     let (queue, turns) = (&gateway.queue, Arc::new(Semaphore::new(SMALL_BATCHES_AT_ONCE)));
     let mut turn = None;
     loop {
         while let Some(requests) = queue.take(true) {
-            gateway.host.spawn(Batch::run(gateway.clone(), requests, None)).detach();
+            gateway.host.spawn(BatchTask::run(gateway.clone(), requests, None)).detach();
         }
         if let Some(requests) = turn.as_ref().and_then(|_| queue.take(false)) {
-            gateway.host.spawn(Batch::run(gateway.clone(), requests, turn.take())).detach();
+            gateway.host.spawn(BatchTask::run(gateway.clone(), requests, turn.take())).detach();
         }
         tokio::select! {
             biased;

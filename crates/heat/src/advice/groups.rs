@@ -5,7 +5,7 @@
 //! to the terms that take the most searching away for the fewest documents. No term gets more pieces here,
 //! since each would cost its searches a step.
 
-use super::{Draft, FILLED, LEAST_MOVED};
+use super::{Draft, FILLED, MIN_MOVED};
 use epochal_model::{GroupId, Term};
 use std::collections::BTreeMap;
 
@@ -65,7 +65,7 @@ impl<'a> Draft<'a> {
         let idlest =
             (0..self.index.shards).filter(has_room).min_by(|&a, &b| load_of_group(a).total_cmp(&load_of_group(b)))?;
         // That group must end up well below where the busy one is now, or the term would soon come back.
-        if searches < LEAST_MOVED || load_of_group(idlest) + 1.5 * searches >= loads[&busy] {
+        if searches < MIN_MOVED || load_of_group(idlest) + 1.5 * searches >= loads[&busy] {
             return None;
         }
         let mut pieces = pieces.clone();

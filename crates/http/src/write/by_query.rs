@@ -47,7 +47,7 @@ struct Destination {
 
 /// What has been done so far.
 #[derive(Default)]
-struct Tally {
+struct Counts {
     total: u64,
     created: u64,
     updated: u64,
@@ -152,30 +152,30 @@ impl Job {
     }
 
     async fn run(&self, request: &Request<'_>) -> Result<Reply> {
-        let mut tally = Tally::default();
+        let mut counts = Counts::default();
         let Some(mut scroll) = Scroll::open(request, &self.search, KEEP_ALIVE).await? else {
-            return Ok(tally.into_reply(request, &self.task));
+            return Ok(counts.into_reply(request, &self.task));
         };
-        let outcome = self.write_all(request, &mut scroll, &mut tally).await;
+        let outcome = self.write_all(request, &mut scroll, &mut counts).await;
         scroll.close(request).await;
         match outcome {
-            Ok(()) => Ok(tally.into_reply(request, &self.task)),
-            Err(failure) if tally.written() == 0 => Err(failure),
+            Ok(()) => Ok(counts.into_reply(request, &self.task)),
+            Err(failure) if counts.written() == 0 => Err(failure),
             // Any other status would tell the client that nothing was done.
             Err(Failure { reason, .. }) => Err(ErrorKind::OutcomeUnknown
-                .because(format!("stopped after at least {} documents; send it again: {reason}", tally.written()))
+                .because(format!("stopped after at least {} documents; send it again: {reason}", counts.written()))
                 .into()),
         }
     }
 
-    async fn write_all(&self, request: &Request<'_>, scroll: &mut Scroll, tally: &mut Tally) -> Result<()> {
-        while tally.written() < self.max_docs && tally.failures.is_empty() {
-            match self.write_batch(request, scroll, tally).await {
+    async fn write_all(&self, request: &Request<'_>, scroll: &mut Scroll, counts: &mut Counts) -> Result<()> {
+        while counts.written() < self.max_docs && counts.failures.is_empty() {
+            match self.write_batch(request, scroll, counts).await {
                 Ok(true) => {}
                 Ok(false) => break,
                 // The client can wait by itself, as long as there is nothing to leave half done.
-                Err(failure) if failure.status == 429 && tally.written() > 0 => {
-                    tally.retries += 1;
+                Err(failure) if failure.status == 429 && counts.written() > 0 => {
+                    counts.retries += 1;
                     tokio::time::sleep(PAUSE_WHEN_OVERLOADED.min(request.deadline.left())).await;
                     request.meter().check_time().map_err(|_| failure)?;
                 }
@@ -186,11 +186,11 @@ impl Job {
     }
 
     /// Tells whether there was one. If it fails, the scroll stays where it was.
-    async fn write_batch(&self, request: &Request<'_>, scroll: &mut Scroll, tally: &mut Tally) -> Result<bool> {
+    async fn write_batch(&self, request: &Request<'_>, scroll: &mut Scroll, counts: &mut Counts) -> Result<bool> {
         let account = request.account.part();
         let mut advanced = scroll.clone();
         let page = advanced.next(request, &account, &self.search, None).await?.value;
-        tally.total = page.total().0.min(self.max_docs);
+        counts.total = page.total().0.min(self.max_docs);
         if page.documents.is_empty() {
             return Ok(false);
         }
@@ -198,24 +198,24 @@ impl Job {
             Task::Delete => &page.indexes[0].name,
             Task::Copy(destination) => &destination.index,
         };
-        let room = usize::try_from(self.max_docs - tally.written()).unwrap_or(usize::MAX);
+        let room = usize::try_from(self.max_docs - counts.written()).unwrap_or(usize::MAX);
         let writes = page.documents.into_iter().take(room).map(|document| self.task.write(index, document)).collect();
         let outcomes = request.gateway.write_for(&account, writes, None, request.deadline.left()).await?;
         *scroll = advanced;
 
-        tally.batches += 1;
+        counts.batches += 1;
         for WriteOutcome { id, epoch, result, .. } in outcomes {
-            tally.epoch = Some(epoch);
+            counts.epoch = Some(epoch);
             match result {
-                Ok(Written { change: Change::Created, .. }) => tally.created += 1,
-                Ok(Written { change: Change::Deleted, .. }) => tally.deleted += 1,
-                Ok(_) => tally.updated += 1,
+                Ok(Written { change: Change::Created, .. }) => counts.created += 1,
+                Ok(Written { change: Change::Deleted, .. }) => counts.deleted += 1,
+                Ok(_) => counts.updated += 1,
                 Err(error) => {
                     let is_conflict = error.kind == ErrorKind::VersionConflict;
-                    tally.conflicts += u64::from(is_conflict);
+                    counts.conflicts += u64::from(is_conflict);
                     if !(is_conflict && self.proceeds_on_conflicts) {
                         request.account.overdraw(4 * (index.len() + id.len() + error.reason.len()));
-                        tally.failures.push((index.clone(), id, error.into()));
+                        counts.failures.push((index.clone(), id, error.into()));
                     }
                 }
             }
@@ -240,7 +240,7 @@ impl Task {
     }
 }
 
-impl Tally {
+impl Counts {
     fn written(&self) -> u64 {
         self.created + self.updated + self.deleted
     }

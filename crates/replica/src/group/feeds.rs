@@ -22,7 +22,7 @@ pub(crate) struct Feeds {
 }
 
 /// One epoch of the groups.
-pub(crate) struct Gathered {
+pub(crate) struct EpochFeeds {
     pub head: EpochHead,
     /// A [`GroupRecord`] for each, in the order in which they were named.
     pub records: Vec<Bytes>,
@@ -34,12 +34,12 @@ impl Feeds {
     }
 
     /// Waits for some epochs from `first` on. `None` if a partition no longer has that one.
-    pub async fn gather(&mut self, context: &Context, first: Epoch) -> Option<Vec<Gathered>> {
+    pub async fn pull(&mut self, context: &Context, first: Epoch) -> Option<Vec<EpochFeeds>> {
         loop {
             let partitions = context.coordinator.roster().layout.as_ref()?.partitions_at(first)?;
-            let gathered = self.gather_from(partitions, context, first).await?;
-            if !gathered.is_empty() {
-                return Some(gathered);
+            let pulled = self.pull_from(partitions, context, first).await?;
+            if !pulled.is_empty() {
+                return Some(pulled);
             }
             tracing::debug!("a group has asked partitions that no longer own the epoch");
             tokio::join!(biased; context.coordinator.refresh_roster(), sleep(RETRY));
@@ -47,12 +47,12 @@ impl Feeds {
     }
 
     /// Only the epochs that these partitions own. The roster may be too old to tell, but their feeds do.
-    async fn gather_from(
+    async fn pull_from(
         &mut self,
         partitions: Partitioning,
         context: &Context,
         first: Epoch,
-    ) -> Option<Vec<Gathered>> {
+    ) -> Option<Vec<EpochFeeds>> {
         if self.partitions.replace(partitions) != Some(partitions) {
             self.unmatched = vec![VecDeque::new(); partitions.count.into()];
         }
@@ -83,7 +83,7 @@ impl Feeds {
             }
             let records =
                 by_group.into_iter().map(|changes| encode(&GroupRecord { head: head.clone(), changes })).collect();
-            Some(Gathered { head, records })
+            Some(EpochFeeds { head, records })
         };
         (0..complete).map(join).collect()
     }

@@ -1,6 +1,6 @@
 //! A replica of a group of term shards.
 //!
-//! Its record of an epoch is made of every partition's feed ([`feeds`]), which in a large cluster a [`relay`] gathers for
+//! Its record of an epoch is made of every partition's feed ([`feeds`]), which in a large cluster a [`relay`] pulls for
 //! it. It stores the postings, and answers the steps of searches.
 
 mod changes;
@@ -63,7 +63,7 @@ impl<'a> Records<'a> {
                 return Some(records);
             }
         }
-        Some(self.feeds.gather(context, first).await?.into_iter().flat_map(|gathered| gathered.records).collect())
+        Some(self.feeds.pull(context, first).await?.into_iter().flat_map(|pulled| pulled.records).collect())
     }
 }
 

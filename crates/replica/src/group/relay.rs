@@ -1,7 +1,7 @@
 //! Stands between many term nodes and the rest of the cluster.
 //!
 //! Left to themselves, T groups would each pull a feed from P partitions and report to three members, for every epoch.
-//! So where groups are many they are dealt out to the partitions, whose nodes *relay* for them: each gathers the feeds
+//! So where groups are many they are dealt out to the partitions, whose nodes *relay* for them: each pulls the feeds
 //! of all its groups at once, and passes their reports on in bundles. An epoch then takes P x P + 2 T calls in a zone,
 //! not (P + 3) x T, and the coordinator hears from P nodes.
 //!
@@ -9,7 +9,7 @@
 //! partition, and to the partitions themselves for what a relay no longer has.
 
 use crate::context::Context;
-use crate::group::feeds::{Feeds, Gathered};
+use crate::group::feeds::{EpochFeeds, Feeds};
 use crate::messages::{PassOn, PassedOn, ReadRelayed, Refusal};
 use bytes::Bytes;
 use epochal_coordinator::{Report, Roster, majority};
@@ -63,10 +63,10 @@ pub(crate) struct Relay {
 
 /// The groups that are dealt to one partition.
 struct Block {
-    /// Held by the request that gathers the next epoch for all.
+    /// Held by the request that pulls the next epoch for all.
     feeds: tokio::sync::Mutex<Feeds>,
     /// Consecutive epochs, down to the horizon.
-    recent: watch::Sender<VecDeque<Gathered>>,
+    recent: watch::Sender<VecDeque<EpochFeeds>>,
 }
 
 /// The reports that wait to be sent to one member. Replicas repeat themselves, so one that is lost is not sent again.
@@ -93,10 +93,10 @@ impl Relay {
         let (block, place) = self.block_of(group).ok_or(Refusal::Behind)?;
         timeout(RECORD_WAIT, block.reach(&self.context, first)).await.map_err(|_| Refusal::Behind)?;
         let recent = block.recent.borrow();
-        let start = recent.binary_search_by_key(&first, |gathered| gathered.head.epoch).or(Err(Refusal::Collected))?;
+        let start = recent.binary_search_by_key(&first, |pulled| pulled.head.epoch).or(Err(Refusal::Collected))?;
         let mut room = self.context.host.limit(RECORD_BYTES);
-        let records = recent.range(start..).map_while(|gathered| {
-            let record = gathered.records.get(place).filter(|_| room > 0)?;
+        let records = recent.range(start..).map_while(|pulled| {
+            let record = pulled.records.get(place).filter(|_| room > 0)?;
             room = room.saturating_sub(record.len());
             Some(record.clone())
         });
@@ -140,17 +140,17 @@ impl Relay {
 impl Block {
     /// Returns once `recent` has got as far as an epoch, or the partitions no longer have that one.
     async fn reach(&self, context: &Context, epoch: Epoch) {
-        let next = |recent: &VecDeque<Gathered>| recent.back().map_or(epoch, |last| last.head.epoch.next());
-        let gather = async {
+        let next = |recent: &VecDeque<EpochFeeds>| recent.back().map_or(epoch, |last| last.head.epoch.next());
+        let pull = async {
             let mut feeds = self.feeds.lock().await;
             loop {
                 let first = next(&self.recent.borrow());
                 if first > epoch {
                     return;
                 }
-                match feeds.gather(context, first).await {
-                    Some(gathered) => self.recent.send_modify(|recent| {
-                        recent.extend(gathered);
+                match feeds.pull(context, first).await {
+                    Some(pulled) => self.recent.send_modify(|recent| {
+                        recent.extend(pulled);
                         let horizon = recent.back().map(|last| last.head.horizon);
                         recent.drain(..recent.partition_point(|old| Some(old.head.epoch) <= horizon));
                     }),
@@ -164,7 +164,7 @@ impl Block {
         tokio::select! {
             biased;
             _ = recent.wait_for(|recent| next(recent) > epoch) => {}
-            () = gather => {}
+            () = pull => {}
         }
     }
 }

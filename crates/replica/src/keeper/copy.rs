@@ -54,16 +54,16 @@ pub(crate) struct Copier<'a> {
 }
 
 /// Why an attempt ends early.
-enum Setback {
+enum CopyError {
     /// The lender is silent, or this side has to stop.
     Interrupted,
     DamagedLender,
     Disk(io::Error),
 }
 
-impl From<io::Error> for Setback {
-    fn from(error: io::Error) -> Setback {
-        Setback::Disk(error)
+impl From<io::Error> for CopyError {
+    fn from(error: io::Error) -> CopyError {
+        CopyError::Disk(error)
     }
 }
 
@@ -77,24 +77,24 @@ impl<'a> Copier<'a> {
         Copier { min_checkpoint, ..self }
     }
 
-    /// `pace` is told of each chunk, and says whether to go on.
+    /// `on_chunk` is told of each chunk, and says whether to go on.
     pub async fn attempt<Paced: Future<Output = bool>>(
         &mut self,
-        pace: impl Fn(Chunk) -> Paced,
+        on_chunk: impl Fn(Chunk) -> Paced,
     ) -> io::Result<Attempt> {
         let Some((peer, offer)) = self.best_offer().await else { return Ok(Attempt::NothingOffered) };
         let loan = Loan { context: self.context, set: self.set, home: self.home, peer: &peer, offer: &offer };
         let mut files_fetched = 0;
         let outcome = tokio::select! {
             biased;
-            outcome = loan.copy(pace, &mut files_fetched) => outcome,
+            outcome = loan.copy(on_chunk, &mut files_fetched) => outcome,
             never = loan.renew() => match never {},
         };
         match outcome {
             Ok(()) => return Ok(Attempt::Done),
-            Err(Setback::Disk(error)) => return Err(error),
-            Err(Setback::Interrupted) if files_fetched > 0 => {}
-            Err(Setback::Interrupted | Setback::DamagedLender) => *self.failures.entry(peer).or_default() += 1,
+            Err(CopyError::Disk(error)) => return Err(error),
+            Err(CopyError::Interrupted) if files_fetched > 0 => {}
+            Err(CopyError::Interrupted | CopyError::DamagedLender) => *self.failures.entry(peer).or_default() += 1,
         }
         Ok(Attempt::Interrupted)
     }
@@ -153,9 +153,9 @@ struct Loan<'a> {
 impl Loan<'_> {
     async fn copy<Paced: Future<Output = bool>>(
         &self,
-        pace: impl Fn(Chunk) -> Paced,
+        on_chunk: impl Fn(Chunk) -> Paced,
         files_fetched: &mut usize,
-    ) -> Result<(), Setback> {
+    ) -> Result<(), CopyError> {
         let Loan { context: Context { host, .. }, set, peer, offer, .. } = self;
         let (home, files) = (self.home.clone(), offer.files.clone());
         let (arrived, kept) = host.background(move || take_stock(&home, &files)).await?;
@@ -163,8 +163,8 @@ impl Loan<'_> {
         let total: u64 = offer.files.iter().map(|file| file.length as u64).sum();
         let missing: u64 = offer.files.iter().filter(|file| is_missing(file)).map(|file| file.length as u64).sum();
         // Before anything is written, so that a node with too little room can have a move called off.
-        if !pace(Chunk { bytes: 0, took: Duration::ZERO, progress: (total - missing, total) }).await {
-            return Err(Setback::Interrupted);
+        if !on_chunk(Chunk { bytes: 0, took: Duration::ZERO, progress: (total - missing, total) }).await {
+            return Err(CopyError::Interrupted);
         }
         self.make_room(missing, &kept).await?;
         tracing::info!("{set}: copying {missing} bytes, at epoch {}, from {peer}", offer.epoch);
@@ -179,13 +179,13 @@ impl Loan<'_> {
             while offset < file.length {
                 let began = host.now();
                 let call = self.context.rpc.call_bulk(peer, &ReadCopy { set: *set, id: offer.id, file: place, offset });
-                let Ok(Ok(Ok(chunk))) = timeout(PATIENCE, call).await else { return Err(Setback::Interrupted) };
+                let Ok(Ok(Ok(chunk))) = timeout(PATIENCE, call).await else { return Err(CopyError::Interrupted) };
                 let bytes = chunk.len();
                 offset += bytes;
                 copied += bytes as u64;
                 writer = host.blocking(move || writer.write_all(&chunk).map(|()| writer)).await?;
-                if !pace(Chunk { bytes, took: host.now() - began, progress: (copied, total) }).await {
-                    return Err(Setback::Interrupted);
+                if !on_chunk(Chunk { bytes, took: host.now() - began, progress: (copied, total) }).await {
+                    return Err(CopyError::Interrupted);
                 }
             }
             let (dir, name) = (self.home.copy.clone(), file.name.clone());
@@ -202,21 +202,21 @@ impl Loan<'_> {
     }
 
     /// The damage may be this node's own doing, so the lender is not condemned but asked to look for itself.
-    async fn check_arrival(&self, name: &str) -> Result<(), Setback> {
+    async fn check_arrival(&self, name: &str) -> Result<(), CopyError> {
         let (dir, owned) = (self.home.copy.clone(), name.to_owned());
         match self.context.host.blocking(move || check_file(&dir, &owned)).await {
             Err(error) if is_damage(&error) => {
                 tracing::warn!("{}: {} has lent a damaged file, and is told so: {error}", self.set, self.peer);
                 let told = timeout(VERIFY_PATIENCE, self.context.rpc.call(self.peer, &VerifyStore(self.set)));
                 self.context.host.spawn(async move { drop(told.await) }).detach();
-                Err(Setback::DamagedLender)
+                Err(CopyError::DamagedLender)
             }
             checked => Ok(checked.inspect(|()| tracing::debug!("{}: copied {name}", self.set))?),
         }
     }
 
     /// Gives up the old store if only that makes room for the new one, and the lender has found that to be sound.
-    async fn make_room(&self, missing: u64, kept: &BTreeSet<String>) -> Result<(), Setback> {
+    async fn make_room(&self, missing: u64, kept: &BTreeSet<String>) -> Result<(), CopyError> {
         let (host, set) = (&self.context.host, self.set);
         let (store, spared) = (self.home.store.clone(), kept.clone());
         let measure = move || {
@@ -229,10 +229,10 @@ impl Loan<'_> {
         }
         if missing > free + old {
             tracing::warn!("{set}: a copy needs {missing} bytes, and the disk has room for only {}", free + old);
-            return Err(Setback::Interrupted);
+            return Err(CopyError::Interrupted);
         }
         let verified = timeout(VERIFY_PATIENCE, self.context.rpc.call(self.peer, &VerifyStore(set))).await;
-        let Ok(Ok(Ok(()))) = verified else { return Err(Setback::Interrupted) };
+        let Ok(Ok(Ok(()))) = verified else { return Err(CopyError::Interrupted) };
         tracing::warn!("{set}: the disk has no room for two stores, so the old one goes first");
         let (store, kept) = (self.home.store.clone(), kept.clone());
         Ok(host.blocking(move || store.clear_except(&kept)).await?)

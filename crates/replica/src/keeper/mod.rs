@@ -7,19 +7,19 @@
 
 pub mod copy;
 mod gap;
+pub mod lagging;
 pub mod lineage;
 pub mod loans;
 pub mod poison;
 mod space;
-pub mod stragglers;
 
 use crate::context::Context;
 use crate::group::pause::PAUSING_BYTES;
 use crate::group::relay::relay_of;
 use crate::home::Verdict;
 use crate::keeper::gap::GAP_PATIENCE;
+use crate::keeper::lagging::{FAR, Schedule};
 use crate::keeper::poison::Poison;
-use crate::keeper::stragglers::{FAR, Schedule};
 use crate::messages::{PassOn, ReadLog, Refusal};
 use crate::partition::digests::Doubt;
 use crate::replica::{Progress, Replica};
@@ -49,7 +49,7 @@ const UPSTREAM_PATIENCE: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(5);
 /// A restarted member of the coordinator knows nothing, so reports are repeated even when there is no news.
 const REPORT_AGAIN: Duration = Duration::from_millis(500);
-/// A group that has a relay still reports for itself this often, to learn whether its life has been superseded.
+/// A group that has a relay still reports for itself this often, to learn whether its incarnation has been superseded.
 const REPORT_PAST_RELAY: Duration = Duration::from_secs(5);
 
 /// Where a replica's records normally come from.
@@ -150,7 +150,7 @@ impl Keeper<'_> {
             let next = Epoch(first.0 + records.len() as u64);
             let applied = self.apply_all(records, &mut schedule);
             if next.0 + FAR < self.sealed().0 {
-                // Fetching from a peer's log takes about as long as applying, so a straggler does both at once.
+                // Fetching from a peer's log takes about as long as applying, so a lagging replica does both at once.
                 let fetched = async { Ok(self.fetch(&mut upstream, next).await) };
                 fetched_ahead = Some(try_join(fetched, applied).await?.0?);
             } else {
@@ -198,7 +198,7 @@ impl Keeper<'_> {
     }
 
     async fn apply_all(&self, records: Vec<Bytes>, schedule: &mut Option<Schedule>) -> Result<(), Halt> {
-        let Context { host, stragglers, .. } = self.context;
+        let Context { host, catch_up_throttle, .. } = self.context;
         for record in records {
             self.replica.store.room().await;
             let sealed = self.sealed();
@@ -209,14 +209,14 @@ impl Keeper<'_> {
             if self.may_rest(sealed, schedule) {
                 host.take_time().await;
                 let now = host.now();
-                rest = stragglers.rest_after(now.saturating_sub(began), sealed, now);
+                rest = catch_up_throttle.rest_after(now.saturating_sub(began), sealed, now);
             }
             if rest.is_zero() { tokio::task::yield_now().await } else { sleep(rest).await }
         }
         Ok(())
     }
 
-    /// Takes note of how far behind the replica is, and tells whether it is a straggler that is on schedule.
+    /// Takes note of how far behind the replica is, and tells whether it is a lagging replica that is on schedule.
     fn may_rest(&self, sealed: Epoch, schedule: &mut Option<Schedule>) -> bool {
         let applied = self.replica.progress.borrow().applied;
         let lag = sealed.0.saturating_sub(applied.0);

@@ -11,7 +11,7 @@
 //! - `unapplied` names an epoch that is in the log but was never reported, which the log alone cannot tell. With it the
 //!   coordinator can show that no client has seen that epoch, and so may serve the one before.
 
-use crate::keeper::stragglers::FAR;
+use crate::keeper::lagging::FAR;
 use crate::keeper::{Halt, Keeper, REPORT_AGAIN};
 use bytes::Bytes;
 use epochal_model::{Epoch, ReplicaSet};
@@ -27,7 +27,7 @@ const MAX_DEATHS: usize = 2;
 /// A record so large might exhaust a group's memory, so that is prepared for. Smaller ones are not worth two syncs.
 const LARGE_RECORD_BYTES: usize = 16 << 20;
 
-/// What one replica knows of poison, for one life.
+/// What one replica knows of poison, for one incarnation.
 pub(crate) struct Poison {
     dir: Dir,
     state: Mutex<State>,
@@ -72,7 +72,7 @@ impl Poison {
         ))
     }
 
-    /// No life of the replica has reported a later epoch than this, unless its disk has lost something.
+    /// No incarnation of the replica has reported a later epoch than this, unless its disk has lost something.
     pub fn max_reported(&self, applied: Epoch, logged: Epoch) -> Epoch {
         let unapplied = self.state.lock().unapplied.filter(|&epoch| epoch > applied);
         unapplied.map_or(logged, |epoch| Epoch(epoch.0 - 1))
@@ -98,7 +98,7 @@ impl Keeper<'_> {
         if matches!(self.set, ReplicaSet::Group(_)) && record.len() >= self.context.host.limit(LARGE_RECORD_BYTES) {
             self.note_unapplied(epoch).await?;
         }
-        // Sealing stops soon after the watermark does, so an epoch that ended the last life is among the last.
+        // Sealing stops soon after the watermark does, so an epoch that ended the last incarnation is among the last.
         let is_suspect = self.incarnation.number > 1 && (epoch.0..epoch.0 + FAR).contains(&self.replica.joined_at.0);
         let outcome = if is_suspect {
             self.apply_counting_deaths(record, epoch, deaths).await
@@ -165,7 +165,7 @@ impl Keeper<'_> {
     }
 
     async fn note_unapplied(&self, epoch: Epoch) -> io::Result<()> {
-        // What was in the log at the start may have been reported by an earlier life.
+        // What was in the log at the start may have been reported by an earlier incarnation.
         if epoch <= self.replica.logged_at_start || self.poison.state.lock().unapplied == Some(epoch) {
             return Ok(());
         }

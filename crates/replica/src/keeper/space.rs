@@ -3,7 +3,7 @@
 use crate::keeper::Keeper;
 use crate::messages::ReadLogged;
 use crate::replica::Replica;
-use epochal_coordinator::{Intent, PIN_REFUSAL, PROPOSAL_LIFE, Proposal, ProposalId};
+use epochal_coordinator::{Intent, PIN_REFUSAL, PROPOSAL_TTL, Proposal, ProposalId};
 use epochal_model::Epoch;
 use epochal_store::Space;
 use futures::future::join_all;
@@ -15,12 +15,12 @@ const TRIM_EVERY: Duration = Duration::from_secs(1);
 /// a whole copy.
 const LOG_KEPT: Duration = Duration::from_secs(20);
 /// Not even a borrower makes it reach further than this.
-const LOG_KEPT_AT_MOST: Duration = Duration::from_secs(600);
+const MAX_LOG_AGE: Duration = Duration::from_secs(600);
 /// Unless a replica is being moved. That copy is throttled, and would start again for ever if it outlasted the log.
 const LOG_KEPT_FOR_A_MOVE: Duration = Duration::from_secs(3600);
 
 /// Pins may keep so many times the bytes of the checkpoint. One pin, however old, keeps about as many.
-const MOST_PINNED: u64 = 2;
+const MAX_PINNED: u64 = 2;
 /// They may always keep this much, if the disk has the room.
 const PINNED_ALLOWANCE_BYTES: u64 = 256 << 20;
 
@@ -35,7 +35,7 @@ impl Keeper<'_> {
             }
             let logged = if checkpoints.is_empty() { None } else { self.logged_by_peers().await };
             let borrowed = loans.oldest_epoch(now);
-            let longest = if self.is_moving() { LOG_KEPT_FOR_A_MOVE } else { LOG_KEPT_AT_MOST };
+            let longest = if self.is_moving() { LOG_KEPT_FOR_A_MOVE } else { MAX_LOG_AGE };
             let needless = |&(taken, checkpoint): &(Duration, Epoch)| match borrowed {
                 Some(borrowed) if checkpoint >= borrowed => now >= taken + longest,
                 _ => logged >= Some(checkpoint) || now >= taken + LOG_KEPT,
@@ -73,7 +73,7 @@ impl Keeper<'_> {
             if space.pinned_bytes > 0 && is_pressed(space, host.blocking(move || dir.free_bytes()).await?) {
                 tracing::warn!("{}: pins keep {} bytes, so new ones are refused", self.set, space.pinned_bytes);
                 let (id, intent) = (ProposalId { gateway: host.random(), number: 0 }, Intent::RefusePins(self.set));
-                let proposal = Proposal { id, deadline: store.applied().1 + PROPOSAL_LIFE, intent };
+                let proposal = Proposal { id, deadline: store.applied().1 + PROPOSAL_TTL, intent };
                 let _ = self.context.coordinator.propose(proposal, Instant::now() + pause).await;
             }
         }
@@ -82,5 +82,5 @@ impl Keeper<'_> {
 
 /// Another pin may come to keep as much as the checkpoint has now, and a merge needs as much again.
 fn is_pressed(Space { current_bytes, pinned_bytes }: Space, free_bytes: u64) -> bool {
-    pinned_bytes > PINNED_ALLOWANCE_BYTES.max(MOST_PINNED * current_bytes) || free_bytes < 2 * current_bytes
+    pinned_bytes > PINNED_ALLOWANCE_BYTES.max(MAX_PINNED * current_bytes) || free_bytes < 2 * current_bytes
 }

@@ -1,17 +1,17 @@
-//! All the replicas of one node: which they are ([`tenancy`]), how each is run ([`life`]), and how it gets its requests.
+//! All the replicas of one node: which they are ([`tenancy`]), how each is run ([`supervisor`]), and how it gets its requests.
 
-mod life;
+mod supervisor;
 mod tenancy;
 
-pub use life::Stopped;
+pub use supervisor::Stopped;
 
 use crate::context::Context;
 use crate::group;
 use crate::group::relay::Relay;
 use crate::group::scheduler::Scheduler;
 use crate::messages::*;
-use crate::node::life::{Life, Slot};
-use crate::node::tenancy::{Lives, Tenancy};
+use crate::node::supervisor::{Slot, Supervisor};
+use crate::node::tenancy::{Supervisors, Tenancy};
 use crate::partition::Partition;
 use crate::replica::Replica;
 use crate::routes::Routes;
@@ -29,7 +29,7 @@ const FAR_BEHIND: u64 = 100;
 /// The replicas of one node.
 pub struct Replicas {
     context: Arc<Context>,
-    lives: Lives,
+    supervisors: Supervisors,
     pool: Arc<Pool>,
     scheduler: Scheduler,
     filters: FilterCache,
@@ -49,7 +49,7 @@ impl Replicas {
             rpc: rpc.clone(),
             coordinator: coordinator.clone(),
             routes: routes.clone(),
-            stragglers: Default::default(),
+            catch_up_throttle: Default::default(),
             counted_try: Default::default(),
         };
         let scheduler = Scheduler::new(host.workers());
@@ -57,7 +57,7 @@ impl Replicas {
         let this = Arc::new(Replicas {
             context: Arc::new(context),
             pool: pool.clone(),
-            lives: RwLock::default(),
+            supervisors: RwLock::default(),
             scheduler,
             filters,
         });
@@ -94,10 +94,12 @@ impl Replicas {
             group::count_written(&*this.replica(ReplicaSet::Group(r.group))?, r)
         });
         rpc.serve_with(&this, |this, r: ReadLog| async move {
-            this.find(r.set, |life| Some(life.clone()))?.read_log(r).await
+            this.find(r.set, |supervisor| Some(supervisor.clone()))?.read_log(r).await
         });
         rpc.serve_with(&this, |this, r: ReadLogged| async move { Ok(this.replica(r.0)?.progress.borrow().logged) });
-        rpc.serve_with(&this, |this, r: Lacks| async move { this.find(r.set, |life| Some(life.lacks(r.epoch))) });
+        rpc.serve_with(&this, |this, r: Lacks| async move {
+            this.find(r.set, |supervisor| Some(supervisor.lacks(r.epoch)))
+        });
         rpc.serve_with(&this, |this, r: BeginCopy| async move { this.replica(r.set)?.begin_copy(r).await });
         rpc.serve_with(&this, |this, r: VerifyStore| async move { Ok(this.replica(r.0)?.store.verify().await?) });
         rpc.serve_with(&this, |this, r: ReadCopy| async move { this.replica(r.set)?.read_copy(r) });
@@ -111,43 +113,48 @@ impl Replicas {
         this
     }
 
-    fn find<T>(&self, set: ReplicaSet, take: impl FnOnce(&Arc<Life>) -> Option<T>) -> Result<T, Refusal> {
-        self.lives.read().as_ref().and_then(|lives| take(lives.get(&set)?)).ok_or(Refusal::Behind)
+    fn find<T>(&self, set: ReplicaSet, take: impl FnOnce(&Arc<Supervisor>) -> Option<T>) -> Result<T, Refusal> {
+        self.supervisors.read().as_ref().and_then(|supervisors| take(supervisors.get(&set)?)).ok_or(Refusal::Behind)
     }
 
     fn partition(&self, id: PartitionId) -> Result<Arc<Partition>, Refusal> {
-        self.find(ReplicaSet::Partition(id), |life| match &*life.slot.read() {
+        self.find(ReplicaSet::Partition(id), |supervisor| match &*supervisor.slot.read() {
             Slot::Partition(partition) => Some(partition.clone()),
             _ => None,
         })
     }
 
     fn replica(&self, set: ReplicaSet) -> Result<Arc<Replica>, Refusal> {
-        self.find(set, |life| life.slot.read().replica().cloned())
+        self.find(set, |supervisor| supervisor.slot.read().replica().cloned())
     }
 
     fn unstage(&self, Unstage { partition, batch }: Unstage) {
-        if let Ok(staging) = self.find(ReplicaSet::Partition(partition), |life| life.staging.read().clone()) {
+        if let Ok(staging) = self.find(ReplicaSet::Partition(partition), |supervisor| supervisor.staging.read().clone())
+        {
             staging.unstage(batch);
         }
     }
 
     fn slice(&self, ReadSlice { partition, batch }: ReadSlice) -> Result<Bytes, Refusal> {
-        self.find(ReplicaSet::Partition(partition), |life| life.staging.read().as_ref()?.slice(batch))
+        self.find(ReplicaSet::Partition(partition), |supervisor| supervisor.staging.read().as_ref()?.slice(batch))
     }
 
     /// What the open replicas take up.
     pub fn usage(&self) -> Vec<(ReplicaSet, Usage)> {
-        let sets: Vec<ReplicaSet> = self.lives.read().iter().flat_map(|lives| lives.keys()).copied().collect();
+        let sets: Vec<ReplicaSet> =
+            self.supervisors.read().iter().flat_map(|supervisors| supervisors.keys()).copied().collect();
         sets.into_iter().filter_map(|set| Some((set, self.replica(set).ok()?.store.usage()))).collect()
     }
 
     /// How the replica that is worst off is doing, and the epoch through which all are durable, if there are any.
     pub fn health(&self) -> (NodeState, Option<Epoch>) {
-        let Some(lives) = &*self.lives.read() else { return (NodeState::CatchingUp, Some(Epoch(0))) };
+        let Some(supervisors) = &*self.supervisors.read() else { return (NodeState::CatchingUp, Some(Epoch(0))) };
         // Nothing relies on one that is still arriving.
-        let slots: Vec<Slot> =
-            lives.values().filter(|life| !life.is_arriving()).map(|life| life.slot.read().clone()).collect();
+        let slots: Vec<Slot> = supervisors
+            .values()
+            .filter(|supervisor| !supervisor.is_arriving())
+            .map(|supervisor| supervisor.slot.read().clone())
+            .collect();
         let sealed = *self.context.coordinator.sealed().borrow();
         let state = |slot: &Slot| match (slot, slot.replica().and_then(|replica| replica.durable())) {
             (Slot::Closed(state), _) => state.clone(),
@@ -155,8 +162,9 @@ impl Replicas {
             _ => NodeState::CatchingUp,
         };
         let logged = |slot: &Slot| slot.replica().map_or(Epoch(0), |replica| replica.progress.borrow().logged);
-        let counted = lives.iter().filter(|(_, life)| !life.is_arriving());
-        let poisoned = counted.filter_map(|(&set, life)| life.poison.get()?.describe(set)).map(NodeState::Failed);
+        let counted = supervisors.iter().filter(|(_, supervisor)| !supervisor.is_arriving());
+        let poisoned =
+            counted.filter_map(|(&set, supervisor)| supervisor.poison.get()?.describe(set)).map(NodeState::Failed);
         let gaps = slots.iter().filter_map(|slot| slot.replica()?.gap.lock().clone()).map(NodeState::Failed);
         (
             slots.iter().map(state).chain(gaps).chain(poisoned).max().unwrap_or(NodeState::Serving),
@@ -167,16 +175,21 @@ impl Replicas {
     /// What its replicas have yet to do, if any are being copied or are far behind.
     pub fn catch_up(&self) -> Option<CatchUp> {
         let sealed = *self.context.coordinator.sealed().borrow();
-        self.lives.read().as_ref()?.values().filter_map(|life| life.backlog(sealed)).reduce(CatchUp::beside)
+        self.supervisors
+            .read()
+            .as_ref()?
+            .values()
+            .filter_map(|supervisor| supervisor.backlog(sealed))
+            .reduce(CatchUp::beside)
     }
 
     /// The bytes that have arrived of a replica that is being moved here, and those in all.
     pub fn copied(&self) -> Option<(u64, u64)> {
-        *self.lives.read().as_ref()?.values().find(|life| life.is_arriving())?.copied.lock()
+        *self.supervisors.read().as_ref()?.values().find(|supervisor| supervisor.is_arriving())?.copied.lock()
     }
 
-    /// Runs the replicas that the roster gives the node, for one life. When it returns, they are all closed.
+    /// Runs the replicas that the roster gives the node, for one incarnation. When it returns, they are all closed.
     pub async fn live(&self, joined: Joined) -> Stopped {
-        Tenancy::new(&self.context, &self.lives, joined).run().await
+        Tenancy::new(&self.context, &self.supervisors, joined).run().await
     }
 }

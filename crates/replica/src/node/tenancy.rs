@@ -1,8 +1,8 @@
-//! Keeps the replicas of a node in step with the roster, through one life: opens those that are moved to it, asks for
+//! Keeps the replicas of a node in step with the roster, through one incarnation: opens those that are moved to it, asks for
 //! their hand-over, and deletes those that have moved away.
 
 use crate::context::Context;
-use crate::node::life::{Ending, Life, Stopped};
+use crate::node::supervisor::{Ending, Stopped, Supervisor};
 use epochal_coordinator::{Joined, Move, Roster};
 use epochal_model::{Epoch, Layout, ReplicaSet};
 use parking_lot::RwLock;
@@ -18,25 +18,25 @@ const CLOSE_BEHIND: Duration = Duration::from_millis(200);
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// `None` until the node knows which it holds.
-pub(crate) type Lives = RwLock<Option<BTreeMap<ReplicaSet, Arc<Life>>>>;
+pub(crate) type Supervisors = RwLock<Option<BTreeMap<ReplicaSet, Arc<Supervisor>>>>;
 
 pub(crate) struct Tenancy<'a> {
     context: &'a Arc<Context>,
-    lives: &'a Lives,
+    supervisors: &'a Supervisors,
     joined: Joined,
     ending: Ending,
     /// Each resolves once nothing is using that replica's files.
-    running: BTreeMap<ReplicaSet, (Arc<Life>, oneshot::Receiver<()>)>,
+    running: BTreeMap<ReplicaSet, (Arc<Supervisor>, oneshot::Receiver<()>)>,
 }
 
 impl<'a> Tenancy<'a> {
-    pub fn new(context: &'a Arc<Context>, lives: &'a Lives, joined: Joined) -> Tenancy<'a> {
-        Tenancy { context, lives, joined, ending: Ending::default(), running: BTreeMap::new() }
+    pub fn new(context: &'a Arc<Context>, supervisors: &'a Supervisors, joined: Joined) -> Tenancy<'a> {
+        Tenancy { context, supervisors, joined, ending: Ending::default(), running: BTreeMap::new() }
     }
 
     pub async fn run(mut self) -> Stopped {
         let (coordinator, node) = (self.context.coordinator.clone(), self.joined.incarnation.node);
-        // An older roster might lack a replica that an earlier life has taken over, and have it deleted.
+        // An older roster might lack a replica that an earlier incarnation has taken over, and have it deleted.
         coordinator.laid_out(self.joined.roster).await;
         let roles = coordinator.roster().member(node).roles;
         let _checking_in = (roles.documents || roles.terms).then(|| {
@@ -89,14 +89,14 @@ impl<'a> Tenancy<'a> {
             self.running.entry(set).or_insert_with(|| {
                 let origin = roster.layout.as_ref().and_then(|layout| layout.origin_of_added(set));
                 let joined = Joined { sealed, origin: origin.unwrap_or(self.joined.origin), ..self.joined };
-                let life = Arc::new(Life::new(self.context, set, joined, &self.ending));
-                let (owned, (running, closed)) = (life.clone(), oneshot::channel());
+                let supervisor = Arc::new(Supervisor::new(self.context, set, joined, &self.ending));
+                let (owned, (running, closed)) = (supervisor.clone(), oneshot::channel());
                 let run = async move {
                     owned.run().await;
                     drop(running);
                 };
                 self.context.host.spawn(run).detach();
-                (life, closed)
+                (supervisor, closed)
             });
         }
         self.publish();
@@ -107,16 +107,17 @@ impl<'a> Tenancy<'a> {
         let surplus: Vec<ReplicaSet> = self.running.keys().copied().filter(|set| !kept.contains(set)).collect();
         let closing: Vec<_> = surplus.iter().filter_map(|set| self.running.remove_entry(set)).collect();
         self.publish();
-        for (set, (life, closed)) in closing {
+        for (set, (supervisor, closed)) in closing {
             tracing::info!("{set}: deleting a replica that is no longer needed here");
-            life.dismissed.send_replace(true);
+            supervisor.dismissed.send_replace(true);
             let _ = closed.await;
         }
         self.delete(surplus).await
     }
 
     fn publish(&self) {
-        *self.lives.write() = Some(self.running.iter().map(|(&set, (life, _))| (set, life.clone())).collect());
+        *self.supervisors.write() =
+            Some(self.running.iter().map(|(&set, (supervisor, _))| (set, supervisor.clone())).collect());
     }
 
     async fn delete(&self, sets: Vec<ReplicaSet>) -> io::Result<()> {
@@ -130,11 +131,11 @@ impl<'a> Tenancy<'a> {
     /// Asks for the hand-over once the replica has caught up, and goes on asking.
     async fn take_over(&self, arriving: Option<Move>) {
         let Some(it) = arriving else { return pending().await };
-        let (coordinator, (life, _)) = (&self.context.coordinator, &self.running[&it.set]);
+        let (coordinator, (supervisor, _)) = (&self.context.coordinator, &self.running[&it.set]);
         loop {
             let sealed = *coordinator.sealed().borrow();
             sleep(CLOSE_BEHIND).await;
-            let durable = life.slot.read().replica().and_then(|replica| replica.durable());
+            let durable = supervisor.slot.read().replica().and_then(|replica| replica.durable());
             if durable >= Some(sealed) {
                 tracing::info!("{}: has caught up here, and asks to take over", it.set);
                 coordinator.take_over(it, self.joined.incarnation, Instant::now() + PATIENCE).await;

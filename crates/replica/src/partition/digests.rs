@@ -46,14 +46,14 @@ pub(crate) struct Digest {
 
 /// One replica's digests of some consecutive epochs.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Testimony {
+pub(crate) struct DigestReport {
     lineage: Lineage,
     /// If this is later than what was asked for, the replica has forgotten the epochs between.
     first: Epoch,
     digests: VecDeque<Digest>,
 }
 
-impl Testimony {
+impl DigestReport {
     fn of(&self, epoch: Epoch) -> Option<Digest> {
         self.digests.get(epoch.0.checked_sub(self.first.0)? as usize).copied()
     }
@@ -66,16 +66,16 @@ impl Testimony {
 /// An epoch about which a peer differs, and all that the replica had worked out, to compare with its next try.
 pub(crate) struct Doubt {
     pub epoch: Epoch,
-    own: Testimony,
+    own: DigestReport,
 }
 
 /// A replica's own digests, and what it has heard of its peers'.
 pub(crate) struct Digests(watch::Sender<State>);
 
 struct State {
-    own: Testimony,
+    own: DigestReport,
     /// By the peer's place in the replica set.
-    heard: BTreeMap<usize, Testimony>,
+    heard: BTreeMap<usize, DigestReport>,
     /// The places of the peers that have yet to reply, or that had more to tell than fitted.
     awaited: BTreeSet<usize>,
     has_peers: bool,
@@ -86,14 +86,14 @@ struct State {
     /// Epochs that are still to be applied, and whose records are first-hand.
     first_hand: BTreeSet<Epoch>,
     /// Its digests from before it last began again over a doubt.
-    earlier: Option<Testimony>,
+    earlier: Option<DigestReport>,
 }
 
 impl Digests {
     pub fn new(checkpoint: Epoch, lineage: Lineage, has_peers: bool, earlier_doubt: Option<Doubt>) -> Digests {
         let first = checkpoint.next();
         Digests(watch::Sender::new(State {
-            own: Testimony { lineage, first, digests: VecDeque::new() },
+            own: DigestReport { lineage, first, digests: VecDeque::new() },
             heard: BTreeMap::new(),
             awaited: BTreeSet::new(),
             has_peers,
@@ -124,14 +124,14 @@ impl Digests {
         });
     }
 
-    fn hear(&self, place: usize, testimony: Testimony) {
+    fn hear(&self, place: usize, report: DigestReport) {
         self.0.send_modify(|state| {
-            if testimony.digests.len() < MAX_DIGESTS_IN_REPLY {
+            if report.digests.len() < MAX_DIGESTS_IN_REPLY {
                 state.awaited.remove(&place);
             } else {
                 state.awaited.insert(place);
             }
-            state.heard.insert(place, testimony);
+            state.heard.insert(place, report);
             state.confirm();
         });
     }
@@ -164,12 +164,12 @@ impl Digests {
         Epoch(confirmed.clamp(horizon.0.saturating_sub(MAX_EPOCHS_HELD_BACK), horizon.0))
     }
 
-    pub async fn testify(&self, ReadDigests { first, .. }: ReadDigests) -> Result<Testimony, Refusal> {
+    pub async fn testify(&self, ReadDigests { first, .. }: ReadDigests) -> Result<DigestReport, Refusal> {
         timeout(DIGEST_WAIT, self.until(|state| state.own.end() > first)).await.map_err(|_| Refusal::Behind)?;
         let own = &self.0.borrow().own;
         let first = first.max(own.first);
         let digests = own.digests.range((first.0 - own.first.0) as usize..).take(MAX_DIGESTS_IN_REPLY);
-        Ok(Testimony { lineage: own.lineage.clone(), first, digests: digests.copied().collect() })
+        Ok(DigestReport { lineage: own.lineage.clone(), first, digests: digests.copied().collect() })
     }
 
     async fn until(&self, condition: impl Fn(&State) -> bool) {
@@ -201,15 +201,14 @@ impl Digests {
                 continue;
             }
             let request = ReadDigests { partition, first: self.0.borrow().unconfirmed };
-            let Ok(Ok(Ok(testimony))) =
-                timeout(2 * DIGEST_WAIT, context.rpc.call(roster.address(node), &request)).await
+            let Ok(Ok(Ok(report))) = timeout(2 * DIGEST_WAIT, context.rpc.call(roster.address(node), &request)).await
             else {
                 self.stop_awaiting(place);
                 sleep(RETRY).await;
                 continue;
             };
-            let end = testimony.end();
-            self.hear(place, testimony);
+            let end = report.end();
+            self.hear(place, report);
             self.until(|state| state.unconfirmed >= end || state.doubt().is_some()).await;
             // A peer that differs may think better of it.
             if self.0.borrow().doubt().is_some() {
@@ -245,7 +244,7 @@ impl State {
         while self.unconfirmed < self.own.end() {
             let epoch = self.unconfirmed;
             let own = self.own.of(epoch).map(|digest| digest.output);
-            let agrees = |peer: &Testimony| peer.of(epoch).is_some_and(|theirs| Some(theirs.output) == own);
+            let agrees = |peer: &DigestReport| peer.of(epoch).is_some_and(|theirs| Some(theirs.output) == own);
             if self.has_peers && !self.heard.values().any(agrees) {
                 if !self.may_pass_over(epoch) {
                     return;
@@ -265,7 +264,7 @@ impl State {
     }
 
     fn is_reproduced(&self, epoch: Epoch) -> bool {
-        let output = |testimony: &Testimony| Some(testimony.of(epoch)?.output);
+        let output = |report: &DigestReport| Some(report.of(epoch)?.output);
         self.earlier.as_ref().and_then(output) == output(&self.own)
     }
 

@@ -28,7 +28,7 @@ pub(super) fn columns() -> impl Iterator<Item = ColumnId> {
 }
 
 /// The ten minutes promised, and some slack.
-const TOMBSTONE_LIFE: Duration = Duration::from_secs(11 * 60);
+const TOMBSTONE_TTL: Duration = Duration::from_secs(11 * 60);
 /// Costs are kept as multiples of this, so that the column takes few bits.
 const COST_STEP: u64 = 1024;
 /// Roughly, for a source of ordinary text. It tells the size of a document without reading it.
@@ -89,7 +89,7 @@ pub(super) fn store(rows: &mut ChangeWriter, id: &str, version: &Version, now: L
             rows.blob(source);
         }
         None => {
-            let until = now + TOMBSTONE_LIFE;
+            let until = now + TOMBSTONE_TTL;
             rows.number(DELETED_UNTIL, until.0 as i64);
             rows.expires(until);
         }
@@ -161,12 +161,12 @@ pub(super) fn fetch(snapshot: &Snapshot, wanted: &[Wanted], filter: &SourceFilte
 }
 
 /// The documents from a version on, until they take about so many bytes.
-pub(super) fn scan(snapshot: &Snapshot, from: Seq, most_bytes: usize) -> Page {
+pub(super) fn scan(snapshot: &Snapshot, from: Seq, max_bytes: usize) -> Page {
     let whole = SourceFilter::default();
     let work = Cell::new(0);
     let (mut read, mut documents, mut bytes) = (reader(&whole, &work), Vec::new(), 0);
     for row in snapshot.rows_from(from) {
-        if bytes > most_bytes {
+        if bytes > max_bytes {
             return Page { documents, next: Some(row.seq()) };
         }
         let document = read(row);

@@ -19,12 +19,12 @@ use epochal_store::{ChangeWriter, Row, Snapshot};
 use hashbrown::HashMap;
 use std::borrow::Cow;
 
-const MOST_SOURCE_BYTES: usize = 16 << 20;
+const MAX_SOURCE_BYTES: usize = 16 << 20;
 
 /// How many documents are looked up together, so that their cache misses overlap.
 const LOOKUPS: usize = 64;
 /// A blob buffer that a larger document has stretched is given up.
-const MOST_RETAINED_BYTES: usize = 1 << 20;
+const MAX_RETAINED_BYTES: usize = 1 << 20;
 
 /// Applies writes. It keeps nothing from one call to the next but its buffers.
 #[derive(Default)]
@@ -90,7 +90,7 @@ impl Editor {
             outcomes.extend(items.iter().zip(rows).map(|(&(item, payer), row)| edit.pay_for(item, payer, row, self)));
         }
         self.blob.clear();
-        self.blob.shrink_to(MOST_RETAINED_BYTES);
+        self.blob.shrink_to(MAX_RETAINED_BYTES);
         Edited { outcomes, documents: edit.documents.finish(), feeds: edit.postings.finish() }
     }
 }
@@ -286,9 +286,9 @@ fn routing<'a>(item: &'a ItemRef) -> Option<&'a [u8]> {
 }
 
 fn check_size(source: &[u8]) -> Result<(), Error> {
-    if source.len() <= MOST_SOURCE_BYTES {
+    if source.len() <= MAX_SOURCE_BYTES {
         return Ok(());
     }
-    let reason = format!("the document is too large: {} bytes, and the limit is {MOST_SOURCE_BYTES}", source.len());
+    let reason = format!("the document is too large: {} bytes, and the limit is {MAX_SOURCE_BYTES}", source.len());
     Err(ErrorKind::IllegalArgument.because(reason))
 }

@@ -10,12 +10,12 @@ pub mod digests;
 mod documents;
 mod edit;
 mod kept;
-mod pace;
 mod prices;
 mod records;
 mod salvage;
 mod sampling;
 pub mod staging;
+mod throttle;
 pub mod transfer;
 
 pub use budget::{Budget, Payer};
@@ -175,12 +175,12 @@ impl Partition {
             let shown = results.iter().flat_map(|(_, results)| results).flat_map(|result| &result.shown);
             // What is counted takes five times its size in memory. A distinct keyword takes far more than that.
             let of_keywords = budget.cost_of_distinct_keywords() / 5;
-            self.staging.pace.charge(made.chain(shown).map(Bytes::len).sum::<usize>() + of_keywords, largest_slice);
+            self.staging.throttle.charge(made.chain(shown).map(Bytes::len).sum::<usize>() + of_keywords, largest_slice);
             if let Some(transfer) = outgoing {
                 // They are held here and by the new partitions, which have no say in how fast they come.
                 let copies = 1 + usize::from(sealed.partitions.count.div_ceil(transfer.to.count));
                 let bytes = copies * parcels.values().map(Parcel::bytes).sum::<usize>();
-                self.staging.pace.charge(bytes, LARGE_SLICE_BYTES);
+                self.staging.throttle.charge(bytes, LARGE_SLICE_BYTES);
             }
         }
         let feeds = self.sort_by_group(feeds);
@@ -315,17 +315,17 @@ impl Partition {
     pub async fn measure_rows(&self, request: MeasureRows) -> Result<Measurement, Refusal> {
         let snapshot = self.snapshot(request.index, request.epoch).await?;
         let store = self.replica.store.clone();
-        let max_bytes = request.max_bytes.min(self.staging.pace.bytes_a_second());
+        let max_bytes = request.max_bytes.min(self.staging.throttle.bytes_a_second());
         let measure = move || store.read(|| transfer::measure(&snapshot, request.from, max_bytes));
-        Ok(Measurement { until: self.replica.host.blocking(measure).await?, backlog: self.staging.pace.backlog() })
+        Ok(Measurement { until: self.replica.host.blocking(measure).await?, backlog: self.staging.throttle.backlog() })
     }
 
     pub async fn scan(&self, Scan { index, epoch, from, .. }: Scan) -> Result<Page, Refusal> {
         let (snapshot, host) = (self.snapshot(index, epoch).await?, &self.replica.host);
         // A whole index is not likely to be in memory.
-        let most_bytes = host.limit(PAGE_BYTES);
+        let max_bytes = host.limit(PAGE_BYTES);
         let store = self.replica.store.clone();
-        Ok(host.blocking(move || store.read(|| documents::scan(&snapshot, from, most_bytes))).await?)
+        Ok(host.blocking(move || store.read(|| documents::scan(&snapshot, from, max_bytes))).await?)
     }
 }
 

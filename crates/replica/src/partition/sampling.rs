@@ -7,15 +7,15 @@ use epochal_model::Seq;
 use epochal_source::Analysis;
 use epochal_store::Snapshot;
 
-const MOST_VERSIONS: usize = 2000;
-const MOST_BYTES: usize = 4 << 20;
+const MAX_VERSIONS: usize = 2000;
+const MAX_BYTES: usize = 4 << 20;
 /// Other partitions have most of the seqs.
-const MOST_SEQS: Seq = 1 << 18;
+const MAX_SEQS: Seq = 1 << 18;
 
 /// The sample, and the seq above the newest version.
 pub(crate) fn sample(snapshot: &Snapshot, SampleWrites { index, since, .. }: &SampleWrites) -> (Sample, Seq) {
     let end = snapshot.parts().map(|part| part.seqs().end).max().unwrap_or(0);
-    let rows = (end.saturating_sub(MOST_SEQS).max(*since)..end).rev().filter_map(|seq| snapshot.row(seq));
+    let rows = (end.saturating_sub(MAX_SEQS).max(*since)..end).rev().filter_map(|seq| snapshot.row(seq));
     let (mut counter, mut analysis, mut blob) = (Counter::default(), Analysis::default(), Vec::new());
     let (mut versions, mut bytes) = (0, 0);
     for row in rows {
@@ -25,7 +25,7 @@ pub(crate) fn sample(snapshot: &Snapshot, SampleWrites { index, since, .. }: &Sa
             counter.version(index, analysis.lengths(), analysis.terms().map(|(term, _)| term));
         }
         (versions, bytes) = (versions + 1, bytes + source.len());
-        if versions == MOST_VERSIONS || bytes >= MOST_BYTES {
+        if versions == MAX_VERSIONS || bytes >= MAX_BYTES {
             break;
         }
     }

@@ -5,12 +5,12 @@
 
 use crate::jobs::Jobs;
 use crate::messages::Stage;
-use crate::partition::pace::Pace;
+use crate::partition::throttle::WriteThrottle;
 use crate::{decode, encode};
 use bytes::Bytes;
 use epochal_coordinator::ProposalId;
 use epochal_model::LogTime;
-use epochal_platform::{Dir, Host, Log, is_damage};
+use epochal_platform::{Dir, Host, Wal, is_damage};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
 use std::{io, time::Duration};
@@ -18,7 +18,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::timeout;
 
 const LOG_FILE_BYTES: u64 = 16 << 20;
-const MOST_UNSYNCED: usize = 1024;
+const MAX_UNSYNCED: usize = 1024;
 /// How often the log is trimmed while no slices come.
 const IDLE_TRIM: Duration = Duration::from_secs(2);
 
@@ -26,9 +26,9 @@ pub(crate) struct Staging {
     held: Mutex<Held>,
     to_sync: mpsc::Sender<Unsynced>,
     pub arrived: Notify,
-    pub pace: Pace,
+    pub throttle: WriteThrottle,
     /// Slices that nobody seals must not fill the memory while they wait for their deadline.
-    most_bytes: usize,
+    max_bytes: usize,
 }
 
 #[derive(Default)]
@@ -44,16 +44,16 @@ type Unsynced = (Stage, oneshot::Sender<()>);
 
 /// The half that writes to disk.
 pub(crate) struct StagingLog {
-    log: Log,
+    log: Wal,
     unsynced: mpsc::Receiver<Unsynced>,
     /// For each record: the number of the next, and its batch.
     records: VecDeque<(u64, ProposalId)>,
 }
 
 impl Staging {
-    /// Blocks. A damaged log is removed, and is still an error: only a new life of the node may start without it.
-    pub fn open(dir: &Dir, most_bytes: usize) -> io::Result<(Staging, StagingLog)> {
-        Self::load(dir, most_bytes).or_else(|error| {
+    /// Blocks. A damaged log is removed, and is still an error: only a new incarnation of the node may start without it.
+    pub fn open(dir: &Dir, max_bytes: usize) -> io::Result<(Staging, StagingLog)> {
+        Self::load(dir, max_bytes).or_else(|error| {
             if is_damage(&error) {
                 dir.clear()?;
             }
@@ -64,11 +64,17 @@ impl Staging {
     /// One that holds nothing, and takes nothing.
     pub fn closed() -> Staging {
         let (to_sync, _) = mpsc::channel(1);
-        Staging { held: Mutex::default(), to_sync, arrived: Notify::new(), pace: Pace::new(usize::MAX), most_bytes: 0 }
+        Staging {
+            held: Mutex::default(),
+            to_sync,
+            arrived: Notify::new(),
+            throttle: WriteThrottle::new(usize::MAX),
+            max_bytes: 0,
+        }
     }
 
-    fn load(dir: &Dir, most_bytes: usize) -> io::Result<(Staging, StagingLog)> {
-        let log = Log::open(dir.clone(), LOG_FILE_BYTES)?;
+    fn load(dir: &Dir, max_bytes: usize) -> io::Result<(Staging, StagingLog)> {
+        let log = Wal::open(dir.clone(), LOG_FILE_BYTES)?;
         let (mut held, mut records) = (Held::default(), VecDeque::new());
         let mut next = log.range().start;
         while next < log.range().end {
@@ -79,13 +85,13 @@ impl Staging {
                 held.insert(&stage);
             }
         }
-        let (to_sync, unsynced) = mpsc::channel(MOST_UNSYNCED);
+        let (to_sync, unsynced) = mpsc::channel(MAX_UNSYNCED);
         let staging = Staging {
             held: Mutex::new(held),
             to_sync,
             arrived: Notify::new(),
-            pace: Pace::new(most_bytes),
-            most_bytes,
+            throttle: WriteThrottle::new(max_bytes),
+            max_bytes,
         };
         Ok((staging, StagingLog { log, unsynced, records }))
     }
@@ -93,14 +99,14 @@ impl Staging {
     /// Tells whether the slice is now on disk.
     pub async fn stage(&self, stage: Stage) -> bool {
         // A slice that is turned away comes again and again, and must not be charged for each time.
-        let is_full = self.held.lock().bytes > self.most_bytes;
-        if is_full || !self.pace.admit(stage.slice.len()).await {
+        let is_full = self.held.lock().bytes > self.max_bytes;
+        if is_full || !self.throttle.admit(stage.slice.len()).await {
             return false;
         }
         let Ok(place) = self.to_sync.try_reserve() else { return false };
         {
             let mut held = self.held.lock();
-            if held.bytes > self.most_bytes {
+            if held.bytes > self.max_bytes {
                 return false;
             }
             held.insert(&stage);
@@ -156,7 +162,7 @@ impl StagingLog {
     pub async fn run(mut self, host: &Host, jobs: &Jobs, staging: &Staging) -> io::Result<()> {
         let log = self.log.clone();
         let mut scrub = Box::pin(log.scrub(host));
-        let mut gathered = Vec::new();
+        let mut waiting = Vec::new();
         loop {
             tokio::select! {
                 biased;
@@ -166,13 +172,13 @@ impl StagingLog {
                     self.rewrite(jobs, staging).await?;
                     scrub.set(log.scrub(host));
                 }
-                count = timeout(IDLE_TRIM, self.unsynced.recv_many(&mut gathered, MOST_UNSYNCED)) => {
+                count = timeout(IDLE_TRIM, self.unsynced.recv_many(&mut waiting, MAX_UNSYNCED)) => {
                     if count == Ok(0) {
                         return Ok(());
                     }
                 }
             }
-            let (stages, waiters): (Vec<Stage>, Vec<_>) = gathered.drain(..).unzip();
+            let (stages, waiters): (Vec<Stage>, Vec<_>) = waiting.drain(..).unzip();
             self.append(jobs, stages).await?;
             for waiter in waiters {
                 let _ = waiter.send(());

@@ -18,7 +18,7 @@ const MAX_BOOST: f32 = 1e30;
 
 /// A query in terms of lists and columns.
 pub struct Compiled {
-    /// It is sure to have a cover.
+    /// It is sure to have a driver set.
     pub condition: Condition,
     /// Zero unless it `is_scored`.
     pub score: Score,
@@ -107,7 +107,7 @@ struct Compiler<'a> {
 impl Compiler<'_> {
     fn compile(mut self, query: &Query, is_scored: bool) -> Result<(Compiled, Vec<TermRange>), Error> {
         let (mut condition, score) = self.query(query, is_scored.then_some(1.0), 0)?;
-        if condition.cover(&|_| 1).is_none() {
+        if condition.driver_set(&|_| 1).is_none() {
             let shards = 0..self.index.shards.min(self.index.groups.count.into());
             let pieces = shards.map(|shard| (Place::Whole(self.index.group_of_shard(shard)), Term::every_document()));
             condition = Condition::all([self.disjoint_lists(pieces), condition]);

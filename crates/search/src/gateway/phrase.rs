@@ -72,9 +72,9 @@ pub(super) async fn find(
         account.charge(sizes().sum::<usize>() + MEMORY_FOR_A_BYTE * sizes().max().unwrap_or(0))?;
 
         let mut scores: Vec<(Seq, f32)> = Vec::new();
-        let mut pace = Pace { groups, comparisons: 0 };
+        let mut yielder = Yielder { groups, comparisons: 0 };
         for (hit, (written, source)) in hits.iter().zip(&sources) {
-            pace.spend(COMPARISONS_FOR_A_BYTE * source.len()).await?;
+            yielder.spend(COMPARISONS_FOR_A_BYTE * source.len()).await?;
             // The field's texts one after another, and where each is.
             let mut words = Words::default();
             let mut places = Vec::new();
@@ -96,12 +96,12 @@ pub(super) async fn find(
             let excess = tokens.saturating_sub(source.len() / 2);
             let scratch = account.part();
             scratch.charge(MEMORY_FOR_AN_ADDED_WORD * excess)?;
-            pace.spend(2 * COMPARISONS_FOR_A_BYTE * excess).await?;
+            yielder.spend(2 * COMPARISONS_FOR_A_BYTE * excess).await?;
             let mut frequency = 0.0;
             for place in places {
                 frequency += match slop {
-                    0 => phrase.frequency(&words, place, &mut pace).await? as f32,
-                    _ => phrase.sloppy_frequency(&words, place, slop as usize, &mut pace).await?,
+                    0 => phrase.frequency(&words, place, &mut yielder).await? as f32,
+                    _ => phrase.sloppy_frequency(&words, place, slop as usize, &mut yielder).await?,
                 };
             }
             if frequency > 0.0 {
@@ -187,14 +187,14 @@ impl<'a> Phrase<'a> {
         &self,
         words: &Words,
         text: Range<usize>,
-        pace: &mut Pace<'_, impl Groups>,
+        yielder: &mut Yielder<'_, impl Groups>,
     ) -> Result<u32, Error> {
         let starts_at_once = COMPARISONS_BETWEEN_PAUSES.div_ceil(self.comparisons);
         let mut frequency = 0;
         let has = |position, word: &u32| position < text.end && words.has(position, *word);
         for first in text.clone().step_by(starts_at_once) {
             let starts = first..text.end.min(first + starts_at_once);
-            pace.spend(starts.len() * self.comparisons).await?;
+            yielder.spend(starts.len() * self.comparisons).await?;
             frequency += occurrences(&self.stretches, has, starts).count() as u32;
         }
         Ok(frequency)
@@ -205,7 +205,7 @@ impl<'a> Phrase<'a> {
         words: &Words,
         text: Range<usize>,
         slop: usize,
-        pace: &mut Pace<'_, impl Groups>,
+        yielder: &mut Yielder<'_, impl Groups>,
     ) -> Result<f32, Error> {
         let mut fills = HashMap::<u32, u64>::default();
         let mut places = Vec::new();
@@ -218,10 +218,10 @@ impl<'a> Phrase<'a> {
             [start, text.end].map(|end| words.others.partition_point(|&(position, _)| position < end));
         let mut text: Vec<u64> = words.first[text].iter().map(|word| word.map_or(0, |word| fills[&word])).collect();
         words.others[first..beyond].iter().for_each(|(position, word)| text[position - start] |= fills[word]);
-        pace.spend(self.comparisons + places.len() * text.len()).await?;
+        yielder.spend(self.comparisons + places.len() * text.len()).await?;
         let mut frequency = 0.0;
         for window in windows(&text, places.into_iter()) {
-            pace.spend(self.stretches.len().pow(2)).await?;
+            yielder.spend(self.stretches.len().pow(2)).await?;
             if window.moves <= slop {
                 frequency += 1.0 / (1.0 + window.moves as f32);
             }
@@ -231,13 +231,13 @@ impl<'a> Phrase<'a> {
 }
 
 /// Gives way now and then, since a client can make a check as long as it likes.
-struct Pace<'a, G> {
+struct Yielder<'a, G> {
     groups: &'a G,
     /// Since the last pause.
     comparisons: usize,
 }
 
-impl<G: Groups> Pace<'_, G> {
+impl<G: Groups> Yielder<'_, G> {
     async fn spend(&mut self, comparisons: usize) -> Result<(), Error> {
         self.comparisons += comparisons;
         if self.comparisons >= COMPARISONS_BETWEEN_PAUSES {

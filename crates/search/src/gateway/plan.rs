@@ -39,7 +39,7 @@ pub struct Plan<'a> {
     limits: Limits,
     seqs: Range<Seq>,
     goal: Arc<Goal>,
-    /// A cover, in the order of its passes.
+    /// A driver set, in the order of its passes.
     pub(super) drivers: Vec<ListId>,
     pub(super) overlap: Overlap,
     /// The counting may end at so many matches. It is zero if the statistics have answered for it.
@@ -73,7 +73,7 @@ impl<'a> Plan<'a> {
         search: &'a Search,
         seqs: Range<Seq>,
     ) -> Plan<'a> {
-        let mut drivers = query.cover(limits);
+        let mut drivers = query.driver_set(limits);
         // A score that is too low does no harm only if the best come first, and it cannot slip in behind `search_after`.
         let needs_exact_scores = query.is_scored && (!order::is_led_by_score(&search.sort) || search.after.is_some());
         let overlap = match query.are_disjoint(&drivers) {
@@ -256,8 +256,11 @@ impl fmt::Display for Plan<'_> {
 
 impl Compiled {
     /// The cheapest lists that between them hold every match.
-    pub fn cover(&self, limits: Limits) -> Vec<ListId> {
-        self.condition.cover(&|list| self.cost_of_driving(list, limits)).map(|(_, lists)| lists).unwrap_or_default()
+    pub fn driver_set(&self, limits: Limits) -> Vec<ListId> {
+        self.condition
+            .driver_set(&|list| self.cost_of_driving(list, limits))
+            .map(|(_, lists)| lists)
+            .unwrap_or_default()
     }
 
     /// Whether no document is in two of these lists.
@@ -315,7 +318,7 @@ impl Compiled {
     fn max_postings(&self, driver: ListId, limits: Limits) -> Option<u64> {
         let list = self.list(driver);
         let cost = |id| if id == driver { u64::MAX } else { self.cost_of_driving(id, limits) };
-        let (other, _) = self.condition.cover(&cost).filter(|&(other, _)| other < u64::MAX)?;
+        let (other, _) = self.condition.driver_set(&cost).filter(|&(other, _)| other < u64::MAX)?;
         let is_as_cheap = |postings| self.cost_at_length(list, postings, limits) <= other;
         let bits = (0..u64::BITS - other.leading_zeros()).rev();
         let as_cheap = bits.fold(0, |postings, bit| postings | u64::from(is_as_cheap(postings | 1 << bit)) << bit);

@@ -141,7 +141,7 @@ impl<G: Groups> Searcher<'_, G> {
         nearest.sort_by(|a, b| b.1.total_cmp(&a.1).then(a.0.cmp(&b.0)));
         // A term that is split comes from each of its groups.
         nearest.dedup();
-        nearest.truncate(fuzzy.most_words);
+        nearest.truncate(fuzzy.max_words);
 
         let words: Vec<String> = nearest.iter().map(|(word, _)| word.clone()).collect();
         let Some(weight) = self.weigh(fuzzy.field, &words).await? else { return Ok(Query::None) };

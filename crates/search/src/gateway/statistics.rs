@@ -14,23 +14,23 @@ impl<G: Groups> Searcher<'_, G> {
     /// Mostly nothing is needed: drivers are chosen by estimates, and a single pass fetches its weights with its probes.
     pub(super) async fn measure_if_needed(&self, query: &mut Compiled, search: &Search) -> Result<(), Error> {
         let limits = self.groups.limits();
-        let cover = query.cover(limits);
-        let is_one_pass = matches!(cover[..], [driver] if query.list(driver).place.whole().is_some());
+        let driver_set = query.driver_set(limits);
+        let is_one_pass = matches!(driver_set[..], [driver] if query.list(driver).place.whole().is_some());
         let needs_weights = !query.score.is_weighed() && (!is_one_pass || is_exhaustive(search));
 
         let mut unknown = query.driving_lists();
-        let has_choice = unknown.len() > cover.len() || !query.are_disjoint(&cover) && is_exhaustive(search);
+        let has_choice = unknown.len() > driver_set.len() || !query.are_disjoint(&driver_set) && is_exhaustive(search);
         unknown.retain(|&list| query.list(list).estimate.is_none());
         // An unknown list may as well be tried. It is likely to be short, and can be declined in the time that measuring
         // it would take. After one wrong guess, the others are measured together.
         let was_declined = query.lists.iter().any(|list| list.is_measured);
         let is_guess = unknown.len() > 1 && was_declined || !unknown.is_empty() && !is_one_pass;
         let is_short = |postings: u64| postings <= limits.short_list.into();
-        let has_short_cover = || {
-            let known = query.condition.cover(&|list| query.list(list).estimate.unwrap_or(u64::MAX));
+        let has_short_driver_set = || {
+            let known = query.condition.driver_set(&|list| query.list(list).estimate.unwrap_or(u64::MAX));
             known.is_some_and(|(postings, _)| is_short(postings))
         };
-        if needs_weights || has_choice && is_guess && !has_short_cover() {
+        if needs_weights || has_choice && is_guess && !has_short_driver_set() {
             query.score.for_each_term(&mut |term| unknown.extend(term.mean_length.is_none().then_some(term.list)));
             self.measure(query, unknown).await?;
         }
@@ -107,12 +107,12 @@ impl<G: Groups> Searcher<'_, G> {
 
 impl Compiled {
     /// The statistics show that there are at least so many matches.
-    pub fn min_matches(&self, cover: &[ListId]) -> u64 {
+    pub fn min_matches(&self, driver_set: &[ListId]) -> u64 {
         let documents = |&id: &ListId| {
             let list = self.list(id);
             Some((list.estimate.filter(|_| list.is_measured && list.is_disjoint())?, id))
         };
-        let Some((documents, longest)) = cover.iter().filter_map(documents).max() else { return 0 };
+        let Some((documents, longest)) = driver_set.iter().filter_map(documents).max() else { return 0 };
         if self.condition.given(&|list| (list == longest).then_some(true)) == Condition::TRUE { documents } else { 0 }
     }
 }

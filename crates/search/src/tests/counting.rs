@@ -102,7 +102,7 @@ fn check_history(seed: u64) {
                 // It gets no mark yet, so its pieces are probed.
                 cluster.place(&Term::new(TAG, b"sale"), vec![0, 1, 2]);
             }
-            // The most are more than a segment's log of deaths holds.
+            // The most are more than a segment's log of deletes holds.
             let edits = random.pick(&[0, 10, 40, 40, 300, 900]);
             let edit = |_| (random.id(), (random.rng.u8(..4) > 0).then(|| listing(&mut random, round > 16)));
             cluster.write(Vec::from_iter((0..edits).map(edit)), round % 7 == 3).await;

@@ -307,7 +307,7 @@ impl<'a> Naive<'a> {
         };
         let mut spellings: Spellings = BTreeSet::from_iter(all).into_iter().filter_map(with_likeness).collect();
         spellings.sort_by(|a, b| b.1.total_cmp(&a.1));
-        spellings.truncate(fuzzy.most_words);
+        spellings.truncate(fuzzy.max_words);
         known.push((fuzzy, spellings.clone()));
         spellings
     }

@@ -188,7 +188,7 @@ impl Random {
                 edits: self.rng.u8(..=2),
                 swaps: self.rng.bool(),
                 fixed: self.pick(&[0, 0, 2]),
-                most_words: self.pick(&[1, 3, 12]),
+                max_words: self.pick(&[1, 3, 12]),
             }),
         }
     }

@@ -9,11 +9,11 @@ use epochal_model::{Error, ErrorKind, Term};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-const MOST_STALE: Duration = Duration::from_secs(5);
+const MAX_STALENESS: Duration = Duration::from_secs(5);
 /// A replica's word that pins press on it holds for 10 s, and log time runs a little slow.
 const MAX_PIN_REFUSAL: Duration = Duration::from_secs(12);
 /// A term is not placed again while so many of its placements are yet to be emptied.
-const MOST_UNSETTLED: usize = 4;
+const MAX_UNSETTLED: usize = 4;
 
 pub(super) fn check(history: &History, cluster: &Cluster) {
     let timeline = cluster.timeline();
@@ -108,7 +108,7 @@ fn is_expected(history: &History, call: &Call, error: &Error) -> bool {
         (Question::Read { lookup, .. }, ErrorKind::IndexNotFound) => lookup.index != MAIN_INDEX,
         (Question::Write(request), ErrorKind::KeyReused) => request.misuses_key,
         (Question::PlaceTerm(_, term, _), ErrorKind::IllegalArgument) => {
-            placements_before(history, call, term) >= MOST_UNSETTLED
+            placements_before(history, call, term) >= MAX_UNSETTLED
         }
         _ => false,
     }
@@ -125,7 +125,7 @@ fn check_epoch(history: &History, number: usize, call: &Call, answer: &Answer, f
             );
             if read.stale {
                 promise!(min_epoch.is_some(), number, call, "a stale answer was given unasked");
-                let least = history.shown_before(finished.saturating_sub(MOST_STALE));
+                let least = history.shown_before(finished.saturating_sub(MAX_STALENESS));
                 promise!(read.epoch >= least, number, call, "a read is too stale: epoch {least} is 5 s old");
                 tracing::debug!("checked a stale read");
             } else {

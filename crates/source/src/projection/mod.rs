@@ -77,14 +77,14 @@ impl<'a> Paths<'a> {
     #[inline(always)]
     fn inside(&self, key: &str) -> Option<Paths<'a>> {
         let includes = match self.includes.as_ref().map(|place| place.judge(key)) {
-            None | Some(Verdict::Covered) => None,
+            None | Some(Verdict::Whole) => None,
             Some(Verdict::Inside(place)) => Some(place),
             Some(Verdict::Missed) => return None,
         };
         let excludes = match self.excludes.as_ref().map(|place| place.judge(key)) {
             None | Some(Verdict::Missed) => None,
             Some(Verdict::Inside(place)) => Some(place),
-            Some(Verdict::Covered) => return None,
+            Some(Verdict::Whole) => return None,
         };
         Some(Paths { includes, excludes })
     }

@@ -31,7 +31,7 @@ pub struct Place<'a> {
 /// What patterns make of a member of an object.
 pub enum Verdict<'a> {
     /// One matches its path, or that of an object that a dotted key passes through.
-    Covered,
+    Whole,
     /// One may match something inside its value.
     Inside(Place<'a>),
     Missed,
@@ -83,14 +83,14 @@ impl<'a> Place<'a> {
             plain = starting_with(plain, depth, part);
             depth += part.len();
             if plain.first().is_some_and(|shortest| shortest.len() == depth) {
-                return Verdict::Covered;
+                return Verdict::Whole;
             }
             plain = starting_with(plain, depth, b".");
             depth += 1;
             if let Some(automaton) = self.starred {
                 part.iter().for_each(|&byte| automaton.step(&mut states, byte));
                 if automaton.accepts(&states) {
-                    return Verdict::Covered;
+                    return Verdict::Whole;
                 }
                 automaton.step(&mut states, b'.');
             }

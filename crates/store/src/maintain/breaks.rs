@@ -8,9 +8,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{cell::Cell, io, time::Duration};
 
 /// Shorter rests would cost more in waking than they are worth.
-const SHORTEST_WORK: Duration = Duration::from_millis(1);
+const MIN_WORK: Duration = Duration::from_millis(1);
 /// A job that was held up, by the disk or by other threads, has had its rest.
-const LONGEST_REST: Duration = Duration::from_millis(20);
+const MAX_REST: Duration = Duration::from_millis(20);
 
 /// Where a job rests, and learns that it must stop.
 pub struct Breaks<'a> {
@@ -29,12 +29,12 @@ impl<'a> Breaks<'a> {
     /// Fails if the store may no longer write.
     pub fn take(&self) -> io::Result<()> {
         let worked = self.host.now().saturating_sub(self.resumed.get());
-        if worked >= SHORTEST_WORK {
-            let rest = (worked * (self.leisure)()).min(LONGEST_REST);
+        if worked >= MIN_WORK {
+            let rest = (worked * (self.leisure)()).min(MAX_REST);
             if !rest.is_zero() {
                 // Together, a node's jobs then take about as much of a core as one of them would.
                 let others = self.host.background_jobs().saturating_sub(1);
-                self.host.rest(rest + others * (rest + worked.min(LONGEST_REST)));
+                self.host.rest(rest + others * (rest + worked.min(MAX_REST)));
             }
             self.resumed.set(self.host.now());
         }

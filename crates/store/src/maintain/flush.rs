@@ -4,9 +4,9 @@ use super::Breaks;
 use crate::BLOCK;
 use crate::checkpoint::Settled;
 use crate::column::ColumnKey;
-use crate::deaths::{Handover, RowSet};
+use crate::deletes::{Handover, RowSet};
 use crate::memtable::Memtable;
-use crate::past::{Past, Young};
+use crate::pinned::{PinnedSnapshot, Young};
 use crate::segment::{Input, Segment, Source, SourceColumn};
 use crate::store::{Generation, Shared};
 use epochal_model::{Epoch, IndexId, LogTime};
@@ -57,17 +57,18 @@ impl Shared {
         let (manifest, mut checkpoint) = self.begin_commit();
         checkpoint.tables.retain(|index, _| !generation.dropped.contains(index));
         let epoch = generation.epoch;
-        let past = (!pins.is_empty()).then(|| Past { epoch, pins, base: Arc::new(checkpoint.clone()), young });
+        let pinned =
+            (!pins.is_empty()).then(|| PinnedSnapshot { epoch, pins, base: Arc::new(checkpoint.clone()), young });
         (checkpoint.epoch, checkpoint.time) = (epoch, generation.time);
 
         let mut handovers: Vec<_> = segments.iter().map(|(.., dropped)| Handover::new(dropped, 0)).collect();
-        let mut hand_over_deaths = || {
+        let mut hand_over_deletes = || {
             for (handover, (_, segment, memtable, _)) in handovers.iter_mut().zip(&segments) {
-                handover.catch_up(&memtable.read().deaths, segment);
+                handover.catch_up(&memtable.read().deletes, segment);
             }
         };
         // A new segment has the dead rows that a pin can see, and these are settled along with the older ones'.
-        hand_over_deaths();
+        hand_over_deletes();
         for (index, segment, ..) in &segments {
             let settled = Settled::new(segment.clone(), Arc::default(), epoch);
             checkpoint.tables.entry(*index).or_default().push(settled);
@@ -75,11 +76,11 @@ impl Shared {
         for settled in checkpoint.tables.values_mut().flatten() {
             let segment = &*settled.segment;
             let mut dead = RowSet::clone(&settled.dead);
-            segment.deaths.settle(epoch, &mut dead);
+            segment.deletes.settle(epoch, &mut dead);
             expire(segment, segment.rows.len(), generation.time, &mut dead);
             settled.advance(dead, epoch);
         }
-        self.commit(manifest, checkpoint, Some((&generation, past)), hand_over_deaths)
+        self.commit(manifest, checkpoint, Some((&generation, pinned)), hand_over_deletes)
     }
 }
 

@@ -3,7 +3,7 @@
 use super::Breaks;
 use super::policy::Candidate;
 use crate::checkpoint::Settled;
-use crate::deaths::{Handover, RowSet};
+use crate::deletes::{Handover, RowSet};
 use crate::segment::{self, Input, Segment};
 use crate::store::Shared;
 use epochal_model::IndexId;
@@ -130,7 +130,7 @@ impl Shared {
         }
         self.commit(manifest, checkpoint, None, || {
             for (handover, source, merged) in &mut handovers {
-                handover.catch_up(&source.deaths, merged);
+                handover.catch_up(&source.deletes, merged);
             }
         })
     }

@@ -17,7 +17,7 @@ pub use breaks::Breaks;
 pub use policy::{Candidate, Policy};
 
 use crate::checkpoint::{self, Checkpoint};
-use crate::past::Past;
+use crate::pinned::PinnedSnapshot;
 use crate::segment::{self, Input, Segment, Source};
 use crate::store::{Generation, Shared, Store, Table};
 use breaks::check_open;
@@ -27,7 +27,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
-const LONGEST_USUAL_READ: Duration = Duration::from_millis(200);
+const MAX_USUAL_READ: Duration = Duration::from_millis(200);
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
 
 /// A job carries its lane's guard, so a lane is free only when nothing of it runs, even if its task was dropped.
@@ -86,7 +86,7 @@ impl Store {
             let next = || {
                 let state = self.0.state.read();
                 let generation = state.flushable().next().cloned();
-                (generation.is_some() || state.has_idle_past()).then_some(generation)
+                (generation.is_some() || state.has_idle_pinned_snapshot()).then_some(generation)
             };
             let write =
                 |store: &Shared, generation: Option<Generation>| generation.map(|it| store.flush(it)).transpose();
@@ -159,33 +159,37 @@ impl Shared {
     }
 
     /// Makes a checkpoint durable, and then current. If it covers the oldest frozen generation, that is `flushed`, with
-    /// the past that it leaves.
+    /// the pinned snapshot that it leaves.
     fn commit(
         &self,
         _manifest: MutexGuard<'_, ()>,
         checkpoint: Checkpoint,
-        flushed: Option<(&Generation, Option<Past>)>,
-        mut hand_over_deaths: impl FnMut(),
+        flushed: Option<(&Generation, Option<PinnedSnapshot>)>,
+        mut hand_over_deletes: impl FnMut(),
     ) -> io::Result<()> {
         let checkpoint = Arc::new(checkpoint);
-        let (pins, mut pasts, before) = {
+        let (pins, mut pinned_snapshots, before) = {
             let state = self.state.read();
-            (state.pins.range(..=checkpoint.epoch).copied().collect(), state.pasts.clone(), state.export.clone())
+            (
+                state.pins.range(..=checkpoint.epoch).copied().collect(),
+                state.pinned_snapshots.clone(),
+                state.export.clone(),
+            )
         };
-        let (flushed, past) = flushed.unzip();
-        // A new past stays even if its pins have just ended, so that its files are retired like any others.
-        pasts.retain(|_, past| past.is_pinned(&pins));
-        pasts.extend(past.flatten().map(|past| (past.epoch, Arc::new(past))));
+        let (flushed, pinned) = flushed.unzip();
+        // A new pinned snapshot stays even if its pins have just ended, so that its files are retired like any others.
+        pinned_snapshots.retain(|_, pinned| pinned.is_pinned(&pins));
+        pinned_snapshots.extend(pinned.flatten().map(|pinned| (pinned.epoch, Arc::new(pinned))));
         // After a failed sync, a later one proves nothing, so no other lane may commit.
         let closed = &self.maintenance.closed;
         check_open(closed)?;
-        let export = checkpoint::save(&self.dir, &checkpoint, (pins, &pasts), &before)
+        let export = checkpoint::save(&self.dir, &checkpoint, (pins, &pinned_snapshots), &before)
             .inspect_err(|_| closed.store(true, Relaxed))?;
-        tracing::debug!(epoch = checkpoint.epoch.0, pasts = pasts.len(), "saved a checkpoint");
+        tracing::debug!(epoch = checkpoint.epoch.0, pinned_snapshots = pinned_snapshots.len(), "saved a checkpoint");
 
-        hand_over_deaths();
+        hand_over_deletes();
         let writer = self.writer.lock();
-        hand_over_deaths();
+        hand_over_deletes();
         let mut state = self.state.write();
         let generation = flushed.and_then(|_| state.frozen.pop_front());
         let old_tables = std::mem::take(&mut state.tables);
@@ -197,11 +201,11 @@ impl Shared {
             }
         }
         let old_checkpoint = std::mem::replace(&mut state.checkpoint, checkpoint);
-        let old_pasts = std::mem::replace(&mut state.pasts, pasts);
+        let old_snapshots = std::mem::replace(&mut state.pinned_snapshots, pinned_snapshots);
         state.export = export.clone();
         drop((state, writer));
         before.retire(&self.dir, &export)?;
-        self.free_later((generation, old_tables, old_checkpoint, old_pasts, before));
+        self.free_later((generation, old_tables, old_checkpoint, old_snapshots, before));
         Ok(())
     }
 
@@ -210,7 +214,7 @@ impl Shared {
     fn free_later(&self, parts: impl Send + 'static) {
         let host = self.host.clone();
         let free = async move {
-            tokio::time::sleep(LONGEST_USUAL_READ).await;
+            tokio::time::sleep(MAX_USUAL_READ).await;
             host.background(move || drop(parts)).await;
         };
         self.host.spawn(free).detach();

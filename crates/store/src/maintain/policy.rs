@@ -9,12 +9,12 @@
 use crate::checkpoint::Settled;
 use std::ops::Range;
 
-const MOST_SOURCES: usize = 16;
+const MAX_SOURCES: usize = 16;
 /// Rows are numbered with 32 bits.
-const MOST_ROWS: u64 = 1 << 31;
+const MAX_ROWS: u64 = 1 << 31;
 /// The share of a table's living bytes that one merge may join. Its sources stay on the disk until it ends, and
 /// searches find what it wrote cold, so a table is renewed a piece at a time.
-const MOST_JOINED: f64 = 0.5;
+const MAX_JOINED: f64 = 0.5;
 /// In a large table, where that would take much disk and push the other segments out of memory, the share is this.
 const MAX_JOINED_IF_LARGE: f64 = 0.125;
 /// A merge beside another may write this share of what one may alone, which keeps new segments from piling up.
@@ -22,12 +22,12 @@ const MAX_BESIDE: f64 = 0.3;
 /// The share of a large table's bytes that may be of dead rows, since memory is what such a table is short of.
 const MAX_DEAD_IF_LARGE: f64 = 0.1;
 /// The share that may be debts. As much again is the counts that they cancel.
-const MOST_DEBT: f64 = 0.2;
+const MAX_DEBT: f64 = 0.2;
 
 /// A small table costs little to merge, and each segment is two files. So whatever the policy, it may have more than a
 /// few segments only if they average so many bytes.
 const FEW_SEGMENTS: usize = 5;
-const LEAST_AVERAGE_BYTES: f64 = 8e6;
+const MIN_AVERAGE_BYTES: f64 = 8e6;
 /// A table may always have so many more segments than merges could bring it down to, or each flush would be merged at once.
 const YOUNG_SEGMENTS: usize = 3;
 /// Merges rest less for each segment beyond so many more than are wanted.
@@ -35,9 +35,9 @@ const SPARE_SEGMENTS: usize = 2;
 
 /// How eagerly a store merges.
 pub struct Policy {
-    most_segments: usize,
+    max_segments: usize,
     /// The share of a table's bytes that may be of dead rows. Few segments are merged so often that they stay well below it.
-    most_dead: f64,
+    max_dead: f64,
     /// A table is large if half of it is more than this. A merge may then write as much, or [`MAX_JOINED_IF_LARGE`].
     full_segment_bytes: f64,
     /// How many times as long as they work its jobs rest, while they keep up.
@@ -81,14 +81,14 @@ impl Candidate {
 impl Policy {
     /// Every step of a search pays a few cache misses for each segment, and for each memtable that is yet to be flushed.
     pub const SEARCHED: Policy =
-        Policy { most_segments: FEW_SEGMENTS, most_dead: 0.27, full_segment_bytes: 2e9, leisure: 1 };
+        Policy { max_segments: FEW_SEGMENTS, max_dead: 0.27, full_segment_bytes: 2e9, leisure: 1 };
     /// A seq leads straight to its segment, and a term that is absent costs one cache miss, which overlaps with others.
-    pub const LOOKED_UP: Policy = Policy { most_segments: 16, most_dead: 0.24, full_segment_bytes: 1e9, leisure: 3 };
+    pub const LOOKED_UP: Policy = Policy { max_segments: 16, max_dead: 0.24, full_segment_bytes: 1e9, leisure: 3 };
 
     /// The leisure of a merge in a table of so many segments, given its [`max_segments`](Self::max_segments).
     pub fn leisure_with(&self, segments: usize, max_segments: usize) -> u32 {
         self.leisure
-            .saturating_sub(segments.saturating_sub(max_segments.max(self.most_segments) + SPARE_SEGMENTS) as u32)
+            .saturating_sub(segments.saturating_sub(max_segments.max(self.max_segments) + SPARE_SEGMENTS) as u32)
     }
 
     /// How many segments a table may have before some are merged.
@@ -103,14 +103,14 @@ impl Policy {
             }
             room -= segment.live_bytes();
         }
-        let affordable = (sum(table, |segment| segment.bytes) / LEAST_AVERAGE_BYTES) as usize;
-        affordable.clamp(FEW_SEGMENTS, self.most_segments).max(fewest + YOUNG_SEGMENTS)
+        let affordable = (sum(table, |segment| segment.bytes) / MIN_AVERAGE_BYTES) as usize;
+        affordable.clamp(FEW_SEGMENTS, self.max_segments).max(fewest + YOUNG_SEGMENTS)
     }
 
     /// The disk space that a table's two merges take before they free any. One that pays debts may wait for more.
     pub fn merge_bytes(&self, table: &[Candidate]) -> u64 {
         let largest = table.iter().map(Candidate::live_bytes).fold(self.full_bytes(table), f64::max);
-        (largest.min(MOST_JOINED * sum(table, |segment| segment.bytes)) * (1.0 + MAX_BESIDE)) as u64
+        (largest.min(MAX_JOINED * sum(table, |segment| segment.bytes)) * (1.0 + MAX_BESIDE)) as u64
     }
 
     fn full_bytes(&self, table: &[Candidate]) -> f64 {
@@ -128,23 +128,23 @@ impl Policy {
         // The oldest segment's debts have nothing left to cancel.
         let debts = |sources: &[Candidate]| sum(&sources[1..], |source| source.debt_bytes);
 
-        if !busy && !is_tight && table.len() > 1 && debts(table) > MOST_DEBT * bytes {
+        if !busy && !is_tight && table.len() > 1 && debts(table) > MAX_DEBT * bytes {
             let paying = best(table, |sources| (sources.len() > 1).then(|| debts(sources) + sources.len() as f64));
             if paying.is_some() {
                 return paying;
             }
         }
-        let half = MOST_JOINED * sum(table, Candidate::live_bytes);
-        let most_dead = if half > self.full_segment_bytes { MAX_DEAD_IF_LARGE } else { self.most_dead };
+        let half = MAX_JOINED * sum(table, Candidate::live_bytes);
+        let max_dead = if half > self.full_segment_bytes { MAX_DEAD_IF_LARGE } else { self.max_dead };
         let crowded = free().count() + usize::from(busy) > self.max_segments(table);
-        let littered = free().map(Candidate::dead_bytes).sum::<f64>() > most_dead * bytes;
+        let littered = free().map(Candidate::dead_bytes).sum::<f64>() > max_dead * bytes;
         if !crowded && !littered {
             return None;
         }
-        let most_written = half.min(self.full_bytes(table)) * if busy { MAX_BESIDE } else { 1.0 };
+        let max_written = half.min(self.full_bytes(table)) * if busy { MAX_BESIDE } else { 1.0 };
         best(table, |sources| {
             let written = sum(sources, Candidate::live_bytes);
-            if written > most_written && (busy || sources.len() > 1) {
+            if written > max_written && (busy || sources.len() > 1) {
                 return None;
             }
             let freed = sum(sources, Candidate::dead_bytes) / written;
@@ -155,7 +155,7 @@ impl Policy {
                 // A small merge removes a segment as surely as a large one.
                 (sources.len() > 1).then(|| (doublings + 3.0 * freed) / written.powf(0.4))
             } else {
-                (freed > most_dead / (1.0 - most_dead)).then_some(freed + 0.1 * doublings)
+                (freed > max_dead / (1.0 - max_dead)).then_some(freed + 0.1 * doublings)
             }
         })
     }
@@ -164,9 +164,9 @@ impl Policy {
 /// Of the runs of segments that could be merged, the one that is worth most.
 fn best(table: &[Candidate], worth: impl Fn(&[Candidate]) -> Option<f64>) -> Option<Range<usize>> {
     (0..table.len())
-        .flat_map(|start| (start + 1..=table.len().min(start + MOST_SOURCES)).map(move |end| start..end))
+        .flat_map(|start| (start + 1..=table.len().min(start + MAX_SOURCES)).map(move |end| start..end))
         .filter(|run| table[run.clone()].iter().all(|segment| !segment.claimed))
-        .filter(|run| table[run.clone()].iter().map(|segment| u64::from(segment.rows)).sum::<u64>() <= MOST_ROWS)
+        .filter(|run| table[run.clone()].iter().map(|segment| u64::from(segment.rows)).sum::<u64>() <= MAX_ROWS)
         .filter_map(|run| Some((worth(&table[run.clone()])?, run)))
         .max_by(|a, b| a.0.total_cmp(&b.0))
         .map(|(_, run)| run)
@@ -196,7 +196,7 @@ fn a_large_table_that_is_loaded_and_then_edited_keeps_its_merges_small_and_its_g
                 written += bytes;
                 table.splice(run, [segment(bytes)]);
             }
-            assert!(table.len() <= 14.max(policy.most_segments + SPARE_SEGMENTS), "{} segments", table.len());
+            assert!(table.len() <= 14.max(policy.max_segments + SPARE_SEGMENTS), "{} segments", table.len());
             assert!(sum(&table, Candidate::dead_bytes) <= 0.11 * sum(&table, |segment| segment.bytes));
         }
         assert!(written < 22.0 * TABLE_BYTES, "{written} bytes were merged");

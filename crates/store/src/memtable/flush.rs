@@ -2,7 +2,7 @@
 
 use super::{Contents, offset, terms::Terms};
 use crate::column::{Column, ColumnKey};
-use crate::deaths::RowSet;
+use crate::deletes::RowSet;
 use crate::segment::{ListWriter, Posting, Rewinds, Source, SourceColumn, SourceTerms};
 use crate::{RowId, codec::prefetch, maintain::Breaks, rank};
 use epochal_model::{Epoch, FieldId, Seq, Signature, Term};
@@ -16,9 +16,9 @@ impl Contents {
     /// The rows that were dead at an epoch, and that none of some earlier pins can see.
     pub fn unseen(&self, epoch: Epoch, pins: &[Epoch]) -> RowSet {
         let (born, mut unseen) = (self.born(pins, &RowSet::default()), RowSet::default());
-        for row in self.deaths.unsettled(&RowSet::default()) {
+        for row in self.deletes.unsettled(&RowSet::default()) {
             let first_pin = pins.get(born.partition_point(|&born| born <= row));
-            if self.deaths.is_dead(row, first_pin.copied().unwrap_or(epoch)) {
+            if self.deletes.is_dead(row, first_pin.copied().unwrap_or(epoch)) {
                 unseen.insert(row);
             }
         }

@@ -3,8 +3,8 @@
 //! Everything here only grows, so the state at an epoch is a prefix, which an [`Extent`] describes. What lies beyond
 //! is invisible, and the writer is free to let readers in when it is halfway through an epoch.
 
+pub mod column_cache;
 mod flush;
-pub mod gathered;
 mod terms;
 
 pub use terms::{is_repeated, offset};
@@ -13,13 +13,13 @@ use crate::RowId;
 use crate::changes::Changes;
 use crate::codec::enlarged;
 use crate::column::{Column, ColumnKey};
-use crate::deaths::Deaths;
+use crate::deletes::Deletes;
 use crate::interner::Key;
 use crate::rank::RankWords;
-use crate::read::Renumberings;
+use crate::read::OrdinalMaps;
 use bytes::Bytes;
+use column_cache::ColumnCache;
 use epochal_model::{Epoch, Seq, Signature};
-use gathered::Gathered;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use std::ops::Range;
 use terms::{FREQUENCY_BITS, Selection, TERMS_PER_LOCK, Terms};
@@ -29,15 +29,15 @@ pub const SPAN: u64 = (1 << (u32::BITS - FREQUENCY_BITS)) - 1;
 
 pub struct Memtable {
     pub base: Seq,
-    pub renumberings: Renumberings,
-    pub gathered: Gathered,
+    pub ordinal_maps: OrdinalMaps,
+    pub column_cache: ColumnCache,
     contents: RwLock<Contents>,
 }
 
 #[derive(Default)]
 pub struct Contents {
     pub ranks: RankWords,
-    pub deaths: Deaths,
+    pub deletes: Deletes,
     pub columns: Vec<Column>,
     pub terms: Terms,
     /// Slices of the changes, by row. Those past the end are empty.
@@ -63,8 +63,8 @@ impl Memtable {
         let contents = previous.map(|previous| previous.read().successor()).unwrap_or_default();
         Memtable {
             base,
-            renumberings: Renumberings::default(),
-            gathered: Gathered::default(),
+            ordinal_maps: OrdinalMaps::default(),
+            column_cache: ColumnCache::default(),
             contents: RwLock::new(contents),
         }
     }
@@ -104,7 +104,7 @@ impl Memtable {
         contents.extents.pop_if(|(last, _)| *last == epoch);
         contents.extents.push((epoch, extent));
         let bytes = contents.bytes();
-        self.gathered.follow(bytes);
+        self.column_cache.follow(bytes);
         // A column that turns sparse shrinks.
         bytes.saturating_sub(bytes_before)
     }
@@ -133,7 +133,7 @@ impl Memtable {
     pub fn kill(&self, seqs: &[Seq], epoch: Epoch) {
         let contents = self.read();
         for row in seqs.iter().filter_map(|seq| contents.ranks.row(u32::try_from(seq - self.base).ok()?)) {
-            contents.deaths.kill(row, epoch);
+            contents.deletes.kill(row, epoch);
         }
     }
 }
@@ -187,7 +187,7 @@ impl Contents {
             }
             self.ranks.push((changes.seqs[row as usize] - base) as u32);
         }
-        self.deaths.grow(self.ranks.rows);
+        self.deletes.grow(self.ranks.rows);
         for change in &changes.columns {
             let place = Column::place(&mut self.columns, change.key);
             let column = &mut self.columns[place];

@@ -52,8 +52,8 @@ impl<'a> Liveness<'a> {
     fn recall(&self, superblock: &Superblock<'a>) -> Option<Arc<LiveList>> {
         let Snapshot { epoch, ref allowance, .. } = *self.snapshot;
         let Kind::Segment(segment, _) = superblock.part.kind else { return None };
-        // An epoch that the census serves sees all the deaths that the segment was opened with, which are in no log.
-        let is_served = segment.census.as_ref().is_some_and(|census| census.serves(epoch));
+        // An epoch that the live docs serve sees all the deletes that the segment was opened with, which are in no log.
+        let is_served = segment.live_docs.as_ref().is_some_and(|live_docs| live_docs.serves(epoch));
         let list =
             superblock.postings.whole_list().filter(|list| is_served && !list.rows.is_vast() && list.len > BLOCK)?;
         segment.live_postings.of(&list, epoch, allowance)

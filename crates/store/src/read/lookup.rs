@@ -47,7 +47,7 @@ impl Snapshot {
         in_segments().for_each(|(seq, segment, _)| segment.rows.prefetch_rank(seq));
         for (row, segment, dead) in in_segments().filter_map(|(seq, it, dead)| Some((it.rows.find(seq)?, it, dead))) {
             segment.rows.prefetch_record(row);
-            segment.deaths.prefetch(dead, row);
+            segment.deletes.prefetch(dead, row);
         }
         let rows: Vec<_> = homes.iter().map(|&(seq, part)| Row::find(part?, seq)).collect();
         rows.iter().flatten().for_each(Row::prefetch_blob);

@@ -3,26 +3,26 @@
 //! Calls take batches, so that cache misses overlap and a memtable is locked once for many rows. It stays locked
 //! during a callback, which therefore must not call the store.
 
+mod cached_columns;
 mod columns;
 mod counting;
-mod gathered;
-mod glossary;
+mod global_ordinals;
 mod lookup;
-mod numbering;
 mod part;
 mod postings;
 mod scan;
 mod superblock;
+mod term_cache;
 mod time_limit;
 mod values;
 
 pub use columns::{Keywords, Numbers};
 pub use counting::Liveness;
-pub use glossary::Glossary;
-pub use numbering::{Numbering, Renumbering, Renumberings};
+pub use global_ordinals::{GlobalOrdinals, OrdinalMap, OrdinalMaps};
 pub use part::Part;
 pub use postings::Postings;
 pub use superblock::Superblock;
+pub use term_cache::TermCache;
 pub use time_limit::{OutOfTime, read_within};
 pub use values::Interval;
 
@@ -71,8 +71,8 @@ impl Snapshot {
 
     /// A term's count, exactly.
     pub fn count(&self, term: &[u8]) -> i64 {
-        let (key, Table { segments, memtables, glossary, rewind }) = (Key::new(term), &*self.table);
-        let entries = glossary.look_up(segments, key);
+        let (key, Table { segments, memtables, term_cache, rewind }) = (Key::new(term), &*self.table);
+        let entries = term_cache.look_up(segments, key);
         let unsettled = memtables.iter().zip(&self.extents).map(|(memtable, extent)| {
             let terms = &memtable.read().terms;
             terms.dictionary.find(key).map_or(0, |id| terms.net(id, extent.undos))
@@ -83,7 +83,7 @@ impl Snapshot {
     /// Each part, with a term's postings there. It is quicker than asking the parts one by one.
     pub fn postings(&self, term: &[u8]) -> impl Iterator<Item = (Part<'_>, Option<Postings<'_>>)> {
         let key = Key::new(term);
-        let entries = self.table.glossary.look_up(&self.table.segments, key);
+        let entries = self.table.term_cache.look_up(&self.table.segments, key);
         self.parts().enumerate().map(move |(place, part)| match part.kind {
             Kind::Segment(segment, _) => {
                 (part, entries[place].and_then(|entry| Postings::of_segment(segment.list_at(entry)?, part.unborn)))

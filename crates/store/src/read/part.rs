@@ -2,7 +2,7 @@
 
 use super::{Keywords, Numbers, Postings};
 use crate::column::ColumnKey;
-use crate::deaths::RowSet;
+use crate::deletes::RowSet;
 use crate::memtable::{Contents, Extent, Memtable, offset};
 use crate::rank::ones;
 use crate::segment::{LiveBitmap, RUN, Segment};
@@ -22,7 +22,7 @@ pub struct Part<'a> {
 
 #[derive(Clone, Copy)]
 pub(super) enum Kind<'a> {
-    /// With its settled deaths.
+    /// With its settled deletes.
     Segment(&'a Segment, &'a RowSet),
     Memtable(&'a Memtable, Extent),
 }
@@ -47,19 +47,19 @@ impl<'a> Part<'a> {
 
     /// Replaces `out` with the row of each seq, where it is in this part and alive.
     pub fn rows(&self, seqs: &[Seq], out: &mut Vec<Option<RowId>>) {
-        if self.ask_census(seqs, |row, is_alive| select_unpredictable(is_alive, Some(row), None), out) {
+        if self.ask_live_docs(seqs, |row, is_alive| select_unpredictable(is_alive, Some(row), None), out) {
             return;
         }
         out.clear();
         match self.kind {
             Kind::Segment(segment, dead) => {
                 segment.rows.find_all(seqs, out);
-                segment.deaths.sift(dead, self.epoch, out);
+                segment.deletes.sift(dead, self.epoch, out);
             }
             Kind::Memtable(memtable, _) => {
                 let contents = memtable.read();
                 self.rows_in(&contents, seqs, out);
-                contents.deaths.sift(&RowSet::default(), self.epoch, out);
+                contents.deletes.sift(&RowSet::default(), self.epoch, out);
             }
         }
     }
@@ -155,11 +155,11 @@ impl<'a> Part<'a> {
     pub(super) fn row(&self, seq: Seq) -> Option<RowId> {
         match self.kind {
             Kind::Segment(segment, dead) => {
-                segment.rows.find(seq).filter(|&row| !dead.contains(row) && !segment.deaths.is_dead(row, self.epoch))
+                segment.rows.find(seq).filter(|&row| !dead.contains(row) && !segment.deletes.is_dead(row, self.epoch))
             }
             Kind::Memtable(memtable, _) => {
                 let contents = memtable.read();
-                self.row_in(&contents, seq).filter(|&row| !contents.deaths.is_dead(row, self.epoch))
+                self.row_in(&contents, seq).filter(|&row| !contents.deletes.is_dead(row, self.epoch))
             }
         }
     }
@@ -169,8 +169,8 @@ impl<'a> Part<'a> {
     pub(super) fn each_row(&self, seqs: &[Seq], mut each: impl FnMut(RowId)) {
         let mut rows = Vec::new();
         match self.kind {
-            // The census is likelier to be in the processor's cache than the ranks in the file are.
-            Kind::Segment(Segment { census: Some(census), .. }, _) => return census.each_row(seqs, each),
+            // The live docs are likelier to be in the processor's cache than the ranks in the file are.
+            Kind::Segment(Segment { live_docs: Some(live_docs), .. }, _) => return live_docs.each_row(seqs, each),
             Kind::Segment(segment, _) => segment.rows.find_all(seqs, &mut rows),
             Kind::Memtable(memtable, _) => self.rows_in(&memtable.read(), seqs, &mut rows),
         }
@@ -180,16 +180,16 @@ impl<'a> Part<'a> {
     /// What `look` finds in its live bitmap, if it has one that serves the snapshot's epoch.
     #[inline]
     pub(super) fn with_live_bitmap<T>(&self, look: impl FnOnce(&LiveBitmap) -> T) -> Option<T> {
-        let Kind::Segment(Segment { census: Some(census), .. }, _) = self.kind else { return None };
-        census.with_live_bitmap(self.epoch, look)
+        let Kind::Segment(Segment { live_docs: Some(live_docs), .. }, _) = self.kind else { return None };
+        live_docs.with_live_bitmap(self.epoch, look)
     }
 
-    fn ask_census<T>(&self, seqs: &[Seq], make: impl Fn(RowId, bool) -> T, out: &mut Vec<T>) -> bool {
-        let Kind::Segment(Segment { census: Some(census), deaths, .. }, dead) = self.kind else { return false };
-        let Some(doubtful) = census.look_up(seqs, self.epoch, &make, out) else { return false };
-        doubtful.iter().for_each(|&(_, row)| deaths.prefetch_with_epoch(dead, row));
+    fn ask_live_docs<T>(&self, seqs: &[Seq], make: impl Fn(RowId, bool) -> T, out: &mut Vec<T>) -> bool {
+        let Kind::Segment(Segment { live_docs: Some(live_docs), deletes, .. }, dead) = self.kind else { return false };
+        let Some(doubtful) = live_docs.look_up(seqs, self.epoch, &make, out) else { return false };
+        doubtful.iter().for_each(|&(_, row)| deletes.prefetch_with_epoch(dead, row));
         for (place, row) in doubtful {
-            out[place] = make(row, !(dead.contains(row) | deaths.is_dead(row, self.epoch)));
+            out[place] = make(row, !(dead.contains(row) | deletes.is_dead(row, self.epoch)));
         }
         true
     }

@@ -269,7 +269,7 @@ impl<'a> Superblock<'a> {
             let mut signatures = std::mem::take(&mut self.signatures);
             signatures.resize(len, 0);
             let mut read = unread;
-            let rest = self.each_gathered(column, unread, |place, block| {
+            let rest = self.each_cached(column, unread, |place, block| {
                 let out = &mut signatures[place * BLOCK..][..BLOCK];
                 out.iter_mut().zip(&block.values).for_each(|(out, &bits)| *out = bits as u64);
                 mask::places(!block.present).for_each(|at| out[at] = Signature::FULL.0);

@@ -8,7 +8,7 @@ use super::dictionary::{Dictionary, DictionaryWriter};
 use super::{
     Segment, file::Output, file_names, list_writer::ListWriter, payload::MIN_LONG_POSTINGS, rows::Rows, rows_writer,
 };
-use crate::{RowId, column::ColumnKey, deaths::RowSet, maintain::Breaks};
+use crate::{RowId, column::ColumnKey, deletes::RowSet, maintain::Breaks};
 use epochal_model::{Head, Seq};
 use epochal_platform::Dir;
 use std::io;

@@ -1,8 +1,8 @@
-//! A summary of a [`census`](super::census) in a quarter of its size, for those who count rows and do not read them.
+//! A summary of the [`live_docs`](super::live_docs) in a quarter of their size, for those who count rows and do not read them.
 //!
 //! One cache line tells of 512 seqs, so a scan of a long list meets few lines. A row's bit is cleared as it dies, so a bit
-//! that is set needs no second look. Deaths that some snapshots do not see yet are rare in a large table, so there is just
-//! one more bit for each word, which says that the census must be asked about its dead.
+//! that is set needs no second look. Deletes that some snapshots do not see yet are rare in a large table, so there is just
+//! one more bit for each word, which says that the live docs must be asked about its dead rows.
 
 use crate::codec::{prefetch, prefetch_among_many};
 use crate::rank::ones;

@@ -2,7 +2,7 @@
 //!
 //! To ask the [live bitmap](super::live_bitmap) about a posting takes its offset, which is most of what counting it costs.
 //! But few of a list's rows die between two such searches. So the answers are kept, with the epoch that they are right
-//! for, and the segment logs its deaths. A search for a later epoch first clears the bits of those that came between.
+//! for, and the segment logs its deletes. A search for a later epoch first clears the bits of those that came between.
 //!
 //! It is only a cache. A list that nobody has counted for as long as the log reaches back is forgotten.
 
@@ -17,12 +17,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// A list is kept if it has one of so many rows. For a rarer one, too many others die between its searches.
 const MAX_ROWS_PER_POSTING: usize = 256;
-/// To look for one death in a list takes as long as to ask the bitmap about so many postings, if the list has no map.
-const POSTINGS_PER_DEATH: usize = 24;
-/// The log has one death for so many rows, which is what the commonest words could follow,
-const ROWS_PER_LOGGED_DEATH: usize = 256;
+/// To look for one delete in a list takes as long as to ask the bitmap about so many postings, if the list has no map.
+const POSTINGS_PER_DELETE: usize = 24;
+/// The log has one delete for so many rows, which is what the commonest words could follow,
+const ROWS_PER_LOGGED_DELETE: usize = 256;
 /// and so many are never too many.
-const FEW_DEATHS: usize = 512;
+const FEW_DELETES: usize = 512;
 
 /// The memory that is left for the live postings of all of a store's segments.
 pub struct Allowance(AtomicUsize);
@@ -58,10 +58,10 @@ pub struct LivePostings(Mutex<Contents>);
 struct Contents {
     /// By where each starts in the file, with the last epoch for which it was wanted.
     lists: BTreeMap<usize, (Epoch, Arc<LiveList>)>,
-    /// The seqs that each epoch killed, oldest first. It has every death after the epoch `logged_after`.
+    /// The seqs that each epoch killed, oldest first. It has every delete after the epoch `logged_after`.
     log: VecDeque<(Epoch, Box<[Seq]>)>,
     logged_after: Epoch,
-    logged_deaths: usize,
+    logged_deletes: usize,
     /// Set while there are lists.
     log_grant: Option<Grant>,
 }
@@ -87,17 +87,17 @@ impl LivePostings {
             return;
         }
         contents.log.push_back((epoch, seqs.into()));
-        contents.logged_deaths += seqs.len();
-        while contents.logged_deaths > max_logged_deaths(rows) {
-            let (oldest, seqs) = contents.log.pop_front().expect("the deaths are in it");
+        contents.logged_deletes += seqs.len();
+        while contents.logged_deletes > max_logged_deletes(rows) {
+            let (oldest, seqs) = contents.log.pop_front().expect("the deletes are in it");
             contents.logged_after = contents.logged_after.max(oldest);
-            contents.logged_deaths -= seqs.len();
+            contents.logged_deletes -= seqs.len();
             contents.lists.retain(|_, (wanted_for, _)| *wanted_for >= oldest);
         }
     }
 
     /// Takes note that some row died at an epoch, before the segment could be read.
-    pub fn inherit_death(&self, epoch: Epoch) {
+    pub fn inherit_delete(&self, epoch: Epoch) {
         let contents = &mut *self.0.lock();
         contents.logged_after = contents.logged_after.max(epoch);
     }
@@ -110,8 +110,8 @@ impl LivePostings {
         let live = self.0.lock().find_or_add(list, epoch, allowance)?;
         let mut state = live.state.lock();
         if state.epoch < epoch {
-            let deaths = self.0.lock().deaths(state.epoch, epoch, FEW_DEATHS.max(list.len / POSTINGS_PER_DEATH));
-            match deaths {
+            let deletes = self.0.lock().deletes(state.epoch, epoch, FEW_DELETES.max(list.len / POSTINGS_PER_DELETE));
+            match deletes {
                 Some(seqs) => list.places_of(seqs).into_iter().for_each(|place| state.remove(place)),
                 None => state.superblocks.fill(None),
             }
@@ -131,7 +131,7 @@ impl Contents {
         let superblocks = list.blocks().div_ceil(SUPERBLOCK);
         let _grant = allowance.grant(superblocks * size_of::<Option<Masks>>())?;
         if self.log_grant.is_none() {
-            self.log_grant = Some(allowance.grant(max_logged_deaths(list.rows.len() as usize) * size_of::<Seq>())?);
+            self.log_grant = Some(allowance.grant(max_logged_deletes(list.rows.len() as usize) * size_of::<Seq>())?);
         }
         let state = Mutex::new(State { epoch, superblocks: vec![None; superblocks] });
         let live = Arc::new(LiveList { state, _grant });
@@ -140,7 +140,7 @@ impl Contents {
     }
 
     /// Those after one epoch and up to another, unless they are more than `max`, or the log lacks some.
-    fn deaths(&self, after: Epoch, through: Epoch, max: usize) -> Option<Vec<Seq>> {
+    fn deletes(&self, after: Epoch, through: Epoch, max: usize) -> Option<Vec<Seq>> {
         let [start, end] = [after, through].map(|bound| self.log.partition_point(|(epoch, _)| *epoch <= bound));
         let kills = || self.log.range(start..end).map(|(_, seqs)| &seqs[..]);
         let is_usable = self.logged_after <= after && kills().map(<[Seq]>::len).sum::<usize>() <= max;
@@ -173,6 +173,6 @@ impl State {
     }
 }
 
-fn max_logged_deaths(rows: usize) -> usize {
-    FEW_DEATHS.max(rows / ROWS_PER_LOGGED_DEATH)
+fn max_logged_deletes(rows: usize) -> usize {
+    FEW_DELETES.max(rows / ROWS_PER_LOGGED_DELETE)
 }

@@ -8,7 +8,6 @@ mod blobs;
 mod block;
 mod block_rows;
 mod build;
-mod census;
 mod codes;
 mod dictionary;
 mod extremes;
@@ -18,6 +17,7 @@ mod lines;
 mod list;
 mod list_writer;
 mod live_bitmap;
+mod live_docs;
 mod live_postings;
 mod map;
 mod outliers;
@@ -44,16 +44,16 @@ pub use rewinds::Rewinds;
 pub use rows::Cells;
 
 use crate::column::ColumnKey;
-use crate::deaths::{Deaths, RowSet};
+use crate::deletes::{Deletes, RowSet};
 use crate::interner::Key;
-use crate::read::Renumberings;
+use crate::read::OrdinalMaps;
 use crate::{BLOCK, RowId, SUPERBLOCK};
 use blobs::Codebook;
 use bytes::Bytes;
-use census::Census;
 use dictionary::{Cursor, Dictionary, LOOKUP_STEPS};
 use epochal_model::{Epoch, Seq, Signature};
 use epochal_platform::Dir;
+use live_docs::LiveDocs;
 use live_postings::LivePostings;
 use rows::Rows;
 use std::{io, sync::Arc};
@@ -64,11 +64,11 @@ const SPAN: u64 = u32::MAX as u64;
 pub struct Segment {
     pub id: u64,
     pub rows: Rows,
-    pub deaths: Deaths,
+    pub deletes: Deletes,
     /// Unless the rows are very far apart.
-    pub census: Option<Census>,
+    pub live_docs: Option<LiveDocs>,
     pub live_postings: LivePostings,
-    pub renumberings: Renumberings,
+    pub ordinal_maps: OrdinalMaps,
     dictionary: Dictionary,
 }
 
@@ -86,16 +86,16 @@ impl Segment {
     }
 
     fn new(id: u64, rows: Rows, dictionary: Dictionary) -> Segment {
-        let mut deaths = Deaths::default();
-        deaths.grow(rows.len());
-        let census = rows.rank_words().map(|words| Census::new(rows.seqs().start, words));
+        let mut deletes = Deletes::default();
+        deletes.grow(rows.len());
+        let live_docs = rows.rank_words().map(|words| LiveDocs::new(rows.seqs().start, words));
         Segment {
             id,
             live_postings: LivePostings::default(),
-            renumberings: Renumberings::default(),
+            ordinal_maps: OrdinalMaps::default(),
             rows,
-            deaths,
-            census,
+            deletes,
+            live_docs,
             dictionary,
         }
     }
@@ -122,24 +122,24 @@ impl Segment {
 
     /// Kills those of these rows that are here.
     pub fn kill(&self, seqs: &[Seq], epoch: Epoch) {
-        let rows = match &self.census {
-            Some(census) => census.kill(seqs, epoch),
+        let rows = match &self.live_docs {
+            Some(live_docs) => live_docs.kill(seqs, epoch),
             None => seqs.iter().filter_map(|&seq| self.rows.find(seq)).collect(),
         };
-        self.deaths.kill_all(&rows, epoch);
+        self.deletes.kill_all(&rows, epoch);
         self.live_postings.kill(seqs, epoch, self.rows.len() as usize);
     }
 
-    /// Takes over a death from a part that this segment replaces.
-    pub fn inherit_death(&self, row: RowId, epoch: Epoch) {
-        self.deaths.kill(row, epoch);
-        self.live_postings.inherit_death(epoch);
-        self.census.iter().for_each(|census| census.doubt(row));
+    /// Takes over a delete from a part that this segment replaces.
+    pub fn inherit_delete(&self, row: RowId, epoch: Epoch) {
+        self.deletes.kill(row, epoch);
+        self.live_postings.inherit_delete(epoch);
+        self.live_docs.iter().for_each(|live_docs| live_docs.doubt(row));
     }
 
     /// Must be told of each checkpoint's dead rows before that is read. It has been told of the `known`.
     pub fn settle(&self, dead: &RowSet, known: &RowSet, epoch: Epoch) {
-        self.census.iter().for_each(|census| census.settle(dead, known, epoch));
+        self.live_docs.iter().for_each(|live_docs| live_docs.settle(dead, known, epoch));
     }
 
     /// Starts the first cache miss of a lookup, which is the only one if the term is absent.

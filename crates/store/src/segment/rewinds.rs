@@ -1,4 +1,4 @@
-//! How a young segment's counts differed at the pins of its generation. See [`past`](crate::past).
+//! How a young segment's counts differed at the pins of its generation. See [`pinned`](crate::pinned).
 //!
 //! The file is a [`dictionary`](super::dictionary) of the terms whose counts changed after the first pin. In place of
 //! postings, each has the steps by which to go back, from the last pin to the first:

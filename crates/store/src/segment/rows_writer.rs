@@ -14,7 +14,7 @@ use epochal_model::{ColumnId, Seq};
 use std::{collections::BTreeSet, io, ops::RangeInclusive, sync::Arc};
 
 /// Each column that is bounded costs bytes in every block, and time for every posting written.
-const MOST_BOUNDED_COLUMNS: usize = 16;
+const MAX_BOUNDED_COLUMNS: usize = 16;
 /// Each column that is coded costs a byte or two for every posting of a long list.
 const MAX_CODED_NUMBERS: usize = 6;
 const MAX_CODED_KEYWORDS: usize = 3;
@@ -68,7 +68,7 @@ pub fn write<S: Source>(
             && bounds.min < bounds.max
     };
     let bounded = columns.iter_mut().filter(|column| worth_bounding(&column.layout));
-    bounded.take(MOST_BOUNDED_COLUMNS).for_each(|column| column.layout.bounded = true);
+    bounded.take(MAX_BOUNDED_COLUMNS).for_each(|column| column.layout.bounded = true);
     choose_encodings(&mut columns, &sampled);
 
     let records_start = out.position();

@@ -150,7 +150,7 @@ impl History {
             BTreeSet::from_iter(table.rows.keys().flat_map(|&seq| [seq, seq + 1])).into_iter().collect();
         assert!(snapshot.parts().map(|part| part.seqs()).is_sorted_by(|a, b| a.end <= b.start));
         snapshot.parts().for_each(|part| check_part(part, &seqs, &alive));
-        check_numberings(snapshot);
+        check_global_ordinals(snapshot);
 
         for (term, deltas) in &table.counts {
             let count: i64 = deltas.iter().filter(|(at, _)| *at <= epoch).map(|(_, delta)| delta).sum();
@@ -269,15 +269,15 @@ fn covers(bounds: Bounds, values: &[i64]) -> bool {
 }
 
 /// A keyword's number is its ordinal among those that have one.
-fn check_numberings(snapshot: &Snapshot) {
+fn check_global_ordinals(snapshot: &Snapshot) {
     for column in (NUMBER_COLUMNS..NUMBER_COLUMNS + KEYWORD_COLUMNS).map(ColumnId) {
-        let Some(numbering) = snapshot.numbering(column) else { continue };
+        let Some(global_ordinals) = snapshot.global_ordinals(column) else { continue };
         for (part, keywords) in snapshot.parts().filter_map(|part| Some((part, part.keywords(column)?))) {
-            let renumbering = numbering.renumber(part).unwrap();
+            let ordinal_map = global_ordinals.map_from(part).unwrap();
             for ordinal in 0..keywords.distinct() as u32 {
                 let mut keyword = Vec::new();
                 keywords.keyword(ordinal, &mut keyword);
-                assert_eq!(renumbering.get(ordinal), numbering.keywords.ordinal(&keyword));
+                assert_eq!(ordinal_map.get(ordinal), global_ordinals.keywords.ordinal(&keyword));
             }
         }
     }

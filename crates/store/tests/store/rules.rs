@@ -226,7 +226,7 @@ fn a_long_list_of_a_term_too_rare_for_a_bitmap_is_probed_by_block() {
 }
 
 #[test]
-fn a_few_deaths_in_a_large_segment_show_from_their_own_epochs_on() {
+fn a_few_deletes_in_a_large_segment_show_from_their_own_epochs_on() {
     const ROWS: u64 = 100_000;
     story(|_, store| async move {
         flush(&store, next(&store), rows(7..ROWS)).await;

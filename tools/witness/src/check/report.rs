@@ -9,13 +9,13 @@ const EXAMPLES_SHOWN: usize = 4;
 
 #[derive(Default)]
 pub struct Report {
-    checks: BTreeMap<&'static str, Tally>,
+    checks: BTreeMap<&'static str, Counts>,
     /// How often the run met each thing that it was meant to meet during its faults.
     reached: BTreeMap<&'static str, usize>,
 }
 
 #[derive(Default)]
-struct Tally {
+struct Counts {
     cases: usize,
     violations: Vec<String>,
 }
@@ -23,10 +23,10 @@ struct Tally {
 impl Report {
     /// Counts one case of `check`, about a line of the history.
     pub fn judge(&mut self, check: &'static str, line: usize, holds: bool, explain: impl FnOnce() -> String) {
-        let tally = self.checks.entry(check).or_default();
-        tally.cases += 1;
+        let counts = self.checks.entry(check).or_default();
+        counts.cases += 1;
         if !holds {
-            tally.violations.push(format!("line {line}: {:.600}", explain()));
+            counts.violations.push(format!("line {line}: {:.600}", explain()));
         }
     }
 
@@ -39,7 +39,7 @@ impl Report {
     }
 
     pub fn broken(&self) -> Vec<&'static str> {
-        self.checks.iter().filter(|(_, tally)| !tally.violations.is_empty()).map(|(&check, _)| check).collect()
+        self.checks.iter().filter(|(_, counts)| !counts.violations.is_empty()).map(|(&check, _)| check).collect()
     }
 
     /// Whether every promise held. Silence from the server would break none, so that is an error.
@@ -58,9 +58,9 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "{:<32}{:>9}{:>12}", "check", "cases", "violations")?;
-        for (check, tally) in &self.checks {
-            writeln!(f, "{check:<32}{:>9}{:>12}", tally.cases, tally.violations.len())?;
-            for violation in tally.violations.iter().take(EXAMPLES_SHOWN) {
+        for (check, counts) in &self.checks {
+            writeln!(f, "{check:<32}{:>9}{:>12}", counts.cases, counts.violations.len())?;
+            for violation in counts.violations.iter().take(EXAMPLES_SHOWN) {
                 writeln!(f, "    {violation}")?;
             }
         }

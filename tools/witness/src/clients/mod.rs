@@ -240,9 +240,9 @@ impl<'a> Client<'a> {
         }
     }
 
-    /// Pauses for up to `most_ms`, and says whether to go on.
-    fn pace(&mut self, most_ms: u64) -> bool {
-        thread::sleep(Duration::from_millis(self.rng.u64(..most_ms)));
+    /// Pauses for up to `max_ms`, and says whether to go on.
+    fn pace(&mut self, max_ms: u64) -> bool {
+        thread::sleep(Duration::from_millis(self.rng.u64(..max_ms)));
         self.workload.running()
     }
 

@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use std::{collections::VecDeque, time::Duration};
 
 /// How long an idempotency key is remembered at least: the ten minutes promised, and some slack.
-pub const KEY_LIFE: Duration = Duration::from_secs(11 * 60);
-/// A chunk takes keys for this long, and so its first may outlive [`KEY_LIFE`] by as much.
+pub const KEY_TTL: Duration = Duration::from_secs(11 * 60);
+/// A chunk takes keys for this long, and so its first may outlive [`KEY_TTL`] by as much.
 const CHUNK_TIME: Duration = Duration::from_secs(1);
 /// A little over 12,000 a second.
 const MAX_KEYS: u64 = 8_000_000;
@@ -119,7 +119,7 @@ impl Keys {
     }
 
     pub fn forget_expired(&mut self, now: LogTime) {
-        while self.chunks.front().is_some_and(|chunk| chunk.time + CHUNK_TIME + KEY_LIFE < now) {
+        while self.chunks.front().is_some_and(|chunk| chunk.time + CHUNK_TIME + KEY_TTL < now) {
             self.chunks.pop_front();
         }
     }

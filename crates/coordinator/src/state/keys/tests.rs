@@ -24,7 +24,7 @@ fn by_way_of_a_snapshot(keys: &Keys) -> Keys {
 proptest! {
     /// The keys share three buckets, so that chains cross chunks and run into those that have expired.
     #[test]
-    fn a_key_is_known_for_its_life_and_then_forgotten(
+    fn a_key_is_known_for_its_ttl_and_then_forgotten(
         steps in prop::collection::vec(
             (
                 0..12u128,
@@ -56,10 +56,10 @@ proptest! {
             prop_assert!(keys.records().eq(restored.records()));
             if told == Ok(None) {
                 let earlier = uses.insert(number, (body, epoch, now));
-                prop_assert!(earlier.is_none_or(|(.., time)| time + KEY_LIFE < now), "it was forgotten too soon");
+                prop_assert!(earlier.is_none_or(|(.., time)| time + KEY_TTL < now), "it was forgotten too soon");
             } else {
                 let (first_body, first_epoch, time) = uses[&number];
-                prop_assert!(now <= time + KEY_LIFE + CHUNK_TIME, "it was kept too long");
+                prop_assert!(now <= time + KEY_TTL + CHUNK_TIME, "it was kept too long");
                 prop_assert_eq!(told, if body == first_body { Ok(Some(first_epoch)) } else { Err(ErrorKind::KeyReused) });
             }
         }

@@ -10,9 +10,9 @@ const STALL_MS = 3000;
 /** Sealing runs at most six epochs ahead of the watermark, so a replica that keeps up lags by less than this. */
 const BEHIND_EPOCHS = 10;
 const HITS = 8;
-const MOST_TERMS = 18;
+const MAX_TERMS = 18;
 /** A zone with more nodes than this shows the healthy ones as tiles. */
-const MOST_CARDS = 4;
+const MAX_CARDS = 4;
 
 /** Every request of the console goes through here. */
 async function ask(path, body) {
@@ -154,7 +154,7 @@ function toneOf({ state, replicas }) {
 
 function drawZone({ name, colour, nodes }) {
   const troubled = nodes.filter((node) => toneOf(node) !== "good");
-  const carded = nodes.length <= MOST_CARDS ? nodes : troubled.slice(0, MOST_CARDS);
+  const carded = nodes.length <= MAX_CARDS ? nodes : troubled.slice(0, MAX_CARDS);
   const tiles = nodes.filter((node) => !carded.includes(node)).map((node) => {
     const lags = node.replicas.map(({ set, lag }) => `\n${set}: ${lag ?? "?"}`).join("");
     return html("i", { class: toneOf(node), title: `${node.name}, ${STATES[node.state]}${lags}` });
@@ -181,11 +181,11 @@ function showHeat({ split_terms, shards }) {
   const index = $("index").value;
   const splits = split_terms.filter((split) => split.index === index && split.pieces.length > 1);
   splits.sort((a, b) => b.pieces.length - a.pieces.length || byName(a.term, b.term));
-  const terms = splits.slice(0, MOST_TERMS).map(({ field, term, pieces }) => {
+  const terms = splits.slice(0, MAX_TERMS).map(({ field, term, pieces }) => {
     const parts = [`${field}: `, html("b", {}, term), html("small", {}, `×${pieces.length}`)];
     return html("li", { class: "term", title: `On shards ${pieces.join(", ")}` }, parts);
   });
-  const rest = splits.length > MOST_TERMS && html("li", { class: "term" }, `and ${splits.length - MOST_TERMS} more`);
+  const rest = splits.length > MAX_TERMS && html("li", { class: "term" }, `and ${splits.length - MAX_TERMS} more`);
   show("heat-note", "", index && `of ${index}, each split over several shards`);
   show("terms", "", terms.length > 0 ? terms : html("li", {}, "No term is hot enough to be split."), rest);
 

@@ -1,5 +1,5 @@
 //! Cuts marked texts into fragments, after the manner of OpenSearch's `unified` highlighter: whole sentences as far as
-//! they fit, and otherwise the words around a mark.
+//! they fit, and otherwise the words around a highlight.
 
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use unicode_segmentation::UnicodeSegmentation;
 
-/// A tag is repeated for every mark.
+/// A tag is repeated for every highlight.
 const MAX_TAG_BYTES: usize = 256;
 /// The length, in bytes, of the fragment that Lucene takes for typical when it ranks them.
 const PIVOT: f32 = 87.0;
@@ -18,10 +18,10 @@ const PIVOT: f32 = 87.0;
 pub struct Text {
     pub text: String,
     /// In order.
-    pub marks: Vec<Mark>,
+    pub highlights: Vec<Highlight>,
 }
 
-pub struct Mark {
+pub struct Highlight {
     /// As it is indexed.
     pub word: String,
     pub span: Range<usize>,
@@ -35,7 +35,7 @@ pub struct Style {
     escapes_html: bool,
     /// 0 for sentences of any length.
     size: usize,
-    /// 0 for whole values, as many as have a mark.
+    /// 0 for whole values, as many as have a highlight.
     most: usize,
     best_first: bool,
 }
@@ -50,7 +50,7 @@ impl Default for Style {
 struct Fragment<'a> {
     text: &'a str,
     span: Range<usize>,
-    marks: &'a [Mark],
+    highlights: &'a [Highlight],
     /// How far into the field it starts, counting the earlier values.
     offset: usize,
 }
@@ -84,20 +84,26 @@ impl Style {
 
     pub fn fragments(&self, values: &[Text], is_keyword: bool, meter: Meter) -> Result<Vec<String>> {
         let (mut fragments, mut length) = (Vec::new(), 0);
-        for Text { text, marks } in values {
-            let spans = match marks[..] {
+        for Text { text, highlights } in values {
+            let spans = match highlights[..] {
                 [] => Vec::new(),
                 _ if self.most == 0 || is_keyword => std::iter::once(0..text.len()).collect(),
-                _ => self.cut(text, marks),
+                _ => self.cut(text, highlights),
             };
             for span in spans {
-                let [first, end] = [span.start, span.end].map(|at| marks.partition_point(|mark| mark.span.start < at));
-                fragments.push(Fragment { text, offset: length + span.start, span, marks: &marks[first..end] });
+                let [first, end] =
+                    [span.start, span.end].map(|at| highlights.partition_point(|highlight| highlight.span.start < at));
+                fragments.push(Fragment {
+                    text,
+                    offset: length + span.start,
+                    span,
+                    highlights: &highlights[first..end],
+                });
             }
             length += text.len() + 1;
         }
 
-        let all = frequencies(values.iter().flat_map(|value| &value.marks));
+        let all = frequencies(values.iter().flat_map(|value| &value.highlights));
         let mut ranked: Vec<_> = fragments.iter().map(|fragment| (fragment.merit(&all, length), fragment)).collect();
         ranked.sort_by(|a, b| b.0.total_cmp(&a.0));
         ranked.truncate(if self.most == 0 { usize::MAX } else { self.most });
@@ -109,15 +115,15 @@ impl Style {
     }
 
     /// What a fragment takes as it is rendered and kept, and again in the response.
-    fn room_for(&self, Fragment { text, span, marks, .. }: &Fragment) -> usize {
-        const LONGEST_ENTITY: usize = 6;
-        let text = if self.escapes_html { LONGEST_ENTITY * span.len() } else { escaped_len(&text[span.clone()]) };
-        let tags = marks.len() * self.tags.iter().map(|tag| escaped_len(tag)).sum::<usize>();
+    fn room_for(&self, Fragment { text, span, highlights, .. }: &Fragment) -> usize {
+        const MAX_ENTITY_LENGTH: usize = 6;
+        let text = if self.escapes_html { MAX_ENTITY_LENGTH * span.len() } else { escaped_len(&text[span.clone()]) };
+        let tags = highlights.len() * self.tags.iter().map(|tag| escaped_len(tag)).sum::<usize>();
         size_of::<serde_json::Value>() + 3 * (text + tags)
     }
 
-    /// Stretches that hold all the marks, in order and apart.
-    fn cut(&self, text: &str, marks: &[Mark]) -> Vec<Range<usize>> {
+    /// Stretches that hold all the highlights, in order and apart.
+    fn cut(&self, text: &str, highlights: &[Highlight]) -> Vec<Range<usize>> {
         // For Java no sentence begins with a number.
         let begins = |&(at, sentence): &(usize, &str)| at == 0 || !sentence.starts_with(|it: char| it.is_ascii_digit());
         let sentences = text.split_sentence_bound_indices().filter(begins);
@@ -125,12 +131,12 @@ impl Style {
         let words = Breaks(text.split_word_bound_indices().map(|(at, _)| at).chain([text.len()]).collect());
         // The sentences that the latest stretch came from.
         let (mut spans, mut window) = (Vec::<Range<usize>>::new(), 0..0);
-        for Mark { span: mark, .. } in marks {
+        for Highlight { span: highlight, .. } in highlights {
             let taken = spans.last().map_or(0, |span| span.end);
-            if mark.start < taken {
+            if highlight.start < taken {
                 continue;
             }
-            let inside = mark.start + 1;
+            let inside = highlight.start + 1;
             if inside >= window.end {
                 window = sentences.before(inside)..sentences.after(inside - 1);
                 while window.end < text.len() && sentences.after(window.end) - window.start <= self.size {
@@ -143,15 +149,15 @@ impl Style {
                 let room = self.size.saturating_sub(inside.saturating_sub(span.start));
                 span.end = span.end.min(words.after(inside + room));
             }
-            spans.push(span.start.min(mark.start)..span.end.max(mark.end));
+            spans.push(span.start.min(highlight.start)..span.end.max(highlight.end));
         }
         spans
     }
 
-    fn render(&self, Fragment { text, span, marks, .. }: &Fragment) -> String {
+    fn render(&self, Fragment { text, span, highlights, .. }: &Fragment) -> String {
         let (mut out, mut at) = (String::new(), span.start);
-        for mark in *marks {
-            for (end, tag) in [mark.span.start, mark.span.end].into_iter().zip(&self.tags) {
+        for highlight in *highlights {
+            for (end, tag) in [highlight.span.start, highlight.span.end].into_iter().zip(&self.tags) {
                 self.write(&mut out, &text[at..end]);
                 out.push_str(tag);
                 at = end;
@@ -182,14 +188,15 @@ impl Fragment<'_> {
     fn merit(&self, all: &BTreeMap<&str, f32>, field_length: usize) -> f32 {
         let damping = 1.2 * (0.25 + 0.75 * self.span.len() as f32 / PIVOT);
         let rarity = |word| (1.0 + (1.5 + field_length as f32 / PIVOT) / (all[word] + 0.5)).ln();
-        let shares = frequencies(self.marks).into_iter().map(|(word, times)| rarity(word) * times / (times + damping));
+        let shares =
+            frequencies(self.highlights).into_iter().map(|(word, times)| rarity(word) * times / (times + damping));
         shares.sum::<f32>() * (1.0 + 1.0 / (PIVOT + self.offset as f32).ln())
     }
 }
 
-fn frequencies<'a>(marks: impl IntoIterator<Item = &'a Mark>) -> BTreeMap<&'a str, f32> {
+fn frequencies<'a>(highlights: impl IntoIterator<Item = &'a Highlight>) -> BTreeMap<&'a str, f32> {
     let mut frequencies = BTreeMap::new();
-    marks.into_iter().for_each(|mark| *frequencies.entry(mark.word.as_str()).or_default() += 1.0);
+    highlights.into_iter().for_each(|highlight| *frequencies.entry(highlight.word.as_str()).or_default() += 1.0);
     frequencies
 }
 

@@ -9,7 +9,7 @@ use crate::meter::Meter;
 use epochal_gateway::{Reader, Speller, occurrences, windows};
 use epochal_model::{Document, Field, FieldId, FieldKind, LoosePhrase, Query, Schema, SourceFilter};
 use epochal_source::{Analyzer, normalized, texts};
-use fragments::{Mark, Style, Text};
+use fragments::{Highlight, Style, Text};
 use serde_json::{Map, Value as Json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeBounds};
@@ -107,8 +107,8 @@ impl<'a> Highlighter<'a> {
             let mut values = Ok(Vec::new());
             texts(self.schema, self.schema.extent(), source, id, |text| {
                 let Ok(so_far) = &mut values else { return };
-                match self.marks(field, leaves, text, meter.on(&scratch)) {
-                    Ok(marks) => so_far.push(Text { marks, text: text.to_owned() }),
+                match self.highlights(field, leaves, text, meter.on(&scratch)) {
+                    Ok(highlights) => so_far.push(Text { highlights, text: text.to_owned() }),
                     Err(refusal) => values = Err(refusal),
                 }
             })?;
@@ -121,7 +121,7 @@ impl<'a> Highlighter<'a> {
         Ok(highlights)
     }
 
-    fn marks(&self, field: &Field, leaves: &[&Query], text: &str, meter: Meter) -> Result<Vec<Mark>> {
+    fn highlights(&self, field: &Field, leaves: &[&Query], text: &str, meter: Meter) -> Result<Vec<Highlight>> {
         let words = self.read(field, text, meter)?;
         let mut is_marked = vec![false; words.len()];
         for leaf in leaves {
@@ -131,17 +131,17 @@ impl<'a> Highlighter<'a> {
             }
         }
         let marked = words.into_iter().zip(is_marked).filter(|(word, is_marked)| *is_marked && !word.span.is_empty());
-        let mut marks = Vec::from_iter(marked.map(|(Word { word, span, .. }, _)| Mark { word, span }));
+        let mut highlights = Vec::from_iter(marked.map(|(Word { word, span, .. }, _)| Highlight { word, span }));
         // N-grams and shingles overlap, and tags must not.
-        marks.sort_by_key(|mark| mark.span.start);
-        marks.dedup_by(|next, mark| {
-            let overlaps = next.span.start < mark.span.end;
+        highlights.sort_by_key(|highlight| highlight.span.start);
+        highlights.dedup_by(|next, highlight| {
+            let overlaps = next.span.start < highlight.span.end;
             if overlaps {
-                mark.span.end = mark.span.end.max(next.span.end);
+                highlight.span.end = highlight.span.end.max(next.span.end);
             }
             overlaps
         });
-        Ok(marks)
+        Ok(highlights)
     }
 
     /// The words of a text, by position, and alphabetically within one.

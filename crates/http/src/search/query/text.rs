@@ -50,7 +50,7 @@ pub struct Fuzziness {
     pub lengths: [usize; 2],
     pub swaps: bool,
     pub fixed: usize,
-    pub most_words: usize,
+    pub max_words: usize,
 }
 
 impl Compiler<'_> {
@@ -233,19 +233,19 @@ impl Compiler<'_> {
     pub(super) fn near(&mut self, field: FieldId, word: String, fuzziness: &Fuzziness) -> Result<Query> {
         let word = self.normalized(field, word)?;
         let (length, mapped) = (word.chars().count(), self.schema.field(field));
-        if length > Fuzzy::LONGEST || !mapped.indexed {
-            let (name, longest) = (&mapped.name, Fuzzy::LONGEST);
+        if length > Fuzzy::MAX_CHARS || !mapped.indexed {
+            let (name, longest) = (&mapped.name, Fuzzy::MAX_CHARS);
             let reason =
                 format!("[fuzziness] needs [{name}] to be indexed, and at most {longest} characters in a word");
             return Err(Failure::against_mapping(reason));
         }
-        let Fuzziness { lengths, swaps, fixed, most_words } = *fuzziness;
+        let Fuzziness { lengths, swaps, fixed, max_words } = *fuzziness;
         // As in OpenSearch, nothing is near the empty word, or an empty search box would find every short keyword.
         match lengths.iter().filter(|&&least| length >= least.max(1)).count() as u8 {
             0 => Ok(Query::Term(field, word)),
             edits => {
-                self.add_expansions(most_words)?;
-                Ok(Query::Fuzzy(Fuzzy { field, word, edits, swaps, fixed: fixed.min(length), most_words }))
+                self.add_expansions(max_words)?;
+                Ok(Query::Fuzzy(Fuzzy { field, word, edits, swaps, fixed: fixed.min(length), max_words }))
             }
         }
     }
@@ -269,22 +269,22 @@ impl Wanted {
             keeps_synonyms_whole: options.read("auto_generate_synonyms_phrase_query", json::flag)?.unwrap_or(true),
             fuzziness: lengths.map(|_| fuzziness),
             slop,
-            completions: fuzziness.most_words,
+            completions: fuzziness.max_words,
         })
     }
 }
 
 impl Fuzziness {
     pub fn parse(lengths: [usize; 2], swaps: &str, options: &mut Object) -> Result<Fuzziness> {
-        let most_words = options.read("max_expansions", json::count)?.unwrap_or(DEFAULT_EXPANSIONS);
-        if most_words == 0 {
+        let max_words = options.read("max_expansions", json::count)?.unwrap_or(DEFAULT_EXPANSIONS);
+        if max_words == 0 {
             return Err(Failure::illegal("[max_expansions] must be at least 1"));
         }
         Ok(Fuzziness {
             lengths,
             swaps: options.read(swaps, json::flag)?.unwrap_or(true),
             fixed: options.read("prefix_length", json::count)?.unwrap_or(0) as usize,
-            most_words: most_words.min(MAX_CLAUSES as u64) as usize,
+            max_words: max_words.min(MAX_CLAUSES as u64) as usize,
         })
     }
 }

@@ -8,7 +8,7 @@ use crate::group::candidates::Candidates;
 use crate::group::columns::rows_at_once;
 use crate::step::{Counted, PassResults};
 use epochal_model::{Arithmetic, ColumnId, FieldKind, number};
-use epochal_store::{Keywords, Masks, Numbering, Numbers, Part, RowId, Snapshot, Superblock};
+use epochal_store::{GlobalOrdinals, Keywords, Masks, Numbers, Part, RowId, Snapshot, Superblock};
 
 /// Ordinals are counted in an array once there is a match for so many of its places. Until then they are gathered.
 const PLACES_PER_MATCH: usize = 16;
@@ -30,7 +30,7 @@ pub struct Aggregator<'a> {
     /// Keywords are counted by ordinal for as long as the part stays the same.
     current: Option<Ordinals<'a>>,
     /// Then they are added up by their numbers in the whole snapshot, if they have any, and spelled only at the end.
-    numbering: Option<Numbering<'a>>,
+    global_ordinals: Option<GlobalOrdinals<'a>>,
     numbered: Vec<u64>,
     meter: Meter<'a>,
 }
@@ -48,7 +48,7 @@ struct Ordinals<'a> {
 impl<'a> Aggregator<'a> {
     pub fn new(snapshot: &'a Snapshot, counted: &'a Counted, memory: &'a Memory) -> Aggregator<'a> {
         let (numbers, buckets, current, numbered) = Default::default();
-        let numbering = snapshot.numbering(counted.column);
+        let global_ordinals = snapshot.global_ordinals(counted.column);
         Aggregator {
             counted,
             with_required: 0,
@@ -56,7 +56,7 @@ impl<'a> Aggregator<'a> {
             in_ranges: Vec::new(),
             buckets,
             current,
-            numbering,
+            global_ordinals,
             numbered,
             meter: memory.meter(),
         }
@@ -176,12 +176,12 @@ impl<'a> Aggregator<'a> {
 
     fn leave_part(&mut self) {
         let Some(Ordinals { part, keywords, counts, mut codes }) = self.current.take() else { return };
-        let renumbering = self.numbering.and_then(|numbering| numbering.renumber(part));
-        self.numbered.resize(self.numbering.map_or(0, |numbering| numbering.keywords.distinct()), 0);
+        let ordinal_map = self.global_ordinals.and_then(|global_ordinals| global_ordinals.map_from(part));
+        self.numbered.resize(self.global_ordinals.map_or(0, |global_ordinals| global_ordinals.keywords.distinct()), 0);
         let counts = (0..).zip(counts.into_iter().map(u64::from)).chain(run_lengths(&mut codes));
         let mut unnumbered = Vec::new();
         counts.filter(|&(code, count)| code > 0 && count > 0).for_each(|(code, count)| {
-            match renumbering.as_ref().and_then(|renumbering| renumbering.get(code - 1)) {
+            match ordinal_map.as_ref().and_then(|ordinal_map| ordinal_map.get(code - 1)) {
                 Some(number) => self.numbered[number as usize] += count,
                 None => unnumbered.push((code - 1, count)),
             }
@@ -222,10 +222,10 @@ impl<'a> Collector<'a> for Aggregator<'a> {
 
     fn finish(mut self, results: &mut PassResults) {
         self.leave_part();
-        if let Some(numbering) = self.numbering {
+        if let Some(global_ordinals) = self.global_ordinals {
             self.buckets.merge(spelled(
                 (0..).zip(std::mem::take(&mut self.numbered)).filter(|&(_, count)| count > 0),
-                numbering.keywords,
+                global_ordinals.keywords,
                 &self.meter,
             ));
         }

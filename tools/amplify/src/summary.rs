@@ -4,7 +4,7 @@ use crate::watch::Peaks;
 use std::collections::BTreeMap;
 
 #[derive(Default)]
-pub struct Tally {
+pub struct Summary {
     pub cases: u64,
     pub peaks: Peaks,
     pub findings: Vec<String>,
@@ -13,7 +13,7 @@ pub struct Tally {
     largest_answer_bytes: usize,
 }
 
-impl Tally {
+impl Summary {
     pub fn note_answer(&mut self, kind: &'static str, status: u16, bytes: usize) {
         *self.statuses.entry(kind).or_default().entry(status).or_default() += 1;
         self.largest_answer_bytes = self.largest_answer_bytes.max(bytes);

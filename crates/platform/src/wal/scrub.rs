@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::Log;
+use super::Wal;
 use crate::Host;
 use crate::dir::damage;
 
@@ -16,7 +16,7 @@ use crate::dir::damage;
 const BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 const BETWEEN_PASSES: Duration = Duration::from_secs(5);
 
-impl Log {
+impl Wal {
     /// Returns only once it has found damage, or cannot read a file.
     pub async fn scrub(&self, host: &Host) -> io::Error {
         loop {

@@ -18,9 +18,9 @@ use crate::system::File;
 
 /// Consecutively numbered records, in rolling, checksummed files that have a [`Dir`] to themselves.
 ///
-/// Calls other than [`Log::range`] block on the disk. A crash during an append keeps some prefix of its records.
+/// Calls other than [`Wal::range`] block on the disk. A crash during an append keeps some prefix of its records.
 #[derive(Clone)]
-pub struct Log(Arc<Shared>);
+pub struct Wal(Arc<Shared>);
 
 struct Shared {
     dir: Dir,
@@ -41,10 +41,10 @@ struct LogFile {
     records: Vec<Range<u64>>,
 }
 
-impl Log {
+impl Wal {
     /// Verifies every record and drops a torn tail. Damage anywhere else is `InvalidData`. A new file is begun once
     /// the last has reached `file_bytes`.
-    pub fn open(dir: Dir, file_bytes: u64) -> io::Result<Log> {
+    pub fn open(dir: Dir, file_bytes: u64) -> io::Result<Wal> {
         let file_bytes = dir.limit(file_bytes as usize) as u64;
         let mut formats = Vec::new();
         for name in dir.list()? {
@@ -62,7 +62,7 @@ impl Log {
         }
         dir.sync()?;
         let files = Mutex::new(files);
-        Ok(Log(Arc::new(Shared { dir, file_bytes, appending: Mutex::new(None), trimming: Mutex::new(()), files })))
+        Ok(Wal(Arc::new(Shared { dir, file_bytes, appending: Mutex::new(None), trimming: Mutex::new(()), files })))
     }
 
     /// The numbers of the records held, all of which are durable.

@@ -1,10 +1,10 @@
 //! Which rows are dead, and since when.
 //!
-//! A death at or before the checkpoint is *settled*: it is a bit in an immutable [`RowSet`] that belongs to that
-//! checkpoint. Later ones are in the part's [`Deaths`], which forgets only what no reader can tell. A snapshot
+//! A delete at or before the checkpoint is *settled*: it is a bit in an immutable [`RowSet`] that belongs to that
+//! checkpoint. Later ones are in the part's [`Deletes`], which forgets only what no reader can tell. A snapshot
 //! keeps both, so nothing that happens afterwards can change what it sees.
 
-use crate::death_epochs::{DeathEpochs, RUN_WORDS};
+use crate::delete_epochs::{DeleteEpochs, RUN_WORDS};
 use crate::{RowId, codec::prefetch, rank::ones, segment::Segment};
 use epochal_model::Epoch;
 use serde::{Deserialize, Serialize};
@@ -68,19 +68,19 @@ impl RowSet {
 
 /// The epochs at which a part's rows were killed. One thread kills at a time, while any number read.
 #[derive(Default)]
-pub struct Deaths {
+pub struct Deletes {
     /// A bit for each row. It is small enough to stay in the cache, and spares most rows a look at `epochs`.
     killed: Vec<AtomicU64>,
-    pub epochs: DeathEpochs,
+    pub epochs: DeleteEpochs,
 }
 
-impl Deaths {
+impl Deletes {
     pub fn grow(&mut self, rows: u32) {
         self.killed.resize_with(rows.div_ceil(64) as usize, AtomicU64::default);
         self.epochs.grow(rows);
     }
 
-    /// Only a row's first death counts.
+    /// Only a row's first deletion counts.
     #[inline]
     pub fn kill(&self, row: RowId, epoch: Epoch) {
         let (word, bit) = (&self.killed[row as usize / 64], 1 << (row % 64));
@@ -109,7 +109,7 @@ impl Deaths {
         self.epochs.prefetch(row);
     }
 
-    /// Whether a row whose death is not settled was dead at an epoch.
+    /// Whether a row whose delete is not settled was dead at an epoch.
     #[inline]
     pub fn is_dead(&self, row: RowId, epoch: Epoch) -> bool {
         self.killed[row as usize / 64].load(Acquire) >> (row % 64) & 1 == 1 && self.epochs.is_by(row, epoch)
@@ -165,13 +165,13 @@ impl Deaths {
     }
 }
 
-/// Carries deaths over from a part to the segment that replaces it. Rows go on dying while that segment is written.
+/// Carries deletes over from a part to the segment that replaces it. Rows go on dying while that segment is written.
 pub struct Handover<'a> {
     /// The part's rows that the segment left out.
     dropped: &'a RowSet,
     /// The segment's row for the first of the others.
     first_row: RowId,
-    /// The deaths that have been carried over.
+    /// The deletes that have been carried over.
     carried: Vec<u64>,
 }
 
@@ -180,19 +180,19 @@ impl<'a> Handover<'a> {
         Handover { dropped, first_row, carried: Vec::new() }
     }
 
-    /// Carries over the settled deaths, whose epochs then need not be.
+    /// Carries over the settled deletes, whose epochs then need not be.
     pub fn settled(&mut self, from: &RowSet, to: &mut RowSet) {
         self.renumber(from.words.iter().copied(), |_, row| to.insert(row));
         self.carried.clone_from(&from.words);
     }
 
-    /// Carries over the deaths since the last call. One call does the bulk while kills go on; a second, with the
+    /// Carries over the deletes since the last call. One call does the bulk while kills go on; a second, with the
     /// writer locked out, is then brief.
-    pub fn catch_up(&mut self, from: &Deaths, to: &Segment) {
+    pub fn catch_up(&mut self, from: &Deletes, to: &Segment) {
         let killed: Vec<u64> = from.killed.iter().map(|word| word.load(Acquire)).collect();
         self.carried.resize(killed.len(), 0);
         let new = killed.iter().zip(&self.carried).map(|(killed, carried)| killed & !carried);
-        self.renumber(new, |old, row| to.inherit_death(row, from.epochs.get(old)));
+        self.renumber(new, |old, row| to.inherit_delete(row, from.epochs.get(old)));
         self.carried.iter_mut().zip(killed).for_each(|(carried, killed)| *carried |= killed);
     }
 

@@ -1,4 +1,4 @@
-//! A replica's lives: it opens its disk, recovers, takes part until something fails, and begins again.
+//! A replica's incarnations: it opens its disk, recovers, takes part until something fails, and begins again.
 
 use std::io;
 use std::time::Duration;
@@ -18,9 +18,9 @@ use crate::recovery::recover;
 use crate::replica::Replica;
 use crate::{Config, Obstacle, Standing, StateMachine};
 
-const PAUSE_BETWEEN_LIVES: Duration = Duration::from_secs(1);
+const RESTART_PAUSE: Duration = Duration::from_secs(1);
 
-/// What stays the same from one life to the next.
+/// What stays the same from one incarnation to the next.
 pub struct Context {
     pub host: Host,
     pub rpc: Rpc,
@@ -55,17 +55,17 @@ impl Context {
 }
 
 pub async fn run<S: StateMachine>(context: Context, mut inbox: Inbox<S>, mut applier: Applier<S>) {
-    // Outlasts a life, so that a replica whose disk is full does not keep its peers from recovering.
+    // Outlasts an incarnation, so that a replica whose disk is full does not keep its peers from recovering.
     let mut known = None;
     loop {
         if let Err(error) = live(&context, &mut inbox, &mut applier, &mut known).await {
             context.publish(Standing::Failed(error.to_string()));
         }
-        inbox.abstain(known.as_ref(), sleep(PAUSE_BETWEEN_LIVES)).await;
+        inbox.abstain(known.as_ref(), sleep(RESTART_PAUSE)).await;
     }
 }
 
-/// One life. It leaves the latest image that it had in `known`.
+/// One incarnation. It leaves the latest image that it had in `known`.
 async fn live<S: StateMachine>(
     context: &Context,
     inbox: &mut Inbox<S>,
@@ -98,7 +98,7 @@ async fn live<S: StateMachine>(
 
     let (writes, writer) = disk.clone().writer();
     let replica = Replica::new(context, image, writes, applier)?;
-    // The next life must not open the files while this one's writes are still under way.
+    // The next incarnation must not open the files while this one's writes are still under way.
     let take_part = async {
         let (error, image) = replica.run(inbox, &disk).await;
         context.publish(Standing::Failed(error.to_string()));

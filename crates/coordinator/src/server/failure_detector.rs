@@ -12,9 +12,9 @@ pub(crate) const TICK: Duration = Duration::from_secs(1);
 
 /// How long each node has been silent. Every member keeps one, so that an election does not start the delay again.
 #[derive(Default)]
-pub(crate) struct Vigil(Mutex<BTreeMap<NodeId, Duration>>);
+pub(crate) struct FailureDetector(Mutex<BTreeMap<NodeId, Duration>>);
 
-impl Vigil {
+impl FailureDetector {
     pub fn hear(&self, node: NodeId) {
         self.0.lock().insert(node, Duration::ZERO);
     }

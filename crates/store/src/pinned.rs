@@ -1,15 +1,15 @@
 //! What pins keep.
 //!
-//! Until its generation is flushed, a pinned epoch is read like any other. The flush then leaves a [`Past`], which all
+//! Until its generation is flushed, a pinned epoch is read like any other. The flush then leaves a [`PinnedSnapshot`], which all
 //! pins of that generation share: the tables as they were before, with the new segments in place of the memtables.
 //! So a pin forces no flush, and adds nothing to the parts that fresh snapshots have.
 //!
-//! A segment knows nothing of epochs, and a past makes up for that in three ways. Its segments' deaths are saved with
+//! A segment knows nothing of epochs, and a pinned snapshot makes up for that in three ways. Its segments' deletes are saved with
 //! their epochs. Rows that came after the pin are dead, and lists end before them. And counts are taken back by [`Rewinds`].
 
 use crate::checkpoint::{Checkpoint, Settled};
-use crate::death_epochs::Hold;
-use crate::deaths::RowSet;
+use crate::delete_epochs::Hold;
+use crate::deletes::RowSet;
 use crate::segment::{Rewinds, Segment};
 use crate::store::Table;
 use crate::{Key, RowId};
@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Every table, at the pinned epochs of one generation.
-pub struct Past {
+pub struct PinnedSnapshot {
     /// The generation's last epoch.
     pub epoch: Epoch,
     /// Ascending. Some may have ended.
@@ -40,7 +40,7 @@ pub struct Young {
 
 impl Young {
     pub fn new(segment: Arc<Segment>, born: Vec<RowId>, rewinds: Rewinds, pins: &[Epoch]) -> Young {
-        Young { hold: segment.deaths.epochs.hold(pins[0]), segment, born, rewinds }
+        Young { hold: segment.deletes.epochs.hold(pins[0]), segment, born, rewinds }
     }
 }
 
@@ -61,7 +61,7 @@ impl Rewind {
     }
 }
 
-impl Past {
+impl PinnedSnapshot {
     /// An index at one of the pins.
     pub fn table(&self, index: IndexId, epoch: Epoch) -> Option<Arc<Table>> {
         let pin = self.pins.binary_search(&epoch).ok()?;
@@ -82,13 +82,13 @@ impl Past {
         self.pins.iter().any(|pin| open.contains(pin))
     }
 
-    /// Each segment, with the deaths that were settled before the generation, if it is not young.
+    /// Each segment, with the deletes that were settled before the generation, if it is not young.
     pub fn segments(&self) -> impl Iterator<Item = (&Arc<Segment>, Option<&RowSet>)> {
         let old = self.base.tables.values().flatten().map(|settled| (&settled.segment, Some(&*settled.dead)));
         old.chain(self.young.values().flatten().map(|young| (&young.segment, None)))
     }
 
-    /// The names and contents of the files that only a past has.
+    /// The names and contents of the files that only a pinned snapshot has.
     pub fn rewinds_files(&self) -> impl Iterator<Item = (String, Bytes)> {
         self.young.values().flatten().map(|young| (Rewinds::file_name(young.segment.id), young.rewinds.file().clone()))
     }

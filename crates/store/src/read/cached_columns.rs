@@ -1,10 +1,10 @@
-//! Reads a column for postings that have no codes: from a memtable's [gathered copies](crate::memtable::gathered) as far as
-//! there are any, and otherwise from the rows.
+//! Reads a column for postings that have no codes: from a memtable's [column cache](crate::memtable::column_cache) as far as
+//! that goes, and otherwise from the rows.
 
 use super::{Numbers, Superblock};
 use crate::codec::prefetch;
 use crate::mask::{self, Masks};
-use crate::memtable::gathered::{Address, GatheredBlock};
+use crate::memtable::column_cache::{Address, CachedBlock};
 use crate::{BLOCK, Mask, SUPERBLOCK};
 
 const VALUES_IN_A_LINE: usize = 8;
@@ -21,7 +21,7 @@ impl<'a> Superblock<'a> {
         passes: impl Fn(Option<i64>) -> bool,
     ) -> Masks {
         let mut passing = Masks::NONE;
-        let rest = self.each_gathered(numbers, wanted, |place, GatheredBlock { present, values }| {
+        let rest = self.each_cached(numbers, wanted, |place, CachedBlock { present, values }| {
             let wanted = wanted.0[place];
             let by_value = if wanted.count_ones() > FEW_POSTINGS {
                 mask::passing(values, |value| passes(Some(value)))
@@ -36,14 +36,14 @@ impl<'a> Superblock<'a> {
         passing | rest.filter(self.read_rows(numbers, &rest).into_iter().map(passes))
     }
 
-    /// Shows, each with its place, those blocks with a wanted posting that have been gathered or now are. Returns the
+    /// Shows, each with its place, those blocks with a wanted posting that have been cached or now are. Returns the
     /// wanted postings of the others.
     #[inline]
-    pub(super) fn each_gathered(
+    pub(super) fn each_cached(
         &mut self,
         numbers: Numbers<'a>,
         mut wanted: Masks,
-        mut each: impl FnMut(usize, &GatheredBlock),
+        mut each: impl FnMut(usize, &CachedBlock),
     ) -> Masks {
         let Some((term, (memtable, column))) = self.postings.term_in_memtable().zip(numbers.in_memtable()) else {
             return wanted;
@@ -52,7 +52,8 @@ impl<'a> Superblock<'a> {
         let full = (self.postings.len() / BLOCK - self.number * SUPERBLOCK).min(SUPERBLOCK);
         let wanted_blocks = |wanted: Masks| (0..full).filter(move |&place| wanted.0[place] != 0);
         let address = Address { term, column: column as u32, superblock: self.number as u32 };
-        let Some(superblock) = wanted_blocks(wanted).next().and_then(|_| memtable.gathered.superblock(address)) else {
+        let Some(superblock) = wanted_blocks(wanted).next().and_then(|_| memtable.column_cache.superblock(address))
+        else {
             return wanted;
         };
 
@@ -61,7 +62,7 @@ impl<'a> Superblock<'a> {
             let mask = wanted.0[place];
             match superblock.get(place) {
                 Some(block) => load(block, mask),
-                None if memtable.gathered.is_due(&superblock, place, mask.count_ones()) => due.0[place] = Mask::MAX,
+                None if memtable.column_cache.is_due(&superblock, place, mask.count_ones()) => due.0[place] = Mask::MAX,
                 None => {}
             }
         }
@@ -82,7 +83,7 @@ impl<'a> Superblock<'a> {
 
 /// Starts loading the values of the wanted postings.
 #[inline]
-fn load(block: &GatheredBlock, wanted: Mask) {
+fn load(block: &CachedBlock, wanted: Mask) {
     prefetch(std::slice::from_ref(&block.present), 0);
     let is_wanted = |&first: &usize| (wanted >> first) as u8 != 0;
     (0..BLOCK).step_by(VALUES_IN_A_LINE).filter(is_wanted).for_each(|first| prefetch(&block.values, first));

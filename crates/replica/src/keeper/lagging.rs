@@ -1,4 +1,4 @@
-//! A *straggler* is a replica that is far behind. It rests between its records, so that it does not slow the searches
+//! A *lagging* replica is one that is far behind. It rests between its records, so that it does not slow the searches
 //! that other replicas on its machine are serving. But its set has no spare copy meanwhile, so it does that only while it
 //! keeps to a [`Schedule`], and otherwise goes as fast as it can.
 //!
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 /// The watermark is never this far behind the sealed epochs, so a replica that is holds nobody up.
 pub(crate) const FAR: u64 = 16;
-/// While they rest, all of a node's stragglers together work for one part in so many of the time.
+/// While they rest, all of a node's lagging replicas together work for one part in so many of the time.
 const STRETCH: u32 = 2;
 /// Shorter rests are saved up, since a timer would prolong them.
 const MIN_REST: Duration = Duration::from_millis(4);
@@ -20,13 +20,13 @@ const MAX_REST: Duration = Duration::from_millis(200);
 const MAX_SPELL: Duration = Duration::from_secs(15);
 /// If nothing is heard to be sealed for this long, writes may be waiting for one of these replicas.
 const STALL: Duration = Duration::from_millis(1200);
-/// After so long without a straggler, the next begins a new spell.
+/// After so long without a lagging replica, the next begins a new spell.
 const SPELL_ENDS: Duration = Duration::from_secs(5);
 
-/// A straggler is to apply so many epochs for each that is sealed. So it catches up in as long as it was behind.
+/// A lagging replica is to apply so many epochs for each that is sealed. So it catches up in as long as it was behind.
 const SPEEDUP: u64 = 2;
 
-/// How far one straggler should have got.
+/// How far one lagging replica should have got.
 pub(crate) struct Schedule {
     /// As these were when it was found to be far behind.
     applied: Epoch,
@@ -43,9 +43,9 @@ impl Schedule {
     }
 }
 
-/// The pace that a node's stragglers share.
+/// The pace that a node's lagging replicas share.
 #[derive(Default)]
-pub(crate) struct Stragglers(Mutex<Option<Spell>>);
+pub(crate) struct CatchUpThrottle(Mutex<Option<Spell>>);
 
 /// A time of catching up on one node.
 struct Spell {
@@ -57,7 +57,7 @@ struct Spell {
     rested_at: Duration,
 }
 
-impl Stragglers {
+impl CatchUpThrottle {
     /// Takes note of some work that has just ended, and tells how long to rest after it.
     pub fn rest_after(&self, worked: Duration, sealed: Epoch, now: Duration) -> Duration {
         let began = now.saturating_sub(worked);
@@ -79,7 +79,7 @@ impl Stragglers {
 }
 
 #[test]
-fn a_straggler_that_merely_keeps_pace_is_soon_behind_its_schedule() {
+fn a_lagging_replica_that_merely_keeps_pace_is_soon_behind_its_schedule() {
     let schedule = Schedule::new(Epoch(100), Epoch(1000));
     assert!(schedule.is_kept(Epoch(110), Epoch(1010)));
     assert!(!schedule.is_kept(Epoch(120), Epoch(1020)));
@@ -87,15 +87,15 @@ fn a_straggler_that_merely_keeps_pace_is_soon_behind_its_schedule() {
 }
 
 #[test]
-fn a_nodes_stragglers_together_work_for_half_of_the_time() {
+fn a_nodes_lagging_replicas_together_work_for_half_of_the_time() {
     for (replicas, micros) in [(1, 100), (1, 20_000), (8, 100), (8, 5000)] {
-        let stragglers = Stragglers::default();
+        let catch_up_throttle = CatchUpThrottle::default();
         let work = Duration::from_micros(micros);
         let mut ends = vec![work; replicas];
         let mut worked = Duration::ZERO;
         while let Some(end) = ends.iter_mut().min().filter(|end| end.as_secs() < 10) {
             worked += work;
-            *end += stragglers.rest_after(work, Epoch(end.as_millis() as u64), *end) + work;
+            *end += catch_up_throttle.rest_after(work, Epoch(end.as_millis() as u64), *end) + work;
         }
         assert!((4500..5500).contains(&worked.as_millis()), "{replicas} of {micros} us: {worked:?}");
     }
@@ -103,8 +103,9 @@ fn a_nodes_stragglers_together_work_for_half_of_the_time() {
 
 #[test]
 fn catching_up_gives_way_only_while_the_cluster_goes_on_and_not_for_ever() {
-    let stragglers = Stragglers::default();
-    let rests = |sealed, second| !stragglers.rest_after(MIN_REST, Epoch(sealed), Duration::from_secs(second)).is_zero();
+    let catch_up_throttle = CatchUpThrottle::default();
+    let rests =
+        |sealed, second| !catch_up_throttle.rest_after(MIN_REST, Epoch(sealed), Duration::from_secs(second)).is_zero();
     for second in 1..5 {
         assert_eq!(rests(1, second), second < 3);
     }

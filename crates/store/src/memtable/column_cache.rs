@@ -14,8 +14,8 @@ use std::sync::{Arc, OnceLock};
 const SHARE_OF_MEMTABLE: usize = 4;
 
 #[derive(Default)]
-pub struct Gathered {
-    superblocks: Mutex<HashMap<Address, Arc<GatheredSuperblock>>>,
+pub struct ColumnCache {
+    superblocks: Mutex<HashMap<Address, Arc<CachedSuperblock>>>,
     bytes: AtomicUsize,
     max_bytes: AtomicUsize,
 }
@@ -29,42 +29,42 @@ pub struct Address {
 }
 
 #[derive(Default)]
-pub struct GatheredSuperblock {
-    blocks: [OnceLock<Box<GatheredBlock>>; SUPERBLOCK],
+pub struct CachedSuperblock {
+    blocks: [OnceLock<Box<CachedBlock>>; SUPERBLOCK],
     /// For each block, how many of its rows searches have had to read.
     rows_read: [AtomicU8; SUPERBLOCK],
 }
 
-pub struct GatheredBlock {
+pub struct CachedBlock {
     /// The postings whose rows have a value.
     pub present: Mask,
     pub values: [i64; BLOCK],
 }
 
-impl Gathered {
+impl ColumnCache {
     /// Is told how much memory the memtable has come to take.
     pub fn follow(&self, memtable_bytes: usize) {
         self.max_bytes.store(memtable_bytes / SHARE_OF_MEMTABLE, Relaxed);
     }
 
-    /// `None` if nothing of it has been gathered, and there is no room to begin.
-    pub fn superblock(&self, address: Address) -> Option<Arc<GatheredSuperblock>> {
+    /// `None` if nothing of it has been cached, and there is no room to begin.
+    pub fn superblock(&self, address: Address) -> Option<Arc<CachedSuperblock>> {
         let mut superblocks = self.superblocks.lock();
         if let Some(superblock) = superblocks.get(&address) {
             return Some(superblock.clone());
         }
-        self.reserve(size_of::<GatheredSuperblock>()).then(|| superblocks.entry(address).or_default().clone())
+        self.reserve(size_of::<CachedSuperblock>()).then(|| superblocks.entry(address).or_default().clone())
     }
 
-    /// Is told that some rows of a block are about to be read, and tells whether to gather all of them instead.
+    /// Is told that some rows of a block are about to be read, and tells whether to cache all of them instead.
     ///
     /// That is so once as many have been read as the block has. As in the ski rental problem, this costs at most twice
     /// what knowing the future would.
-    pub fn is_due(&self, superblock: &GatheredSuperblock, block: usize, rows: u32) -> bool {
-        // A race loses some of the count, or gathers a block twice. Neither matters.
+    pub fn is_due(&self, superblock: &CachedSuperblock, block: usize, rows: u32) -> bool {
+        // A race loses some of the count, or caches a block twice. Neither matters.
         let rows_read = superblock.rows_read[block].load(Relaxed).saturating_add(rows as u8);
         superblock.rows_read[block].store(rows_read, Relaxed);
-        usize::from(rows_read) >= BLOCK && self.reserve(size_of::<GatheredBlock>())
+        usize::from(rows_read) >= BLOCK && self.reserve(size_of::<CachedBlock>())
     }
 
     fn reserve(&self, bytes: usize) -> bool {
@@ -73,29 +73,29 @@ impl Gathered {
     }
 }
 
-impl GatheredSuperblock {
+impl CachedSuperblock {
     #[inline]
-    pub fn get(&self, block: usize) -> Option<&GatheredBlock> {
+    pub fn get(&self, block: usize) -> Option<&CachedBlock> {
         self.blocks[block].get().map(Box::as_ref)
     }
 
     pub fn set(&self, block: usize, values: &[Option<i64>; BLOCK]) {
         let present = crate::mask::passing(values, |value| value.is_some());
-        let gathered = GatheredBlock { present, values: values.map(Option::unwrap_or_default) };
-        let _ = self.blocks[block].set(Box::new(gathered));
+        let cached = CachedBlock { present, values: values.map(Option::unwrap_or_default) };
+        let _ = self.blocks[block].set(Box::new(cached));
     }
 }
 
 #[test]
-fn a_block_is_gathered_once_it_has_been_paid_for_and_while_there_is_room() {
-    let gathered = Gathered::default();
+fn a_block_is_cached_once_it_has_been_paid_for_and_while_there_is_room() {
+    let column_cache = ColumnCache::default();
     let address = Address { term: 0, column: 0, superblock: 0 };
-    assert!(gathered.superblock(address).is_none());
+    assert!(column_cache.superblock(address).is_none());
 
-    gathered.follow(SHARE_OF_MEMTABLE * (size_of::<GatheredSuperblock>() + 2 * size_of::<GatheredBlock>()));
-    let superblock = gathered.superblock(address).unwrap();
-    assert_eq!([100, 27, 1].map(|rows| gathered.is_due(&superblock, 0, rows)), [false, false, true]);
-    assert_eq!([1, 2].map(|block| gathered.is_due(&superblock, block, BLOCK as u32)), [true, false]);
-    assert!(gathered.superblock(address).is_some());
-    assert!(gathered.superblock(Address { term: 1, ..address }).is_none());
+    column_cache.follow(SHARE_OF_MEMTABLE * (size_of::<CachedSuperblock>() + 2 * size_of::<CachedBlock>()));
+    let superblock = column_cache.superblock(address).unwrap();
+    assert_eq!([100, 27, 1].map(|rows| column_cache.is_due(&superblock, 0, rows)), [false, false, true]);
+    assert_eq!([1, 2].map(|block| column_cache.is_due(&superblock, block, BLOCK as u32)), [true, false]);
+    assert!(column_cache.superblock(address).is_some());
+    assert!(column_cache.superblock(Address { term: 1, ..address }).is_none());
 }

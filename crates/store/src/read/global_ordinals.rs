@@ -1,4 +1,4 @@
-//! One numbering of a column's keywords for all parts of a snapshot.
+//! Global ordinals: one set of numbers for a column's keywords, in all parts of a snapshot.
 //!
 //! Each part has its own ordinals, so a facet would have to spell every bucket in every part, and merge them by their
 //! bytes. Instead the segment with the most keywords lends its ordinals to the others, which remember theirs in it.
@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 /// With more keywords than this, parts have few in common, and an array of counts is too long for a short search.
-const MOST_KEYWORDS: usize = 1 << 13;
+const MAX_KEYWORDS: usize = 1 << 13;
 /// These stand in a [`Table`] for a keyword that has not been looked up, and for one that the lender lacks.
 const UNKNOWN: u16 = u16::MAX;
 const ABSENT: u16 = u16::MAX - 1;
@@ -24,44 +24,44 @@ type Table = Arc<[AtomicU16]>;
 
 /// What one part remembers: for each column, its table for the lender that it last had.
 #[derive(Default)]
-pub struct Renumberings(Mutex<BTreeMap<ColumnKey, (Weak<Segment>, Table)>>);
+pub struct OrdinalMaps(Mutex<BTreeMap<ColumnKey, (Weak<Segment>, Table)>>);
 
 /// Ordinals for most of a snapshot's keywords in one column. They sort as the keywords do.
 #[derive(Clone, Copy)]
-pub struct Numbering<'a> {
+pub struct GlobalOrdinals<'a> {
     lender: &'a Arc<Segment>,
     /// The keywords that have a number, and what it is.
     pub keywords: Keywords<'a>,
     column: ColumnId,
 }
 
-/// From one part's ordinals to those of a [`Numbering`].
-pub struct Renumbering<'a> {
+/// From one part's ordinals to the [`GlobalOrdinals`].
+pub struct OrdinalMap<'a> {
     from: Keywords<'a>,
     to: Keywords<'a>,
     table: Table,
 }
 
 impl Snapshot {
-    /// A numbering of a column, unless no segment has keywords in it, or one has very many.
-    pub fn numbering(&self, column: ColumnId) -> Option<Numbering<'_>> {
+    /// Global ordinals for a column, unless no segment has keywords in it, or one has very many.
+    pub fn global_ordinals(&self, column: ColumnId) -> Option<GlobalOrdinals<'_>> {
         let offers = self.table.segments.iter().zip(self.parts()).filter_map(|(settled, part)| {
-            Some(Numbering { lender: &settled.segment, keywords: part.keywords(column)?, column })
+            Some(GlobalOrdinals { lender: &settled.segment, keywords: part.keywords(column)?, column })
         });
         // Of equals, the oldest lasts longest.
         let fullest = offers.min_by_key(|offer| std::cmp::Reverse(offer.keywords.distinct()));
-        fullest.filter(|numbering| numbering.keywords.distinct() <= MOST_KEYWORDS)
+        fullest.filter(|global_ordinals| global_ordinals.keywords.distinct() <= MAX_KEYWORDS)
     }
 }
 
-impl<'a> Numbering<'a> {
+impl<'a> GlobalOrdinals<'a> {
     /// For a part that has keywords in the column.
-    pub fn renumber(&self, part: Part<'a>) -> Option<Renumbering<'a>> {
+    pub fn map_from(&self, part: Part<'a>) -> Option<OrdinalMap<'a>> {
         let (from, key) = (part.keywords(self.column)?, ColumnKey::Keywords(self.column));
-        let len = from.distinct().min(MOST_KEYWORDS);
+        let len = from.distinct().min(MAX_KEYWORDS);
         let mut known = match part.kind {
-            Kind::Segment(segment, _) => segment.renumberings.0.lock(),
-            Kind::Memtable(memtable, _) => memtable.renumberings.0.lock(),
+            Kind::Segment(segment, _) => segment.ordinal_maps.0.lock(),
+            Kind::Memtable(memtable, _) => memtable.ordinal_maps.0.lock(),
         };
         // The weak reference keeps a later segment from taking a former lender's address.
         let fits =
@@ -72,11 +72,11 @@ impl<'a> Numbering<'a> {
             known.insert(key, (Arc::downgrade(self.lender), table.clone()));
             table
         });
-        Some(Renumbering { from, to: self.keywords, table })
+        Some(OrdinalMap { from, to: self.keywords, table })
     }
 }
 
-impl Renumbering<'_> {
+impl OrdinalMap<'_> {
     /// The number of the keyword that has this ordinal in the part. Some have none.
     #[inline]
     pub fn get(&self, ordinal: u32) -> Option<u32> {

@@ -16,13 +16,13 @@ const LEAD_OF_LARGE: Duration = Duration::from_millis(500);
 const LEAD_OF_SMALL: Duration = Duration::from_secs(3);
 /// The most that large slices, and the epochs that apply them, count against small ones, however many there are. The
 /// rest is for large slices to wait out, so no more come in meanwhile.
-const MOST_AGAINST_SMALL: Duration = Duration::from_secs(1);
+const MAX_AGAINST_SMALL: Duration = Duration::from_secs(1);
 /// Gateways ask again, so this bounds the slices that wait.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
+const MAX_WAIT: Duration = Duration::from_secs(1);
 
-pub(crate) struct Pace {
+pub(crate) struct WriteThrottle {
     /// What may be held at once.
-    most_bytes: usize,
+    max_bytes: usize,
     paid_until: Mutex<PaidUntil>,
 }
 
@@ -33,10 +33,10 @@ struct PaidUntil {
     small: Instant,
 }
 
-impl Pace {
-    pub fn new(most_bytes: usize) -> Pace {
+impl WriteThrottle {
+    pub fn new(max_bytes: usize) -> WriteThrottle {
         let now = Instant::now();
-        Pace { most_bytes, paid_until: Mutex::new(PaidUntil { large: now, small: now }) }
+        WriteThrottle { max_bytes, paid_until: Mutex::new(PaidUntil { large: now, small: now }) }
     }
 
     /// Waits until a slice may come in, and charges for it. False if that is too long from now.
@@ -45,7 +45,7 @@ impl Pace {
         let (paid_until, lead) =
             if bytes < LARGE_SLICE_BYTES { (small, LEAD_OF_SMALL) } else { (large, LEAD_OF_LARGE) };
         let wait = paid_until.saturating_duration_since(now + lead);
-        if wait > LONGEST_WAIT {
+        if wait > MAX_WAIT {
             return false;
         }
         self.charge(bytes, bytes);
@@ -62,21 +62,21 @@ impl Pace {
 
     /// What may come in a second, at the rate.
     pub fn bytes_a_second(&self) -> usize {
-        self.most_bytes / HELD_FOR.as_secs() as usize
+        self.max_bytes / HELD_FOR.as_secs() as usize
     }
 
     /// Counts bytes that will be held. A small patch can make many, so those of applying count as well.
     /// `slice_bytes` is the size of the largest slice that they come from.
     pub fn charge(&self, bytes: usize, slice_bytes: usize) {
         let (mut paid_until, now) = (self.paid_until.lock(), Instant::now());
-        let time = HELD_FOR.mul_f64(bytes as f64 / self.most_bytes as f64);
+        let time = HELD_FOR.mul_f64(bytes as f64 / self.max_bytes as f64);
         let after = |paid_until: Instant, time| (paid_until.max(now) + time).min(now + HELD_FOR);
         paid_until.large = after(paid_until.large, time);
         // No one request, however much it makes, is to keep other clients' small writes waiting.
         paid_until.small = if slice_bytes < LARGE_SLICE_BYTES {
             after(paid_until.small, time.min(LEAD_OF_SMALL))
         } else {
-            after(paid_until.small, time).min(now + MOST_AGAINST_SMALL).max(paid_until.small)
+            after(paid_until.small, time).min(now + MAX_AGAINST_SMALL).max(paid_until.small)
         };
     }
 }
@@ -84,28 +84,28 @@ impl Pace {
 #[test]
 fn a_bulk_load_gets_its_rate_and_small_writes_do_not_wait() {
     epochal_platform::sim::World::run(0, |_| async {
-        let (pace, began, mut slices) = (Pace::new(70 << 20), Instant::now(), 0);
+        let (throttle, began, mut slices) = (WriteThrottle::new(70 << 20), Instant::now(), 0);
         while began.elapsed() < 10 * HELD_FOR {
-            slices += u32::from(pace.admit(1 << 20).await);
-            pace.charge(4 << 20, 1 << 20);
+            slices += u32::from(throttle.admit(1 << 20).await);
+            throttle.charge(4 << 20, 1 << 20);
             let asked = Instant::now();
-            assert!(pace.admit(100).await && asked.elapsed().is_zero());
+            assert!(throttle.admit(100).await && asked.elapsed().is_zero());
         }
         assert!((138..=145).contains(&slices), "{slices}");
-        pace.charge(100 << 20, 100);
-        assert!(pace.admit(100).await);
-        pace.charge(100 << 20, 100);
-        assert!(!pace.admit(100).await);
+        throttle.charge(100 << 20, 100);
+        assert!(throttle.admit(100).await);
+        throttle.charge(100 << 20, 100);
+        assert!(!throttle.admit(100).await);
     });
 }
 
 #[test]
 fn huge_bulks_are_paid_off_by_large_slices_alone() {
     epochal_platform::sim::World::run(0, |_| async {
-        let (pace, began) = (Pace::new(70 << 20), Instant::now());
-        assert!(pace.admit(25 << 20).await);
-        (0..10).for_each(|_| pace.charge(100 << 20, 25 << 20));
-        assert!(pace.admit(100).await && began.elapsed().is_zero());
-        assert!(!pace.admit(1 << 20).await);
+        let (throttle, began) = (WriteThrottle::new(70 << 20), Instant::now());
+        assert!(throttle.admit(25 << 20).await);
+        (0..10).for_each(|_| throttle.charge(100 << 20, 25 << 20));
+        assert!(throttle.admit(100).await && began.elapsed().is_zero());
+        assert!(!throttle.admit(1 << 20).await);
     });
 }

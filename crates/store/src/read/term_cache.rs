@@ -17,9 +17,9 @@ type Entries = Arc<[Option<Located>]>;
 
 /// It is right for one list of segments, and is replaced with that.
 #[derive(Default)]
-pub struct Glossary(Mutex<Option<Cache<SmallVec<[u8; 16]>, Entries>>>);
+pub struct TermCache(Mutex<Option<Cache<SmallVec<[u8; 16]>, Entries>>>);
 
-impl Glossary {
+impl TermCache {
     pub fn look_up(&self, segments: &[Settled], key: Key<'_>) -> Entries {
         if let Some(entries) = self.0.lock().as_ref().and_then(|cache| cache.get(key.bytes)) {
             return entries.clone();

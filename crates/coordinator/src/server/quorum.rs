@@ -6,13 +6,13 @@ use std::collections::BTreeMap;
 
 /// The latest report of each replica. It lives in one member's memory only: replicas repeat themselves.
 #[derive(Default)]
-pub(crate) struct Tally {
+pub(crate) struct QuorumTracker {
     reports: BTreeMap<ReplicaSet, Vec<(Incarnation, Epoch)>>,
     /// The set that last held the watermark back. While it still does, no other needs to be looked at.
     laggard: Option<ReplicaSet>,
 }
 
-impl Tally {
+impl QuorumTracker {
     pub fn record(&mut self, set: ReplicaSet, from: Incarnation, durable: Epoch) {
         let reports = self.reports.entry(set).or_default();
         match reports.iter_mut().find(|(earlier, _)| earlier.node == from.node) {
@@ -21,10 +21,10 @@ impl Tally {
         }
     }
 
-    /// The newest epoch that a majority of every set holds, given each node's present life, if that is news.
-    pub fn watermark_above(&mut self, known: Epoch, roster: &Roster, lives: &[u64]) -> Option<Epoch> {
+    /// The newest epoch that a majority of every set holds, given each node's present incarnation, if that is news.
+    pub fn watermark_above(&mut self, known: Epoch, roster: &Roster, incarnations: &[u64]) -> Option<Epoch> {
         let layout = roster.layout.as_ref()?;
-        let held = |set| self.held_by_majority(set, roster, lives);
+        let held = |set| self.held_by_majority(set, roster, incarnations);
         if self.laggard.is_some_and(|set| !layout.is_retired(set) && held(set) <= known) {
             return None;
         }
@@ -33,20 +33,22 @@ impl Tally {
         (watermark > known).then_some(watermark)
     }
 
-    /// A replica's last report in its present life.
-    pub fn reported(&self, set: ReplicaSet, node: NodeId, lives: &[u64]) -> Option<Epoch> {
+    /// A replica's last report in its present incarnation.
+    pub fn reported(&self, set: ReplicaSet, node: NodeId, incarnations: &[u64]) -> Option<Epoch> {
         let &(from, durable) = self.reports.get(&set)?.iter().find(|(from, _)| from.node == node)?;
-        (from.number >= lives[usize::from(node.0)]).then_some(durable)
+        (from.number >= incarnations[usize::from(node.0)]).then_some(durable)
     }
 
     /// A set has no part in the epochs up to its origin, so those do not wait for it.
-    pub fn held_by_majority(&self, set: ReplicaSet, roster: &Roster, lives: &[u64]) -> Epoch {
+    pub fn held_by_majority(&self, set: ReplicaSet, roster: &Roster, incarnations: &[u64]) -> Epoch {
         let replicas = roster.replicas(set);
         let origin = roster.layout.as_ref().and_then(|layout| layout.origin_of_added(set));
         let counted = || {
             let reports = self.reports.get(&set).into_iter().flatten();
             reports
-                .filter(|(from, _)| replicas.contains(&from.node) && from.number >= lives[usize::from(from.node.0)])
+                .filter(|(from, _)| {
+                    replicas.contains(&from.node) && from.number >= incarnations[usize::from(from.node.0)]
+                })
                 .map(|&(_, durable)| durable)
         };
         let enough = |&epoch: &Epoch| counted().filter(|&durable| durable >= epoch).count() >= majority(replicas.len());

@@ -1,14 +1,14 @@
 //! What one cache miss can tell about a seq: its row, and nearly always whether that is alive.
 //!
-//! [`Deaths`](crate::deaths::Deaths) are exact for every epoch, but they go by row, and a recent one takes another
-//! look to find its epoch. Yet nearly all snapshots are fresh. So a census keeps a copy of the rank words in memory,
+//! [`Deletes`](crate::deletes::Deletes) are exact for every epoch, but they go by row, and a recent one takes another
+//! look to find its epoch. Yet nearly all snapshots are fresh. So `LiveDocs` keeps a copy of the rank words in memory,
 //! and beside each of them two bits an offset: the row is *doubtful* if it has died at all, and *gone* if that was a
 //! while ago. Only rows that are doubtful and not gone need the exact answer.
 
 use super::live_bitmap::{LIVE_SPAN, LiveBitmap};
 use crate::RowId;
 use crate::codec::{prefetch, read_ahead};
-use crate::deaths::RowSet;
+use crate::deletes::RowSet;
 use crate::rank::{self, WORD_SPAN, ones};
 use epochal_model::{Epoch, Seq};
 use parking_lot::Mutex;
@@ -17,13 +17,13 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-/// A row is gone so many epochs after its death. The census is of no use to a snapshot that is further behind.
+/// A row is gone so many epochs after its deletion. Live docs are of no use to a snapshot that is further behind.
 const DOUBTFUL_EPOCHS: u64 = 64;
 /// How many seqs ahead a kill starts its cache misses.
 const AHEAD: usize = 24;
 const WORDS_PER_LIVE_WORD: usize = (LIVE_SPAN / WORD_SPAN) as usize;
 
-pub struct Census {
+pub struct LiveDocs {
     base: Seq,
     words: Vec<Word>,
     live: LiveBitmap,
@@ -31,7 +31,7 @@ pub struct Census {
     gone_by: AtomicU64,
     /// The offsets that recent epochs killed, oldest first.
     recent: Mutex<VecDeque<(Epoch, Vec<u32>)>>,
-    /// The offsets whose deaths were taken over since the last kill. They are treated as that of the next.
+    /// The offsets whose deletes were taken over since the last kill. They are treated as that of the next.
     inherited: Mutex<Vec<u32>>,
 }
 
@@ -43,18 +43,18 @@ struct Word {
     fates: AtomicU64,
 }
 
-impl Census {
-    pub fn new(base: Seq, rank_words: impl Iterator<Item = u64>) -> Census {
+impl LiveDocs {
+    pub fn new(base: Seq, rank_words: impl Iterator<Item = u64>) -> LiveDocs {
         // The last word stands for all seqs outside the segment.
         let words: Vec<Word> = rank_words.chain([0]).map(|ranks| Word { ranks, fates: 0.into() }).collect();
         let present =
             |words: &[Word]| words.iter().rfold(0, |bits, word| bits << WORD_SPAN | u64::from(word.ranks as u32));
         let live = LiveBitmap::new(words.chunks(WORDS_PER_LIVE_WORD).map(present));
-        Census { base, words, live, gone_by: 0.into(), recent: Mutex::default(), inherited: Mutex::default() }
+        LiveDocs { base, words, live, gone_by: 0.into(), recent: Mutex::default(), inherited: Mutex::default() }
     }
 
     /// Replaces `out` with `make(row, is_alive)` for each seq, taking the doubtful to be alive. Returns the places and rows
-    /// of those, or `None` if the epoch is too old for the census.
+    /// of those, or `None` if the epoch is too old for the live docs.
     #[inline]
     pub fn look_up<T>(
         &self,
@@ -75,7 +75,7 @@ impl Census {
             (&words[place(offset, words)], offset as u32 % WORD_SPAN)
         };
         for run in self.read_ahead(seqs) {
-            // Deaths cannot be predicted, so there is no branch on them, nor on doubts until the run is over.
+            // Deletes cannot be predicted, so there is no branch on them, nor on doubts until the run is over.
             let mut doubts = 0;
             out.extend(seqs[run.clone()].iter().map(|&seq| {
                 let (word, bit) = word_of(seq);
@@ -206,25 +206,25 @@ fn place(offset: u64, words: &[Word]) -> usize {
 }
 
 #[test]
-fn a_death_is_doubtful_for_a_while_and_then_only_fresh_snapshots_are_served() {
+fn a_delete_is_doubtful_for_a_while_and_then_only_fresh_snapshots_are_served() {
     let mut ranks = rank::RankWords::default();
     [0, 5, 100].into_iter().for_each(|offset| ranks.push(offset));
-    let census = Census::new(1000, ranks.words.into_iter());
+    let live_docs = LiveDocs::new(1000, ranks.words.into_iter());
     let living = |epoch, exactly_dead: &[RowId]| {
         let (seqs, mut rows) = ([999, 1000, 1001, 1005, 1100, 5000], Vec::new());
         let make = |row, is_alive: bool| is_alive.then_some(row);
-        let doubtful = census.look_up(&seqs, Epoch(epoch), make, &mut rows)?;
+        let doubtful = live_docs.look_up(&seqs, Epoch(epoch), make, &mut rows)?;
         doubtful.iter().filter(|(_, row)| exactly_dead.contains(row)).for_each(|&(place, _)| rows[place] = None);
         Some(rows.into_iter().flatten().collect::<Vec<_>>())
     };
-    assert_eq!(census.kill(&[1001, 1005], Epoch(10)), [1]);
-    census.doubt(2);
+    assert_eq!(live_docs.kill(&[1001, 1005], Epoch(10)), [1]);
+    live_docs.doubt(2);
     assert_eq!(living(9, &[]), Some(vec![0, 1, 2]));
     assert_eq!(living(10, &[0, 1, 2]), Some(vec![0]), "only the doubtful are asked about");
 
-    census.kill(&[], Epoch(10 + DOUBTFUL_EPOCHS));
+    live_docs.kill(&[], Epoch(10 + DOUBTFUL_EPOCHS));
     assert_eq!((living(9, &[]), living(10, &[])), (None, Some(vec![0, 2])));
 
-    census.kill(&[], Epoch(10 + 2 * DOUBTFUL_EPOCHS));
+    live_docs.kill(&[], Epoch(10 + 2 * DOUBTFUL_EPOCHS));
     assert_eq!((living(10, &[]), living(10 + DOUBTFUL_EPOCHS, &[])), (None, Some(vec![0])));
 }

@@ -1,4 +1,4 @@
-//! Runs one replica for one life of its node, which lasts from one registration to the next. The replica is opened,
+//! Runs one replica for one incarnation of its node, which lasts from one registration to the next. The replica is opened,
 //! kept up, and copied anew from a peer whenever it has to be.
 
 use crate::context::Context;
@@ -18,7 +18,7 @@ use crate::replica::{LOG_FILE_BYTES, LOG_READ_BYTES, Replica};
 use bytes::Bytes;
 use epochal_coordinator::Joined;
 use epochal_model::{CatchUp, Epoch, NodeState, Quota, ReplicaSet};
-use epochal_platform::{Log, is_damage};
+use epochal_platform::{Wal, is_damage};
 use parking_lot::{Mutex, RwLock};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -36,10 +36,10 @@ const COPY_RETRY: Duration = Duration::from_millis(500);
 const REOPEN_AFTER: Duration = Duration::from_secs(20);
 const SCRUB_STANDING_EVERY: Duration = Duration::from_secs(5);
 
-/// Why a life of the node's replicas has ended.
+/// Why an incarnation of the node's replicas has ended.
 #[derive(Clone, Debug)]
 pub enum Stopped {
-    /// The disk failed, so nothing that this life promised can be relied on. A new life may try again.
+    /// The disk failed, so nothing that this incarnation promised can be relied on. A new incarnation may try again.
     Disk(String),
     /// Another process has registered under this node's name.
     Superseded,
@@ -47,7 +47,7 @@ pub enum Stopped {
     Removed,
 }
 
-/// Ends the life of all of a node's replicas at once, and keeps the first reason.
+/// Ends the incarnation of all of a node's replicas at once, and keeps the first reason.
 #[derive(Clone, Default)]
 pub(crate) struct Ending(watch::Sender<Option<Stopped>>);
 
@@ -85,7 +85,7 @@ impl Slot {
     }
 }
 
-pub(crate) struct Life {
+pub(crate) struct Supervisor {
     context: Arc<Context>,
     set: ReplicaSet,
     joined: Joined,
@@ -101,18 +101,18 @@ pub(crate) struct Life {
     pub slot: RwLock<Slot>,
     /// Loaded before the replica is first opened.
     pub poison: OnceLock<Poison>,
-    /// A partition's slices. They are promised for the whole life, so they stay, and are lent to peers, even while the
+    /// A partition's slices. They are promised for the whole incarnation, so they stay, and are lent to peers, even while the
     /// rest is being copied: the only peer that could be copied may be waiting for one of them.
     pub staging: RwLock<Option<Arc<Staging>>>,
     /// The log of a store that is being replaced. It is lent for the same reason.
-    old_log: RwLock<Option<Log>>,
+    old_log: RwLock<Option<Wal>>,
 }
 
-impl Life {
-    pub fn new(context: &Arc<Context>, set: ReplicaSet, joined: Joined, ending: &Ending) -> Life {
+impl Supervisor {
+    pub fn new(context: &Arc<Context>, set: ReplicaSet, joined: Joined, ending: &Ending) -> Supervisor {
         let slot = RwLock::new(Slot::Closed(NodeState::CatchingUp));
         let (dismissed, copied, needs_copy, staging, old_log) = Default::default();
-        Life {
+        Supervisor {
             context: context.clone(),
             set,
             joined,
@@ -151,7 +151,7 @@ impl Life {
         }
     }
 
-    /// Returns when the life has ended, and nothing is using the files any more.
+    /// Returns when the incarnation has ended, and nothing is using the files any more.
     pub async fn run(&self) {
         if let Err(error) = self.run_with_staging().await {
             self.fail(error);
@@ -177,8 +177,8 @@ impl Life {
         if let ReplicaSet::Group(_) = set {
             return self.keep_repaired(&home).await;
         }
-        let (dir, most_bytes) = (home.staging.clone(), self.share_of(Quota::Recent));
-        let (staging, staging_log) = jobs.run(move || Staging::open(&dir, most_bytes)).await?;
+        let (dir, max_bytes) = (home.staging.clone(), self.share_of(Quota::Recent));
+        let (staging, staging_log) = jobs.run(move || Staging::open(&dir, max_bytes)).await?;
         let staging = Arc::new(staging);
         *self.staging.write() = Some(staging.clone());
         let write_staging = async {
@@ -193,9 +193,9 @@ impl Life {
         Ok(())
     }
 
-    /// A full disk ends each life within moments, before any replica finds that it has been left behind. But a copy may
+    /// A full disk ends each incarnation within moments, before any replica finds that it has been left behind. But a copy may
     /// be all that makes room, if the peers have deleted something since. So that is tried first, and is seen through
-    /// even if another replica ends the life. It does not wait for the peers' logs to be trimmed, since each life's
+    /// even if another replica ends the incarnation. It does not wait for the peers' logs to be trimmed, since each incarnation's
     /// requests for them keep that from happening.
     async fn copy_first_if_full(&self, home: &Home) -> io::Result<()> {
         let owned = home.clone();
@@ -204,7 +204,7 @@ impl Life {
             if !is_full || owned.recover()?.verdict.is_some() {
                 return Ok(None);
             }
-            match Log::open(owned.log, LOG_FILE_BYTES) {
+            match Wal::open(owned.log, LOG_FILE_BYTES) {
                 // It has no room to seal its last records, and will never open until something is freed.
                 Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(Some(Epoch(0))),
                 log => io::Result::Ok(Some(Epoch(log?.range().end))),
@@ -214,7 +214,7 @@ impl Life {
         let Ok(Some(first)) = self.context.host.blocking(next_if_full).await else { return Ok(()) };
         let (set, me) = (self.set, self.joined.incarnation.node);
         let mut copier = Copier::new(&self.context, set, me, home, self.joined.sealed).reaching(first);
-        copier.attempt(|chunk| self.pace(chunk)).await.map(drop)
+        copier.attempt(|chunk| self.throttle(chunk)).await.map(drop)
     }
 
     async fn keep_repaired(&self, home: &Home) -> io::Result<()> {
@@ -264,7 +264,7 @@ impl Life {
         }
     }
 
-    /// Returns once the replica is closed again, with the reason, or with none if the life has ended.
+    /// Returns once the replica is closed again, with the reason, or with none if the incarnation has ended.
     async fn open_and_keep(&self, home: &Home, promised: &mut Epoch, doubt: Option<Doubt>) -> Option<Halt> {
         let (host, set) = (&self.context.host, self.set);
         let owned = home.clone();
@@ -327,14 +327,14 @@ impl Life {
         *self.slot.write() = Slot::Closed(NodeState::Failed(reason));
     }
 
-    /// Returns true when the replica is to be opened again, and false if the life has ended.
+    /// Returns true when the replica is to be opened again, and false if the incarnation has ended.
     async fn copy(&self, home: &Home, through: Epoch, may_be_sound: bool) -> io::Result<bool> {
         let host = &self.context.host;
         let mut copier = Copier::new(&self.context, self.set, self.joined.incarnation.node, home, through);
         let mut is_log_damaged = false;
         if may_be_sound {
             let dir = home.log.clone();
-            match host.background(move || Log::open(dir, LOG_FILE_BYTES)).await {
+            match host.background(move || Wal::open(dir, LOG_FILE_BYTES)).await {
                 Ok(log) => *self.old_log.write() = Some(log),
                 Err(error) if is_damage(&error) => is_log_damaged = true,
                 Err(error) => return Err(error),
@@ -343,8 +343,11 @@ impl Life {
         self.needs_copy.store(true, Relaxed);
         let mut last_offer = host.now();
         loop {
-            let attempt =
-                if is_log_damaged { copier.drop_log().await } else { copier.attempt(|chunk| self.pace(chunk)).await };
+            let attempt = if is_log_damaged {
+                copier.drop_log().await
+            } else {
+                copier.attempt(|chunk| self.throttle(chunk)).await
+            };
             match attempt? {
                 Attempt::Done => return Ok(true),
                 Attempt::Interrupted => last_offer = host.now(),
@@ -382,7 +385,7 @@ impl Life {
     }
 
     /// Throttles a move. A replica that counts is repaired at full speed, since its set is short of one until then.
-    async fn pace(&self, Chunk { bytes, took, progress }: Chunk) -> bool {
+    async fn throttle(&self, Chunk { bytes, took, progress }: Chunk) -> bool {
         let (copied, total) = progress;
         if self.copied.lock().replace(progress).is_some_and(|(_, earlier_total)| earlier_total != total) {
             self.copying.clear();
@@ -397,7 +400,7 @@ impl Life {
 
     async fn keep(&self, replica: &Arc<Replica>, doubt: Option<Doubt>) -> Halt {
         let (context, set, incarnation) = (&*self.context, self.set, self.joined.incarnation);
-        let poison = self.poison.get().expect("a life loads that first");
+        let poison = self.poison.get().expect("the supervisor loads that first");
         match set {
             ReplicaSet::Group(id) => {
                 *self.slot.write() = Slot::Group(replica.clone());

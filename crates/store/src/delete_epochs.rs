@@ -1,6 +1,6 @@
 //! The epochs at which rows died, for as long as some reader may be at an earlier one.
 //!
-//! A table of hundreds of millions of rows has a few million such deaths, so an epoch for every row would be nearly all
+//! A table of hundreds of millions of rows has a few million such deletes, so an epoch for every row would be nearly all
 //! waste. They are listed for each run of rows instead, and forgotten once every [`Hold`] has passed them.
 
 use crate::{RowId, codec::prefetch};
@@ -20,26 +20,26 @@ pub struct Hold {
 }
 
 #[derive(Default)]
-pub struct DeathEpochs {
+pub struct DeleteEpochs {
     runs: Vec<Run>,
     holds: Mutex<Vec<Weak<Epoch>>>,
 }
 
 #[derive(Default)]
 struct Run {
-    /// The epoch of its last death. Nearly every reader is past that, and so needs neither the list nor its lock.
+    /// The epoch of its last delete. Nearly every reader is past that, and so needs neither the list nor its lock.
     latest: AtomicU64,
-    deaths: Mutex<Vec<Death>>,
+    deletes: Mutex<Vec<Delete>>,
 }
 
 /// An epoch, above a row's place in its run.
 #[derive(Clone, Copy)]
-struct Death(u64);
+struct Delete(u64);
 
-impl Death {
-    fn new(row: RowId, epoch: Epoch) -> Death {
+impl Delete {
+    fn new(row: RowId, epoch: Epoch) -> Delete {
         let shifted = epoch.0.checked_mul(RUN_ROWS.into()).expect("there are fewer than 2^55 epochs");
-        Death(shifted + u64::from(row % RUN_ROWS))
+        Delete(shifted + u64::from(row % RUN_ROWS))
     }
 
     fn is_of(self, row: RowId) -> bool {
@@ -51,7 +51,7 @@ impl Death {
     }
 }
 
-impl DeathEpochs {
+impl DeleteEpochs {
     pub fn grow(&mut self, rows: u32) {
         self.runs.resize_with(rows.div_ceil(RUN_ROWS) as usize, Run::default);
     }
@@ -60,13 +60,13 @@ impl DeathEpochs {
     #[inline]
     pub fn insert(&self, row: RowId, epoch: Epoch) {
         let run = self.run(row);
-        run.deaths.lock().push(Death::new(row, epoch));
+        run.deletes.lock().push(Delete::new(row, epoch));
         run.latest.fetch_max(epoch.0, Relaxed);
     }
 
     /// When a dead row died. If that is forgotten, it is as good as the beginning of time.
     pub fn get(&self, row: RowId) -> Epoch {
-        self.run(row).deaths.lock().iter().rfind(|death| death.is_of(row)).map_or(Epoch(0), |death| death.epoch())
+        self.run(row).deletes.lock().iter().rfind(|delete| delete.is_of(row)).map_or(Epoch(0), |delete| delete.epoch())
     }
 
     /// Whether a dead row had died by an epoch.
@@ -78,8 +78,8 @@ impl DeathEpochs {
     /// A bit for each row of this one's run that died after an epoch. To ask row by row would walk the list each time.
     pub fn run_after(&self, row: RowId, epoch: Epoch) -> [u64; RUN_WORDS] {
         let mut later = [0; RUN_WORDS];
-        for death in self.run(row).deaths.lock().iter().filter(|death| death.epoch() > epoch) {
-            let place = death.0 % u64::from(RUN_ROWS);
+        for delete in self.run(row).deletes.lock().iter().filter(|delete| delete.epoch() > epoch) {
+            let place = delete.0 % u64::from(RUN_ROWS);
             later[place as usize / 64] |= 1 << (place % 64);
         }
         later
@@ -97,14 +97,14 @@ impl DeathEpochs {
         Hold { _from: from }
     }
 
-    /// Forgets the deaths that all readers see.
+    /// Forgets the deletes that all readers see.
     pub fn forget(&self) {
         let Some(oldest) = self.oldest_hold() else { return };
         for run in &self.runs {
-            let mut deaths = run.deaths.lock();
-            deaths.retain(|death| death.epoch() > oldest);
-            if deaths.len() * 4 < deaths.capacity() {
-                deaths.shrink_to_fit();
+            let mut deletes = run.deletes.lock();
+            deletes.retain(|delete| delete.epoch() > oldest);
+            if deletes.len() * 4 < deletes.capacity() {
+                deletes.shrink_to_fit();
             }
         }
     }
@@ -124,7 +124,7 @@ impl DeathEpochs {
 #[test]
 fn an_epoch_is_kept_until_no_hold_is_before_it() {
     const FAR: u64 = 1 << 32;
-    let mut epochs = DeathEpochs::default();
+    let mut epochs = DeleteEpochs::default();
     epochs.grow(1000);
     epochs.insert(600, Epoch(FAR + 5));
     epochs.insert(601, Epoch(FAR));

@@ -14,12 +14,12 @@ const ROUNDS_FOR_A_PROBE: u32 = 16;
 const MAX_WAITING: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub(super) struct Pace {
+pub(super) struct DutyCycle {
     rounds: u32,
     waiting: Duration,
 }
 
-impl Pace {
+impl DutyCycle {
     /// Whether the next round is to do as little as it can.
     pub fn wants_probe(&self) -> bool {
         self.rounds % ROUNDS_FOR_A_PROBE == 1
@@ -41,12 +41,13 @@ impl Pace {
 fn work_takes_a_third_of_the_time_however_long_the_waiting_unless_that_is_too_long() {
     epochal_platform::sim::World::run(0, |_| async {
         let millis_for_a_round = async |waiting: u64, work: u64| {
-            let mut pace = Pace::default();
+            let mut duty_cycle = DutyCycle::default();
             let mut last = Duration::ZERO;
             for _ in 0..10 * ROUNDS_FOR_A_PROBE {
                 let began = Instant::now();
-                tokio::time::sleep(Duration::from_millis(waiting + if pace.wants_probe() { 0 } else { work })).await;
-                pace.rest(began, Duration::ZERO).await;
+                tokio::time::sleep(Duration::from_millis(waiting + if duty_cycle.wants_probe() { 0 } else { work }))
+                    .await;
+                duty_cycle.rest(began, Duration::ZERO).await;
                 last = began.elapsed();
             }
             last.as_millis()
