@@ -42,7 +42,7 @@ mod write;
 use epochal_platform::in_proportion_to;
 
 pub use access::{Keys, Right};
-pub use manage::backup::{definition as backup_definition, render_page as backup_page};
+pub use manage::backup::{definition as backup_definition, render_page as backup_page, templates as backup_templates};
 pub use server::{Access, Guard, serve};
 
 /// Shards have no primaries here, so the primary term that OpenSearch's clients expect never changes.

@@ -29,6 +29,18 @@ pub struct Manifest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub after_epoch: Option<u64>,
     pub indexes: BTreeMap<String, SavedIndex>,
+    /// As they were when the backup began, since templates have no history.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub templates: Vec<SavedTemplate>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SavedTemplate {
+    /// `_index_template` or `_template`.
+    pub api: String,
+    pub name: String,
+    /// The body of the request that makes it.
+    pub definition: Value,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -10,7 +10,7 @@ mod survivors;
 
 use crate::client::{Gateways, Target, segment};
 use anyhow::{Context, Result, ensure};
-use archive::{Archive, FORMAT, Manifest, Mappings, SavedIndex};
+use archive::{Archive, FORMAT, Manifest, Mappings, SavedIndex, SavedTemplate};
 use flate2::{Compression, write::GzEncoder};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::{Deserialize, de::IgnoredAny};
@@ -40,6 +40,9 @@ struct Pin {
 struct Contents {
     partitions: u16,
     indexes: BTreeMap<String, SavedIndex>,
+    /// A cluster of an older version names none.
+    #[serde(default)]
+    templates: Vec<SavedTemplate>,
 }
 
 /// The last line of a page.
@@ -74,7 +77,7 @@ pub fn run(Options { to, target }: &Options) -> Result<()> {
 }
 
 fn save(gateways: &mut Gateways, pin: &str, epoch: u64, archive: &Archive) -> Result<Manifest> {
-    let Contents { partitions, mut indexes } = gateways.ask("GET", pin, "")?;
+    let Contents { partitions, mut indexes, templates } = gateways.ask("GET", pin, "")?;
     let mut shares = Vec::new();
     for (number, (name, index)) in indexes.iter_mut().enumerate() {
         for partition in 0..partitions {
@@ -103,7 +106,7 @@ fn save(gateways: &mut Gateways, pin: &str, epoch: u64, archive: &Archive) -> Re
         let copied = counts[name];
         ensure!(copied == *documents, "{name} has {documents} documents at epoch {epoch}, but {copied} were read");
     }
-    let manifest = Manifest { format: FORMAT, epoch, after_epoch: None, indexes };
+    let manifest = Manifest { format: FORMAT, epoch, after_epoch: None, indexes, templates };
     archive.commit(&manifest, sums)?;
     Ok(manifest)
 }

@@ -1,6 +1,6 @@
 //! `epochal restore`: checks a backup from end to end, and only then makes its indexes and loads them.
 
-use super::archive::{Archive, Manifest, SavedIndex};
+use super::archive::{Archive, Manifest, SavedIndex, SavedTemplate};
 use crate::client::{Gateways, Refused, Target, segment};
 use crate::import::{Loader, Reading, lines_of, progress_bar};
 use crate::status::Status;
@@ -41,6 +41,7 @@ pub fn run(Options { from, check, target }: &Options) -> Result<()> {
     let mut gateways = target.connect()?;
     ensure_epochs_grow(&mut gateways, &manifest)?;
     ensure_names_are_free(&mut gateways, &manifest)?;
+    add_templates(&mut gateways, &manifest.templates)?;
     let progress = progress_bar("Restoring", Some(bytes))?;
     let restored = restore(&mut gateways, &archive, &manifest, &progress);
     progress.finish_and_clear();
@@ -69,6 +70,30 @@ fn ensure_names_are_free(gateways: &mut Gateways, manifest: &Manifest) -> Result
             Err(error) if error.downcast_ref().is_some_and(|refused: &Refused| refused.status == 404) => {}
             Err(error) => return Err(error),
         }
+    }
+    Ok(())
+}
+
+/// Before the indexes, so that a clash with the cluster's own templates shows at once. One that is there already, as
+/// after an unfinished restore, must be the same.
+fn add_templates(gateways: &mut Gateways, templates: &[SavedTemplate]) -> Result<()> {
+    let composable: Value = gateways.ask("GET", "/_index_template", "")?;
+    let legacy: Value = gateways.ask("GET", "/_template", "")?;
+    for SavedTemplate { api, name, definition } in templates {
+        let mut listed = composable["index_templates"].as_array().into_iter().flatten();
+        let present = match api.as_str() {
+            "_template" => legacy.get(name),
+            _ => listed.find(|entry| entry["name"] == *name).map(|entry| &entry["index_template"]),
+        };
+        ensure!(
+            present.is_none_or(|present| present == definition),
+            "the cluster already has another {api} called {name}; nothing was restored"
+        );
+    }
+    for SavedTemplate { api, name, definition } in templates {
+        let path = format!("/{}/{}", segment(api), segment(name));
+        let added = gateways.ask::<Value>("PUT", &path, &definition.to_string());
+        added.context("a template of the backup was refused, and no index was restored")?;
     }
     Ok(())
 }

@@ -55,8 +55,13 @@ async fn salvage(Options { to, from, accept_loss }: &Options) -> Result<()> {
     ensure!(*accept_loss, "nothing was written. If no lost disk can be put back, run this again with --accept-loss");
 
     let after_epoch = survivors.iter().map(|it| it.epoch()).fold(remains.sealed, Epoch::max).0 + EPOCH_LEAP;
-    let mut manifest =
-        Manifest { format: FORMAT, epoch: whole_through.0, after_epoch: Some(after_epoch), indexes: BTreeMap::new() };
+    let mut manifest = Manifest {
+        format: FORMAT,
+        epoch: whole_through.0,
+        after_epoch: Some(after_epoch),
+        indexes: BTreeMap::new(),
+        templates: serde_json::from_value(epochal_http::backup_templates(&remains.catalog.templates))?,
+    };
     let saved = save(&Archive::create(to)?, &mut manifest, &remains, &indexes, sources).await;
     saved.with_context(|| format!("the backup in {} is unfinished", to.display()))?;
     writeln!(stdout(), "Salvaged {}.", manifest.summary())?;

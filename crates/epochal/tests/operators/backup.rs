@@ -249,3 +249,38 @@ fn without_a_pin_a_backup_reads_only_while_the_watermark_stands() {
     assert_eq!([read_at(epoch, "").status, read_at(epoch, "/shop/0").status], [404, 404]);
     client.delete(&format!("/_epochal/backup/at-{epoch}")).ok();
 }
+
+#[test]
+fn templates_are_restored_unless_the_cluster_has_others_of_their_names() {
+    let dir = tempfile::tempdir().unwrap();
+    let old_server = Server::start();
+    let old = old_server.client();
+    old.put("/shop-1/_doc/1", json!({"price": 5})).ok();
+    let analysis = json!({"filter": {"starts": {"type": "edge_ngram", "max_gram": 5, "preserve_original": true}}});
+    let template = json!({
+        "settings": {"number_of_shards": 24, "analysis": analysis},
+        "mappings": {"properties": {"price": {"type": "keyword"}}},
+        "aliases": {"all": {}},
+    });
+    old.put("/_index_template/shop", json!({"index_patterns": "shop-*", "priority": 3, "template": template})).ok();
+    old.put("/_template/shop", json!({"index_patterns": "log-*", "mappings": {"dynamic": "strict"}})).ok();
+    stdout(run("backup", dir.path(), &old.url));
+
+    let new_server = Server::start();
+    let new = new_server.client();
+    new.put("/_template/shop", json!({"index_patterns": "other-*"})).ok();
+    assert!(complaint(run("restore", dir.path(), &new.url)).contains("another _template called shop"));
+    assert_eq!(new.get("/_index_template").ok(), json!({"index_templates": []}));
+    new.delete("/_template/shop").ok();
+    stdout(run("restore", dir.path(), &new.url));
+    // The second time, the same templates are there already.
+    new.delete("/shop-1").ok();
+    stdout(run("restore", dir.path(), &new.url));
+
+    for path in ["/_index_template", "/_template"] {
+        assert_eq!(new.get(path).ok(), old.get(path).ok());
+    }
+    new.put("/shop-2/_doc/1", json!({"price": 5})).ok();
+    let type_of_price = |index| definition(&new, index)["mappings"]["properties"]["price"]["type"].clone();
+    assert_eq!([type_of_price("/shop-1"), type_of_price("/shop-2")], ["long", "keyword"]);
+}

@@ -2,10 +2,10 @@
 
 use crate::{Gateway, Pin, Reader, deadline};
 use epochal_coordinator::Intent;
-use epochal_model::{Epoch, Error, Index, PartitionId, ReplicaSet, Seq};
+use epochal_model::{Epoch, Error, Index, IndexTemplate, PartitionId, ReplicaSet, Seq};
 use epochal_replica::Hedge;
 use epochal_replica::messages::{Page, Scan};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 const OVERVIEW_PATIENCE: Duration = Duration::from_millis(300);
 
@@ -29,6 +29,11 @@ impl Gateway {
 }
 
 impl Reader {
+    /// The index templates. They have no history, so these may be newer than the epoch, and are never older.
+    pub fn templates(&self) -> &[Arc<IndexTemplate>] {
+        &self.catalog.templates
+    }
+
     /// Some of one partition's documents, from a version on. Any replica can give the next page.
     pub async fn scan(&self, index: &Index, partition: PartitionId, from: Seq) -> Result<Page, Error> {
         let request = Scan { partition, index: index.id, epoch: self.epoch, from };

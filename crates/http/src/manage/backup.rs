@@ -8,9 +8,9 @@ use crate::reply::{Quoted, Reply, emit};
 use crate::request::Request;
 use crate::{in_proportion_to, pins, search};
 use epochal_gateway::{PinUse, Reader};
-use epochal_model::{Alias, Document, Epoch, Error, ErrorKind, Index, IndexId, Schema, Seq, UnknownFields};
+use epochal_model::{Alias, Document, Epoch, Error, ErrorKind, Index, IndexId, IndexTemplate, Schema, Seq, TemplateKind, UnknownFields};
 use serde_json::{Map, Value as Json, json};
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Each page renews the pin. This outlasts a client's retries, and frees the space soon after a client has died.
 const KEEP_ALIVE: Duration = Duration::from_secs(5 * 60);
@@ -76,7 +76,7 @@ pub async fn describe(mut request: Request<'_>, id: &str) -> Result<Reply> {
             let documents = search::count_documents(reader, &index.name).await?;
             all.insert(index.name.clone(), json!({"definition": definition, "documents": documents}));
         }
-        Ok(json!({"partitions": reader.partitions()?.count, "indexes": all}))
+        Ok(json!({"partitions": reader.partitions()?.count, "indexes": all, "templates": templates(reader.templates())}))
     };
     let read = request.gateway.read(options, |reader| async move { own_fault(describe_all(&reader).await) }).await?;
     Ok(Reply::of_read(read, |body, _| Reply::ok(&body)))
@@ -105,6 +105,16 @@ pub async fn page(mut request: Request<'_>, id: &str, index: &str, partition: &s
 /// An index as a backup's manifest describes it, given the aliases of all indexes.
 pub fn definition<'a>(index: &Index, aliases: impl Iterator<Item = (&'a Alias, IndexId)>, copies: usize) -> Json {
     indexes::description(aliases, index, copies, Part::All)
+}
+
+/// Index templates as a backup's manifest lists them.
+pub fn templates(templates: &[Arc<IndexTemplate>]) -> Json {
+    let describe = |template: &Arc<IndexTemplate>| {
+        let api = if template.kind == TemplateKind::Legacy { "_template" } else { "_index_template" };
+        let definition: Json = template.definition.parse().expect("a gateway wrote it as JSON");
+        json!({"api": api, "name": template.name, "definition": definition})
+    };
+    templates.iter().map(describe).collect()
 }
 
 /// A line for each document, and a last one that says where to go on from, and has the earlier mappings that they name.
