@@ -18,6 +18,7 @@ const HOUSEKEEPING_PATIENCE: Duration = Duration::from_secs(30);
 const MAX_DISK_BYTES: u64 = 3 << 30;
 /// A node is at rest if it uses less than half a core for this long.
 const REST: Duration = Duration::from_millis(300);
+const FURTHER_PAGES: usize = 2;
 
 /// A cluster of `epochal cluster up`, which is stopped and removed when this is dropped.
 struct Launch<'a> {
@@ -97,14 +98,7 @@ impl Trial<'_> {
 
     /// Sends all the copies at once, and tells how the slowest fared.
     fn fire(&self, shot: &Shot, summary: &mut Summary) -> String {
-        let send = || {
-            let began = Instant::now();
-            let response = self.gateways[shot.gateway].call(&shot.request, shot.timeout + self.limits.lateness);
-            let took = began.elapsed();
-            let answer = response.map_err(|failure| format!("no answer after {took:.1?} ({failure})"));
-            let judged = answer.and_then(|response| self.judge(shot, &response, took));
-            judged.inspect_err(|finding| self.blame(finding)).ok()
-        };
+        let send = || self.converse(shot).inspect_err(|finding| self.blame(finding)).ok();
         let answers: Vec<Answer> = std::thread::scope(|scope| {
             let clients: Vec<_> = (0..shot.copies).map(|_| scope.spawn(send)).collect();
             clients.into_iter().filter_map(|client| client.join().expect("a client does not panic")).collect()
@@ -116,11 +110,30 @@ impl Trial<'_> {
             self.watch.report(format!("work went on for {:?} after the timeout", self.limits.overrun));
         }
         match answers.iter().max_by_key(|answer| answer.took) {
-            Some(Answer { status, bytes, took, reason }) => {
+            Some(Answer { status, bytes, took, reason, .. }) => {
                 format!("{status} of {} KB in {took:.1?}{reason}", bytes >> 10)
             }
             None => "no good answer".into(),
         }
+    }
+
+    /// Sends one copy. If that begins a scroll, it asks for some further pages, and tells how the last fared.
+    fn converse(&self, shot: &Shot) -> Result<Answer, String> {
+        let mut answer = self.exchange(shot, &shot.request)?;
+        for _ in 0..FURTHER_PAGES {
+            let Some(id) = answer.scroll_id.take() else { break };
+            let path = format!("/_search/scroll?timeout={}s", shot.timeout.as_secs());
+            let body = serde_json::json!({"scroll_id": id}).to_string();
+            answer = self.exchange(shot, &Request::new("POST", path, body))?;
+        }
+        Ok(answer)
+    }
+
+    fn exchange(&self, shot: &Shot, request: &Request) -> Result<Answer, String> {
+        let began = Instant::now();
+        let response = self.gateways[shot.gateway].call(request, shot.timeout + self.limits.lateness);
+        let took = began.elapsed();
+        self.judge(shot, &response.map_err(|failure| format!("no answer after {took:.1?} ({failure})"))?, took)
     }
 
     /// A connection may have broken because its node died, which is then the better finding.
@@ -141,7 +154,8 @@ impl Trial<'_> {
         if took > shot.timeout + self.limits.lateness {
             return Err(format!("an answer took {took:.1?}, with a timeout of {:?}", shot.timeout));
         }
-        Ok(Answer { status, bytes, took, reason })
+        let scroll_id = if shot.kind.name == "scroll" { scroll_id(response) } else { None };
+        Ok(Answer { status, bytes, took, reason, scroll_id })
     }
 
     fn comes_to_rest(&self) -> bool {
@@ -181,6 +195,15 @@ struct Answer {
     took: Duration,
     /// Of a refusal, in brackets.
     reason: String,
+    scroll_id: Option<String>,
+}
+
+fn scroll_id(response: &Response) -> Option<String> {
+    #[derive(Deserialize)]
+    struct Page {
+        _scroll_id: String,
+    }
+    serde_json::from_slice(&response.body).ok().map(|page: Page| page._scroll_id)
 }
 
 fn reason(response: &Response) -> String {

@@ -72,7 +72,11 @@ impl Member {
     fn render(&self, index: &Index, number: usize) -> String {
         let nested = |depth: usize, inner: String| format!("{}{inner}{}", r#"{"n":"#.repeat(depth), "}".repeat(depth));
         match *self {
-            Member::Title { words } => format!(r#""title":"{} {}""#, index.word(0), index.text(number * words, words)),
+            Member::Title { words } => {
+                let title = index.text(number * words, words);
+                let listed = number * 3_600_000;
+                format!(r#""title":"{} {title}","group":"{}","listed":{listed}"#, index.word(0), index.word(number))
+            }
             Member::Tags { count } => {
                 format!(r#""tags":[{}]"#, list(count, |place| format!(r#""{}""#, index.word(number * count + place))))
             }

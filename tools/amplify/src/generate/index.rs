@@ -1,5 +1,6 @@
 //! A case's index, and the words that its documents and searches have in common.
 
+use super::analysis::Chain;
 use super::dice::{Dice, joined, list};
 
 pub struct Index {
@@ -44,7 +45,15 @@ impl Index {
         let analysis = self.analysis(dice);
         // Each of these analyzes the title once more.
         let copies = if dice.one_in(4) { dice.size("title_copies", 500) } else { 1 };
-        let fields = list(copies, |copy| format!(r#""c{copy}":{{"type":"text","analyzer":"english"}}"#));
+        let mut fields = list(copies, |copy| format!(r#""c{copy}":{{"type":"text","analyzer":"english"}}"#));
+        // Most of these analyzers are too costly for most documents, which would leave every index empty.
+        fields += match dice.below(4) {
+            0 => r#","cut":{"type":"text","analyzer":"cut"}"#,
+            _ => r#","cut":{"type":"text","analyzer":"standard","search_analyzer":"cut"}"#,
+        };
+        let targets = if dice.one_in(6) { dice.size("copy_targets", 16) } else { 0 };
+        let copy_to = list(targets, |target| format!(r#""all{target}""#));
+        let target_fields = joined(targets, "", |target| format!(r#""all{target}":{{"type":"text"}},"#));
         let templates = list(if self.is_dynamic { dice.size("templates", 100) } else { 0 }, |number| {
             format!(r#"{{"t{number}":{{"match":"{}z{number}","mapping":{{"type":"keyword"}}}}}}"#, "*k".repeat(20))
         });
@@ -53,7 +62,8 @@ impl Index {
             r#"{{"settings":{{"number_of_shards":{shards},"analysis":{analysis}}},
                 "mappings":{{"dynamic":{dynamic},"dynamic_templates":[{templates}],"properties":{{
                     "title":{{"type":"text","analyzer":"standard","search_analyzer":"asked","fields":{{{fields}}}}},
-                    "tags":{{"type":"keyword"}},"price":{{"type":"long"}},"revision":{{"type":"long"}},
+                    "tags":{{"type":"keyword","copy_to":[{copy_to}]}},{target_fields}
+                    "group":{{"type":"keyword"}},"listed":{{"type":"date"}},"price":{{"type":"long"}},"revision":{{"type":"long"}},
                     "attributes":{{"type":"flat_object"}},
                     "picture":{{"type":"keyword","index":false,"doc_values":false,"ignore_above":1}}}}}}}}"#
         )
@@ -64,10 +74,7 @@ impl Index {
         let (synonyms, words) =
             if dice.one_in(4) { (dice.size("synonyms", 60), dice.size("synonym_words", 8)) } else { (1, 1) };
         let rule = list(synonyms, |number| self.text(number + 1, words));
-        format!(
-            r#"{{"filter":{{"same":{{"type":"synonym_graph","synonyms":["{},{rule}"]}}}},
-                "analyzer":{{"asked":{{"tokenizer":"standard","filter":["lowercase","same"]}}}}}}"#,
-            self.word(0)
-        )
+        let filter = format!(r#""same":{{"type":"synonym_graph","synonyms":["{},{rule}"]}}"#, self.word(0));
+        Chain::draw(dice).analysis(&filter, r#""asked":{"tokenizer":"standard","filter":["lowercase","same"]}"#)
     }
 }

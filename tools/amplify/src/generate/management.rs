@@ -15,6 +15,15 @@ pub fn remap(dice: &mut Dice, index: &Index) -> Draft {
     Draft::new("PUT", format!("/{}/_mapping", index.name), parameters(dice, &[]), body)
 }
 
+/// Every index that a later write of the case creates gets all of it. It replaces the template of an earlier case.
+pub fn template(dice: &mut Dice, index: &Index) -> Draft {
+    let aliases = list(dice.size("aliases", 1000) - 1, |alias| format!(r#""alias-{alias}":{{}}"#));
+    let definition = index.definition(dice);
+    let members = definition.strip_prefix('{').expect("it is an object");
+    let body = format!(r#"{{"index_patterns":["{}-*"],"template":{{"aliases":{{{aliases}}},{members}}}"#, index.name);
+    Draft::new("PUT", "/_index_template/cases".into(), String::new(), body)
+}
+
 /// Each action names several indexes and several aliases, and stands for every pair.
 pub fn add_aliases(dice: &mut Dice, index: &Index) -> Draft {
     let actions = dice.size("actions", 1000);

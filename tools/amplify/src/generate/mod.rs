@@ -4,6 +4,8 @@
 //! large each of its parts is, since the cost that limits miss is a product: of an item's repeats and the size of the
 //! document that it names, say, or of a pattern's stars and a document's keys.
 
+mod aggregations;
+mod analysis;
 mod dice;
 mod document;
 mod index;
@@ -62,11 +64,13 @@ static CREATE: Kind = write("create-index", 0, |dice, index| {
     Draft::new("PUT", format!("/{}", index.name), String::new(), index.definition(dice))
 });
 static STOCK: Kind = write("stock", 0, writes::stock);
-static KINDS: [Kind; 18] = [
-    read("search", 14, reads::search),
+static KINDS: [Kind; 23] = [
+    read("search", 20, reads::search),
     read("search-several", 1, reads::search_of_several),
     read("count", 2, reads::count),
     read("msearch", 5, reads::multi_search),
+    read("scroll", 2, reads::scroll),
+    read("analyze", 3, analysis::analyze),
     read("get", 1, reads::get),
     read("mget", 4, reads::multi_get),
     write("put", 3, writes::put),
@@ -75,6 +79,9 @@ static KINDS: [Kind; 18] = [
     write("bulk-updates", 5, writes::bulk_of_updates),
     write("bulk-trifles", 2, writes::bulk_of_trifles),
     write("bulk-novelties", 1, writes::bulk_of_novelties),
+    write("delete-by-query", 1, writes::delete_by_query),
+    write("reindex", 2, writes::reindex),
+    write("template", 2, management::template),
     write("remap", 1, management::remap),
     write("add-aliases", 1, management::add_aliases),
     write("remove-aliases", 1, management::remove_aliases),

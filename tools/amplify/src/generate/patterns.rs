@@ -52,3 +52,9 @@ pub fn parameters(dice: &mut Dice, names: &[&str]) -> String {
     }
     parameters
 }
+
+/// In Lucene's syntax. Some have automata that are exponentially larger than they are.
+pub fn regular_expression(dice: &mut Dice, room: usize) -> String {
+    let piece = dice.pick(&[".*", ".*w", ".?", "(w|x)*", ".*1.{8}", "[0-9]{0,9}"]);
+    piece.repeat(dice.size("pattern_pieces", room.min(1000) / piece.len()))
+}

@@ -1,6 +1,7 @@
 //! Queries, and the other parts of a search's body.
 
-use super::dice::{Dice, list};
+use super::aggregations::{aggregations, collapse};
+use super::dice::{Dice, joined, list};
 use super::index::Index;
 use super::patterns;
 
@@ -8,7 +9,8 @@ use super::patterns;
 const MAX_CLAUSES: usize = 480;
 const MAX_DEPTH: usize = 25;
 const MAX_WINDOW: usize = 10_000;
-const MAX_BUCKETS: usize = 65_000;
+const MAX_QUERY_STRING: usize = 32_000;
+const MAX_NAMED: usize = 128;
 
 /// A search's body, of about `room` bytes at most.
 pub fn search(dice: &mut Dice, index: &Index, room: usize) -> String {
@@ -20,8 +22,16 @@ pub fn search(dice: &mut Dice, index: &Index, room: usize) -> String {
     if dice.one_in(2) {
         body += &format!(r#","_source":{}"#, patterns::source(dice, room / 3));
     }
-    if dice.one_in(3) {
-        body += &format!(r#","aggs":{}"#, aggregations(dice, room / 6));
+    if dice.one_in(2) {
+        body += &format!(r#","aggs":{}"#, aggregations(dice, index, room / 6));
+    }
+    if dice.one_in(6) {
+        body += &format!(r#","collapse":{}"#, collapse(dice));
+    }
+    if dice.one_in(6) {
+        let pattern = dice.pick(&[r#""*""#, r#""tags""#, r#""price""#]);
+        let patterns = list(dice.size("field_patterns", 1024.min(room / 100)), |_| pattern.into());
+        body += &format!(r#","{}":[{patterns}]"#, dice.pick(&["fields", "docvalue_fields", "stored_fields"]));
     }
     if dice.one_in(3) {
         body += &format!(r#","highlight":{}"#, highlight(dice));
@@ -45,7 +55,11 @@ pub fn query(dice: &mut Dice, index: &Index, room: usize) -> String {
     let count = dice.size("clauses", MAX_CLAUSES.min(room / 100));
     let kinds = dice.pick(&[1, 1, 3, count]).min(count);
     let leaves: Vec<String> = (0..kinds).map(|_| leaf(dice, index, MAX_CLAUSES / count, room / count)).collect();
-    let clauses = list(count, |place| leaves[place % kinds].clone());
+    let named = if dice.one_in(8) { dice.size("named", MAX_NAMED) } else { 0 };
+    let clauses = list(count, |place| match &leaves[place % kinds] {
+        leaf if place < named => format!(r#"{{"bool":{{"_name":"n{place}","must":{leaf}}}}}"#),
+        leaf => leaf.clone(),
+    });
     let common = format!(r#"{{"match":{{"title":"{}"}}}}"#, index.word(0));
     let mut query = match dice.below(6) {
         0 => format!(r#"{{"bool":{{"must":[{clauses}]}}}}"#),
@@ -68,12 +82,12 @@ pub fn query(dice: &mut Dice, index: &Index, room: usize) -> String {
 }
 
 /// One that counts for at most so many clauses.
-fn leaf(dice: &mut Dice, index: &Index, clauses: usize, room: usize) -> String {
+pub fn leaf(dice: &mut Dice, index: &Index, clauses: usize, room: usize) -> String {
     let first = dice.pick(&[0, 0, 1, 5000]);
     let fit = room / index.word_bytes();
     let text = |dice: &mut Dice| index.text(first, dice.size("words", clauses.min(fit)));
     let field = dice.pick(&["title", "title", "tags", "attributes"]);
-    match dice.below(10) {
+    match dice.below(16) {
         0 => format!(
             r#"{{"match":{{"title":{{"query":"{}","operator":"{}"}}}}}}"#,
             text(dice),
@@ -91,7 +105,7 @@ fn leaf(dice: &mut Dice, index: &Index, clauses: usize, room: usize) -> String {
             let fields = dice.size("fields", clauses.min(room / 20));
             let query = index.text(first, dice.size("words", (clauses / fields).min(fit)));
             let fields = list(fields, |copy| format!(r#""title.c{copy}""#));
-            let kind = dice.pick(&["best_fields", "most_fields", "phrase", "bool_prefix"]);
+            let kind = dice.pick(&["best_fields", "most_fields", "cross_fields", "phrase", "phrase_prefix", "bool_prefix"]);
             format!(r#"{{"multi_match":{{"query":"{query}","fields":[{fields}],"type":"{kind}"}}}}"#)
         }
         5 => format!(r#"{{"prefix":{{"{field}":"{}"}}}}"#, dice.pick(&["", "w", "w1"])),
@@ -105,30 +119,47 @@ fn leaf(dice: &mut Dice, index: &Index, clauses: usize, room: usize) -> String {
             r#"{{"ids":{{"values":[{}]}}}}"#,
             list(dice.size("ids", 65_536.min(room / 8)), |n| format!(r#""{n}""#))
         ),
+        9 => {
+            let kind = dice.pick(&["match", "match_phrase", "match_phrase_prefix", "match_bool_prefix"]);
+            format!(r#"{{"{kind}":{{"title.cut":"{}"}}}}"#, text(dice))
+        }
+        10 => {
+            let query = index.text(first, dice.size("words", clauses.min(fit).min(64)));
+            let kind = dice.pick(&["match_phrase", "match_phrase_prefix"]);
+            format!(r#"{{"{kind}":{{"title":{{"query":"{query}","slop":{}}}}}}}"#, dice.size("slop", 1_000_000))
+        }
+        11 | 12 => {
+            let pattern = dice.pick(&["*?", "*1", "*x"]).repeat(dice.size("pattern_pieces", 63.min(room / 4)));
+            let options = format!(r#""value":"{pattern}","case_insensitive":{}"#, dice.one_in(2));
+            format!(r#"{{"wildcard":{{"{}":{{{options}}}}}}}"#, dice.pick(&["title", "tags"]))
+        }
+        13 | 14 => query_string(dice, index, clauses, room),
         _ => format!(r#"{{"range":{{"{}":{{"gte":"0"}}}}}}"#, dice.pick(&["price", "tags", "attributes"])),
     }
 }
 
-fn aggregations(dice: &mut Dice, room: usize) -> String {
-    let count = dice.size("aggregations", 64.min(room / 100));
-    let buckets = dice.size("buckets", MAX_BUCKETS / count);
-    let keyed = dice.one_in(2);
-    let one = match dice.below(5) {
-        0 | 1 => format!(r#"{{"terms":{{"field":"{}","size":{buckets}}}}}"#, dice.pick(&["tags", "price"])),
-        2 => format!(
-            r#"{{"histogram":{{"field":"{}","interval":1,"keyed":{keyed},"extended_bounds":{{"min":1,"max":{buckets}}}}}}}"#,
-            dice.pick(&["price", "revision"])
-        ),
-        3 => {
-            let ranges = list(dice.size("ranges", 256.min(room / count / 16)), |from| format!(r#"{{"from":{from}}}"#));
-            format!(r#"{{"range":{{"field":"price","keyed":{keyed},"ranges":[{ranges}]}}}}"#)
-        }
-        _ => r#"{"stats":{"field":"price"}}"#.into(),
+/// Both kinds, with words that repeat for each field, and brackets.
+fn query_string(dice: &mut Dice, index: &Index, clauses: usize, room: usize) -> String {
+    let suffix = dice.pick(&["", "*", "~2", "?1*"]);
+    let fit = room.min(MAX_QUERY_STRING) / (index.word_bytes() + 10);
+    let is_phrase = dice.one_in(4);
+    let operand = |place| match is_phrase {
+        true => format!(r#"\"{}\"~9"#, index.text(place, 2)),
+        false => index.word(place) + suffix,
     };
-    format!("{{{}}}", list(count, |number| format!(r#""a{number}":{one}"#)))
+    let text = joined(dice.size("operands", clauses.min(fit / 2)), dice.pick(&[" ", " AND ", " | ", " -"]), operand);
+    let max_depth = dice.pick(&[5, 25, 5000]);
+    let depth = dice.size("brackets", (room / 4).min(max_depth)) - 1;
+    format!(
+        r#"{{"{}":{{"query":"{}{text}{}","fields":["{}"]}}}}"#,
+        dice.pick(&["query_string", "simple_query_string"]),
+        "(".repeat(depth),
+        ")".repeat(depth),
+        dice.pick(&["title", "title", "title.cut", "title*", "*"]),
+    )
 }
 
-fn highlight(dice: &mut Dice) -> String {
+pub fn highlight(dice: &mut Dice) -> String {
     let tag = dice.pick(&["b", r"\u0001"]).repeat(dice.size("tag_bytes", 256));
     let fields = dice.pick(&["title", "*", "title*"]);
     let fragments = dice.size("fragments", 1_000_000) - 1;

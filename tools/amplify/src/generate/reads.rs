@@ -20,6 +20,16 @@ pub fn search_of_several(dice: &mut Dice, index: &Index) -> Draft {
     Draft::new("POST", format!("/{names}/_search"), parameters(dice, &[]), body)
 }
 
+/// The first page. The trial asks for a few more, and leaves the scroll open.
+pub fn scroll(dice: &mut Dice, index: &Index) -> Draft {
+    let room = dice.pick(&[20_000, 2 << 20]);
+    let sort = dice.pick(&[r#""_doc""#, r#""_score""#, r#"{"tags":"desc"}"#]);
+    let keys = list(dice.size("sort_keys", 31), |_| sort.into());
+    let size = dice.size("size", 10_000);
+    let body = format!(r#"{{"size":{size},"sort":[{keys}],"query":{}}}"#, query::query(dice, index, room));
+    Draft::new("POST", format!("/{}{}/_search", index.name, dice.pick(&["", "", "*"])), "&scroll=1m".into(), body)
+}
+
 pub fn count(dice: &mut Dice, index: &Index) -> Draft {
     let body = format!(r#"{{"query":{}}}"#, query::query(dice, index, JSON_ROOM));
     Draft::new("POST", format!("/{}/_count", index.name), parameters(dice, &[]), body)

@@ -4,7 +4,7 @@ use super::dice::{Dice, joined};
 use super::document::Shape;
 use super::index::Index;
 use super::patterns::{parameters, source};
-use super::{BULK_ROOM, Draft, JSON_ROOM};
+use super::{BULK_ROOM, Draft, JSON_ROOM, query};
 
 /// The documents that the case's other requests work on.
 pub fn stock(dice: &mut Dice, index: &Index) -> Draft {
@@ -64,6 +64,24 @@ pub fn bulk_of_novelties(dice: &mut Dice, index: &Index) -> Draft {
         joined(dice.size("new_indexes", 2000), "", item)
     };
     Draft::new("POST", format!("/{}/_bulk", index.name), parameters(dice, &[]), body)
+}
+
+pub fn delete_by_query(dice: &mut Dice, index: &Index) -> Draft {
+    let body = format!(r#"{{"query":{}}}"#, query::query(dice, index, JSON_ROOM / 4));
+    let parameters = format!("&conflicts=proceed&scroll_size={}", dice.size("batch", 10_000));
+    Draft::new("POST", format!("/{}/_delete_by_query", index.name), parameters, body)
+}
+
+/// Into an index that the copy creates, from the case's template if it has one by then.
+pub fn reindex(dice: &mut Dice, index: &Index) -> Draft {
+    let name = &index.name;
+    let batch = dice.size("batch", 10_000);
+    let query = query::query(dice, index, JSON_ROOM / 100);
+    let op_type = dice.pick(&["index", "create"]);
+    let body = format!(
+        r#"{{"source":{{"index":"{name}","size":{batch},"query":{query}}},"dest":{{"index":"{name}-copy","op_type":"{op_type}"}}}}"#
+    );
+    Draft::new("POST", "/_reindex".into(), String::new(), body)
 }
 
 /// The body of an update.
