@@ -18,7 +18,8 @@ TOLERANCE = 1e-4
 
 
 class Server:
-    def __init__(self, url):
+    def __init__(self, url, prefix=""):
+        self.prefix = prefix
         self.connection = http.client.HTTPConnection(urlparse(url).netloc, timeout=120)
 
     def send(self, method, path, body=None):
@@ -26,7 +27,7 @@ class Server:
             body = "".join(json.dumps(line) + "\n" for line in body)
         elif body is not None:
             body = json.dumps(body)
-        self.connection.request(method, path, body, {"Content-Type": "application/json"})
+        self.connection.request(method, f"/{self.prefix}{path[1:]}", body, {"Content-Type": "application/json"})
         # OpenSearch gives an empty `meta` to the aggregations whose filters it has simplified.
         without_empty_meta = lambda members: {key: it for key, it in members.items() if (key, it) != ("meta", {})}
         return json.loads(self.connection.getresponse().read(), object_hook=without_empty_meta)
@@ -171,12 +172,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--epochal", required=True, help="a URL; its indexes `listings` and `words` are replaced")
     parser.add_argument("--opensearch", required=True, help="likewise, and `edited`")
+    parser.add_argument("--prefix", default="", help="for the names of those indexes, so that runs can share servers")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--documents", type=int, default=2000)
     parser.add_argument("--rounds", type=int, default=3, help="each edits the documents and then searches")
     parser.add_argument("--searches", type=int, default=2000, help="in each round")
     options = parser.parse_args()
-    epochal, opensearch = Server(options.epochal), Server(options.opensearch)
+    epochal, opensearch = Server(options.epochal, options.prefix), Server(options.opensearch, options.prefix)
     corpus, tally, documents = Corpus(random.Random(options.seed)), collections.Counter(), {}
 
     def note(kind, unlike, request=None):
