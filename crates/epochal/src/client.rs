@@ -4,7 +4,7 @@ use crate::cluster::Cluster;
 use crate::security::Credentials;
 use anyhow::{Context, Result, anyhow};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use std::fmt;
 use std::io::ErrorKind;
 use std::path::PathBuf;
@@ -50,7 +50,7 @@ impl Target {
         let clients: Vec<Client> = self.urls()?.iter().map(|url| Client::new(url)).collect();
         let mut failure = anyhow!("there is no gateway to ask");
         for (next, client) in clients.iter().enumerate() {
-            match client.send::<serde::de::IgnoredAny>("GET", "/", "") {
+            match client.send::<IgnoredAny>("GET", "/", "") {
                 Ok(_) => return Ok(Gateways { clients, next }),
                 Err(error) => failure = error,
             }
@@ -176,6 +176,24 @@ impl Gateways {
         let answer = self.insist(method, path, None, body.as_bytes())?;
         serde_json::from_slice(&answer).with_context(|| format!("the answer to {method} {path}"))
     }
+
+    /// Whether an index or an alias has this name.
+    pub fn has_index(&mut self, name: &str) -> Result<bool> {
+        match self.ask::<IgnoredAny>("GET", &format!("/{}/_settings", segment(name)), "") {
+            Err(error) if error.downcast_ref().is_some_and(|refused: &Refused| refused.status == 404) => Ok(false),
+            answer => answer.map(|_| true),
+        }
+    }
+
+    /// Makes an index that no template adds to, under a name that was free a moment ago.
+    pub fn create_index(&mut self, name: &str, definition: &serde_json::Value) -> Result<()> {
+        let path = format!("/{}?ignore_templates", segment(name));
+        let is_earlier_attempt = |refused: &Refused| refused.kind == "resource_already_exists_exception";
+        match self.ask::<IgnoredAny>("PUT", &path, &definition.to_string()) {
+            Err(error) if !error.downcast_ref().is_some_and(is_earlier_attempt) => Err(error),
+            _ => Ok(()),
+        }
+    }
 }
 
 /// A name as one segment of a path.
@@ -185,7 +203,7 @@ pub fn segment(name: &str) -> String {
 }
 
 impl Refused {
-    fn new(status: u16, answer: &[u8]) -> Refused {
+    pub fn new(status: u16, answer: &[u8]) -> Refused {
         let json: serde_json::Value = serde_json::from_slice(answer).unwrap_or_default();
         let reason = json["error"]["reason"].as_str().map_or(String::from_utf8_lossy(answer), Into::into);
         Refused { status, kind: json["error"]["type"].as_str().unwrap_or_default().into(), reason: reason.into() }

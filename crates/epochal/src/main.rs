@@ -51,7 +51,7 @@ enum Command {
     Secrets(security::issue::Options),
     /// Show the watermark, the leader and every node's state
     Status(client::Target),
-    /// Load a file with one JSON document on each line
+    /// Load a file of NDJSON, JSON or CSV, or copy an index from a running OpenSearch
     Import(import::Options),
     /// Write one epoch of every index to a directory, while the cluster carries on
     Backup(backup::Options),

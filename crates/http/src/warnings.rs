@@ -22,8 +22,12 @@ impl Warnings {
         }
     }
 
+    pub fn into_texts(self) -> Vec<String> {
+        self.0.into_inner()
+    }
+
     pub fn write_to(self, headers: &mut HeaderMap) {
-        for text in self.0.into_inner() {
+        for text in self.into_texts() {
             let value = format!("299 Epochal-{} \"{text}\"", env!("CARGO_PKG_VERSION"));
             headers.append(WARNING, HeaderValue::try_from(value).expect("it is printable ASCII"));
         }

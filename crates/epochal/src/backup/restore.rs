@@ -1,10 +1,10 @@
 //! `epochal restore`: checks a backup from end to end, and only then makes its indexes and loads them.
 
 use super::archive::{Archive, Manifest, SavedIndex, SavedTemplate};
-use crate::client::{Gateways, Refused, Target, segment};
-use crate::import::{Loader, Reading, lines_of, progress_bar};
+use crate::client::{Gateways, Target, segment};
+use crate::import::{Lines, Loader, Reading, progress_bar, text_of};
 use crate::status::Status;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use epochal_model::AliasChange;
 use indicatif::ProgressBar;
 use serde_json::{Value, json};
@@ -65,11 +65,10 @@ fn ensure_epochs_grow(gateways: &mut Gateways, manifest: &Manifest) -> Result<()
 fn ensure_names_are_free(gateways: &mut Gateways, manifest: &Manifest) -> Result<()> {
     let aliases = manifest.indexes.values().flat_map(|index| aliases(index).map(|(name, _)| name));
     for name in manifest.indexes.keys().chain(aliases) {
-        match gateways.ask::<Value>("GET", &format!("/{}/_settings", segment(name)), "") {
-            Ok(_) => bail!("the cluster already has an index or an alias called {name}; nothing was restored"),
-            Err(error) if error.downcast_ref().is_some_and(|refused: &Refused| refused.status == 404) => {}
-            Err(error) => return Err(error),
-        }
+        ensure!(
+            !gateways.has_index(name)?,
+            "the cluster already has an index or an alias called {name}; nothing was restored"
+        );
     }
     Ok(())
 }
@@ -111,7 +110,7 @@ fn restore(gateways: &mut Gateways, archive: &Archive, manifest: &Manifest, prog
             gateways.ask::<Value>("PUT", &path, &mapping.to_string())?;
             let loader = Loader::new(gateways, name, Reading::Restore(number), progress);
             for file in files {
-                archive.read(file, |file| loader.load(lines_of(progress.wrap_read(file))?))?;
+                archive.read(file, |file| loader.load(&mut Lines::new(text_of(progress.wrap_read(file))?)))?;
             }
         }
         set_rules(gateways, &path, &definition["mappings"])?;
@@ -155,13 +154,7 @@ fn add_aliases(gateways: &mut Gateways, manifest: &Manifest) -> Result<()> {
 fn create(gateways: &mut Gateways, name: &str, index: &SavedIndex) -> Result<()> {
     let mut settings = index.definition["settings"]["index"].as_object().cloned().unwrap_or_default();
     settings.retain(|setting, _| !SETTINGS_LEFT_BEHIND.contains(&setting.as_str()));
-    let body = json!({"settings": settings});
-    // The name was free a moment ago, so this is an earlier attempt whose answer was lost.
-    let exists = |refused: &Refused| refused.kind == "resource_already_exists_exception";
-    match gateways.ask::<Value>("PUT", &format!("/{}?ignore_templates", segment(name)), &body.to_string()) {
-        Err(error) if !error.downcast_ref().is_some_and(exists) => Err(error),
-        _ => Ok(()),
-    }
+    gateways.create_index(name, &json!({"settings": settings}))
 }
 
 /// The mappings that an index goes through while it is loaded, each with the number by which its documents name it.

@@ -1,9 +1,12 @@
 //! Finds the id and the document in one line. Whatever would make a gateway refuse a whole `_bulk` is caught here.
 
 use epochal_model::ExternalVersion;
-use serde::Serialize;
+use serde::de::{MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
+use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::fmt;
 
 const MAX_ID_BYTES: usize = 512;
 
@@ -14,7 +17,7 @@ type Members<'a> = BTreeMap<String, &'a RawValue>;
 pub enum Reading<'a> {
     /// Each is a new write. The id is in this field of the document, if one is named.
     Import(Option<&'a str>),
-    /// They are from a backup, and keep their `_version`. Clients that number versions themselves rely on it.
+    /// They are from a backup or another server, and keep their `_version`. Clients that number versions themselves rely on it.
     /// Only those with this `_mapping` are taken.
     Restore(Option<u64>),
 }
@@ -36,7 +39,7 @@ pub struct Action {
 pub enum Line<'a> {
     Document {
         action: Action,
-        source: &'a [u8],
+        source: Cow<'a, [u8]>,
     },
     /// The file is the body of a `_bulk`, and its actions would pass for documents.
     BulkAction,
@@ -62,7 +65,7 @@ pub fn parse<'a>(line: &'a [u8], reading: Reading<'_>) -> Result<Line<'a>, Strin
     let id = match (reading, wrapped) {
         (Reading::Import(Some(name)), Some(source)) => Some(field(&members(source)?, name)?),
         (Reading::Import(Some(name)), None) => Some(field(&outer, name)?),
-        _ => beside("_id"),
+        _ => outer.get("_id").copied(),
     };
     let version = beside("_version").filter(|_| matches!(reading, Reading::Restore(_)));
     let action = Action {
@@ -71,7 +74,35 @@ pub fn parse<'a>(line: &'a [u8], reading: Reading<'_>) -> Result<Line<'a>, Strin
         version: version.map(read_version).transpose()?,
         version_type: version.map(|_| "external"),
     };
-    Ok(Line::Document { action, source: wrapped.unwrap_or(line) })
+    let source = match wrapped {
+        None if outer.contains_key("_id") => without_id(line)?.into(),
+        _ => wrapped.unwrap_or(line).into(),
+    };
+    Ok(Line::Document { action, source })
+}
+
+/// No document may have a field of that name. The others keep their order and their spelling.
+fn without_id(object: &[u8]) -> Result<Vec<u8>, String> {
+    struct Others;
+    impl<'a> Visitor<'a> for Others {
+        type Value = Vec<String>;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("an object")
+        }
+
+        fn visit_map<A: MapAccess<'a>>(self, mut members: A) -> Result<Vec<String>, A::Error> {
+            let mut others = Vec::new();
+            while let Some((key, value)) = members.next_entry::<String, &RawValue>()? {
+                if key != "_id" {
+                    others.push(format!("{}:{value}", serde_json::Value::String(key)));
+                }
+            }
+            Ok(others)
+        }
+    }
+    let others = serde_json::Deserializer::from_slice(object).deserialize_map(Others);
+    Ok(format!("{{{}}}", others.map_err(|error| error.to_string())?.join(",")).into_bytes())
 }
 
 fn members(json: &[u8]) -> Result<Members<'_>, String> {
@@ -103,7 +134,16 @@ fn read_version(json: &RawValue) -> Result<u64, String> {
 }
 
 fn read_id(json: &RawValue) -> Result<String, String> {
-    let id = read_text("id", json)?;
+    /// As MongoDB exports an id.
+    #[derive(Deserialize)]
+    struct ObjectId {
+        #[serde(rename = "$oid")]
+        hex: String,
+    }
+    let id = match serde_json::from_str(json.get()) {
+        Ok(ObjectId { hex }) if json.get().starts_with('{') => hex,
+        _ => read_text("id", json)?,
+    };
     match id.len() {
         1..=MAX_ID_BYTES => Ok(id),
         bytes => Err(format!("its id has {bytes} bytes, and must have 1 to {MAX_ID_BYTES}")),
@@ -115,16 +155,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_id_comes_from_a_field_or_from_the_wrapper() {
+    fn the_id_comes_from_a_field_or_from_beside_the_document() {
         for (line, id_field, id, source) in [
             (r#"{"sku": 1.10}"#, None, None, r#"{"sku": 1.10}"#),
             (r#"{"sku": 1.10}"#, Some("sku"), Some("1.10"), r#"{"sku": 1.10}"#),
             (r#"{"_id": "a\"", "_source": {"sku": 7}}"#, None, Some("a\""), r#"{"sku": 7}"#),
             (r#"{"_id": "a", "_version": 3, "_source": {"sku": 7}}"#, Some("sku"), Some("7"), r#"{"sku": 7}"#),
+            (r#"{"z": 1.10, "_id": 5, "a": {"_id": 1}}"#, None, Some("5"), r#"{"z":1.10,"a":{"_id": 1}}"#),
+            (r#"{"_id": {"$oid": "5f1d"}}"#, None, Some("5f1d"), "{}"),
             (r#"{"index": {"name": "a"}}"#, None, None, r#"{"index": {"name": "a"}}"#),
         ] {
             let action = Action { id: id.map(String::from), ..Action::default() };
-            let expected = Line::Document { action, source: source.as_bytes() };
+            let expected = Line::Document { action, source: source.as_bytes().into() };
             assert_eq!(parse(line.as_bytes(), Reading::Import(id_field)), Ok(expected));
         }
         assert_eq!(parse(br#"{"index": {"_id": "1"}}"#, Reading::Import(None)), Ok(Line::BulkAction));

@@ -1,50 +1,84 @@
-//! `epochal import`: loads a file with one document on each line.
+//! `epochal import`: loads documents from a file, or copies an index from a running OpenSearch.
+//!
+//! Each source gives [`records`], and one [`loader`] sends them.
 
+mod copy;
+mod file;
 mod line;
 mod loader;
+mod records;
+mod remote;
+mod survey;
+mod table;
 
+pub use file::text_of;
 pub use line::Reading;
 pub use loader::Loader;
+pub use records::Lines;
 
 use crate::client::Target;
-use anyhow::{Context, Result, ensure};
-use flate2::bufread::MultiGzDecoder;
+use anyhow::{Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use std::fs::File;
-use std::io::{BufRead, BufReader, Read, Write, stdin, stdout};
+use records::Records;
 use std::path::PathBuf;
 
-const BUFFER_BYTES: usize = 256 << 10;
+/// If so many fail at the start, the mistake is about the whole input.
+const TRIAL_RECORDS: u64 = 100;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The index to load into. If there is none, it is made, and its mapping guessed
-    index: String,
-    /// NDJSON, gzipped or not, or - for standard input. A line is a document, or {"_id": ..., "_source": DOCUMENT}
-    file: PathBuf,
-    /// Take each document's id from this field of it [default: the line's _id, or else a new one]
+    /// The index to load into. If a file meets none, it is made, and its mapping guessed
+    #[arg(required_unless_present = "from")]
+    index: Option<String>,
+    /// NDJSON, a JSON array or CSV, gzipped or not, or - for standard input. A document may have an _id, or be
+    /// wrapped as {"_id": ..., "_source": DOCUMENT}
+    #[arg(required_unless_present = "from")]
+    file: Option<PathBuf>,
+    /// [default: csv for a .csv or .tsv file, json if it begins with a bracket, and otherwise ndjson]
+    #[arg(long)]
+    format: Option<file::Format>,
+    /// What separates the cells of CSV [default: whichever of , ; | and tab the first row has most of]
+    #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
+    delimiter: Option<u8>,
+    /// Take each document's id from this field of it [default: its _id, or else a new one]
     #[arg(long, value_name = "FIELD")]
     id_field: Option<String>,
+    /// Go on even if the first 100 documents all fail
+    #[arg(long)]
+    keep_going: bool,
     #[command(flatten)]
     target: Target,
+    #[command(flatten)]
+    copy: copy::CopyOptions,
 }
 
-pub fn run(Options { index, file, id_field, target }: &Options) -> Result<()> {
-    let (input, length): (Box<dyn Read>, _) = if file.as_os_str() == "-" {
-        (Box::new(stdin()), None)
-    } else {
-        let opened = File::open(file).with_context(|| format!("opening {}", file.display()))?;
-        let length = opened.metadata().ok().filter(|it| it.is_file()).map(|it| it.len());
-        (Box::new(opened), length)
-    };
-    let (gateways, progress) = (target.connect()?, progress_bar("Importing", length)?);
-    let loader = Loader::new(&gateways, index, Reading::Import(id_field.as_deref()), &progress);
-    let finished = lines_of(progress.wrap_read(input)).and_then(|input| loader.load(input));
-    progress.finish_and_clear();
-    writeln!(stdout(), "Imported {} documents into {index}.", loader.loaded())?;
-    finished.with_context(|| format!("{} was not imported to its end", file.display()))?;
-    ensure!(loader.refused() == 0, "bad lines were left out: {}", loader.refused());
-    Ok(())
+pub fn run(options: &Options) -> Result<()> {
+    match (&options.copy.from, &options.index, &options.file) {
+        (Some(url), ..) => copy::import(options, url),
+        (None, Some(index), Some(file)) => file::import(options, index, file),
+        _ => unreachable!("the arguments are required"),
+    }
+}
+
+impl Options {
+    fn load(&self, loader: &Loader, records: &mut dyn Records) -> Result<()> {
+        if loader.load_some(records, TRIAL_RECORDS)? < TRIAL_RECORDS {
+            return Ok(());
+        }
+        ensure!(
+            loader.loaded() > 0 || self.keep_going,
+            "the first {TRIAL_RECORDS} documents all failed; --keep-going tries the others too"
+        );
+        loader.load(records)
+    }
+}
+
+fn parse_delimiter(text: &str) -> Result<u8, &'static str> {
+    match text.as_bytes() {
+        br"\t" => Ok(b'\t'),
+        &[byte] => Ok(byte),
+        _ => Err(r"it must be one ASCII character, or \t"),
+    }
 }
 
 /// Counts bytes. It shows only on a terminal.
@@ -54,14 +88,4 @@ pub fn progress_bar(verb: &'static str, bytes: Option<u64>) -> Result<ProgressBa
         None => (ProgressBar::no_length(), "{prefix} {spinner} {bytes}{msg}"),
     };
     Ok(bar.with_style(ProgressStyle::with_template(template)?).with_prefix(verb))
-}
-
-/// The text in a stream that may be gzipped.
-pub fn lines_of<'a>(input: impl Read + 'a) -> Result<Box<dyn BufRead + 'a>> {
-    const GZIP: u8 = 0x1f;
-    let mut input = BufReader::with_capacity(BUFFER_BYTES, input);
-    Ok(match input.fill_buf()?.first() {
-        Some(&GZIP) => Box::new(BufReader::with_capacity(BUFFER_BYTES, MultiGzDecoder::new(input))),
-        _ => Box::new(input),
-    })
 }

@@ -94,3 +94,85 @@ fn a_mistake_about_the_whole_file_stops_it_at_once() {
     command.stdin.take().unwrap().write_all(b"{}\n{}\n").unwrap();
     assert_eq!(complaint(command.wait_with_output().unwrap()).matches("must be lowercase").count(), 1);
 }
+
+#[test]
+fn an_array_and_csv_are_loaded_with_their_own_ids() {
+    let server = Server::start();
+    let client = shop(&server);
+    let array = "\u{feff}[\n {\"_id\": 1,\n  \"price\": 5},\n {\"_id\": 2, \"price\": \"cheap\"}\n]\n";
+    assert!(complaint(import(&client.url, array, &[])).starts_with("item 2: "));
+    assert_eq!(client.get("/shop/_source/1").text, r#"{"price":5}"#);
+
+    let csv = "_id,sku,title,weight\r\n007,12,\"Oak, oiled\",3\r\n008,13,,2.5\r\n";
+    stdout(import(&client.url, csv, &["--format", "csv"]));
+    assert_eq!(client.get("/shop/_source/007").text, r#"{"sku":"12","title":"Oak, oiled","weight":3.0}"#);
+    assert_eq!(client.post("/shop/_count", json!({"query": {"term": {"weight": 2.5}}})).ok()["count"], 1);
+}
+
+#[test]
+fn it_stops_if_all_of_the_first_documents_fail() {
+    let server = Server::start();
+    let client = shop(&server);
+    let text = "{\"price\": \"cheap\"}\n".repeat(5000) + "{}";
+    let early = complaint(import(&client.url, &text, &[]));
+    assert!(early.lines().count() == 101 && early.contains("the first 100 documents all failed"), "{early}");
+    assert!(complaint(import(&client.url, &text, &["--keep-going"])).contains("left out: 5000"));
+    assert_eq!(client.get("/shop/_count").ok()["count"], 1);
+}
+
+fn copy(from: &str, to: &Client, options: &[&str]) -> Output {
+    epochal().args(["import", "--from", from, "--url", &to.url]).args(options).output().unwrap()
+}
+
+/// Another Epochal stands in for OpenSearch here. `tools/clients` copies from the real one.
+fn stocked_source(server: &Server) -> Client {
+    let source = server.client();
+    let analysis = json!({"analyzer": {"folded": {"tokenizer": "standard", "filter": ["lowercase", "asciifolding"]}}});
+    let mappings = json!({"dynamic": false, "properties": {"title": {"type": "text", "analyzer": "folded"}}});
+    let aliases = json!({"live": {"is_write_index": true}});
+    source.put("/shop", json!({"settings": {"analysis": analysis}, "mappings": mappings, "aliases": aliases})).ok();
+    let lines = (0..250).flat_map(|id| [json!({"index": {"_id": id}}), json!({"title": "Café", "ignored": id})]);
+    source.post_lines("/shop/_bulk", lines).ok();
+    source.send("PUT", "/shop/_doc/odd?routing=r&version=41&version_type=external", "{\n\"price\": 1.10}").ok();
+    source.put("/shop/_mapping", json!({"dynamic": "strict"})).ok();
+    source
+}
+
+#[test]
+fn an_index_is_copied_as_it_was_when_the_copy_began() {
+    let servers = [Server::start(), Server::start()];
+    let source = stocked_source(&servers[0]);
+    let target = servers[1].client();
+    let edit_meanwhile = |path: &str| {
+        if path.starts_with("/_search/scroll") {
+            source.post("/shop/_delete_by_query", json!({"query": {"match_all": {}}})).ok();
+        }
+        Fate::Pass
+    };
+    let output = through(&source, edit_meanwhile, |url| copy(&format!("{url}/live"), &target, &["--page-size", "60"]));
+    assert_eq!(stdout(output), "Imported 251 documents into shop.\n");
+
+    assert_eq!(target.get("/shop").ok(), source.get("/shop").ok());
+    assert_eq!(target.post("/live/_count", json!({"query": {"match": {"title": "cafe"}}})).ok()["count"], 250);
+    assert_eq!(target.get("/shop/_doc/odd?routing=r").ok()["_version"], 41);
+    assert_eq!(target.get("/shop/_source/odd?routing=r").text, r#"{ "price": 1.10}"#);
+    assert_eq!(source.get("/_search/point_in_time/_all").ok()["pits"], json!([]));
+    assert!(complaint(copy(&source.url, &target, &["shop"])).contains("already has shop"));
+}
+
+#[test]
+fn a_copy_that_loses_a_page_fails_and_gives_the_index_no_alias() {
+    let servers = [Server::start(), Server::start()];
+    let source = stocked_source(&servers[0]);
+    let target = servers[1].client();
+    let lose_pages = |path: &str| if path.starts_with("/_search/scroll") { Fate::HangUp } else { Fate::Pass };
+    let output = through(&source, lose_pages, |url| {
+        copy(&url.replace("//", "//me:hunter2@"), &target, &["shop", "--page-size", "120"])
+    });
+    let complaint = complaint(output);
+    assert!(complaint.contains("the copy is unfinished") && !complaint.contains("hunter2"), "{complaint}");
+    assert_eq!(target.get("/live/_count").status, 404);
+
+    stdout(copy(&source.url, &target, &["shop", "--documents-only"]));
+    assert_eq!(target.get("/shop/_count").ok()["count"], 251);
+}

@@ -8,7 +8,9 @@ use crate::reply::{Quoted, Reply, emit};
 use crate::request::Request;
 use crate::{in_proportion_to, pins, search};
 use epochal_gateway::{PinUse, Reader};
-use epochal_model::{Alias, Document, Epoch, Error, ErrorKind, Index, IndexId, IndexTemplate, Schema, Seq, TemplateKind, UnknownFields};
+use epochal_model::{
+    Alias, Document, Epoch, Error, ErrorKind, Index, IndexId, IndexTemplate, Schema, Seq, TemplateKind, UnknownFields,
+};
 use serde_json::{Map, Value as Json, json};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -76,7 +78,9 @@ pub async fn describe(mut request: Request<'_>, id: &str) -> Result<Reply> {
             let documents = search::count_documents(reader, &index.name).await?;
             all.insert(index.name.clone(), json!({"definition": definition, "documents": documents}));
         }
-        Ok(json!({"partitions": reader.partitions()?.count, "indexes": all, "templates": templates(reader.templates())}))
+        Ok(
+            json!({"partitions": reader.partitions()?.count, "indexes": all, "templates": templates(reader.templates())}),
+        )
     };
     let read = request.gateway.read(options, |reader| async move { own_fault(describe_all(&reader).await) }).await?;
     Ok(Reply::of_read(read, |body, _| Reply::ok(&body)))

@@ -5,7 +5,7 @@ use super::{aliases, common_filters, idle_options};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::warnings::Warnings;
-use epochal_model::{Alias, Schema, Sharding, Term};
+use epochal_model::{Alias, Schema, Sharding, Term, check_alias_name};
 use serde_json::{Value as Json, json};
 
 const MAX_SHARDS: u64 = 1024;
@@ -71,6 +71,19 @@ impl Draft {
         let common_filters = common_filters::parse(&filters, &schema)?;
         Ok(Definition { sharding, schema, aliases, common_filters })
     }
+}
+
+/// Reads the body of a request to create an index, as a gateway would. Gives the warnings, or the reason for a refusal.
+pub fn check(body: Json) -> std::result::Result<Vec<String>, String> {
+    const COPIES: usize = 3;
+    let warnings = Warnings::default();
+    let read = || {
+        let mut body = Object::new("create index", body)?;
+        let Definition { aliases, .. } = Draft::take(&mut body)?.finish(COPIES, &warnings)?;
+        aliases.iter().try_for_each(|alias| check_alias_name(&alias.name))?;
+        body.finish()
+    };
+    read().map(|()| warnings.into_texts()).map_err(|failure| failure.reason)
 }
 
 pub fn shards_for(asked: u64, warnings: &Warnings) -> Result<u32> {

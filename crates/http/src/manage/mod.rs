@@ -4,7 +4,7 @@ pub mod aliases;
 pub mod analyze;
 pub mod backup;
 mod common_filters;
-mod definition;
+pub mod definition;
 mod idle_options;
 pub mod indexes;
 pub mod orders;

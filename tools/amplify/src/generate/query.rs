@@ -105,7 +105,8 @@ pub fn leaf(dice: &mut Dice, index: &Index, clauses: usize, room: usize) -> Stri
             let fields = dice.size("fields", clauses.min(room / 20));
             let query = index.text(first, dice.size("words", (clauses / fields).min(fit)));
             let fields = list(fields, |copy| format!(r#""title.c{copy}""#));
-            let kind = dice.pick(&["best_fields", "most_fields", "cross_fields", "phrase", "phrase_prefix", "bool_prefix"]);
+            let kind =
+                dice.pick(&["best_fields", "most_fields", "cross_fields", "phrase", "phrase_prefix", "bool_prefix"]);
             format!(r#"{{"multi_match":{{"query":"{query}","fields":[{fields}],"type":"{kind}"}}}}"#)
         }
         5 => format!(r#"{{"prefix":{{"{field}":"{}"}}}}"#, dice.pick(&["", "w", "w1"])),

@@ -1,0 +1,141 @@
+//! Imports an index from a running OpenSearch: its definition, then its documents, and last its aliases.
+
+use super::loader::Loader;
+use super::remote::{Access, Remote, Scroll};
+use super::survey::Survey;
+use super::{Options, Reading};
+use crate::client::{Gateways, segment};
+use anyhow::{Context, Result, anyhow, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::{Value, json};
+use std::io::{Write, stderr, stdout};
+use std::path::PathBuf;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Copying from OpenSearch")]
+pub struct CopyOptions {
+    /// Copy an index of a running OpenSearch, such as http://host:9200/listings, with its mapping, settings and aliases
+    #[arg(long, value_name = "URL", conflicts_with_all = ["file", "format", "delimiter", "id_field"])]
+    pub from: Option<String>,
+    /// Only list what cannot be taken. This needs no cluster
+    #[arg(long, requires = "from")]
+    check: bool,
+    /// Write all that can be taken to this file, as the body of a request that creates the index
+    #[arg(long, value_name = "FILE", requires = "from")]
+    save_definition: Option<PathBuf>,
+    /// Go on without what cannot be taken. The documents stay whole
+    #[arg(long, requires = "from")]
+    skip_unsupported: bool,
+    /// Copy only the documents, into an index that you have made. They replace those with their ids
+    #[arg(long, requires = "from", conflicts_with_all = ["check", "save_definition", "skip_unsupported"])]
+    documents_only: bool,
+    /// How many documents to ask for at once
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..), requires = "from")]
+    page_size: u32,
+    #[command(flatten)]
+    access: Access,
+}
+
+pub fn import(options: &Options, url: &str) -> Result<()> {
+    let remote = Remote::new(url, &options.copy.access)?;
+    let name = remote.index.as_ref().or(options.index.as_ref()).context("name the index at the end of --from")?;
+    let (source, definition) = remote.definition(name)?;
+    let index = options.index.as_ref().unwrap_or(&source);
+    let survey = (!options.copy.documents_only).then(|| survey(&options.copy, &source, &definition)).transpose()?;
+    if options.copy.check {
+        return Ok(writeln!(stdout(), "The index {source} can be copied.")?);
+    }
+
+    let mut gateways = options.target.connect()?;
+    let style = ProgressStyle::with_template("Copying {wide_bar} {human_pos}/{human_len} documents, {eta} left")?;
+    let progress = ProgressBar::no_length().with_style(style);
+    let exists = gateways.has_index(index)?;
+    let open = || Scroll::open(&remote, &source, options.copy.page_size, &progress);
+    let Some(survey) = survey else {
+        ensure!(exists, "--documents-only needs an index called {index}");
+        let loader = Loader::new(&gateways, index, Reading::Import(None), &progress);
+        let finished = options.load(&loader, &mut open()?);
+        loader.report()?;
+        finished.context("the copy is unfinished")?;
+        return loader.ensure_none_refused();
+    };
+    ensure!(!exists, "the cluster already has {index}; delete it, name another index, or add --documents-only");
+    let mut scroll = open()?;
+    ensure!(
+        remote.definition(&source)?.1["mappings"] == definition["mappings"],
+        "the mapping of {source} has just changed; nothing was copied, so try again"
+    );
+
+    create(&mut gateways, index, &survey)?;
+    let loader = Loader::new(&gateways, index, Reading::Restore(None), &progress);
+    let finished = options.load(&loader, &mut scroll);
+    loader.report()?;
+    finished.with_context(|| format!("the copy is unfinished; delete {index} before trying again"))?;
+    let complete = loader.ensure_none_refused();
+    set_rules(&mut gateways, index, &survey)?;
+    complete.with_context(|| format!("{index} lacks some documents, so it was given no aliases"))?;
+    add_aliases(&mut gateways, index, &survey)
+}
+
+/// Shows what it finds, and fails if that stands in the way.
+fn survey(options: &CopyOptions, source: &str, definition: &Value) -> Result<Survey> {
+    let survey = Survey::of(definition).map_err(|reason| anyhow!("{source} cannot be taken: {reason}"))?;
+    for warning in &survey.warnings {
+        writeln!(stderr(), "Note: {warning}")?;
+    }
+    for obstacle in &survey.obstacles {
+        writeln!(stderr(), "Cannot take {obstacle}")?;
+    }
+    if let Some(file) = &options.save_definition {
+        let text = serde_json::to_string_pretty(&survey.definition())? + "\n";
+        std::fs::write(file, text).with_context(|| format!("writing {}", file.display()))?;
+    }
+    ensure!(
+        survey.obstacles.is_empty() || options.skip_unsupported,
+        "parts of {source} that cannot be taken: {}. Nothing was copied. Add --skip-unsupported to go on without them, \
+         or make the index yourself from --save-definition and add --documents-only",
+        survey.obstacles.len()
+    );
+    Ok(survey)
+}
+
+/// For now it ignores unknown fields. Whatever the source could search is in its mapping, so the others are those that
+/// it ignored too, or that were left out here, and they must be neither refused nor given a guessed type.
+fn create(gateways: &mut Gateways, index: &str, survey: &Survey) -> Result<()> {
+    let mut mappings = Value::from(survey.mappings.clone());
+    ignore_unknown_fields(&mut mappings);
+    mappings["dynamic"] = false.into();
+    mappings["dynamic_templates"] = json!([]);
+    gateways.create_index(index, &json!({"settings": survey.settings, "mappings": mappings}))
+}
+
+/// An object's `dynamic` that repeats the index's own is dropped, so that it follows the index's.
+fn ignore_unknown_fields(object: &mut Value) {
+    let fields = object.get_mut("properties").and_then(Value::as_object_mut);
+    for field in fields.into_iter().flat_map(|fields| fields.values_mut()) {
+        field.as_object_mut().map(|options| options.shift_remove("dynamic"));
+        ignore_unknown_fields(field);
+    }
+}
+
+fn set_rules(gateways: &mut Gateways, index: &str, survey: &Survey) -> Result<()> {
+    let mut rules = survey.mappings.clone();
+    rules.entry("dynamic").or_insert(true.into());
+    gateways.ask::<Value>("PUT", &format!("/{}/_mapping", segment(index)), &Value::from(rules).to_string()).map(drop)
+}
+
+/// In one epoch, so that clients who go by an alias never see part of the index.
+fn add_aliases(gateways: &mut Gateways, index: &str, survey: &Survey) -> Result<()> {
+    let add = |(alias, options): (&String, &Value)| {
+        let mut action = options.clone();
+        action["index"] = index.into();
+        action["alias"] = alias.as_str().into();
+        json!({"add": action})
+    };
+    let actions = Vec::from_iter(survey.aliases.iter().filter(|(alias, _)| *alias != index).map(add));
+    if !actions.is_empty() {
+        let added = gateways.ask::<Value>("POST", "/_aliases", &json!({"actions": actions}).to_string());
+        added.with_context(|| format!("{index} is complete, but has none of its aliases"))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,94 @@
+//! Imports a file.
+
+use super::loader::Loader;
+use super::records::{Items, Lines, Records};
+use super::table::Table;
+use super::{Options, Reading, progress_bar};
+use crate::client::{Gateways, Refused, segment};
+use anyhow::{Context, Result};
+use flate2::bufread::MultiGzDecoder;
+use serde_json::Value;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read, stdin};
+use std::path::Path;
+
+const BUFFER_BYTES: usize = 256 << 10;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Format {
+    /// A document on each line
+    Ndjson,
+    /// One array of documents
+    Json,
+    /// Rows, of which the first names the fields
+    Csv,
+}
+
+pub fn import(options: &Options, index: &str, file: &Path) -> Result<()> {
+    let (input, length) = open(file)?;
+    let mut gateways = options.target.connect()?;
+    let progress = progress_bar("Importing", length)?;
+    let id_field = options.id_field.as_deref();
+    let mut input = text_of(progress.wrap_read(input))?;
+    let format = options.format.unwrap_or(guess_format(file, input.fill_buf()?));
+    let unreadable = || format!("reading {}", file.display());
+    let mut records: Box<dyn Records> = match format {
+        Format::Ndjson => Box::new(Lines::new(input)),
+        Format::Json => Box::new(Items::new(input).with_context(unreadable)?),
+        Format::Csv => {
+            let mappings = mappings_of(&mut gateways, index)?;
+            Box::new(Table::new(input, options.delimiter, &mappings, id_field).with_context(unreadable)?)
+        }
+    };
+    let loader = Loader::new(&gateways, index, Reading::Import(id_field), &progress);
+    let finished = options.load(&loader, &mut *records);
+    loader.report()?;
+    finished.with_context(|| format!("{} was not imported to its end", file.display()))?;
+    loader.ensure_none_refused()
+}
+
+/// With its length, if that is known.
+fn open(file: &Path) -> Result<(Box<dyn Read>, Option<u64>)> {
+    if file.as_os_str() == "-" {
+        return Ok((Box::new(stdin()), None));
+    }
+    let opened = File::open(file).with_context(|| format!("opening {}", file.display()))?;
+    let length = opened.metadata().ok().filter(|it| it.is_file()).map(|it| it.len());
+    Ok((Box::new(opened), length))
+}
+
+/// The text in a stream that may be gzipped.
+pub fn text_of<'a>(input: impl Read + 'a) -> Result<Box<dyn BufRead + 'a>> {
+    const GZIP: u8 = 0x1f;
+    let mut input = BufReader::with_capacity(BUFFER_BYTES, input);
+    let mut text: Box<dyn BufRead> = match input.fill_buf()?.first() {
+        Some(&GZIP) => Box::new(BufReader::with_capacity(BUFFER_BYTES, MultiGzDecoder::new(input))),
+        _ => Box::new(input),
+    };
+    if text.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
+        text.consume(BYTE_ORDER_MARK.len());
+    }
+    Ok(text)
+}
+
+/// Files of both kinds of JSON are called `.json`, so those are told apart by how they begin.
+fn guess_format(file: &Path, start: &[u8]) -> Format {
+    let name = file.to_string_lossy().to_lowercase();
+    let name = name.trim_end_matches(".gz");
+    match start.trim_ascii_start().first() {
+        _ if name.ends_with(".csv") || name.ends_with(".tsv") => Format::Csv,
+        Some(b'[') => Format::Json,
+        _ => Format::Ndjson,
+    }
+}
+
+/// Null if there is no such index yet.
+fn mappings_of(gateways: &mut Gateways, index: &str) -> Result<Value> {
+    match gateways.ask::<BTreeMap<String, Value>>("GET", &format!("/{}/_mapping", segment(index)), "") {
+        Ok(indexes) => Ok(indexes.into_values().next_back().map(|mut it| it["mappings"].take()).unwrap_or_default()),
+        Err(error) if error.downcast_ref().is_some_and(|refused: &Refused| refused.status == 404) => Ok(Value::Null),
+        Err(error) => Err(error),
+    }
+}
