@@ -308,6 +308,7 @@ mod tests {
     }
 
     #[test]
+    #[expect(clippy::disallowed_methods, reason = "it tests real threads")]
     fn threads_that_share_an_account_leave_the_pool_as_they_found_it() {
         let pool = Pool::new(BUDGET);
         let account = pool.open();

@@ -2,6 +2,8 @@
 //!
 //! `cargo run --release -p epochal-platform --example call_cost`
 
+#![expect(clippy::disallowed_methods, reason = "a benchmark runs in real time")]
+
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;

@@ -4,6 +4,8 @@
 //!
 //! With `MIMALLOC_PURGE_DELAY=30000` it keeps freed memory as a node does.
 
+#![expect(clippy::disallowed_methods, reason = "a benchmark runs in real time")]
+
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use epochal_model::{

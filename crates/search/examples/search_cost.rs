@@ -13,6 +13,8 @@
 //! Each cell is the mean, the p99 and the p99.9. The messages *in a row* include two for the watermark and two for fetching
 //! the page. The other figures leave those out. The CPU is that of searching and encoding, on the gateway and the groups.
 
+#![expect(clippy::disallowed_methods, reason = "a benchmark runs in real time")]
+
 use anyhow::{Context, Result};
 use epochal_heat::{Counter, Heat};
 use epochal_indexer::Indexer;

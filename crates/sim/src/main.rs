@@ -30,6 +30,7 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, ParseIntError> {
     }
 }
 
+#[expect(clippy::disallowed_methods, reason = "it times the simulator from outside")]
 fn main() -> ExitCode {
     let Arguments { seeds, threads, max_failures, log } = Arguments::parse();
     if log {

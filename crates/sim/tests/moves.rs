@@ -60,6 +60,7 @@ fn every_promise_holds_while_faults_interrupt_moves() {
 }
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "each seed is a world of its own")]
 fn every_promise_holds_while_relays_and_their_groups_move() {
     std::thread::scope(|scope| {
         for zone in ["gcd t t +t", "gc d +d t t t +t"] {

@@ -8,6 +8,7 @@ const SEEDS: u64 = 32;
 const THREADS: u64 = 4;
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "each seed is a world of its own")]
 fn every_promise_holds_with_relays_under_random_faults() {
     let run = |seed: u64| {
         let zone = ["gcd t t", "gcd d t t t t", "g c d t t t"][seed as usize % 3];

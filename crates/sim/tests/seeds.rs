@@ -20,6 +20,7 @@ fn every_promise_holds_under_random_faults() {
 }
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "each seed is a world of its own")]
 fn a_seed_replays_exactly() {
     // A thread of its own has other keys for its hash maps, and other addresses.
     let run = |seed| std::thread::spawn(move || run_seed(seed, false));

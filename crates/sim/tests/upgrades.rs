@@ -11,6 +11,7 @@ const ZONES: [&str; 4] = ["gcdt", "gcdt gdt", "gc d t", "gcd t t"];
 
 /// Set `SEEDS` to try more.
 #[test]
+#[expect(clippy::disallowed_methods, reason = "each seed is a world of its own")]
 fn every_promise_holds_while_a_cluster_is_upgraded_under_random_faults() {
     let seeds: u64 = std::env::var("SEEDS").map_or(32, |seeds| seeds.parse().unwrap());
     let run = |seed: u64| {

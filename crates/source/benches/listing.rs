@@ -1,5 +1,7 @@
 //! Times what a gateway and a replica do with one listing: `cargo bench -p epochal-source`.
 
+#![expect(clippy::disallowed_methods, reason = "a benchmark runs in real time")]
+
 use epochal_model::SourceFilter;
 use epochal_source::{Analysis, Discovery, Projection, merge, parse_mapping};
 use serde_json::{Value, json};

@@ -5,6 +5,8 @@
 //! The seconds are log time at 60,000 edits each. They pass as fast as the stores allow. `PINS` is
 //! `EVERY/HELD`, in seconds: `0.1/30` opens a pin every 100 ms and holds each for 30 s.
 
+#![expect(clippy::disallowed_methods, reason = "a benchmark runs in real time")]
+
 use anyhow::Context;
 use bytes::Bytes;
 use epochal_model::{ColumnId, Epoch, EpochHead, FieldId, IndexId, LogTime, Quota, Seq, Term};

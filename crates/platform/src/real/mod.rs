@@ -1,5 +1,7 @@
 //! The traits of [`system`](crate::system), on the operating system. `sim` has their simulated counterparts.
 
+#![expect(clippy::disallowed_methods, reason = "the real clock, randomness and threads live here")]
+
 mod disk;
 mod maps;
 mod process;

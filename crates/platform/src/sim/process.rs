@@ -136,6 +136,7 @@ impl Drop for Registration {
 }
 
 impl Process for SimProcess {
+    #[expect(clippy::disallowed_methods, reason = "this is what `Host::spawn` does in a simulation")]
     fn spawn(&self, mut task: BoxFuture<'static, ()>) -> AbortHandle {
         let mut state = self.state.lock();
         state.next_task += 1;

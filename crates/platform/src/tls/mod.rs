@@ -124,6 +124,7 @@ struct Guarded {
 }
 
 impl Guarded {
+    #[expect(clippy::disallowed_methods, reason = "TLS is never simulated")]
     fn begin(&self, stream: TcpStream, peer: SocketAddr) {
         let (ticket, acceptor) = (self.lobby.enter(peer.ip()), self.acceptor.clone());
         let handshake = async move {
@@ -133,6 +134,7 @@ impl Guarded {
         self.handshakes.push(tokio::spawn(handshake.map(move |outcome| (outcome, peer))));
     }
 
+    #[expect(clippy::disallowed_methods, reason = "TLS is never simulated")]
     fn refuse(&mut self, peer: SocketAddr, error: &io::Error) {
         // Whoever only looks whether the port is open is not worth a line.
         let has_spoken = matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::TimedOut);

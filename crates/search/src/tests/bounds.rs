@@ -249,6 +249,7 @@ fn check_shop(seed: u64) {
 
 /// The seeds are fixed, so that what `planted/hunt` has seen caught stays caught.
 #[test]
+#[expect(clippy::disallowed_methods, reason = "each seed is a world of its own")]
 fn searches_of_listings_that_are_much_alike_are_exact() {
     std::thread::scope(|scope| {
         for first in [0, 4, 8, 12] {

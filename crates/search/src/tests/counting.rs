@@ -121,6 +121,7 @@ fn check_history(seed: u64) {
 
 /// The seeds are fixed, so that what `planted/hunt` has seen caught stays caught.
 #[test]
+#[expect(clippy::disallowed_methods, reason = "each seed is a world of its own")]
 fn counts_of_long_lists_stay_exact_while_listings_die() {
     std::thread::scope(|scope| (0..4).for_each(|seed| _ = scope.spawn(move || check_history(seed))));
 }

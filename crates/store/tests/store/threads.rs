@@ -7,6 +7,7 @@ use epochal_store::Unreadable;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "it tests real threads")]
 fn readers_see_exact_snapshots_while_everything_moves() {
     let mut history = History::new(4);
     (0..400).for_each(|_| _ = history.extend());

@@ -141,7 +141,8 @@ mod tests {
         assert!(next(1 << 20, &all[1000..]) == usual);
         assert!(next(1 << 20, &blobs(2, 1000)).is_some_and(|codebook| Some(codebook) != usual));
         assert!(next(10, &all[..10]).is_none());
-        let noise: Vec<Vec<u8>> = (0..1000).map(|_| (0..100).map(|_| fastrand::u8(..)).collect()).collect();
+        let mut rng = fastrand::Rng::with_seed(1);
+        let noise: Vec<Vec<u8>> = (0..1000).map(|_| (0..100).map(|_| rng.u8(..)).collect()).collect();
         assert!(next(1 << 20, &noise).is_none());
     }
 }
