@@ -111,4 +111,4 @@ were given back only ten times a second. With the allocator's delay at zero it w
 - **The node that was gone** before the first input of one run on `86cba73` is not explained. Its log was not kept, and the kernel's shows no kill. It has not happened again.
 - **The costliest document takes 0.4 to 0.75 s of CPU to refuse,** where its price says 0.32, and the watermark stands meanwhile. On a machine with a load of over 100 for 32 cores, that has several times come to the 2 s that is a finding.
 - The limit on a node's threads has no test, and that slow steps leave their connection has only one of the scheduler's part.
-- [The results](../docs/fault-results.md#hostile-requests) say how long the fuzzer has run.
+- [The results](../results/fault-results.md#hostile-requests) say how long the fuzzer has run.

@@ -240,7 +240,7 @@ simulation, catching up on 5 s took 8.8 MB from the members; it takes 0.3 MB now
 `a_replica_that_missed_its_slices_is_not_sent_the_same_epochs_again_and_again`.
 
 **With far too few cores, answers missed their timeout.** Found by the new runs with `--overload` on two
-cores, and with `--moves` on a machine with a load of 200. [The figures](../docs/fault-results.md#failures). No answer was wrong.
+cores, and with `--moves` on a machine with a load of 200. [The figures](../results/fault-results.md#failures). No answer was wrong.
 The first had [three causes](answering-in-time.md), chiefly that a request's clock started only once it was read. Tests:
 `the_time_that_a_request_lies_unread_counts_towards_its_timeout`, `a_request_that_is_woken_late_gives_up_that_much_earlier`. The second was not run
 again under that load. What `b4e0a2e` did about it and about the status is tested by
@@ -284,7 +284,7 @@ from preempting flushes. Now each replica puts its flushes off by its own delay,
 `older-disk-leader` had a search p99 of 67 ms, against a limit of 50. The restarted node took two to three of the 8 cores, of
 which three quarters were busy already. Since `1980a67` its replicas catch up one at a time. That lowered the p99 in 14 of 16
 pairs of runs, but not to the limit, and catching up takes up to about twice as long. It was taken out in `115f92d`, on the strength of the first
-few pairs, and put back in `9b2eaa2`. [The figures](../docs/fault-results.md#earlier-rounds).
+few pairs, and put back in `9b2eaa2`. [The figures](../results/fault-results.md#earlier-rounds).
 
 It was [fixed later](catching-up-gently.md#the-second-attempt-a-timeline), with three other causes.
 
@@ -296,7 +296,7 @@ row, a log line showed such a wait in 6 without the fix, with gaps of up to 87 m
 
 ## On separate machines
 
-The runs are in [docs/separate-machines.md](../docs/separate-machines.md).
+The runs are in [results/separate-machines.md](../results/separate-machines.md).
 
 **A zone that was cut off gave no stale answers** (one or both gateways, in 2 of 11 cuts). The watermark needs two
 replicas of three, so a gateway often knows an epoch that its own zone does not hold yet. Cut off at that moment, it
@@ -456,7 +456,7 @@ The witness gained `--bulks` and three faults of single links, from that same re
 drawn, and the 17 faults come in the same order. Somebody else has read that change too, and found that it only adds clients and faults.
 
 **The last check's own script put the faults 0.24 s late in the witness's record,** as it read the clock before a slow command and not after. So six answers
-from just after a cut had healed [passed for the minority side's](../docs/fault-results.md#failures). The same record was judged again with both ends of
+from just after a cut had healed [passed for the minority side's](../results/fault-results.md#failures). The same record was judged again with both ends of
 every fault moved alike, and nothing was run again. Somebody else has read the script's correction, which only takes the slow command first, but did not see
 the record. Up to `fbeebcf`, the only further change to a check is one more landmark in the simulation.
 

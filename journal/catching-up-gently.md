@@ -14,7 +14,7 @@ it can grow, and the sweep of the load's hot terms is still running when the fir
 | Fewer epochs at a moderate load: 6.4 ms apart there, not 3 | Not compared in pairs. Without the turns, the row had 105 ms. Kept, for the syncs that it saves. |
 
 **None of this met the limit in those runs,** and with both changes six rows missed it, which is the most of any build. Those six
-pass on 32 idle threads. [The results](../docs/fault-results.md#earlier-rounds) have every build. The next things to try are a
+pass on 32 idle threads. [The results](../results/fault-results.md#earlier-rounds) have every build. The next things to try are a
 pace that follows the machine's idle time, and one sync for all the replicas of a node.
 
 **A wrong turn.** The turns were removed in `115f92d`, on the strength of the first two pairs, and restored in `9b2eaa2`
@@ -112,7 +112,7 @@ every load, and telling that from a lagging replica takes a judgement that the c
 ## When there is no idle time
 
 On a machine where other programs kept a load of over 100 on 32 cores, the witness saw one gateway stand still for 2 s while its node was catching up
-([the run](../docs/fault-results.md#the-second-rounds-first-check)). The other five did not. A piece in idle time takes the store's locks, and so do the workers, for the status and
+([the run](../results/fault-results.md#the-second-rounds-first-check)). The other five did not. A piece in idle time takes the store's locks, and so do the workers, for the status and
 for maintenance. If the piece loses its core while it holds one, both workers may wait for it, and no other program gives way. That is the likely cause; no stack was taken.
 On a machine of its own this ends by itself, since a worker that waits frees a core.
 

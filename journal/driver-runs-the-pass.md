@@ -57,7 +57,7 @@ So the first version moved a quarter of the bytes, and was no cheaper. Its profi
 
 ## At 400 million
 
-[docs/sizing.md](../docs/sizing.md#400-million-listings) has the commands and every run. **A search takes 6.2 ms of the nodes' CPU, where the aim
+[results/cluster-sizes.md](../results/cluster-sizes.md#400-million-listings) has the commands and every run. **A search takes 6.2 ms of the nodes' CPU, where the aim
 was 3 and `2cfd397` took 12.** It sends 38 KB, against 227. At 2,000 a second its p99 is 36 ms, against 89 at 500.
 
 The first load at this size was a shock: 14 ms of the term nodes' CPU, and a p99 of 110 to 150 ms, which was no better than the old search.
@@ -121,7 +121,7 @@ Tuning will not halve this again. Fewer postings must be scanned.
 
 ## What it cost at 10 million
 
-On one machine, every workload [took more CPU than before](../docs/benchmarks.md#against-the-search-before-this-one-on-one-machine): 1.1 to 1.4 times, and
+On one machine, every workload [took more CPU than before](../results/benchmarks.md#against-the-search-before-this-one-on-one-machine): 1.1 to 1.4 times, and
 2.3 for scored searches for any of many words, which no longer have a strategy of their own. Those runs also had twice the partitions and checksums on every read,
 and [most of it turned out to be the edits](fixed-costs.md). We measured it last, and should have done so beside each change.
 

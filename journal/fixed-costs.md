@@ -1,6 +1,6 @@
 # What a search pays whatever its lists
 
-**The problem.** At 10 million listings on one machine, every workload [took more CPU](../docs/benchmarks.md#against-the-search-before-this-one-on-one-machine)
+**The problem.** At 10 million listings on one machine, every workload [took more CPU](../results/benchmarks.md#against-the-search-before-this-one-on-one-machine)
 than on `2cfd397`, and at 12,000 searches a second many were refused. Nobody knew why. At 400 million, the same fixed costs were a quarter of a search.
 
 **How it was measured.** Twelve real nodes with `--memory 2G` held 2 million listings, and took 3,000 searches and 7,200 edits a second through

@@ -56,7 +56,7 @@ takes about that half hour, and shares would not change anyway while both terms 
 term's pieces in its own group would have met the ratio at no cost, but only by relabelling: nothing would have moved.
 Pieces therefore go to at least two groups, and to as many more as keep the term under 3% of a group's writes. With a node
 for each shard, every piece has its own. The table is from before that limit, when pieces went to the idlest shards anywhere.
-[The benchmarks](../docs/benchmarks.md) have the ratios. [Marks](cheaper-steps.md) have since won those steps back.
+[The benchmarks](../results/benchmarks.md) have the ratios. [Marks](cheaper-steps.md) have since won those steps back.
 
 ## Wrong guesses
 

@@ -49,7 +49,7 @@ just restarted, and shared the machine with a compiler.
 | Before | 13.1, 11.6, 11.6, 12.3 | 144, 28, 27, 31 | 240, 71, 73, 75 |
 | After | 12.3, 10.6, 10.8, 11.1 | 95, 21, 20, 22 | 156, 33, 32, 36 |
 
-The run with a frozen node [then passed](../docs/benchmarks.md#a-frozen-node-and-a-killed-one), with a p99 of 21 ms at a higher rate. But **the price was higher than these short runs
+The run with a frozen node [then passed](../results/benchmarks.md#a-frozen-node-and-a-killed-one), with a p99 of 21 ms at a higher rate. But **the price was higher than these short runs
 had shown.** After thirty minutes the heap was 984 bytes for each listing and replica, against 598: giving back once after the load did not keep it down. Whether
 3 to 5% of the CPU is worth that is doubtful. Giving back every half minute as before, but on the thread of its own, was not tried.
 

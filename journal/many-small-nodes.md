@@ -3,7 +3,7 @@
 **The problem.** 1,000 nodes on 120 cores carried about 6,000 searches a second with `2cfd397`, where 15 nodes carry 25,000. The aim was the
 peak, and at least 15,000. **Both were missed: the limits were met at 3,500,** on machines that were slower and less even than the earlier ones.
 Several costs that grow with the nodes were removed. The largest was not, and it is the nodes themselves.
-[docs/sizing.md](../docs/sizing.md#40-million-listings-1000-nodes) has the layout and the commands.
+[results/cluster-sizes.md](../results/cluster-sizes.md#40-million-listings-1000-nodes) has the layout and the commands.
 
 ## The first set of machines
 
@@ -80,7 +80,7 @@ This set had 10 partitions. Runs before `16f661c` had all the changes above but 
 | 15,000 without edits, patient | 50, 170 | | 67 | None failed |
 | 4,500 and 3,000, `16f661c` | 27, 120; 22, 89 | 250; 210 | 60; 51 | One machine lost 3 of its 8 cores to its host |
 
-Without that machine's zone, the last run's p99 was 53. It was the one destroyed as a fault, and the runs in docs/sizing.md came after it had been replaced.
+Without that machine's zone, the last run's p99 was 53. It was the one destroyed as a fault, and the runs in results/cluster-sizes.md came after it had been replaced.
 
 ## A lost machine
 

@@ -67,7 +67,7 @@ and 2,400 edits a second for two minutes, with a point in time held throughout, 
 **The limit of 50 ms was missed** in all twelve spans of the first run, and in three of the second, two of them without moves.
 The worst span of each was the one in which the cluster grew, so growing probably does cost latency; how much takes a quiet
 machine. Nor was the capacity measured, of which the rate is meant to be half. With `--copy-rate 5`, a partition of 78 MB took 16 s.
-A [later run](../docs/sizing.md#on-one-machine) had 10 million listings and half of the measured capacity. There the searches kept their limit, and the edits did not.
+A [later run](../results/cluster-sizes.md#on-one-machine) had 10 million listings and half of the measured capacity. There the searches kept their limit, and the edits did not.
 
 `epochal-sim --seeds 1000000000..1000001000` passed, with 8,622 replicas deleted after a move, 475 nodes lost, and 6,473
 batches staged again. So did the next thousand.

@@ -7,7 +7,7 @@ in the kernel, 14% in applying edits and 10% in the allocator. [Searching](where
 
 **How far to trust the figures.** The 32-core machine is virtual, and its speed drifted by up to a factor of two within
 minutes. A dependent read from memory took 330 to 550 ns on it. Only pairs that were alternated mean much, and none of
-these is more than three pairs. [The benchmarks](../docs/benchmarks.md) have the one careful comparison.
+these is more than three pairs. [The benchmarks](../results/benchmarks.md) have the one careful comparison.
 
 ## Settings, each alternated with the default
 

@@ -4,7 +4,7 @@
 
 **The problem.** A trip's candidates went from the driver to the gateway, and from there to the next group. On one machine
 that costs little. At 40 million listings on separate machines it was 55 to 80 KB a search, and the dearest searches made
-eight or more round trips in a row, which alone broke the limit on the p99 ([docs/sizing.md](../docs/sizing.md)).
+eight or more round trips in a row, which alone broke the limit on the p99 ([results/cluster-sizes.md](../results/cluster-sizes.md)).
 
 **The choice.** Both are built, and each has its searches. The trips of a driver with over 4,096 postings go from group
 to group as a *journey*, and the last group answers the gateway. Shorter ones are *escorted*: the gateway makes each step.
@@ -115,5 +115,5 @@ A planted bug, taking the first branch to come back for all of them, failed seed
 - **That the steps of one search queuing on one connection were the tail.** They do queue, but threads took 3% off the p99.
 - **That twelve trips at once would beat six.** It was 3% in one run, and nothing in the next.
 - A dear search still takes two or three rounds of trips, and any of many words takes more. Candidates are packed as before.
-- On 1,000 nodes journeys add connections among the term nodes and from those to gateways. They [have run there](../docs/sizing.md),
+- On 1,000 nodes journeys add connections among the term nodes and from those to gateways. They [have run there](../results/cluster-sizes.md),
   but were not compared with escorting.
