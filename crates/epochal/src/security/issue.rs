@@ -37,14 +37,15 @@ pub struct Options {
     /// The names or addresses by which the nodes know each other, separated by commas
     #[arg(long, value_delimiter = ',', default_value = "localhost")]
     hosts: Vec<String>,
-    /// Further names by which clients reach these hosts, such as a load balancer's
+    /// Further names of these hosts, such as a load balancer's, or *.DOMAIN for all that share a certificate
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     also: Vec<String>,
 }
 
 pub fn run(Options { dir, hosts, also }: &Options) -> Result<()> {
-    for name in hosts.iter().chain(also) {
-        ensure!(rustls::pki_types::ServerName::try_from(&**name).is_ok(), "{name} is not a host's name or address");
+    let domains = also.iter().map(|name| name.strip_prefix("*.").unwrap_or(name));
+    for name in hosts.iter().map(String::as_str).chain(domains) {
+        ensure!(rustls::pki_types::ServerName::try_from(name).is_ok(), "{name} is not a host's name or address");
     }
     let (issuer, api_keys) = (authority(dir)?, api_keys(&dir.join("keys"))?);
     let authority = read(&dir.join(AUTHORITY))?;
