@@ -62,14 +62,8 @@ enum Scenario {
 
 fn main() -> ExitCode {
     allocator::grow_in_large_steps();
-    match run(Cli::parse()) {
-        Ok(true) => ExitCode::SUCCESS,
-        Ok(false) => ExitCode::from(1),
-        Err(error) => {
-            eprintln!("bench: {error:#}");
-            ExitCode::from(2)
-        }
-    }
+    let cli = Cli::parse();
+    results::record("bench", || run(cli))
 }
 
 fn run(cli: Cli) -> Result<bool> {

@@ -42,6 +42,7 @@ pub struct Options {
 }
 
 pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
+    results::set("label", options.label.as_str());
     let lighter_loads = 2.0 * (LEAD_SECONDS + TRIAL_SECONDS);
     let deadline = Instant::now() + Duration::from_secs_f64((options.within - lighter_loads).max(0.0));
     let mut turn = Turn { stage, label: &options.label, steps: Vec::new() };
@@ -69,6 +70,7 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
     }
 
     if let Some(capacity) = confirmed.met {
+        results::set("capacity", capacity);
         turn.brief("a half", capacity / 2.0, TRIAL_SECONDS)?;
         turn.brief("a tenth", capacity / 10.0, TRIAL_SECONDS)?;
         let missed = confirmed.missed.map_or("none".into(), |rate| rate.to_string());
@@ -96,6 +98,7 @@ impl Turn<'_> {
     fn measure(&mut self, kind: &str, traffic: run::Options) -> Result<bool> {
         let traffic = run::Options { warmup: LEAD_SECONDS, ..traffic };
         println!("{kind} at {} searches/s", traffic.rate);
+        results::begin_phase(kind);
         let (before, span) = (CpuTicks::read()?, Duration::from_micros(traffic.end()));
         // Read when the traffic ends, and not after the checks.
         let after = std::thread::spawn(move || {

@@ -1,4 +1,4 @@
-//! The limits of docs/benchmarks.md, and the count of what a scenario missed.
+//! The limits of docs/performance.md, and the count of what a scenario missed.
 
 use faults::judge::{EDIT_P99_MS, SEARCH_P99_MS, SEARCH_P999_MS};
 use referee::history::{History, SECOND};
@@ -15,7 +15,9 @@ pub struct Verdicts {
 
 impl Verdicts {
     pub fn expect(&mut self, holds: bool, what: impl Display) {
-        println!("{:6} {what}", if holds { "ok" } else { "MISSED" });
+        let line = format!("{:6} {what}", if holds { "ok" } else { "MISSED" });
+        println!("{line}");
+        results::note(line);
         self.missed += usize::from(!holds);
     }
 

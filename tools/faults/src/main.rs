@@ -77,14 +77,8 @@ pub struct Setup {
 }
 
 fn main() -> ExitCode {
-    match run(Cli::parse()) {
-        Ok(true) => ExitCode::SUCCESS,
-        Ok(false) => ExitCode::from(1),
-        Err(error) => {
-            eprintln!("faults: {error:#}");
-            ExitCode::from(2)
-        }
-    }
+    let cli = Cli::parse();
+    results::record("faults", || run(cli))
 }
 
 fn run(cli: Cli) -> Result<bool> {
@@ -105,6 +99,7 @@ fn run(cli: Cli) -> Result<bool> {
         };
         let outcome = current.run(row);
         println!("{outcome}");
+        results::note(&outcome);
         bench = outcome.leaves_sound_cluster.then_some(current);
         outcomes.push(outcome);
         std::fs::write(setup.out.join("report.md"), trial::report(&setup, &outcomes))?;

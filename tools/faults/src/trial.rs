@@ -60,6 +60,7 @@ impl<'a> Bench<'a> {
     /// Whatever the cluster does wrong is a finding of the row, so that the other rows still run.
     pub fn run(&mut self, row: &Row) -> Outcome {
         eprintln!("--- {}", row.name);
+        results::begin_phase(row.name);
         let mut outcome =
             Outcome { row: row.name, faults: Vec::new(), findings: Vec::new(), leaves_sound_cluster: false };
         if let Err(error) = self.try_run(row, &mut outcome) {

@@ -53,12 +53,14 @@ pub fn capacity(target: &mut Target, options: &Options) -> Result<bool> {
     while search.rate >= LOWEST_RATE {
         let (rate, confirming) = (search.rate, search.confirmations > 0);
         let plan = run::Options { rate, ..if confirming { options.run.clone() } else { trial.clone() } };
+        results::begin_phase(if confirming { "confirming" } else { "trial" });
         let report = run::measure(target, &mut state, &plan)?;
         let met = options.met_by(&report, rate);
         if report.violations() > 0 || (met && confirming) || report.unusable == Some(run::UNREADABLE) {
             let kept = report.conclude()?;
             if kept {
                 println!("capacity: {rate} searches/s");
+                results::set("capacity", rate);
             }
             return Ok(kept);
         }

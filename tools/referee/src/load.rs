@@ -47,6 +47,7 @@ pub fn load(target: &Target, options: &Options) -> Result<bool> {
     }
     State::mark_in_use(&target.options.state)?;
     let listings = target.market.workload.listings;
+    target.describe_in_results();
     let start = Instant::now();
     let next_batch = AtomicU64::new(options.part);
     let loaded = AtomicU64::new(0);
@@ -80,6 +81,7 @@ pub fn load(target: &Target, options: &Options) -> Result<bool> {
     let epoch = epoch.context("_count has no epoch; a server without epochs needs --peer")?;
     State::new(&target.market, epoch).save(&target.options.state)?;
     println!("loaded {listings} listings in {seconds:.1} s: {:.0} listings/s", listings as f64 / seconds);
+    results::set("listings_loaded_per_second", (listings as f64 / seconds).round());
     Ok(true)
 }
 

@@ -206,7 +206,27 @@ pub fn record(
         (!options.isolated.is_empty() && idle(check::MINORITY), "no write was sent to an isolated URL"),
     ];
     let unusable = unusable.or(gaps.iter().find(|gap| gap.0).map(|gap| gap.1));
-    Ok((Report { searches, edits, checks, unusable }, history))
+    let report = Report { searches, edits, checks, unusable };
+    add_to_results(target, options, &report, history.end);
+    Ok((report, history))
+}
+
+fn add_to_results(target: &Target, options: &Options, report: &Report, end: u64) {
+    target.describe_in_results();
+    results::measured(&results::Measurement {
+        searches_per_second: options.rate,
+        edits_per_second: options.edit_rate.unwrap_or(options.rate * target.market.workload.edits.per_search).round(),
+        seconds: (end as f64 / SECOND as f64 - options.warmup).round(),
+        search_p50_ms: report.searches.latency_ms(0.5),
+        search_p99_ms: report.searches.latency_ms(0.99),
+        search_p999_ms: report.searches.latency_ms(0.999),
+        edit_p50_ms: report.edits.latency_ms(0.5),
+        edit_p99_ms: report.edits.latency_ms(0.99),
+        failed_percent: report.searches.failed_percent().max(report.edits.failed_percent()),
+        violations: report.violations(),
+    });
+    report.checks.iter().filter(|check| check.violations > 0).for_each(results::note);
+    report.unusable.inspect(|why| results::note(why));
 }
 
 /// Fails early on what would spoil the run, and finds the epoch that it starts from.

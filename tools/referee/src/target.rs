@@ -87,6 +87,14 @@ impl Target {
         Ok(state)
     }
 
+    /// Says what is being measured. Call it once the size and the seed are known.
+    pub fn describe_in_results(&self) {
+        results::set("system", if self.options.peer { "OpenSearch" } else { "Epochal" });
+        results::set("gateways", self.nodes.len());
+        results::set("listings", self.market.workload.listings);
+        results::set("seed", self.market.workload.seed);
+    }
+
     pub fn timeout(&self) -> Duration {
         Duration::from_secs_f64(self.options.timeout)
     }

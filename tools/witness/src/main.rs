@@ -59,14 +59,8 @@ struct Options {
 }
 
 fn main() -> ExitCode {
-    match run(&Options::parse()) {
-        Ok(true) => ExitCode::SUCCESS,
-        Ok(false) => ExitCode::from(1),
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::from(2)
-        }
-    }
+    let options = Options::parse();
+    results::record("witness", || run(&options))
 }
 
 fn run(options: &Options) -> Result<bool> {
@@ -76,6 +70,7 @@ fn run(options: &Options) -> Result<bool> {
     };
     let report = check::check(&history);
     print!("{report}");
+    results::note(&report);
     report.verdict()
 }
 

@@ -38,6 +38,8 @@ impl Bench {
     #[track_caller]
     fn expect(&self, arguments: &str, code: i32, text: &str) {
         let mut command = Command::new(env!("CARGO_BIN_EXE_referee"));
+        // These runs are of a stand-in with planted bugs, and say nothing about Epochal.
+        command.env(results::FOLDER_VARIABLE, concat!(env!("CARGO_TARGET_TMPDIR"), "/results"));
         command.current_dir(&self.folder).args(arguments.replace("SECOND", &self.urls[1]).split(' '));
         command.args([
             "--workload",
