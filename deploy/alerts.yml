@@ -1,4 +1,4 @@
-# Prometheus rules. docs/operations.md says what to do about each.
+# Prometheus rules. docs/troubleshooting.md says what to do when they fire.
 # Every gateway reports on the whole cluster, so those series are taken together across instances.
 
 groups:

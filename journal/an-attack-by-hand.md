@@ -62,7 +62,7 @@ more, after the first 65,536, and counts towards the pacing of writes. The price
 
 **SIGBUS has no cheap cure.** A handler could map zeros over the page, so that its checksum fails and the replica mends itself. But it would need
 a table of all maps that is safe in a signal handler, and would compete with the runtime's own handler. A restart has the same effect, so
-[the manual](../docs/operations.md#when-a-file-is-damaged) says that.
+[the manual](../docs/troubleshooting.md#when-a-file-is-damaged) says that.
 
 ## What the fuzzer then found
 

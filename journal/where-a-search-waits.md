@@ -70,7 +70,7 @@ the slowest hundredth would mostly be among them.
 
 ## The account, in the product
 
-The throwaway build is now [part of every gateway](../docs/operations.md#where-a-searchs-time-goes), so that a bad minute explains itself.
+The throwaway build is now [part of every gateway](../docs/monitoring.md#where-a-searchs-time-goes), so that a bad minute explains itself.
 Each reply carries its step's time by phase, in about 15 bytes. Steps run side by side, so a gateway notes the timing so far when a step begins, and when
 that step ends, replaces the timing by the note plus the step's own. The last to end wins, which gives the critical path with no record of spans.
 

@@ -1,4 +1,4 @@
-//! `/metrics`, in Prometheus's text format. `docs/operations.md` lists them.
+//! `/metrics`, in Prometheus's text format. `docs/monitoring.md` lists them.
 
 use super::{Traffic, role_names, state_name};
 use crate::failure::Result;
