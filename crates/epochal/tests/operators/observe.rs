@@ -82,6 +82,26 @@ fn a_stalled_watermark_is_traced_to_its_replica_sets_and_their_nodes() {
 }
 
 #[test]
+fn every_metric_that_the_dashboard_or_an_alert_names_is_served() {
+    let server = Server::start();
+    let client = server.client();
+    create_shop(&client);
+    // Failures have no series before the first.
+    client.get("/shop/_doc/none").expect(404);
+    wait_until("the cluster is available", || Metrics::of(&client).one("available") == 1.0);
+    let metrics = Metrics::of(&client);
+
+    for file in [include_str!("../../../../deploy/grafana.json"), include_str!("../../../../deploy/alerts.yml")] {
+        let words = file.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+        let names: Vec<&str> = words.filter_map(|word| word.strip_prefix("epochal_")).collect();
+        assert!(!names.is_empty());
+        for name in names {
+            assert!(!metrics.all(name, "").is_empty(), "no epochal_{name} in {}", metrics.0);
+        }
+    }
+}
+
+#[test]
 fn requests_pins_and_sizes_are_counted() {
     let server = Server::start();
     let client = server.client();

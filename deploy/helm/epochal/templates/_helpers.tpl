@@ -1,0 +1,59 @@
+{{- define "epochal.selector" -}}
+app.kubernetes.io/name: epochal
+app.kubernetes.io/instance: {{ .Release.Name | quote }}
+{{- end }}
+
+{{- define "epochal.labels" -}}
+{{ include "epochal.selector" . }}
+app.kubernetes.io/version: {{ .Values.image.tag | default .Chart.AppVersion | quote }}
+app.kubernetes.io/managed-by: {{ .Release.Service }}
+{{- end }}
+
+{{/* Every pod has a name under this one. */}}
+{{- define "epochal.domain" -}}
+{{ .Release.Name }}-nodes.{{ .Release.Namespace }}.svc.{{ .Values.clusterDomain }}
+{{- end }}
+
+{{- define "epochal.seeds" -}}
+{{- $seeds := list }}
+{{- range $zone, $_ := .Values.zones }}
+{{- $seeds = append $seeds (printf "%s-seed-%s-0.%s:9300" $.Release.Name $zone (include "epochal.domain" $)) }}
+{{- end }}
+{{- join "," $seeds }}
+{{- end }}
+
+{{- define "epochal.nodeCount" -}}
+{{- $count := 0 }}
+{{- range .Values.pools }}
+{{- $count = add $count (mul 3 .nodesPerZone) }}
+{{- end }}
+{{- $count }}
+{{- end }}
+
+{{/* Stops at values that would give a cluster which cannot start, or which one zone's failure would stop. */}}
+{{- define "epochal.validate" -}}
+{{- $places := values .Values.zones | compact | uniq }}
+{{- if or (ne (len .Values.zones) 3) (ne (len $places) 3) }}
+{{- fail "set zones.a, zones.b and zones.c to three different zones" }}
+{{- end }}
+{{- if eq (empty .Values.security.secretName) (empty .Values.security.insecure) }}
+{{- fail "set either security.secretName or security.insecure" }}
+{{- end }}
+{{- if ne (int (dig "seed" "nodesPerZone" 0 .Values.pools)) 1 }}
+{{- fail "pools.seed.nodesPerZone must be 1; add nodes to another pool" }}
+{{- end }}
+{{- $roles := list }}
+{{- range $name, $pool := .Values.pools }}
+{{- if ne (has "coordinator" $pool.roles) (eq $name "seed") }}
+{{- fail "the pool `seed`, and no other, must have the role `coordinator`" }}
+{{- end }}
+{{- if gt (int $pool.nodesPerZone) 0 }}
+{{- $roles = concat $roles $pool.roles }}
+{{- end }}
+{{- end }}
+{{- range list "gateway" "documents" "terms" }}
+{{- if not (has . $roles) }}
+{{- fail (printf "no node has the role `%s`" .) }}
+{{- end }}
+{{- end }}
+{{- end }}

@@ -1,0 +1,49 @@
+# docs/kubernetes.md says how to install, grow and upgrade a cluster.
+
+image:
+  # Where you pushed the image that tools/release/build made. Required.
+  repository: ""
+  # The chart's appVersion, unless given.
+  tag: ""
+  pullSecrets: []
+
+# Epochal's three zones, and the value of `zoneLabel` on the machines of each. Required. Never change them afterwards.
+zones:
+  a: ""
+  b: ""
+  c: ""
+zoneLabel: topology.kubernetes.io/zone
+
+# True for the first start only. Nodes with empty volumes then start a new cluster, which they must never do again.
+found: false
+
+security:
+  # A Secret with the files of one host's folder from `epochal secrets`. Required, unless `insecure` is true.
+  secretName: ""
+  # No TLS and no keys: whoever reaches a pod can read, change and delete everything.
+  insecure: false
+
+# Each pool is a StatefulSet in each zone, and takes from `defaults` what it does not say.
+pools:
+  # The coordinator has one member in each zone, so this pool, and no other, has that role and exactly one node.
+  seed:
+    roles: [coordinator, gateway, documents, terms]
+    nodesPerZone: 1
+  data:
+    roles: [gateway, documents, terms]
+    nodesPerZone: 0
+
+defaults:
+  # What a node keeps to besides the page cache. Give all pools the same.
+  memory: 8G
+  # The page cache counts against a container's limit on memory, so there is none. Request `memory` and the node's share of the data.
+  resources:
+    requests: {cpu: "4", memory: 16Gi}
+  storage: 100Gi
+  # One that honours a sync, and has `volumeBindingMode: WaitForFirstConsumer`. The cluster's default, unless given.
+  storageClassName: ""
+  nodeSelector: {}
+  tolerations: []
+  podAnnotations: {}
+
+clusterDomain: cluster.local
