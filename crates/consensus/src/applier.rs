@@ -60,7 +60,8 @@ impl<S: StateMachine> Applier<S> {
         let snapshot = image.snapshot();
         if self.applied.index < snapshot.last.index {
             self.machine.restore(&snapshot.state)?;
-            (self.applied, self.tail_bytes) = (snapshot.last, 0);
+            self.applied = snapshot.last;
+            self.tail_bytes = 0;
         }
         self.machine.check()?;
         while self.applied.index < committed

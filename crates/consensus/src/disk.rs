@@ -92,7 +92,8 @@ pub struct Disk {
 impl Disk {
     /// Opens the files and reads them back. The image is empty if there are none.
     pub async fn open(host: &Host) -> io::Result<(Self, Image)> {
-        let (root, owner) = (host.dir(), host.clone());
+        let root = host.dir();
+        let owner = host.clone();
         host.blocking(move || {
             let dir = root.subdir(DIR)?;
             let log = Wal::open(dir.subdir(LOG_DIR)?, LOG_FILE_BYTES)?;
@@ -220,7 +221,8 @@ impl Disk {
     }
 
     async fn replace(&self, image: Image) -> io::Result<()> {
-        let (disk, saved) = (self.clone(), Saved { image, next_record: self.log.range().end });
+        let disk = self.clone();
+        let saved = Saved { image, next_record: self.log.range().end };
         self.host.blocking(move || disk.save(&saved)).await
     }
 

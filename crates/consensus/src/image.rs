@@ -124,7 +124,8 @@ impl raft::Storage for Storage {
         _: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
         let max_bytes = max_bytes.into().unwrap_or(u64::MAX);
-        let (mut entries, mut bytes) = (Vec::new(), 0);
+        let mut entries = Vec::new();
+        let mut bytes = 0;
         for index in low..high {
             let entry = self.image.entry(index).ok_or(self.missing(index))?.to_raft(index);
             bytes += entry.data.len() as u64;
@@ -187,7 +188,8 @@ impl Snapshot {
     pub fn to_raft(&self, voters: &eraftpb::ConfState) -> eraftpb::Snapshot {
         let mut snapshot = eraftpb::Snapshot { data: encode(&self.state), ..Default::default() };
         let metadata = snapshot.mut_metadata();
-        (metadata.term, metadata.index) = (self.last.term, self.last.index);
+        metadata.term = self.last.term;
+        metadata.index = self.last.index;
         metadata.set_conf_state(voters.clone());
         snapshot
     }

@@ -72,7 +72,8 @@ async fn live<S: StateMachine>(
     applier: &mut Applier<S>,
     known: &mut Option<Image>,
 ) -> io::Result<()> {
-    let (replicas, me) = (context.config.peers.len(), context.config.me);
+    let replicas = context.config.peers.len();
+    let me = context.config.me;
     if !matches!(replicas, 1 | 3) || me >= replicas {
         return Err(io::Error::other(format!("expected to be one of 1 or 3 replicas, not number {me} of {replicas}")));
     }

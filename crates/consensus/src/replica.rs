@@ -191,7 +191,8 @@ impl<'a, S: StateMachine> Replica<'a, S> {
         let last = self.node.raft.raft_log.last_index();
         if let Some(progress) = self.node.raft.mut_prs().get_mut(raft_id(peer)) {
             progress.become_probe();
-            (progress.matched, progress.next_idx) = (0, last + 1);
+            progress.matched = 0;
+            progress.next_idx = last + 1;
         }
     }
 
@@ -220,7 +221,8 @@ impl<'a, S: StateMachine> Replica<'a, S> {
     }
 
     fn election_ticks(&self) -> usize {
-        let (replicas, me) = (self.context.config.peers.len(), self.context.config.me);
+        let replicas = self.context.config.peers.len();
+        let me = self.context.config.me;
         let place_in_line = (me + replicas - self.last_leader - 1) % replicas;
         let ticks = ELECTION_TICKS + place_in_line * STAGGER_TICKS + (self.context.host.random() % 2) as usize;
         if self.node.raft.state == StateRole::Candidate { ticks * CANDIDATE_PATIENCE } else { ticks }

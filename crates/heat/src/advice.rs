@@ -50,7 +50,8 @@ struct Draft<'a> {
 impl Heat {
     /// The changes that would even the shards' loads out, and those that would spare searches a needless step.
     pub fn advise(&self, index: &Index) -> Advice {
-        let (writes, searches) = (&self.writes, &self.searches);
+        let writes = &self.writes;
+        let searches = &self.searches;
         let weight =
             |sample: &Sample, fewest, weight| if sample.events >= fewest && sample.mean() > 0.0 { weight } else { 0.0 };
         let samples = [
@@ -114,7 +115,8 @@ impl<'a> Draft<'a> {
     fn shrink(&mut self) {
         let index = self.index;
         for split in index.splits.iter().filter(|split| index.can_place(&split.term, 0)) {
-            let (term, home) = (&split.term, vec![self.index.shard_of(split.term.as_bytes())]);
+            let term = &split.term;
+            let home = vec![self.index.shard_of(split.term.as_bytes())];
             let (load, pieces) = &self.terms[term];
             if peak(*load) < MIN_MOVED / 2.0 && !self.forecast.is_heavy(term) && *pieces != home {
                 self.lift(term);

@@ -18,7 +18,8 @@ fn term(name: &str) -> Term {
 
 impl Bench {
     fn new() -> Bench {
-        let (schema, splits) = (Schema::default(), Vec::new());
+        let schema = Schema::default();
+        let splits = Vec::new();
         let index = Index {
             id: IndexId(1),
             name: String::new(),
@@ -95,7 +96,8 @@ fn even_traffic_splits_nothing() {
 
 #[test]
 fn only_hot_terms_are_split_and_then_they_are_left_alone() {
-    let (mut bench, hot) = (Bench::new(), [("new", 60), ("sale", 30), ("vintage", 1)]);
+    let mut bench = Bench::new();
+    let hot = [("new", 60), ("sale", 30), ("vintage", 1)];
     bench.write(10, &hot);
     assert_eq!(bench.index.splits.len(), 2);
     assert!(bench.pieces("new") > bench.pieces("sale") && bench.pieces("sale") > Some(1));
@@ -283,7 +285,8 @@ fn terms_go_home_some_time_after_their_writes_or_searches_have_ceased() {
 
 #[test]
 fn nothing_is_advised_that_the_coordinator_would_refuse() {
-    let (mut bench, hot) = (Bench::new(), [("new", 60), ("sale", 30)]);
+    let mut bench = Bench::new();
+    let hot = [("new", 60), ("sale", 30)];
     // They are cold, but have been placed so often that they cannot go home before they have been swept.
     for term in (1..Index::MAX_SPLITS).map(|number| term(&format!("cold{number}"))) {
         let placements = (1..5).map(|from| Placement { from, pieces: vec![0, from as u32] });

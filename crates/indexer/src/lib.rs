@@ -159,7 +159,8 @@ impl Indexer {
 
     fn add_row(&mut self, seq: Seq, id: &str, analysis: &Analysis, old: Option<(Seq, &Analysis)>) {
         self.call += 1;
-        let (row, (home, id)) = ((seq, Slot::of(id), analysis), self.home(id));
+        let row = (seq, Slot::of(id), analysis);
+        let (home, id) = self.home(id);
         for term in [id, Term::every_document()] {
             self.post(row, home, term.as_bytes(), 1, old.map(|(seq, _)| seq));
         }

@@ -79,7 +79,8 @@ fn heads_sort_as_their_strings_do() {
     let patterns = [[0; 14], [255; 14], std::array::from_fn(|at| at as u8)];
     let strings = || patterns.iter().flat_map(|pattern| (0..=14).map(|len| &pattern[..len]));
     for (a, b) in strings().flat_map(|a| strings().map(move |b| (a, b))) {
-        let (head, other) = (Head::of(a), Head::of(b));
+        let head = Head::of(a);
+        let other = Head::of(b);
         assert!(head.cmp(&other) == a.cmp(b) || (head == other && !head.is_whole()));
         assert_eq!(head.after(7), Some(Head::of(&[&[7], a].concat())).filter(|longer| longer.is_whole()));
         assert!(!head.is_whole() || head.to_bytes()[..head.len()] == *a);

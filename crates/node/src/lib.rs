@@ -189,7 +189,8 @@ impl Node {
     }
 
     async fn save_identity(&self, cluster: u64) -> io::Result<()> {
-        let (dir, name) = (self.host.dir(), self.member.name.clone());
+        let dir = self.host.dir();
+        let name = self.member.name.clone();
         let identity = Identity { version: *self.cluster_version.lock(), cluster, name };
         self.host.blocking(move || dir.save(IDENTITY_FILE, &identity)).await
     }

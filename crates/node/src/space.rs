@@ -87,7 +87,8 @@ impl Node {
 
     /// Also gives the part of the reserve that does not depend on the data.
     async fn measure_disk(&self) -> io::Result<(DiskSpace, u64)> {
-        let (dir, replicas) = (self.host.dir(), self.replicas.clone());
+        let dir = self.host.dir();
+        let replicas = self.replicas.clone();
         let measure = move || {
             let slack_bytes = MAX_SLACK_BYTES.min((dir.total_bytes()? as f64 * SLACK_SHARE) as u64);
             let reserve_bytes = slack_bytes + replicas.usage().iter().map(needs).sum::<u64>();

@@ -36,10 +36,13 @@ async fn main() -> std::io::Result<()> {
     let server = Rpc::bind(&host, "127.0.0.1:0", "127.0.0.1:0").await?;
     server.serve(|Echo(bytes)| async { bytes });
     for callers in [1, 16, 256] {
-        let (began, cpu_before) = (Instant::now(), cpu_time());
+        let began = Instant::now();
+        let cpu_before = cpu_time();
         let mut tasks = JoinSet::new();
         for _ in 0..callers {
-            let (client, to, echo) = (client.clone(), server.address().clone(), Echo(vec![7; 200].into()));
+            let client = client.clone();
+            let to = server.address().clone();
+            let echo = Echo(vec![7; 200].into());
             tasks.spawn(async move {
                 for _ in 0..CALLS / callers {
                     client.call(&to, &echo).await.expect("loopback does not fail");
@@ -47,7 +50,8 @@ async fn main() -> std::io::Result<()> {
             });
         }
         tasks.join_all().await;
-        let (rate, cpu) = (CALLS as f64 / began.elapsed().as_secs_f64(), (cpu_time() - cpu_before) / CALLS as u32);
+        let rate = CALLS as f64 / began.elapsed().as_secs_f64();
+        let cpu = (cpu_time() - cpu_before) / CALLS as u32;
         println!("{callers:>3} callers: {rate:>8.0} calls/s, {cpu:.1?} of CPU a call");
     }
     Ok(())

@@ -49,7 +49,8 @@ impl Host {
     pub fn real_with(data_dir: &Path, tls: Option<Tls>) -> io::Result<Host> {
         let disk = RealDisk::lock(data_dir)
             .map_err(|error| io::Error::new(error.kind(), format!("data directory {}: {error}", data_dir.display())))?;
-        let (process, dir) = (Arc::new(RealProcess::new(tls)), Dir::new(Arc::new(disk), data_dir));
+        let process = Arc::new(RealProcess::new(tls));
+        let dir = Dir::new(Arc::new(disk), data_dir);
         Ok(Host {
             process,
             dir,

@@ -43,7 +43,8 @@ fn a_log_keeps_what_it_promised_wherever_it_crashes() {
     }
     for seed in 0..1000 {
         World::run(seed, async |world| {
-            let (machine, mut promised) = (world.machine("a"), 0..0);
+            let machine = world.machine("a");
+            let mut promised = 0..0;
             for _ in 0..20 {
                 let dir = machine.boot().dir();
                 machine.crash_after(world.below(30));
@@ -166,7 +167,8 @@ fn a_disk_can_be_wiped_and_rolled_back() {
 fn a_crash_inside_a_job_ends_the_task_that_waits_for_it() {
     World::run(0, async |world| {
         let machine = world.machine("a");
-        let (host, worker) = (machine.boot(), machine.clone());
+        let host = machine.boot();
+        let worker = machine.clone();
         machine.set_disk_delay(Duration::from_secs(2));
         machine.crash_after(2);
         let owner = host.clone();

@@ -44,7 +44,8 @@ async fn echo_server(host: &Host) -> Rpc {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn calls_of_all_sizes_get_their_own_replies() {
     let (host, _dir) = host();
-    let (a, b) = (echo_server(&host).await, echo_server(&host).await);
+    let a = echo_server(&host).await;
+    let b = echo_server(&host).await;
     let sizes = (0..3000).chain([100_000, 5_000_000, 7]);
     let bodies: Vec<Bytes> = sizes.map(|len| vec![len as u8; len].into()).collect();
     for to in [a.address(), b.address()] {
@@ -67,7 +68,8 @@ async fn a_closed_port_fails_calls_unsent() {
 #[tokio::test]
 async fn a_panicking_handler_fails_only_its_call() {
     let (host, _dir) = host();
-    let (a, b) = (echo_server(&host).await, echo_server(&host).await);
+    let a = echo_server(&host).await;
+    let b = echo_server(&host).await;
     b.serve(|request: Panic| async move {
         if request.after_waiting {
             tokio::time::sleep(Duration::from_millis(1)).await;
@@ -75,7 +77,8 @@ async fn a_panicking_handler_fails_only_its_call() {
         panic!("as asked");
     });
     for after_waiting in [false, true] {
-        let (bad, good) = (a.call(b.address(), &Panic { after_waiting }), a.call(b.address(), &Echo("hi".into())));
+        let bad = a.call(b.address(), &Panic { after_waiting });
+        let good = a.call(b.address(), &Echo("hi".into()));
         assert!(matches!(bad.await, Err(Error::Lost(cause)) if cause.contains("panicked")));
         assert_eq!(good.await.unwrap(), "hi");
     }
@@ -84,7 +87,8 @@ async fn a_panicking_handler_fails_only_its_call() {
 #[tokio::test]
 async fn garbage_closes_only_its_own_connection() {
     let (host, _dir) = host();
-    let (a, b) = (echo_server(&host).await, echo_server(&host).await);
+    let a = echo_server(&host).await;
+    let b = echo_server(&host).await;
     let mut hello = [0; 12];
     TcpStream::connect(&**b.address()).await.unwrap().read_exact(&mut hello).await.unwrap();
     let garbage_after_hello = [&hello[..], &[0xff; 32]].concat();

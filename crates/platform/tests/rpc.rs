@@ -40,7 +40,8 @@ fn slow(wait: Duration) -> Echo {
 }
 
 async fn start(world: &World, name: &str) -> (Host, Rpc) {
-    let (host, address) = (world.machine(name).boot(), format!("{name}:1"));
+    let host = world.machine(name).boot();
+    let address = format!("{name}:1");
     let rpc = Rpc::bind(&host, &address, &address).await.unwrap();
     rpc.serve(|echo: Echo| async move {
         sleep(echo.wait).await;
@@ -53,7 +54,8 @@ async fn start(world: &World, name: &str) -> (Host, Rpc) {
 fn with_pair(test: impl AsyncFn(&World, &Rpc, &Rpc)) {
     for seed in 0..10 {
         World::run(seed, async |world| {
-            let (a, b) = (start(&world, "a").await.1, start(&world, "b").await.1);
+            let a = start(&world, "a").await.1;
+            let b = start(&world, "b").await.1;
             a.call(b.address(), &Echo::default()).await.unwrap();
             test(&world, &a, &b).await;
         });
@@ -112,7 +114,8 @@ fn what_cannot_be_served_is_refused() {
 #[test]
 fn a_killed_peer_fails_calls_at_once_and_is_found_again() {
     with_pair(async |world, a, b| {
-        let (call, began) = (a.call(b.address(), &slow(SECOND)), world.elapsed());
+        let call = a.call(b.address(), &slow(SECOND));
+        let began = world.elapsed();
         world.machine("b").kill();
         assert!(matches!(call.await, Err(Error::Lost(_))));
         assert!(matches!(a.call(b.address(), &Echo::default()).await, Err(Error::NotSent(_))));
@@ -165,7 +168,8 @@ fn a_long_transfer_is_not_a_dead_peer() {
 #[test]
 fn a_frozen_peer_is_suspect_until_it_answers_and_costs_bounded_memory() {
     World::run(1, async |world| {
-        let (a, b) = (start(&world, "a").await.1, start(&world, "b").await.1);
+        let a = start(&world, "a").await.1;
+        let b = start(&world, "b").await.1;
         assert!(a.is_responsive(b.address()));
         world.machine("b").freeze();
         a.suspect(b.address());
@@ -191,7 +195,8 @@ fn an_idle_connection_is_silent() {
 #[test]
 fn a_dead_process_is_freed_though_its_handlers_hold_its_endpoint() {
     with_pair(async |world, _, _| {
-        let (rpc, state) = (start(world, "c").await.1, Arc::new(()));
+        let rpc = start(world, "c").await.1;
+        let state = Arc::new(());
         let held = (rpc.clone(), state.clone());
         rpc.serve(move |_: Note| {
             let _held = &held;
@@ -226,7 +231,10 @@ fn storm(seed: u64) -> u64 {
         // Tokio wakes the waiters of a watch channel in an order of its own choosing.
         let (tick, ticks) = tokio::sync::watch::channel(());
         for peer in NAMES {
-            let (caller, rpc, unhandled, mut ticks) = (host.clone(), rpc.clone(), unhandled.clone(), ticks.clone());
+            let caller = host.clone();
+            let rpc = rpc.clone();
+            let unhandled = unhandled.clone();
+            let mut ticks = ticks.clone();
             let peer = Address::from(format!("{peer}:1"));
             let calls = async move {
                 while ticks.changed().await.is_ok() {

@@ -37,7 +37,8 @@ const HORIZON_MILLIS: u64 = 7000;
 #[tokio::main]
 async fn main() -> Result<()> {
     let argument = |place| std::env::args().nth(place).context("expected <listings> <edits> [<workload>]");
-    let (listings, edits) = (argument(1)?.parse()?, argument(2)?.parse()?);
+    let listings = argument(1)?.parse()?;
+    let edits = argument(2)?.parse()?;
     let workload = Workload::read(argument(3).unwrap_or(PEAK.into()).as_ref())?;
     let market = Market { workload: Workload { listings, ..workload } };
     rayon::ThreadPoolBuilder::new().num_threads(NODES).build_global()?;
@@ -85,7 +86,8 @@ impl Zone {
             host.spawn(async move { eprintln!("{}", maintained.maintain().await) }).detach();
             anyhow::Ok(store)
         };
-        let (mut partitions, mut groups) = (Vec::new(), Vec::new());
+        let mut partitions = Vec::new();
+        let mut groups = Vec::new();
         for node in 0..NODES {
             partitions.push((open(format!("partition-{node}"), false).await?, Editor::default()));
             groups.push(open(format!("group-{node}"), true).await?);
@@ -107,7 +109,9 @@ impl Zone {
 
     /// Applies the items, flushes them, and prints the cost of each.
     async fn measure(&mut self, name: &str, items: Vec<Item>, (writes, millis): (usize, u64)) -> Result<()> {
-        let (count, meter, began) = (items.len() as f64, Meter::default(), cpu_nanos(ClockId::ProcessCPUTime));
+        let count = items.len() as f64;
+        let meter = Meter::default();
+        let began = cpu_nanos(ClockId::ProcessCPUTime);
         let mut items = items.into_iter();
         while items.len() > 0 {
             let epoch = self.head.epoch.next();
@@ -115,7 +119,8 @@ impl Zone {
             self.head = EpochHead { epoch, horizon, time: LogTime(self.head.time.0 + millis), ..EpochHead::default() };
             self.apply(items.by_ref().take(writes), &meter)?;
         }
-        let (epoch, time) = (self.head.epoch.next(), self.head.time + Duration::from_secs(100));
+        let epoch = self.head.epoch.next();
+        let time = self.head.time + Duration::from_secs(100);
         self.head = EpochHead { epoch, horizon: epoch, time, ..EpochHead::default() };
         self.apply([].into_iter(), &meter)?;
         while self.groups.iter().chain(self.partitions.iter().map(|it| &it.0)).any(|it| it.checkpoint() < epoch) {
@@ -123,14 +128,16 @@ impl Zone {
         }
         let all = (cpu_nanos(ClockId::ProcessCPUTime) - began) as f64 / count / 1e3;
         let [partitions, groups] = [meter.partitions, meter.groups].map(|sum| sum.into_inner() as f64 / count / 1e3);
-        let (rest, bytes) = (all - partitions - groups, meter.feed_bytes.into_inner() as f64 / count);
+        let rest = all - partitions - groups;
+        let bytes = meter.feed_bytes.into_inner() as f64 / count;
         println!("{name}: {all:.1} us = partitions {partitions:.1} + groups {groups:.1} + background {rest:.1}");
         println!("{name}: {bytes:.0} bytes of feeds");
         Ok(())
     }
 
     fn apply(&mut self, items: impl Iterator<Item = Item>, meter: &Meter) -> Result<()> {
-        let (index, head) = (&self.index, &self.head);
+        let index = &self.index;
+        let head = &self.head;
         let mut slices: [(Seq, Vec<Item>); NODES] = Default::default();
         items.for_each(|item| slices[usize::from(Slot::of(&item.id).0) % NODES].1.push(item));
         for (first_seq, items) in &mut slices {
@@ -140,8 +147,8 @@ impl Zone {
         let feeds = self.partitions.par_iter_mut().zip(slices).map(|((store, editor), (first_seq, items))| {
             let slice = postcard::to_stdvec(&items)?;
             timed(&meter.partitions, || {
-                let (items, before) =
-                    (postcard::from_bytes::<Vec<ItemRef>>(&slice)?, store.snapshot(index.id, store.applied().0)?);
+                let items = postcard::from_bytes::<Vec<ItemRef>>(&slice)?;
+                let before = store.snapshot(index.id, store.applied().0)?;
                 let mut budget = Budget::new(cost::reserve(NODES), u64::MAX);
                 let payer = budget.admit(cost::Grant { allowance: u64::MAX, max_draw: 0 });
                 let items = Vec::from_iter(items.iter().map(|item| (item, payer)));

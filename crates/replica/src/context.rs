@@ -40,7 +40,8 @@ impl Context {
 
     /// The peers, and then those that have just handed over. Such a one may be all that holds something.
     pub fn lenders(&self, set: ReplicaSet, me: NodeId) -> Vec<Address> {
-        let (mut lenders, roster) = (self.peers(set, me), self.coordinator.roster());
+        let mut lenders = self.peers(set, me);
+        let roster = self.coordinator.roster();
         let former = roster.moves_of(set).filter(|it| it.handed_over.is_some() && it.from != me);
         lenders.extend(former.map(|it| roster.address(it.from).clone()));
         lenders

@@ -36,7 +36,8 @@ impl Countdown {
 
 #[test]
 fn the_estimate_follows_the_recent_pace_and_admits_to_losing_ground() {
-    let (countdown, at) = (Countdown::default(), Duration::from_secs);
+    let countdown = Countdown::default();
+    let at = Duration::from_secs;
     for second in 0..30 {
         countdown.note(at(second), 1000 + 10 * second);
         assert_eq!(countdown.time_left(at(second), 1000 + 10 * second), None);

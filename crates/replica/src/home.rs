@@ -100,7 +100,8 @@ fn wherever_the_power_fails_the_old_store_is_whole_or_the_new_one_is() {
     let mut outcomes = BTreeSet::new();
     for seed in 0..400 {
         outcomes.insert(epochal_platform::sim::World::run(seed, |world| async move {
-            let (machine, set) = (world.machine("a"), ReplicaSet::Group(epochal_model::GroupId(0)));
+            let machine = world.machine("a");
+            let set = ReplicaSet::Group(epochal_model::GroupId(0));
             let home = Home::make(&machine.boot(), set).unwrap();
             write(&home.store, &["both", "kept", "old"], "old");
             write(&home.log, &["log"], "old");

@@ -86,7 +86,8 @@ impl Replica {
             memtable_age: MEMTABLE_AGE.mul_f64(scale),
         };
         let store = Store::open_with_origin(host, home.store.clone(), options, origin).await?;
-        let (checkpoint, dir) = (store.checkpoint(), home.log.clone());
+        let checkpoint = store.checkpoint();
+        let dir = home.log.clone();
         let log = host.background(move || open_log(dir, checkpoint)).await?;
         let logged = log.range().next_back().map_or(checkpoint, Epoch);
         let progress = watch::Sender::new(Progress { applied: checkpoint, logged, owed: joined_at });
@@ -169,7 +170,8 @@ impl Replica {
 
     /// Some records from `first` on. None if the log does not hold that one.
     pub async fn records(&self, first: Epoch) -> io::Result<Vec<Bytes>> {
-        let (log, max_bytes) = (self.log.clone(), self.host.limit(LOG_READ_BYTES));
+        let log = self.log.clone();
+        let max_bytes = self.host.limit(LOG_READ_BYTES);
         self.host.blocking(move || log.read(first.0, max_bytes)).await
     }
 

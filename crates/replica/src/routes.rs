@@ -147,7 +147,8 @@ impl Routes {
         let mut idle = self.best_first(&roster, set);
         let mut untried = idle.len();
         // Nearly always one replica is asked and answers, and that takes no allocation.
-        let (mut waiting, mut calls) = (Replicas::new(), SmallVec::<[Call<R>; 2]>::new());
+        let mut waiting = Replicas::new();
+        let mut calls = SmallVec::<[Call<R>; 2]>::new();
         let mut sent = SmallVec::<[Instant; 2]>::new();
         let mut busy = None;
         loop {

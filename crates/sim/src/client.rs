@@ -124,8 +124,10 @@ impl<'a> Client<'a> {
     }
 
     pub(crate) async fn ask(&mut self, node: usize, question: Question) -> Result<Answer, Error> {
-        let (Simulation { cluster, history, .. }, timeout) = (self.simulation, self.timeout);
-        let (world, history) = (cluster.world.clone(), history.clone());
+        let Simulation { cluster, history, .. } = self.simulation;
+        let timeout = self.timeout;
+        let world = cluster.world.clone();
+        let history = history.clone();
         let replied = cluster.run_on(node, |gateway| {
             let call = history.lock().send(node, question.clone(), timeout, world.elapsed());
             tracing::trace!(call, node, ?question, ?timeout, "sent");
@@ -205,7 +207,8 @@ impl<'a> Client<'a> {
     pub(crate) fn draw_listing(&self) -> Listing {
         let dice = &self.simulation.dice;
         let title = Vec::from_iter((0..dice.within(1..5)).map(|_| *dice.pick(&WORDS))).join(" ");
-        let (category, price) = (dice.pick(&CATEGORIES).to_string(), dice.within(0..10) as i64);
+        let category = dice.pick(&CATEGORIES).to_string();
+        let price = dice.within(0..10) as i64;
         Listing { title, category, price, witnesses: None }
     }
 

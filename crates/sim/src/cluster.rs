@@ -115,7 +115,8 @@ impl Cluster {
     }
 
     fn boot(&self, node: usize) {
-        let (members, machine) = (&self.shape.members, self.machines[node].clone());
+        let members = &self.shape.members;
+        let machine = self.machines[node].clone();
         let seeds = self.shape.coordinators().into_iter().map(|seat| members[seat].address.clone()).collect();
         // Operators may leave the flag in their scripts, and that must do no harm even to an empty disk.
         let may_found = !self.state.lock().has_served || self.world.below(2) == 0;
@@ -396,7 +397,8 @@ impl Cluster {
         call: impl FnOnce(Gateway) -> F,
     ) -> Option<oneshot::Receiver<T>> {
         let process = self.process(node)?;
-        let (call, (reply, replied)) = (call(process.node.get()?.gateway()?), oneshot::channel());
+        let call = call(process.node.get()?.gateway()?);
+        let (reply, replied) = oneshot::channel();
         process.host.spawn(async move { drop(reply.send(call.await)) }).detach();
         Some(replied)
     }

@@ -98,7 +98,8 @@ pub(crate) async fn befall(simulation @ Simulation { cluster, dice, .. }: &Simul
     let nemesis =
         Nemesis { cluster, dice, workload, backups: RefCell::new(vec![Vec::new(); cluster.shape.nodes().len()]) };
     let kinds = Vec::from_iter((0..dice.within(2..8)).map(|_| *dice.pick(&FAULTS)));
-    let (lanes, end) = (dice.within(1..4), Instant::now() + LENGTH);
+    let lanes = dice.within(1..4);
+    let end = Instant::now() + LENGTH;
     let lane = async |_| {
         while Instant::now() < end {
             dice.pause(0..3000).await;
@@ -119,7 +120,8 @@ pub(crate) async fn befall(simulation @ Simulation { cluster, dice, .. }: &Simul
 
 impl Nemesis<'_> {
     async fn inflict(&self, fault: Fault) {
-        let (Nemesis { cluster, dice, .. }, shape) = (self, &self.cluster.shape);
+        let Nemesis { cluster, dice, .. } = self;
+        let shape = &self.cluster.shape;
         let node = self.victim().await;
         let victims = if dice.one_in(3) { shape.zone_of(node) } else { vec![node] };
         shape.nodes().for_each(|node| self.backups.borrow_mut()[node].push(cluster.disk(node)));
@@ -171,7 +173,8 @@ impl Nemesis<'_> {
 
     /// Any node, and the coordinator's leader more often than others.
     async fn victim(&self) -> usize {
-        let (shape, dice) = (&self.cluster.shape, self.dice);
+        let shape = &self.cluster.shape;
+        let dice = self.dice;
         let leader = if dice.one_in(3) { self.cluster.leader(*dice.pick(&shape.gateways())).await } else { None };
         leader.unwrap_or_else(|| dice.within(shape.nodes()))
     }
@@ -242,7 +245,8 @@ impl Nemesis<'_> {
     /// Links come and go too fast for connections to break, so messages overtake each other by whole seconds.
     /// Meanwhile members of the coordinator restart, and have to rebuild their watermarks from what little they hear.
     async fn flicker(&self) {
-        let (Nemesis { cluster, dice, .. }, shape) = (self, &self.cluster.shape);
+        let Nemesis { cluster, dice, .. } = self;
+        let shape = &self.cluster.shape;
         let odds = dice.within(2..6);
         for _ in 0..dice.within(3..12) {
             let mute = |node| {
@@ -335,7 +339,8 @@ impl Nemesis<'_> {
     /// A node returns from a long absence just as segments go bad in another zone. Its own stores are sound, so it must
     /// never be without one, and never come to have a damaged one.
     async fn rot_while_lending(&self, node: usize) {
-        let (Nemesis { cluster, dice, .. }, shape) = (self, &self.cluster.shape);
+        let Nemesis { cluster, dice, .. } = self;
+        let shape = &self.cluster.shape;
         let away = cluster.impose(&[node], &[Condition::Down]);
         dice.pause(35_000..55_000).await;
         let zone = shape.zone_of(*dice.pick(&shape.except(&shape.zone_of(node))));
@@ -376,7 +381,8 @@ impl Nemesis<'_> {
 
     /// Each zone loses its disks as soon as the one before serves again, while a gateway is held up in mid-write.
     async fn lose_disks_in_turn(&self) {
-        let (Nemesis { cluster, dice, .. }, shape) = (self, &self.cluster.shape);
+        let Nemesis { cluster, dice, .. } = self;
+        let shape = &self.cluster.shape;
         let gateway = *dice.pick(&shape.gateways());
         let mut members = shape.coordinators();
         members.retain(|_| !shape.coordinators().contains(&gateway));

@@ -22,7 +22,8 @@ const MAX_STORE_FILES: usize = 13 * 3 * 2 + 1;
 
 /// Returns every document of the main index.
 pub(crate) async fn recover(simulation: &Simulation) -> Vec<Document> {
-    let (cluster, mut client) = (&simulation.cluster, simulation.client());
+    let cluster = &simulation.cluster;
+    let mut client = simulation.client();
     tracing::info!("all faults are over");
     cluster.lift_all();
     cluster.await_serving().await;
@@ -78,7 +79,8 @@ fn pins(simulation: &Simulation) -> Vec<Pin> {
 }
 
 async fn close_pins(simulation: &Simulation) {
-    let (cluster, mut client) = (&simulation.cluster, simulation.client());
+    let cluster = &simulation.cluster;
+    let mut client = simulation.client();
     let gateway = cluster.shape.gateways()[0];
     let list = |gateway: epochal_gateway::Gateway| async move { gateway.pins(Duration::from_secs(5)).await };
     let open = cluster.run_on(gateway, list).expect("it serves").await.expect("it lives").expect("it lists pins");
@@ -89,12 +91,14 @@ async fn close_pins(simulation: &Simulation) {
 
 /// Under a trickle of writes, whatever is now in the logs must go, as must all that was kept for pins.
 async fn await_collection(simulation: &Simulation) {
-    let (cluster, mut client) = (&simulation.cluster, simulation.client());
+    let cluster = &simulation.cluster;
+    let mut client = simulation.client();
     let gateway = cluster.shape.gateways()[0];
     close_pins(simulation).await;
     migration::delete_abandoned(simulation, gateway).await;
 
-    let (before, deadline) = (directories(simulation), Instant::now() + COLLECTION);
+    let before = directories(simulation);
+    let deadline = Instant::now() + COLLECTION;
     loop {
         let mut leftovers = Vec::new();
         for (place, files) in directories(simulation) {

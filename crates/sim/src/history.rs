@@ -166,7 +166,8 @@ impl Question {
 
 impl Lookup {
     pub async fn run(&self, reader: Reader) -> Result<Seen, Error> {
-        let (index, mut found) = (reader.index(&self.index)?, None);
+        let index = reader.index(&self.index)?;
+        let mut found = None;
         if let Some(search) = &self.search {
             let page = reader.search(&index, search).await?;
             let documents = reader.fetch(&index, &page.hits, &SourceFilter::All).await?;

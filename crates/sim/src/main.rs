@@ -46,8 +46,10 @@ fn main() -> ExitCode {
     for (seed, broken) in &sweep.failures {
         println!("seed {seed} failed: {:.200}", broken.lines().next().unwrap_or_default());
     }
-    let (hours, seconds) = (sweep.length.as_secs_f64() / 3600.0, began.elapsed().as_secs_f64());
-    let (passed, failed) = (sweep.passed, sweep.failures.len());
+    let hours = sweep.length.as_secs_f64() / 3600.0;
+    let seconds = began.elapsed().as_secs_f64();
+    let passed = sweep.passed;
+    let failed = sweep.failures.len();
     println!("{passed} passed and {failed} failed: {hours:.1} simulated hours in {seconds:.0} s on {threads} threads");
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

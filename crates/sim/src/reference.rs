@@ -72,7 +72,8 @@ impl Reference {
             (Some(_), None) => Change::Deleted,
             (None, None) => Change::NotFound,
         };
-        let (number, seq) = (old.map_or(1, |old| old.number + 1), self.next_seq);
+        let number = old.map_or(1, |old| old.number + 1);
+        let seq = self.next_seq;
         self.next_seq += 1;
         match listing {
             Some(_) => self.deletions.remove(id),
@@ -122,7 +123,8 @@ impl Reference {
     }
 
     fn compare_search(&self, search: &Search, found: &Found, documents: &[Document]) -> Result<(), String> {
-        let (scorer, key) = (self.scorer(&search.query), &search.sort[0]);
+        let scorer = self.scorer(&search.query);
+        let key = &search.sort[0];
         let by_score = key.by == SortBy::Score;
         let value_of =
             |listing: &Listing| scorer(listing).map(|score| if by_score { score } else { listing.price as f64 });
@@ -190,9 +192,13 @@ impl Reference {
             let words = listing.title.split(' ');
             words.fold((0.0, 0.0), |(frequency, length), it| (frequency + f64::from(it == word), length + 1.0))
         };
-        let (mut documents, mut holders, mut words) = (0.0, 0.0, 0.0);
+        let mut documents = 0.0;
+        let mut holders = 0.0;
+        let mut words = 0.0;
         for (frequency, length) in self.live().map(|(_, listing)| count(listing)) {
-            (documents, holders, words) = (documents + 1.0, holders + f64::from(frequency > 0.0), words + length);
+            documents = documents + 1.0;
+            holders = holders + f64::from(frequency > 0.0);
+            words = words + length;
         }
         let rarity = f64::ln(1.0 + (documents - holders + 0.5) / (holders + 0.5));
         Box::new(move |listing| {
@@ -209,7 +215,8 @@ fn same<T: PartialEq + std::fmt::Debug>(what: &str, seen: T, right: T) -> Result
 
 #[test]
 fn a_deleted_version_is_carried_on_to_the_last_millisecond_and_no_further() {
-    let (mut reference, delete) = (Reference::default(), Item { id: None, edit: Edit::Delete, if_seq: None });
+    let mut reference = Reference::default();
+    let delete = Item { id: None, edit: Edit::Delete, if_seq: None };
     let mut version_at = |ms| {
         let seal = Seal { epoch: Epoch(ms), time: LogTime(ms), at: Duration::from_millis(ms) };
         reference.apply("gone", &delete, seal).unwrap().version

@@ -34,11 +34,13 @@ impl Shape {
     /// Each zone is a word for each of its nodes, made of the initials of its roles: `g`ateway, `c`oordinator,
     /// `d`ocuments and `t`erms. A `+` marks a spare.
     pub fn new(zones: [&str; 3]) -> Shape {
-        let (mut members, mut spares) = (Vec::new(), Vec::new());
+        let mut members = Vec::new();
+        let mut spares = Vec::new();
         for (zone, nodes) in ZONES.into_iter().zip(zones) {
             for (place, initials) in nodes.split(' ').enumerate() {
                 let [gateway, coordinator, documents, terms] = ['g', 'c', 'd', 't'].map(|role| initials.contains(role));
-                let (name, roles) = (format!("{zone}{place}"), Roles { gateway, coordinator, documents, terms });
+                let name = format!("{zone}{place}");
+                let roles = Roles { gateway, coordinator, documents, terms };
                 spares.extend(initials.contains('+').then_some(members.len()));
                 members.push(Member { address: format!("{name}:9300"), name, zone: zone.into(), roles });
             }

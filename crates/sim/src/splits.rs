@@ -37,7 +37,8 @@ impl Reissue {
 }
 
 pub(crate) async fn keep_placing(simulation: &Simulation, workload: &Workload<'_>) {
-    let (dice, mut client) = (&simulation.dice, simulation.client());
+    let dice = &simulation.dice;
+    let mut client = simulation.client();
     let terms = [WORDS.map(|word| (TITLE, word)).as_slice(), &CATEGORIES.map(|category| (CATEGORY, category))].concat();
     // With few terms, one is often placed again before it has settled.
     let terms = Vec::from_iter((0..dice.within(1..8)).map(|_| *dice.pick(&terms)));

@@ -23,7 +23,8 @@ pub struct Sweep {
 /// Runs seeds in ascending order, and starts no more once `max_failures` have failed.
 #[expect(clippy::disallowed_methods, reason = "each seed is a world of its own")]
 pub fn sweep(seeds: Range<u64>, threads: usize, max_failures: usize) -> Sweep {
-    let (seeds, sweep) = (Mutex::new(seeds), Mutex::new(Sweep::default()));
+    let seeds = Mutex::new(seeds);
+    let sweep = Mutex::new(Sweep::default());
     let next = || seeds.lock().next().filter(|_| sweep.lock().failures.len() < max_failures);
     let work = || {
         while let Some(seed) = next() {

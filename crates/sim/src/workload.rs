@@ -74,7 +74,8 @@ impl<'a> Workload<'a> {
     }
 
     async fn keep_busy(&self, writes: bool) {
-        let (dice, mut client) = (&self.simulation.dice, self.simulation.client());
+        let dice = &self.simulation.dice;
+        let mut client = self.simulation.client();
         while self.doze().await {
             for _ in 0..dice.within(1..if writes { 5 } else { 8 }) {
                 dice.pause(0..15).await;

@@ -24,7 +24,8 @@ where
 }
 
 async fn write(cluster: &Cluster, id: u64, action: Action) -> Result<(), Error> {
-    let (index, id) = (JUNK.into(), Some(id.to_string()));
+    let index = JUNK.into();
+    let id = Some(id.to_string());
     let write = Write { index, expect: Expect::Index, id, action, if_seq: None, extras: None };
     let outcomes = call(cluster, |gateway| async move { gateway.write(vec![write], None, TIMEOUT).await }).await?;
     outcomes[0].result.clone().map(drop)
@@ -53,7 +54,8 @@ async fn fill(cluster: &Cluster) -> (u64, Option<Error>) {
 /// Reads the junk as a backup does, and counts it.
 async fn back_up(gateway: Gateway) -> Result<u64, Error> {
     let pin = gateway.pin_everything(10 * TIMEOUT, TIMEOUT).await?;
-    let (mut documents, mut next) = (0, Some(0));
+    let mut documents = 0;
+    let mut next = Some(0);
     while let Some(from) = next {
         let pin = Some(PinUse { pin, keep_alive: None });
         let scan = |reader: Reader| async move { reader.scan(&*reader.index(JUNK)?, PartitionId(0), from).await };

@@ -169,7 +169,8 @@ fn a_damaged_lender_is_told_and_the_other_peer_is_copied() {
 fn with_both_peers_damaged_nobody_deletes_anything() {
     play(async |simulation @ Simulation { cluster, .. }, client| {
         let away = leave_c_behind(simulation, client).await;
-        let (sound, own) = (cluster.disk(B), files(simulation, C, "store"));
+        let sound = cluster.disk(B);
+        let own = files(simulation, C, "store");
         let doomed = cluster.impose(&[A, B], &[Doomed]);
         damage(simulation, A, ".rows");
         damage(simulation, B, ".terms");

@@ -22,7 +22,8 @@ const TERMS: [usize; 4] = [3, 5, 9, 13];
 fn play(story: impl AsyncFn(&Simulation, &mut Client)) {
     for seed in 0..4 {
         Simulation::run(seed, Shape::new(["g c d t +d +t", "g c d t", "g c d t"]).with_sets(1), async |simulation| {
-            let (cluster, mut client) = (&simulation.cluster, simulation.client());
+            let cluster = &simulation.cluster;
+            let mut client = simulation.client();
             [DOCUMENTS[1], TERMS[1]].into_iter().for_each(|node| cluster.switch_on(node));
             cluster.await_serving().await;
             for gateway in GATEWAYS {

@@ -15,7 +15,8 @@ const SECOND: Duration = Duration::from_secs(1);
 async fn offer(simulation: &Simulation, per_second: u32, seconds: u32) -> [usize; 2] {
     let requests = (0..per_second * seconds).map(|number| async move {
         sleep(SECOND * number / per_second).await;
-        let (mut client, is_write) = (simulation.client(), number % 20 == 0);
+        let mut client = simulation.client();
+        let is_write = number % 20 == 0;
         let error = if is_write { client.write(GATEWAY).await.err() } else { client.read(GATEWAY).await.err() }?;
         assert_eq!(error.kind, Overloaded, "{error:?}");
         Some(is_write)

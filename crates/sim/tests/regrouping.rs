@@ -83,7 +83,8 @@ fn no_switch_is_made_while_writes_that_came_before_the_new_groups_are_yet_to_be_
     for seed in 0..4 {
         let shape = Shape::new(["gcd t"; 3]).with_sets(1).with_ordered_groups();
         Simulation::run(seed, shape, async |simulation @ Simulation { cluster, .. }| {
-            let (mut writer, mut client) = (simulation.client(), simulation.client());
+            let mut writer = simulation.client();
+            let mut client = simulation.client();
             cluster.regroup(0, 2).await.unwrap().unwrap();
             let status = async || cluster.status(0).await.unwrap().progress.unwrap();
             let asked = status().await.sealed;

@@ -76,7 +76,8 @@ fn a_placement_is_not_settled_while_writes_that_came_before_it_are_yet_to_be_vis
             seed,
             Shape::new(["gcd t"; 3]).with_sets(2),
             async |simulation @ Simulation { cluster, .. }| {
-                let (mut writer, mut client) = (simulation.client(), simulation.client());
+                let mut writer = simulation.client();
+                let mut client = simulation.client();
                 let shards = client.main_index(0).await.unwrap().shards;
 
                 // Epochs are still sealed, but the watermark stays where the index is empty.

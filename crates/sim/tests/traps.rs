@@ -33,7 +33,8 @@ fn play(story: impl AsyncFn(&Simulation, &mut Client)) {
 
 /// The coordinator's leader, and then the other two members.
 async fn members(simulation: &Simulation) -> [usize; 3] {
-    let (leader, mut members) = (simulation.cluster.leader(GATEWAYS[0]).await, MEMBERS);
+    let leader = simulation.cluster.leader(GATEWAYS[0]).await;
+    let mut members = MEMBERS;
     members.sort_by_key(|&member| Some(member) != leader);
     members
 }
@@ -41,7 +42,8 @@ async fn members(simulation: &Simulation) -> [usize; 3] {
 #[test]
 fn trap_2_a_restarted_member_gives_no_watermark_until_it_has_made_up_for_what_it_forgot() {
     play(async |simulation @ Simulation { cluster, .. }, client| {
-        let ([writer, reader, _], [leader, forgetful, ignorant]) = (GATEWAYS, members(simulation).await);
+        let [writer, reader, _] = GATEWAYS;
+        let [leader, forgetful, ignorant] = members(simulation).await;
         let _reader_misses_the_leader = cluster.impose(&[reader], &Condition::apart_from(&[leader]));
         let _one_hears_nothing =
             cluster.impose(&[ignorant], &[Deaf(cluster.shape.except(&[leader, forgetful, reader]))]);
@@ -119,14 +121,16 @@ fn trap_6_a_short_absence_costs_no_copy() {
 fn a_replica_that_missed_its_slices_is_not_sent_the_same_epochs_again_and_again() {
     play(async |Simulation { cluster, .. }, client| {
         let away = cluster.impose(&[REPLICAS[0]], &Condition::apart_from(&cluster.shape.except(&[REPLICAS[0]])));
-        let (start, end) = (cluster.bytes_sent(&MEMBERS), Instant::now() + 5 * SECOND);
+        let start = cluster.bytes_sent(&MEMBERS);
+        let end = Instant::now() + 5 * SECOND;
         while Instant::now() < end {
             client.write(GATEWAYS[1]).await.unwrap();
         }
         let healed = cluster.bytes_sent(&MEMBERS);
         cluster.lift(away);
         sleep(5 * SECOND).await;
-        let (writing, catching_up) = (healed - start, cluster.bytes_sent(&MEMBERS) - healed);
+        let writing = healed - start;
+        let catching_up = cluster.bytes_sent(&MEMBERS) - healed;
         assert!(catching_up < writing, "the epochs took {writing} bytes to make, and {catching_up} to catch up with");
     });
 }
@@ -136,14 +140,16 @@ fn a_member_that_was_behind_does_not_answer_each_old_request_with_all_that_it_mi
     play(async |simulation @ Simulation { cluster, .. }, client| {
         let [leader, laggard, _] = members(simulation).await;
         let behind = cluster.impose(&[laggard], &[Deaf(vec![leader])]);
-        let (start, end) = (cluster.bytes_sent(&MEMBERS), Instant::now() + 2 * SECOND);
+        let start = cluster.bytes_sent(&MEMBERS);
+        let end = Instant::now() + 2 * SECOND;
         while Instant::now() < end {
             client.write(GATEWAYS[1]).await.unwrap();
         }
         let healed = cluster.bytes_sent(&MEMBERS);
         cluster.lift(behind);
         sleep(2 * SECOND).await;
-        let (writing, catching_up) = (healed - start, cluster.bytes_sent(&MEMBERS) - healed);
+        let writing = healed - start;
+        let catching_up = cluster.bytes_sent(&MEMBERS) - healed;
         assert!(catching_up < writing, "the epochs took {writing} bytes to make, and {catching_up} to catch up with");
     });
 }
@@ -192,7 +198,8 @@ fn trap_6_a_slow_read_outlasts_the_horizon_and_a_replica() {
             sleep(90 * SECOND).await;
             cluster.hold(&[REPLICAS[0]], &[Down], 40 * SECOND).await;
         };
-        let (mut slow, writes) = (simulation.client(), keep_writing(client, 130 * SECOND));
+        let mut slow = simulation.client();
+        let writes = keep_writing(client, 130 * SECOND);
         let (epoch, _) = join(slow.read_slowly(GATEWAYS[0], 60 * SECOND), join(writes, loss)).await;
         assert!(epoch.unwrap().0 > before.0 + 100, "its first epoch was collected, so it began again under a pin");
     });
@@ -268,7 +275,8 @@ fn trap_8_a_leader_that_hears_only_its_followers_goes_on_sealing() {
 #[test]
 fn trap_9_the_minority_side_answers_for_less_than_five_seconds() {
     play(async |Simulation { cluster, .. }, client| {
-        let (gateway, zone) = (GATEWAYS[0], cluster.shape.zone_of(GATEWAYS[0]));
+        let gateway = GATEWAYS[0];
+        let zone = cluster.shape.zone_of(GATEWAYS[0]);
         client.write(gateway).await.unwrap();
         client.read(gateway).await.unwrap();
         sleep(MOMENT).await;
@@ -285,7 +293,8 @@ fn trap_9_the_minority_side_answers_for_less_than_five_seconds() {
 #[test]
 fn a_zone_that_was_behind_when_it_was_cut_off_answers_from_what_it_holds() {
     play(async |simulation @ Simulation { cluster, .. }, client| {
-        let (gateway, zone) = (GATEWAYS[0], cluster.shape.zone_of(GATEWAYS[0]));
+        let gateway = GATEWAYS[0];
+        let zone = cluster.shape.zone_of(GATEWAYS[0]);
         client.write(gateway).await.unwrap();
         let held = client.read(gateway).await.unwrap().epoch;
         sleep(MOMENT).await;

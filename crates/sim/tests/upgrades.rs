@@ -55,7 +55,8 @@ fn a_node_that_is_down_with_the_old_build_keeps_the_upgrade_from_being_finished(
 #[test]
 fn a_node_that_went_back_while_the_upgrade_was_finished_takes_no_part_until_it_is_upgraded() {
     Simulation::run(0, Shape::new(["gcdt"; 3]).of_previous_build(), async |simulation| {
-        let (cluster, mut client) = (&simulation.cluster, simulation.client());
+        let cluster = &simulation.cluster;
+        let mut client = simulation.client();
         upgrade(simulation, 0..3).await;
         let down = cluster.impose(&[2], &[Condition::Down]);
         cluster.install(2, PREVIOUS_BUILD);

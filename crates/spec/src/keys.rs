@@ -104,7 +104,8 @@ impl Model for Keys {
     }
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
-        let (mut state, now) = (*last, last.now);
+        let mut state = *last;
+        let now = last.now;
         match step {
             Step::Send { request, body } => {
                 require(last.requests[request] == Request::Unsent)?;

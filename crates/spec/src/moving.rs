@@ -112,7 +112,8 @@ impl Model for Moving {
     }
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
-        let (mut state, is_handed_over) = (*last, last.handed_over.is_some());
+        let mut state = *last;
+        let is_handed_over = last.handed_over.is_some();
         match step {
             Step::Stage(node) => state.staged[node] |= last.keeps_files(node),
             Step::Seal { with_batch } => {

@@ -193,7 +193,9 @@ impl Replica {
 
     fn report(&mut self) {
         if self.counts() {
-            (self.reported, self.owed, self.rebuilding) = (self.reported.max(self.disk.logged), 0, false);
+            self.reported = self.reported.max(self.disk.logged);
+            self.owed = 0;
+            self.rebuilding = false;
         }
     }
 
@@ -267,9 +269,11 @@ impl Model for Rejoining {
             Step::Restart(r) => self.restart(&mut state.replicas[r], last.sealed),
             Step::RollBack(r, epoch) => {
                 require(THREE.iter().all(|&other| other == r || !last.replicas[other].rebuilding))?;
-                let (replica, old) = (&mut state.replicas[r], last.replicas[r].disk);
+                let replica = &mut state.replicas[r];
+                let old = last.replicas[r].disk;
                 require(epoch <= old.logged)?;
-                let (checkpoint, trimmed) = (old.checkpoint.min(epoch), old.trimmed.min(epoch));
+                let checkpoint = old.checkpoint.min(epoch);
+                let trimmed = old.trimmed.min(epoch);
                 replica.disk = Disk { checkpoint, trimmed, logged: epoch, ..Disk::default() };
                 replica.rebuilding = true;
                 self.restart(replica, last.sealed);

@@ -126,7 +126,8 @@ impl Repartitioning {
 
     /// Another index may be behind while this one has caught up, so the longest stride puts the switch off.
     fn transfer(&self, state: &mut State, from: Epoch, stride: Epoch) {
-        let (epoch, next_seq) = (usize::from(state.sealed), state.sealed + 1);
+        let epoch = usize::from(state.sealed);
+        let next_seq = state.sealed + 1;
         let until = match state.has_caught_up {
             true if self.has(Safeguard::FollowNewRows) => next_seq,
             true => from,

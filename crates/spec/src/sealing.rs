@@ -192,7 +192,8 @@ impl Model for Sealing {
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
         let mut state = *last;
-        let (sealed, stagers) = (last.times_sealed > 0, last.count(|replica| replica.word.is_some()));
+        let sealed = last.times_sealed > 0;
+        let stagers = last.count(|replica| replica.word.is_some());
         match step {
             Step::Stage(r) => {
                 let replica = &mut state.replicas[r];
@@ -231,7 +232,9 @@ impl Model for Sealing {
             Step::Log(r) => {
                 let replica = &mut state.replicas[r];
                 require(replica.phase != Phase::Unregistered && sealed && last.has_slice())?;
-                (replica.logged, replica.phase, replica.rebuilding) = (true, Phase::Serving, false);
+                replica.logged = true;
+                replica.phase = Phase::Serving;
+                replica.rebuilding = false;
             }
             Step::DropSlice(r) => {
                 // The deadline is compared with the time of an epoch that the watermark covers.

@@ -37,7 +37,8 @@ impl StateMachine for Ledger {
     type Output = (u64, usize);
 
     fn apply(&self, (id, _): Self::Command) -> Self::Output {
-        let (mut history, mut applied) = (self.history.lock(), self.applied.lock());
+        let mut history = self.history.lock();
+        let mut applied = self.applied.lock();
         let place = applied.len();
         if place == history.len() {
             history.push(id);
@@ -172,7 +173,8 @@ impl Cluster {
 
     /// Proposes a new command, and returns its id with the outcome. An acknowledgement is checked against the history.
     pub fn propose(&self, replica: usize) -> impl Future<Output = (u64, Result<(), ProposeError>)> + use<> {
-        let (id, history) = (self.next_id.fetch_add(1, Relaxed), self.history.clone());
+        let id = self.next_id.fetch_add(1, Relaxed);
+        let history = self.history.clone();
         let outcome = self.process(replica).consensus.propose((id, Bytes::from_static(&PADDING)));
         async move {
             let check = |(answered, place): (u64, usize)| assert_eq!((answered, history.lock()[place]), (id, id));

@@ -55,7 +55,8 @@ fn run(seed: u64) -> (usize, u64) {
 
 /// Proposes to every replica, so that a deposed leader gets its share.
 async fn propose_everywhere(cluster: &Cluster, outcomes: &mut Vec<(u64, Result<(), ProposeError>)>) {
-    let (mut ticks, mut waiting) = (interval(5 * MILLISECOND), FuturesUnordered::new());
+    let mut ticks = interval(5 * MILLISECOND);
+    let mut waiting = FuturesUnordered::new();
     loop {
         tokio::select! {
             biased;
@@ -113,10 +114,12 @@ impl<'a> Saboteur<'a> {
     }
 
     async fn strike(&mut self) {
-        let (cluster, world) = (self.cluster, &self.cluster.world);
+        let cluster = self.cluster;
+        let world = &self.cluster.world;
         let leader = (0..3).find(|replica| cluster.leads(*replica)).filter(|_| world.below(3) == 0);
         let replica = leader.unwrap_or(world.below(3) as usize);
-        let (machine, other) = (&cluster.machines[replica], (replica + 1 + world.below(2) as usize) % 3);
+        let machine = &cluster.machines[replica];
+        let other = (replica + 1 + world.below(2) as usize) % 3;
         self.bad_disk.take_if(|replica| cluster.takes_part(*replica));
         match world.below(18) {
             0 => machine.kill(),

@@ -60,11 +60,13 @@ pub struct Coordinator {
 impl Coordinator {
     /// Starts a member.
     pub fn start(host: &Host, rpc: &Rpc, seat: Seat) -> Arc<Coordinator> {
-        let (members, me) = (seat.peers.clone(), seat.me);
+        let members = seat.peers.clone();
+        let me = seat.me;
         let ledger = Arc::new(Ledger { versions: host.versions(), ..Ledger::default() });
         let consensus = Consensus::start(host, rpc, seat, ledger.clone());
         let sealer = Sealer::start(host, &consensus, &ledger);
-        let (standing, (quorum, failure_detector, watchdog, incarnation)) = (consensus.standing(), Default::default());
+        let standing = consensus.standing();
+        let (quorum, failure_detector, watchdog, incarnation) = Default::default();
         let this = Arc::new(Coordinator {
             host: host.clone(),
             rpc: rpc.clone(),

@@ -112,7 +112,8 @@ mod tests {
     fn longest_epoch_of_a_surge(capacity: f64) -> f64 {
         let mut load = Load { requests: 0.0, allowance: 0.7 * capacity };
         let mut under_way = std::collections::VecDeque::from([0.04; 5]);
-        let (mut waiting, mut longest) = (0.0, 0.0);
+        let mut waiting = 0.0;
+        let mut longest = 0.0;
         for _ in 0..200 {
             let seconds: f64 = under_way.pop_front().unwrap();
             waiting += 3.0 * capacity * seconds;

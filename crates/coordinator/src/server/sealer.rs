@@ -76,9 +76,11 @@ impl Sealer {
     }
 
     async fn run(self: Arc<Self>, consensus: Consensus<Ledger>, ledger: Arc<Ledger>) {
-        let (standing, mut progress) = (consensus.standing(), ledger.progress.subscribe());
+        let standing = consensus.standing();
+        let mut progress = ledger.progress.subscribe();
         let uncommitted = Arc::new(Semaphore::new(MAX_SEALS_UNCOMMITTED));
-        let (mut horizon, mut load) = (Horizon::default(), Load::default());
+        let mut horizon = Horizon::default();
+        let mut load = Load::default();
         let mut last_seal = self.host.now();
         loop {
             let now = self.host.now();
@@ -115,7 +117,8 @@ impl Sealer {
             let pause = load.pause(*self.transit.lock(), cluster_size);
             *self.next_seal.lock() = now + pause;
             let committed = consensus.propose(Command::Seal(Seal { elapsed, horizon: horizon.epoch, proposals }));
-            let (sealer, mut progress) = (self.clone(), progress.clone());
+            let sealer = self.clone();
+            let mut progress = progress.clone();
             let tell = async move {
                 tell(answers, committed.await);
                 drop(permit);

@@ -44,7 +44,8 @@ impl Watchdog {
             if stalls && !stalled {
                 let progress = member.progress();
                 let held_by: Vec<String> = progress.holding_back().map(|set| set.set.to_string()).collect();
-                let (sealed, held_by) = (progress.sealed.0, held_by.join(","));
+                let sealed = progress.sealed.0;
+                let held_by = held_by.join(",");
                 tracing::warn!(watermark = watermark.0, sealed, held_by, "the watermark has stalled");
             } else if stalled && !stalls {
                 tracing::info!(watermark = watermark.0, "the watermark moves again");
@@ -68,7 +69,9 @@ impl Coordinator {
     /// How far everything has got, by the reports that this member has had.
     pub(crate) fn progress(&self) -> Progress {
         let state = self.ledger.state.lock();
-        let (quorum, roster, watermark) = (self.quorum.lock(), &state.roster, self.watermark());
+        let quorum = self.quorum.lock();
+        let roster = &state.roster;
+        let watermark = self.watermark();
         let of_set = |set: ReplicaSet| {
             let replicas = roster.replicas(set);
             let reported = |&node| (roster.member(node).name.clone(), quorum.reported(set, node, &state.incarnations));

@@ -58,7 +58,8 @@ impl State {
         let Some((_, old)) = self.catalog.target(&target.name).ok().filter(|(now, _)| now == target) else {
             return Ok(Outcome::Outdated);
         };
-        let (epoch, old) = (self.sealed, old.clone());
+        let epoch = self.sealed;
+        let old = old.clone();
         let schema = old.schema.changed(change, epoch)?;
         if schema == old.schema {
             return Ok(Outcome::Done);

@@ -28,7 +28,8 @@ impl State {
         if newest.origin.next() != self.sealed || self.catalog.current().next().is_none() {
             return;
         }
-        let (to, since) = (newest.groups, self.sealed);
+        let to = newest.groups;
+        let since = self.sealed;
         let next_seqs = self.next_seqs.clone();
         for entry in self.edit_catalog().entries.iter_mut().filter(|entry| entry.deleted.is_none()) {
             let from = next_seqs.get(&entry.index.id).copied().unwrap_or(0);

@@ -80,7 +80,8 @@ fn trap_3_a_batch_whose_stager_restarted_is_not_sealed() {
 
 #[test]
 fn trap_3_reports_of_an_earlier_incarnation_do_not_count() {
-    let (mut state, mut quorum) = (cluster(), QuorumTracker::default());
+    let mut state = cluster();
+    let mut quorum = QuorumTracker::default();
     for set in [ReplicaSet::Partition(PartitionId(0)), ReplicaSet::Group(GroupId(0))] {
         [9, 7, 2]
             .into_iter()
@@ -138,7 +139,8 @@ fn opening(index: Option<&str>, keep_alive: Duration) -> Intent {
 
 #[test]
 fn a_pin_lasts_while_it_is_renewed() {
-    let (mut state, minute) = (cluster(), Duration::from_secs(60));
+    let mut state = cluster();
+    let minute = Duration::from_secs(60);
     let Ok(Outcome::Opened(pin)) = decide(&mut state, 1, opening(None, minute)).outcome else { panic!() };
     assert!(state.history.back().unwrap().head.pinned);
     assert_eq!(pass(&mut state, minute).unpinned, []);
@@ -151,7 +153,8 @@ fn a_pin_lasts_while_it_is_renewed() {
 
 #[test]
 fn a_deleted_index_is_dropped_only_when_no_pin_can_see_it() {
-    let (mut state, minute) = (cluster(), Duration::from_secs(60));
+    let mut state = cluster();
+    let minute = Duration::from_secs(60);
     decide(&mut state, 1, opening(None, minute));
     decide(&mut state, 2, Intent::DeleteIndex("things".into()));
     assert!(matches!(decide(&mut state, 3, Intent::Write(batch())).outcome, Ok(Outcome::Outdated)));
@@ -161,7 +164,8 @@ fn a_deleted_index_is_dropped_only_when_no_pin_can_see_it() {
 
 #[test]
 fn a_slow_read_gets_its_pin_however_many_clients_hold() {
-    let (mut state, day) = (cluster(), Duration::from_secs(86_400));
+    let mut state = cluster();
+    let day = Duration::from_secs(86_400);
     let mut open = |number, index: Option<&str>| decide(&mut state, number, opening(index, day));
     assert_eq!((1..400).filter(|&number| open(number, Some("things")).outcome.is_ok()).count(), MAX_PINS);
     assert!(open(400, None).outcome.is_ok());
@@ -178,7 +182,8 @@ fn point(state: &mut State, number: u64, index: &str) {
 
 /// With a second index, "others", and "live" leading to the first.
 fn cluster_with_an_alias() -> State {
-    let (mut state, sharding) = (cluster(), Sharding { shards: 4, ..Sharding::default() });
+    let mut state = cluster();
+    let sharding = Sharding { shards: 4, ..Sharding::default() };
     decide(&mut state, 1, Intent::CreateIndex("others".into(), sharding, Schema::default(), Vec::new()));
     point(&mut state, 2, "things");
     state

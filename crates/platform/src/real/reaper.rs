@@ -102,7 +102,8 @@ fn reap(files: &Receiver<fs::File>) {
     let with_length = |file: fs::File| (file.metadata().map_or(0, |it| it.len()), file);
     while let Ok(first) = files.recv() {
         WRITTEN.store(0, Relaxed);
-        let (mut waiting, mut allowed) = (VecDeque::from([with_length(first)]), 0);
+        let mut waiting = VecDeque::from([with_length(first)]);
+        let mut allowed = 0;
         while !waiting.is_empty() {
             let backlog: u64 = waiting.iter().map(|(length, _)| length).sum();
             allowed += STEP_BYTES + WRITTEN.swap(0, Relaxed) + backlog / BACKLOG_STEPS;
@@ -123,7 +124,8 @@ fn reap(files: &Receiver<fs::File>) {
 fn a_removed_file_is_cut_down_only_when_it_has_no_user_and_no_other_name() {
     let dir = tempfile::tempdir().unwrap();
     let [used, linked, unused] = ["used", "linked", "unused"].map(|name| {
-        let (path, length) = (dir.path().join(name), 3 * STEP_BYTES);
+        let path = dir.path().join(name);
+        let length = 3 * STEP_BYTES;
         let onlooker = fs::File::create_new(&path).unwrap();
         onlooker.set_len(length).unwrap();
         (path, move || onlooker.metadata().unwrap().len() < length)

@@ -248,7 +248,8 @@ async fn large_and_small_frames_leave_in_the_order_in_which_they_were_queued() {
 async fn a_stream_that_buffers_is_left_holding_nothing() {
     use futures::FutureExt;
     let (near, mut far) = tokio::io::duplex(64);
-    let (mut connection, outbox) = (Connection::new(Box::new(tokio::io::BufWriter::new(near))), Outbox::default());
+    let mut connection = Connection::new(Box::new(tokio::io::BufWriter::new(near)));
+    let outbox = Outbox::default();
     outbox.push(b"frame");
     connection.flush(&mut Context::from_waker(Waker::noop()), &outbox).unwrap();
     assert_eq!(far.read(&mut [0; 64]).now_or_never().map(Result::unwrap), Some(5));

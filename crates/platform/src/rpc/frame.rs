@@ -182,7 +182,9 @@ pub fn parse(bytes: &[u8]) -> io::Result<Parsed<'_>> {
     }
     let kind = fields.get_u8();
     let kind = *KINDS.get(usize::from(kind)).ok_or_else(|| damage(format!("a frame is of unknown kind {kind}")))?;
-    let (has_cluster, method, call) = (fields.get_u8() != 0, fields.get_u16_le(), fields.get_u64_le());
+    let has_cluster = fields.get_u8() != 0;
+    let method = fields.get_u16_le();
+    let call = fields.get_u64_le();
     let cluster = has_cluster.then_some(fields.get_u64_le());
     let Some(body) = rest.get(..len) else {
         return Ok(Parsed::Missing(len - rest.len()));

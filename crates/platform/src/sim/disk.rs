@@ -159,7 +159,8 @@ impl File for SimFile {
         self.disk.begin(bytes)?;
         let space = self.disk.check_space(bytes.len());
         let fitting = if space.is_ok() { bytes.len() } else { self.disk.0.hardware.fate.below(bytes.len().max(1)) };
-        let (start, end) = (offset as usize, offset as usize + fitting);
+        let start = offset as usize;
+        let end = offset as usize + fitting;
         let mut content = self.inode.lock();
         let file = content.dirty_from(start);
         file.resize(file.len().max(end), 0);

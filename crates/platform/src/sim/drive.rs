@@ -249,7 +249,8 @@ impl Content {
 
     /// The length and each sector reach the platter or not on their own. A hole reads as zeros.
     fn lose_power(&mut self, fate: &Fate) {
-        let (old, new) = (&self.replaced, &self.bytes[self.clean..]);
+        let old = &self.replaced;
+        let new = &self.bytes[self.clean..];
         if old.is_empty() && new.is_empty() {
             return;
         }

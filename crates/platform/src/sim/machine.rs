@@ -68,7 +68,8 @@ pub enum Mishap {
 
 impl Machine {
     pub(super) fn new(name: &str, fate: Arc<Fate>, network: Arc<Network>) -> Machine {
-        let (id, drive) = (network.add_machine(name), Mutex::new(Drive::new()));
+        let id = network.add_machine(name);
+        let drive = Mutex::new(Drive::new());
         let span = tracing::info_span!(parent: None, "on", machine = name);
         Machine {
             hardware: Arc::new(Hardware {

@@ -260,7 +260,8 @@ impl Network {
     pub fn write(&self, id: EndId, cx: &Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let state = &mut *self.state.lock();
         let end = state.ends.get(&id).ok_or(io::ErrorKind::NotConnected)?;
-        let (machine, latency) = (end.machine, state.latency(&self.fate, end.machine, end.peer));
+        let machine = end.machine;
+        let latency = state.latency(&self.fate, end.machine, end.peer);
         // A writer does not know that its peer is gone until it reads the news.
         let Some(peer) = state.ends.get_mut(&(id ^ 1)).filter(|_| !bytes.is_empty()) else {
             return Poll::Ready(Ok(bytes.len()));

@@ -54,7 +54,8 @@ impl Lobby {
                 turned_out.notify_one();
             }
         }
-        let (number, turned_out) = (waiting.arrivals, Arc::new(Notify::new()));
+        let number = waiting.arrivals;
+        let turned_out = Arc::new(Notify::new());
         waiting.sources.entry(source).or_default().insert(number, turned_out.clone());
         waiting.count += 1;
         waiting.arrivals += 1;

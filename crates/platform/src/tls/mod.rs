@@ -126,7 +126,8 @@ struct Guarded {
 impl Guarded {
     #[expect(clippy::disallowed_methods, reason = "TLS is never simulated")]
     fn begin(&self, stream: TcpStream, peer: SocketAddr) {
-        let (ticket, acceptor) = (self.lobby.enter(peer.ip()), self.acceptor.clone());
+        let ticket = self.lobby.enter(peer.ip());
+        let acceptor = self.acceptor.clone();
         let handshake = async move {
             let handshake = async { Ok(Box::new(acceptor.accept(tune(stream)?).await?) as Box<dyn Stream>) };
             ticket.unless_turned_out(handshake).await.unwrap_or_else(|| Err(io::ErrorKind::TimedOut.into()))

@@ -160,7 +160,8 @@ impl Wal {
     pub fn read(&self, from: u64, max_bytes: usize) -> io::Result<Vec<Bytes>> {
         let mut records = Vec::new();
         for (format, file, places) in self.locate(from, max_bytes) {
-            let (start, end) = (places[0].start, places[places.len() - 1].end);
+            let start = places[0].start;
+            let end = places[places.len() - 1].end;
             self.0.dir.at(&format.name(), |_| {
                 let bytes = Bytes::from(file.read_at(start, (end - start) as usize)?);
                 for place in places {
@@ -179,7 +180,8 @@ impl Wal {
     /// Where the records of a read are: a run of one or more in each of some files.
     fn locate(&self, from: u64, max_bytes: usize) -> Vec<Run> {
         let mut runs = Vec::new();
-        let (mut next, mut bytes) = (from, 0);
+        let mut next = from;
+        let mut bytes = 0;
         for file in self.0.files.lock().iter() {
             if !(file.format.first..file.end()).contains(&next) {
                 continue;

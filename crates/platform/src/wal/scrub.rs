@@ -38,7 +38,9 @@ impl Wal {
     fn verify(&self, first: u64) -> io::Result<usize> {
         let files = self.0.files.lock();
         let Some(found) = files.iter().find(|file| file.format.first == first) else { return Ok(0) };
-        let (format, file, len) = (found.format, found.file.clone(), found.len as usize);
+        let format = found.format;
+        let file = found.file.clone();
+        let len = found.len as usize;
         drop(files);
         self.0.dir.at(&format.name(), |_| match format.scan(&file.read_at(0, len)?)?.intact {
             intact if intact == len => Ok(len),

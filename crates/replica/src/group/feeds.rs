@@ -60,8 +60,8 @@ impl Feeds {
         let fills = partitions.ids().zip(&mut self.unmatched).map(|(partition, feeds)| async move {
             feeds.retain(|feed| feed.head.epoch >= first);
             if feeds.front().is_none_or(|feed| feed.head.epoch > first) {
-                let (set, request) =
-                    (ReplicaSet::Partition(partition), ReadFeed { partition, groups: groups.clone(), first });
+                let set = ReplicaSet::Partition(partition);
+                let request = ReadFeed { partition, groups: groups.clone(), first };
                 *feeds =
                     context.routes.ask_when_due(set, &request, Hedge::Late, || context.is_sealed(first)).await?.into();
                 context.coordinator.learn_sealed(feeds.back()?.head.epoch);

@@ -55,9 +55,11 @@ impl<'a> Records<'a> {
     }
 
     async fn fetch_unchecked(&mut self, first: Epoch) -> Option<Vec<Bytes>> {
-        let (context, group) = (self.context, self.group);
+        let context = self.context;
+        let group = self.group;
         if let Some(relay) = relay_of(&context.coordinator.roster(), group) {
-            let (set, request) = (ReplicaSet::Partition(relay), ReadRelayed { group, first });
+            let set = ReplicaSet::Partition(relay);
+            let request = ReadRelayed { group, first };
             let relayed = context.routes.ask_when_due(set, &request, Hedge::Late, || context.is_sealed(first));
             if let Some(records) = relayed.await {
                 return Some(records);

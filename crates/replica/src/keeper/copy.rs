@@ -125,7 +125,8 @@ impl<'a> Copier<'a> {
             if offer.epoch < self.min_checkpoint {
                 continue;
             }
-            let (home, files) = (self.home.clone(), offer.files.clone());
+            let home = self.home.clone();
+            let files = offer.files.clone();
             let is_here = move |file: &&OfferedFile| holds(&home.copy, file) || holds(&home.store, file);
             let held = host.blocking(move || files.iter().filter(is_here).map(|file| file.length).sum::<usize>()).await;
             offers.push((peer, offer, held));
@@ -157,7 +158,8 @@ impl Loan<'_> {
         files_fetched: &mut usize,
     ) -> Result<(), CopyError> {
         let Loan { context: Context { host, .. }, set, peer, offer, .. } = self;
-        let (home, files) = (self.home.clone(), offer.files.clone());
+        let home = self.home.clone();
+        let files = offer.files.clone();
         let (arrived, kept) = host.background(move || take_stock(&home, &files)).await?;
         let is_missing = |file: &OfferedFile| !arrived.contains(&file.name) && !kept.contains(&file.name);
         let total: u64 = offer.files.iter().map(|file| file.length as u64).sum();
@@ -174,7 +176,8 @@ impl Loan<'_> {
 
         let mut copied = total - missing;
         for (place, file) in offer.files.iter().enumerate().filter(|(_, file)| is_missing(file)) {
-            let (dir, mut offset) = (self.home.copy.clone(), 0);
+            let dir = self.home.copy.clone();
+            let mut offset = 0;
             let mut writer = host.blocking(move || dir.create(PARTIAL)).await?;
             while offset < file.length {
                 let began = host.now();
@@ -188,13 +191,15 @@ impl Loan<'_> {
                     return Err(CopyError::Interrupted);
                 }
             }
-            let (dir, name) = (self.home.copy.clone(), file.name.clone());
+            let dir = self.home.copy.clone();
+            let name = file.name.clone();
             host.blocking(move || writer.sync().and_then(|()| dir.rename(PARTIAL, &name))).await?;
             self.check_arrival(&file.name).await?;
             *files_fetched += 1;
         }
 
-        let (home, lineage) = (self.home.clone(), offer.lineage.clone());
+        let home = self.home.clone();
+        let lineage = offer.lineage.clone();
         let names = offer.files.iter().map(|file| file.name.clone()).collect();
         host.blocking(move || home.adopt_copy(lineage, names)).await?;
         tracing::info!("{set}: copied a checkpoint");
@@ -203,7 +208,8 @@ impl Loan<'_> {
 
     /// The damage may be this node's own doing, so the lender is not condemned but asked to look for itself.
     async fn check_arrival(&self, name: &str) -> Result<(), CopyError> {
-        let (dir, owned) = (self.home.copy.clone(), name.to_owned());
+        let dir = self.home.copy.clone();
+        let owned = name.to_owned();
         match self.context.host.blocking(move || check_file(&dir, &owned)).await {
             Err(error) if is_damage(&error) => {
                 tracing::warn!("{}: {} has lent a damaged file, and is told so: {error}", self.set, self.peer);
@@ -217,8 +223,10 @@ impl Loan<'_> {
 
     /// Gives up the old store if only that makes room for the new one, and the lender has found that to be sound.
     async fn make_room(&self, missing: u64, kept: &BTreeSet<String>) -> Result<(), CopyError> {
-        let (host, set) = (&self.context.host, self.set);
-        let (store, spared) = (self.home.store.clone(), kept.clone());
+        let host = &self.context.host;
+        let set = self.set;
+        let store = self.home.store.clone();
+        let spared = kept.clone();
         let measure = move || {
             let old = store.list()?.into_iter().filter(|name| !spared.contains(name)).map(|name| store.len(&name));
             io::Result::Ok((store.free_bytes()?, old.sum::<io::Result<u64>>()?))
@@ -234,7 +242,8 @@ impl Loan<'_> {
         let verified = timeout(VERIFY_PATIENCE, self.context.rpc.call(self.peer, &VerifyStore(set))).await;
         let Ok(Ok(Ok(()))) = verified else { return Err(CopyError::Interrupted) };
         tracing::warn!("{set}: the disk has no room for two stores, so the old one goes first");
-        let (store, kept) = (self.home.store.clone(), kept.clone());
+        let store = self.home.store.clone();
+        let kept = kept.clone();
         Ok(host.blocking(move || store.clear_except(&kept)).await?)
     }
 

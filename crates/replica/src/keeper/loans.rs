@@ -44,7 +44,8 @@ impl Loans {
 
     /// Ends the loans that have run out, and gives the first record that any other still needs.
     pub fn oldest_epoch(&self, now: Duration) -> Option<Epoch> {
-        let (mut checkpoints, mut log) = (self.checkpoints.lock(), self.log.lock());
+        let mut checkpoints = self.checkpoints.lock();
+        let mut log = self.log.lock();
         checkpoints.retain(|_, (_, last_used)| now < *last_used + LOAN);
         log.retain(|&(_, read)| now < read + LOG_LOAN);
         let copying = checkpoints.values().map(|(export, _)| export.epoch().next());

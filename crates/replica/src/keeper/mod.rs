@@ -233,7 +233,9 @@ impl Keeper<'_> {
 
     /// Applies the record of this epoch, with an error in place of any panic.
     fn applier(&self, epoch: Epoch) -> impl Fn(&[u8], u64) -> io::Result<bool> + Send + use<> {
-        let (host, set, apply) = (self.context.host.clone(), self.set, self.apply.clone());
+        let host = self.context.host.clone();
+        let set = self.set;
+        let apply = self.apply.clone();
         move |record, patience| {
             host.catch_panic(|| host.fail_point(&set, epoch.0).and_then(|()| apply(record, patience)))
         }
@@ -268,7 +270,8 @@ impl Keeper<'_> {
             while let Ok((_, more)) = unlogged.try_recv() {
                 records.extend(more);
             }
-            let (log, last) = (self.replica.log.clone(), Epoch(first.0 + records.len() as u64 - 1));
+            let log = self.replica.log.clone();
+            let last = Epoch(first.0 + records.len() as u64 - 1);
             self.replica.jobs.run(move || log.append(first.0, &records)).await?;
             self.replica.progress.send_modify(|progress| progress.logged = last);
         }

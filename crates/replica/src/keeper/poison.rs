@@ -114,7 +114,8 @@ impl Keeper<'_> {
     async fn apply_counting_deaths(&self, record: Bytes, epoch: Epoch, deaths: usize) -> io::Result<()> {
         // The node's other replicas must not be blamed for this one's death.
         let _alone = self.context.counted_try.lock().await;
-        let (dir, apply) = (self.poison.dir.clone(), self.applier(epoch));
+        let dir = self.poison.dir.clone();
+        let apply = self.applier(epoch);
         let name = format!("{TRY_PREFIX}{epoch}-{deaths}");
         let job = move || {
             // A disk that is too full for the file is no reason not to try.

@@ -27,9 +27,11 @@ const PINNED_ALLOWANCE_BYTES: u64 = 256 << 20;
 impl Keeper<'_> {
     pub async fn trim_log(&self) -> io::Result<()> {
         let Replica { host, store, log, loans, .. } = self.replica;
-        let (mut checkpoints, mut last) = (VecDeque::new(), None);
+        let mut checkpoints = VecDeque::new();
+        let mut last = None;
         loop {
-            let (now, checkpoint) = (host.now(), store.checkpoint());
+            let now = host.now();
+            let checkpoint = store.checkpoint();
             if last.replace(checkpoint) != Some(checkpoint) {
                 checkpoints.push_back((now, checkpoint));
             }
@@ -66,13 +68,16 @@ impl Keeper<'_> {
 
     /// Has the coordinator refuse new pins for as long as those that are open press on this replica's space.
     pub async fn guard_space(&self) -> io::Result<()> {
-        let (Replica { host, store, .. }, pause) = (self.replica, PIN_REFUSAL / 4);
+        let Replica { host, store, .. } = self.replica;
+        let pause = PIN_REFUSAL / 4;
         loop {
             sleep(pause).await;
-            let (space, dir) = (store.export().space(), host.dir());
+            let space = store.export().space();
+            let dir = host.dir();
             if space.pinned_bytes > 0 && is_pressed(space, host.blocking(move || dir.free_bytes()).await?) {
                 tracing::warn!("{}: pins keep {} bytes, so new ones are refused", self.set, space.pinned_bytes);
-                let (id, intent) = (ProposalId { gateway: host.random(), number: 0 }, Intent::RefusePins(self.set));
+                let id = ProposalId { gateway: host.random(), number: 0 };
+                let intent = Intent::RefusePins(self.set);
                 let proposal = Proposal { id, deadline: store.applied().1 + PROPOSAL_TTL, intent };
                 let _ = self.context.coordinator.propose(proposal, Instant::now() + pause).await;
             }

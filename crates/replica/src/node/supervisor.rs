@@ -170,14 +170,17 @@ impl Supervisor {
     }
 
     async fn run_with_staging(&self) -> io::Result<()> {
-        let (host, set, jobs) = (self.context.host.clone(), self.set, Jobs::new(&self.context.host));
+        let host = self.context.host.clone();
+        let set = self.set;
+        let jobs = Jobs::new(&self.context.host);
         let (home, poison) =
             jobs.run(move || io::Result::Ok((Home::make(&host, set)?, Poison::load(&host, set)?))).await?;
         self.poison.get_or_init(|| poison);
         if let ReplicaSet::Group(_) = set {
             return self.keep_repaired(&home).await;
         }
-        let (dir, max_bytes) = (home.staging.clone(), self.share_of(Quota::Recent));
+        let dir = home.staging.clone();
+        let max_bytes = self.share_of(Quota::Recent);
         let (staging, staging_log) = jobs.run(move || Staging::open(&dir, max_bytes)).await?;
         let staging = Arc::new(staging);
         *self.staging.write() = Some(staging.clone());
@@ -212,7 +215,8 @@ impl Supervisor {
         };
         // Whatever is wrong with the files, opening them will find it too.
         let Ok(Some(first)) = self.context.host.blocking(next_if_full).await else { return Ok(()) };
-        let (set, me) = (self.set, self.joined.incarnation.node);
+        let set = self.set;
+        let me = self.joined.incarnation.node;
         let mut copier = Copier::new(&self.context, set, me, home, self.joined.sealed).reaching(first);
         copier.attempt(|chunk| self.throttle(chunk)).await.map(drop)
     }
@@ -266,7 +270,8 @@ impl Supervisor {
 
     /// Returns once the replica is closed again, with the reason, or with none if the incarnation has ended.
     async fn open_and_keep(&self, home: &Home, promised: &mut Epoch, doubt: Option<Doubt>) -> Option<Halt> {
-        let (host, set) = (&self.context.host, self.set);
+        let host = &self.context.host;
+        let set = self.set;
         let owned = home.clone();
         let copied = match host.blocking(move || owned.recover()).await {
             Ok(Standing { verdict: Some(verdict), .. }) => return Some(Halt::Judged(verdict)),
@@ -399,7 +404,9 @@ impl Supervisor {
     }
 
     async fn keep(&self, replica: &Arc<Replica>, doubt: Option<Doubt>) -> Halt {
-        let (context, set, incarnation) = (&*self.context, self.set, self.joined.incarnation);
+        let context = &*self.context;
+        let set = self.set;
+        let incarnation = self.joined.incarnation;
         let poison = self.poison.get().expect("the supervisor loads that first");
         match set {
             ReplicaSet::Group(id) => {
@@ -439,7 +446,8 @@ async fn scrub_standing(replica: &Replica, home: &Home, lineage: &Lineage) -> io
     // Only a replica that has been copied has that file.
     while *lineage != Lineage::default() {
         sleep(SCRUB_STANDING_EVERY).await;
-        let (home, lineage) = (home.clone(), lineage.clone());
+        let home = home.clone();
+        let lineage = lineage.clone();
         if replica.jobs.run(move || home.scrub_standing(lineage)).await? {
             tracing::error!("the record of where a replica was copied from was damaged, and has been written again");
             replica.host.count_damage();

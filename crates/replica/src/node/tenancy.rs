@@ -35,7 +35,8 @@ impl<'a> Tenancy<'a> {
     }
 
     pub async fn run(mut self) -> Stopped {
-        let (coordinator, node) = (self.context.coordinator.clone(), self.joined.incarnation.node);
+        let coordinator = self.context.coordinator.clone();
+        let node = self.joined.incarnation.node;
         // An older roster might lack a replica that an earlier incarnation has taken over, and have it deleted.
         coordinator.laid_out(self.joined.roster).await;
         let roles = coordinator.roster().member(node).roles;
@@ -57,7 +58,8 @@ impl<'a> Tenancy<'a> {
     }
 
     async fn follow_roster(&mut self) -> io::Result<()> {
-        let (mut rosters, node) = (self.context.coordinator.rosters(), self.joined.incarnation.node);
+        let mut rosters = self.context.coordinator.rosters();
+        let node = self.joined.incarnation.node;
         let mut roster = rosters.borrow_and_update().clone();
         self.open_missing(&roster, self.joined.sealed);
         // Replicas may have moved away, or been retired, while the node was down.
@@ -90,7 +92,8 @@ impl<'a> Tenancy<'a> {
                 let origin = roster.layout.as_ref().and_then(|layout| layout.origin_of_added(set));
                 let joined = Joined { sealed, origin: origin.unwrap_or(self.joined.origin), ..self.joined };
                 let supervisor = Arc::new(Supervisor::new(self.context, set, joined, &self.ending));
-                let (owned, (running, closed)) = (supervisor.clone(), oneshot::channel());
+                let owned = supervisor.clone();
+                let (running, closed) = oneshot::channel();
                 let run = async move {
                     owned.run().await;
                     drop(running);
@@ -131,7 +134,8 @@ impl<'a> Tenancy<'a> {
     /// Asks for the hand-over once the replica has caught up, and goes on asking.
     async fn take_over(&self, arriving: Option<Move>) {
         let Some(it) = arriving else { return pending().await };
-        let (coordinator, (supervisor, _)) = (&self.context.coordinator, &self.running[&it.set]);
+        let coordinator = &self.context.coordinator;
+        let (supervisor, _) = &self.running[&it.set];
         loop {
             let sealed = *coordinator.sealed().borrow();
             sleep(CLOSE_BEHIND).await;

@@ -142,7 +142,8 @@ pub(super) fn fetch(snapshot: &Snapshot, wanted: &[Wanted], filter: &SourceFilte
     let mut read = reader(filter, &work);
     let ids = wanted.iter().filter_map(|it| if let Wanted::Id(id) = it { Some(id.as_bytes()) } else { None });
     let seqs = wanted.iter().filter_map(|it| if let Wanted::Seq(seq) = it { Some(*seq) } else { None });
-    let (mut by_id, mut by_seq) = (snapshot.find_all(ids).into_iter(), snapshot.rows(seqs).into_iter());
+    let mut by_id = snapshot.find_all(ids).into_iter();
+    let mut by_seq = snapshot.rows(seqs).into_iter();
     let mut find = |wanted: &Wanted| match wanted {
         Wanted::Id(_) => by_id.next()?,
         Wanted::Seq(_) => by_seq.next()?,
@@ -164,7 +165,9 @@ pub(super) fn fetch(snapshot: &Snapshot, wanted: &[Wanted], filter: &SourceFilte
 pub(super) fn scan(snapshot: &Snapshot, from: Seq, max_bytes: usize) -> Page {
     let whole = SourceFilter::default();
     let work = Cell::new(0);
-    let (mut read, mut documents, mut bytes) = (reader(&whole, &work), Vec::new(), 0);
+    let mut read = reader(&whole, &work);
+    let mut documents = Vec::new();
+    let mut bytes = 0;
     for row in snapshot.rows_from(from) {
         if bytes > max_bytes {
             return Page { documents, next: Some(row.seq()) };

@@ -73,7 +73,8 @@ impl Editor {
         items: &[(&ItemRef, Payer)],
         budget: &mut Budget,
     ) -> Edited {
-        let (written, documents) = (HashMap::with_capacity(items.len()), ChangeWriter::default());
+        let written = HashMap::with_capacity(items.len());
+        let documents = ChangeWriter::default();
         let mut edit = Edit {
             index,
             head,
@@ -134,7 +135,8 @@ impl<'a> Edit<'a> {
         buffers: &mut Editor,
         meter: &CostMeter,
     ) -> Result<(Written, Option<Bytes>), Error> {
-        let (id, schema) = (item.id, &self.index.schema);
+        let id = item.id;
+        let schema = &self.index.schema;
         let old = match self.written.get(id) {
             Some(old) => Some(Version {
                 routing: old.routing.as_deref().map(Cow::Borrowed),

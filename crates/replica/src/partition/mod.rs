@@ -105,12 +105,14 @@ impl Partition {
         if outgoing.is_some_and(|transfer| transfer.has_older_rows) && patience < u64::MAX {
             return Ok(false);
         }
-        let (head, largest_slice) = (&sealed.head, slices.iter().map(|slice| slice.len()).max().unwrap_or(0));
+        let head = &sealed.head;
+        let largest_slice = slices.iter().map(|slice| slice.len()).max().unwrap_or(0);
         let first_seq = |index| {
             let allotment = sealed.allotments.iter().find(|at| (at.index, at.partition) == (index, self.id));
             allotment.map(|allotment| allotment.first)
         };
-        let (mut batches, mut items) = (Vec::new(), BTreeMap::<IndexId, Vec<(&ItemRef, Payer)>>::new());
+        let mut batches = Vec::new();
+        let mut items = BTreeMap::<IndexId, Vec<(&ItemRef, Payer)>>::new();
         for (batch, slice) in self.batches(&sealed).zip(slices) {
             let Slice::<ItemRef> { mut requests } = decode(slice)?;
             requests.retain(|request| !batch.skipped.contains(&request.number));
@@ -123,7 +125,9 @@ impl Partition {
             request.items.iter().for_each(|item| items.entry(item.index).or_default().push((item, payer)));
         }
 
-        let (mut changes, mut feeds, mut outcomes) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let mut changes = Vec::new();
+        let mut feeds = Vec::new();
+        let mut outcomes = BTreeMap::new();
         for index in &sealed.indexes {
             let Some((first_seq, items)) = first_seq(index.id).zip(items.get(&index.id)) else { continue };
             let edit = |before: &Snapshot| self.editor.lock().edit(index, head, before, first_seq, items, &mut budget);
@@ -150,7 +154,8 @@ impl Partition {
                         (None, Action::Refuse(error)) => (Err(error.clone()), None),
                         (None, _) => (Err(Error::no_such_index(&format!("number {}", item.index.0))), None),
                     };
-                    let (position, aliased) = (item.position, item.aliased.map(str::to_owned));
+                    let position = item.position;
+                    let aliased = item.aliased.map(str::to_owned);
                     of_batch.push(ItemResult { request: request.number, position, result, aliased, shown });
                 }
                 if let Some(keep) = request.keep {
@@ -306,7 +311,8 @@ impl Partition {
         &self,
         ListOld { index, epoch, seqs, max_ids, .. }: ListOld,
     ) -> Result<OldDocuments, Refusal> {
-        let (snapshot, host) = (self.snapshot(index, epoch).await?, &self.replica.host);
+        let snapshot = self.snapshot(index, epoch).await?;
+        let host = &self.replica.host;
         let max_bytes = host.limit(PAGE_BYTES);
         let store = self.replica.store.clone();
         Ok(host.blocking(move || store.read(|| documents::list_old(&snapshot, seqs, max_ids, max_bytes))).await?)
@@ -321,7 +327,8 @@ impl Partition {
     }
 
     pub async fn scan(&self, Scan { index, epoch, from, .. }: Scan) -> Result<Page, Refusal> {
-        let (snapshot, host) = (self.snapshot(index, epoch).await?, &self.replica.host);
+        let snapshot = self.snapshot(index, epoch).await?;
+        let host = &self.replica.host;
         // A whole index is not likely to be in memory.
         let max_bytes = host.limit(PAGE_BYTES);
         let store = self.replica.store.clone();

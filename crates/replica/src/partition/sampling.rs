@@ -16,15 +16,19 @@ const MAX_SEQS: Seq = 1 << 18;
 pub(crate) fn sample(snapshot: &Snapshot, SampleWrites { index, since, .. }: &SampleWrites) -> (Sample, Seq) {
     let end = snapshot.parts().map(|part| part.seqs().end).max().unwrap_or(0);
     let rows = (end.saturating_sub(MAX_SEQS).max(*since)..end).rev().filter_map(|seq| snapshot.row(seq));
-    let (mut counter, mut analysis, mut blob) = (Counter::default(), Analysis::default(), Vec::new());
-    let (mut versions, mut bytes) = (0, 0);
+    let mut counter = Counter::default();
+    let mut analysis = Analysis::default();
+    let mut blob = Vec::new();
+    let mut versions = 0;
+    let mut bytes = 0;
     for row in rows {
         // A reissue is no sign of heat: counting it would keep a term hot for as long as it was being sent home.
         let Some(source) = written_source(&row, &mut blob) else { continue };
         if analysis.read(&index.schema, source).is_ok() {
             counter.version(index, analysis.lengths(), analysis.terms().map(|(term, _)| term));
         }
-        (versions, bytes) = (versions + 1, bytes + source.len());
+        versions = versions + 1;
+        bytes = bytes + source.len();
         if versions == MAX_VERSIONS || bytes >= MAX_BYTES {
             break;
         }

@@ -75,7 +75,8 @@ impl Staging {
 
     fn load(dir: &Dir, max_bytes: usize) -> io::Result<(Staging, StagingLog)> {
         let log = Wal::open(dir.clone(), LOG_FILE_BYTES)?;
-        let (mut held, mut records) = (Held::default(), VecDeque::new());
+        let mut held = Held::default();
+        let mut records = VecDeque::new();
         let mut next = log.range().start;
         while next < log.range().end {
             for record in log.read(next, LOG_FILE_BYTES as usize)? {
@@ -196,7 +197,8 @@ impl StagingLog {
         if stages.is_empty() {
             return Ok(());
         }
-        let (log, first) = (self.log.clone(), self.log.range().end);
+        let log = self.log.clone();
+        let first = self.log.range().end;
         self.records.extend((first + 1..).zip(stages.iter().map(|stage| stage.batch)));
         jobs.run(move || log.append(first, &stages.iter().map(encode).collect::<Vec<_>>())).await
     }

@@ -41,7 +41,8 @@ impl WriteThrottle {
 
     /// Waits until a slice may come in, and charges for it. False if that is too long from now.
     pub async fn admit(&self, bytes: usize) -> bool {
-        let (PaidUntil { large, small }, now) = (*self.paid_until.lock(), Instant::now());
+        let PaidUntil { large, small } = *self.paid_until.lock();
+        let now = Instant::now();
         let (paid_until, lead) =
             if bytes < LARGE_SLICE_BYTES { (small, LEAD_OF_SMALL) } else { (large, LEAD_OF_LARGE) };
         let wait = paid_until.saturating_duration_since(now + lead);
@@ -68,7 +69,8 @@ impl WriteThrottle {
     /// Counts bytes that will be held. A small patch can make many, so those of applying count as well.
     /// `slice_bytes` is the size of the largest slice that they come from.
     pub fn charge(&self, bytes: usize, slice_bytes: usize) {
-        let (mut paid_until, now) = (self.paid_until.lock(), Instant::now());
+        let mut paid_until = self.paid_until.lock();
+        let now = Instant::now();
         let time = HELD_FOR.mul_f64(bytes as f64 / self.max_bytes as f64);
         let after = |paid_until: Instant, time| (paid_until.max(now) + time).min(now + HELD_FOR);
         paid_until.large = after(paid_until.large, time);
@@ -84,7 +86,9 @@ impl WriteThrottle {
 #[test]
 fn a_bulk_load_gets_its_rate_and_small_writes_do_not_wait() {
     epochal_platform::sim::World::run(0, |_| async {
-        let (throttle, began, mut slices) = (WriteThrottle::new(70 << 20), Instant::now(), 0);
+        let throttle = WriteThrottle::new(70 << 20);
+        let began = Instant::now();
+        let mut slices = 0;
         while began.elapsed() < 10 * HELD_FOR {
             slices += u32::from(throttle.admit(1 << 20).await);
             throttle.charge(4 << 20, 1 << 20);
@@ -102,7 +106,8 @@ fn a_bulk_load_gets_its_rate_and_small_writes_do_not_wait() {
 #[test]
 fn huge_bulks_are_paid_off_by_large_slices_alone() {
     epochal_platform::sim::World::run(0, |_| async {
-        let (throttle, began) = (WriteThrottle::new(70 << 20), Instant::now());
+        let throttle = WriteThrottle::new(70 << 20);
+        let began = Instant::now();
         assert!(throttle.admit(25 << 20).await);
         (0..10).for_each(|_| throttle.charge(100 << 20, 25 << 20));
         assert!(throttle.admit(100).await && began.elapsed().is_zero());

@@ -19,7 +19,8 @@ impl Routes {
     /// covers the whole call.
     pub async fn run_step(&self, request: &mut RunStep, hedge: Hedge) -> Option<StepReply> {
         let began = Instant::now();
-        let (group, utmost) = (request.group, request.insistence);
+        let group = request.group;
+        let utmost = request.insistence;
         let is_new_pass = request.step.is_pass() && utmost == Insistence::UnlessOverloaded;
         if is_new_pass && self.refusing_until.lock().get(&group).is_some_and(|&until| began < until) {
             return Some(overloaded(group, began));

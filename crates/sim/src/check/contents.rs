@@ -86,7 +86,8 @@ fn replay(history: &History, witnesses: &Witnesses, reissues: &Reissues, seals: 
         }
     };
 
-    let (mut reference, mut results) = (Reference::default(), Results::new());
+    let mut reference = Reference::default();
+    let mut results = Results::new();
     let mut reissues = reissues.iter().peekable();
     let mut advance_to = |(epoch, seq), reference: &mut Reference| {
         while let Some(Reissue { epoch, seq, id }) = reissues.next_if(|it| (it.epoch, it.seq) < (epoch, seq)) {
