@@ -2,6 +2,7 @@
 //!
 //! It is not started again with each incarnation of the replica, so the state machine only ever moves forward.
 
+use epochal_events::{Event, emit};
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -92,6 +93,7 @@ impl<S: StateMachine> Applier<S> {
         (self.tail_bytes > host.limit(MIN_TAIL_BYTES).max(previous.bytes())).then(|| {
             self.tail_bytes = 0;
             tracing::debug!(index = self.applied.index, "took a snapshot");
+            emit(Event::CoordinatorSnapshot);
             Snapshot { last: self.applied, state: self.machine.snapshot() }
         })
     }

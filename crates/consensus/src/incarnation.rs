@@ -1,5 +1,6 @@
 //! A replica's incarnations: it opens its disk, recovers, takes part until something fails, and begins again.
 
+use epochal_events::{Event, emit};
 use std::io;
 use std::time::Duration;
 
@@ -83,6 +84,7 @@ async fn live<S: StateMachine>(
             // A lone replica's damaged files are the only copy there is.
             Err(error) if epochal_platform::is_damage(&error) && !context.is_alone() => {
                 error!(%error, "the coordinator's files are damaged: clearing them, to recover from the peers");
+                emit(Event::CoordinatorDamaged);
                 Disk::clear(&context.host).await?;
                 Disk::open(&context.host).await
             }

@@ -4,6 +4,7 @@
 //! messages that vouch for the disk are held back until it has caught up. So heartbeats flow during a slow sync, a
 //! leader replicates while it syncs, and an entry is applied as soon as any majority has it.
 
+use epochal_events::emit;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
@@ -118,20 +119,21 @@ impl<'a, S: StateMachine> Replica<'a, S> {
         loop {
             self.act()?;
             tokio::select! {
-                biased;
-                _ = ticks.tick() => self.tick(),
-                progress = self.writes.advance() => progress?,
-                error = &mut scrub => {
-                    tracing::error!(%error, "the coordinator's files will be written anew from memory");
-                    self.context.host.count_damage();
-                    self.writes.push(Write::Mend(self.node.store().image.clone()));
-                    scrub = disk.scrub();
-                }
-                Some((peer, status)) = self.links.transferred() => self.node.report_snapshot(raft_id(peer), status),
-                1.. = inbox.events.recv_many(&mut events, MAX_EVENTS_AT_ONCE) => {
-                    events.drain(..).try_for_each(|event| self.handle(event))?;
-                }
-            }
+                            biased;
+                            _ = ticks.tick() => self.tick(),
+                            progress = self.writes.advance() => progress?,
+                            error = &mut scrub => {
+                                tracing::error!(%error, "the coordinator's files will be written anew from memory");
+            emit(epochal_events::Event::CoordinatorMended);
+                                self.context.host.count_damage();
+                                self.writes.push(Write::Mend(self.node.store().image.clone()));
+                                scrub = disk.scrub();
+                            }
+                            Some((peer, status)) = self.links.transferred() => self.node.report_snapshot(raft_id(peer), status),
+                            1.. = inbox.events.recv_many(&mut events, MAX_EVENTS_AT_ONCE) => {
+                                events.drain(..).try_for_each(|event| self.handle(event))?;
+                            }
+                        }
         }
     }
 

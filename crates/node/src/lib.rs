@@ -9,6 +9,7 @@ mod space;
 
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Client, Coordinator, Founding, Seat};
+use epochal_events::{Event, emit};
 use epochal_gateway::{Gateway, Health, ReadHealth, serve_as_relay};
 use epochal_model::{DiskSpace, Member, NodeId, NodeState, Pool, Roles, Size};
 use epochal_platform::rpc::Rpc;
@@ -256,6 +257,7 @@ impl Node {
 
     fn fail(&self, reason: String, until: Duration) {
         tracing::error!("this node no longer counts as a replica: {reason}");
+        emit(Event::DiskFailed);
         *self.failure.lock() = Some((reason, until));
     }
 }

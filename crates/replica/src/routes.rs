@@ -5,6 +5,7 @@ mod steps;
 
 use crate::messages::Refusal;
 use epochal_coordinator::{Client, Roster};
+use epochal_events::{Event, emit};
 use epochal_model::{GroupId, NodeId, ReplicaSet};
 use epochal_platform::Host;
 use epochal_platform::rpc::{self, Call, Request, Rpc};
@@ -189,44 +190,45 @@ impl Routes {
                 }
             };
             tokio::select! {
-                biased;
-                (place, reply) = first_reply(&mut calls) => {
-                    let node = waiting.remove(place);
-                    let sent = sent.remove(place);
-                    match reply {
-                        Ok(Ok(answer)) => {
-                            waiting[..place].iter().for_each(|&outrun| self.shun(set, outrun));
-                            for replica in waiting[..place].iter().map(|&outrun| roster.address(outrun)) {
-                                if matches!(set, ReplicaSet::Group(_)) && !self.rpc.is_responsive(replica) {
-                                    let asker = self.rpc.address();
-                                    tracing::debug!(%asker, %replica, "a silent replica held up a request to its group");
+                            biased;
+                            (place, reply) = first_reply(&mut calls) => {
+                                let node = waiting.remove(place);
+                                let sent = sent.remove(place);
+                                match reply {
+                                    Ok(Ok(answer)) => {
+                                        waiting[..place].iter().for_each(|&outrun| self.shun(set, outrun));
+                                        for replica in waiting[..place].iter().map(|&outrun| roster.address(outrun)) {
+                                            if matches!(set, ReplicaSet::Group(_)) && !self.rpc.is_responsive(replica) {
+                                                let asker = self.rpc.address();
+                                                tracing::debug!(%asker, %replica, "a silent replica held up a request to its group");
+            emit(Event::StepOverdue { asker, replica });
+                                            }
+                                        }
+                                        self.earn(if is_rationed { place as u32 * HEDGE_COST } else { 0 });
+                                        return Ok((answer, sent));
+                                    }
+                                    Ok(Err(Refusal::Collected)) => return Err(Refusal::Collected),
+                                    Ok(Err(refusal @ Refusal::Busy(wait))) => {
+                                        self.note_busy(node, wait);
+                                        busy = Some(refusal);
+                                        continue;
+                                    }
+                                    Ok(Err(Refusal::Behind)) | Err(_) => self.shun(set, node),
+                                }
+                                idle.push(node);
+                                if std::mem::replace(&mut roster, self.coordinator.roster()).version != roster.version {
+                                    idle = self.best_first(&roster, set);
+                                    idle.retain(|node| !waiting.contains(node));
+                                }
+                                if untried == 0 {
+                                    tokio::time::sleep(RETRY).await;
                                 }
                             }
-                            self.earn(if is_rationed { place as u32 * HEDGE_COST } else { 0 });
-                            return Ok((answer, sent));
+                            () = overdue => {
+                                // If a second replica is slow as well, then probably the request is, and more copies only add load.
+                                patience = (patience * 2).min(SHUN);
+                            }
                         }
-                        Ok(Err(Refusal::Collected)) => return Err(Refusal::Collected),
-                        Ok(Err(refusal @ Refusal::Busy(wait))) => {
-                            self.note_busy(node, wait);
-                            busy = Some(refusal);
-                            continue;
-                        }
-                        Ok(Err(Refusal::Behind)) | Err(_) => self.shun(set, node),
-                    }
-                    idle.push(node);
-                    if std::mem::replace(&mut roster, self.coordinator.roster()).version != roster.version {
-                        idle = self.best_first(&roster, set);
-                        idle.retain(|node| !waiting.contains(node));
-                    }
-                    if untried == 0 {
-                        tokio::time::sleep(RETRY).await;
-                    }
-                }
-                () = overdue => {
-                    // If a second replica is slow as well, then probably the request is, and more copies only add load.
-                    patience = (patience * 2).min(SHUN);
-                }
-            }
         }
     }
 

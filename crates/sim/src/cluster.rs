@@ -1,6 +1,7 @@
 //! The nodes, each on a machine of its own, and what can be done to them.
 
 use crate::Shape;
+use crate::coverage::{self, Landmark};
 use crate::timeline::{Plight, Timeline};
 use epochal_compat::Supported;
 use epochal_gateway::Gateway;
@@ -206,6 +207,7 @@ impl Cluster {
     fn switch_off(&self, node: usize) {
         assert!(self.state.lock().dismissed.contains(&node), "node {node} was removed, though nobody asked for that");
         tracing::info!("node {node} has left, and is switched off");
+        coverage::note(Landmark::NodeRemoved);
         self.state.lock().off.insert(node);
         self.machines[node].wipe();
     }

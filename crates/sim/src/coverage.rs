@@ -1,101 +1,144 @@
 //! Counts the rare things that a run comes across, since a check proves nothing about paths that were never taken.
 
+use crate::listing::MAIN_INDEX;
 use crate::reference::{Seal, Seals};
 use crate::splits::{Reissue, Reissues};
 use epochal_compat::{ClusterVersion, take_newest_written};
+use epochal_events::{Event, Observing};
 use epochal_model::{Epoch, LogTime};
 use epochal_platform::sim::World;
 use parking_lot::Mutex;
+use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::fmt::{self, Debug};
 use std::sync::Arc;
-use tracing::field::Field;
+use std::{fmt, io};
 use tracing::subscriber::DefaultGuard;
-use tracing::{Event, Subscriber};
-use tracing_subscriber::fmt::{format::Writer, time::FormatTime};
-use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
+use tracing_subscriber::fmt::{format::Writer, time::FormatTime, writer::BoxMakeWriter};
+use tracing_subscriber::layer::SubscriberExt;
 
+/// Makes [`Landmark`] from the events of nodes, and from what the simulator itself does. An event that is left out
+/// does not compile.
 macro_rules! landmarks {
-    ($($name:ident => $words:literal,)*) => {
-        /// Something worth coming across. Each is known by some words in the log.
+    (events: { $($event:ident,)* } own: { $(#[doc = $doc:literal] $own:ident,)* }) => {
+        /// Something worth coming across.
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
         pub enum Landmark {
-            $(#[doc = $words] $name,)*
+            $(#[doc = concat!("See [`Event::", stringify!($event), "`].")] $event,)*
+            /// A pinned snapshot's file has been copied from a peer.
+            PinCopied,
+            $(#[doc = $doc] $own,)*
         }
 
-        const LANDMARKS: &[(Landmark, &str)] = &[$((Landmark::$name, $words),)*];
+        impl Landmark {
+            const ALL: &[Landmark] = &[$(Landmark::$event,)* Landmark::PinCopied, $(Landmark::$own,)*];
+
+            fn of(event: Event) -> Option<Landmark> {
+                match event {
+                    $(Event::$event { .. } => Some(Landmark::$event),)*
+                    Event::FileCopied(name) => name.starts_with("pin-").then_some(Landmark::PinCopied),
+                }
+            }
+        }
     };
 }
 
 landmarks! {
-    Sealed => "sealed an epoch",
-    VersionSet => "the cluster version is set",
-    Checkpoint => "saved a checkpoint",
-    Merge => "merged segments",
-    LogTrimmed => "trimmed a log",
-    TornLog => "dropping the torn tail",
-    SlicesExpired => "dropped staged slices",
-    Unstaged => "dropping the slice of an abandoned batch",
-    CoordinatorSnapshot => "took a snapshot",
-    CoordinatorDamaged => "the coordinator's files are damaged",
-    ReplicaDamaged => "is damaged, and must be copied",
-    DamageRead => "a read has met damage",
-    StagingMended => "the staged slices will be written anew",
-    CoordinatorMended => "will be written anew from memory",
-    CheckpointCopied => "copied a checkpoint",
-    AppliedAgain => "so it applies that again",
-    RecordSpoilt => "has been spoilt on its way",
-    CopyResumed => "of the copy are here already",
-    LogFetchedAgain => "fetches its log again",
-    PinCopied => "copied pin-",
-    DiskFailed => "no longer counts as a replica",
-    DisksFull => "checked a write that found the disks full",
-    MergePutOff => "put off for want of room",
-    Resubmitted => "was decided before",
-    StagerRestarted => "a stager has restarted",
-    TargetsChanged => "its targets have changed",
-    Migration => "checked a migration",
-    WriteAcknowledged => "checked an acknowledged write",
-    WriteRefused => "checked a refused write",
-    UnknownApplied => "checked an unanswered write that was applied",
-    UnknownDropped => "checked an unanswered write that was not applied",
-    KeyRepeated => "checked a repeated key",
-    KeyReused => "reused an expired key",
-    FreshRead => "checked a fresh read",
-    StaleRead => "checked a stale read",
-    PinnedRead => "checked a pinned read",
-    MinorityCall => "checked a call on the minority side",
-    ServedDespiteFault => "checked a call that had to succeed despite a fault",
-    LeftoversCollected => "checked that leftovers are collected",
-    TermPlaced => "placed a term",
-    Reissued => "reissued a document",
-    TermSettled => "settled the placement of",
-    SplitRead => "checked a search among split terms",
-    PinnedSplitRead => "checked a pinned search among unsettled terms",
-    TermsSettled => "checked that every placement settles",
-    GroupProbed => "a pass asks another group",
-    ListCopied => "copied a chunk of a filter's list",
-    StepOverdue => "a silent replica held up a request to its group",
-    TakenOver => "asks to take over",
-    MovedAway => "no longer needed here",
-    StagerMoved => "a partition has moved",
-    NodeLost => "has fallen silent for too long",
-    NodeRemoved => "has left, and is switched off",
-    Settled => "checked that the cluster has settled",
-    GroupsChosen => "the terms will be shared among",
-    RegroupingPutOff => "the regrouping of",
-    GroupsSwitched => "is now searched in",
-    ReadWhileRegrouping => "checked a search while other groups were filled",
-    ReadInNewGroups => "checked a search in new groups",
-    ReadInFormerGroups => "checked a pinned search in groups that had been left",
-    GroupsDeleted => "checked that old groups are deleted",
-    PartitionsChosen => "the documents will be shared among",
-    TransferPutOff => "the transfer to",
-    ParcelSpoilt => "a parcel is spoilt",
-    PartitionsSwitched => "the documents are now kept in",
-    SlicedForFormerPartitions => "it was sliced for former partitions",
-    FormerOwnersAsked => "partitions that no longer own the epoch",
-    PartitionsDeleted => "checked that old partitions are deleted",
+    events: {
+        Sealed,
+        VersionSet,
+        Reissued,
+        StepOverdue,
+        Checkpoint,
+        Merge,
+        MergePutOff,
+        DamageRead,
+        LogTrimmed,
+        TornLog,
+        CoordinatorSnapshot,
+        CoordinatorDamaged,
+        CoordinatorMended,
+        Resubmitted,
+        StagerRestarted,
+        StagerMoved,
+        TargetsChanged,
+        SlicedForFormerPartitions,
+        NodeLost,
+        PartitionsSwitched,
+        SlicesExpired,
+        Unstaged,
+        StagingMended,
+        ReplicaDamaged,
+        CheckpointCopied,
+        CopyResumed,
+        LogFetchedAgain,
+        AppliedAgain,
+        RecordSpoilt,
+        ParcelSpoilt,
+        FormerOwnersAsked,
+        TakenOver,
+        MovedAway,
+        DiskFailed,
+        GroupProbed,
+        ListCopied,
+        TermSettled,
+        GroupsChosen,
+        RegroupingPutOff,
+        GroupsSwitched,
+        PartitionsChosen,
+        TransferPutOff,
+    }
+    own: {
+        /// Checked a write that found the disks full.
+        DisksFull,
+        /// Checked a migration.
+        Migration,
+        /// Checked an acknowledged write.
+        WriteAcknowledged,
+        /// Checked a refused write.
+        WriteRefused,
+        /// Checked an unanswered write that was applied.
+        UnknownApplied,
+        /// Checked an unanswered write that was not applied.
+        UnknownDropped,
+        /// Checked a repeated key.
+        KeyRepeated,
+        /// A client reused an expired key.
+        KeyReused,
+        /// Checked a fresh read.
+        FreshRead,
+        /// Checked a stale read.
+        StaleRead,
+        /// Checked a pinned read.
+        PinnedRead,
+        /// Checked a call on the minority side.
+        MinorityCall,
+        /// Checked a call that had to succeed despite a fault.
+        ServedDespiteFault,
+        /// Checked that leftovers are collected.
+        LeftoversCollected,
+        /// A client placed a term.
+        TermPlaced,
+        /// Checked a search among split terms.
+        SplitRead,
+        /// Checked a pinned search among unsettled terms.
+        PinnedSplitRead,
+        /// Checked that every placement settles.
+        TermsSettled,
+        /// A node that has left was switched off.
+        NodeRemoved,
+        /// Checked that the cluster has settled.
+        Settled,
+        /// Checked a search while other groups were filled.
+        ReadWhileRegrouping,
+        /// Checked a search in new groups.
+        ReadInNewGroups,
+        /// Checked a pinned search in groups that had been left.
+        ReadInFormerGroups,
+        /// Checked that old groups are deleted.
+        GroupsDeleted,
+        /// Checked that old partitions are deleted.
+        PartitionsDeleted,
+    }
 }
 
 impl Landmark {
@@ -146,7 +189,7 @@ impl Coverage {
 
     /// Every landmark, seen or not, with its count.
     pub fn counts(&self) -> impl Iterator<Item = (Landmark, u64)> {
-        LANDMARKS.iter().map(|&(landmark, _)| (landmark, self.of(landmark)))
+        Landmark::ALL.iter().map(|&landmark| (landmark, self.of(landmark)))
     }
 
     pub(crate) fn add(&mut self, other: &Coverage) {
@@ -154,11 +197,20 @@ impl Coverage {
     }
 }
 
-/// Reads the log of one thread.
+thread_local! {
+    /// Of the run that is on this thread.
+    static COVERAGE: RefCell<Coverage> = RefCell::default();
+}
+
+/// Counts a landmark for the run that is on this thread.
+pub(crate) fn note(landmark: Landmark) {
+    COVERAGE.with_borrow_mut(|coverage| *coverage.0.entry(landmark).or_default() += 1);
+}
+
+/// Listens to the events of one run, and keeps those that the checks need.
 #[derive(Clone)]
-pub(crate) struct Lookout {
+pub(crate) struct Observer {
     world: World,
-    coverage: Arc<Mutex<Coverage>>,
     cluster_version: Arc<Mutex<Option<ClusterVersion>>>,
     pub reissues: Arc<Mutex<Reissues>>,
     pub seals: Arc<Mutex<Seals>>,
@@ -166,23 +218,53 @@ pub(crate) struct Lookout {
     pub overdue_steps: Arc<Mutex<Vec<[String; 2]>>>,
 }
 
-impl Lookout {
-    /// Reads for as long as the guard is held, and if `print` passes the log on to standard output.
-    pub fn start(world: &World, print: bool) -> (Lookout, DefaultGuard) {
-        let (coverage, cluster_version, reissues, seals, overdue_steps) = Default::default();
-        let lookout = Lookout { world: world.clone(), coverage, cluster_version, reissues, seals, overdue_steps };
-        let printer = print.then(|| tracing_subscriber::fmt::layer().with_timer(SimulatedTime(world.clone())));
-        let subscriber = tracing_subscriber::registry().with(lookout.clone()).with(printer);
-        (lookout, tracing::subscriber::set_default(subscriber))
+impl Observer {
+    /// Listens for as long as the guards are held. With `print`, the log and the events go to standard output.
+    pub fn start(world: &World, print: bool) -> (Observer, (Observing, DefaultGuard)) {
+        COVERAGE.take();
+        let observer = Observer {
+            world: world.clone(),
+            cluster_version: Arc::default(),
+            reissues: Arc::default(),
+            seals: Arc::default(),
+            overdue_steps: Arc::default(),
+        };
+        let listener = observer.clone();
+        let observing = epochal_events::observe(move |event| {
+            if print {
+                tracing::trace!("{event:?}");
+            }
+            listener.on_event(event);
+        });
+
+        // The log is formatted even if nobody reads it, since that is code which could panic too.
+        let writer = if print { BoxMakeWriter::new(io::stdout) } else { BoxMakeWriter::new(io::sink) };
+        let log = tracing_subscriber::fmt::layer().with_timer(SimulatedTime(world.clone())).with_writer(writer);
+        let logging = tracing::subscriber::set_default(tracing_subscriber::registry().with(log));
+        (observer, (observing, logging))
     }
 
     pub fn coverage(&self) -> Coverage {
-        self.coverage.lock().clone()
+        COVERAGE.with_borrow(Coverage::clone)
+    }
+
+    fn on_event(&self, event: Event) {
+        if let Some(landmark) = Landmark::of(event) {
+            note(landmark);
+        }
+        match event {
+            Event::VersionSet(version) => self.note_version(ClusterVersion(version)),
+            Event::Sealed { epoch, time } => self.note_seal(Epoch(epoch), LogTime(time)),
+            Event::Reissued { index, epoch, seq, id } if index == MAIN_INDEX => {
+                self.reissues.lock().insert(Reissue { epoch: Epoch(epoch), seq, id: id.into() });
+            }
+            Event::StepOverdue { asker, replica } => self.overdue_steps.lock().push([asker.into(), replica.into()]),
+            _ => {}
+        }
     }
 
     /// Until the first member raises the version, any node may go back to a build that cannot read the next.
-    fn note_version(&self, event: &Event) {
-        let version = ClusterVersion(fields_of(event)["version"].parse().expect("it is a number"));
+    fn note_version(&self, version: ClusterVersion) {
         let mut known = self.cluster_version.lock();
         if *known < Some(version) {
             let written = take_newest_written();
@@ -192,41 +274,9 @@ impl Lookout {
     }
 
     /// Each member tells of an epoch, and does so again whenever it replays its log.
-    fn note_seal(&self, event: &Event) {
-        let fields = fields_of(event);
-        let number = |name| fields[name].parse().expect("it is a number");
-        let seal = Seal { epoch: Epoch(number("epoch")), time: LogTime(number("time")), at: self.world.elapsed() };
-        let first = *self.seals.lock().entry(seal.epoch).or_insert(seal);
-        assert_eq!(first.time, seal.time, "members differ about the time of epoch {}", seal.epoch);
-    }
-}
-
-pub(crate) fn fields_of(event: &Event) -> BTreeMap<&'static str, String> {
-    let mut fields = BTreeMap::new();
-    event.record(&mut |field: &Field, value: &dyn Debug| {
-        fields.insert(field.name(), format!("{value:?}").trim_matches('"').to_owned());
-    });
-    fields
-}
-
-impl<S: Subscriber> Layer<S> for Lookout {
-    fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
-        event.record(&mut |field: &Field, value: &dyn Debug| {
-            let message = if field.name() == "message" { format!("{value:?}") } else { return };
-            if let Some(&(landmark, _)) = LANDMARKS.iter().find(|(_, words)| message.contains(words)) {
-                *self.coverage.lock().0.entry(landmark).or_default() += 1;
-                match landmark {
-                    Landmark::VersionSet => self.note_version(event),
-                    Landmark::Sealed => self.note_seal(event),
-                    Landmark::Reissued => self.reissues.lock().extend(Reissue::of_main_index(event)),
-                    Landmark::StepOverdue => {
-                        let fields = fields_of(event);
-                        self.overdue_steps.lock().push(["asker", "replica"].map(|name| fields[name].clone()));
-                    }
-                    _ => {}
-                }
-            }
-        });
+    fn note_seal(&self, epoch: Epoch, time: LogTime) {
+        let first = *self.seals.lock().entry(epoch).or_insert(Seal { epoch, time, at: self.world.elapsed() });
+        assert_eq!(first.time, time, "members differ about the time of epoch {epoch}");
     }
 }
 

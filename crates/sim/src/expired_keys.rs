@@ -2,6 +2,7 @@
 
 use crate::Simulation;
 use crate::client::key;
+use crate::coverage::{self, Landmark};
 use crate::listing::{Item, Request};
 use epochal_model::IdempotencyKey;
 use std::time::Duration;
@@ -44,7 +45,7 @@ impl Simulation {
             let has_same_body = self.dice.one_in(2);
             self.write_twice_without_id(|number| if has_same_body { first.key } else { key(first.number, number) })
                 .await;
-            tracing::debug!("reused an expired key");
+            coverage::note(Landmark::KeyReused);
         }
     }
 

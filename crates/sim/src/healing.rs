@@ -2,6 +2,7 @@
 
 use crate::Simulation;
 use crate::client::everything;
+use crate::coverage::{self, Landmark};
 use crate::history::{Answer, Lookup, Question};
 use crate::listing::MAIN_INDEX;
 use crate::migration;
@@ -112,7 +113,7 @@ async fn await_collection(simulation: &Simulation) {
             );
         }
         if leftovers.is_empty() {
-            return tracing::debug!("checked that leftovers are collected");
+            return coverage::note(Landmark::LeftoversCollected);
         }
         assert!(Instant::now() < deadline, "leftovers are still there after {COLLECTION:?}: {leftovers:?}");
         client.write(gateway).await.expect("a healed cluster takes writes");

@@ -44,7 +44,7 @@ pub use shape::Shape;
 pub use sweep::{Sweep, sweep};
 pub use upgrade::PREVIOUS_BUILD;
 
-use coverage::Lookout;
+use coverage::Observer;
 use dice::Dice;
 use epochal_model::Member;
 use epochal_platform::sim::World;
@@ -60,7 +60,7 @@ pub struct Simulation {
     pub cluster: Cluster,
     dice: Dice,
     history: Arc<Mutex<History>>,
-    lookout: Lookout,
+    observer: Observer,
 }
 
 /// What is left of a run that kept every promise.
@@ -121,12 +121,12 @@ impl Simulation {
 
     fn play(seed: u64, log: bool, shape: impl FnOnce(&Dice) -> Shape, script: impl AsyncFnOnce(&Simulation)) -> Report {
         World::run(seed, |world| async move {
-            let (lookout, _watching) = Lookout::start(&world, log);
+            let (observer, _watching) = Observer::start(&world, log);
             let dice = Dice(world.clone());
             // Small files, memtables and tails, so that a few hundred writes roll them over many times.
             world.shrink_limits(*dice.pick(&[512, 4096, 16384]));
             let cluster = Cluster::found(&world, shape(&dice));
-            let simulation = Simulation { cluster, dice, history: Arc::default(), lookout };
+            let simulation = Simulation { cluster, dice, history: Arc::default(), observer };
             let run = async {
                 faults::disturb_founding(&simulation).await;
                 simulation.cluster.await_serving().await;
@@ -151,7 +151,7 @@ impl Simulation {
 
     /// What the run has come across so far.
     pub fn coverage(&self) -> Coverage {
-        self.lookout.coverage()
+        self.observer.coverage()
     }
 
     /// For each step that was overdue since the last call, the node that sent it and the one that was silent.
@@ -161,6 +161,6 @@ impl Simulation {
             let is_it = |member: &Member| Some(&*member.name) == machine;
             self.cluster.shape.members.iter().position(is_it).expect("a node has its machine's name")
         };
-        self.lookout.overdue_steps.lock().drain(..).map(|link| link.map(node)).collect()
+        self.observer.overdue_steps.lock().drain(..).map(|link| link.map(node)).collect()
     }
 }

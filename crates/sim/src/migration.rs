@@ -4,6 +4,7 @@
 //! goes to any gateway, straight after the last, so that the gateway's catalog is often out of date.
 
 use crate::client::{DEFAULT_TIMEOUT, everything};
+use crate::coverage::{self, Landmark};
 use crate::history::{Answer, Lookup, Question, Seen};
 use crate::workload::Workload;
 use crate::{Client, Simulation};
@@ -79,7 +80,7 @@ impl Migration<'_> {
         assert_eq!(self.look(&new, None, Some(pin)).await?.index.schema.find("wood"), None, "and its mappings");
         self.ask(Question::ClosePin(pin)).await?;
         self.ask(Question::ChangeAliases([old, new].map(AliasChange::DeleteIndex).into())).await?;
-        tracing::debug!("checked a migration");
+        coverage::note(Landmark::Migration);
         Ok(())
     }
 

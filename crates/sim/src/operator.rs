@@ -1,5 +1,6 @@
 //! Somebody who adds and removes nodes, with no regard for the faults that are going on.
 
+use crate::coverage::{self, Landmark};
 use crate::{Cluster, Simulation};
 use epochal_model::{Error, Order, ReplicaSet, Roles, Status};
 use std::num::NonZeroU32;
@@ -88,5 +89,5 @@ pub(crate) async fn await_settled(Simulation { cluster, .. }: &Simulation) {
         let stray = cluster.disk(node).names().into_keys().find(|path| !path.iter().nth(1).is_none_or(is_kept));
         assert_eq!(stray, None, "{} keeps files of a replica that has moved away", member.name);
     }
-    tracing::debug!("checked that the cluster has settled");
+    coverage::note(Landmark::Settled);
 }

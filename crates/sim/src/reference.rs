@@ -196,9 +196,9 @@ impl Reference {
         let mut holders = 0.0;
         let mut words = 0.0;
         for (frequency, length) in self.live().map(|(_, listing)| count(listing)) {
-            documents = documents + 1.0;
-            holders = holders + f64::from(frequency > 0.0);
-            words = words + length;
+            documents += 1.0;
+            holders += f64::from(frequency > 0.0);
+            words += length;
         }
         let rarity = f64::ln(1.0 + (documents - holders + 0.5) / (holders + 0.5));
         Box::new(move |listing| {

@@ -1,5 +1,6 @@
 //! Changes the number of groups, with no regard for the faults that are going on. The cluster does the rest.
 
+use crate::coverage::{self, Landmark};
 use crate::operator::await_settled;
 use crate::repartitioning::is_repartitioned;
 use crate::workload::Workload;
@@ -42,8 +43,8 @@ pub(crate) async fn await_retirement(simulation: &Simulation) {
     let is_over = |status: &Status| is_over(status) && is_repartitioned(status) && status.partitionings.len() == 1;
     cluster.await_status(cluster.shape.gateways()[0], is_over).await;
     await_settled(simulation).await;
-    tracing::debug!("checked that old groups are deleted");
+    coverage::note(Landmark::GroupsDeleted);
     if cluster.shape.repartitions() {
-        tracing::debug!("checked that old partitions are deleted");
+        coverage::note(Landmark::PartitionsDeleted);
     }
 }

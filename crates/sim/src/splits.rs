@@ -3,7 +3,7 @@
 //! A run writes too little for any term to be found hot, so a client proposes the placements instead.
 
 use crate::client::{CATEGORIES, WORDS};
-use crate::coverage::fields_of;
+use crate::coverage::{self, Landmark};
 use crate::history::{Lookup, Question};
 use crate::listing::{CATEGORY, MAIN_INDEX, TITLE};
 use crate::workload::Workload;
@@ -11,7 +11,6 @@ use crate::{Client, Simulation};
 use epochal_model::{Epoch, Error, Index, Seq, SignedWord, Term};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
-use tracing::Event;
 
 /// Gateways take 5 s to agree on who sweeps, and a sweep that a fault has held up takes as long to give up.
 const SETTLING: Duration = Duration::from_secs(20);
@@ -25,15 +24,6 @@ pub(crate) struct Reissue {
     pub epoch: Epoch,
     pub seq: Seq,
     pub id: String,
-}
-
-impl Reissue {
-    pub fn of_main_index(event: &Event) -> Option<Reissue> {
-        let fields = fields_of(event);
-        let number = |name| fields[name].parse().expect("it is a number");
-        let reissue = Reissue { epoch: Epoch(number("epoch")), seq: number("seq"), id: fields["id"].clone() };
-        (fields["index"] == MAIN_INDEX).then_some(reissue)
-    }
 }
 
 pub(crate) async fn keep_placing(simulation: &Simulation, workload: &Workload<'_>) {
@@ -91,7 +81,7 @@ impl Client<'_> {
         loop {
             let index = self.main_index(gateway).await.expect("the cluster answers");
             if index.splits.iter().all(|split| split.unsettled() == 0) {
-                tracing::debug!("checked that every placement settles");
+                coverage::note(Landmark::TermsSettled);
                 return index;
             }
             assert!(Instant::now() < deadline, "placements are unsettled after {SETTLING:?}: {:?}", index.splits);
@@ -101,7 +91,7 @@ impl Client<'_> {
 
     async fn place(&mut self, gateway: usize, index: &Index, term: Term, pieces: Vec<u32>) -> Result<(), Error> {
         self.ask(gateway, Question::PlaceTerm(index.id, term, pieces)).await?;
-        tracing::debug!("placed a term");
+        coverage::note(Landmark::TermPlaced);
         Ok(())
     }
 }

@@ -7,6 +7,7 @@
 
 use crate::codec::damaged;
 use crate::store::{Shared, Store};
+use epochal_events::{Event, emit};
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
@@ -58,6 +59,7 @@ impl Shared {
             Some(damage) => Err(damage.clone()),
             None => Damage::catch(work).inspect_err(|damage| {
                 tracing::debug!("a read has met damage: {damage}");
+                emit(Event::DamageRead);
                 self.note(damage);
             }),
         }

@@ -10,6 +10,7 @@
 
 use super::Roster;
 use epochal_compat::{ClusterVersion, Supported};
+use epochal_events::{Event, emit};
 use epochal_model::NodeId;
 
 /// How many nodes a refusal names.
@@ -47,6 +48,7 @@ impl Roster {
 
     pub(crate) fn set_cluster_version(&mut self, version: ClusterVersion) {
         tracing::debug!(version = version.0, "the cluster version is set");
+        emit(Event::VersionSet(version.0));
         self.cluster_version = version;
     }
 }

@@ -19,6 +19,7 @@ use crate::roster::{Change, MAX_QUORUM_LEAD};
 use crate::state::{Command, State};
 use crate::{Incarnation, Joined, Roster, Seat};
 use epochal_consensus::{Consensus, ProposeError, Standing};
+use epochal_events::{Event, emit};
 use epochal_model::{Epoch, NodeState};
 use epochal_platform::Host;
 use epochal_platform::rpc::{self, Address, Rpc};
@@ -204,8 +205,13 @@ impl Coordinator {
             let roster = self.ledger.state.lock().roster.clone();
             for (node, lost) in self.failure_detector.tick(&roster) {
                 if self.leader() == Some(self.me) {
-                    let news = if lost { "has fallen silent for too long" } else { "is back" };
-                    tracing::warn!("{} {news}", roster.member(node).name);
+                    let name = &roster.member(node).name;
+                    if lost {
+                        tracing::warn!("{name} has fallen silent for too long");
+                        emit(Event::NodeLost);
+                    } else {
+                        tracing::warn!("{name} is back");
+                    }
                     let _ = self.consensus.propose(Command::Change(Change::Lost(node, lost))).await;
                 }
             }

@@ -19,6 +19,7 @@ use crate::proposal::*;
 use crate::roster::{Change, Roster};
 use bytes::Bytes;
 use epochal_compat::Since;
+use epochal_events::{Event, emit};
 use epochal_model::{AliasChange, Epoch, EpochHead, Index, IndexId, LogTime, ReplicaSet, Seq};
 use keys::Keys;
 use repartitioning::Repartitioning;
@@ -161,8 +162,7 @@ impl State {
         self.horizon = self.horizon.max(horizon.min(self.sealed));
         self.sealed = self.sealed.next();
         self.clock += elapsed;
-        // No client is told an epoch's time, so the simulator learns of it here.
-        tracing::trace!(epoch = self.sealed.0, time = self.time().0, "sealed an epoch");
+        emit(Event::Sealed { epoch: self.sealed.0, time: self.time().0 });
         self.apply_renewals();
         let pinned_before = self.pinned_epochs();
         self.forget_expired();
@@ -206,6 +206,7 @@ impl State {
         // A gateway that heard nothing asks again, perhaps of another leader.
         if let Some(decision) = self.decisions.get(&(deadline, id)) {
             tracing::debug!(?id, "a proposal was decided before");
+            emit(Event::Resubmitted);
             return Verdict::Decided(decision.clone());
         }
         let outcome = match intent {

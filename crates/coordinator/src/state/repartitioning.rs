@@ -7,6 +7,7 @@
 
 use super::State;
 use crate::proposal::{Allotment, Outcome, RESULTS, Stride, Transfer};
+use epochal_events::{Event, emit};
 use epochal_model::{Epoch, Error, ErrorKind, IndexId, Partitioning, PartitioningLayout, Seq};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -80,6 +81,7 @@ impl State {
         let transfer = Transfer { to: *to, seqs, has_older_rows };
         if cursors.is_empty() {
             tracing::info!("the documents are now kept in {to}");
+            emit(Event::PartitionsSwitched);
             self.repartitioning = None;
             Arc::make_mut(&mut self.roster).switch_partitions(self.sealed.next());
         }

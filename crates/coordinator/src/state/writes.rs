@@ -2,6 +2,7 @@
 
 use super::{Draft, State};
 use crate::proposal::{Allotment, Batch, Incarnation, Outcome, ProposalId, Repeat, SealedBatch, Share, Verdict};
+use epochal_events::{Event, emit};
 use epochal_model::Seq;
 use std::collections::BTreeSet;
 
@@ -10,20 +11,24 @@ impl State {
         let owners = self.partitions();
         if batch.shares.iter().any(|share| owners.place_of(share.partition).is_none()) {
             tracing::debug!(?id, "a batch is turned away, as it was sliced for former partitions");
+            emit(Event::SlicedForFormerPartitions);
             return Ok(Outcome::Outdated);
         }
         // A stager that has restarted may have lost its slice, and will not fetch it as it catches up.
         let present = |stager: &Incarnation| self.incarnations.get(usize::from(stager.node.0));
         if batch.stagers.iter().any(|stager| present(stager) != Some(&stager.number)) {
             tracing::debug!(?id, "a batch is turned away, as a stager has restarted");
+            emit(Event::StagerRestarted);
             return Err(Verdict::StagerRestarted);
         }
         if batch.roster < self.roster.stagers_since {
             tracing::debug!(?id, "a batch is turned away, as a partition has moved");
+            emit(Event::StagerMoved);
             return Err(Verdict::StagerMoved(self.roster.clone()));
         }
         if !batch.targets.iter().all(|target| self.catalog.holds(target)) {
             tracing::debug!(?id, "a batch is turned away, as its targets have changed");
+            emit(Event::TargetsChanged);
             return Ok(Outcome::Outdated);
         }
         let written = self.catalog.current().filter(|index| batch.targets.iter().any(|it| it.index == index.id));

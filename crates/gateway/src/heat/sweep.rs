@@ -6,6 +6,7 @@
 use super::{TIMEOUT, WriteRates};
 use crate::{Gateway, ReadOptions, Reader, deadline};
 use epochal_coordinator::Intent;
+use epochal_events::{Event, emit};
 use epochal_model::{Error, Index, Seq, SourceFilter, Term, Write};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -61,6 +62,7 @@ async fn sweep(gateway: &Gateway, rates: &WriteRates, index: &Index, term: &Term
             None => {
                 gateway.0.decide(Intent::SettleTerm(index.id, term.clone(), below), deadline(TIMEOUT)).await?;
                 tracing::info!("settled the placement of {term:?} of [{}]", index.name);
+                emit(Event::TermSettled);
                 break;
             }
         }

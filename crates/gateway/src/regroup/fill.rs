@@ -6,6 +6,7 @@
 use super::{TIMEOUT, duty_cycle::DutyCycle};
 use crate::{Gateway, ReadOptions, Reader, deadline, no_majority};
 use epochal_coordinator::Intent;
+use epochal_events::{Event, emit};
 use epochal_model::{Error, ErrorKind, Index, IndexId, PartitionId, Regrouping, ReplicaSet, Seq, Write, WriteOutcome};
 use epochal_replica::Hedge;
 use epochal_replica::messages::{ListOld, OldDocuments};
@@ -39,6 +40,7 @@ pub(super) async fn run(gateway: &Gateway) {
             };
             if let Err(error) = fill(gateway, index, regrouping, &mut unfinished).await {
                 tracing::debug!("the regrouping of [{}] is put off: {error}", index.name);
+                emit(Event::RegroupingPutOff);
                 interrupted.insert(key, unfinished);
             }
         }
@@ -76,6 +78,7 @@ async fn fill(
     }
     gateway.0.decide(Intent::SwitchGroups(index.id, regrouping.to), deadline(TIMEOUT)).await?;
     tracing::info!("[{}] is now searched in {}", index.name, regrouping.to);
+    emit(Event::GroupsSwitched);
     Ok(())
 }
 

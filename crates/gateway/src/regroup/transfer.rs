@@ -5,6 +5,7 @@
 use super::{TIMEOUT, duty_cycle::DutyCycle};
 use crate::{Gateway, ReadOptions, Reader, deadline};
 use epochal_coordinator::{Intent, Outcome, Stride};
+use epochal_events::{Event, emit};
 use epochal_model::{Error, IndexId, Partitioning, ReplicaSet, Seq};
 use epochal_replica::Hedge;
 use epochal_replica::messages::MeasureRows;
@@ -25,6 +26,7 @@ pub(super) async fn run(gateway: &Gateway) {
         let Some(to) = roster.layout.as_ref().and_then(|layout| layout.partitions_being_filled()) else { continue };
         if let Err(error) = fill(gateway, to).await {
             tracing::debug!("the transfer to {to} is put off: {error}");
+            emit(Event::TransferPutOff);
         }
     }
 }

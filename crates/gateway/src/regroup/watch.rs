@@ -5,6 +5,7 @@
 
 use crate::Gateway;
 use epochal_coordinator::Roster;
+use epochal_events::{Event, emit};
 use epochal_model::{Layout, NodeId, NodeState, NodeStatus, ReplicaSet, Roles};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -40,9 +41,13 @@ pub(super) async fn run(gateway: &Gateway) {
         match begin(gateway, wanted).await {
             Ok(()) => match wanted {
                 Wanted::Partitions(count) => {
-                    tracing::info!("the documents will be shared among {count} new partitions")
+                    tracing::info!("the documents will be shared among {count} new partitions");
+                    emit(Event::PartitionsChosen);
                 }
-                Wanted::Groups(count) => tracing::info!("the terms will be shared among {count} new groups"),
+                Wanted::Groups(count) => {
+                    tracing::info!("the terms will be shared among {count} new groups");
+                    emit(Event::GroupsChosen);
+                }
             },
             Err(obstacle) => {
                 if last_obstacle.as_ref() != Some(&obstacle) {

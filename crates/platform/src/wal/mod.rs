@@ -3,6 +3,7 @@
 mod format;
 mod scrub;
 
+use epochal_events::{Event, emit};
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
@@ -218,6 +219,7 @@ impl Wal {
             // Closing the file frees its blocks, which is slow, so that happens after the lock is released.
             let _closed = self.0.files.lock().pop_front();
             tracing::debug!(file = oldest.name(), "trimmed a log");
+            emit(Event::LogTrimmed);
         }
     }
 }
@@ -249,6 +251,7 @@ impl LogFile {
         }
         if scan.intact < bytes.len() {
             tracing::info!(file = format.name(), bytes = bytes.len() - scan.intact, "dropping the torn tail of a log");
+            emit(Event::TornLog);
             this.file.truncate(this.len)?;
         }
         if scan.sealed < scan.intact {

@@ -5,6 +5,7 @@ use crate::encode;
 use crate::messages::{Feed, GroupRecord, ReadFeed};
 use crate::routes::Hedge;
 use bytes::Bytes;
+use epochal_events::{Event, emit};
 use epochal_model::{Epoch, EpochHead, GroupId, Partitioning, ReplicaSet};
 use futures::future::try_join_all;
 use std::{collections::VecDeque, time::Duration};
@@ -42,6 +43,7 @@ impl Feeds {
                 return Some(pulled);
             }
             tracing::debug!("a group has asked partitions that no longer own the epoch");
+            emit(Event::FormerOwnersAsked);
             tokio::join!(biased; context.coordinator.refresh_roster(), sleep(RETRY));
         }
     }

@@ -21,6 +21,7 @@ use crate::messages::{CountWritten, GroupRecord, ReadRelayed, Refusal};
 use crate::replica::Replica;
 use crate::routes::Hedge;
 use bytes::Bytes;
+use epochal_events::{Event, emit};
 use epochal_model::{Epoch, GroupId, ReplicaSet, Term};
 use std::io;
 
@@ -78,6 +79,7 @@ impl Upstream for Records<'_> {
             return Some(records);
         }
         tracing::warn!("{}: a record has been spoilt on its way, and is fetched again", ReplicaSet::Group(self.group));
+        emit(Event::RecordSpoilt);
         None
     }
 }

@@ -9,6 +9,7 @@ use crate::messages::{Insistence, Refusal, RunStep, StepReply};
 use crate::replica::Replica;
 use crate::routes::{Hedge, Routes};
 use crate::timing::{Phase, Timing};
+use epochal_events::{Event, emit};
 use epochal_model::{Account, Error, ErrorKind, GroupId, IndexId, Pool, ReplicaSet};
 use epochal_platform::{Deadline, cpu_time_of, off_the_workers};
 use epochal_search::{Answer, FilterCache, Peers, Step};
@@ -246,7 +247,7 @@ impl Running<'_> {
 impl Peers for Running<'_> {
     /// A pass asks for several steps at once, and goes on only when it has all their answers.
     async fn ask(&self, group: GroupId, step: Step) -> Result<Answer, Error> {
-        tracing::trace!("a pass asks another group");
+        emit(Event::GroupProbed);
         {
             let mut state = self.state.lock();
             if state.asked == 0 {

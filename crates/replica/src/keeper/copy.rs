@@ -7,6 +7,7 @@
 use crate::context::Context;
 use crate::home::Home;
 use crate::messages::{BeginCopy, CopyOffer, OfferedFile, ReadCopy, VerifyStore};
+use epochal_events::{Event, emit};
 use epochal_model::{Epoch, NodeId, ReplicaSet};
 use epochal_platform::{Dir, is_damage, rpc::Address};
 use epochal_store::check_file;
@@ -106,6 +107,7 @@ impl<'a> Copier<'a> {
             return Ok(Attempt::NothingOffered);
         }
         tracing::info!("{}: keeps its store, and fetches its log again", self.set);
+        emit(Event::LogFetchedAgain);
         let log = self.home.log.clone();
         self.context.host.blocking(move || log.clear()).await.map(|()| Attempt::Done)
     }
@@ -172,6 +174,7 @@ impl Loan<'_> {
         tracing::info!("{set}: copying {missing} bytes, at epoch {}, from {peer}", offer.epoch);
         if missing < total {
             tracing::info!("{set}: {} bytes of the copy are here already", total - missing);
+            emit(Event::CopyResumed);
         }
 
         let mut copied = total - missing;
@@ -203,6 +206,7 @@ impl Loan<'_> {
         let names = offer.files.iter().map(|file| file.name.clone()).collect();
         host.blocking(move || home.adopt_copy(lineage, names)).await?;
         tracing::info!("{set}: copied a checkpoint");
+        emit(Event::CheckpointCopied);
         Ok(())
     }
 
@@ -217,7 +221,12 @@ impl Loan<'_> {
                 self.context.host.spawn(async move { drop(told.await) }).detach();
                 Err(CopyError::DamagedLender)
             }
-            checked => Ok(checked.inspect(|()| tracing::debug!("{}: copied {name}", self.set))?),
+            Err(error) => Err(error.into()),
+            Ok(()) => {
+                tracing::debug!("{}: copied {name}", self.set);
+                emit(Event::FileCopied(name));
+                Ok(())
+            }
         }
     }
 

@@ -17,6 +17,7 @@ use crate::partition::{Partition, SealedEpochs};
 use crate::replica::{LOG_FILE_BYTES, LOG_READ_BYTES, Replica};
 use bytes::Bytes;
 use epochal_coordinator::Joined;
+use epochal_events::{Event, emit};
 use epochal_model::{CatchUp, Epoch, NodeState, Quota, ReplicaSet};
 use epochal_platform::{Wal, is_damage};
 use parking_lot::{Mutex, RwLock};
@@ -241,6 +242,7 @@ impl Supervisor {
                         self.set,
                         new.epoch
                     );
+                    emit(Event::AppliedAgain);
                     doubt = Some(new);
                     continue;
                 }
@@ -316,6 +318,7 @@ impl Supervisor {
     fn condemn(&self, cause: impl Display) {
         self.context.host.count_damage();
         self.close_as_failed(format!("{} is damaged, and must be copied from a peer: {cause}", self.set));
+        emit(Event::ReplicaDamaged);
     }
 
     fn stand_aside(&self, epoch: Epoch) {

@@ -4,6 +4,7 @@
 use crate::context::Context;
 use crate::node::supervisor::{Ending, Stopped, Supervisor};
 use epochal_coordinator::{Joined, Move, Roster};
+use epochal_events::{Event, emit};
 use epochal_model::{Epoch, Layout, ReplicaSet};
 use parking_lot::RwLock;
 use std::{collections::BTreeMap, future::pending, io, sync::Arc, time::Duration};
@@ -112,6 +113,7 @@ impl<'a> Tenancy<'a> {
         self.publish();
         for (set, (supervisor, closed)) in closing {
             tracing::info!("{set}: deleting a replica that is no longer needed here");
+            emit(Event::MovedAway);
             supervisor.dismissed.send_replace(true);
             let _ = closed.await;
         }
@@ -142,6 +144,7 @@ impl<'a> Tenancy<'a> {
             let durable = supervisor.slot.read().replica().and_then(|replica| replica.durable());
             if durable >= Some(sealed) {
                 tracing::info!("{}: has caught up here, and asks to take over", it.set);
+                emit(Event::TakenOver);
                 coordinator.take_over(it, self.joined.incarnation, Instant::now() + PATIENCE).await;
             }
         }

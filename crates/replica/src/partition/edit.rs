@@ -9,6 +9,7 @@ use super::documents::{self, Stamp, Version, store, stored};
 use super::prices::{self, GroupRows};
 use crate::messages::ItemRef;
 use bytes::Bytes;
+use epochal_events::{Event, emit};
 use epochal_indexer::Indexers;
 use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
 use epochal_model::{
@@ -172,8 +173,7 @@ impl<'a> Edit<'a> {
                 let quote = self.group_rows.quote(&buffers.new);
                 meter.charge(quote.places)?;
                 self.group_rows.add(&buffers.new, &quote);
-                // No client is told of this, so the simulator learns of it here.
-                tracing::trace!(index = self.index.name, epoch = self.head.epoch.0, seq, id, "reissued a document");
+                emit(Event::Reissued { index: &self.index.name, epoch: self.head.epoch.0, seq, id });
                 (old.stamp, old.routing.as_deref().map(|routing| routing.to_vec().into()), old.cost)
             }
             (None, source) => {

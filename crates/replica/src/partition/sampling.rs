@@ -27,8 +27,8 @@ pub(crate) fn sample(snapshot: &Snapshot, SampleWrites { index, since, .. }: &Sa
         if analysis.read(&index.schema, source).is_ok() {
             counter.version(index, analysis.lengths(), analysis.terms().map(|(term, _)| term));
         }
-        versions = versions + 1;
-        bytes = bytes + source.len();
+        versions += 1;
+        bytes += source.len();
         if versions == MAX_VERSIONS || bytes >= MAX_BYTES {
             break;
         }

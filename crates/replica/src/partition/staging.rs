@@ -9,6 +9,7 @@ use crate::partition::throttle::WriteThrottle;
 use crate::{decode, encode};
 use bytes::Bytes;
 use epochal_coordinator::ProposalId;
+use epochal_events::{Event, emit};
 use epochal_model::LogTime;
 use epochal_platform::{Dir, Host, Wal, is_damage};
 use parking_lot::Mutex;
@@ -120,6 +121,7 @@ impl Staging {
 
     pub fn unstage(&self, batch: ProposalId) {
         tracing::debug!("dropping the slice of an abandoned batch");
+        emit(Event::Unstaged);
         self.held.lock().remove(batch);
     }
 
@@ -140,6 +142,7 @@ impl Staging {
             let count = before - held.slices.len();
             if count > 0 {
                 tracing::debug!(count, "dropped staged slices that are past their deadline");
+                emit(Event::SlicesExpired);
             }
             held.bytes = held.slices.values().map(|stage| stage.slice.len()).sum();
         }
@@ -166,19 +169,20 @@ impl StagingLog {
         let mut waiting = Vec::new();
         loop {
             tokio::select! {
-                biased;
-                error = &mut scrub => {
-                    tracing::error!("the staged slices will be written anew: {error}");
-                    host.count_damage();
-                    self.rewrite(jobs, staging).await?;
-                    scrub.set(log.scrub(host));
-                }
-                count = timeout(IDLE_TRIM, self.unsynced.recv_many(&mut waiting, MAX_UNSYNCED)) => {
-                    if count == Ok(0) {
-                        return Ok(());
-                    }
-                }
-            }
+                            biased;
+                            error = &mut scrub => {
+                                tracing::error!("the staged slices will be written anew: {error}");
+            emit(Event::StagingMended);
+                                host.count_damage();
+                                self.rewrite(jobs, staging).await?;
+                                scrub.set(log.scrub(host));
+                            }
+                            count = timeout(IDLE_TRIM, self.unsynced.recv_many(&mut waiting, MAX_UNSYNCED)) => {
+                                if count == Ok(0) {
+                                    return Ok(());
+                                }
+                            }
+                        }
             let (stages, waiters): (Vec<Stage>, Vec<_>) = waiting.drain(..).unzip();
             self.append(jobs, stages).await?;
             for waiter in waiters {

@@ -12,6 +12,7 @@ use crate::replica::Replica;
 use crate::routes::Hedge;
 use bytes::Bytes;
 use epochal_coordinator::{RESULTS, Transfer};
+use epochal_events::{Event, emit};
 use epochal_model::{ColumnId, Epoch, IndexId, LogTime, PartitionId, Partitioning, ReplicaSet, Seq, Slot};
 use epochal_platform::Host;
 use epochal_store::{ChangeWriter, Damage, Row, Snapshot};
@@ -193,6 +194,7 @@ pub(super) async fn fetch(
     // A spoilt parcel must not reach the log, or it would cost a whole copy.
     if !runs.iter().flatten().all(Parcel::is_intact) {
         tracing::warn!("{}: a parcel is spoilt, and is fetched again", ReplicaSet::Partition(to));
+        emit(Event::ParcelSpoilt);
         return None;
     }
     let epochs = runs.iter().map(Vec::len).min().filter(|&epochs| epochs > 0)?;

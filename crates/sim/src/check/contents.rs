@@ -3,6 +3,7 @@
 //! The witnesses are the cluster's own account, but it cannot cheat with them: they must agree with what each writer
 //! was told, and with what every read along the way saw.
 
+use crate::coverage::{self, Landmark};
 use crate::history::{Answer, Call, History, Question, Seen};
 use crate::listing::{Listing, MAIN_INDEX, Request};
 use crate::reference::{Reference, Seals};
@@ -52,13 +53,13 @@ fn check_fate(request: &Request, attempts: &[(usize, &Call)], witnesses: &Witnes
     let is_refused = |call: &Call| call.error().is_some_and(|error| error.kind != ErrorKind::OutcomeUnknown);
     let Some(&(number, first)) = attempts.iter().find(|(_, call)| !is_refused(call)) else {
         assert!(applied.is_none(), "a refused write was applied in {applied:?}: {attempts:?}");
-        return tracing::debug!("checked a refused write");
+        return coverage::note(Landmark::WriteRefused);
     };
     promise!(applied.is_none_or(|epoch| epoch > first.shown), number, first, "a write went into visible {applied:?}");
     match (first.answer(), applied) {
-        (Some(_), _) => tracing::debug!("checked an acknowledged write"),
-        (None, Some(_)) => tracing::debug!("checked an unanswered write that was applied"),
-        (None, None) => tracing::debug!("checked an unanswered write that was not applied"),
+        (Some(_), _) => coverage::note(Landmark::WriteAcknowledged),
+        (None, Some(_)) => coverage::note(Landmark::UnknownApplied),
+        (None, None) => coverage::note(Landmark::UnknownDropped),
     }
 }
 
@@ -116,9 +117,9 @@ fn note_splits(Seen { index, found, .. }: &Seen, is_pinned: bool) {
         split.shards().any(|shard| index.group_of_shard(shard) != index.group_of_shard(split.newest().pieces[0]))
     };
     for split in index.splits.iter().filter(|split| found.is_some() && spans_groups(split)).take(1) {
-        tracing::debug!("checked a search among split terms");
+        coverage::note(Landmark::SplitRead);
         if is_pinned && split.unsettled() > 0 {
-            tracing::debug!("checked a pinned search among unsettled terms");
+            coverage::note(Landmark::PinnedSplitRead);
         }
     }
 }
@@ -130,13 +131,13 @@ fn note_groups(Seen { index, found, .. }: &Seen, is_pinned: bool, newest: &mut u
         return;
     }
     if index.regrouping.is_some() {
-        tracing::debug!("checked a search while other groups were filled");
+        coverage::note(Landmark::ReadWhileRegrouping);
     }
     if index.groups.first > 0 {
-        tracing::debug!("checked a search in new groups");
+        coverage::note(Landmark::ReadInNewGroups);
     }
     if is_pinned && index.groups.first < *newest {
-        tracing::debug!("checked a pinned search in groups that had been left");
+        coverage::note(Landmark::ReadInFormerGroups);
     }
 }
 
@@ -151,7 +152,7 @@ fn check_results(request: &Request, attempts: &[(usize, &Call)], results: &Resul
         promise!(told.len() == request.writes().len(), number, call, "each item has one result");
         if let Some(first) = first.replace(outcomes) {
             promise!(first == outcomes, number, call, "an earlier attempt with this key got {first:?}");
-            tracing::debug!("checked a repeated key");
+            coverage::note(Landmark::KeyRepeated);
         }
     }
 }

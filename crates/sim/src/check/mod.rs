@@ -19,5 +19,5 @@ pub(crate) fn check(simulation: &Simulation, documents: &[Document]) {
     let history = simulation.history.lock();
     timing::check(&history, &simulation.cluster);
     pins::check(&history);
-    contents::check(&history, documents, &simulation.lookout.reissues.lock(), &simulation.lookout.seals.lock());
+    contents::check(&history, documents, &simulation.observer.reissues.lock(), &simulation.observer.seals.lock());
 }

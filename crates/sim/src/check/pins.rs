@@ -1,5 +1,6 @@
 //! A pin lives until it is closed, or has gone unused for its keep-alive.
 
+use crate::coverage::{self, Landmark};
 use crate::history::{Answer, Call, History, Question};
 use epochal_gateway::Pin;
 use epochal_model::ErrorKind;
@@ -25,7 +26,7 @@ fn check_pin(history: &History, pin: Pin, opened: Duration, keep_alive: Duration
             Some((_, Ok(answer))) => {
                 promise!(answer.epoch() == Some(pin.epoch), number, call, "a pinned read is at another epoch");
                 promise!(!closings().any(|it| answered_before(it, call.sent)), number, call, "a closed pin was read");
-                tracing::debug!("checked a pinned read");
+                coverage::note(Landmark::PinnedRead);
             }
             Some((at, Err(error))) if error.kind == ErrorKind::PinMissing => {
                 let uses = history.calls.iter().filter(|other| is_use(other) && answered_before(other, call.sent));

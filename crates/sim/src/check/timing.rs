@@ -2,6 +2,7 @@
 
 use crate::Cluster;
 use crate::client::DEFAULT_TIMEOUT;
+use crate::coverage::{self, Landmark};
 use crate::history::{Answer, Call, History, Question};
 use crate::listing::MAIN_INDEX;
 use crate::timeline::{Plight, Timeline};
@@ -36,13 +37,13 @@ pub(super) fn check(history: &History, cluster: &Cluster) {
             let cramped = timeline.ever(Plight::Cramped, &(Duration::ZERO..=*finished));
             let zones = BTreeSet::from_iter(cramped.iter().map(|&node| &cluster.shape.members[node].zone));
             promise!(zones.len() > 1, number, call, "a write was refused, though disks had room");
-            tracing::debug!("checked a write that found the disks full");
+            coverage::note(Landmark::DisksFull);
         }
         // Cuts that take turns can let the gateway reach one member now and another later, which is a majority.
         let is_beyond_reach = |&member: &usize| !timeline.allows_exchange(call.gateway, member, &span);
         if cluster.shape.coordinators().into_iter().filter(is_beyond_reach).count() >= 2 {
             promise!(failed || is_stale, number, call, "the minority side answered as if it were not");
-            tracing::debug!("checked a call on the minority side");
+            coverage::note(Landmark::MinorityCall);
         }
         if call.timeout >= DEFAULT_TIMEOUT && is_spared(cluster, call.gateway, &out) {
             promise!(
@@ -52,7 +53,7 @@ pub(super) fn check(history: &History, cluster: &Cluster) {
                 "a call was not served, with only nodes {out:?} out of action"
             );
             if !out.is_empty() {
-                tracing::debug!("checked a call that had to succeed despite a fault");
+                coverage::note(Landmark::ServedDespiteFault);
             }
         }
 
@@ -127,10 +128,10 @@ fn check_epoch(history: &History, number: usize, call: &Call, answer: &Answer, f
                 promise!(min_epoch.is_some(), number, call, "a stale answer was given unasked");
                 let least = history.shown_before(finished.saturating_sub(MAX_STALENESS));
                 promise!(read.epoch >= least, number, call, "a read is too stale: epoch {least} is 5 s old");
-                tracing::debug!("checked a stale read");
+                coverage::note(Landmark::StaleRead);
             } else {
                 promise!(read.epoch >= call.shown, number, call, "a read is not fresh: it is at epoch {}", read.epoch);
-                tracing::debug!("checked a fresh read");
+                coverage::note(Landmark::FreshRead);
             }
         }
         (_, Answer::Opened(pin)) => promise!(pin.epoch >= call.shown, number, call, "a new pin is not fresh"),

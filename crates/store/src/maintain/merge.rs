@@ -6,6 +6,7 @@ use crate::checkpoint::Settled;
 use crate::deletes::{Handover, RowSet};
 use crate::segment::{self, Input, Segment};
 use crate::store::Shared;
+use epochal_events::{Event, emit};
 use epochal_model::IndexId;
 use std::io;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -100,6 +101,7 @@ impl Shared {
         let largest = claim.sources.iter().map(|source| &*source.segment).max_by_key(|segment| segment.bytes());
         let merged = self.build(&inputs.collect::<Vec<_>>(), largest, &breaks)?;
         tracing::debug!(sources = claim.sources.len(), bytes = merged.bytes(), "merged segments");
+        emit(Event::Merge);
         Ok((claim, merged))
     }
 

@@ -21,6 +21,7 @@ use crate::pinned::PinnedSnapshot;
 use crate::segment::{self, Input, Segment, Source};
 use crate::store::{Generation, Shared, Store, Table};
 use breaks::check_open;
+use epochal_events::{Event, emit};
 use merge::Claim;
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::BTreeSet;
@@ -104,6 +105,7 @@ impl Store {
                 |store: &Shared, merged: Vec<_>| (!merged.is_empty()).then(|| store.commit_merges(merged)).transpose();
             if self.run(lane, || Claim::next(&self.0), Awaited::No, Shared::merge_all, commit).await?.is_none() {
                 tracing::debug!("a merge is put off for want of room");
+                emit(Event::MergePutOff);
                 tokio::time::sleep(WAIT_FOR_ROOM).await;
             }
         }
@@ -186,6 +188,7 @@ impl Shared {
         let export = checkpoint::save(&self.dir, &checkpoint, (pins, &pinned_snapshots), &before)
             .inspect_err(|_| closed.store(true, Relaxed))?;
         tracing::debug!(epoch = checkpoint.epoch.0, pinned_snapshots = pinned_snapshots.len(), "saved a checkpoint");
+        emit(Event::Checkpoint);
 
         hand_over_deletes();
         let writer = self.writer.lock();

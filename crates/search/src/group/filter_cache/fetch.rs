@@ -5,6 +5,7 @@ use crate::group::Peers;
 use crate::group::pass::Execution;
 use crate::group::verify::Question;
 use crate::step::{List, Reply, Request, Step, unexpected};
+use epochal_events::{Event, emit};
 use epochal_model::{Error, GroupId, Seq};
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
@@ -27,7 +28,7 @@ impl<'a, P: Peers> Execution<'a, P> {
             Ok((postings.unpack()?, end))
         };
         let shares = try_join_all(groups.into_iter().map(share).collect::<Vec<_>>()).await?;
-        tracing::trace!("copied a chunk of a filter's list");
+        emit(Event::ListCopied);
         self.peers.filters().add(fetch, Chunk::new(seqs, self.snapshot.epoch(), &shares));
         Ok(())
     }
