@@ -2,20 +2,17 @@
 //!
 //! It is not started again with each incarnation of the replica, so the state machine only ever moves forward.
 
-use epochal_events::{Event, emit};
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
+use epochal_events::{Event, emit};
 use epochal_platform::Host;
 
-use crate::StateMachine;
 use crate::image::{Image, Position, Snapshot};
 use crate::inbox::Proposer;
-
-/// A snapshot is due once the entries since the last one outweigh both this and that snapshot. So a restart replays a
-/// bounded tail, and snapshots take no more than about half of the bytes written.
-const MIN_TAIL_BYTES: usize = 512 << 10;
+use crate::machine::StateMachine;
+use crate::tuning::MIN_TAIL_BYTES;
 
 /// What an entry weighs besides its command.
 const ENTRY_BYTES: usize = 64;
@@ -48,6 +45,9 @@ impl<S: StateMachine> Applier<S> {
 
     /// Promises `proposer` the output of the entry at `position`.
     pub fn promise(&mut self, position: Position, proposer: Proposer<S>) {
+        assert!(position.index > self.applied.index, "an entry is proposed before it is applied");
+        let is_latest = self.proposers.back().is_none_or(|&(last, _)| last < position);
+        assert!(is_latest, "proposers wait in the order of the log");
         self.proposers.push_back((position, proposer));
     }
 

@@ -18,8 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard, mpsc};
 use tokio::time::sleep;
 
-use crate::image::{Ballot, Entry, Image};
-use crate::wire::encode;
+use crate::image::{Ballot, Entry, Image, encode};
 
 const DIR: &str = "coordinator";
 const LOG_DIR: &str = "log";
@@ -76,8 +75,10 @@ impl Writes {
 
     /// Waits until more writes are durable.
     pub async fn advance(&mut self) -> io::Result<()> {
-        self.durable +=
-            self.progress.recv().await.ok_or_else(|| io::Error::other("the log's writer has stopped"))??;
+        let stopped = || io::Error::other("the log's writer has stopped");
+        let newly_durable = self.progress.recv().await.ok_or_else(stopped)??;
+        self.durable += newly_durable;
+        assert!(self.durable <= self.queued, "each write is reported once");
         Ok(())
     }
 }

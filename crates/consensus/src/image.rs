@@ -7,8 +7,6 @@ use bytes::Bytes;
 use raft::{GetEntriesContext, RaftState, StorageError, eraftpb};
 use serde::{Deserialize, Serialize};
 
-use crate::wire::encode;
-
 /// A Raft term, which has nothing to do with the terms that are searched for.
 pub type RaftTerm = u64;
 
@@ -93,6 +91,8 @@ impl Image {
 
     /// Takes a snapshot of this same log, and drops the entries up to `through`, which it must cover.
     pub fn compact(&mut self, snapshot: Snapshot, through: u64) {
+        assert!(through <= snapshot.last.index, "only entries that the snapshot stands for are dropped");
+        assert!(snapshot.last.index >= self.snapshot.last.index, "snapshots only move forward");
         while self.base.index < through
             && let Some(entry) = self.entries.pop_front()
         {
@@ -193,4 +193,8 @@ impl Snapshot {
         metadata.set_conf_state(voters.clone());
         snapshot
     }
+}
+
+pub fn encode(value: &impl Serialize) -> Bytes {
+    epochal_compat::encode(value).into()
 }

@@ -7,8 +7,8 @@ use epochal_platform::rpc::{Address, Rpc};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::image::Image;
+use crate::machine::{ProposeError, StateMachine};
 use crate::wire::{Envelope, Fence, Report, Survey};
-use crate::{ProposeError, StateMachine};
 
 pub type Proposer<S> = oneshot::Sender<Result<<S as StateMachine>::Output, ProposeError>>;
 
@@ -61,7 +61,8 @@ impl<S: StateMachine> Inbox<S> {
             };
             match (event, image) {
                 (Event::Propose { reply, .. }, _) => drop(reply.send(Err(ProposeError::NotLeader))),
-                // There is nothing to forget: tickets and acknowledgements last for one incarnation, and none is under way.
+                // There is nothing to forget: tickets and acknowledgements last for one incarnation, and none is under
+                // way.
                 (Event::Fence(_, reply), _) => drop(reply.send(())),
                 (Event::Survey(survey, reply), Some(image)) => drop(reply.send(survey.answer(image))),
                 (Event::Survey(..), None) | (Event::Deliver(_), _) => {}

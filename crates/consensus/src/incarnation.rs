@@ -4,56 +4,20 @@ use epochal_events::{Event, emit};
 use std::io;
 use std::time::Duration;
 
-use epochal_platform::Host;
-use epochal_platform::rpc::Rpc;
 use futures::future::join;
-use tokio::sync::watch;
 use tokio::time::sleep;
-use tracing::{error, info};
+use tracing::error;
 
 use crate::applier::Applier;
+use crate::context::{Context, Standing};
 use crate::disk::Disk;
 use crate::image::Image;
 use crate::inbox::Inbox;
+use crate::machine::StateMachine;
 use crate::recovery::recover;
 use crate::replica::Replica;
-use crate::{Config, Obstacle, Standing, StateMachine};
 
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
-
-/// What stays the same from one incarnation to the next.
-pub struct Context {
-    pub host: Host,
-    pub rpc: Rpc,
-    pub config: Config,
-    pub standing: watch::Sender<Standing>,
-    pub obstacle: watch::Sender<Option<Obstacle>>,
-}
-
-impl Context {
-    pub fn others(&self) -> impl Iterator<Item = usize> {
-        (0..self.config.peers.len()).filter(|peer| self.is_other(*peer))
-    }
-
-    pub fn is_other(&self, peer: usize) -> bool {
-        peer < self.config.peers.len() && peer != self.config.me
-    }
-
-    pub fn is_alone(&self) -> bool {
-        self.config.peers.len() == 1
-    }
-
-    pub fn publish(&self, standing: Standing) {
-        if *self.standing.borrow() == standing {
-            return;
-        }
-        match &standing {
-            Standing::Failed(reason) => error!(%reason, "the coordinator replica has dropped out"),
-            _ => info!(?standing, "the coordinator replica's standing has changed"),
-        }
-        self.standing.send_replace(standing);
-    }
-}
 
 pub async fn run<S: StateMachine>(context: Context, mut inbox: Inbox<S>, mut applier: Applier<S>) {
     // Outlasts an incarnation, so that a replica whose disk is full does not keep its peers from recovering.
@@ -94,6 +58,7 @@ async fn live<S: StateMachine>(
     let (disk, own) = inbox.abstain(known.as_ref(), open).await?;
     let own = known.insert(own);
 
+    // What the disk had may be out of date, so it is only what we offer the peers until we have heard from both.
     let image = inbox.abstain(Some(own), recover(context, own)).await;
     context.obstacle.send_replace(None);
     applier.check_within(&image)?;

@@ -1,16 +1,16 @@
 //! Carries Raft messages between replicas, and never from one incarnation into another.
 //!
 //! A replica issues each peer a random *ticket*, and accepts only envelopes that show it. It issues new ones when it
-//! starts, which shuts out what was addressed to its earlier incarnations, and when the peer sends a fence, which shuts out
-//! what the peer's earlier incarnations sent. A ticket is told to anyone who shows a wrong one: an incarnation that has ended cannot
-//! hear it, and so a fence that arrives late costs the living no more than a few lost messages.
+//! starts, which shuts out what was addressed to its earlier incarnations, and when the peer sends a fence, which shuts
+//! out what the peer's earlier incarnations sent. A ticket is told to anyone who shows a wrong one: an incarnation that
+//! has ended cannot hear it, and so a fence that arrives late costs the living no more than a few lost messages.
 
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use raft::SnapshotStatus;
 use raft::eraftpb::{self, MessageType};
 
-use crate::incarnation::Context;
+use crate::context::Context;
 use crate::wire::{Envelope, Message, raft_id};
 
 pub struct Links<'a> {

@@ -1,7 +1,8 @@
 //! How a replica that cannot trust its disk learns what it may have promised.
 //!
 //! An older copy of a disk looks like any other, so this runs after every start. It takes two rounds, and each needs
-//! an answer from *both* peers. An answer is the reply to a call made in this incarnation, so none can be left from another.
+//! an answer from *both* peers. An answer is the reply to a call made in this incarnation, so none can be left from
+//! another.
 //!
 //! 1. **Fence.** The peer refuses any message of our earlier incarnations that is still on its way, and forgets what they
 //!    acknowledged. From here on, nothing more can be decided on their word.
@@ -25,9 +26,8 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info};
 
-use crate::Obstacle;
+use crate::context::{Context, Obstacle};
 use crate::image::{Ballot, Image};
-use crate::incarnation::Context;
 use crate::wire::{Fence, Report, Survey, raft_id};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -41,6 +41,7 @@ pub async fn recover(context: &Context, own: &Image) -> Image {
     let config = &context.config;
     ask(context, own, &Fence { from: config.me, address: context.rpc.address().to_string() }).await;
     loop {
+        // The fence holds for good, but the survey is repeated for as long as there is an obstacle.
         let survey = Survey { last: own.last() };
         let mut reports = ask(context, own, &survey).await;
         reports.insert(config.me, survey.answer(own));

@@ -4,46 +4,30 @@
 //! messages that vouch for the disk are held back until it has caught up. So heartbeats flow during a slow sync, a
 //! leader replicates while it syncs, and an entry is applied as soon as any majority has it.
 
-use epochal_events::emit;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
-use std::time::Duration;
 
 use bytes::Bytes;
+use epochal_events::emit;
 use raft::eraftpb::{ConfState, Message, MessageType};
 use raft::{RawNode, Ready, StateRole};
 use tokio::time::{MissedTickBehavior, interval};
 use tracing::warn;
 
 use crate::applier::Applier;
+use crate::context::{Context, Standing};
 use crate::disk::{Disk, Record, Write, Writes};
 use crate::image::{Ballot, COMMAND_MARK, Entry, Image, Position, Snapshot, Storage};
 use crate::inbox::{Event, Inbox, Proposer};
-use crate::incarnation::Context;
 use crate::links::Links;
+use crate::machine::{ProposeError, StateMachine};
+use crate::tuning::{
+    CANDIDATE_PATIENCE, ELECTION_TICKS, HEARTBEAT_TICKS, KEPT_ENTRIES, LEASE_TICKS, STAGGER_TICKS, TICK,
+};
 use crate::wire::{Envelope, peer_of, raft_id};
-use crate::{ProposeError, Standing, StateMachine};
 
-const TICK: Duration = Duration::from_millis(25);
-const HEARTBEAT_TICKS: usize = 2;
 const GREETING_TICKS: u64 = 10;
-
-/// A follower stays loyal for this long after it last heard from the leader, and a leader that has heard from nobody
-/// for this long steps down.
-const LEASE_TICKS: usize = 12;
-
-/// The first in line campaigns this long after it last heard from the leader, by when the other's lease is over...
-const ELECTION_TICKS: usize = LEASE_TICKS + 2;
-
-/// ...and each of the others this much later than the one before, so that votes are rarely split.
-const STAGGER_TICKS: usize = 3;
-
-/// A candidate waits this many times longer, as the vote that it needs must first be synced.
-const CANDIDATE_PATIENCE: usize = 3;
-
-/// Entries kept from before a snapshot, so that a follower that is a moment behind does not need the snapshot.
-const KEPT_ENTRIES: usize = 256;
 
 const MAX_APPEND_BYTES: u64 = 256 << 10;
 const MAX_EVENTS_AT_ONCE: usize = 256;
@@ -71,6 +55,7 @@ struct Unsynced {
 impl<'a, S: StateMachine> Replica<'a, S> {
     /// `image` must be durable.
     pub fn new(context: &'a Context, image: Image, writes: Writes, applier: &'a mut Applier<S>) -> io::Result<Self> {
+        assert!(image.ballot.term > 0, "a replica takes part only once it has recovered");
         let replicas = context.config.peers.len();
         let config = raft::Config {
             id: raft_id(context.config.me),
@@ -265,6 +250,7 @@ impl<'a, S: StateMachine> Replica<'a, S> {
         let (held, free): (Vec<_>, Vec<_>) = messages.partition(vouches_for_disk);
         self.links.send(&free);
 
+        // The ballot goes first, so that no entry is on disk before the term that it belongs to.
         let image = &mut self.node.mut_store().image;
         if let Some(state) = ready.hs()
             && let ballot = (Ballot { term: state.term, vote: state.vote })

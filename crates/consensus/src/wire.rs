@@ -3,7 +3,6 @@
 //! Raft's messages travel in our own encoding, not as the library's protocol buffers. That admits only the kinds of
 //! message that we use, and keeps a peer's bytes away from a parser that recurses without limit.
 
-use bytes::Bytes;
 use epochal_platform::rpc::Request;
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
@@ -136,8 +135,4 @@ pub fn raft_id(peer: usize) -> u64 {
 
 pub fn peer_of(raft_id: u64) -> Option<usize> {
     (raft_id as usize).checked_sub(1)
-}
-
-pub fn encode(value: &impl Serialize) -> Bytes {
-    epochal_compat::encode(value).into()
 }

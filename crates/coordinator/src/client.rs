@@ -3,6 +3,7 @@
 use crate::messages::*;
 use crate::proposal::{Admission, Registration};
 use crate::roster::{Change, SpaceReport};
+use crate::tuning::client::{CALM_RETRY, EAGER_ATTEMPTS, HEDGE, RETRY};
 use crate::{Founding, Incarnation, Joined, Move, Pin, Proposal, Roster, Sealed, Verdict};
 use epochal_compat::Supported;
 use epochal_model::{Epoch, Member, NodeId, Order};
@@ -14,13 +15,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-
-/// How long a petition may go unanswered before another member is asked as well, besides the leader's pause.
-const HEDGE: Duration = Duration::from_millis(80);
-const RETRY: Duration = Duration::from_millis(20);
-/// Attempts after which an election would be over, so that asking often no longer helps.
-const EAGER_ATTEMPTS: usize = 40;
-const CALM_RETRY: Duration = Duration::from_millis(250);
 
 /// Talks to the coordinator's members, and remembers the newest things that they have said.
 pub struct Client {
@@ -53,9 +47,15 @@ impl Client {
     pub fn new(rpc: &Rpc, seeds: &[String]) -> Arc<Client> {
         let members: Vec<Address> = seeds.iter().map(|seed| format!("seed {seed}").into()).collect();
         members.iter().zip(seeds).for_each(|(member, seed)| rpc.point(member, &seed.as_str().into()));
-        let (leader, roster, sealed) = Default::default();
         let pause = Mutex::new(Pause { heard: Instant::now(), left: Duration::ZERO });
-        Arc::new(Client { rpc: rpc.clone(), members, leader, roster, sealed, pause })
+        Arc::new(Client {
+            rpc: rpc.clone(),
+            members,
+            leader: Default::default(),
+            roster: Default::default(),
+            sealed: Default::default(),
+            pause,
+        })
     }
 
     /// Aliases for the members, which follow the roster when one is replaced at another address.
@@ -89,7 +89,8 @@ impl Client {
         });
     }
 
-    /// Then nobody can have replaced it, and another address in the roster is just the one that it had at its last start.
+    /// Then nobody can have replaced it, and another address in the roster is just the one that it had at its last
+    /// start.
     fn is_the_only_member(&self) -> bool {
         matches!(&self.members[..], [only] if self.rpc.resolve(only) == *self.rpc.address())
     }
@@ -122,9 +123,15 @@ impl Client {
     ) -> Result<Joined, String> {
         let mut replaces = 0;
         loop {
-            let matter =
-                Matter::Registration(Registration { member: member.clone(), seat, new, replaces, founding, versions });
-            match self.petition(matter, Instant::now() + Duration::from_secs(10)).await {
+            let operation = Operation::Registration(Registration {
+                member: member.clone(),
+                seat,
+                new,
+                replaces,
+                founding,
+                versions,
+            });
+            match self.ask_leader(operation, Instant::now() + Duration::from_secs(10)).await {
                 Ok((Answer::Admission(Admission::Joined(joined)), _)) => {
                     self.rpc.require_version(joined.cluster_version);
                     self.learn_sealed(joined.sealed);
@@ -206,7 +213,7 @@ impl Client {
     }
 
     async fn change(&self, change: Change, deadline: Instant) -> Result<Result<(), String>, Unanswered> {
-        match self.petition(Matter::Change(change), deadline).await? {
+        match self.ask_leader(Operation::Change(change), deadline).await? {
             (Answer::Changed(outcome), _) => Ok(outcome.map(|roster| self.learn_roster(Some(roster)))),
             _ => Err(Unanswered::Unknown),
         }
@@ -223,7 +230,7 @@ impl Client {
 
     /// Has a proposal judged, asking as often as it takes.
     pub async fn propose(&self, proposal: Proposal, deadline: Instant) -> Result<Verdict, Unanswered> {
-        match self.petition(Matter::Proposal(proposal), deadline).await? {
+        match self.ask_leader(Operation::Proposal(proposal), deadline).await? {
             (Answer::Verdict(Verdict::Expired), Unanswered::Unknown) => Err(Unanswered::Unknown),
             (Answer::Verdict(verdict), _) => Ok(verdict),
             _ => Err(Unanswered::Unknown),
@@ -232,35 +239,37 @@ impl Client {
 
     /// Keeps a pin open for at least this long from now, and tells whether it was still open.
     pub async fn renew(&self, pin: Pin, keep_alive: Duration, deadline: Instant) -> Result<bool, Unanswered> {
-        match self.petition(Matter::Renewal(pin, keep_alive), deadline).await? {
+        match self.ask_leader(Operation::Renewal(pin, keep_alive), deadline).await? {
             (Answer::Renewed(open), _) => Ok(open),
             _ => Err(Unanswered::Unknown),
         }
     }
 
     /// The first real answer, and what is known about the other attempts.
-    async fn petition(&self, matter: Matter, deadline: Instant) -> Result<(Answer, Unanswered), Unanswered> {
-        let petition = Petition { matter, forwarded: None };
+    async fn ask_leader(&self, operation: Operation, deadline: Instant) -> Result<(Answer, Unanswered), Unanswered> {
+        let request = LeaderRequest { operation, forwarded: None };
         let mut calls = FuturesUnordered::new();
+        // Whether some attempt may have reached the log without our hearing of it.
         let mut lost = false;
         let fate = |open: usize, lost| if lost || open > 0 { Unanswered::Unknown } else { Unanswered::NeverSealed };
         let mut member = self.responsive_from(self.leader.load(Relaxed));
         for attempt in 0.. {
             let (hedge, retry) = if attempt < EAGER_ATTEMPTS { (HEDGE, RETRY) } else { (CALM_RETRY, CALM_RETRY) };
-            calls.push(self.rpc.call(&self.members[member], &petition));
+            calls.push(self.rpc.call(&self.members[member], &request));
             let mut next_attempt = deadline.min(Instant::now() + hedge + self.pause.lock().left);
             while let Ok(Some(reply)) = timeout_at(next_attempt, calls.next()).await {
-                if let Ok(Ruling { leader: Some(leader), pause_left, .. }) = reply {
+                if let Ok(LeaderReply { leader: Some(leader), pause_left, .. }) = reply {
                     *self.pause.lock() = Pause { heard: Instant::now(), left: pause_left };
                     self.leader.store(leader, Relaxed);
                 }
-                match reply.map(|ruling| ruling.answer) {
+                match reply.map(|reply| reply.answer) {
                     Ok(Answer::Unknown) | Err(rpc::Error::Lost(_)) => lost = true,
                     Ok(Answer::NotTaken) | Err(_) => {}
                     Ok(answer) => return Ok((answer, fate(calls.len(), lost))),
                 }
                 next_attempt = next_attempt.min(Instant::now() + retry);
             }
+            // Earlier calls stay open while the next member is asked, and the first real answer wins.
             if calls.is_empty() {
                 tokio::time::sleep_until(next_attempt).await;
             } else {

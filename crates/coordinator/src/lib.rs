@@ -18,6 +18,7 @@ mod roster;
 mod salvage;
 mod server;
 mod state;
+mod tuning;
 
 pub use catalog::{Catalog, Pin, PinInfo, Target};
 pub use client::{Client, Unanswered};

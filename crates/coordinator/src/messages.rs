@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 
 requests! {
-    200 => Petition -> Ruling,
+    200 => LeaderRequest -> LeaderReply,
     201 => Follow -> Followed,
     202 => Report -> Receipt,
     230 => Reports -> (),
@@ -21,15 +21,15 @@ requests! {
 
 /// Something that only the leader can grant. Any member will pass it on, for the sender may not reach the leader.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Petition {
-    pub matter: Matter,
+pub(crate) struct LeaderRequest {
+    pub operation: Operation,
     /// The watermark of the member that passed it on, if one did. A leader that is cut off from the replicas has no
     /// other way to learn it, and would stop sealing.
     pub forwarded: Option<Epoch>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Matter {
+pub(crate) enum Operation {
     Registration(Registration),
     Renewal(Pin, Duration),
     Change(Change),
@@ -37,7 +37,7 @@ pub(crate) enum Matter {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Ruling {
+pub(crate) struct LeaderReply {
     pub answer: Answer,
     /// The member to ask next time.
     pub leader: Option<usize>,

@@ -80,7 +80,8 @@ pub enum Intent {
     ClosePointsInTime(Vec<Pin>),
     /// End a pin of any kind.
     ClosePin(Pin),
-    /// Refuse clients new pins for the next [`PIN_REFUSAL`](crate::PIN_REFUSAL): the old versions press on this set's space.
+    /// Refuse clients new pins for the next [`PIN_REFUSAL`](crate::PIN_REFUSAL): the old versions press on this set's
+    /// space.
     RefusePins(ReplicaSet),
     /// Add empty partitions, and soon begin to transfer the documents to them.
     Repartition {
@@ -147,7 +148,8 @@ pub struct Share {
     pub writes: u32,
 }
 
-/// One incarnation of a node, from a registration to the next. What it said in an earlier incarnation may not be on its disk.
+/// One incarnation of a node, from a registration to the next. What it said in an earlier incarnation may not be on its
+/// disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Incarnation {
     /// The node.
@@ -185,8 +187,8 @@ pub enum Outcome {
     Done,
     /// The batch is applied, but for these requests.
     Written(Vec<(u32, Repeat)>),
-    /// Nothing was done, as a [`Target`] or the partitions have changed. An alias may change back, so this is remembered
-    /// like any decision, lest a delayed copy of the proposal be applied after all.
+    /// Nothing was done, as a [`Target`] or the partitions have changed. An alias may change back, so this is
+    /// remembered like any decision, lest a delayed copy of the proposal be applied after all.
     Outdated,
     /// The pin that was opened.
     Opened(Pin),
@@ -212,7 +214,8 @@ pub struct Sealed {
     pub head: EpochHead,
     /// Its writes, in order.
     pub batches: Vec<SealedBatch>,
-    /// The indexes written to, as they are at the end of the epoch, so that applying the epoch takes no other knowledge.
+    /// The indexes written to, as they are at the end of the epoch, so that applying the epoch takes no other
+    /// knowledge.
     pub indexes: Vec<Arc<Index>>,
     /// The names for the new versions.
     pub allotments: Vec<Allotment>,
@@ -275,8 +278,8 @@ pub(crate) struct Registration {
     pub seat: Option<usize>,
     /// Whether its directory has not been in the cluster before.
     pub new: bool,
-    /// The number of the incarnation that this one ends. A delayed request from an old incarnation names a wrong one, and so
-    /// cannot end the present incarnation.
+    /// The number of the incarnation that this one ends. A delayed request from an old incarnation names a wrong one,
+    /// and so cannot end the present incarnation.
     pub replaces: u64,
     pub founding: Option<Founding>,
     pub versions: Supported,

@@ -3,28 +3,14 @@
 mod forecast;
 mod groups;
 
+use crate::tuning::searches::MAX_GROUPS_TO_WEIGH;
+use crate::tuning::writes::{FILLED, MIN_MOVED, OVERLOADED, PIECE, SHARE_OF_A_GROUP, TOLERATED_IF_LARGE};
 use crate::{FULL_SEARCHES, Heat, Sample};
 use epochal_model::{Index, Term};
 use forecast::Forecast;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
-/// A shard with more load than this is relieved. All loads are in units of a mean shard's writes.
-const OVERLOADED: f64 = 1.25;
-/// In a large index, a shard may have so many more writes. Else chance would now and then start to
-/// reissue a tenth of the documents, for next to no gain.
-const TOLERATED_IF_LARGE: f64 = 0.1;
-/// A piece is cut so that it brings an idle shard to this load, which leaves room for chance.
-const FILLED: f64 = 1.18;
-const PIECE: RangeInclusive<f64> = 0.15..=0.6;
-/// A term with less load is not worth moving, and one with half of that goes home.
-const MIN_MOVED: f64 = 0.08;
-/// The most of a mean group's writes that one term should bring to it.
-const SHARE_OF_A_GROUP: f64 = 0.03;
 const MAX_PIECES: usize = 32;
-/// More groups than this are taken to be small ones that share machines. Several times the searching of such a group is
-/// still little for a core, and one that does have to wait is relieved in any case.
-const MAX_GROUPS_TO_WEIGH: u16 = 16;
 /// Smaller samples count for nothing.
 pub(crate) const MIN_WRITES: u64 = 1000;
 pub(crate) const MIN_SEARCHES: u64 = 20_000;

@@ -11,7 +11,8 @@ const VERSIONS_PER_COMMON_WORD: u32 = 1024;
 const MIN_VERSIONS: u32 = 8000;
 /// Beyond so many, the counts fade.
 const MAX_VERSIONS: u32 = 64_000;
-/// Each change has every gateway fetch the catalog, so it waits for a word that is so many times commoner than it need be.
+/// Each change has every gateway fetch the catalog, so it waits for a word that is so many times commoner than it need
+/// be.
 const WORTH_A_CHANGE: u32 = 4;
 /// In one sample.
 const MAX_SAMPLED_WORDS: usize = 32 << 10;

@@ -1,20 +1,15 @@
 //! Which terms are worth a mark.
 //!
-//! A filter without one is tested against a copy of its list, which is somewhat slower, and costs nothing unless it is used.
-//! A mark costs every document some bytes, whether or not anybody searches.
+//! A filter without one is tested against a copy of its list, which is somewhat slower, and costs nothing unless it is
+//! used. A mark costs every document some bytes, whether or not anybody searches.
 
 use crate::Heat;
 use crate::advice::MIN_SEARCHES;
 use crate::sample::is_word;
+use crate::tuning::filters::{MAX_GUESSED, MIN_FILTER_LOAD, MIN_GUESSED_SHARE};
 use epochal_model::{Index, Term};
 use std::cmp::Reverse;
 
-/// Before any search, so many of the commonest keywords are taken to be filters. Their lists would be the dearest to copy.
-const MAX_GUESSED: usize = 6;
-/// The share of the documents that those must be in.
-const MIN_GUESSED_SHARE: f64 = 0.1;
-/// In units of a mean shard's searches.
-const MIN_FILTER_LOAD: f64 = 2.0;
 /// No mark is worth reissuing more documents.
 const MAX_REISSUED: f64 = 10e6;
 

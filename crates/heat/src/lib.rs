@@ -2,8 +2,8 @@
 //!
 //! A [`Counter`] makes a [`Sample`] of some writes or some searches. [`Heat`] adds samples up, and [`Heat::advise`]
 //! says which terms should be placed anew. It starts from the shards: a term is split only if its shard is overloaded,
-//! and into as few pieces as will do, since each piece can cost its searches a step. In a new index, the commonest words
-//! are also dealt out among the groups by the work that their searches are expected to be.
+//! and into as few pieces as will do, since each piece can cost its searches a step. In a new index, the commonest
+//! words are also dealt out among the groups by the work that their searches are expected to be.
 //!
 //! Nothing here can make an answer wrong, and nothing does I/O. The gateway takes the samples and acts on the advice.
 
@@ -13,6 +13,7 @@ mod filters;
 mod sample;
 #[cfg(test)]
 mod tests;
+mod tuning;
 
 pub use advice::Advice;
 pub use sample::{Counter, Sample};

@@ -192,8 +192,8 @@ fn a_busy_group_gives_up_its_short_much_searched_lists_whole_and_an_uneven_one_n
     assert_eq!(bench.write(10, &[]), 0);
 }
 
-/// Texts in which the word of each rank is in one of 10 + rank, on 15 groups. Gives the most work that searches would be for a
-/// group, over the mean, if each word's went with the square of its documents.
+/// Texts in which the word of each rank is in one of 10 + rank, on 15 groups. Gives the most work that searches would
+/// be for a group, over the mean, if each word's went with the square of its documents.
 fn load_texts(bench: &mut Bench, language: u64, versions: u64) -> f64 {
     let words = Vec::from_iter((0..60).map(|rank| (term(&format!("word{rank}of{language}")), 10 + rank)));
     for _ in 0..8 {

@@ -14,7 +14,8 @@ use epochal_source::{Analysis, Covered};
 use epochal_store::ChangeWriter;
 use std::sync::Arc;
 
-/// Signing takes a pass over a version's terms for each text. A posting without a signature costs a search only a probe.
+/// Signing takes a pass over a version's terms for each text. A posting without a signature costs a search only a
+/// probe.
 const MAX_SIGNED_TEXTS: usize = 16;
 
 /// Turns one index's new and replaced versions in one epoch into changes for each group's store.

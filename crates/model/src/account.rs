@@ -20,7 +20,8 @@ const MAX_HELD_FOR_EACH_FREE: usize = 3;
 /// again for ever, and never that it is too large.
 const MAX_STEPS_IN_A_POOL: usize = 5;
 
-/// A gateway may have hundreds of short steps under way, and nothing charges for their replies while those are in transit.
+/// A gateway may have hundreds of short steps under way, and nothing charges for their replies while those are in
+/// transit.
 const MAX_SHORT_STEP_BYTES: usize = 2 << 20;
 
 /// The memory that all of a node's requests share.
@@ -48,7 +49,8 @@ impl Pool {
         self.open_up_to(self.max_for_one())
     }
 
-    /// An account for one step of a search, on a replica. A short one that is over its budget is sent again as a long one.
+    /// An account for one step of a search, on a replica. A short one that is over its budget is sent again as a long
+    /// one.
     pub fn open_for_step(self: &Arc<Pool>, is_long: bool) -> Account {
         self.open_up_to(if is_long { self.max_for_one() / MAX_STEPS_IN_A_POOL } else { MAX_SHORT_STEP_BYTES })
     }

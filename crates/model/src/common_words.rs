@@ -1,8 +1,8 @@
 //! An index's commonest words, which set more bits of a [`Signature`](crate::Signature) than the others do.
 //!
 //! A search is driven by its rarest word, so the words that signatures are tested for are mostly common ones. Giving
-//! them more bits, and the rest fewer, halves the false positives in the same space. This is the weighted Bloom filter of
-//! Bruck, Gao and Jiang (2006).
+//! them more bits, and the rest fewer, halves the false positives in the same space. This is the weighted Bloom filter
+//! of Bruck, Gao and Jiang (2006).
 //!
 //! ```text
 //!  seqs:     0 ......... 120,000 ............ 9,000,000 ...........
@@ -11,8 +11,8 @@
 //!  "zither": [ 3 bits    ][ 2                                        in none
 //! ```
 //!
-//! A word's fewer bits are always among its more, so a search is right to test any number up to those that were set. That
-//! is why nothing need be remembered of a word that is no longer common, and why a wrong choice costs only time.
+//! A word's fewer bits are always among its more, so a search is right to test any number up to those that were set.
+//! That is why nothing need be remembered of a word that is no longer common, and why a wrong choice costs only time.
 
 use crate::Seq;
 use serde::{Deserialize, Serialize};

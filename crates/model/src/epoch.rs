@@ -49,7 +49,8 @@ impl Add<Duration> for LogTime {
 pub struct EpochHead {
     /// The epoch described.
     pub epoch: Epoch,
-    /// By whose rules it is applied. Replicas hear of an upgrade at different times, but all see it begin with one epoch.
+    /// By whose rules it is applied. Replicas hear of an upgrade at different times, but all see it begin with one
+    /// epoch.
     pub cluster_version: Since<6, ClusterVersion>,
     /// When it was sealed.
     pub time: LogTime,

@@ -8,7 +8,8 @@ const FIXED_BYTES: usize = 512 << 20;
 pub enum Quota {
     /// The active memtables of a node's partitions. Frozen ones take several times that.
     Documents,
-    /// Likewise of its groups. The more seldom they are flushed, the fewer parts a search meets, and the less is merged.
+    /// Likewise of its groups. The more seldom they are flushed, the fewer parts a search meets, and the less is
+    /// merged.
     Postings,
     /// A node's copies of the lists that its searches filter on most.
     Filters,

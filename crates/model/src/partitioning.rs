@@ -8,9 +8,10 @@
 //!  new partitions:     |--filled, in the order of the seqs------|--written and read---------------->
 //! ```
 //!
-//! A document's partition decides its conditions and its version, so each epoch is *owned* by just one partitioning. The
-//! new partitions start empty, and are sent the old ones' rows as they are: seqs do not change, and so the groups have
-//! no part in it. Each epoch names the seqs that it transfers, and the coordinator switches once it has named them all.
+//! A document's partition decides its conditions and its version, so each epoch is *owned* by just one partitioning.
+//! The new partitions start empty, and are sent the old ones' rows as they are: seqs do not change, and so the groups
+//! have no part in it. Each epoch names the seqs that it transfers, and the coordinator switches once it has named them
+//! all.
 
 use crate::{PartitionId, Slot};
 use serde::{Deserialize, Serialize};

@@ -192,7 +192,8 @@ impl Schema {
         [field].into_iter().chain(copied).map(|field| field.path.clone()).collect()
     }
 
-    /// In how many of some fields one value can be, through multi-fields and copies. `is_meant` has an entry for each field.
+    /// In how many of some fields one value can be, through multi-fields and copies. `is_meant` has an entry for each
+    /// field.
     pub fn max_views_of_a_value(&self, is_meant: &[bool]) -> usize {
         let mut by_path: BTreeMap<&str, usize> = BTreeMap::new();
         for (field, _) in self.fields.iter().zip(is_meant).filter(|(_, is_meant)| **is_meant) {
@@ -257,8 +258,8 @@ pub enum FieldOption {
     SearchAnalyzer(String),
     /// The path of a field that gets this one's values too. It does not pass them on.
     CopyTo(String),
-    /// Of a double that is a `scaled_float`, as [`number::from_f64`] encodes it. Values are rounded to whole multiples of
-    /// its inverse.
+    /// Of a double that is a `scaled_float`, as [`number::from_f64`] encodes it. Values are rounded to whole multiples
+    /// of its inverse.
     ScalingFactor(i64),
     /// The `format` of a date.
     DateFormat(String),

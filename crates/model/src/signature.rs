@@ -1,7 +1,8 @@
 //! A Bloom filter of a short text's words, which each posting of that text carries.
 //!
 //! With it, the group that has one word of a search can rule out most documents that lack the others, without asking
-//! their groups. The idea is that of BitFunnel (Goodwin and others, SIGIR 2017), inside inverted lists and not in their place.
+//! their groups. The idea is that of BitFunnel (Goodwin and others, SIGIR 2017), inside inverted lists and not in their
+//! place.
 //!
 //! A signature only ever proves an absence. A bit that is set proves nothing.
 

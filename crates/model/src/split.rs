@@ -13,8 +13,8 @@
 //! A version whose posting is placed away from home also carries the term's [`Mark`], in every group. So once the home
 //! placement is forgotten, any group can tell who has the term, and a filter on it takes no step.
 //!
-//! A mark costs a bit in every row of every group, and most hot keywords are only ever written. So once an index knows of
-//! some keyword that searches filter on, other keywords get no mark until the same is known of them.
+//! A mark costs a bit in every row of every group, and most hot keywords are only ever written. So once an index knows
+//! of some keyword that searches filter on, other keywords get no mark until the same is known of them.
 
 use crate::{Seq, Term};
 use serde::{Deserialize, Serialize};

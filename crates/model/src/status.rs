@@ -91,7 +91,8 @@ pub struct SetProgress {
     pub set: ReplicaSet,
     /// The newest epoch that a majority of it has on disk.
     pub durable: Epoch,
-    /// Each replica's node, and the last epoch that it has reported in its present incarnation. A silent one's stays as it was.
+    /// Each replica's node, and the last epoch that it has reported in its present incarnation. A silent one's stays as
+    /// it was.
     pub replicas: Vec<(String, Option<Epoch>)>,
 }
 

@@ -38,8 +38,8 @@ impl Wildcard {
         self.symbols.iter().map_while(fixed).collect()
     }
 
-    /// A test that reads each character of a word once, whatever the pattern. It is the Shift-And algorithm: bit *n* says
-    /// that the first *n* symbols other than [`Symbol::Any`] fit what has been read.
+    /// A test that reads each character of a word once, whatever the pattern. It is the Shift-And algorithm: bit *n*
+    /// says that the first *n* symbols other than [`Symbol::Any`] fit what has been read.
     pub fn matcher(&self) -> impl Fn(&str) -> bool + Send + use<> {
         let ignores_case = self.ignores_case;
         let fold = move |letter: char| if ignores_case { letter.to_ascii_lowercase() } else { letter };

@@ -1,9 +1,9 @@
 //! One process of a cluster: its roles put together, on a real host or a simulated one.
 //!
-//! A process goes through one or more *incarnations*. Each begins by registering with the coordinator, which from then on
-//! disregards whatever earlier incarnations promised. The node then catches up, and only then counts or answers. An incarnation ends
-//! when the disk fails, and the next begins a moment later, so a node recovers by itself once there is room.
-//! Before it comes to that, [`space`] has the cluster refuse writes.
+//! A process goes through one or more *incarnations*. Each begins by registering with the coordinator, which from then
+//! on disregards whatever earlier incarnations promised. The node then catches up, and only then counts or answers. An
+//! incarnation ends when the disk fails, and the next begins a moment later, so a node recovers by itself once there is
+//! room. Before it comes to that, [`space`] has the cluster refuse writes.
 
 mod space;
 
@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 const IDENTITY_FILE: &str = "identity";
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
-/// Then an incarnation is tried anyway, as it may free some room, or have something to lend.
+/// After so many failed writes, a new incarnation is tried anyway, as it may free some room, or have something to lend.
 const MAX_DISK_PROBES: usize = 10;
 const VERIFY_IDENTITY_EVERY: Duration = Duration::from_secs(10);
 const TRACK_PEERS: Duration = Duration::from_millis(500);
@@ -93,14 +93,12 @@ impl Node {
         if member.roles.documents {
             serve_as_relay(host, &rpc, &client, &routes, &pool);
         }
+        let coordinator = seat.map(|me| {
+            let seat = Seat { peers: client.members().to_vec(), me, may_found: found.is_some(), absent };
+            Coordinator::start(host, &rpc, seat)
+        });
         let node = Arc::new(Node {
-            coordinator: seat.map(|me| {
-                Coordinator::start(
-                    host,
-                    &rpc,
-                    Seat { peers: client.members().to_vec(), me, may_found: found.is_some(), absent },
-                )
-            }),
+            coordinator,
             replicas: Replicas::new(host, &rpc, &client, &routes, &pool),
             gateway: member.roles.gateway.then(|| Gateway::start(host, &rpc, &client, &routes, &pool)),
             cluster_version: Mutex::new(identity.as_ref().map_or(ClusterVersion::FIRST, |identity| identity.version)),
@@ -114,7 +112,7 @@ impl Node {
             pool,
         });
         rpc.serve_with(&node, |node, ReadHealth| async move { node.health() });
-        host.spawn(node.clone().live_on(seat, founding, identity.is_some())).detach();
+        host.spawn(node.clone().run_incarnations(seat, founding, identity.is_some())).detach();
         if seat.is_some() {
             host.spawn(node.clone().track_peers()).detach();
         }
@@ -150,7 +148,13 @@ impl Node {
         }
     }
 
-    async fn live_on(self: Arc<Self>, seat: Option<usize>, founding: Option<Founding>, mut has_identity: bool) {
+    /// Goes through one incarnation after another, until the node is refused, superseded or removed.
+    async fn run_incarnations(
+        self: Arc<Self>,
+        seat: Option<usize>,
+        founding: Option<Founding>,
+        mut has_identity: bool,
+    ) {
         let Roles { coordinator, documents, terms, .. } = self.member.roles;
         let mut watching_space = None;
         let reason = loop {
@@ -168,6 +172,8 @@ impl Node {
                 watching_space
                     .get_or_insert_with(|| self.host.spawn(self.clone().watch_space(joined.incarnation.node)));
             }
+
+            // The directory names its cluster and version before any replica writes to it.
             let cluster = joined.cluster;
             let has_risen = self.learn_version(joined.cluster_version);
             let saved = if has_identity && !has_risen { Ok(()) } else { self.save_identity(cluster).await };
@@ -207,8 +213,8 @@ impl Node {
         has_risen
     }
 
-    /// Scrubs the identity, and has it follow the cluster version. Until it does, an older build is turned away later: by
-    /// its peers, and by each value that it cannot read.
+    /// Scrubs the identity, and has it follow the cluster version. Until it does, an older build is turned away later:
+    /// by its peers, and by each value that it cannot read.
     async fn keep_identity(&self, cluster: u64) -> Infallible {
         let mut rosters = self.client.rosters();
         loop {
@@ -220,7 +226,8 @@ impl Node {
             }
             let dir = self.host.dir();
             let verify = move || {
-                // It is saved so seldom that a draft would lie there for ever. If this fails, the next round tries again.
+                // It is saved so seldom that a draft would lie there for ever. If this fails, the next round tries
+                // again.
                 let _ = dir.remove_draft(IDENTITY_FILE);
                 dir.verify_saved(IDENTITY_FILE)
             };

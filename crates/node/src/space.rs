@@ -1,5 +1,5 @@
-//! Watches the node's disk, and tells the coordinator while less than a reserve is free, or would be with a replica that is
-//! being moved here.
+//! Watches the node's disk, and tells the coordinator while less than a reserve is free, or would be with a replica
+//! that is being moved here.
 
 use crate::Node;
 use epochal_coordinator::{Room, SpaceReport};
@@ -42,6 +42,7 @@ impl Node {
                     (true, false) => tracing::info!(free_bytes, reserve_bytes, "the disk has space again"),
                     _ => {}
                 }
+
                 let fits = self.has_room_for_arrival(space, &mut declined_bytes);
                 let room = match (is_short, fits) {
                     (true, _) => Room::Short,
@@ -54,6 +55,8 @@ impl Node {
                     self.client.tell_of_space(node, report, Instant::now() + PATIENCE).await;
                 }
             }
+
+            // The nearer the reserve, the sooner the next look.
             let seconds_left = free_bytes.saturating_sub(reserve_bytes) as f64 / FASTEST_FILLING;
             sleep(Duration::from_secs_f64(seconds_left).clamp(MIN_PAUSE, MAX_PAUSE)).await;
         }

@@ -119,8 +119,8 @@ impl Host {
         Task(Some(self.process.spawn(Box::pin(future))))
     }
 
-    /// Offers the rest of a request to another worker. One connection's requests are otherwise handled one after another,
-    /// which is cheapest, and so is best where the other cores are not this process's to use.
+    /// Offers the rest of a request to another worker. One connection's requests are otherwise handled one after
+    /// another, which is cheapest, and so is best where the other cores are not this process's to use.
     pub async fn spread(&self) {
         let mut yields = self.has_own_cores;
         // Not `yield_now`, which wakes no other worker, and goes on only once this one has nothing else to do.
@@ -139,8 +139,8 @@ impl Host {
         self.run(Priority::Normal, job).await
     }
 
-    /// Like [`Host::blocking`], for some milliseconds of computing that a write waits for. Where cores are short it gives
-    /// way to reads, which have a fifth of the time that writes have.
+    /// Like [`Host::blocking`], for some milliseconds of computing that a write waits for. Where cores are short it
+    /// gives way to reads, which have a fifth of the time that writes have.
     pub async fn behind_reads<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         self.run(Priority::Reduced, job).await
     }
@@ -152,15 +152,15 @@ impl Host {
         self.run(Priority::Low, move || (job(), running).0).await
     }
 
-    /// Like [`Host::background`], for work that writes wait for in the end. It gives way only by its [rests](Host::rest), since
-    /// a thread cannot take back a priority that it gave up.
+    /// Like [`Host::background`], for work that writes wait for in the end. It gives way only by its
+    /// [rests](Host::rest), since a thread cannot take back a priority that it gave up.
     pub async fn steadily<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let running = self.in_background.subscribe();
         self.run(Priority::Steady, move || (job(), running).0).await
     }
 
-    /// From inside a job, does a part of it at normal priority, and waits for that. It is for the part that holds a lock
-    /// which requests need: a thread of lower priority may go a tenth of a second without a core.
+    /// From inside a job, does a part of it at normal priority, and waits for that. It is for the part that holds a
+    /// lock which requests need: a thread of lower priority may go a tenth of a second without a core.
     pub fn unhindered(&self, part: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<()> {
         let (done, outcome) = std::sync::mpsc::sync_channel(1);
         self.process.run_unhindered(Box::new(move || drop(done.send(catch_unwind(AssertUnwindSafe(part))))));

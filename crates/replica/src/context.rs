@@ -22,7 +22,7 @@ pub(crate) struct Context {
     pub routes: Arc<Routes>,
     pub catch_up_throttle: CatchUpThrottle,
     /// Held by a replica that would be blamed if the process died now.
-    pub counted_try: tokio::sync::Mutex<()>,
+    pub suspect_turn: tokio::sync::Mutex<()>,
 }
 
 impl Context {

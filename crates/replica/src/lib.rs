@@ -26,6 +26,7 @@ mod partition;
 mod replica;
 mod routes;
 mod timing;
+mod tuning;
 
 pub use node::{Replicas, Stopped};
 pub use partition::{Budget, Edited, Editor, Payer, Survivor};

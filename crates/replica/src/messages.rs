@@ -1,8 +1,6 @@
 //! The requests that replicas answer.
 
 use crate::keeper::lineage::Lineage;
-use crate::partition::digests::DigestReport;
-use crate::partition::transfer::Parcel;
 use crate::timing::Timing;
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, ProposalId, Report, Roster};
@@ -15,7 +13,7 @@ use epochal_model::{
 use epochal_platform::requests;
 use epochal_search::{Answer, Step};
 use serde::{Deserialize, Serialize};
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 requests! {
     300 => Stage -> Result<Incarnation, Refusal>,
@@ -285,6 +283,14 @@ pub(crate) struct ReadParcels {
     pub first: Epoch,
 }
 
+/// What one epoch of one old partition changes in one new partition.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Parcel<B = Bytes> {
+    /// Rows and kills, as [`transfer`](crate::partition::transfer) encodes them.
+    pub entries: B,
+    pub checksum: u64,
+}
+
 /// Asks a node what its open replicas take up.
 #[derive(Serialize, Deserialize)]
 pub struct ReadUsage;
@@ -431,6 +437,26 @@ pub(crate) struct ReadLog {
 pub(crate) struct ReadDigests {
     pub partition: PartitionId,
     pub first: Epoch,
+}
+
+/// What one replica made of one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Digest {
+    /// Of the record.
+    pub input: u64,
+    /// Of the documents and the feeds.
+    pub output: u64,
+    /// Whether it is known to have put the record together itself, with nothing borrowed from a peer.
+    pub is_first_hand: bool,
+}
+
+/// One replica's digests of some consecutive epochs.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct DigestReport {
+    pub lineage: Lineage,
+    /// If this is later than what was asked for, the replica has forgotten the epochs between.
+    pub first: Epoch,
+    pub digests: VecDeque<Digest>,
 }
 
 /// Asks a peer how far its own disk could bring it.

@@ -8,6 +8,7 @@ use crate::keeper::lagging::FAR;
 use crate::keeper::lineage::Lineage;
 use crate::keeper::loans::Loans;
 use crate::messages::{BeginCopy, CopyOffer, ReadCopy, ReadLog, Refusal};
+use crate::tuning::hedging::BRIEF_WAIT;
 use bytes::Bytes;
 use epochal_model::{Epoch, EpochHead, IndexId, ReplicaSet};
 use epochal_platform::{Dir, Host, Wal};
@@ -21,8 +22,6 @@ const MEMTABLE_AGE: Duration = Duration::from_secs(20);
 pub(crate) const LOG_FILE_BYTES: u64 = 16 << 20;
 /// A reply is put together between searches, so it must not take long.
 pub(crate) const LOG_READ_BYTES: usize = 1 << 20;
-/// The watermark moves when two replicas of three hold an epoch, so the third is often asked a moment too early.
-const BRIEF_WAIT: Duration = Duration::from_millis(12);
 /// A borrower has often heard of an epoch just before its lender has it on disk.
 const LENDING_WAIT: Duration = Duration::from_millis(250);
 /// How many threads may run steps of expensive searches.
@@ -115,7 +114,8 @@ impl Replica {
         self.store.close().await;
     }
 
-    /// The epoch through which this replica counts towards a majority, once it has made up for its earlier incarnations.
+    /// The epoch through which this replica counts towards a majority, once it has made up for its earlier
+    /// incarnations.
     pub fn durable(&self) -> Option<Epoch> {
         let Progress { applied, logged, owed } = *self.progress.borrow();
         Some(applied.min(logged)).filter(|&durable| durable >= owed)

@@ -4,6 +4,7 @@ mod patience;
 mod steps;
 
 use crate::messages::Refusal;
+use crate::tuning::hedging::{HEDGE_COST, ROUNDS_FOR_THE_BUSY, SHUN};
 use epochal_coordinator::{Client, Roster};
 use epochal_events::{Event, emit};
 use epochal_model::{GroupId, NodeId, ReplicaSet};
@@ -18,15 +19,8 @@ use std::task::{Context, Poll};
 use std::{collections::BTreeMap, future::poll_fn, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
-/// How long a replica that was slow or behind is asked last.
-const SHUN: Duration = Duration::from_millis(300);
-/// How many times as long a small request waits for a busy replica as for a silent one.
-const ROUNDS_FOR_THE_BUSY: u32 = 4;
 /// The pause before a replica that has failed is asked again.
 const RETRY: Duration = Duration::from_millis(15);
-/// When all replicas are slow, second copies only make them slower. So each small request earns one credit, and a
-/// hedge costs this many unless it wins.
-const HEDGE_COST: u32 = 20;
 /// Enough for all the requests that are under way to a node when it freezes.
 const MAX_CREDITS: u32 = 1000 * HEDGE_COST;
 
@@ -147,11 +141,13 @@ impl Routes {
         let mut roster = self.coordinator.roster();
         let mut idle = self.best_first(&roster, set);
         let mut untried = idle.len();
-        // Nearly always one replica is asked and answers, and that takes no allocation.
+        // These three are in step, with an entry for each call under way. Nearly always one replica is asked and
+        // answers, and that takes no allocation.
         let mut waiting = Replicas::new();
         let mut calls = SmallVec::<[Call<R>; 2]>::new();
         let mut sent = SmallVec::<[Instant; 2]>::new();
         let mut busy = None;
+        // Each round asks one more replica, and ends with a reply or when patience runs out.
         loop {
             if let Some(busy) = busy
                 && !waiting.iter().any(|&node| self.rpc.is_responsive(roster.address(node)))
@@ -190,45 +186,54 @@ impl Routes {
                 }
             };
             tokio::select! {
-                            biased;
-                            (place, reply) = first_reply(&mut calls) => {
-                                let node = waiting.remove(place);
-                                let sent = sent.remove(place);
-                                match reply {
-                                    Ok(Ok(answer)) => {
-                                        waiting[..place].iter().for_each(|&outrun| self.shun(set, outrun));
-                                        for replica in waiting[..place].iter().map(|&outrun| roster.address(outrun)) {
-                                            if matches!(set, ReplicaSet::Group(_)) && !self.rpc.is_responsive(replica) {
-                                                let asker = self.rpc.address();
-                                                tracing::debug!(%asker, %replica, "a silent replica held up a request to its group");
-            emit(Event::StepOverdue { asker, replica });
-                                            }
-                                        }
-                                        self.earn(if is_rationed { place as u32 * HEDGE_COST } else { 0 });
-                                        return Ok((answer, sent));
-                                    }
-                                    Ok(Err(Refusal::Collected)) => return Err(Refusal::Collected),
-                                    Ok(Err(refusal @ Refusal::Busy(wait))) => {
-                                        self.note_busy(node, wait);
-                                        busy = Some(refusal);
-                                        continue;
-                                    }
-                                    Ok(Err(Refusal::Behind)) | Err(_) => self.shun(set, node),
-                                }
-                                idle.push(node);
-                                if std::mem::replace(&mut roster, self.coordinator.roster()).version != roster.version {
-                                    idle = self.best_first(&roster, set);
-                                    idle.retain(|node| !waiting.contains(node));
-                                }
-                                if untried == 0 {
-                                    tokio::time::sleep(RETRY).await;
-                                }
+                    biased;
+                    (place, reply) = first_reply(&mut calls) => {
+                        let node = waiting.remove(place);
+                        let sent = sent.remove(place);
+                        match reply {
+                            Ok(Ok(answer)) => {
+                                self.note_outrun(&roster, set, &waiting[..place]);
+                                // A hedge that wins gets its cost back.
+                    self.earn(if is_rationed { place as u32 * HEDGE_COST } else { 0 });
+                                return Ok((answer, sent));
                             }
-                            () = overdue => {
-                                // If a second replica is slow as well, then probably the request is, and more copies only add load.
-                                patience = (patience * 2).min(SHUN);
+                            Ok(Err(Refusal::Collected)) => return Err(Refusal::Collected),
+                            Ok(Err(refusal @ Refusal::Busy(wait))) => {
+                                self.note_busy(node, wait);
+                                busy = Some(refusal);
+                                continue;
                             }
+                            Ok(Err(Refusal::Behind)) | Err(_) => self.shun(set, node),
                         }
+                        // It may be asked again, after the others. The set may have moved meanwhile.
+            idle.push(node);
+                        if std::mem::replace(&mut roster, self.coordinator.roster()).version != roster.version {
+                            idle = self.best_first(&roster, set);
+                            idle.retain(|node| !waiting.contains(node));
+                        }
+                        if untried == 0 {
+                            tokio::time::sleep(RETRY).await;
+                        }
+                    }
+                    () = overdue => {
+                        // If a second replica is slow as well, then probably the request is, and more copies
+                        // only add load.
+                        patience = (patience * 2).min(SHUN);
+                    }
+                }
+        }
+    }
+
+    /// Takes note of replicas that were asked before the one that answered.
+    fn note_outrun(&self, roster: &Roster, set: ReplicaSet, outrun: &[NodeId]) {
+        for &node in outrun {
+            self.shun(set, node);
+            let replica = roster.address(node);
+            if matches!(set, ReplicaSet::Group(_)) && !self.rpc.is_responsive(replica) {
+                let asker = self.rpc.address();
+                tracing::debug!(%asker, %replica, "a silent replica held up a request to its group");
+                emit(Event::StepOverdue { asker, replica });
+            }
         }
     }
 
@@ -252,7 +257,8 @@ impl Routes {
         self.credits.fetch_update(Relaxed, Relaxed, |credits| credits.checked_sub(HEDGE_COST)).is_ok()
     }
 
-    /// Returns once a ping, or other calls after it, have shown that the replicas are silent, if those are in other zones.
+    /// Returns once a ping, or other calls after it, have shown that the replicas are silent, if those are in other
+    /// zones.
     ///
     /// That news is due may be known only from the very node that has failed. The zone's own replica is left out, since
     /// watching it would wake every node once more for each epoch.

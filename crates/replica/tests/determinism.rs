@@ -1,7 +1,7 @@
 //! Builds that work side by side must make the very same bytes of an epoch, and fail the very same items.
 //!
-//! So this holds what some epochs come to against a record, for each cluster version. It notices a change to analysis, to
-//! prices or to the layout of rows and feeds, as far as these documents show it. See `docs/changing-formats.md`.
+//! So this holds what some epochs come to against a record, for each cluster version. It notices a change to analysis,
+//! to prices or to the layout of rows and feeds, as far as these documents show it. See `docs/changing-formats.md`.
 
 mod partition;
 

@@ -105,8 +105,8 @@ impl Cluster {
             Vec::from_iter(shape.members.iter().map(|member| (&member.name, member.roles)))
         );
         let machines = shape.members.iter().map(|member| world.machine(&member.name)).collect();
-        let (state, timeline) = Default::default();
-        let cluster = Cluster { shape, world: world.clone(), machines, state, timeline };
+        let cluster =
+            Cluster { shape, world: world.clone(), machines, state: Default::default(), timeline: Default::default() };
         cluster.state.lock().off.extend(&cluster.shape.spares);
         for node in cluster.shape.except(&cluster.shape.spares) {
             cluster.boot(node);
@@ -258,7 +258,10 @@ impl Cluster {
     fn enforce(&self) {
         let mut cuts = BTreeSet::new();
         for (node, machine) in self.machines.iter().enumerate() {
-            let (mut disk_delay, mut network_delay, mut step_time, mut disk_room) = Default::default();
+            let mut disk_delay = Default::default();
+            let mut network_delay = Default::default();
+            let mut step_time = Default::default();
+            let mut disk_room = Default::default();
             for condition in self.conditions_of(node) {
                 match condition {
                     Condition::SlowDisk(delay) => disk_delay = delay,

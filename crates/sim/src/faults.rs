@@ -315,8 +315,8 @@ impl Nemesis<'_> {
         self.cluster.lift(doomed);
     }
 
-    /// Bits flip under a process that goes on running, also in what it has mapped. It must answer nothing from them, and
-    /// mend itself. Most are aimed at segments, which are read most and would otherwise be few among the files.
+    /// Bits flip under a process that goes on running, also in what it has mapped. It must answer nothing from them,
+    /// and mend itself. Most are aimed at segments, which are read most and would otherwise be few among the files.
     async fn rot_in_use(&self, node: usize) {
         let Nemesis { cluster, dice, .. } = self;
         if !cluster.may_forget(node) {

@@ -105,8 +105,8 @@ impl Simulation {
 
     /// Plays a script on a new cluster, then heals it and checks the history. Panics if a promise is broken.
     ///
-    /// The environment's `SEED_OFFSET` is added to the seed, so that `crates/sim/stories` can try a story on other seeds
-    /// than the few that its test names. With `STORY_LOG` set, the run is logged.
+    /// The environment's `SEED_OFFSET` is added to the seed, so that `crates/sim/stories` can try a story on other
+    /// seeds than the few that its test names. With `STORY_LOG` set, the run is logged.
     pub fn run(seed: u64, shape: Shape, script: impl AsyncFnOnce(&Simulation)) -> Report {
         let offset: u64 = env::var("SEED_OFFSET").map_or(0, |text| text.parse().expect("SEED_OFFSET is a number"));
         let seed = seed + offset;

@@ -34,8 +34,8 @@ pub(crate) async fn keep_repartitioning(Simulation { cluster, dice, .. }: &Simul
     }
 }
 
-/// A backup must read just the documents that a search has found. A row that should be dead shows in no other way, since
-/// a get takes the newest, and a search asks only for living versions.
+/// A backup must read just the documents that a search has found. A row that should be dead shows in no other way,
+/// since a get takes the newest, and a search asks only for living versions.
 pub(crate) async fn check_scan(cluster: &Cluster, gateway: usize, found: &[Document]) {
     let options = ReadOptions { min_epoch: None, pin: None, timeout: Duration::from_secs(60) };
     let read = cluster.run_on(gateway, move |gateway| async move { gateway.read(options, scan_main_index).await });

@@ -34,8 +34,13 @@ pub(crate) struct Workload<'a> {
 
 impl<'a> Workload<'a> {
     pub fn new(simulation: &'a Simulation) -> Workload<'a> {
-        let (stirred, finished, pins) = Default::default();
-        Workload { simulation, stirred, finished, pins, side_index: RefCell::new("side".into()) }
+        Workload {
+            simulation,
+            stirred: Default::default(),
+            finished: Default::default(),
+            pins: Default::default(),
+            side_index: RefCell::new("side".into()),
+        }
     }
 
     pub fn stir(&self) {

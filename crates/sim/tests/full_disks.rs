@@ -1,4 +1,5 @@
-//! Disks that fill up, on a whole cluster. What fills them is an index of its own, which the history's checks leave alone.
+//! Disks that fill up, on a whole cluster. What fills them is an index of its own, which the history's checks leave
+//! alone.
 
 use epochal_gateway::{Gateway, PinUse, ReadOptions, Reader};
 use epochal_model::ErrorKind::DisksFull;

@@ -1,4 +1,5 @@
-//! Whole clusters under open-loop traffic. Work takes no simulated time, so a slow network or slow steps stand in for busy cores.
+//! Whole clusters under open-loop traffic. Work takes no simulated time, so a slow network or slow steps stand in for
+//! busy cores.
 
 use epochal_model::ErrorKind::Overloaded;
 use epochal_sim::Condition::{self, Down, Frozen, SlowNetwork, SlowSteps};
@@ -109,7 +110,8 @@ fn a_busy_replicas_steps_go_to_its_peers_and_nothing_is_refused() {
     });
 }
 
-/// Were steps only hedged, and not declined, nothing would be refused either. But each would first wait at the busy replica.
+/// Were steps only hedged, and not declined, nothing would be refused either. But each would first wait at the busy
+/// replica.
 #[test]
 fn steps_do_not_wait_at_a_busy_replica_before_they_go_to_its_peers() {
     Simulation::run(0, Shape::new(["g c dt"; 3]), async |simulation @ Simulation { cluster, .. }| {

@@ -51,7 +51,8 @@ fn a_node_that_is_down_with_the_old_build_keeps_the_upgrade_from_being_finished(
     });
 }
 
-/// Its directory does not know of the new version, and it is a member of the coordinator, which takes part unregistered.
+/// Its directory does not know of the new version, and it is a member of the coordinator, which takes part
+/// unregistered.
 #[test]
 fn a_node_that_went_back_while_the_upgrade_was_finished_takes_no_part_until_it_is_upgraded() {
     Simulation::run(0, Shape::new(["gcdt"; 3]).of_previous_build(), async |simulation| {

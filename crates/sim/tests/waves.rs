@@ -53,7 +53,8 @@ async fn page(gateway: &Gateway, from: usize, filter: &SourceFilter) -> Vec<(Str
     documents.into_iter().map(|document| (document.id, text(document.source))).collect()
 }
 
-/// Reads different pages for half a second, and checks each. One in so many wants whole sources, and the others only names.
+/// Reads different pages for half a second, and checks each. One in so many wants whole sources, and the others only
+/// names.
 async fn read_pages(gateway: &Gateway, padding: usize, one_whole_in: u32) {
     let names = SourceFilter::Paths { includes: vec!["name".into()], excludes: Vec::new() };
     let read = async |number: u32| {

@@ -4,8 +4,8 @@
 //! both, the replica closes and copies a peer's checkpoint. Restarts are unlimited, and all three together are a power
 //! cut. A disk is not lost while another replica is still making up for a loss.
 //!
-//! Every report counts at once and for ever, even that of an earlier incarnation, as it does with a member of the coordinator
-//! that has not yet applied the registration.
+//! Every report counts at once and for ever, even that of an earlier incarnation, as it does with a member of the
+//! coordinator that has not yet applied the registration.
 
 use crate::{Epoch, THREE, assert_breaks, assert_holds, require, second_highest};
 use stateright::{Model, Property, Representative};

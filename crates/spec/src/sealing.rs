@@ -25,7 +25,7 @@ enum Safeguard {
     RefuseAfterDeadline,
     /// `Staging::release` keeps an unsealed slice until its deadline.
     KeepUntilDeadline,
-    /// `Client::petition` says "never sealed" only if it has heard back from every attempt.
+    /// `Client::ask_leader` says "never sealed" only if it has heard back from every attempt.
     AccountForAttempts,
 }
 
@@ -136,7 +136,7 @@ impl Sealing {
             Gateway::Decided
         };
         if attempt.awaited {
-            state.end_petition(next);
+            state.end_proposing(next);
         }
     }
 
@@ -156,7 +156,7 @@ impl State {
         self.count(|replica| replica.staged || replica.logged) > 0
     }
 
-    fn is_petitioning(&self) -> bool {
+    fn is_proposing(&self) -> bool {
         matches!(self.gateway, Gateway::Staging | Gateway::Proposing { .. })
     }
 
@@ -166,7 +166,7 @@ impl State {
     }
 
     /// The gateway forgets its stagers and stops listening, but its attempts travel on.
-    fn end_petition(&mut self, next: Gateway) {
+    fn end_proposing(&mut self, next: Gateway) {
         self.gateway = next;
         self.replicas.iter_mut().for_each(|replica| replica.word = None);
         self.attempts.iter_mut().flatten().for_each(|attempt| attempt.awaited = false);
@@ -197,7 +197,7 @@ impl Model for Sealing {
         match step {
             Step::Stage(r) => {
                 let replica = &mut state.replicas[r];
-                require(replica.phase != Phase::Unregistered && last.is_petitioning())?;
+                require(replica.phase != Phase::Unregistered && last.is_proposing())?;
                 replica.staged = true;
                 if replica.phase == Phase::Serving && stagers < self.quorum() {
                     replica.word.get_or_insert(Word::OfPresentIncarnation);
@@ -225,8 +225,8 @@ impl Model for Sealing {
                 self.judge(&mut state, attempt);
             }
             Step::TimeOut => {
-                require(last.is_petitioning())?;
-                state.end_petition(self.give_up(last));
+                require(last.is_proposing())?;
+                state.end_proposing(self.give_up(last));
             }
             Step::PassDeadline => state.past_deadline = true,
             Step::Log(r) => {

@@ -81,8 +81,13 @@ impl Cluster {
     /// Machines on which nothing runs yet.
     pub fn new(world: World, replicas: usize) -> Self {
         let machines = NAMES[..replicas].iter().map(|name| world.machine(name)).collect();
-        let (history, next_id) = Default::default();
-        Self { world, machines, processes: Mutex::new(vec![None; replicas]), history, next_id }
+        Self {
+            world,
+            machines,
+            processes: Mutex::new(vec![None; replicas]),
+            history: Default::default(),
+            next_id: Default::default(),
+        }
     }
 
     /// A running cluster that has committed a few commands.
@@ -113,8 +118,11 @@ impl Cluster {
         let peers: Vec<Address> = self.machines.iter().map(|machine| format!("{}:1", machine.name()).into()).collect();
         let host = self.machines[me].boot();
         let rpc = Rpc::bind(&host, &peers[me], &peers[me]).await.unwrap();
-        let (applied, restores) = Default::default();
-        let ledger = Arc::new(Ledger { history: self.history.clone(), applied, restores });
+        let ledger = Arc::new(Ledger {
+            history: self.history.clone(),
+            applied: Default::default(),
+            restores: Default::default(),
+        });
         let consensus = Consensus::start(&host, &rpc, Config { peers, me, may_found, absent }, ledger.clone());
         self.processes.lock()[me] = Some(Process { host, consensus, ledger });
     }

@@ -14,7 +14,7 @@ use postings::FormerPlaces;
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 
-/// Each that is written to costs files and memory in every replica. Three nodes keep up with so many.
+/// Each index that is written to costs files and memory in every replica. Three nodes keep up with so many.
 pub(crate) const MAX_INDEXES: usize = 1500;
 const MAX_INDEXES_BEFORE_V6: usize = 10_000;
 

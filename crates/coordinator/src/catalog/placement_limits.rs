@@ -1,8 +1,8 @@
 //! Bounds the bytes that the placements of hot terms take.
 //!
 //! An index's splits travel with every epoch that writes to it, and each gateway fetches all of them, with the former
-//! ones, whenever the catalog changes. Clients choose the terms and the number of indexes. No answer depends on a term's
-//! being placed or settled, so either can wait.
+//! ones, whenever the catalog changes. Clients choose the terms and the number of indexes. No answer depends on a
+//! term's being placed or settled, so either can wait.
 
 use super::Catalog;
 use epochal_model::{Error, ErrorKind, IndexId, MAX_COMMON_WORDS, Placement, Split, Term};

@@ -59,7 +59,8 @@ impl Catalog {
         Ok(index.clone())
     }
 
-    /// This needs no former place either, since a word that is no longer common is tested for only the bits that all have.
+    /// This needs no former place either, since a word that is no longer common is tested for only the bits that all
+    /// have.
     pub(crate) fn set_common_words(
         &mut self,
         id: IndexId,

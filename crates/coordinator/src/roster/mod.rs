@@ -20,8 +20,8 @@ use epochal_platform::rpc::Address;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, num::NonZeroU16};
 
-/// Unless told otherwise, a cluster has room to grow to this many nodes a zone before it needs new partitions or groups.
-/// More would cost every edit, since each partition sends a feed to every group in every epoch.
+/// Unless told otherwise, a cluster has room to grow to this many nodes a zone before it needs new partitions or
+/// groups. More would cost every edit, since each partition sends a feed to every group in every epoch.
 const MIN_SETS: usize = 4;
 
 /// The cluster's nodes and layout. A copy may be out of date; a higher `version` is newer.
@@ -54,7 +54,7 @@ pub struct Roster {
 struct Entry {
     member: Member,
     address: Address,
-    tenure: Tenure,
+    membership: Membership,
     /// It has been silent for so long that its replicas are wanted elsewhere.
     lost: bool,
     /// By its own account.
@@ -65,7 +65,7 @@ struct Entry {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-enum Tenure {
+enum Membership {
     Staying,
     /// It is removed as soon as it holds nothing.
     Leaving,
@@ -75,7 +75,9 @@ enum Tenure {
 impl Roster {
     /// Every node that has registered, and has not been removed.
     pub fn members(&self) -> impl Iterator<Item = (NodeId, &Member)> {
-        self.entries().filter(|(_, entry)| entry.tenure != Tenure::Removed).map(|(node, entry)| (node, &entry.member))
+        self.entries()
+            .filter(|(_, entry)| entry.membership != Membership::Removed)
+            .map(|(node, entry)| (node, &entry.member))
     }
 
     /// One node.
@@ -90,12 +92,12 @@ impl Roster {
 
     /// Whether an operator has asked for a node's removal, and it still holds something.
     pub fn is_leaving(&self, node: NodeId) -> bool {
-        self.entry(node).tenure == Tenure::Leaving
+        self.entry(node).membership == Membership::Leaving
     }
 
     /// Whether a node has left.
     pub fn is_removed(&self, node: NodeId) -> bool {
-        self.entry(node).tenure == Tenure::Removed
+        self.entry(node).membership == Membership::Removed
     }
 
     /// Whether a node has been silent for longer than the policy allows.
@@ -144,10 +146,10 @@ impl Roster {
             return Some(format!("that place among the seeds is {holder}'s; to replace it, take its name"));
         }
         match known.map(|node| self.entry(node)) {
-            Some(old) if old.tenure == Tenure::Removed && !new => {
+            Some(old) if old.membership == Membership::Removed && !new => {
                 Some(format!("{name} has been removed; empty its directory to add it again"))
             }
-            Some(old) if old.tenure != Tenure::Removed => {
+            Some(old) if old.membership != Membership::Removed => {
                 let Member { zone: old_zone, roles: old_roles, .. } = &old.member;
                 if (old_zone, old_roles) != (zone, roles) {
                     return Some(format!("{name} joined in zone {old_zone} with {old_roles:?}, and must keep both"));
@@ -174,18 +176,18 @@ impl Roster {
         let mut entry = Entry {
             member,
             address,
-            tenure: Tenure::Staying,
+            membership: Membership::Staying,
             lost: false,
             space: SpaceReport::default(),
             versions: Supported { oldest: self.cluster_version, newest: self.cluster_version },
             replaced: Vec::new(),
         };
         match self.nodes.get_mut(usize::from(node.0)) {
-            Some(old) if old.tenure == Tenure::Removed => *old = entry,
+            Some(old) if old.membership == Membership::Removed => *old = entry,
             Some(old) => {
                 entry.replaced = old.replaced.iter().chain(new.then_some(&old.address)).cloned().collect();
                 entry.replaced.retain(|former| *former != entry.address);
-                *old = Entry { tenure: old.tenure, space: old.space.updated(Room::Enough), ..entry };
+                *old = Entry { membership: old.membership, space: old.space.updated(Room::Enough), ..entry };
             }
             None => self.nodes.push(entry),
         }

@@ -16,8 +16,8 @@
 //!
 //! Moves are planned here too, by the replicated state, so that a change of leader interrupts nothing.
 
-use super::{Roster, SpaceReport, Tenure};
-use epochal_model::{Epoch, Member, NodeId, Order, Policy, ReplicaSet, Roles};
+use super::{Membership, Roster, SpaceReport};
+use epochal_model::{Epoch, Layout, Member, NodeId, Order, Policy, ReplicaSet, Roles};
 use serde::{Deserialize, Serialize};
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
@@ -79,7 +79,7 @@ impl Roster {
     /// Makes a change, or leaves all as it was and says why. Making one twice does no harm.
     pub(crate) fn change(&mut self, change: Change, sealed: Epoch, incarnations: &[u64]) -> Result<(), String> {
         match change {
-            Change::Order(Order::Remove(names)) => self.give_notice(&names)?,
+            Change::Order(Order::Remove(names)) => self.decommission(&names)?,
             Change::Order(Order::Set { rebuild_after, copy_rate }) => {
                 if rebuild_after.is_some_and(|delay| delay < MIN_REBUILD_DELAY) {
                     return Err(format!("the delay before rebuilding must be at least {MIN_REBUILD_DELAY:?}"));
@@ -113,13 +113,14 @@ impl Roster {
         self.moves.iter().any(|it| it.is_over(horizon))
     }
 
-    /// Lets old nodes go. The horizon is the watermark of some seconds ago, which has also given gateways time to learn.
+    /// Lets old nodes go. The horizon is the watermark of some seconds ago, which has also given gateways time to
+    /// learn.
     pub(crate) fn release(&mut self, horizon: Epoch) {
         self.moves.retain(|it| !it.is_over(horizon));
         self.revise();
     }
 
-    fn give_notice(&mut self, names: &[String]) -> Result<(), String> {
+    fn decommission(&mut self, names: &[String]) -> Result<(), String> {
         let named = names.iter().map(|name| self.find(name).ok_or_else(|| format!("there is no node called {name}")));
         let mut nodes = named.collect::<Result<Vec<_>, _>>()?;
         nodes.retain(|&node| !self.is_removed(node));
@@ -131,22 +132,25 @@ impl Roster {
             if roles.coordinator {
                 return Err(format!("{name} is a member of the coordinator, which can be replaced but not removed"));
             }
-            let heirs: Vec<Roles> = (self.members())
+            let successors: Vec<Roles> = (self.members())
                 .filter(|&(other, it)| it.zone == *zone && !nodes.contains(&other) && !self.is_leaving(other))
                 .map(|(_, it)| it.roles)
                 .collect();
-            let has_heir = |role: fn(&Roles) -> bool| !role(roles) || heirs.iter().any(role);
-            if !has_heir(|roles| roles.documents) || !has_heir(|roles| roles.terms) {
+            let has_successor = |role: fn(&Roles) -> bool| !role(roles) || successors.iter().any(role);
+            if !has_successor(|roles| roles.documents) || !has_successor(|roles| roles.terms) {
                 return Err(format!("zone {zone} would have no node left to take {name}'s replicas; add one first"));
             }
         }
-        nodes.into_iter().for_each(|node| self.entry_mut(node).tenure = Tenure::Leaving);
+        nodes.into_iter().for_each(|node| self.entry_mut(node).membership = Membership::Leaving);
         Ok(())
     }
 
     fn hand_over(&mut self, it: Move, sealed: Epoch) {
         let Some(layout) = &mut self.layout else { return };
-        layout.replicas_mut(it.set).iter_mut().filter(|node| **node == it.from).for_each(|node| *node = it.to);
+        let replicas = layout.replicas_mut(it.set);
+        assert!(!replicas.contains(&it.to), "a node counts once towards a majority");
+        let place = replicas.iter().position(|&node| node == it.from).expect("the old node counts until now");
+        replicas[place] = it.to;
         for other in self.moves.iter_mut().filter(|other| **other == it) {
             other.handed_over = Some(Epoch(sealed.0 + MAX_QUORUM_LEAD));
         }
@@ -164,6 +168,16 @@ impl Roster {
         let wanted = |it: &&Move| it.handed_over.is_some() || self.takes_replicas(it.to);
         self.moves = self.moves.iter().filter(wanted).copied().collect();
 
+        self.plan_moves(&layout);
+
+        let has_left = |&node: &NodeId| self.is_leaving(node) && self.sets_of(node).is_empty();
+        for node in self.members().map(|(node, _)| node).filter(has_left).collect::<Vec<_>>() {
+            self.entry_mut(node).membership = Membership::Removed;
+        }
+    }
+
+    /// Begins every move that can begin now: partitions before groups, and the newest of each first.
+    fn plan_moves(&mut self, layout: &Layout) {
         // The sets of one partitioning or grouping are alike in size and load, and those of different ones are not.
         let partitionings = layout.partitionings.iter().rev().map(|it| it.partitions.ids().map(ReplicaSet::Partition));
         let partitionings = Vec::from_iter(partitionings.map(Vec::from_iter));
@@ -174,18 +188,15 @@ impl Roster {
                 (partitionings.iter().find_map(|sets| self.next_move(zone, sets, |roles| roles.documents)))
                     .or_else(|| groupings.iter().find_map(|sets| self.next_move(zone, sets, |roles| roles.terms)))
             {
+                assert_ne!(next.from, next.to, "a move goes to another node");
+                assert!(self.arriving_at(next.to).is_none(), "a node takes one copy at a time");
                 self.moves.push(next);
             }
-        }
-
-        let has_left = |&node: &NodeId| self.is_leaving(node) && self.sets_of(node).is_empty();
-        for node in self.members().map(|(node, _)| node).filter(has_left).collect::<Vec<_>>() {
-            self.entry_mut(node).tenure = Tenure::Removed;
         }
     }
 
     pub(super) fn is_fit(&self, node: NodeId) -> bool {
-        self.entry(node).tenure == Tenure::Staying && !self.is_lost(node)
+        self.entry(node).membership == Membership::Staying && !self.is_lost(node)
     }
 
     /// A move of one of these sets in the zone at this place, to a node that has the fewest of them among those with
@@ -196,24 +207,29 @@ impl Roster {
         let moving = |set| self.moves_of(set).find(|it| [it.from, it.to].contains(&holder(set)));
         let name = &self.member(holder(sets[0])).zone;
         let fit = self.members().filter(|&(node, it)| it.zone == *name && willing(it.roles) && self.is_fit(node));
+
         // What each will have once the moves under way are over.
         let mut loads: BTreeMap<NodeId, usize> = fit.map(|(node, _)| (node, 0)).collect();
         for &set in sets {
             loads.entry(moving(set).map_or(holder(set), |it| it.to)).and_modify(|load| *load += 1);
         }
+
+        // Where a replica would go.
         let takers = || loads.iter().filter(|&(&node, _)| self.takes_replicas(node));
         let (&fewest, &most) = takers().map(|(_, load)| load).min().zip(loads.values().max())?;
         let free = takers().filter(|&(&node, &load)| load == fewest && self.arriving_at(node).is_none());
         let holdings = self.holdings();
         let to = free.map(|(&node, _)| node).min_by_key(|node| holdings.get(node))?;
 
+        // Which one goes there, if any.
         let is_giving = |node| self.moves.iter().any(|it| it.from == node && it.handed_over.is_none());
         let settled = || sets.iter().copied().filter(|&set| moving(set).is_none());
-        // Evening out waits for the strays, which may do it anyway.
-        let has_strays = settled().any(|set| !self.is_fit(holder(set)));
+        // Evening out waits for the replicas on unfit nodes, whose moves may do it anyway.
+        let has_unfit_holders = settled().any(|set| !self.is_fit(holder(set)));
         let must_go = |&set: &ReplicaSet| match (holder(set), loads.get(&holder(set))) {
+            // A lost node does not give the copy itself, so all of its replicas may go at once.
             (from, None) => self.is_lost(from) || !is_giving(from),
-            (from, Some(&load)) => !has_strays && load == most && most > fewest + 1 && !is_giving(from),
+            (from, Some(&load)) => !has_unfit_holders && load == most && most > fewest + 1 && !is_giving(from),
         };
         let set = settled().filter(must_go).min_by_key(|&set| (!self.is_lost(holder(set)), Reverse(set)))?;
         Some(Move { set, from: holder(set), to, began: self.version, handed_over: None })

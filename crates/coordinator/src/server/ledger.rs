@@ -1,6 +1,5 @@
 //! One member's copy of the replicated state, and its watermark, which is not replicated through the log.
 
-use super::MAX_WAIT;
 use crate::Verdict;
 use crate::messages::Answer;
 use crate::state::{Command, State};
@@ -9,8 +8,11 @@ use epochal_compat::Supported;
 use epochal_consensus::StateMachine;
 use epochal_model::Epoch;
 use parking_lot::Mutex;
-use std::io;
+use std::{io, time::Duration};
 use tokio::{sync::watch, time::timeout};
+
+/// How long a request may wait here for something to happen, before it is told to ask again.
+const MAX_WAIT: Duration = Duration::from_millis(1500);
 
 /// The state, and a way to wait for it to change.
 #[derive(Default)]
@@ -38,6 +40,11 @@ pub(crate) enum Applied {
 }
 
 impl Reached {
+    /// How many sealed epochs the watermark has yet to reach.
+    pub fn epochs_under_way(&self) -> u64 {
+        self.sealed.0.saturating_sub(self.watermark.0)
+    }
+
     /// A restart forgets the watermarks given out before it. None of them was above `rejoined_at`.
     pub fn remembers_all(&self) -> bool {
         self.rejoined_at.is_some_and(|epoch| self.watermark >= epoch)
@@ -62,12 +69,15 @@ impl Ledger {
     }
 
     /// Replicas can have an epoch that only the leader knows to be sealed. If the leader stopped just then, and the
-    /// others gave that epoch out, every read would wait for its catalog. So the quorum's epoch counts only as far as the log.
+    /// others gave that epoch out, every read would wait for its catalog. So the quorum's epoch counts only as far as
+    /// the log.
     fn change_progress(&self, change: impl FnOnce(&mut Reached)) {
         self.progress.send_if_modified(|progress| {
             let before = *progress;
             change(progress);
             progress.watermark = progress.watermark.max(progress.quorum_epoch.min(progress.sealed));
+            assert!(progress.sealed >= before.sealed, "no epoch is unsealed");
+            assert!(progress.watermark >= before.watermark, "the watermark never falls");
             *progress != before
         });
     }

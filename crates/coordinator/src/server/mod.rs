@@ -1,9 +1,9 @@
 //! One member of the coordinator, and the requests that it answers.
 //!
 //! Every member applies the log to its [`ledger`], and adds the replicas' reports up to a watermark ([`quorum`]). The
-//! leader also seals epochs ([`sealer`]) at some [`pace`], and acts on nodes that have fallen silent ([`failure_detector`]). The
-//! [`watchdog`] only tells operators of a stall, or of an [`obstacle`] to taking part. At a poison epoch, [`standstill`]
-//! keeps reads going.
+//! leader also seals epochs ([`sealer`]) at some [`pace`], and acts on nodes that have fallen silent
+//! ([`failure_detector`]). The [`watchdog`] only tells operators of a stall, or of an [`obstacle`] to taking part. At a
+//! poison epoch, [`standstill`] keeps reads going.
 
 mod failure_detector;
 pub(crate) mod ledger;
@@ -29,15 +29,10 @@ use parking_lot::Mutex;
 use quorum::QuorumTracker;
 use sealer::Sealer;
 use standstill::Standstill;
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::sync::{Arc, OnceLock};
 use tokio::sync::watch;
 use watchdog::Watchdog;
 
-/// How long a request may wait here for something to happen, before it is told to ask again.
-const MAX_WAIT: Duration = Duration::from_millis(1500);
 const MAX_EPOCHS_IN_A_REPLY: u64 = 64;
 
 /// One member of the coordinator. It runs for as long as its process does.
@@ -67,7 +62,6 @@ impl Coordinator {
         let consensus = Consensus::start(host, rpc, seat, ledger.clone());
         let sealer = Sealer::start(host, &consensus, &ledger);
         let standing = consensus.standing();
-        let (quorum, failure_detector, watchdog, incarnation) = Default::default();
         let this = Arc::new(Coordinator {
             host: host.clone(),
             rpc: rpc.clone(),
@@ -77,14 +71,14 @@ impl Coordinator {
             consensus,
             standing,
             sealer,
-            quorum,
+            quorum: Default::default(),
             standstill: Mutex::default(),
-            failure_detector,
-            watchdog,
-            incarnation,
+            failure_detector: Default::default(),
+            watchdog: Default::default(),
+            incarnation: Default::default(),
         });
         host.spawn(Watchdog::run(this.clone())).detach();
-        rpc.serve_with(&this, Self::petition);
+        rpc.serve_with(&this, Self::serve_or_forward);
         rpc.serve_with(&this, Self::follow);
         rpc.serve_with(&this, Self::report);
         rpc.serve_with(&this, |this, Reports(reports)| async move { this.count(&this.ledger.state.lock(), &reports) });
@@ -130,31 +124,32 @@ impl Coordinator {
         }
     }
 
-    async fn petition(self: Arc<Self>, Petition { matter, forwarded }: Petition) -> Ruling {
+    /// Carries a request out if this member leads, and otherwise passes it on to the leader, but only once.
+    async fn serve_or_forward(self: Arc<Self>, LeaderRequest { operation, forwarded }: LeaderRequest) -> LeaderReply {
         if let Some(watermark) = forwarded {
             self.ledger.raise_watermark(watermark);
         }
-        let answer = match (self.leader(), matter) {
-            (Some(leader), matter) if leader == self.me => self.grant(matter).await,
-            (Some(leader), matter) if forwarded.is_none() => {
+        let answer = match (self.leader(), operation) {
+            (Some(leader), operation) if leader == self.me => self.grant(operation).await,
+            (Some(leader), operation) if forwarded.is_none() => {
                 let forwarded = Some(self.ledger.progress.borrow().watermark);
-                match self.rpc.call(&self.members[leader], &Petition { matter, forwarded }).await {
-                    Ok(ruling) => return Ruling { leader: self.leader(), ..ruling },
+                match self.rpc.call(&self.members[leader], &LeaderRequest { operation, forwarded }).await {
+                    Ok(reply) => return LeaderReply { leader: self.leader(), ..reply },
                     Err(rpc::Error::Lost(_)) => Answer::Unknown,
                     Err(_) => Answer::NotTaken,
                 }
             }
             _ => Answer::NotTaken,
         };
-        Ruling { answer, leader: self.leader(), pause_left: self.sealer.pause_left() }
+        LeaderReply { answer, leader: self.leader(), pause_left: self.sealer.pause_left() }
     }
 
-    async fn grant(&self, matter: Matter) -> Answer {
-        let command = match matter {
-            Matter::Proposal(proposal) => return self.sealer.submit(proposal).await,
-            Matter::Registration(registration) => Command::Register(registration),
-            Matter::Renewal(pin, keep_alive) => Command::Renew(pin, keep_alive),
-            Matter::Change(change) => Command::Change(change),
+    async fn grant(&self, operation: Operation) -> Answer {
+        let command = match operation {
+            Operation::Proposal(proposal) => return self.sealer.submit(proposal).await,
+            Operation::Registration(registration) => Command::Register(registration),
+            Operation::Renewal(pin, keep_alive) => Command::Renew(pin, keep_alive),
+            Operation::Change(change) => Command::Change(change),
         };
         match self.consensus.propose(command).await {
             Ok(Applied::Answer(answer)) => answer,
@@ -218,6 +213,7 @@ impl Coordinator {
         }
     }
 
+    /// Takes replicas' reports, and raises the watermark as far as they allow.
     fn count(&self, state: &State, reports: &[Report]) {
         let mut quorum = self.quorum.lock();
         for &Report { set, from, durable, .. } in reports {
@@ -231,6 +227,7 @@ impl Coordinator {
     }
 
     async fn read_watermark(self: Arc<Self>, asked: ReadWatermark) -> Option<Watermark> {
+        // A gateway writes the higher of two answers back, so that a majority holds whatever a client is shown.
         self.ledger.raise_watermark(asked.known);
         self.ledger.wait_until(|progress| progress.remembers_all() && progress.watermark >= asked.wait_for).await?;
         // A member that cannot hear the leader falls behind with the log, and may still be all that makes a majority.

@@ -1,35 +1,18 @@
 //! How long the leader pauses between epochs, and how much it puts in one.
 //!
-//! An epoch costs a sync and some messages on every replica, however little it holds. So the pause grows with the number
-//! of requests that could share the next epoch, and with the number of nodes that would have to work for it.
+//! An epoch costs a sync and some messages on every replica, however little it holds. So the pause grows with the
+//! number of requests that could share the next epoch, and with the number of nodes that would have to work for it.
 
+use crate::tuning::pace::{
+    BUSY_RATE, BUSY_RATE_IF_CROWDED, MAX_BUSY_PAUSE, MAX_CALM_PAUSE, MAX_EPOCH_WORK, MAX_PAUSE_FOR_A_NODE,
+    MIN_BUSY_PAUSE, MIN_PAUSE, PAUSE_PER_PAIR, PAUSE_PER_SLICE, PAUSE_PER_SLICE_OF_A_NODE, QUEUING_EPOCHS,
+};
 use crate::{Intent, Proposal, Roster};
 use epochal_model::{Roles, cost::MAX_EPOCH_ALLOWANCE};
 use std::time::Duration;
 
-const MIN_PAUSE: Duration = Duration::from_millis(3);
-/// Every group takes a feed from every partition, so an epoch's messages go with the square of the data nodes. The pause
-/// is at least this for each pair of them.
-const PAUSE_PER_PAIR: Duration = Duration::from_micros(20);
-const MAX_CALM_PAUSE: Duration = Duration::from_millis(50);
-/// In a busy epoch every gateway also stages a slice on every partition. The pause is then this for each, within these
-/// bounds. An edit whose batch misses an epoch waits for two pauses, and should still be acknowledged within 250 ms.
-const PAUSE_PER_SLICE: Duration = Duration::from_micros(100);
-const MIN_BUSY_PAUSE: Duration = Duration::from_millis(50);
-const MAX_BUSY_PAUSE: Duration = Duration::from_millis(80);
-/// Nodes that hold several partitions each have that many times the slices, logs, feeds and reports, however few the edits.
-/// So the pause is also this for each slice that a data node stages, up to a bound that leaves edits more slack.
-const PAUSE_PER_SLICE_OF_A_NODE: Duration = Duration::from_micros(2500);
-const MAX_PAUSE_FOR_A_NODE: Duration = Duration::from_millis(60);
 const REPLICAS: u32 = 3;
-/// The requests a second at which the pause is longest.
-const BUSY_RATE: f64 = 3000.0;
-const BUSY_RATE_IF_CROWDED: f64 = 500.0;
 
-/// With so many epochs on their way, the replicas are the bottleneck, and sealing goes at their pace.
-const QUEUING_EPOCHS: u64 = 3;
-/// An epoch then holds what they apply in about this time. No write is acknowledged while they work on one.
-const MAX_EPOCH_WORK: Duration = Duration::from_millis(200);
 /// About a thousand edits, so that the pace can pick up after a stall.
 const MIN_EPOCH_ALLOWANCE: u64 = MAX_EPOCH_ALLOWANCE / 32;
 
@@ -71,7 +54,8 @@ impl Load {
         }
     }
 
-    /// The allowances that the next epoch may take, beyond that of its first batch, if so many are ahead of the watermark.
+    /// The allowances that the next epoch may take, beyond that of its first batch, if so many are ahead of the
+    /// watermark.
     pub fn room(&self, first_batch: u64, epochs_ahead: u64) -> u64 {
         if epochs_ahead < QUEUING_EPOCHS {
             return MAX_EPOCH_ALLOWANCE;

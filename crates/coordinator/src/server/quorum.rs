@@ -43,13 +43,12 @@ impl QuorumTracker {
     pub fn held_by_majority(&self, set: ReplicaSet, roster: &Roster, incarnations: &[u64]) -> Epoch {
         let replicas = roster.replicas(set);
         let origin = roster.layout.as_ref().and_then(|layout| layout.origin_of_added(set));
+        // A node that has handed its replica over no longer counts, nor does what an earlier incarnation said.
+        let counts =
+            |from: &Incarnation| replicas.contains(&from.node) && from.number >= incarnations[usize::from(from.node.0)];
         let counted = || {
             let reports = self.reports.get(&set).into_iter().flatten();
-            reports
-                .filter(|(from, _)| {
-                    replicas.contains(&from.node) && from.number >= incarnations[usize::from(from.node.0)]
-                })
-                .map(|&(_, durable)| durable)
+            reports.filter(|(from, _)| counts(from)).map(|&(_, durable)| durable)
         };
         let enough = |&epoch: &Epoch| counted().filter(|&durable| durable >= epoch).count() >= majority(replicas.len());
         counted().filter(enough).chain(origin).max().unwrap_or_default()

@@ -1,9 +1,10 @@
 //! Runs on the leader: gathers proposals, decides when to seal the next epoch, and how far the horizon may move.
 
-use super::ledger::{Applied, Ledger};
+use super::ledger::{Applied, Ledger, Reached};
 use super::pace::{ClusterSize, Load};
 use crate::messages::Answer;
 use crate::state::{Command, Seal};
+use crate::tuning::pace::MAX_TRANSIT;
 use crate::{Intent, Proposal};
 use epochal_consensus::{Consensus, ProposeError, Standing};
 use epochal_model::{Epoch, cost::MAX_EPOCH_ALLOWANCE};
@@ -11,7 +12,7 @@ use epochal_platform::Host;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::{sync::Arc, time::Duration};
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio::time::timeout;
 
 /// How far sealing may run ahead of the watermark. Beyond this, proposals wait and epochs grow.
@@ -20,8 +21,6 @@ const MAX_EPOCHS_AHEAD: u64 = 6;
 const MAX_EPOCHS_AHEAD_IF_LARGE: u64 = 2;
 const LARGE_CLUSTER: u32 = 250;
 const MAX_SEALS_UNCOMMITTED: usize = 2;
-/// An epoch that takes longer than this to reach the watermark calls for no longer a pause.
-const MAX_TRANSIT: Duration = Duration::from_millis(40);
 /// Empty epochs keep log time moving, so that pins expire and old versions are collected.
 const MAX_EPOCH_TIME: Duration = Duration::from_secs(1);
 /// How long an epoch stays readable after the watermark has passed it: a stale read's 5 s, and some slack.
@@ -57,8 +56,13 @@ impl Waiting {
 
 impl Sealer {
     pub fn start(host: &Host, consensus: &Consensus<Ledger>, ledger: &Arc<Ledger>) -> Arc<Sealer> {
-        let (queue, arrived, transit, next_seal) = Default::default();
-        let sealer = Arc::new(Sealer { host: host.clone(), queue, arrived, transit, next_seal });
+        let sealer = Arc::new(Sealer {
+            host: host.clone(),
+            queue: Default::default(),
+            arrived: Default::default(),
+            transit: Default::default(),
+            next_seal: Default::default(),
+        });
         host.spawn(sealer.clone().run(consensus.clone(), ledger.clone())).detach();
         sealer
     }
@@ -85,6 +89,8 @@ impl Sealer {
         loop {
             let now = self.host.now();
             horizon.observe(now, progress.borrow().watermark);
+
+            // Only the leader seals, and with nothing to seal, only often enough to keep log time moving.
             let leading = *standing.borrow() == Standing::Leading && ledger.state.lock().roster.layout.is_some();
             self.hand_back(|waiting| !leading || now > waiting.since + MAX_QUEUEING);
             if !leading {
@@ -94,11 +100,13 @@ impl Sealer {
                 let _ = timeout(POLL, self.arrived.notified()).await;
                 continue;
             }
+
+            // Sealing waits for the replicas, and for the log. Meanwhile proposals queue up, and epochs grow.
             let cluster_size = ClusterSize::of(&ledger.state.lock().roster);
-            let ahead =
-                if cluster_size.data_nodes < LARGE_CLUSTER { MAX_EPOCHS_AHEAD } else { MAX_EPOCHS_AHEAD_IF_LARGE };
+            let is_large = cluster_size.data_nodes >= LARGE_CLUSTER;
+            let max_ahead = if is_large { MAX_EPOCHS_AHEAD_IF_LARGE } else { MAX_EPOCHS_AHEAD };
             let room = async {
-                let _ = progress.wait_for(|at| at.sealed.0 < at.watermark.0 + ahead).await;
+                let _ = progress.wait_for(|at| at.sealed.0 < at.watermark.0 + max_ahead).await;
                 uncommitted.clone().acquire_owned().await
             };
             let Ok(Ok(permit)) = timeout(POLL, room).await else { continue };
@@ -107,29 +115,34 @@ impl Sealer {
             let now = self.host.now();
             let elapsed = (now - last_seal).min(2 * MAX_EPOCH_TIME);
             last_seal = now;
-            let under_way = {
-                let at = progress.borrow();
-                at.sealed.0.saturating_sub(at.watermark.0)
-            };
+
+            let under_way = progress.borrow().epochs_under_way();
             let waiting = take_one_epoch(&mut self.queue.lock(), |first| load.room(first, under_way));
             let (proposals, answers): (Vec<_>, Vec<_>) = waiting.into_iter().map(|w| (w.proposal, w.answer)).unzip();
             load.observe(elapsed, &proposals);
             let pause = load.pause(*self.transit.lock(), cluster_size);
             *self.next_seal.lock() = now + pause;
+
+            // The next epoch need not wait for this one's commit, so a task of its own sees it through.
             let committed = consensus.propose(Command::Seal(Seal { elapsed, horizon: horizon.epoch, proposals }));
             let sealer = self.clone();
-            let mut progress = progress.clone();
-            let tell = async move {
+            let progress = progress.clone();
+            let see_through = async move {
                 tell(answers, committed.await);
                 drop(permit);
-                let sealed = progress.borrow().sealed;
-                let _ = timeout(MAX_TRANSIT, progress.wait_for(|at| at.watermark >= sealed)).await;
-                let mut transit = sealer.transit.lock();
-                *transit = (7 * *transit + MAX_TRANSIT.min(sealer.host.now() - now)) / 8;
+                sealer.measure_transit(now, progress).await;
             };
-            self.host.spawn(tell).detach();
+            self.host.spawn(see_through).detach();
             let _ = timeout(pause, self.until_an_epoch_is_full()).await;
         }
+    }
+
+    /// Waits for the watermark to reach the epoch that has just been committed, and adds that time to the mean.
+    async fn measure_transit(&self, proposed_at: Duration, mut progress: watch::Receiver<Reached>) {
+        let sealed = progress.borrow().sealed;
+        let _ = timeout(MAX_TRANSIT, progress.wait_for(|at| at.watermark >= sealed)).await;
+        let mut transit = self.transit.lock();
+        *transit = (7 * *transit + MAX_TRANSIT.min(self.host.now() - proposed_at)) / 8;
     }
 
     /// To pause any longer would save nothing, and would limit the rate of a load.
@@ -168,11 +181,13 @@ fn take_one_epoch(queue: &mut VecDeque<Waiting>, room_beside: impl Fn(u64) -> u6
 fn tell(answers: Vec<oneshot::Sender<Answer>>, committed: Result<Applied, ProposeError>) {
     match committed {
         Ok(Applied::Verdicts(verdicts)) => {
+            assert_eq!(verdicts.len(), answers.len(), "each proposal gets a verdict");
             for (answer, verdict) in answers.into_iter().zip(verdicts) {
                 let _ = answer.send(Answer::Verdict(verdict));
             }
         }
         Err(ProposeError::NotLeader) => answers.into_iter().for_each(|answer| drop(answer.send(Answer::NotTaken))),
+        // Whoever waits takes a dropped answer for an unknown outcome.
         _ => drop(answers),
     }
 }

@@ -49,7 +49,8 @@ impl Standstill {
         self.poison.keys().filter_map(|&(set, _)| of_set(set)).min()
     }
 
-    /// The epoch before that one, if it is certain that the watermark was no higher when any of these incarnations began.
+    /// The epoch before that one, if it is certain that the watermark was no higher when any of these incarnations
+    /// began.
     pub fn ceiling(&self, roster: &Roster, incarnations: &[u64]) -> Option<Epoch> {
         let poison = self.poison_epoch(roster, incarnations)?;
         let latest = registrations(incarnations);

@@ -18,39 +18,13 @@ pub(crate) struct Watchdog(Mutex<(Epoch, Duration)>);
 impl Watchdog {
     /// Logs each new obstacle, and the beginning and the end of each stall and of each block on writes.
     pub async fn run(member: Arc<Coordinator>) {
-        let mut stalled = false;
-        let mut last_obstacle = None;
-        let mut was_blocked = false;
+        let mut obstacle = None;
+        let mut is_blocked = false;
+        let mut is_stalled = false;
         loop {
-            let obstacle = member.obstacle();
-            match &obstacle {
-                Some(loss) if obstacle != last_obstacle && member.loss().is_some() => tracing::error!("{loss}"),
-                Some(wait) if obstacle != last_obstacle => tracing::warn!("{wait}"),
-                _ => {}
-            }
-            last_obstacle = obstacle;
-
-            let block = member.ledger.state.lock().roster.write_block();
-            match &block {
-                Some(block) if !was_blocked => tracing::error!("{block}"),
-                None if was_blocked => tracing::info!("the disks have space, and writes are taken again"),
-                _ => {}
-            }
-            was_blocked = block.is_some();
-
-            let watermark = member.watermark();
-            let age = member.watchdog.age(watermark, member.host.now());
-            let stalls = age > STALL;
-            if stalls && !stalled {
-                let progress = member.progress();
-                let held_by: Vec<String> = progress.holding_back().map(|set| set.set.to_string()).collect();
-                let sealed = progress.sealed.0;
-                let held_by = held_by.join(",");
-                tracing::warn!(watermark = watermark.0, sealed, held_by, "the watermark has stalled");
-            } else if stalled && !stalls {
-                tracing::info!(watermark = watermark.0, "the watermark moves again");
-            }
-            stalled = stalls;
+            obstacle = log_obstacle(&member, obstacle);
+            is_blocked = log_write_block(&member, is_blocked);
+            is_stalled = log_stall(&member, is_stalled);
             sleep(POLL).await;
         }
     }
@@ -63,6 +37,39 @@ impl Watchdog {
         }
         now.saturating_sub(seen.1)
     }
+}
+
+fn log_obstacle(member: &Coordinator, last: Option<String>) -> Option<String> {
+    let obstacle = member.obstacle();
+    match &obstacle {
+        Some(loss) if obstacle != last && member.loss().is_some() => tracing::error!("{loss}"),
+        Some(wait) if obstacle != last => tracing::warn!("{wait}"),
+        _ => {}
+    }
+    obstacle
+}
+
+fn log_write_block(member: &Coordinator, was_blocked: bool) -> bool {
+    let block = member.ledger.state.lock().roster.write_block();
+    match &block {
+        Some(block) if !was_blocked => tracing::error!("{block}"),
+        None if was_blocked => tracing::info!("the disks have space, and writes are taken again"),
+        _ => {}
+    }
+    block.is_some()
+}
+
+fn log_stall(member: &Coordinator, was_stalled: bool) -> bool {
+    let watermark = member.watermark();
+    let is_stalled = member.watchdog.age(watermark, member.host.now()) > STALL;
+    if is_stalled && !was_stalled {
+        let progress = member.progress();
+        let held_by = Vec::from_iter(progress.holding_back().map(|set| set.set.to_string())).join(",");
+        tracing::warn!(watermark = watermark.0, sealed = progress.sealed.0, held_by, "the watermark has stalled");
+    } else if was_stalled && !is_stalled {
+        tracing::info!(watermark = watermark.0, "the watermark moves again");
+    }
+    is_stalled
 }
 
 impl Coordinator {

@@ -1,7 +1,7 @@
 //! Changes to indexes, their mappings, their aliases and the placements of their hot terms.
 //!
-//! What is deleted or replaced stays in the catalog for as long as a read may still name an epoch that had it: until the
-//! horizon has passed it and no pin keeps it.
+//! What is deleted or replaced stays in the catalog for as long as a read may still name an epoch that had it: until
+//! the horizon has passed it and no pin keeps it.
 
 use super::{Draft, State};
 use crate::catalog::{Catalog, Entry, Link, Target};

@@ -111,8 +111,10 @@ impl State {
         Some(self.history.iter().skip(skipped as usize))
     }
 
+    /// Begins a node's next incarnation, and adds the node to the roster if it is new.
     pub fn register(&mut self, registration: Registration) -> Admission {
         let Registration { member, seat, new, replaces, founding, versions } = registration;
+        // The first node that asks to found the cluster does, and later such wishes are ignored.
         if let (None, Some(Founding { size, .. })) = (self.founding, founding) {
             self.founding = founding;
             self.sealed = size.origin;
@@ -120,6 +122,8 @@ impl State {
             Arc::make_mut(&mut self.roster).set_cluster_version(versions.newest);
         }
         let Some(founding) = self.founding else { return Admission::NotFounded };
+
+        // This is a compare-and-swap, so a delayed request of a dead process cannot end its successor's incarnation.
         let known = self.roster.find(&member.name);
         let present = known.map_or(0, |node| self.incarnations[usize::from(node.0)]);
         if present != replaces {
@@ -130,6 +134,8 @@ impl State {
         if let Some(reason) = unsupported.or_else(|| self.roster.objection(&member, seat, new)) {
             return Admission::Refused(reason);
         }
+
+        // A node that merely restarts leaves the roster as it is, so nobody has to fetch that again.
         let node = self.roster.has(&member).unwrap_or_else(|| Arc::make_mut(&mut self.roster).enter(member, seat, new));
         if self.roster.versions(node) != versions {
             Arc::make_mut(&mut self.roster).note_versions(node, versions);
@@ -159,10 +165,13 @@ impl State {
 
     /// Seals the next epoch, and gives a verdict on each proposal.
     pub fn seal(&mut self, Seal { elapsed, horizon, proposals }: Seal) -> Vec<Verdict> {
+        // A new leader may know of a lower horizon than the last did, and it must not fall.
         self.horizon = self.horizon.max(horizon.min(self.sealed));
         self.sealed = self.sealed.next();
         self.clock += elapsed;
         emit(Event::Sealed { epoch: self.sealed.0, time: self.time().0 });
+
+        // Renewals come first, so that a pin which was renewed in time does not expire.
         self.apply_renewals();
         let pinned_before = self.pinned_epochs();
         self.forget_expired();
@@ -170,12 +179,14 @@ impl State {
             Arc::make_mut(&mut self.roster).release(self.horizon);
         }
 
+        // New groups and partitions must get all of their first epoch, so they begin before any proposal is judged.
         self.begin_regrouping();
         self.begin_repartitioning();
 
         let mut draft = Draft::default();
         let verdicts = proposals.into_iter().map(|proposal| self.judge(proposal, &mut draft)).collect();
 
+        // Only now is it known which epochs stay pinned, and so what no read can name any more.
         let pinned = self.pinned_epochs();
         self.drop_unreadable_aliases(&pinned);
         self.drop_unreadable_places(&pinned);
@@ -190,15 +201,21 @@ impl State {
         };
         self.retire_unreadable_groups();
         self.retire_unreadable_partitions(&pinned);
+
+        // The owners are noted first, since a transfer that ends here gives the next epoch to new ones.
         let allotments = self.allot(draft.shares);
         let partitions = self.partitions();
         let transfer = self.transfer(&allotments);
         let indexes = draft.indexes.into_values().collect();
         let sealed = Sealed { head, batches: draft.batches, indexes, allotments, partitions, transfer };
         self.history.push_back(Arc::new(sealed));
+
+        assert!(self.horizon < self.sealed, "the newest epoch can be read");
+        assert_eq!(self.history.len() as u64, self.sealed.0 - self.horizon.0, "each epoch above the horizon is kept");
         verdicts
     }
 
+    /// Decides a proposal, at most once however often it comes.
     fn judge(&mut self, Proposal { id, deadline, intent }: Proposal, draft: &mut Draft) -> Verdict {
         if deadline < self.time() {
             return Verdict::Expired;

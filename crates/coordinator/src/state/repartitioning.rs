@@ -61,12 +61,13 @@ impl State {
         Outcome::Untransferred(cursors.first_key_value().map(|(&index, &cursor)| (index, cursor..next_seq(index))))
     }
 
-    /// What the epoch being sealed transfers, given the seqs that it has allotted. If that is all that was left, the next
-    /// epoch belongs to the new partitions.
+    /// What the epoch being sealed transfers, given the seqs that it has allotted. If that is all that was left, the
+    /// next epoch belongs to the new partitions.
     pub(super) fn transfer(&mut self, allotments: &[Allotment]) -> Option<Transfer> {
         let Repartitioning { to, cursors, moved } = self.repartitioning.as_mut()?;
         // The new partitions own no epoch in which an index that is deleted by now exists.
         let existing = BTreeSet::from_iter(self.catalog.current().map(|index| index.id).chain([RESULTS]));
+        // An index with no cursor has caught up, and sends just this epoch's versions.
         let mut starts = BTreeMap::new();
         for &Allotment { index, first, .. } in allotments {
             starts.entry(index).or_insert(cursors.get(&index).copied().unwrap_or(first));
@@ -79,6 +80,7 @@ impl State {
         let end = |index| cursors.get(&index).or(self.next_seqs.get(&index)).copied().unwrap_or(0);
         let seqs = starts.into_iter().map(|(index, start)| (index, start..end(index))).collect();
         let transfer = Transfer { to: *to, seqs, has_older_rows };
+        assert!(transfer.seqs.iter().all(|(_, seqs)| seqs.start <= seqs.end), "a cursor never moves back");
         if cursors.is_empty() {
             tracing::info!("the documents are now kept in {to}");
             emit(Event::PartitionsSwitched);

@@ -21,6 +21,7 @@ impl State {
             emit(Event::StagerRestarted);
             return Err(Verdict::StagerRestarted);
         }
+        // Likewise, the replica that has taken a stager's place never had the slice.
         if batch.roster < self.roster.stagers_since {
             tracing::debug!(?id, "a batch is turned away, as a partition has moved");
             emit(Event::StagerMoved);
@@ -34,6 +35,7 @@ impl State {
         let written = self.catalog.current().filter(|index| batch.targets.iter().any(|it| it.index == index.id));
         draft.indexes.extend(written.map(|index| (index.id, index.clone())));
 
+        // A request whose key is taken stays in the slices, and the partitions are told to skip it.
         let now = self.time();
         let repeats =
             batch.keys.iter().filter_map(|&(request, key)| Some((request, self.keys.claim(key, self.sealed, now)?)));

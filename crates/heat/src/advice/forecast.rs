@@ -1,28 +1,18 @@
 //! Evens searches out among groups before any has been seen, by how common each word is.
 //!
-//! Once a collection is large and its searches show which groups are hot, moving a common word takes hours. While its first
-//! documents are loaded, that takes seconds. And the documents tell enough: a search's work grows with the length of the list that
-//! drives it, and people search for the words that people write.
+//! Once a collection is large and its searches show which groups are hot, moving a common word takes hours. While its
+//! first documents are loaded, that takes seconds. And the documents tell enough: a search's work grows with the length
+//! of the list that drives it, and people search for the words that people write.
 
 use super::{Draft, FILLED};
 use crate::Sample;
 use crate::sample::is_word;
+use crate::tuning::forecast::{EXPONENT, MAX_GROUP_WORK, MAX_PIECE_WORK, MIN_MOVED, RARE};
 use epochal_model::{GroupId, Index, Term};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// A word's work goes with this power of the share of documents that have it: 1 for the length of its list, and the rest for how often
-/// it drives. It is below 2, since a search is driven by the rarest of its words.
-const EXPONENT: f64 = 1.5;
-/// The share of documents that a word is taken to be in, if it is too rare for a sample to name it.
-const RARE: f64 = 0.0005;
-/// A group with more than this is relieved. All work here is in units of a mean group's.
-const MAX_GROUP_WORK: f64 = 1.08;
-/// A larger piece would leave a group little room for error.
-const MAX_PIECE_WORK: f64 = 0.4;
 /// Each costs the word's searches a step.
 const MAX_PIECES: usize = 4;
-/// A word with less work is not worth moving, and one with half of that may go home.
-const MIN_MOVED: f64 = 0.06;
 /// Every placement travels with every epoch.
 const MAX_WORDS: usize = 24;
 

@@ -1,18 +1,14 @@
 //! Evens searches out among groups, and so among machines. A group can have far more than its share though none of its
 //! shards stands out.
 //!
-//! Placing a term anew reissues every document that has it. So this is done only for a group whose steps have to wait, and
-//! to the terms that take the most searching away for the fewest documents. No term gets more pieces here,
-//! since each would cost its searches a step.
+//! Placing a term anew reissues every document that has it. So this is done only for a group whose steps have to wait,
+//! and to the terms that take the most searching away for the fewest documents. No term gets more pieces here, since
+//! each would cost its searches a step.
 
 use super::{Draft, FILLED, MIN_MOVED};
+use crate::tuning::searches::{FEW_WRITES, MAX_GROUP_LOAD};
 use epochal_model::{GroupId, Term};
 use std::collections::BTreeMap;
-
-/// Of a mean group's searches. Applying is even and takes a good part of a machine, so its CPU is then 1.25 times the mean or less.
-const MAX_GROUP_LOAD: f64 = 1.35;
-/// The writes of a term that is too rare to be named in a sample.
-const FEW_WRITES: f64 = 0.005;
 
 /// The searches of each group.
 type Loads = BTreeMap<GroupId, f64>;

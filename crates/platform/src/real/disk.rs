@@ -115,7 +115,8 @@ impl RealFile {
     #[allow(unsafe_code)]
     fn new_map(&self, permit: Permit) -> io::Result<Map> {
         // SAFETY: the mapped bytes never change. Only finished files are mapped, `create` makes a new file rather than
-        // reuse one, a removed file is cut only when no `Use` of it is left, and the directory's lock keeps other nodes out.
+        // reuse one, a removed file is cut only when no `Use` of it is left, and the directory's lock keeps other nodes
+        // out.
         let map = unsafe { memmap2::Mmap::map(&self.file) }?;
         // Only a hint, so that what is read back from the disk is cached in huge pages too.
         #[cfg(target_os = "linux")]
@@ -155,7 +156,8 @@ impl File for RealFile {
         for start in (0..map.len()).step_by(STEP_BYTES) {
             let _ = map.advise_range(Advice::PopulateRead, start, STEP_BYTES.min(map.len() - start));
         }
-        // The huge pages that it has stay. But to read one back for a few bytes would evict another, and so on without end.
+        // The huge pages that it has stay. But to read one back for a few bytes would evict another, and so on without
+        // end.
         let _ = map.advise(Advice::NoHugePage);
         let _ = map.advise(Advice::Random);
         Ok(Bytes::from_owner(owner))

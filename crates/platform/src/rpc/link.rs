@@ -57,8 +57,14 @@ struct Calls {
 
 impl Link {
     pub fn new(peer: Address) -> Link {
-        let (outbox, calls, next_call) = Default::default();
-        Link { peer, outbox, calls, next_call, responsive: AtomicBool::new(true), version_mismatch: Mutex::default() }
+        Link {
+            peer,
+            outbox: Default::default(),
+            calls: Default::default(),
+            next_call: Default::default(),
+            responsive: AtomicBool::new(true),
+            version_mismatch: Mutex::default(),
+        }
     }
 
     pub fn call<R: Request>(self: Arc<Link>, cluster: Option<u64>, request: &R) -> Call<R> {

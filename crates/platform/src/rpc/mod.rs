@@ -91,17 +91,16 @@ impl Rpc {
             Some(name) => format!("{name}:{}", listener.port()?).into(),
             None => advertised.into(),
         };
-        let (cluster, handlers, calls_served, aliases, links, bulk_links) = Default::default();
         let rpc = Rpc(Arc::new(Shared {
             host: host.clone(),
             address,
-            cluster,
+            cluster: Default::default(),
             oldest_version: AtomicU16::new(host.versions.oldest.0),
-            handlers,
-            calls_served,
-            aliases,
-            links,
-            bulk_links,
+            handlers: Default::default(),
+            calls_served: Default::default(),
+            aliases: Default::default(),
+            links: Default::default(),
+            bulk_links: Default::default(),
         }));
         host.spawn(server::accept(rpc.clone(), listener)).detach();
         Ok(rpc)

@@ -22,9 +22,15 @@ pub struct Fate {
 
 impl Fate {
     pub fn new(seed: u64) -> Fate {
-        let (digest, panic, failed) = Default::default();
         let dice = Mutex::new(fastrand::Rng::with_seed(seed));
-        Fate { shrinkage: Mutex::new(1), began: Instant::now(), dice, digest, panic, failed }
+        Fate {
+            shrinkage: Mutex::new(1),
+            began: Instant::now(),
+            dice,
+            digest: Default::default(),
+            panic: Default::default(),
+            failed: Default::default(),
+        }
     }
 
     pub fn elapsed(&self) -> Duration {

@@ -3,13 +3,13 @@
 mod format;
 mod scrub;
 
-use epochal_events::{Event, emit};
 use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use epochal_events::{Event, emit};
 use parking_lot::Mutex;
 
 use self::format::{Format, HEADER_BYTES, MAX_RECORD_BYTES, PREFIX_BYTES};
@@ -106,6 +106,7 @@ impl Wal {
         let len = self.0.dir.at(&format.name(), |_| commit(format, &*file, start, &bytes))?;
         let mut files = self.0.files.lock();
         let last = files.back_mut().expect("trimming leaves the last file");
+        assert_eq!(last.end(), first, "appends take turns, and leave no gap");
         last.records.extend(places);
         last.len = len;
         Ok(())
@@ -245,7 +246,8 @@ impl LogFile {
                 let cause = format!("it ends before record {}, but the next file starts at {}", this.end(), next.first);
                 return Err(damage(cause));
             }
-            // Its last seal was synced before the next file began, so the scrub is to find nothing else after its records.
+            // Its last seal was synced before the next file began, so the scrub is to find nothing else after its
+            // records.
             this.len = bytes.len() as u64;
             return Ok(this);
         }

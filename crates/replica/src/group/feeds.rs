@@ -58,6 +58,8 @@ impl Feeds {
         if self.partitions.replace(partitions) != Some(partitions) {
             self.unmatched = vec![VecDeque::new(); partitions.count.into()];
         }
+
+        // Ask each partition whose feed for `first` is not here yet.
         let groups = &self.groups;
         let fills = partitions.ids().zip(&mut self.unmatched).map(|(partition, feeds)| async move {
             feeds.retain(|feed| feed.head.epoch >= first);
@@ -72,6 +74,8 @@ impl Feeds {
         });
         try_join_all(fills.map(|fill| async { fill.await.ok_or(()) }).collect::<Vec<_>>()).await.ok()?;
 
+        // An epoch is complete once every partition has sent its feed, even an empty one. Joined in the order of the
+        // partitions, their seqs ascend.
         let owned = |feeds: &VecDeque<Feed>| feeds.iter().take_while(|feed| feed.partitions == partitions).count();
         let complete = self.unmatched.iter().map(owned).min()?;
         let join = |_| {

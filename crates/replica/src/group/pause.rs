@@ -6,9 +6,6 @@
 
 use tokio::sync::watch;
 
-/// A group pauses for a record of up to this much, which is about ten milliseconds' work.
-pub(crate) const PAUSING_BYTES: usize = 512 << 10;
-
 #[derive(Default)]
 pub(crate) struct Pause(watch::Sender<bool>);
 

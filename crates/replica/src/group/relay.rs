@@ -5,8 +5,8 @@
 //! of all its groups at once, and passes their reports on in bundles. An epoch then takes P x P + 2 T calls in a zone,
 //! not (P + 3) x T, and the coordinator hears from P nodes.
 //!
-//! A relay decides nothing and promises nothing. A group turns to another zone's as it would to any other replica of the
-//! partition, and to the partitions themselves for what a relay no longer has.
+//! A relay decides nothing and promises nothing. A group turns to another zone's as it would to any other replica of
+//! the partition, and to the partitions themselves for what a relay no longer has.
 
 use crate::context::Context;
 use crate::group::feeds::{EpochFeeds, Feeds};
@@ -74,8 +74,8 @@ struct Block {
 struct Bundle {
     reports: Mutex<BTreeMap<(ReplicaSet, NodeId), Report>>,
     arrived: Notify,
-    /// Set while the member does not take them. That it is being pinged proves nothing: whoever waits for an epoch to be
-    /// confirmed does that, just when the epoch's reports come.
+    /// Set while the member does not take them. That it is being pinged proves nothing: whoever waits for an epoch to
+    /// be confirmed does that, just when the epoch's reports come.
     is_stuck: AtomicBool,
 }
 

@@ -1,8 +1,8 @@
 //! Shares a node's workers out among the steps of searches, and keeps those from crowding out everything else.
 //!
-//! Applying an epoch is a chain of short tasks, and so are feeds, reports and heartbeats. If every step were a runnable task,
-//! each link of such a chain would wait behind all of them. So a step runs only while it has one of a few [`Slot`]s, and
-//! the others wait here, where the runtime does not see them.
+//! Applying an epoch is a chain of short tasks, and so are feeds, reports and heartbeats. If every step were a runnable
+//! task, each link of such a chain would wait behind all of them. So a step runs only while it has one of a few
+//! [`Slot`]s, and the others wait here, where the runtime does not see them.
 //!
 //! Waiting steps go in the order in which they are *due*:
 //!
@@ -10,39 +10,19 @@
 //! - A pass is due when it arrives, and later by a multiple of the time that it has run. So cheap passes overtake
 //!   a long one, but only those that come soon after it: it is slowed by at most that multiple, and never starved.
 //!
-//! How overdue the first in line is tells how long a new step would wait. Above [`BUSY`] the step is better off at another
-//! replica. Above [`OVERLOADED`] for some time it is refused, as in CoDel, before any work has gone into it.
+//! How overdue the first in line is tells how long a new step would wait. Above [`BUSY`] the step is better off at
+//! another replica. Above [`OVERLOADED`] for some time it is refused, as in CoDel, before any work has gone into it.
 
 use crate::messages::Insistence;
+use crate::tuning::scheduler::{
+    BUSY, COSTLY_STRETCH, HEAD_START, MAX_QUEUED_WORK, OVERLOADED, OVERLOADED_FOR, RECOVERY, SLOTS_PER_WORKER,
+    SLOW_SPELL, SLOW_STRETCH, SLOWDOWN,
+};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::sync::oneshot;
 use tokio::task::yield_now;
 use tokio::time::Instant;
-
-/// A worker always has a second step at hand, so it does not idle while a slot changes hands.
-const SLOTS_PER_WORKER: usize = 2;
-/// How much later a pass is due for each moment that it has run.
-const SLOWDOWN: u32 = 4;
-/// How much earlier a brief step is due. It is more than [`OVERLOADED`], so passes are refused before they delay one.
-const HEAD_START: Duration = Duration::from_millis(100);
-/// Some round trips to another zone.
-const BUSY: Duration = Duration::from_millis(8);
-const OVERLOADED: Duration = Duration::from_millis(40);
-/// A shorter spell is a burst or a stall, and drains by itself. A gateway takes longer to find an overload, and then refuses
-/// searches whichever groups they need.
-const OVERLOADED_FOR: Duration = Duration::from_millis(500);
-/// A line of so much work is an overload at once. Much more, and those at its end would time out half done.
-const MAX_QUEUED_WORK: Duration = Duration::from_secs(1);
-/// The overload is over once nothing has been refused for this long.
-const RECOVERY: Duration = Duration::from_secs(1);
-
-/// A step is meant to pause twenty times as often.
-const SLOW_STRETCH: Duration = Duration::from_millis(5);
-/// Ordinary searches of hundreds of millions of listings have a slow stretch every second, and need all of the workers.
-const COSTLY_STRETCH: Duration = Duration::from_millis(50);
-/// One costly search is seldom alone, so for this long after a slow stretch others are expected.
-const SLOW_SPELL: Duration = Duration::from_secs(1);
 
 /// The mean work of a step is over about so many.
 const STEPS_REMEMBERED: u32 = 64;
@@ -201,6 +181,7 @@ impl State {
 
     /// Takes a slot back, and gives those that are free to the first in line.
     fn hand_on(&mut self) {
+        assert!(self.taken_slots > 0, "a slot is given back once");
         self.taken_slots -= 1;
         while self.taken_slots < self.slots() {
             let class = match (self.first_due(Class::Brief), self.first_due(Class::Pass)) {

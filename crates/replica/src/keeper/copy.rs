@@ -179,6 +179,7 @@ impl Loan<'_> {
 
         let mut copied = total - missing;
         for (place, file) in offer.files.iter().enumerate().filter(|(_, file)| is_missing(file)) {
+            // A file gets its name only once it is whole and synced, so an interrupted copy can trust what it finds.
             let dir = self.home.copy.clone();
             let mut offset = 0;
             let mut writer = host.blocking(move || dir.create(PARTIAL)).await?;
@@ -201,6 +202,8 @@ impl Loan<'_> {
             *files_fetched += 1;
         }
 
+        // This is the moment at which the new store takes the place of the old.
+        assert!(copied >= total, "every file has arrived");
         let home = self.home.clone();
         let lineage = offer.lineage.clone();
         let names = offer.files.iter().map(|file| file.name.clone()).collect();

@@ -2,7 +2,8 @@
 //!
 //! Two replicas had each acknowledged epoch. If both have lost their disks and the third was behind, then once upstream
 //! has forgotten that epoch, nobody has it. The set cannot go wrong, since no replica counts or answers before it holds
-//! all that was sealed. But it would look as if it were catching up for ever, so those that are furthest on say why not.
+//! all that was sealed. But it would look as if it were catching up for ever, so those that are furthest on say why
+//! not.
 
 use crate::keeper::Keeper;
 use crate::messages::Lacks;

@@ -1,6 +1,6 @@
 //! A *lagging* replica is one that is far behind. It rests between its records, so that it does not slow the searches
-//! that other replicas on its machine are serving. But its set has no spare copy meanwhile, so it does that only while it
-//! keeps to a [`Schedule`], and otherwise goes as fast as it can.
+//! that other replicas on its machine are serving. But its set has no spare copy meanwhile, so it does that only while
+//! it keeps to a [`Schedule`], and otherwise goes as fast as it can.
 //!
 //! It rests, rather than work at a low priority, since it then holds no lock while it gives way.
 
@@ -20,7 +20,7 @@ const MAX_REST: Duration = Duration::from_millis(200);
 const MAX_SPELL: Duration = Duration::from_secs(15);
 /// If nothing is heard to be sealed for this long, writes may be waiting for one of these replicas.
 const STALL: Duration = Duration::from_millis(1200);
-/// After so long without a lagging replica, the next begins a new spell.
+/// After so long without a lagging replica, the limit on resting starts afresh.
 const SPELL_ENDS: Duration = Duration::from_secs(5);
 
 /// A lagging replica is to apply so many epochs for each that is sealed. So it catches up in as long as it was behind.
@@ -47,7 +47,7 @@ impl Schedule {
 #[derive(Default)]
 pub(crate) struct CatchUpThrottle(Mutex<Option<Spell>>);
 
-/// A time of catching up on one node.
+/// A stretch of time in which some replica of the node is lagging.
 struct Spell {
     began: Duration,
     last_seen: Duration,

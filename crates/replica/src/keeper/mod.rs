@@ -1,9 +1,9 @@
 //! Keeps one replica, of either kind, up with the sealed epochs.
 //!
 //! For each epoch the keeper fetches a record, logs and applies it side by side, and reports to the coordinator once
-//! both are done. A replica that cannot go on this way is replaced by a [`copy`] of a peer's: one that has been left too
-//! far behind, is damaged, or has been outvoted by peers that are independent, as their [`lineage`] shows.
-//! An epoch that it cannot apply at all is [`poison`].
+//! both are done. A replica that cannot go on this way is replaced by a [`copy`] of a peer's: one that has been left
+//! too far behind, is damaged, or has been outvoted by peers that are independent, as their [`lineage`] shows. An epoch
+//! that it cannot apply at all is [`poison`].
 
 pub mod copy;
 mod gap;
@@ -14,16 +14,17 @@ pub mod poison;
 mod space;
 
 use crate::context::Context;
-use crate::group::pause::PAUSING_BYTES;
 use crate::group::relay::relay_of;
 use crate::home::Verdict;
 use crate::keeper::gap::GAP_PATIENCE;
 use crate::keeper::lagging::{FAR, Schedule};
 use crate::keeper::poison::Poison;
 use crate::messages::{PassOn, ReadLog, Refusal};
-use crate::partition::digests::Doubt;
+use crate::partition::digests::{Divergence, Doubt};
 use crate::replica::{Progress, Replica};
 use crate::routes::Hedge;
+use crate::tuning::applying::PAUSING_BYTES;
+use crate::tuning::applying::{HURRY_FOR, INLINE_BYTES, INLINE_COST, LATE, MAX_TIME_BEHIND_READS};
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, Receipt, Report};
 use epochal_model::{Epoch, ReplicaSet};
@@ -35,15 +36,6 @@ use tokio::time::{sleep, timeout};
 
 /// How many fetches may be applied before they are logged.
 const UNLOGGED_FETCHES: usize = 16;
-/// Larger records are applied on a thread of their own, so that searches need not wait.
-const INLINE_BYTES: usize = 24 << 10;
-/// So are those that turn out to cost more than this, which is a few milliseconds.
-const INLINE_COST: u64 = 8_000_000;
-/// A partition stops giving way once so many more epochs are waiting, lest whatever else runs on the machine starve it.
-const LATE: u64 = 2;
-/// It also stops once an epoch has taken so long that way, and for so long. Such a job cannot be hurried when it has begun.
-const MAX_TIME_BEHIND_READS: Duration = Duration::from_millis(150);
-const HURRY_FOR: Duration = Duration::from_secs(2);
 /// How long an epoch that is known to exist may fail to come from upstream, before the peers' logs are tried.
 const UPSTREAM_PATIENCE: Duration = Duration::from_millis(500);
 const RETRY: Duration = Duration::from_millis(5);
@@ -81,6 +73,15 @@ impl From<io::Error> for Halt {
     }
 }
 
+impl From<Divergence> for Halt {
+    fn from(divergence: Divergence) -> Halt {
+        match divergence {
+            Divergence::Doubted(doubt) => Halt::Doubted(doubt),
+            Divergence::Judged(verdict) => Halt::Judged(verdict),
+        }
+    }
+}
+
 pub(crate) struct Keeper<'a> {
     pub context: &'a Context,
     pub incarnation: Incarnation,
@@ -107,7 +108,8 @@ impl Keeper<'_> {
                 Err(error) = self.guard_space() => error,
             }
         };
-        // The rest wakes this task a dozen times an epoch. In here, they are polled only when they have been woken themselves.
+        // The rest wakes this task a dozen times an epoch. In here, they are polled only when they have been woken
+        // themselves.
         let mut chores = FuturesUnordered::from_iter([chores]);
         tokio::select! {
             biased;
@@ -129,6 +131,7 @@ impl Keeper<'_> {
 
     async fn follow(&self, mut upstream: impl Upstream, to_log: mpsc::Sender<Run>) -> Result<(), Halt> {
         let mut schedule = None;
+        // First comes what is in this replica's own log.
         loop {
             let records = self.replica.records(self.next_epoch()).await?;
             if records.is_empty() {
@@ -136,6 +139,8 @@ impl Keeper<'_> {
             }
             self.apply_all(records, &mut schedule).await?;
         }
+
+        // From then on, each record is logged and applied side by side.
         let mut fetched_ahead = None;
         loop {
             let first = self.next_epoch();
@@ -159,6 +164,7 @@ impl Keeper<'_> {
         }
     }
 
+    /// Gets the records from `first` on: from upstream, or from a peer's log if upstream is late or no longer has them.
     async fn fetch(&self, upstream: &mut impl Upstream, first: Epoch) -> Result<Vec<Bytes>, Halt> {
         let mut next_look_for_gap = None;
         loop {
@@ -205,6 +211,8 @@ impl Keeper<'_> {
             let began = host.now();
             self.apply_guarded(record, sealed).await?;
             self.replica.progress.send_modify(|progress| progress.applied = progress.applied.next());
+            assert_eq!(self.replica.store.applied().0.next(), self.next_epoch(), "a record is exactly one epoch");
+
             let mut rest = Duration::ZERO;
             if self.may_rest(sealed, schedule) {
                 host.take_time().await;
@@ -216,7 +224,7 @@ impl Keeper<'_> {
         Ok(())
     }
 
-    /// Takes note of how far behind the replica is, and tells whether it is a lagging replica that is on schedule.
+    /// Takes note of how far behind the replica is, and tells whether it is lagging and yet on schedule.
     fn may_rest(&self, sealed: Epoch, schedule: &mut Option<Schedule>) -> bool {
         let applied = self.replica.progress.borrow().applied;
         let lag = sealed.0.saturating_sub(applied.0);
@@ -245,6 +253,7 @@ impl Keeper<'_> {
         let is_partition = matches!(self.set, ReplicaSet::Partition(_));
         let inline_bytes = if is_partition { INLINE_BYTES } else { PAUSING_BYTES };
         let apply = self.applier(self.next_epoch());
+        // A small record is tried right here, which saves two changes of thread.
         if record.len() <= self.context.host.limit(inline_bytes) && apply(&record, INLINE_COST)? {
             return Ok(());
         }
@@ -264,12 +273,14 @@ impl Keeper<'_> {
         }
     }
 
-    /// Whatever has gathered during one sync shares the next.
+    /// Whatever has arrived during one sync shares the next.
     async fn write_log(&self, mut unlogged: mpsc::Receiver<Run>) -> io::Result<()> {
         while let Some((first, mut records)) = unlogged.recv().await {
             while let Ok((_, more)) = unlogged.try_recv() {
                 records.extend(more);
             }
+            let logged = self.replica.progress.borrow().logged;
+            assert_eq!(first, logged.next(), "the log has no gaps");
             let log = self.replica.log.clone();
             let last = Epoch(first.0 + records.len() as u64 - 1);
             self.replica.jobs.run(move || log.append(first.0, &records)).await?;

@@ -1,8 +1,8 @@
 //! What a replica does about a *poison* epoch: one that it cannot apply, be it with an error, a panic, or the death of
 //! its process at every try.
 //!
-//! A sealed epoch cannot be skipped. So the replica stops before it, says why, and goes on answering for the epochs that
-//! it has. If a peer gets past the epoch, the fault was this node's, and it copies from there.
+//! A sealed epoch cannot be skipped. So the replica stops before it, says why, and goes on answering for the epochs
+//! that it has. If a peer gets past the epoch, the fault was this node's, and it copies from there.
 //!
 //! Two kinds of file in the replica's directory carry what it knows over a restart:
 //!
@@ -113,7 +113,7 @@ impl Keeper<'_> {
 
     async fn apply_counting_deaths(&self, record: Bytes, epoch: Epoch, deaths: usize) -> io::Result<()> {
         // The node's other replicas must not be blamed for this one's death.
-        let _alone = self.context.counted_try.lock().await;
+        let _alone = self.context.suspect_turn.lock().await;
         let dir = self.poison.dir.clone();
         let apply = self.applier(epoch);
         let name = format!("{TRY_PREFIX}{epoch}-{deaths}");

@@ -44,6 +44,7 @@ impl Keeper<'_> {
             };
             let count = checkpoints.iter().take_while(|sample| needless(sample)).count();
             if let Some((_, checkpoint)) = checkpoints.drain(..count).next_back() {
+                assert!(checkpoint <= store.checkpoint(), "the log reaches back to the checkpoint");
                 let log = log.clone();
                 self.replica.jobs.run(move || log.trim(checkpoint.next().0)).await?;
             }

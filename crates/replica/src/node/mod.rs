@@ -1,4 +1,5 @@
-//! All the replicas of one node: which they are ([`tenancy`]), how each is run ([`supervisor`]), and how it gets its requests.
+//! All the replicas of one node: which they are ([`tenancy`]), how each is run ([`supervisor`]), and how it gets its
+//! requests.
 
 mod supervisor;
 mod tenancy;
@@ -50,7 +51,7 @@ impl Replicas {
             coordinator: coordinator.clone(),
             routes: routes.clone(),
             catch_up_throttle: Default::default(),
-            counted_try: Default::default(),
+            suspect_turn: Default::default(),
         };
         let scheduler = Scheduler::new(host.workers());
         let filters = FilterCache::new(Quota::Filters.of(host.memory()));
@@ -61,56 +62,63 @@ impl Replicas {
             scheduler,
             filters,
         });
-        rpc.serve_with(&this, |this, r: Stage| async move { this.partition(r.partition)?.stage(r).await });
-        rpc.serve_with(&this, |this, r: ReadFeed| async move { this.partition(r.partition)?.read_feed(r).await });
-        rpc.serve_with(&this, |this, r: ReadResults| async move { this.partition(r.partition)?.read_results(r).await });
-        rpc.serve_with(&this, |this, r: Fetch| async move { this.partition(r.partition)?.fetch(r).await });
-        rpc.serve_with(&this, |this, r: ReadKeptResults| async move {
-            this.partition(r.partition)?.read_kept_results(r).await
-        });
-        rpc.serve_with(
-            &this,
-            |this, r: SampleWrites| async move { this.partition(r.partition)?.sample_writes(r).await },
-        );
-        rpc.serve_with(&this, |this, r: Scan| async move { this.partition(r.partition)?.scan(r).await });
-        rpc.serve_with(&this, |this, r: ListOld| async move { this.partition(r.partition)?.list_old(r).await });
-        rpc.serve_with(&this, |this, r: MeasureRows| async move { this.partition(r.partition)?.measure_rows(r).await });
-        rpc.serve_with(&this, |this, r: ReadParcels| async move { this.partition(r.partition)?.read_parcels(r).await });
+        this.serve_partitions(rpc);
+        this.serve_groups(rpc);
+        this.serve_peers(rpc);
         rpc.serve_with(&this, |this, ReadUsage| async move { this.usage() });
-        rpc.serve_with(&this, |this, r: Unstage| async move { this.unstage(r) });
-        rpc.serve_with(&this, |this, r: ReadSlice| async move { this.slice(r) });
-        rpc.serve_with(&this, |this, r: RunStep| async move {
-            group::run_step(
-                &this.context.routes,
-                &this.scheduler,
-                &this.filters,
-                &this.pool,
-                &*this.replica(ReplicaSet::Group(r.group))?,
-                r,
-            )
-            .await
-        });
-        rpc.serve_with(&this, |this, r: CountWritten| async move {
-            group::count_written(&*this.replica(ReplicaSet::Group(r.group))?, r)
-        });
-        rpc.serve_with(&this, |this, r: ReadLog| async move {
-            this.find(r.set, |supervisor| Some(supervisor.clone()))?.read_log(r).await
-        });
-        rpc.serve_with(&this, |this, r: ReadLogged| async move { Ok(this.replica(r.0)?.progress.borrow().logged) });
-        rpc.serve_with(&this, |this, r: Lacks| async move {
-            this.find(r.set, |supervisor| Some(supervisor.lacks(r.epoch)))
-        });
-        rpc.serve_with(&this, |this, r: BeginCopy| async move { this.replica(r.set)?.begin_copy(r).await });
-        rpc.serve_with(&this, |this, r: VerifyStore| async move { Ok(this.replica(r.0)?.store.verify().await?) });
-        rpc.serve_with(&this, |this, r: ReadCopy| async move { this.replica(r.set)?.read_copy(r) });
-        rpc.serve_with(
-            &this,
-            |this, r: ReadDigests| async move { this.partition(r.partition)?.digests.testify(r).await },
-        );
         let relay = Relay::start(&this.context);
         rpc.serve_with(&relay, Relay::read);
         rpc.serve_with(&relay, Relay::pass_on);
         this
+    }
+
+    fn serve_partitions(self: &Arc<Self>, rpc: &Rpc) {
+        rpc.serve_with(self, |this, r: Stage| async move { this.partition(r.partition)?.stage(r).await });
+        rpc.serve_with(self, |this, r: ReadFeed| async move { this.partition(r.partition)?.read_feed(r).await });
+        rpc.serve_with(self, |this, r: ReadResults| async move { this.partition(r.partition)?.read_results(r).await });
+        rpc.serve_with(self, |this, r: ReadKeptResults| async move {
+            this.partition(r.partition)?.read_kept_results(r).await
+        });
+        rpc.serve_with(self, |this, r: Fetch| async move { this.partition(r.partition)?.fetch(r).await });
+        rpc.serve_with(self, |this, r: Scan| async move { this.partition(r.partition)?.scan(r).await });
+        rpc.serve_with(
+            self,
+            |this, r: SampleWrites| async move { this.partition(r.partition)?.sample_writes(r).await },
+        );
+        rpc.serve_with(self, |this, r: ListOld| async move { this.partition(r.partition)?.list_old(r).await });
+        rpc.serve_with(self, |this, r: MeasureRows| async move { this.partition(r.partition)?.measure_rows(r).await });
+        rpc.serve_with(self, |this, r: ReadParcels| async move { this.partition(r.partition)?.read_parcels(r).await });
+        rpc.serve_with(
+            self,
+            |this, r: ReadDigests| async move { this.partition(r.partition)?.digests.report(r).await },
+        );
+        // Slices are there even while the rest of the partition is closed.
+        rpc.serve_with(self, |this, r: Unstage| async move { this.unstage(r) });
+        rpc.serve_with(self, |this, r: ReadSlice| async move { this.slice(r) });
+    }
+
+    fn serve_groups(self: &Arc<Self>, rpc: &Rpc) {
+        rpc.serve_with(self, |this, r: RunStep| async move {
+            let replica = this.replica(ReplicaSet::Group(r.group))?;
+            group::run_step(&this.context.routes, &this.scheduler, &this.filters, &this.pool, &replica, r).await
+        });
+        rpc.serve_with(self, |this, r: CountWritten| async move {
+            group::count_written(&*this.replica(ReplicaSet::Group(r.group))?, r)
+        });
+    }
+
+    /// What a replica of either kind asks of its peers, in order to catch up.
+    fn serve_peers(self: &Arc<Self>, rpc: &Rpc) {
+        rpc.serve_with(self, |this, r: ReadLog| async move { this.supervisor(r.set)?.read_log(r).await });
+        rpc.serve_with(self, |this, r: ReadLogged| async move { Ok(this.replica(r.0)?.progress.borrow().logged) });
+        rpc.serve_with(self, |this, r: Lacks| async move { Ok(this.supervisor(r.set)?.lacks(r.epoch)) });
+        rpc.serve_with(self, |this, r: BeginCopy| async move { this.replica(r.set)?.begin_copy(r).await });
+        rpc.serve_with(self, |this, r: VerifyStore| async move { Ok(this.replica(r.0)?.store.verify().await?) });
+        rpc.serve_with(self, |this, r: ReadCopy| async move { this.replica(r.set)?.read_copy(r) });
+    }
+
+    fn supervisor(&self, set: ReplicaSet) -> Result<Arc<Supervisor>, Refusal> {
+        self.find(set, |supervisor| Some(supervisor.clone()))
     }
 
     fn find<T>(&self, set: ReplicaSet, take: impl FnOnce(&Arc<Supervisor>) -> Option<T>) -> Result<T, Refusal> {
@@ -166,10 +174,8 @@ impl Replicas {
         let poisoned =
             counted.filter_map(|(&set, supervisor)| supervisor.poison.get()?.describe(set)).map(NodeState::Failed);
         let gaps = slots.iter().filter_map(|slot| slot.replica()?.gap.lock().clone()).map(NodeState::Failed);
-        (
-            slots.iter().map(state).chain(gaps).chain(poisoned).max().unwrap_or(NodeState::Serving),
-            slots.iter().map(logged).min(),
-        )
+        let worst = slots.iter().map(state).chain(gaps).chain(poisoned).max();
+        (worst.unwrap_or(NodeState::Serving), slots.iter().map(logged).min())
     }
 
     /// What its replicas have yet to do, if any are being copied or are far behind.

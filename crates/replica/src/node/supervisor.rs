@@ -1,5 +1,5 @@
-//! Runs one replica for one incarnation of its node, which lasts from one registration to the next. The replica is opened,
-//! kept up, and copied anew from a peer whenever it has to be.
+//! Runs one replica for one incarnation of its node, which lasts from one registration to the next. The replica is
+//! opened, kept up, and copied anew from a peer whenever it has to be.
 
 use crate::context::Context;
 use crate::countdown::Countdown;
@@ -102,8 +102,8 @@ pub(crate) struct Supervisor {
     pub slot: RwLock<Slot>,
     /// Loaded before the replica is first opened.
     pub poison: OnceLock<Poison>,
-    /// A partition's slices. They are promised for the whole incarnation, so they stay, and are lent to peers, even while the
-    /// rest is being copied: the only peer that could be copied may be waiting for one of them.
+    /// A partition's slices. They are promised for the whole incarnation, so they stay, and are lent to peers, even
+    /// while the rest is being copied: the only peer that could be copied may be waiting for one of them.
     pub staging: RwLock<Option<Arc<Staging>>>,
     /// The log of a store that is being replaced. It is lent for the same reason.
     old_log: RwLock<Option<Wal>>,
@@ -112,20 +112,19 @@ pub(crate) struct Supervisor {
 impl Supervisor {
     pub fn new(context: &Arc<Context>, set: ReplicaSet, joined: Joined, ending: &Ending) -> Supervisor {
         let slot = RwLock::new(Slot::Closed(NodeState::CatchingUp));
-        let (dismissed, copied, needs_copy, staging, old_log) = Default::default();
         Supervisor {
             context: context.clone(),
             set,
             joined,
             ending: ending.clone(),
-            dismissed,
-            copied,
+            dismissed: Default::default(),
+            copied: Default::default(),
             copying: Countdown::default(),
-            needs_copy,
+            needs_copy: Default::default(),
             slot,
             poison: OnceLock::new(),
-            staging,
-            old_log,
+            staging: Default::default(),
+            old_log: Default::default(),
         }
     }
 
@@ -197,10 +196,10 @@ impl Supervisor {
         Ok(())
     }
 
-    /// A full disk ends each incarnation within moments, before any replica finds that it has been left behind. But a copy may
-    /// be all that makes room, if the peers have deleted something since. So that is tried first, and is seen through
-    /// even if another replica ends the incarnation. It does not wait for the peers' logs to be trimmed, since each incarnation's
-    /// requests for them keep that from happening.
+    /// A full disk ends each incarnation within moments, before any replica finds that it has been left behind. But a
+    /// copy may be all that makes room, if the peers have deleted something since. So that is tried first, and is seen
+    /// through even if another replica ends the incarnation. It does not wait for the peers' logs to be trimmed, since
+    /// each incarnation's requests for them keep that from happening.
     async fn copy_first_if_full(&self, home: &Home) -> io::Result<()> {
         let owned = home.clone();
         let next_if_full = move || {
@@ -222,6 +221,7 @@ impl Supervisor {
         copier.attempt(|chunk| self.throttle(chunk)).await.map(drop)
     }
 
+    /// Opens the replica and keeps it up. Whenever that halts, it decides whether to open it again or to copy it first.
     async fn keep_repaired(&self, home: &Home) -> io::Result<()> {
         self.copy_first_if_full(home).await?;
         // Whatever takes the place of a store must make good its promises before it counts.
@@ -282,16 +282,8 @@ impl Supervisor {
         };
         let lineage = copied.clone().continued_by(self.joined.incarnation.node);
         let memtables = if matches!(set, ReplicaSet::Group(_)) { Quota::Postings } else { Quota::Documents };
-        let replica = match Replica::open(
-            host,
-            home,
-            set,
-            lineage,
-            self.joined.origin,
-            *promised,
-            self.share_of(memtables),
-        )
-        .await
+        let memtable_bytes = self.share_of(memtables);
+        let replica = match Replica::open(host, home, set, lineage, self.joined.origin, *promised, memtable_bytes).await
         {
             Ok(replica) => Arc::new(replica),
             Err(error) => return Some(error.into()),
@@ -303,6 +295,8 @@ impl Supervisor {
             Err(error) = scrub_standing(&replica, home, &copied) => Some(error.into()),
             Err(error) = discard_unfinished_copy(&replica, home) => Some(error.into()),
         };
+
+        // Requests are refused before the files are closed.
         *self.slot.write() = Slot::Closed(NodeState::CatchingUp);
         replica.close().await;
         *promised = replica.durable().unwrap_or(*promised);
@@ -430,7 +424,7 @@ impl Supervisor {
                 let keeper = Keeper { context, incarnation, set, replica, poison, apply };
                 tokio::select! {
                     biased;
-                    halt = partition.digests.compare(context, id, incarnation.node, replica) => halt,
+                    divergence = partition.digests.compare(context, id, incarnation.node, replica) => divergence.into(),
                     halt = keeper.run(epochs) => halt,
                 }
             }

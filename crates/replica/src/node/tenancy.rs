@@ -1,5 +1,5 @@
-//! Keeps the replicas of a node in step with the roster, through one incarnation: opens those that are moved to it, asks for
-//! their hand-over, and deletes those that have moved away.
+//! Keeps the replicas of a node in step with the roster, through one incarnation: opens those that are moved to it,
+//! asks for their hand-over, and deletes those that have moved away.
 
 use crate::context::Context;
 use crate::node::supervisor::{Ending, Stopped, Supervisor};
@@ -129,6 +129,7 @@ impl<'a> Tenancy<'a> {
         if sets.is_empty() {
             return Ok(());
         }
+        assert!(!sets.iter().any(|set| self.running.contains_key(set)), "only closed replicas are deleted");
         let dir = self.context.host.dir();
         self.context.host.blocking(move || sets.iter().try_for_each(|set| dir.remove_subdir(&set.to_string()))).await
     }

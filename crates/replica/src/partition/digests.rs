@@ -10,13 +10,11 @@
 
 use crate::context::Context;
 use crate::home::Verdict;
-use crate::keeper::Halt;
 use crate::keeper::lineage::Lineage;
-use crate::messages::{ReadDigests, Refusal};
+use crate::messages::{Digest, DigestReport, ReadDigests, Refusal};
 use crate::replica::Replica;
 use epochal_model::{Epoch, NodeId, PartitionId, ReplicaSet};
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{future::pending, time::Duration};
 use tokio::sync::watch;
@@ -33,26 +31,6 @@ const RETRY: Duration = Duration::from_millis(20);
 /// How long two replicas that differ wait for the third. They take turns, so that one of them goes on serving.
 const TIE_PATIENCE: Duration = Duration::from_secs(1);
 
-/// What one replica made of one epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Digest {
-    /// Of the record.
-    input: u64,
-    /// Of the documents and the feeds.
-    output: u64,
-    /// Whether it is known to have put the record together itself, with nothing borrowed from a peer.
-    is_first_hand: bool,
-}
-
-/// One replica's digests of some consecutive epochs.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct DigestReport {
-    lineage: Lineage,
-    /// If this is later than what was asked for, the replica has forgotten the epochs between.
-    first: Epoch,
-    digests: VecDeque<Digest>,
-}
-
 impl DigestReport {
     fn of(&self, epoch: Epoch) -> Option<Digest> {
         self.digests.get(epoch.0.checked_sub(self.first.0)? as usize).copied()
@@ -67,6 +45,13 @@ impl DigestReport {
 pub(crate) struct Doubt {
     pub epoch: Epoch,
     own: DigestReport,
+}
+
+/// Why a replica cannot go on as it is.
+pub(crate) enum Divergence {
+    /// A peer got something else out of an epoch, and none got the same.
+    Doubted(Doubt),
+    Judged(Verdict),
 }
 
 /// A replica's own digests, and what it has heard of its peers'.
@@ -164,7 +149,8 @@ impl Digests {
         Epoch(confirmed.clamp(horizon.0.saturating_sub(MAX_EPOCHS_HELD_BACK), horizon.0))
     }
 
-    pub async fn testify(&self, ReadDigests { first, .. }: ReadDigests) -> Result<DigestReport, Refusal> {
+    /// Tells a peer this replica's digests, once it has the first that is asked for.
+    pub async fn report(&self, ReadDigests { first, .. }: ReadDigests) -> Result<DigestReport, Refusal> {
         timeout(DIGEST_WAIT, self.until(|state| state.own.end() > first)).await.map_err(|_| Refusal::Behind)?;
         let own = &self.0.borrow().own;
         let first = first.max(own.first);
@@ -177,7 +163,13 @@ impl Digests {
     }
 
     /// Has epochs confirmed, until there is one about which this replica cannot go on as it is.
-    pub async fn compare(&self, context: &Context, partition: PartitionId, me: NodeId, replica: &Replica) -> Halt {
+    pub async fn compare(
+        &self,
+        context: &Context,
+        partition: PartitionId,
+        me: NodeId,
+        replica: &Replica,
+    ) -> Divergence {
         let replicas = context.coordinator.roster().replicas(ReplicaSet::Partition(partition)).to_vec();
         self.0.send_modify(|state| state.awaited.extend(0..replicas.len()));
         let listeners = (0..replicas.len()).map(|place| self.listen(context, partition, me, place));
@@ -185,7 +177,7 @@ impl Digests {
         tokio::select! {
             biased;
             _ = join_all(listeners.collect::<Vec<_>>()) => pending().await,
-            halt = self.judge(replica, TIE_PATIENCE * (1 + turn)) => halt,
+            divergence = self.judge(replica, TIE_PATIENCE * (1 + turn)) => divergence,
         }
     }
 
@@ -217,7 +209,8 @@ impl Digests {
         }
     }
 
-    async fn judge(&self, replica: &Replica, tie_patience: Duration) -> Halt {
+    /// Waits for a difference that the third replica does not settle in this one's favour.
+    async fn judge(&self, replica: &Replica, tie_patience: Duration) -> Divergence {
         loop {
             self.until(|state| state.doubt().is_some()).await;
             let Some(epoch) = self.0.borrow().doubt() else { continue };
@@ -227,11 +220,13 @@ impl Digests {
             if is_settled(&self.0.borrow()) {
                 continue;
             }
+            // The fault may have been a passing one. Applying the epoch again shows that, unless it is in the
+            // checkpoint.
             if !self.0.borrow().is_reproduced(epoch) && replica.store.checkpoint() < epoch {
-                return Halt::Doubted(Doubt { epoch, own: self.0.borrow().own.clone() });
+                return Divergence::Doubted(Doubt { epoch, own: self.0.borrow().own.clone() });
             }
             if let Some(verdict) = self.0.borrow().verdict(epoch) {
-                return Halt::Judged(verdict);
+                return Divergence::Judged(verdict);
             }
             tracing::warn!("a peer has another result for epoch {}, and only the third replica can decide", epoch);
             sleep(tie_patience).await;
@@ -252,6 +247,7 @@ impl State {
                 self.first_confirmed = epoch.next();
             }
             self.unconfirmed = epoch.next();
+            assert!(self.first_confirmed <= self.unconfirmed, "the confirmed epochs are one range");
         }
     }
 

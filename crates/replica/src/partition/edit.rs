@@ -146,6 +146,7 @@ impl<'a> Edit<'a> {
             }),
             None => row.and_then(|row| stored(&row, id, self.head.time, &mut buffers.blob)),
         };
+        // A tombstone is an old version too, but not a live one.
         let live = old.as_ref().and_then(|old| Some((old, old.source.as_deref()?)));
         let extras = item.extras.as_deref();
         let number = next_number(id, old.as_ref(), extras.and_then(|extras| extras.version))?;
@@ -155,6 +156,8 @@ impl<'a> Edit<'a> {
             }
             None => Ok(None),
         };
+
+        // What the document becomes, if anything changes.
         let source = match decide(item, live, meter)? {
             Effect::Store(source) => Some(source),
             Effect::Delete => None,
@@ -163,9 +166,11 @@ impl<'a> Edit<'a> {
             }
         };
         let shown = show(source.as_deref())?;
+
         // Postings are removed by making them again, so fields that were mapped since must stay out of it.
         let extent = |old: &Version| schema.extent_at(old.stamp.epoch).unwrap_or(schema.extent());
         let seq = self.next_seq;
+        // The new version is analysed and paid for. A reissue keeps all that a client could see of the old one.
         let (stamp, routing, cost) = match (live.filter(|_| item.action == Action::Reissue), &source) {
             (Some((old, source)), _) => {
                 meter.charge(old.cost as usize)?;
@@ -182,6 +187,8 @@ impl<'a> Edit<'a> {
                 (Stamp { number, seq, epoch: self.head.epoch }, routing(item).map(Cow::Borrowed), cost)
             }
         };
+
+        // It has been paid for, so from here on things change: first the postings, and then the row.
         let change = match (live, &source) {
             (None, Some(_)) => {
                 self.postings.add(seq, id, &buffers.new);

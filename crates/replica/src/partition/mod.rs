@@ -1,9 +1,10 @@
 //! A replica of a document partition.
 //!
-//! Gateways first send it slices, which wait in [`staging`]. Once their epoch is sealed, [`records`] joins them with it,
-//! and [`Partition::apply`] runs each write through [`edit`], within a [`budget`]. That stores the new [`documents`], and
-//! leaves in memory what others come to ask for: the groups their feeds, and the gateways their results. Both wait until
-//! [`digests`] show that a peer has come to the same. When the number of partitions changes, they [`transfer`] their rows.
+//! Gateways first send it slices, which wait in [`staging`]. Once their epoch is sealed, [`records`] joins them with
+//! it, and [`Partition::apply`] runs each write through [`edit`], within a [`budget`]. That stores the new
+//! [`documents`], and leaves in memory what others come to ask for: the groups their feeds, and the gateways their
+//! results. Both wait until [`digests`] show that a peer has come to the same. When the number of partitions changes,
+//! they [`transfer`] their rows.
 
 mod budget;
 pub mod digests;
@@ -31,7 +32,7 @@ use digests::Digests;
 use epochal_coordinator::{Incarnation, ProposalId, RESULTS, Sealed, SealedBatch};
 use epochal_heat::Sample;
 use epochal_model::{
-    Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, PartitionId, Partitioning, Seq, cost,
+    Action, Document, Epoch, EpochHead, Error, GroupId, IndexId, PartitionId, Partitioning, Seq, Written, cost,
 };
 use epochal_store::{ChangeWriter, Snapshot};
 use kept::KeptResults;
@@ -40,13 +41,18 @@ use records::Record;
 use staging::Staging;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::{io, sync::Arc, time::Duration};
-use transfer::{Packer, Parcel};
+use transfer::Packer;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 const FEED_WAIT: Duration = Duration::from_secs(2);
 const FEED_BYTES: usize = 1 << 20;
 const PAGE_BYTES: usize = 1 << 20;
 const RESULTS_WAIT: Duration = Duration::from_millis(500);
+
+/// One partition's part of a batch, read where it lies in the record.
+type BatchRequests<'a> = (ProposalId, Vec<SliceRequest<ItemRef<'a>>>);
+/// An epoch's writes to each index, in order, each with the request that pays for it.
+type Writes<'a> = BTreeMap<IndexId, Vec<(&'a ItemRef<'a>, Payer)>>;
 
 pub(crate) struct Partition {
     pub id: PartitionId,
@@ -97,39 +103,26 @@ impl Partition {
         sealed.transfer.as_ref().is_some_and(|transfer| transfer.to.place_of(self.id).is_some())
     }
 
-    /// False, with nothing changed, if that would cost more than `patience`.
+    /// Applies the record of the next epoch. False, with nothing changed, if that would cost more than `patience`.
     pub fn apply(&self, record: &[u8], patience: u64) -> io::Result<bool> {
-        let Record { sealed, slices, parcels } = decode::<Record<&[u8]>>(record)?;
-        self.replica.check_version(&sealed.head)?;
+        let Record { sealed, slices, parcels: received } = decode::<Record<&[u8]>>(record)?;
+        let head = &sealed.head;
+        self.replica.check_version(head)?;
         let outgoing = sealed.transfer.as_ref().filter(|_| sealed.partitions.place_of(self.id).is_some());
+        // Sending older rows is not metered, and may be any amount of work.
         if outgoing.is_some_and(|transfer| transfer.has_older_rows) && patience < u64::MAX {
             return Ok(false);
         }
-        let head = &sealed.head;
-        let largest_slice = slices.iter().map(|slice| slice.len()).max().unwrap_or(0);
-        let first_seq = |index| {
-            let allotment = sealed.allotments.iter().find(|at| (at.index, at.partition) == (index, self.id));
-            allotment.map(|allotment| allotment.first)
-        };
-        let mut batches = Vec::new();
-        let mut items = BTreeMap::<IndexId, Vec<(&ItemRef, Payer)>>::new();
-        for (batch, slice) in self.batches(&sealed).zip(slices) {
-            let Slice::<ItemRef> { mut requests } = decode(slice)?;
-            requests.retain(|request| !batch.skipped.contains(&request.number));
-            batches.push((batch.id, requests));
-        }
-        let written_to = BTreeSet::from_iter(sealed.allotments.iter().map(|allotment| allotment.partition));
-        let mut budget = Budget::new(cost::reserve(written_to.len()), patience);
-        for request in batches.iter().flat_map(|(_, requests)| requests) {
-            let payer = budget.admit(request.grant);
-            request.items.iter().for_each(|item| items.entry(item.index).or_default().push((item, payer)));
-        }
 
+        // Work out what the writes do. Nothing changes yet, so it is still possible to give up.
+        let batches = self.decode_requests(&sealed, &slices)?;
+        let (mut budget, items) = admit(&sealed, &batches, patience);
         let mut changes = Vec::new();
         let mut feeds = Vec::new();
         let mut outcomes = BTreeMap::new();
         for index in &sealed.indexes {
-            let Some((first_seq, items)) = first_seq(index.id).zip(items.get(&index.id)) else { continue };
+            let Some(first_seq) = self.first_seq(&sealed, index.id) else { continue };
+            let Some(items) = items.get(&index.id) else { continue };
             let edit = |before: &Snapshot| self.editor.lock().edit(index, head, before, first_seq, items, &mut budget);
             let edited = self.replica.read_latest(index.id, edit)?;
             if budget.has_given_up() {
@@ -139,48 +132,32 @@ impl Partition {
             feeds.push((index.id, edited.feeds));
             outcomes.insert(index.id, edited.outcomes.into_iter());
         }
-
-        let mut kept = KeptResults { next_seq: first_seq(RESULTS).unwrap_or(0), rows: ChangeWriter::default() };
-        let mut results = Vec::new();
-        for (batch, requests) in &batches {
-            let mut of_batch = Vec::with_capacity(requests.iter().map(|request| request.items.len()).sum());
-            for request in requests {
-                let start = of_batch.len();
-                for item in &request.items {
-                    let outcome = outcomes.get_mut(&item.index).and_then(Iterator::next);
-                    let (result, shown) = match (outcome, &item.action) {
-                        (Some(Ok((written, shown))), _) => (Ok(written), shown),
-                        (Some(Err(error)), _) => (Err(error), None),
-                        (None, Action::Refuse(error)) => (Err(error.clone()), None),
-                        (None, _) => (Err(Error::no_such_index(&format!("number {}", item.index.0))), None),
-                    };
-                    let position = item.position;
-                    let aliased = item.aliased.map(str::to_owned);
-                    of_batch.push(ItemResult { request: request.number, position, result, aliased, shown });
-                }
-                if let Some(keep) = request.keep {
-                    kept.add(keep, head, &of_batch[start..]);
-                }
-            }
-            results.push((*batch, of_batch));
-        }
+        let next_seq = self.first_seq(&sealed, RESULTS).unwrap_or(0);
+        let mut kept = KeptResults { next_seq, rows: ChangeWriter::default() };
+        let results = results_of(&batches, outcomes, head, &mut kept);
         if !kept.rows.is_empty() {
             changes.push((RESULTS, kept.rows.finish()));
         }
+
+        // Change the store. The parcels for new partitions take a look at it both before and after.
         let own_changes = changes.len();
-        changes.extend(transfer::unpack(&parcels)?);
+        changes.extend(transfer::unpack(&received)?);
         let ids = |index| items.get(&index).into_iter().flatten().map(|(item, _)| item.id);
         let packer = outgoing.map(|transfer| Packer::before(&self.replica, transfer, head.time, ids)).transpose()?;
         self.store_changes(head, changes.clone())?;
         let parcels = packer.map(Packer::pack).transpose()?.unwrap_or_default();
-        let postings = feeds.iter().flat_map(|(_, by_group)| by_group).map(|(_, changes)| changes);
-        let made = changes[..own_changes].iter().map(|(_, documents)| documents).chain(postings);
-        // What is replayed at a start is soon passed by the horizon, and must not keep new slices waiting.
+
+        // All that was made stays in memory until the horizon passes it, so new slices have to wait for it. But what is
+        // replayed at a start is passed soon.
         if self.replica.durable().is_some() {
+            let documents = changes[..own_changes].iter().map(|(_, documents)| documents);
+            let postings = feeds.iter().flat_map(|(_, by_group)| by_group).map(|(_, changes)| changes);
             let shown = results.iter().flat_map(|(_, results)| results).flat_map(|result| &result.shown);
+            let made: usize = documents.chain(postings).chain(shown).map(Bytes::len).sum();
             // What is counted takes five times its size in memory. A distinct keyword takes far more than that.
             let of_keywords = budget.cost_of_distinct_keywords() / 5;
-            self.staging.throttle.charge(made.chain(shown).map(Bytes::len).sum::<usize>() + of_keywords, largest_slice);
+            let largest_slice = slices.iter().map(|slice| slice.len()).max().unwrap_or(0);
+            self.staging.throttle.charge(made + of_keywords, largest_slice);
             if let Some(transfer) = outgoing {
                 // They are held here and by the new partitions, which have no say in how fast they come.
                 let copies = 1 + usize::from(sealed.partitions.count.div_ceil(transfer.to.count));
@@ -188,19 +165,44 @@ impl Partition {
                 self.staging.throttle.charge(bytes, LARGE_SLICE_BYTES);
             }
         }
-        let feeds = self.sort_by_group(feeds);
-        let output = digest_of(&changes, &feeds, &parcels);
 
+        // The output is in place before the digest, whose confirmation lets others read it.
+        let feeds = self.sort_by_group(feeds);
+        let digest = digest_of(&changes, &feeds, &parcels);
+        self.remember(Output { head: head.clone(), partitions: sealed.partitions, feeds, results, parcels });
+        self.digests.record(head.epoch, xxh3_64(record), digest);
+        Ok(true)
+    }
+
+    /// The requests that this partition is to apply, without those that the coordinator has left out.
+    fn decode_requests<'a>(&self, sealed: &Sealed, slices: &[&'a [u8]]) -> io::Result<Vec<BatchRequests<'a>>> {
+        let mut batches = Vec::new();
+        for (batch, slice) in self.batches(sealed).zip(slices) {
+            let Slice::<ItemRef> { mut requests } = decode(slice)?;
+            requests.retain(|request| !batch.skipped.contains(&request.number));
+            batches.push((batch.id, requests));
+        }
+        Ok(batches)
+    }
+
+    /// The seq of this partition's first new version of an index, if it has writes to that.
+    fn first_seq(&self, sealed: &Sealed, index: IndexId) -> Option<Seq> {
+        let allotment = sealed.allotments.iter().find(|at| at.index == index && at.partition == self.id);
+        allotment.map(|allotment| allotment.first)
+    }
+
+    /// Keeps an epoch's output, and lets go of those that its horizon has passed, with their slices.
+    fn remember(&self, output: Output) {
         let mut recent = self.recent.lock();
-        let passed = recent.iter().take_while(|old| old.head.epoch <= head.horizon).count();
+        let is_next = recent.back().is_none_or(|last| last.head.epoch.next() == output.head.epoch);
+        assert!(is_next, "outputs are found by their distance from the oldest");
+        let passed = recent.iter().take_while(|old| old.head.epoch <= output.head.horizon).count();
         let passed = Vec::from_iter(recent.drain(..passed));
-        recent.push_back(Output { head: head.clone(), partitions: sealed.partitions, feeds, results, parcels });
+        recent.push_back(output);
         drop(recent);
         for old in passed {
             self.staging.release(old.results.iter().map(|(batch, _)| *batch), old.head.time);
         }
-        self.digests.record(head.epoch, xxh3_64(record), output);
-        Ok(true)
     }
 
     /// Fetches wait for the memtable meanwhile, so this part of applying must not give way to them.
@@ -334,6 +336,50 @@ impl Partition {
         let store = self.replica.store.clone();
         Ok(host.blocking(move || store.read(|| documents::scan(&snapshot, from, max_bytes))).await?)
     }
+}
+
+/// Gives each request its share of the epoch's budget, and sorts the writes by index.
+fn admit<'a>(sealed: &Sealed, batches: &'a [BatchRequests<'a>], patience: u64) -> (Budget, Writes<'a>) {
+    let written_to = BTreeSet::from_iter(sealed.allotments.iter().map(|allotment| allotment.partition));
+    let mut budget = Budget::new(cost::reserve(written_to.len()), patience);
+    let mut items = Writes::new();
+    for request in batches.iter().flat_map(|(_, requests)| requests) {
+        let payer = budget.admit(request.grant);
+        request.items.iter().for_each(|item| items.entry(item.index).or_default().push((item, payer)));
+    }
+    (budget, items)
+}
+
+/// Puts each index's outcomes back in the order of the requests, and adds to `kept` what a retry may ask for.
+fn results_of(
+    batches: &[BatchRequests],
+    mut outcomes: BTreeMap<IndexId, impl Iterator<Item = Result<(Written, Option<Bytes>), Error>>>,
+    head: &EpochHead,
+    kept: &mut KeptResults,
+) -> Vec<(ProposalId, Vec<ItemResult>)> {
+    let mut results = Vec::new();
+    for (batch, requests) in batches {
+        let mut of_batch = Vec::with_capacity(requests.iter().map(|request| request.items.len()).sum());
+        for request in requests {
+            let start = of_batch.len();
+            for item in &request.items {
+                let outcome = outcomes.get_mut(&item.index).and_then(Iterator::next);
+                let (result, shown) = match (outcome, &item.action) {
+                    (Some(Ok((written, shown))), _) => (Ok(written), shown),
+                    (Some(Err(error)), _) => (Err(error), None),
+                    (None, Action::Refuse(error)) => (Err(error.clone()), None),
+                    (None, _) => (Err(Error::no_such_index(&format!("number {}", item.index.0))), None),
+                };
+                let aliased = item.aliased.map(str::to_owned);
+                of_batch.push(ItemResult { request: request.number, position: item.position, result, aliased, shown });
+            }
+            if let Some(keep) = request.keep {
+                kept.add(keep, head, &of_batch[start..]);
+            }
+        }
+        results.push((*batch, of_batch));
+    }
+    results
 }
 
 fn digest_of(

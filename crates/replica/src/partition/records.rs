@@ -2,11 +2,11 @@
 //! while a new partition is being filled, with the parcels that the old ones have for it.
 
 use super::Partition;
-use super::transfer::{self, Parcel};
+use super::transfer;
 use crate::context::Context;
 use crate::encode;
 use crate::keeper::Upstream;
-use crate::messages::ReadSlice;
+use crate::messages::{Parcel, ReadSlice};
 use bytes::Bytes;
 use epochal_coordinator::{ProposalId, Sealed};
 use epochal_model::{Epoch, ReplicaSet};

@@ -52,7 +52,8 @@ pub(crate) struct StagingLog {
 }
 
 impl Staging {
-    /// Blocks. A damaged log is removed, and is still an error: only a new incarnation of the node may start without it.
+    /// Blocks. A damaged log is removed, and is still an error: only a new incarnation of the node may start without
+    /// it.
     pub fn open(dir: &Dir, max_bytes: usize) -> io::Result<(Staging, StagingLog)> {
         Self::load(dir, max_bytes).or_else(|error| {
             if is_damage(&error) {

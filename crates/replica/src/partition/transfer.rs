@@ -1,13 +1,15 @@
-//! Sends rows from the partitions that own an epoch to those that are to succeed them. [`Partitioning`] has the picture.
+//! Sends rows from the partitions that own an epoch to those that are to succeed them. [`Partitioning`] has the
+//! picture.
 //!
 //! In every such epoch each old partition packs a *parcel* for each new one. It has the rows that are alive at the end
-//! of the epoch among the seqs of the [`Transfer`], and names those below them that the epoch has killed. Like a feed, it
-//! depends on the sealed order alone, leaves only once it is confirmed, and carries a checksum to where it is unpacked.
+//! of the epoch among the seqs of the [`Transfer`], and names those below them that the epoch has killed. Like a feed,
+//! it depends on the sealed order alone, leaves only once it is confirmed, and carries a checksum to where it is
+//! unpacked.
 
 use super::{documents, kept::KeptResults};
 use crate::context::Context;
 use crate::encode;
-use crate::messages::ReadParcels;
+use crate::messages::{Parcel, ReadParcels};
 use crate::replica::Replica;
 use crate::routes::Hedge;
 use bytes::Bytes;
@@ -25,14 +27,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// What a row counts for besides its blob, so that a long run of tombstones does not make a slow epoch.
 const ROW_BYTES: usize = 128;
-
-/// What one epoch of one old partition changes in one new partition.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Parcel<B = Bytes> {
-    /// Some [`Entry`]s, one after another.
-    entries: B,
-    pub checksum: u64,
-}
 
 #[derive(Serialize, Deserialize)]
 enum Entry<'a> {

@@ -1,14 +1,13 @@
 //! How long a small request waits for a silent replica.
 //!
-//! A replica that seems silent is pinged, asked last, and has its request sent to another as well. Where round trips are
-//! slow because machines are busy, a fixed patience takes more and more replicas for silent, and all of that makes them
-//! busier. So it follows the round trips, as TCP's timeout does (RFC 6298).
+//! A replica that seems silent is pinged, asked last, and has its request sent to another as well. Where round trips
+//! are slow because machines are busy, a fixed patience takes more and more replicas for silent, and all of that makes
+//! them busier. So it follows the round trips, as TCP's timeout does (RFC 6298).
 
+use crate::tuning::hedging::{MAX_PATIENCE, MIN_PATIENCE};
 use parking_lot::Mutex;
 use std::time::Duration;
 
-const MIN_PATIENCE: Duration = Duration::from_millis(20);
-const MAX_PATIENCE: Duration = Duration::from_millis(50);
 /// Many calls end in the same moment, so this is longer than TCP's memory.
 const CALLS_REMEMBERED: u32 = 64;
 

@@ -1,8 +1,9 @@
 //! The idempotency keys that are in use: millions of them, with no pause to grow, to forget or to take a snapshot.
 //!
-//! Keys are numbered as they come, and are kept in that order, as short records in *chunks*. Only the last chunk ever changes, so
-//! a snapshot shares the others, and a chunk expires whole. To be found, each record points back to the last one before
-//! it in the same *bucket*, and a table has each bucket's newest. Nothing is ever unlinked: a chain ends where the chunks do.
+//! Keys are numbered as they come, and are kept in that order, as short records in *chunks*. Only the last chunk ever
+//! changes, so a snapshot shares the others, and a chunk expires whole. To be found, each record points back to the
+//! last one before it in the same *bucket*, and a table has each bucket's newest. Nothing is ever unlinked: a chain
+//! ends where the chunks do.
 
 use crate::proposal::Repeat;
 use bytes::{Bytes, BytesMut};

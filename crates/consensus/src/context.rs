@@ -1,0 +1,82 @@
+//! Who a replica is, and how it tells its owner what it is doing.
+
+use epochal_platform::Host;
+use epochal_platform::rpc::{Address, Rpc};
+use tokio::sync::watch;
+use tracing::{error, info};
+
+/// Who the replicas are.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The one or three replicas, in the same order everywhere. An [alias](Rpc::point) lets one change its address.
+    pub peers: Vec<Address>,
+    /// This replica's position in `peers`.
+    pub me: usize,
+    /// Whether to found a new cluster if no replica has any state. One replica with this set is enough.
+    pub may_found: bool,
+    /// An operator's override: recover without this peer. It is safe only if our own disk has not been rolled back.
+    pub absent: Option<usize>,
+}
+
+/// What a replica is doing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// It waits for both peers to answer, or for one of the three to found the cluster.
+    Recovering,
+    /// It has dropped out for the reason given, and keeps trying to come back.
+    Failed(String),
+    /// It takes part, and believes that the replica at this position in [`Config::peers`] leads.
+    Following(Option<usize>),
+    /// It leads, and has applied all that earlier leaders committed.
+    Leading,
+}
+
+/// What keeps a replica [recovering](Standing::Recovering). Replicas are named by their positions in [`Config::peers`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// These peers have not answered for a while.
+    Silent {
+        /// Which.
+        peers: Vec<usize>,
+        /// Whether this replica's own disk holds anything, without which [`Config::absent`] is of no help.
+        has_state: bool,
+    },
+    /// No replica has any state, and this one may not found a cluster.
+    NotFounded,
+    /// Two replicas have lost their disks, and with them whatever they had committed without this one.
+    SoleSurvivor(usize),
+}
+
+/// What stays the same from one incarnation to the next.
+pub struct Context {
+    pub host: Host,
+    pub rpc: Rpc,
+    pub config: Config,
+    pub standing: watch::Sender<Standing>,
+    pub obstacle: watch::Sender<Option<Obstacle>>,
+}
+
+impl Context {
+    pub fn others(&self) -> impl Iterator<Item = usize> {
+        (0..self.config.peers.len()).filter(|peer| self.is_other(*peer))
+    }
+
+    pub fn is_other(&self, peer: usize) -> bool {
+        peer < self.config.peers.len() && peer != self.config.me
+    }
+
+    pub fn is_alone(&self) -> bool {
+        self.config.peers.len() == 1
+    }
+
+    pub fn publish(&self, standing: Standing) {
+        if *self.standing.borrow() == standing {
+            return;
+        }
+        match &standing {
+            Standing::Failed(reason) => error!(%reason, "the coordinator replica has dropped out"),
+            _ => info!(?standing, "the coordinator replica's standing has changed"),
+        }
+        self.standing.send_replace(standing);
+    }
+}

@@ -1,0 +1,43 @@
+//! What the log is applied to.
+
+use std::io;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The state that is replicated. It is shared with its owner, through interior locking.
+///
+/// Its methods run on the task that also sends heartbeats, so they should return within milliseconds.
+pub trait StateMachine: Send + Sync + 'static {
+    /// A change to the state.
+    type Command: Serialize + DeserializeOwned + Send + 'static;
+    /// What the proposer of a command gets back.
+    type Output: Send + 'static;
+
+    /// Applies the next committed command. No command is applied twice in one process.
+    fn apply(&self, command: Self::Command) -> Self::Output;
+
+    /// Fails if this build must not apply any more, as after a command that changes the rules. The replica then stops.
+    fn check(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Encodes the effect of everything applied, in any number of parts. A part that the machine holds anyway is not
+    /// copied.
+    fn snapshot(&self) -> Vec<Bytes>;
+
+    /// Replaces the state with a later one.
+    fn restore(&self, snapshot: &[Bytes]) -> io::Result<()>;
+}
+
+/// Why a proposal has no output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProposeError {
+    /// The command is certainly not in the log.
+    #[error("this replica is not the leader")]
+    NotLeader,
+    /// The command may yet commit.
+    #[error("the leader stepped down before it learned whether the command was committed")]
+    Unknown,
+}

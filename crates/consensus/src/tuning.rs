@@ -1,0 +1,23 @@
+//! Values that were fitted by measurement, and that another machine or load might want otherwise.
+//!
+//! A bad one makes requests slow or refused, and never an answer wrong. The bounds that safety rests on are beside
+//! the code that relies on them. Raft is safe at any timing.
+
+use std::time::Duration;
+
+pub const TICK: Duration = Duration::from_millis(25);
+pub const HEARTBEAT_TICKS: usize = 2;
+/// A follower stays loyal for this long after it last heard from the leader, and a leader that has heard from nobody
+/// for this long steps down.
+pub const LEASE_TICKS: usize = 12;
+/// The first in line campaigns this long after it last heard from the leader, by when the other's lease is over...
+pub const ELECTION_TICKS: usize = LEASE_TICKS + 2;
+/// ...and each of the others this much later than the one before, so that votes are rarely split.
+pub const STAGGER_TICKS: usize = 3;
+/// A candidate waits this many times longer, as the vote that it needs must first be synced.
+pub const CANDIDATE_PATIENCE: usize = 3;
+/// Entries kept from before a snapshot, so that a follower that is a moment behind does not need the snapshot.
+pub const KEPT_ENTRIES: usize = 256;
+/// A snapshot is due once the entries since the last one outweigh both this and that snapshot. So a restart replays a
+/// bounded tail, and snapshots take no more than about half of the bytes written.
+pub const MIN_TAIL_BYTES: usize = 512 << 10;

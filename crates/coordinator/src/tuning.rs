@@ -1,0 +1,48 @@
+//! Values that were fitted by measurement, and that another machine or load might want otherwise.
+//!
+//! A bad one makes requests slow or refused, and never an answer wrong. The bounds that safety rests on are beside
+//! the code that relies on them.
+
+/// How often the leader seals an epoch, and how much it puts in one.
+pub mod pace {
+    use std::time::Duration;
+
+    pub const MIN_PAUSE: Duration = Duration::from_millis(3);
+    /// Every group takes a feed from every partition, so an epoch's messages go with the square of the data nodes. The
+    /// pause is at least this for each pair of them.
+    pub const PAUSE_PER_PAIR: Duration = Duration::from_micros(20);
+    pub const MAX_CALM_PAUSE: Duration = Duration::from_millis(50);
+    /// In a busy epoch every gateway also stages a slice on every partition. The pause is then this for each, within
+    /// these bounds. An edit whose batch misses an epoch waits for two pauses, and should still be acknowledged within
+    /// 250 ms.
+    pub const PAUSE_PER_SLICE: Duration = Duration::from_micros(100);
+    pub const MIN_BUSY_PAUSE: Duration = Duration::from_millis(50);
+    pub const MAX_BUSY_PAUSE: Duration = Duration::from_millis(80);
+    /// Nodes that hold several partitions each have that many times the slices, logs, feeds and reports, however few
+    /// the edits. So the pause is also this for each slice that a data node stages, up to a bound that leaves edits
+    /// more slack.
+    pub const PAUSE_PER_SLICE_OF_A_NODE: Duration = Duration::from_micros(2500);
+    pub const MAX_PAUSE_FOR_A_NODE: Duration = Duration::from_millis(60);
+    /// The requests a second at which the pause is longest.
+    pub const BUSY_RATE: f64 = 3000.0;
+    pub const BUSY_RATE_IF_CROWDED: f64 = 500.0;
+    /// With so many epochs on their way, the replicas are the bottleneck, and sealing goes at their pace.
+    pub const QUEUING_EPOCHS: u64 = 3;
+    /// An epoch then holds what they apply in about this time. No write is acknowledged while they work on one.
+    pub const MAX_EPOCH_WORK: Duration = Duration::from_millis(200);
+    /// An epoch that takes longer than this to reach the watermark calls for no longer a pause.
+    pub const MAX_TRANSIT: Duration = Duration::from_millis(40);
+}
+
+/// How soon a node asks another member.
+pub mod client {
+    use std::time::Duration;
+
+    /// How long a request for the leader may go unanswered before another member is asked as well, besides the leader's
+    /// pause.
+    pub const HEDGE: Duration = Duration::from_millis(80);
+    pub const RETRY: Duration = Duration::from_millis(20);
+    /// Attempts after which an election would be over, so that asking often no longer helps.
+    pub const EAGER_ATTEMPTS: usize = 40;
+    pub const CALM_RETRY: Duration = Duration::from_millis(250);
+}

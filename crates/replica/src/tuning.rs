@@ -1,0 +1,71 @@
+//! Values that were fitted by measurement, and that another machine or load might want otherwise.
+//!
+//! A bad one makes requests slow or refused, and never an answer wrong. The bounds that safety rests on are beside
+//! the code that relies on them. The prices in `partition/prices.rs` were fitted too, but they are rules, which
+//! every replica must share.
+
+/// When a replica is too busy for another step of a search.
+pub mod scheduler {
+    use std::time::Duration;
+
+    /// A worker always has a second step at hand, so it does not idle while a slot changes hands.
+    pub const SLOTS_PER_WORKER: usize = 2;
+    /// How much later a pass is due for each moment that it has run.
+    pub const SLOWDOWN: u32 = 4;
+    /// How much earlier a brief step is due. It is more than [`OVERLOADED`], so passes are refused before they delay
+    /// one.
+    pub const HEAD_START: Duration = Duration::from_millis(100);
+    /// Some round trips to another zone.
+    pub const BUSY: Duration = Duration::from_millis(8);
+    pub const OVERLOADED: Duration = Duration::from_millis(40);
+    /// A shorter spell is a burst or a stall, and drains by itself. A gateway takes longer to find an overload, and
+    /// then refuses searches whichever groups they need.
+    pub const OVERLOADED_FOR: Duration = Duration::from_millis(500);
+    /// A line of so much work is an overload at once. Much more, and those at its end would time out half done.
+    pub const MAX_QUEUED_WORK: Duration = Duration::from_secs(1);
+    /// The overload is over once nothing has been refused for this long.
+    pub const RECOVERY: Duration = Duration::from_secs(1);
+    /// A step is meant to pause twenty times as often.
+    pub const SLOW_STRETCH: Duration = Duration::from_millis(5);
+    /// Ordinary searches of hundreds of millions of listings have a slow stretch every second, and need all of the
+    /// workers.
+    pub const COSTLY_STRETCH: Duration = Duration::from_millis(50);
+    /// One costly search is seldom alone, so for this long after a slow stretch others are expected.
+    pub const SLOW_SPELL: Duration = Duration::from_secs(1);
+}
+
+/// When a second replica is asked.
+pub mod hedging {
+    use std::time::Duration;
+
+    /// How long a replica that was slow or behind is asked last.
+    pub const SHUN: Duration = Duration::from_millis(300);
+    /// How many times as long a small request waits for a busy replica as for a silent one.
+    pub const ROUNDS_FOR_THE_BUSY: u32 = 4;
+    /// When all replicas are slow, second copies only make them slower. So each small request earns one credit, and a
+    /// hedge costs this many unless it wins.
+    pub const HEDGE_COST: u32 = 20;
+    pub const MIN_PATIENCE: Duration = Duration::from_millis(20);
+    pub const MAX_PATIENCE: Duration = Duration::from_millis(50);
+    /// The watermark moves when two replicas of three hold an epoch, so the third is often asked a moment too early.
+    pub const BRIEF_WAIT: Duration = Duration::from_millis(12);
+}
+
+/// Where an epoch is applied, and how far that gives way to searches.
+pub mod applying {
+    use std::time::Duration;
+
+    /// Larger records are applied on a thread of their own, so that searches need not wait.
+    pub const INLINE_BYTES: usize = 24 << 10;
+    /// So are those that turn out to cost more than this, which is a few milliseconds.
+    pub const INLINE_COST: u64 = 8_000_000;
+    /// A partition stops giving way once so many more epochs are waiting, lest whatever else runs on the machine starve
+    /// it.
+    pub const LATE: u64 = 2;
+    /// It also stops once an epoch has taken so long that way, and for so long. Such a job cannot be hurried when it
+    /// has begun.
+    pub const MAX_TIME_BEHIND_READS: Duration = Duration::from_millis(150);
+    pub const HURRY_FOR: Duration = Duration::from_secs(2);
+    /// A group pauses for a record of up to this much, which is about ten milliseconds' work.
+    pub const PAUSING_BYTES: usize = 512 << 10;
+}
