@@ -5,7 +5,7 @@ use crate::summary::Summary;
 use crate::watch::{Watch, bystanders_write};
 use crate::{Cli, Limits};
 use anyhow::{Context, Result, anyhow, ensure};
-use bench::cluster::Cluster;
+use harness::launched::Cluster;
 use referee::http::{Node, Request, Response};
 use serde::Deserialize;
 use std::path::Path;

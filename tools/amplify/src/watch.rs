@@ -2,7 +2,7 @@
 
 use crate::Limits;
 use anyhow::Result;
-use bench::cluster::Cluster;
+use harness::launched::Cluster;
 use parking_lot::Mutex;
 use referee::http::{Node, Request};
 use rustix::process::Signal;

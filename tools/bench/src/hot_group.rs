@@ -2,7 +2,7 @@
 
 use crate::stage::{Recording, Stage, WARMUP};
 use anyhow::{Context, Result};
-use bench::cluster::{Cluster, Node};
+use harness::launched::{Cluster, Node};
 use referee::history::{History, SECOND};
 use referee::http::{self, Request};
 use referee::run::micros;

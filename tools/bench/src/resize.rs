@@ -5,7 +5,7 @@
 use crate::stage::{Recording, Stage, WARMUP};
 use crate::{shares, timeline};
 use anyhow::{Context, Result, ensure};
-use bench::cluster::Cluster;
+use harness::launched::Cluster;
 use referee::history::SECOND;
 use referee::http::Node;
 use referee::run::micros;

@@ -3,7 +3,7 @@
 use crate::balance::Shards;
 use crate::verdicts::Verdicts;
 use anyhow::{Context, Result};
-use bench::cluster::Cluster;
+use harness::launched::Cluster;
 use referee::history::History;
 use referee::run::{self, Report};
 use referee::state::State;

@@ -3,9 +3,9 @@
 use crate::stage::{Recording, Stage, WARMUP};
 use crate::timeline;
 use anyhow::{Context, Result, ensure};
-use bench::cluster::Usage;
 use faults::chart::seconds;
 use faults::plot::{BLUE, GREEN, Line, ORANGE};
+use harness::launched::Usage;
 use referee::history::SECOND;
 use referee::run::micros;
 use referee::target::positive;

@@ -1,19 +1,20 @@
 //! The cluster under test: the same layout as `epochal cluster up` makes, but of this program's own children, so
-//! that it can put relays between them, limit their files and tell them the wrong time.
+//! that it can put proxies between them, limit their files and tell them the wrong time.
 
 use crate::Setup;
 use crate::clock::Clocks;
-use crate::relay::Relays;
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use faults::layout::{COORDINATORS, name, zone_name, zone_of};
+use harness::layout::{COORDINATORS, name, zone_name, zone_of};
+use harness::links::Links;
+use harness::nodes::{Node, Processes};
 use referee::http::{self, Request};
-use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
+use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use std::fs::{self, File};
+use std::fs;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 /// How long nodes have to return to serving.
@@ -23,13 +24,13 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
 
 pub struct Cluster<'a> {
     setup: &'a Setup,
-    children: Vec<Option<Child>>,
+    processes: Processes,
     logs: PathBuf,
     pub rigging: Option<Rigging>,
 }
 
 pub struct Rigging {
-    pub relays: Relays,
+    pub links: Links,
     pub clocks: Clocks,
 }
 
@@ -37,7 +38,7 @@ pub struct Rigging {
 enum Port {
     Http,
     Peer,
-    Relay,
+    Proxy,
 }
 
 #[derive(Deserialize)]
@@ -63,15 +64,18 @@ impl Status {
 impl<'a> Cluster<'a> {
     /// Returns once every node serves.
     pub fn found(setup: &'a Setup, logs: PathBuf, rigged: bool) -> Result<Cluster<'a>> {
-        let mut cluster = Cluster { setup, children: (0..setup.nodes).map(|_| None).collect(), logs, rigging: None };
+        let mut cluster = Cluster { setup, processes: Processes::default(), logs, rigging: None };
         for dir in [&cluster.scratch(), &cluster.logs] {
             let _ = fs::remove_dir_all(dir); // Left by an earlier run, if it is there at all.
             fs::create_dir_all(dir)?;
         }
         if rigged {
-            let routes = cluster.all().map(|node| [Port::Relay, Port::Peer].map(|port| cluster.address(node, port)));
-            let (relays, clocks) = (Relays::start(routes)?, Clocks::build(&cluster.scratch(), setup.nodes)?);
-            cluster.rigging = Some(Rigging { relays, clocks });
+            let mut links = Links::default();
+            for node in cluster.all() {
+                links.serve(node, cluster.address(node, Port::Proxy), cluster.address(node, Port::Peer))?;
+            }
+            let clocks = Clocks::build(&cluster.scratch(), setup.nodes)?;
+            cluster.rigging = Some(Rigging { links, clocks });
         }
         cluster.all().try_for_each(|node| cluster.spawn(node, true))?;
         cluster.wait_until_serving()?;
@@ -79,7 +83,7 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn all(&self) -> Range<usize> {
-        0..self.children.len()
+        0..self.setup.nodes
     }
 
     pub fn zone(&self, zone: usize) -> Vec<usize> {
@@ -104,8 +108,8 @@ impl<'a> Cluster<'a> {
         self.scratch().join(name(node))
     }
 
-    fn address(&self, node: usize, port: Port) -> String {
-        format!("127.0.0.1:{}", usize::from(self.setup.port) + port as usize * self.children.len() + node)
+    fn address(&self, node: usize, port: Port) -> SocketAddr {
+        ([127, 0, 0, 1], self.setup.port + (port as usize * self.setup.nodes + node) as u16).into()
     }
 
     pub fn start(&mut self, nodes: &[usize]) -> Result<()> {
@@ -113,32 +117,28 @@ impl<'a> Cluster<'a> {
     }
 
     fn spawn(&mut self, node: usize, founding: bool) -> Result<()> {
-        let advertised = |node| self.address(node, if self.rigging.is_some() { Port::Relay } else { Port::Peer });
-        let seeds: Vec<String> = (0..COORDINATORS).map(advertised).collect();
+        let advertised = |node| self.address(node, if self.rigging.is_some() { Port::Proxy } else { Port::Peer });
         let coordinates = node < COORDINATORS;
-        let roles = if coordinates { "gateway,coordinator,documents,terms" } else { "gateway,documents,terms" };
-        let threads = (3 * std::thread::available_parallelism()?.get() / (2 * self.children.len())).max(2);
-
-        let mut command = Command::new(&self.setup.epochal);
-        command.args(["node", "--name", &name(node), "--zone", zone_name(node), "--roles", roles]);
-        command.args(["--listen", &self.address(node, Port::Peer), "--advertise", &advertised(node)]);
-        command.args(["--http", &self.address(node, Port::Http), "--seeds", &seeds.join(",")]);
-        command.args(["--threads", &threads.to_string(), "--dir"]).arg(self.data(node));
-        if founding && coordinates {
-            command.args(["--found", &self.children.len().to_string()]);
-        }
+        let flags = Node {
+            name: &name(node),
+            zone: zone_name(node),
+            roles: if coordinates { "gateway,coordinator,documents,terms" } else { "gateway,documents,terms" },
+            listen: self.address(node, Port::Peer),
+            advertise: advertised(node),
+            http: Some(self.address(node, Port::Http)),
+            seeds: &Vec::from_iter((0..COORDINATORS).map(advertised)),
+            threads: (3 * std::thread::available_parallelism()?.get() / (2 * self.setup.nodes)).max(2),
+            dir: self.data(node),
+            found: (founding && coordinates).then_some(self.setup.nodes),
+        };
+        let mut command = flags.command(&self.setup.epochal);
         if let Some(rigging) = &self.rigging {
             rigging.clocks.fit(node, &mut command);
         }
-        let mut log = File::options().create(true).append(true).open(self.log(node))?;
-        let spawned = command.stderr(Stdio::piped()).spawn();
-        let child = self.children[node].insert(spawned.with_context(|| self.setup.epochal.display().to_string())?);
+        let pid = self.processes.spawn(node, command, &self.log(node))?;
         if let Some(rigging) = &self.rigging {
-            rigging.relays.introduce(node, child.id());
+            rigging.links.introduce(node, pid);
         }
-        // Through a pipe, so that a node with a full disk can still say so.
-        let mut stderr = child.stderr.take().context("no pipe")?;
-        std::thread::spawn(move || std::io::copy(&mut stderr, &mut log));
         Ok(())
     }
 
@@ -148,25 +148,23 @@ impl<'a> Cluster<'a> {
 
     /// SIGKILL to all of them at once. Returns when they are gone.
     pub fn kill(&mut self, nodes: &[usize]) -> Result<()> {
-        let mut children: Vec<Child> = nodes.iter().filter_map(|&node| self.children[node].take()).collect();
-        children.iter_mut().try_for_each(Child::kill)?;
-        Ok(children.iter_mut().try_for_each(|child| child.wait().map(drop))?)
+        self.processes.kill(nodes)
     }
 
     pub fn freeze(&self, node: usize, duration: Duration) -> Result<()> {
-        kill_process(self.pid(node)?, Signal::STOP)?;
+        self.processes.signal(node, Signal::STOP)?;
         std::thread::sleep(duration);
-        Ok(kill_process(self.pid(node)?, Signal::CONT)?)
+        self.processes.signal(node, Signal::CONT)
     }
 
     /// While there is no room, every write to a file fails.
     pub fn set_room(&self, node: usize, room: bool) -> Result<()> {
-        prlimit(Some(self.pid(node)?), Resource::Fsize, Rlimit { current: (!room).then_some(0), maximum: None })?;
+        prlimit(
+            Some(self.processes.pid(node)?),
+            Resource::Fsize,
+            Rlimit { current: (!room).then_some(0), maximum: None },
+        )?;
         Ok(())
-    }
-
-    fn pid(&self, node: usize) -> Result<Pid> {
-        self.children[node].as_ref().map(Pid::from_child).with_context(|| format!("{} is not running", name(node)))
     }
 
     /// One request through a node's gateway, which must succeed.
@@ -190,10 +188,8 @@ impl<'a> Cluster<'a> {
     pub fn wait_until_serving(&mut self) -> Result<()> {
         let began = Instant::now();
         loop {
-            for node in self.all() {
-                if let Some(exit) = self.children[node].as_mut().map(Child::try_wait).transpose()?.flatten() {
-                    bail!("{} stopped by itself ({exit}); see {}", name(node), self.log(node).display());
-                }
+            if let Some((node, exit)) = self.processes.stopped_by_itself()? {
+                bail!("{} stopped by itself ({exit}); see {}", name(node), self.log(node).display());
             }
             match self.ensure_serving() {
                 Err(_) if began.elapsed() < RECOVERY_TIMEOUT => std::thread::sleep(Duration::from_millis(100)),

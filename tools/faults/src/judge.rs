@@ -141,7 +141,7 @@ pub fn failures(attempts: &[Attempt], spans: &[Span]) -> Vec<String> {
         }
     }
     let describe = |((kind, failure), trips): ((Kind, Failure), Vec<&Trip>)| {
-        let (count, first, gateway) = (trips.len(), trips[0], crate::layout::name(trips[0].node));
+        let (count, first, gateway) = (trips.len(), trips[0], harness::layout::name(trips[0].node));
         let [due, done] = [first.due, first.done].map(|time| time as f64 / SECOND as f64);
         format!("{count} x {kind:?} failed with {failure}, the first from {due:.2} to {done:.2} s through {gateway}")
     };

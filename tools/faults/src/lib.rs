@@ -4,5 +4,4 @@
 
 pub mod chart;
 pub mod judge;
-pub mod layout;
 pub mod plot;

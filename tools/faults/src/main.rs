@@ -5,9 +5,9 @@
 
 mod clock;
 mod cluster;
+mod cut;
 mod disk;
 mod probes;
-mod relay;
 mod rot;
 mod script;
 mod table;

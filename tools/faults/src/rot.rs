@@ -3,7 +3,7 @@
 use crate::cluster::Cluster;
 use crate::disk;
 use anyhow::{Context, Result, ensure};
-use faults::layout::name;
+use harness::layout::name;
 use std::fs::File;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};

@@ -2,14 +2,14 @@
 
 use crate::Setup;
 use crate::cluster::{Cluster, Rigging};
+use crate::cut::{Cut, Direction};
 use crate::disk::{self, Corruption};
 use crate::probes::{KeyedWrites, Pinned};
-use crate::relay::{Cut, Direction};
 use crate::rot;
 use crate::table::{Damage, Fault, Row, Victims};
 use anyhow::{Context, Result, anyhow, ensure};
 use faults::judge::{Promise, Span};
-use faults::layout::{COORDINATORS, name, zone_of};
+use harness::layout::{COORDINATORS, name, zone_of};
 use referee::target::Target;
 use std::fs;
 use std::ops::Range;
@@ -93,11 +93,11 @@ impl<'a> Script<'a> {
     fn cut(&self, stage: &mut Stage, direction: Direction) -> Result<()> {
         let (start, isolation) = (stage.start, self.isolation().context("this row isolates nobody")?);
         stage.fault("cut off", &self.victims, Promise::CarryOn, |cluster| {
-            let relays = &rigging(cluster)?.relays;
-            relays.set(Some(Cut { zone: zone_of(self.victims[0]), direction }));
+            let links = &rigging(cluster)?.links;
+            links.set_cut(Cut { zone: zone_of(self.victims[0]), direction }.pairs(self.setup.nodes));
             ensure!(start.elapsed() < isolation.start, "this program was too slow to cut the network in time");
             sleep((isolation.end + MARGIN).saturating_sub(start.elapsed()));
-            relays.set(None);
+            links.heal();
             Ok(())
         })
     }
@@ -241,7 +241,7 @@ fn shake_clocks(cluster: &Cluster, length: Duration) -> Result<()> {
 }
 
 fn rigging<'c>(cluster: &'c Cluster) -> Result<&'c Rigging> {
-    cluster.rigging.as_ref().context("this cluster has no relays or false clocks")
+    cluster.rigging.as_ref().context("this cluster has no proxies or false clocks")
 }
 
 fn backup(cluster: &Cluster, node: usize) -> PathBuf {

@@ -1,12 +1,12 @@
 //! The fault table: what happens, and to whom.
 
 use crate::cluster::Cluster;
-use crate::relay::Direction::{self, Both, Inbound, Outbound};
+use crate::cut::Direction::{self, Both, Inbound, Outbound};
 use Damage::{Corrupt, Empty, Older};
 use Fault::{Clocks, Cut, Disk, Freeze, FullDisk, Kill, KillInMidWrite, Rot, Slow};
 use Victims::{All, Leader, LeadersZone, Node, TwoReplicas, Zone};
 use anyhow::Result;
-use faults::layout::{COORDINATORS, zone_of};
+use harness::layout::{COORDINATORS, zone_of};
 
 pub const ROWS: [Row; 28] = [
     row("freeze", Freeze, Node),
@@ -101,7 +101,7 @@ pub enum Victims {
 }
 
 impl Row {
-    /// Relays and false clocks have a cost, so the rows that can do without them do.
+    /// Proxies and false clocks have a cost, so the rows that can do without them do.
     pub fn needs_rigging(&self) -> bool {
         matches!(self.fault, Cut(_) | Clocks)
     }

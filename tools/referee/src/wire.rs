@@ -117,7 +117,7 @@ pub fn outcomes(response: Result<Response, Failure>, count: usize, peer: bool) -
     let shared = match response {
         Err(Failure::Connect) => Outcome::Refused(Failure::Connect),
         Err(failure) => Outcome::Unknown(failure),
-        Ok(Response { status, body }) if count == 1 || status != 200 => {
+        Ok(Response { status, body, .. }) if count == 1 || status != 200 => {
             outcome(status, serde_json::from_slice::<WriteResult>(&body).ok().and_then(|result| result.epoch))
         }
         Ok(Response { body, .. }) => match serde_json::from_slice(&body) {
@@ -175,7 +175,7 @@ pub fn snapshot(response: Result<Response, Failure>, peer: bool) -> Result<(Snap
     struct Shards {
         failed: u64,
     }
-    let Response { status, body } = response?;
+    let Response { status, body, .. } = response?;
     if status != 200 {
         return Err(Failure::Status(status));
     }

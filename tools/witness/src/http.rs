@@ -1,13 +1,13 @@
-//! Just enough HTTP/1.1. A library might retry by itself, or blur "never sent" and "never answered".
+//! Asks a gateway, and says exactly what came of it: never sent, never answered, or answered.
 
-use std::fmt::Display;
-use std::io::{BufRead, BufReader, ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+pub use harness::http::Request;
+
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, RootCertStore};
@@ -15,28 +15,11 @@ use serde_json::Value;
 
 use crate::history::{Outcome, Reply};
 
-pub struct Request {
-    pub method: &'static str,
-    pub target: String,
-    pub key: Option<String>,
-    pub body: String,
-    /// Whether to show a wrong API key.
-    pub forged: bool,
-}
-
-impl Request {
-    pub fn new(method: &'static str, target: impl Display, body: impl Display) -> Self {
-        Self { method, target: target.to_string(), key: None, body: body.to_string(), forged: false }
-    }
-
-    /// Adds a URL parameter, if it has a value.
-    pub fn with(mut self, name: &str, value: Option<impl Display>) -> Self {
-        if let Some(value) = value {
-            let separator = if self.target.contains('?') { '&' } else { '?' };
-            self.target += &format!("{separator}{name}={value}");
-        }
-        self
-    }
+/// Which API key to show, if the cluster asks for one.
+#[derive(Clone, Copy)]
+pub enum Key {
+    Genuine,
+    Forged,
 }
 
 /// What a client needs of a cluster that has certificates and keys.
@@ -66,7 +49,7 @@ pub struct Gateway {
 impl Gateway {
     /// The body of the answer, if that is a 200.
     pub fn ask(&self, request: &Request, patience: Duration) -> Option<Value> {
-        match Connection::to(self.clone()).send(request, patience) {
+        match Connection::to(self.clone()).send(request, Key::Genuine, patience) {
             Outcome::Answered(reply) if reply.status == 200 => serde_json::from_str(&reply.body).ok(),
             _ => None,
         }
@@ -79,7 +62,7 @@ impl Gateway {
 
 pub struct Connection {
     gateway: Gateway,
-    idle: Option<(TcpStream, Option<ClientConnection>)>,
+    idle: Option<harness::http::Connection>,
 }
 
 impl Connection {
@@ -87,75 +70,55 @@ impl Connection {
         Self { gateway, idle: None }
     }
 
-    pub fn send(&mut self, request: &Request, patience: Duration) -> Outcome {
-        let reused = self.idle.take().filter(|(stream, _)| is_open(stream));
-        let connect = || Some((TcpStream::connect_timeout(&self.gateway.address, patience).ok()?, None));
-        let Some((mut stream, mut session)) = reused.or_else(connect) else {
+    pub fn send(&mut self, request: &Request, key: Key, patience: Duration) -> Outcome {
+        // A connection that died while idle must not be blamed on the restarted server.
+        let reused = self.idle.take().filter(harness::http::Connection::is_open);
+        let Some(mut connection) = reused.or_else(|| self.connect(patience)) else {
             return Outcome::Unsent;
         };
-        match self.send_on(&mut stream, &mut session, request, patience) {
+        match self.send_on(&mut connection, request, key, patience) {
             Ok(reply) => {
                 // A server may close the connection after an error, at the very moment of the next request.
-                self.idle = (reply.status < 400).then_some((stream, session));
+                self.idle = (reply.status < 400).then_some(connection);
                 Outcome::Answered(reply)
             }
             Err(error) => Outcome::Lost(error.to_string()),
         }
     }
 
+    fn connect(&self, patience: Duration) -> Option<harness::http::Connection> {
+        let Gateway { address, credentials } = &self.gateway;
+        let mut connection = harness::http::Connection::open(*address, patience).ok()?;
+        if let Some(credentials) = credentials {
+            let session = ClientConnection::new(credentials.tls.clone(), address.ip().into());
+            connection.secure(session.expect("the settings for TLS are the usual ones"));
+        }
+        Some(connection)
+    }
+
     fn send_on(
         &self,
-        stream: &mut TcpStream,
-        session: &mut Option<ClientConnection>,
+        connection: &mut harness::http::Connection,
         request: &Request,
+        key: Key,
         patience: Duration,
     ) -> Result<Reply> {
-        stream.set_nodelay(true)?;
-        stream.set_read_timeout(Some(patience))?;
-        stream.set_write_timeout(Some(patience))?;
-        let Some(Credentials { tls, api_key }) = self.gateway.credentials.as_deref() else {
-            return exchange(stream, request, "");
-        };
-        let session = match session {
-            Some(session) => session,
-            None => session.insert(ClientConnection::new(tls.clone(), self.gateway.address.ip().into())?),
-        };
-        let api_key = if request.forged { &api_key.chars().rev().collect() } else { api_key };
-        exchange(rustls::Stream::new(session, stream), request, &format!("Authorization: Bearer {api_key}\r\n"))
+        let authorization = self.gateway.credentials.as_ref().map(|credentials| match key {
+            Key::Genuine => format!("Bearer {}", credentials.api_key),
+            Key::Forged => format!("Bearer {}", String::from_iter(credentials.api_key.chars().rev())),
+        });
+        let mut headers = vec![("Host", "epochal"), ("Content-Type", "application/json")];
+        headers.extend(authorization.as_deref().map(|value| ("Authorization", value)));
+
+        connection.set_timeout(patience)?;
+        let response = connection.exchange(request, &headers)?;
+        // Without it, an answer that was cut short could pass for a whole one.
+        response.header("content-length").context("no Content-Length")?;
+        Ok(Reply {
+            status: response.status,
+            epoch_header: response.header("epochal-epoch").and_then(|value| value.trim().parse().ok()),
+            retry_after: response.header("retry-after").map(|value| value.trim().to_owned()),
+            body: String::from_utf8(response.body)?,
+        })
     }
-}
-
-/// A connection that died while idle must not be blamed on the restarted server.
-fn is_open(stream: &TcpStream) -> bool {
-    stream.set_nonblocking(true).is_ok()
-        && stream.peek(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
-        && stream.set_nonblocking(false).is_ok()
-}
-
-fn exchange(mut stream: impl Read + Write, request: &Request, authorization: &str) -> Result<Reply> {
-    let Request { method, target, key, body, .. } = request;
-    let key = key.as_ref().map(|key| format!("Idempotency-Key: {key}\r\n")).unwrap_or_default();
-    let headers = format!("Host: epochal\r\nContent-Type: application/json\r\nContent-Length: {}\r\n{key}", body.len());
-    stream.write_all(format!("{method} {target} HTTP/1.1\r\n{headers}{authorization}\r\n{body}").as_bytes())?;
-
-    let mut reader = BufReader::new(stream);
-    let status = read_line(&mut reader)?.split(' ').nth(1).context("no status")?.parse()?;
-    let (mut length, mut epoch_header, mut retry_after) = (None, None, None);
-    while let Some((name, value)) = read_line(&mut reader)?.split_once(':') {
-        match name.to_ascii_lowercase().as_str() {
-            "content-length" => length = value.trim().parse().ok(),
-            "epochal-epoch" => epoch_header = value.trim().parse().ok(),
-            "retry-after" => retry_after = Some(value.trim().to_owned()),
-            _ => {}
-        }
-    }
-    let mut body = vec![0; length.context("no Content-Length")?];
-    reader.read_exact(&mut body)?;
-    Ok(Reply { status, epoch_header, retry_after, body: String::from_utf8(body)? })
-}
-
-fn read_line(reader: &mut impl BufRead) -> Result<String> {
-    let mut line = String::new();
-    ensure!(reader.read_line(&mut line)? > 0, "connection closed");
-    Ok(line)
 }

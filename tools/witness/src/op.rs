@@ -81,16 +81,16 @@ impl Op {
 
     pub fn request(&self) -> Request {
         match self {
-            Op::Write(write) | Op::ReuseKey(write) => Request { key: write.key.clone(), ..write.request() },
-            Op::Trespass(write) => Request { forged: true, ..write.request() },
+            Op::Write(write) | Op::ReuseKey(write) => Request { idempotency_key: write.key.clone(), ..write.request() },
+            Op::Trespass(write) => write.request(),
             Op::Read { index, read, min_epoch } => {
                 let prefix = if self.pin().is_some() { String::new() } else { format!("/{index}") };
-                read.request(&prefix).with("min_epoch", *min_epoch)
+                read.request(&prefix).with_optional("min_epoch", *min_epoch)
             }
             Op::OpenPin { index, keep_alive_s } => {
                 Request::new("POST", format!("/{index}/_search/point_in_time?keep_alive={keep_alive_s}s"), "")
             }
-            Op::ClosePin(id) => Request::new("DELETE", "/_search/point_in_time", json!({"pit_id": [id]})),
+            Op::ClosePin(id) => Request::new("DELETE", "/_search/point_in_time", json!({"pit_id": [id]}).to_string()),
             Op::Nonsense { path, body } => Request::new("POST", path, body),
         }
     }
@@ -139,8 +139,8 @@ impl Write {
         };
         let id = action.id.as_ref().map(|id| format!("/{id}")).unwrap_or_default();
         Request::new(method, format!("/{}/{endpoint}{id}", action.index), action.body())
-            .with("if_seq_no", action.if_seq_no)
-            .with("if_primary_term", action.if_seq_no.map(|_| 1))
+            .with_optional("if_seq_no", action.if_seq_no)
+            .with_optional("if_primary_term", action.if_seq_no.map(|_| 1))
     }
 }
 

@@ -102,7 +102,7 @@ impl<'a> Circumstances<'a> {
         format!(
             "{} {} at gateway {}, from {} to {} ms, during {faults:?}: {}",
             request.method,
-            request.target,
+            request.path,
             call.gateway,
             call.sent / MILLISECOND,
             call.ended / MILLISECOND,

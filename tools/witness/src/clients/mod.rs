@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 
 use crate::history::{Call, Event, Extras, Layout, MILLISECOND, Outcome, Recorder, SECOND};
-use crate::http::{Connection, Gateway, Request};
+use crate::http::{Connection, Gateway, Key, Request};
 use crate::op::{Op, Read};
 use readers::Token;
 
@@ -52,8 +52,8 @@ impl<'a> Workload<'a> {
         let (catalogue, freight) = (format!("catalogue-{run:x}"), format!("freight-{run:x}"));
         let optional = [(extras.catalogue > 0).then_some(&catalogue), extras.bulks.then_some(&freight)];
         for index in [&listings, &ledger].into_iter().chain(optional.into_iter().flatten()) {
-            let request = Request::new("PUT", format!("/{index}"), generate::mappings());
-            let outcome = Connection::to(gateways[0].clone()).send(&request, Duration::from_secs(10));
+            let request = Request::new("PUT", format!("/{index}"), generate::mappings().to_string());
+            let outcome = Connection::to(gateways[0].clone()).send(&request, Key::Genuine, Duration::from_secs(10));
             let created = matches!(&outcome, Outcome::Answered(reply) if reply.status == 200);
             ensure!(created, "cannot create {index}: {}", serde_json::to_string(&outcome)?);
         }
@@ -258,11 +258,12 @@ impl<'a> Client<'a> {
         } else {
             short.then_some(SHORT_TIMEOUT_MS)
         };
-        let request = op.request().with("timeout", timeout_ms.map(|ms| format!("{ms}ms")));
+        let request = op.request().with_optional("timeout", timeout_ms.map(|ms| format!("{ms}ms")));
         let patience = Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS) + 8000);
+        let key = if matches!(op, Op::Trespass(_)) { Key::Forged } else { Key::Genuine };
         let recorder = self.workload.recorder;
         let sent = recorder.now();
-        let outcome = self.connections[gateway].send(&request, patience);
+        let outcome = self.connections[gateway].send(&request, key, patience);
         let call = Call { gateway, sent, ended: recorder.now(), timeout_ms, op: op.clone(), outcome };
         recorder.record(Event::Call(call.clone()));
         call

@@ -177,7 +177,7 @@ impl Strike<'_> {
         // Well past the 5 s for which stale answers are allowed.
         pause_ms(8000);
         self.fault.cut = Some(Cut { gateways: zone.to_vec(), from, to: self.recorder.now() });
-        self.cluster.links.set_cut(Vec::new());
+        self.cluster.links.heal();
     }
 
     /// Every gateway still reaches a majority of everything, so all owe full service.
@@ -195,7 +195,7 @@ impl Strike<'_> {
             _ => vec![(from, to), (to, from)],
         });
         pause_ms(8000);
-        self.cluster.links.set_cut(Vec::new());
+        self.cluster.links.heal();
     }
 
     fn flicker(&mut self, nodes: &[usize]) {
@@ -206,7 +206,7 @@ impl Strike<'_> {
             self.cluster.links.set_cut(vec![(ends[from], ends[1 - from])]);
             pause_ms(self.rng.u64(20..400));
         }
-        self.cluster.links.set_cut(Vec::new());
+        self.cluster.links.heal();
     }
 
     /// Lasts until the node has got rid of every bit, or has had its time for that.

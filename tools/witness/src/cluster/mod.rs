@@ -5,26 +5,25 @@
 
 mod disk;
 pub mod faults;
-mod links;
-mod sockets;
 mod visitor;
 
 use std::fs::{self, File};
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::Command;
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use anyhow::{Result, ensure};
+use harness::links::Links;
+use harness::nodes::{Node, Processes};
+use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::history::Extras;
 use crate::http::{Credentials, Gateway};
-use links::Links;
 use visitor::{VISITOR, Visitor};
 
 const NODES: usize = 6;
@@ -35,10 +34,11 @@ const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
 pub struct Cluster {
     binary: PathBuf,
     first_port: u16,
+    /// They are killed first, before their links and their data go.
+    processes: Processes,
+    links: Links,
     data: TempDir,
     logs: PathBuf,
-    links: Arc<Links>,
-    processes: [Option<Child>; NODES + 1],
     extras: Extras,
     credentials: Option<Arc<Credentials>>,
     visitor: Option<Visitor>,
@@ -54,16 +54,22 @@ enum Port {
 impl Cluster {
     /// Founds a cluster and waits until it serves. Its data lasts as long as it does; its logs stay in `out`.
     pub fn found(binary: &Path, first_port: u16, out: &Path, extras: Extras) -> Result<Self> {
-        let (binary, data, logs) = (binary.into(), TempDir::new_in(out)?, out.into());
-        let (links, processes, credentials, visitor) = Default::default();
-        let mut cluster = Self { binary, first_port, data, logs, links, processes, extras, credentials, visitor };
+        let mut cluster = Self {
+            binary: binary.into(),
+            first_port,
+            processes: Processes::default(),
+            links: Links::default(),
+            data: TempDir::new_in(out)?,
+            logs: out.into(),
+            extras,
+            credentials: None,
+            visitor: None,
+        };
         if extras.tls {
             cluster.make_secrets()?;
         }
         for node in 0..NODES + usize::from(extras.moves) {
-            let proxy = cluster.address(node, Port::Proxy);
-            let listener = TcpListener::bind(proxy).with_context(|| format!("cannot listen on {proxy}"))?;
-            cluster.links.clone().serve(listener, node, cluster.address(node, Port::Peer));
+            cluster.links.serve(node, cluster.address(node, Port::Proxy), cluster.address(node, Port::Peer))?;
             fs::create_dir(cluster.dir(node))?;
             File::create(cluster.log(node))?;
         }
@@ -121,43 +127,36 @@ impl Cluster {
 
     fn spawn(&mut self, node: usize, founder: bool) -> Result<()> {
         let roles = ["gateway,coordinator,documents,terms", "gateway,documents,terms", "documents,terms"][node / 3];
-        let seeds = [0, 1, 2].map(|seed| self.address(seed, Port::Proxy).to_string()).join(",");
-        let log = File::options().append(true).open(self.log(node))?;
-        let mut command = Command::new(&self.binary);
-        command.args(["node", "--name", self.name(node), "--zone", &self.name(node)[..1], "--roles", roles]);
-        command.args(["--seeds", &seeds, "--threads", "2", "--dir"]).arg(self.dir(node));
-        for (flag, port) in [("--listen", Port::Peer), ("--advertise", Port::Proxy)] {
-            command.arg(flag).arg(self.address(node, port).to_string());
-        }
-        if node != VISITOR {
-            command.arg("--http").arg(self.address(node, Port::Http).to_string());
-        }
+        let flags = Node {
+            name: self.name(node),
+            zone: &self.name(node)[..1],
+            roles,
+            listen: self.address(node, Port::Peer),
+            advertise: self.address(node, Port::Proxy),
+            http: (node != VISITOR).then(|| self.address(node, Port::Http)),
+            seeds: &[0, 1, 2].map(|seed| self.address(seed, Port::Proxy)),
+            threads: 2,
+            dir: self.dir(node),
+            found: founder.then_some(NODES),
+        };
+        let mut command = flags.command(&self.binary);
         if self.extras.tls {
             command.arg("--secrets").arg(self.data.path().join("secrets/hosts/127.0.0.1"));
         }
         if self.extras.overload {
             command.args(["--memory", "768M"]);
         }
-        if founder {
-            command.arg("--found").arg(NODES.to_string());
-        }
-        let child = command.stdout(log.try_clone()?).stderr(log).spawn();
-        let child = child.with_context(|| format!("cannot run {}", self.binary.display()))?;
-        self.links.pids.lock()[node] = child.id();
-        self.processes[node] = Some(child);
+        let pid = self.processes.spawn(node, command, &self.log(node))?;
+        self.links.introduce(node, pid);
         Ok(())
     }
 
     fn signal(&self, node: usize, signal: Signal) -> Result<()> {
-        let child = self.processes[node].as_ref().context("the node is not running")?;
-        Ok(kill_process(Pid::from_child(child), signal)?)
+        self.processes.signal(node, signal)
     }
 
-    /// Signals all before it waits for any, so that they die together.
     fn kill(&mut self, nodes: &[usize]) -> Result<()> {
-        let mut children: Vec<_> = nodes.iter().filter_map(|&node| self.processes[node].take()).collect();
-        children.iter_mut().try_for_each(Child::kill)?;
-        Ok(children.iter_mut().try_for_each(|child| child.wait().map(drop))?)
+        self.processes.kill(nodes)
     }
 
     fn status(&self, node: usize) -> Option<Value> {
@@ -197,13 +196,5 @@ impl Cluster {
             sleep(Duration::from_millis(100));
         }
         false
-    }
-}
-
-impl Drop for Cluster {
-    fn drop(&mut self) {
-        if let Err(error) = self.kill(&self.nodes()) {
-            eprintln!("could not stop the nodes: {error}");
-        }
     }
 }
