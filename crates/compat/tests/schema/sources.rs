@@ -22,7 +22,7 @@ pub fn read(crates: &Path) -> BTreeSet<String> {
     let mut items = Vec::new();
     for entry in fs::read_dir(crates).unwrap().map(Result::unwrap) {
         let name = entry.file_name().into_string().unwrap();
-        if !OTHER_CRATES.contains(&name.as_str()) {
+        if entry.path().is_dir() && !OTHER_CRATES.contains(&name.as_str()) {
             read_folder(&name, &entry.path().join("src"), &mut items);
         }
     }
