@@ -31,7 +31,7 @@ one disk and 480 edits a second, in this order:
 | Edit p50, ms | 144 | 186 | 169 | 148 | 235 |
 | Edit p99, ms | 367 | 1,124 | 270 | 284 | 1,062 |
 
-**The tally** remembers the set that last held the watermark back, and looks at the others only once that has moved.
+**The quorum tracker** remembers the set that last held the watermark back, and looks at the others only once that has moved.
 **Digests** are asked for from the last epoch compared, and not 1,024 at a time. **A cut-off gateway** asked every node
 what it held, after a round of only 300 ms: 200,000 new connections, just when the cluster is slow. It now asks its own
 zone's replicas, and those that it has called before.

@@ -291,7 +291,7 @@ It was [fixed later](catching-up-gently.md#the-second-attempt-a-timeline), with 
 **A leader that stopped at the wrong moment stopped all searches.** In `slow-leader`, none was answered for 89 and 98 ms in two
 runs of eight, which is one of its pauses. The leader can tell the replicas of an epoch before its followers learn that it is
 committed. These then add up a watermark beyond their logs, and every read waits for a catalog that only the leader has. Now a
-member's own tally counts only as far as its log. Test: `a_tally_raises_the_watermark_only_as_far_as_the_log`. In 30 pairs of runs of that
+member's own count of the reports holds only as far as its log. Test: `a_quorum_raises_the_watermark_only_as_far_as_the_log`. In 30 pairs of runs of that
 row, a log line showed such a wait in 6 without the fix, with gaps of up to 87 ms. With it the longest gap was 27 ms.
 
 ## On separate machines

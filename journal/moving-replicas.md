@@ -27,16 +27,16 @@ last three from the code as well:
 | --- | --- | --- |
 | One node for each zone | Old and new pass for a majority. | (model only) |
 | The roster's version in a batch | A slice is sealed on the word of a node that then deletes it. | Its story. |
-| The bound on a member's tally | A member that is behind with the log counts the old node for ever. | Its story. |
+| The bound on how far a member counts reports | A member that is behind with the log counts the old node for ever. | Its story. |
 | The old node's lingering | It leaves with one of only two copies. | Its story. |
 
 The third was the surprise. Restarts never needed it, because an old incarnation is dead before the new one registers, whereas an
 old owner lives on. Members work the watermark out without the log on purpose. Three cures were weighed:
 
 - Put the roster's version into every epoch's head and every report. That touches each hot message.
-- Let a member tally only what it has seen sealed. A follower hears of a commit at about the time that replicas do, so
+- Let a member count reports only for what it has seen sealed. A follower hears of a commit at about the time that replicas do, so
   acknowledgements would wait for it.
-- **Let it tally four epochs beyond its log**, and keep the old node until the watermark is past those. It is one `min`.
+- **Let it count them four epochs beyond its log**, and keep the old node until the watermark is past those. It is one `min`.
 
 The first idea for ending a move was that the new node says when it holds those epochs. Then a new node that dies
 after the hand-over strands the move. But a watermark beyond them already proves that two of the *new* three hold

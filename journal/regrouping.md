@@ -39,7 +39,7 @@ What had to be thought about:
   and is beyond what a member that is behind with the log may count without knowing of them.
 - **A node with no replica heard of the roster only every 3 s,** which would have stood the watermark for that long. It now asks
   every 100 ms.
-- **The tally remembers which set held it back last,** and looks at no other until that one moves. A retired group never moves.
+- **The quorum tracker remembers which set held it back last,** and looks at no other until that one moves. A retired group never moves.
 - **The proof that the new groups are full comes from the partitions,** which list the live versions below a seq. Asking the
   old groups would have meant a search of all documents for each batch.
 - **Replacing a machine must not set it off.** The first rule went by the smallest zone, so removing a dead node and adding

@@ -12,7 +12,7 @@ These were reasoned about, and only the last was built.
   vanishes from the graphs, and no node alone knows which set the watermark waits for.
 - **A gateway asks each node how far it has got.** `/_epochal/status` did this, and gave a frozen node epoch 0. It would
   also call a node healthy that the gateway can reach and the coordinator cannot.
-- **Progress from the coordinator's tally, and the rest by asking** (chosen). The tally is what the watermark is made of,
+- **Progress from the reports that the coordinator has, and the rest by asking** (chosen). They are what the watermark is made of,
   so it is right by construction about who holds that back, and it remembers where a silent replica stopped. Sizes and
   queues are worked out from what the stores and the gateway already keep.
 

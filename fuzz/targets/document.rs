@@ -16,7 +16,8 @@ static SCHEMA: LazyLock<Schema> = LazyLock::new(|| {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut lines = input.splitn(2, |&byte| byte == b'\n');
-    let (source, patch) = (lines.next().unwrap_or_default(), lines.next().unwrap_or_default());
+    let source = lines.next().unwrap_or_default();
+    let patch = lines.next().unwrap_or_default();
     let mut discovery = Discovery::new(&SCHEMA);
     if discovery.read(source).is_ok() {
         discovery.finish();

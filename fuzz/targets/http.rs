@@ -50,7 +50,8 @@ struct Server {
 
 impl Server {
     fn start() -> Server {
-        let (runtime, dir) = (Builder::new_current_thread().enable_all().build().unwrap(), TempDir::new().unwrap());
+        let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+        let dir = TempDir::new().unwrap();
         let address = runtime.block_on(async {
             let roles = Roles { gateway: true, coordinator: true, documents: true, terms: true };
             // A node that is alone never uses the network to reach itself.
@@ -88,7 +89,8 @@ async fn send(address: SocketAddr, input: &[u8]) -> Vec<u8> {
     request.extend(format!("Connection: close\r\nContent-Length: {}\r\n\r\n", body.len()).bytes());
     request.extend(body);
 
-    let (mut stream, mut answer) = (TcpStream::connect(address).await.unwrap(), Vec::new());
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    let mut answer = Vec::new();
     // Or closed connections would use up the machine's ports.
     stream.set_zero_linger().unwrap();
     // The server may hang up on what is not HTTP.

@@ -57,7 +57,8 @@ pub fn read_all(store: &Store, epoch: Epoch) -> Vec<u8> {
         write!(out, "{}", snapshot.count(term)).unwrap();
         for postings in snapshot.postings(term).filter_map(|(_, postings)| postings) {
             for block in 0..postings.blocks() {
-                let (mut seqs, mut frequencies) = (Vec::new(), Vec::new());
+                let mut seqs = Vec::new();
+                let mut frequencies = Vec::new();
                 postings.decode(block, &mut seqs);
                 postings.frequencies(block, Mask::MAX, &mut frequencies);
                 write!(out, "{seqs:?}{frequencies:?}").unwrap();

@@ -17,15 +17,6 @@ const SAVED: Envelope = Envelope { magic: *b"EPOCHVAL", version: 1 };
 /// random reads most of their TLB misses. A step is also the most that a log's sync can queue behind.
 const STEP_BYTES: usize = 2 << 20;
 
-/// Whether an error means that stored data is corrupt, cut short or missing, rather than that the disk is failing.
-pub fn is_damage(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof | io::ErrorKind::NotFound)
-}
-
-pub(crate) fn damage(cause: impl Into<String>) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, cause.into())
-}
-
 /// Runs `work`, and puts `path` in its error.
 fn naming<T>(path: &Path, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
     work().map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))

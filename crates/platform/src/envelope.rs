@@ -8,7 +8,7 @@ use std::io;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::dir::damage;
+use crate::damage::damage;
 
 /// A kind of file, at the one version that this build reads and writes.
 pub(crate) struct Envelope {

@@ -8,6 +8,7 @@
 //! This crate knows nothing about search, epochs or replication.
 
 mod arrival;
+mod damage;
 mod deadline;
 mod dir;
 mod envelope;
@@ -22,8 +23,9 @@ pub mod tls;
 mod wal;
 
 pub use arrival::since_arrival;
+pub use damage::is_damage;
 pub use deadline::Deadline;
-pub use dir::{Dir, FileWriter, is_damage};
+pub use dir::{Dir, FileWriter};
 pub use host::{Host, Task};
 pub use long_work::{copying, cpu_time_of, in_proportion_to, off_the_workers};
 pub use wal::Wal;

@@ -2,7 +2,7 @@
 
 use crate::Shape;
 use crate::coverage::{self, Landmark};
-use crate::timeline::{Plight, Timeline};
+use crate::timeline::{Timeline, Trouble};
 use epochal_compat::Supported;
 use epochal_gateway::Gateway;
 use epochal_model::NodeState;
@@ -157,14 +157,14 @@ impl Cluster {
             }
             let now = self.world.elapsed();
             for node in self.shape.nodes() {
-                if !self.timeline().holds(Plight::Out, node) || !self.conditions_of(node).is_empty() {
+                if !self.timeline().holds(Trouble::Out, node) || !self.conditions_of(node).is_empty() {
                     continue;
                 }
                 if self.does_its_part(node) {
                     let mut state = self.state.lock();
                     state.has_served |= !state.off.contains(&node);
                     state.forgetful.remove(&node);
-                    self.timeline().set(Plight::Out, node, now < state.harmed[&node] + CONVALESCENCE, now);
+                    self.timeline().set(Trouble::Out, node, now < state.harmed[&node] + CONVALESCENCE, now);
                 }
             }
         }
@@ -280,7 +280,7 @@ impl Cluster {
             machine.set_disk_nearly_full(self.has(node, &Condition::DiskNearlyFull));
             machine.set_disk_room(disk_room);
             let is_cramped = disk_room.is_some() || self.has(node, &Condition::DiskNearlyFull);
-            self.timeline().set(Plight::Cramped, node, is_cramped, self.world.elapsed());
+            self.timeline().set(Trouble::ShortOfSpace, node, is_cramped, self.world.elapsed());
             machine.set_syncs_failing(self.has(node, &Condition::SyncsFailing));
             if self.is_kept_down(node) {
                 machine.kill();
@@ -294,7 +294,7 @@ impl Cluster {
             } else {
                 machine.thaw()
             }
-            self.timeline().set(Plight::Frozen, node, frozen, self.world.elapsed());
+            self.timeline().set(Trouble::Frozen, node, frozen, self.world.elapsed());
         }
 
         cuts.retain(|(from, to)| from != to);
@@ -303,7 +303,7 @@ impl Cluster {
         for node in self.shape.gateways() {
             for (from, to) in self.shape.coordinators().into_iter().flat_map(|member| [(node, member), (member, node)])
             {
-                self.timeline().set(Plight::Unheard(to), from, cuts.contains(&(from, to)), self.world.elapsed());
+                self.timeline().set(Trouble::Unheard(to), from, cuts.contains(&(from, to)), self.world.elapsed());
             }
         }
     }
@@ -320,7 +320,7 @@ impl Cluster {
     fn harm(&self, node: usize) {
         let now = self.world.elapsed();
         self.state.lock().harmed.insert(node, now);
-        self.timeline().set(Plight::Out, node, true, now);
+        self.timeline().set(Trouble::Out, node, true, now);
     }
 
     /// A node's machine, in order to kill it, cut its power or set it up to crash. The node counts as out of action.
@@ -367,7 +367,7 @@ impl Cluster {
 
     /// Waits until every node has got over its faults, and tells whether they did in good time.
     pub(crate) async fn recovers(&self) -> bool {
-        let is_well = |node| !self.timeline().holds(Plight::Out, node) && self.does_its_part(node);
+        let is_well = |node| !self.timeline().holds(Trouble::Out, node) && self.does_its_part(node);
         let mut began = self.world.elapsed();
         while !within(began + RECOVERY - self.world.elapsed(), || self.shape.nodes().all(is_well)).await {
             // An operator who restarts a node meanwhile starts the clock anew.

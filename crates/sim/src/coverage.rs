@@ -1,8 +1,7 @@
 //! Counts the rare things that a run comes across, since a check proves nothing about paths that were never taken.
 
 use crate::listing::MAIN_INDEX;
-use crate::reference::{Seal, Seals};
-use crate::splits::{Reissue, Reissues};
+use crate::reference::{Reissue, Reissues, Seal, Seals};
 use epochal_compat::{ClusterVersion, take_newest_written};
 use epochal_events::{Event, Observing};
 use epochal_model::{Epoch, LogTime};

@@ -6,7 +6,8 @@ use epochal_model::{
     Aggregated, Bucket, Change, Document, Epoch, ErrorKind, Found, LogTime, Query, Search, Seq, SortBy, TermsResult,
     Total, Value, Written, number,
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 const SCORE_TOLERANCE: f64 = 1e-4;
 /// How long a deleted document's version is carried on, by log time.
@@ -22,6 +23,17 @@ pub(crate) struct Seal {
     pub epoch: Epoch,
     pub time: LogTime,
     pub at: Duration,
+}
+
+/// In the order in which they were applied. Should two replicas differ about one, the reference refuses the second.
+pub(crate) type Reissues = BTreeSet<Reissue>;
+
+/// A partition's word that it gave a document a new seq. The reference takes that on trust.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Reissue {
+    pub epoch: Epoch,
+    pub seq: Seq,
+    pub id: String,
 }
 
 #[derive(Default)]

@@ -8,23 +8,12 @@ use crate::history::{Lookup, Question};
 use crate::listing::{CATEGORY, MAIN_INDEX, TITLE};
 use crate::workload::Workload;
 use crate::{Client, Simulation};
-use epochal_model::{Epoch, Error, Index, Seq, SignedWord, Term};
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use epochal_model::{Error, Index, SignedWord, Term};
+use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
 /// Gateways take 5 s to agree on who sweeps, and a sweep that a fault has held up takes as long to give up.
 const SETTLING: Duration = Duration::from_secs(20);
-
-/// In the order in which they were applied. Should two replicas differ about one, the reference refuses the second.
-pub(crate) type Reissues = BTreeSet<Reissue>;
-
-/// A partition's word that it gave a document a new seq. The reference takes that on trust.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Reissue {
-    pub epoch: Epoch,
-    pub seq: Seq,
-    pub id: String,
-}
 
 pub(crate) async fn keep_placing(simulation: &Simulation, workload: &Workload<'_>) {
     let dice = &simulation.dice;

@@ -164,7 +164,8 @@ impl<'a> Workload<'a> {
     }
 
     async fn live_side_index(&self, client: &mut Client<'_>) -> Result<(), Error> {
-        let (name, id) = (self.side_index.borrow().clone(), String::from("resident"));
+        let name = self.side_index.borrow().clone();
+        let id = String::from("resident");
         let look = async |client: &mut Client<'_>| {
             let lookup = Lookup { index: name.clone(), ids: vec![id.clone()], search: None };
             let read = client.look_up(self.gateway(), lookup, None, None).await?;

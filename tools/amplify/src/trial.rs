@@ -143,7 +143,8 @@ impl Trial<'_> {
     }
 
     fn judge(&self, shot: &Shot, response: &Response, took: Duration) -> Result<Answer, String> {
-        let (status, bytes) = (response.status, response.body.len());
+        let status = response.status;
+        let bytes = response.body.len();
         let reason = if status < 400 { String::new() } else { format!(" ({})", reason(response)) };
         if status == 500 {
             return Err(format!("an internal error{reason}"));

@@ -81,7 +81,8 @@ mod tests {
 
     #[test]
     fn an_even_load_does_not_hide_an_uneven_run() {
-        let (before, after) = (shards([1000, 1000, 1000]), shards([1010, 1040, 1010]));
+        let before = shards([1000, 1000, 1000]);
+        let after = shards([1010, 1040, 1010]);
         assert_eq!(after.since(&before).to_string(), "postings_written 2.00 (shard 1)");
         assert_eq!(after.since(&after).write_skew(), None);
     }

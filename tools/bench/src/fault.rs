@@ -36,7 +36,8 @@ enum Fault {
 }
 
 pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
-    let (cluster, urls) = (stage.cluster()?, &stage.target.options.urls);
+    let cluster = stage.cluster()?;
+    let urls = &stage.target.options.urls;
     let status: Value = stage.target.insist(&status_request())?;
     let victim = cluster.nodes.iter().find(|node| match options.leader {
         true => status["leader"] == node.name,
@@ -52,7 +53,8 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
     };
     let name = format!("{name}{}", if options.leader { "-leader" } else { "" });
 
-    let (label, victims) = (victim.name.clone(), Vec::from_iter(gateway));
+    let label = victim.name.clone();
+    let victims = Vec::from_iter(gateway);
     let mut span =
         Span { label, victims, hits_leader: options.leader, promise: Promise::CarryOn, from: 0, healed: 0, to: 0 };
     let mut inflict = |start: Instant| {
@@ -77,7 +79,8 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
     played?;
 
     let spans = [span];
-    let (attempts, [span]) = (Attempt::all(&history, &spans), &spans);
+    let attempts = Attempt::all(&history, &spans);
+    let [span] = &spans;
     let [searches, edits] = [Kind::Search, Kind::Edit].map(|kind| Figures::of(&attempts, span, kind));
     let findings = [judge::failures(&attempts, &spans), judge::delays(&attempts, span)].concat();
     let recovery = seconds(span.to - span.healed);

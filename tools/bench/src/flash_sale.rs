@@ -24,7 +24,8 @@ pub struct Options {
 
 pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
     let workload = &stage.target.market.workload;
-    let (size, from) = (sale::size(workload.listings), micros(WARMUP + BEFORE));
+    let size = sale::size(workload.listings);
+    let from = micros(WARMUP + BEFORE);
     let length = (size as f64 / (options.rate * workload.edits.per_search)).ceil();
     let mut traffic = stage.traffic(options.rate, BEFORE + length + AFTER)?;
     traffic.sale_from = Some(from);
@@ -32,8 +33,8 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
 
     let tags = |write: &&Write| write.acknowledged().and(write.before).is_some_and(|old| sale::joins(old, write.rev));
     let tagged = history.writes().filter(tags).count() as u64;
-    let last = history.batches.iter().rfind(|batch| batch.writes.iter().any(|write| tags(&write)));
-    let to = last.map_or(from, |batch| batch.trip.done);
+    let last = history.bulks.iter().rfind(|bulk| bulk.writes.iter().any(|write| tags(&write)));
+    let to = last.map_or(from, |bulk| bulk.trip.done);
     // As many may be missing as the limits allow to fail.
     let complete = size - tagged <= size / 10_000;
     stage.verdicts.expect(complete, format!("{tagged} of {size} listings were tagged, in {:.1} s", seconds(to - from)));

@@ -66,7 +66,8 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
 
     let length = Duration::from_secs(options.seconds);
     let cores = usize::from(options.cores);
-    let (mut capacity, mut rates) = (0.0, Rates::default());
+    let mut capacity = 0.0;
+    let mut rates = Rates::default();
     let mut script = |start: Instant| {
         let measuring_from = start + Duration::from_secs_f64(WARMUP) - MEASURING;
         let clients = CLIENTS_FOR_EACH_CORE * cores * hot_nodes.len();
@@ -143,8 +144,8 @@ impl Flood {
 
 /// The longest time in which no edit was acknowledged.
 fn longest_silence(history: &History, span: Range<u64>) -> u64 {
-    let acknowledged = history.batches.iter().filter(|it| it.writes.iter().any(|write| write.acknowledged().is_some()));
-    let mut times = Vec::from_iter(acknowledged.map(|batch| batch.trip.done).filter(|done| span.contains(done)));
+    let acknowledged = history.bulks.iter().filter(|it| it.writes.iter().any(|write| write.acknowledged().is_some()));
+    let mut times = Vec::from_iter(acknowledged.map(|bulk| bulk.trip.done).filter(|done| span.contains(done)));
     times.extend([span.start, span.end]);
     times.sort_unstable();
     times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0)

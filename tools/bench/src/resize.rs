@@ -52,8 +52,10 @@ struct Change {
 }
 
 pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
-    let (cluster, mut traffic) = (stage.cluster()?, stage.traffic(options.rate, options.seconds)?);
-    (traffic.pin_from, traffic.pin_seconds) = (Some(WARMUP), Some(options.seconds - 1.0));
+    let cluster = stage.cluster()?;
+    let mut traffic = stage.traffic(options.rate, options.seconds)?;
+    traffic.pin_from = Some(WARMUP);
+    traffic.pin_seconds = Some(options.seconds - 1.0);
     let end = Duration::from_secs_f64(WARMUP + options.seconds);
     let mut played = Ok(Vec::new());
     let mut script = |start: Instant| {
@@ -74,7 +76,8 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
     }
     let [searches, edits] = Stats::of(&history, 0..history.end, history.end).remove(0);
     let pinned = history.reads.iter().filter(|read| !read.trip.scheduled && read.result.is_err()).count();
-    let (searches, edits) = (searches.failed(), edits.failed());
+    let searches = searches.failed();
+    let edits = edits.failed();
     let failures = format!("{searches} searches, {edits} edits and {pinned} pinned searches failed");
     verdicts.expect(searches == 0 && edits == 0 && pinned == 0, failures);
     verdicts.expect(cluster.dead().is_empty(), format!("nodes that died: {:?}", cluster.dead()));

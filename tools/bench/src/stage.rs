@@ -82,7 +82,8 @@ impl Stage {
     }
 
     pub fn title(&self, scenario: &str, rate: f64) -> String {
-        let (nodes, workload) = (self.target.nodes.len(), &self.target.market.workload);
+        let nodes = self.target.nodes.len();
+        let workload = &self.target.market.workload;
         format!(
             "{scenario}: {nodes} nodes, {} listings, {rate:.0} searches/s, seed {}",
             workload.listings, workload.seed

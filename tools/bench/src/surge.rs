@@ -38,7 +38,8 @@ pub struct Options {
 }
 
 pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
-    let (cluster, from) = (stage.cluster()?, micros(WARMUP) + BEFORE * SECOND);
+    let cluster = stage.cluster()?;
+    let from = micros(WARMUP) + BEFORE * SECOND;
     let span = from..from + options.seconds * SECOND;
     let mut traffic = stage.traffic((options.capacity * SHARE).ceil(), (BEFORE + options.seconds + AFTER) as f64)?;
     traffic.surge = Some(Surge { span: span.clone(), factor: options.times * options.capacity / traffic.rate });
@@ -93,9 +94,9 @@ impl Flow {
 
     fn edits(history: &History) -> Flow {
         let mut flow = Flow::new(history);
-        for batch in &history.batches {
-            batch.writes.iter().for_each(|write| flow.add(&batch.trip, write.failure()));
-            (0..batch.dropped).for_each(|_| flow.add(&batch.trip, Some(Failure::Backlog)));
+        for bulk in &history.bulks {
+            bulk.writes.iter().for_each(|write| flow.add(&bulk.trip, write.failure()));
+            (0..bulk.dropped).for_each(|_| flow.add(&bulk.trip, Some(Failure::Backlog)));
         }
         flow
     }

@@ -40,8 +40,10 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
     let Options { rate, minutes, pin_from, pin_to } = *options;
     let [pinned, released, last, end] = [pin_from, pin_to, minutes * 5.0 / 6.0, minutes].map(|at| WARMUP + at * MINUTE);
     ensure!(pinned < released && released <= last, "the point in time must close before the last sixth of the run");
-    let (cluster, mut traffic) = (stage.cluster()?, stage.traffic(rate, minutes * MINUTE)?);
-    (traffic.pin_from, traffic.pin_seconds) = (Some(pinned), Some(released - pinned));
+    let cluster = stage.cluster()?;
+    let mut traffic = stage.traffic(rate, minutes * MINUTE)?;
+    traffic.pin_from = Some(pinned);
+    traffic.pin_seconds = Some(released - pinned);
     let mut samples = Vec::new();
     let mut sample = |start: Instant| {
         while start.elapsed().as_secs_f64() < end {
@@ -64,8 +66,10 @@ pub fn run(stage: &mut Stage, options: &Options) -> Result<()> {
     let resident = line("resident memory", ORANGE, |usage| usage.resident);
     let disk = line("disk", GREEN, |usage| usage.disk);
     for Line { name, points, .. } in [&anonymous, &resident, &disk] {
-        let (before, after) = (highest(points, pinned - MINUTE..pinned), highest(points, last..end));
-        let (growth, drift) = (after / before, drift(points, last..end));
+        let before = highest(points, pinned - MINUTE..pinned);
+        let after = highest(points, last..end);
+        let growth = after / before;
+        let drift = drift(points, last..end);
         let what =
             format!("{name} reached {before:.2} GB before the pin, and {after:.2} GB at the end: {growth:.2} times");
         verdicts.expect(growth <= MAX_GROWTH, what);

@@ -99,7 +99,8 @@ impl Turn<'_> {
         let traffic = run::Options { warmup: LEAD_SECONDS, ..traffic };
         println!("{kind} at {} searches/s", traffic.rate);
         results::begin_phase(kind);
-        let (before, span) = (CpuTicks::read()?, Duration::from_micros(traffic.end()));
+        let before = CpuTicks::read()?;
+        let span = Duration::from_micros(traffic.end());
         // Read when the traffic ends, and not after the checks.
         let after = std::thread::spawn(move || {
             std::thread::sleep(span);
@@ -151,7 +152,8 @@ impl Bracket {
             None if met => self.next * self.step,
             None => self.next / self.step,
         };
-        (self.next, self.step) = (next.round().max(1.0), self.step.powi(2).min(Self::MAX_STEP));
+        self.next = next.round().max(1.0);
+        self.step = self.step.powi(2).min(Self::MAX_STEP);
     }
 
     fn is_within(&self, ratio: f64) -> bool {

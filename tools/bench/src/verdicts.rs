@@ -29,7 +29,9 @@ impl Verdicts {
             let [searches, edits] = both;
             let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|share| searches.latency_ms(share));
             let [edit_p50, edit_p99] = [0.5, 0.99].map(|share| edits.latency_ms(share));
-            let (from, to, failed) = (from / SECOND, (from + step) / SECOND, failed_percent(both));
+            let failed = failed_percent(both);
+            let to = (from + step) / SECOND;
+            let from = from / SECOND;
             let figures = format!(
                 "{from} to {to} s: search p50 {p50}, p99 {p99}, p99.9 {p999} ms; \
                  edit p50 {edit_p50}, p99 {edit_p99} ms; {failed:.3}% failed"

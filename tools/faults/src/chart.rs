@@ -38,7 +38,8 @@ impl fmt::Display for Chart<'_> {
 
 impl Chart<'_> {
     fn panel(&self, kind: Kind, name: &str) -> Panel {
-        let (mut latencies, mut failures) = (BTreeMap::<u64, Vec<u64>>::new(), BTreeSet::new());
+        let mut latencies = BTreeMap::<u64, Vec<u64>>::new();
+        let mut failures = BTreeSet::new();
         for attempt in self.attempts.iter().filter(|attempt| attempt.kind == kind && attempt.trip.due < self.end) {
             let bucket = attempt.trip.due / BUCKET * BUCKET;
             match attempt.failure {

@@ -56,9 +56,9 @@ impl Attempt {
     /// Every request but those that a victim's own gateway had during its fault, in the order of their ends.
     pub fn all(history: &History, spans: &[Span]) -> Vec<Attempt> {
         let searches = history.reads.iter().map(|read| (Kind::Search, read.trip, read.result.err()));
-        let edits = history.batches.iter().map(|batch| {
-            let failure = batch.writes.iter().find_map(Write::failure);
-            (Kind::Edit, batch.trip, failure.or((batch.dropped > 0).then_some(Failure::Backlog)))
+        let edits = history.bulks.iter().map(|bulk| {
+            let failure = bulk.writes.iter().find_map(Write::failure);
+            (Kind::Edit, bulk.trip, failure.or((bulk.dropped > 0).then_some(Failure::Backlog)))
         });
         let attempts = searches.chain(edits).map(|(kind, trip, failure)| Attempt { kind, trip, failure });
         let mut attempts: Vec<_> = attempts.filter(|attempt| attempt.trip.scheduled).collect();
@@ -141,7 +141,9 @@ pub fn failures(attempts: &[Attempt], spans: &[Span]) -> Vec<String> {
         }
     }
     let describe = |((kind, failure), trips): ((Kind, Failure), Vec<&Trip>)| {
-        let (count, first, gateway) = (trips.len(), trips[0], harness::layout::name(trips[0].node));
+        let count = trips.len();
+        let first = trips[0];
+        let gateway = harness::layout::name(trips[0].node);
         let [due, done] = [first.due, first.done].map(|time| time as f64 / SECOND as f64);
         format!("{count} x {kind:?} failed with {failure}, the first from {due:.2} to {done:.2} s through {gateway}")
     };
@@ -169,7 +171,7 @@ pub fn delays(attempts: &[Attempt], span: &Span) -> Vec<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use referee::history::{Ask, Batch, Outcome, Read, Snapshot};
+    use referee::history::{Ask, Bulk, Outcome, Read, Snapshot};
 
     const MS: u64 = SECOND / 1000;
 
@@ -183,9 +185,11 @@ mod tests {
             history.reads.push(Read { trip: trips[0], session: 0, ask: Ask::Fresh, result });
             let outcome = spoil(Kind::Edit, &mut trips[1]).map_or(Outcome::Acknowledged(1), Outcome::Unknown);
             let writes = vec![Write { id: 0, rev: 0, before: None, after: None, outcome }];
-            history.batches.push(Batch { trip: trips[1], writes, dropped: 0 });
+            history.bulks.push(Bulk { trip: trips[1], writes, dropped: 0 });
         }
-        let (from, healed, to) = (SECOND, 3 * SECOND, 4 * SECOND);
+        let from = SECOND;
+        let healed = 3 * SECOND;
+        let to = 4 * SECOND;
         let spans = [Span { label: "fault".into(), victims: vec![1], hits_leader, promise, from, healed, to }];
         let attempts = Attempt::all(&history, &spans);
         [failures(&attempts, &spans), delays(&attempts, &spans[0])].concat().join("\n")

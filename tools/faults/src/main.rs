@@ -1,7 +1,8 @@
 //! Breaks a cluster of real processes under the referee's load, and judges how it copes.
 //!
 //! Each row of the [`table`] is a [`script`] that injects faults into a [`cluster`] and notes their spans. The referee
-//! checks the answers, [`faults::judge`] holds each span to its promise of availability, and [`faults::chart`] draws it.
+//! checks the answers, [`faults::judge`] holds each span to its promise of availability, and [`faults::chart`] draws
+//! it.
 
 mod clock;
 mod cluster;
@@ -90,7 +91,8 @@ fn run(cli: Cli) -> Result<bool> {
     let setup = Setup::new(cli)?;
     std::fs::create_dir_all(&setup.out).with_context(|| format!("creating {}", setup.out.display()))?;
 
-    let (mut bench, mut outcomes) = (None::<Bench>, Vec::new());
+    let mut bench = None::<Bench>;
+    let mut outcomes = Vec::new();
     for row in rows {
         // Loading takes a while, so rows share a cluster for as long as it stays sound.
         let mut current = match bench.take().filter(|bench| bench.suits(row)) {

@@ -116,10 +116,13 @@ impl fmt::Display for Plot {
 
 impl Plot {
     fn shade(&self, f: &mut Formatter<'_>, Shade { label, from, to, colour }: &Shade, bottom: f64) -> fmt::Result {
-        let (left, top) = (self.x(*from), TOP - 20.0);
-        let (width, height) = ((self.x(*to) - left).max(1.0), bottom - top);
+        let left = self.x(*from);
+        let top = TOP - 20.0;
+        let width = (self.x(*to) - left).max(1.0);
+        let height = bottom - top;
         writeln!(f, r#"<rect x="{left:.1}" y="{top}" width="{width:.1}" height="{height}" fill="{colour}"/>"#)?;
-        let (middle, y) = (left + width / 2.0, top - 4.0);
+        let middle = left + width / 2.0;
+        let y = top - 4.0;
         writeln!(f, r#"<text x="{middle:.1}" y="{y}" text-anchor="middle">{}</text>"#, escaped(label))
     }
 
@@ -130,13 +133,15 @@ impl Plot {
             writeln!(f, r#"<path d="M{LEFT} {:.1}H{RIGHT}" stroke="gray" stroke-width="0.3"/>"#, y(*value))?;
             writeln!(f, r#"<text x="{}" y="{:.1}" text-anchor="end">{label}</text>"#, LEFT - 6.0, y(*value) + 4.0)?;
         }
-        let (mut named, mut legend_end) = (Vec::new(), RIGHT);
+        let mut named = Vec::new();
+        let mut legend_end = RIGHT;
         for Line { name, colour, points } in &panel.lines {
             let points: Vec<_> = points.iter().map(|&(x, value)| format!("{:.1},{:.1}", self.x(x), y(value))).collect();
             let points = points.join(" ");
             writeln!(f, r#"<polyline fill="none" stroke="{colour}" stroke-linejoin="round" points="{points}"/>"#)?;
             if !named.contains(&name) {
-                let (y, text) = (top - 6.0, escaped(name));
+                let y = top - 6.0;
+                let text = escaped(name);
                 writeln!(f, r#"<text x="{legend_end}" y="{y}" text-anchor="end" fill="{colour}">{text}</text>"#)?;
                 legend_end -= 7.0 * name.len() as f64 + 16.0;
                 named.push(name);

@@ -56,8 +56,8 @@ struct Flip {
 }
 
 impl Flip {
-    /// Half of the time every byte is as likely as any other, and otherwise every file, or small ones would never be hit.
-    /// `None` if the node removed the file just then.
+    /// Half of the time every byte is as likely as any other, and otherwise every file, or small ones would never be
+    /// hit. `None` if the node removed the file just then.
     fn inflict(dir: &Path, rng: &mut fastrand::Rng) -> Result<Option<Flip>> {
         let Ok(paths) = disk::files(dir) else { return Ok(None) };
         let by_size = rng.bool();

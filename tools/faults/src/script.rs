@@ -60,7 +60,8 @@ impl<'a> Script<'a> {
     }
 
     pub fn play(&mut self, stage: &mut Stage) -> Result<()> {
-        let (victims, length) = (self.victims.clone(), self.setup.fault);
+        let victims = self.victims.clone();
+        let length = self.setup.fault;
         let victim = victims.first().copied().unwrap_or_default();
         match self.row.fault {
             Fault::Freeze => {
@@ -91,7 +92,8 @@ impl<'a> Script<'a> {
     }
 
     fn cut(&self, stage: &mut Stage, direction: Direction) -> Result<()> {
-        let (start, isolation) = (stage.start, self.isolation().context("this row isolates nobody")?);
+        let start = stage.start;
+        let isolation = self.isolation().context("this row isolates nobody")?;
         stage.fault("cut off", &self.victims, Promise::CarryOn, |cluster| {
             let links = &rigging(cluster)?.links;
             links.set_cut(Cut { zone: zone_of(self.victims[0]), direction }.pairs(self.setup.nodes));
@@ -103,7 +105,8 @@ impl<'a> Script<'a> {
     }
 
     fn damage(&mut self, stage: &mut Stage, victim: usize, damage: Damage) -> Result<()> {
-        let (data, discarded) = (stage.cluster.data(victim), stage.cluster.scratch().join("discarded"));
+        let data = stage.cluster.data(victim);
+        let discarded = stage.cluster.scratch().join("discarded");
         let mut corruption = None;
         stage.fault("disk damaged", &[victim], Promise::CarryOn, |cluster| {
             cluster.kill(&[victim])?;
@@ -177,7 +180,8 @@ impl Stage<'_, '_> {
             1..=4 => format!("{} {what}", victims.iter().map(|&node| name(node)).collect::<Vec<_>>().join(" ")),
             count => format!("{count} nodes {what}"),
         };
-        let (victims, to) = (victims.to_vec(), now(self.start));
+        let victims = victims.to_vec();
+        let to = now(self.start);
         self.spans.push(Span { label, victims, hits_leader, promise, from, healed, to });
         recovered
     }
@@ -216,7 +220,8 @@ fn fill_disk(cluster: &Cluster, node: usize, length: Duration) -> Result<()> {
 }
 
 fn kill_in_mid_write(stage: &mut Stage, victim: usize, length: Duration) -> Result<()> {
-    let (doomed, other) = (&stage.cluster.url(victim), &stage.cluster.url(zone_of(victim + 1)));
+    let doomed = &stage.cluster.url(victim);
+    let other = &stage.cluster.url(zone_of(victim + 1));
     let writes = KeyedWrites::create(stage.cluster)?;
     let bulks = std::thread::scope(|scope| {
         let writes = &writes;

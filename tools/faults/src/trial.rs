@@ -74,8 +74,10 @@ impl<'a> Bench<'a> {
         let setup = self.setup;
         self.cluster.wait_until_serving()?;
         let mut script = Script::prepare(setup, *row, &mut self.cluster, &self.target)?;
-        let (options, mut state) = (self.traffic(&script)?, self.target.resume()?);
-        let (mut spans, mut played) = (Vec::new(), Ok(()));
+        let options = self.traffic(&script)?;
+        let mut state = self.target.resume()?;
+        let mut spans = Vec::new();
+        let mut played = Ok(());
         let mut play = |start| {
             let mut stage = Stage { cluster: &mut self.cluster, start, calm: setup.calm, spans: Vec::new() };
             played = script.play(&mut stage);
@@ -116,7 +118,8 @@ impl<'a> Bench<'a> {
             options.push(format!("--check={}", self.setup.rate as u64 * u64::from(MAX_RUN_SECONDS)));
         }
         if let Some(span) = script.isolation() {
-            let (from, to) = (span.start.as_secs_f64(), span.end.as_secs_f64());
+            let from = span.start.as_secs_f64();
+            let to = span.end.as_secs_f64();
             options.extend(
                 script.victims.iter().map(|&node| format!("--isolated={}@{from}..{to}", self.cluster.url(node))),
             );

@@ -1,8 +1,8 @@
 //! Cuts the network without privileges: each node advertises the address of a TCP proxy, which can hold back what one
 //! node sends to another.
 //!
-//! A cut closes nothing, and nobody is told of it. Held bytes arrive when it heals, as TCP's retransmissions would, which
-//! is harder on a protocol than losing them. A cut in one direction is purer than on a wire, where missing
+//! A cut closes nothing, and nobody is told of it. Held bytes arrive when it heals, as TCP's retransmissions would,
+//! which is harder on a protocol than losing them. A cut in one direction is purer than on a wire, where missing
 //! acknowledgements soon stall the other direction too: here a deaf leader's heartbeats keep arriving.
 
 use crate::sockets;

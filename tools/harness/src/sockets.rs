@@ -27,7 +27,10 @@ pub fn caller(accepted: &TcpStream, pids: &[u32]) -> Option<usize> {
 
 fn inode(from_port: u16, to_port: u16) -> Option<u32> {
     let loopback = [127, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
-    let (sequence_and_sender, any_state, any_interface, no_cookie) = ([0; 8], [0xff; 4], [0; 4], [0xff; 8]);
+    let sequence_and_sender = [0; 8];
+    let any_state = [0xff; 4];
+    let any_interface = [0; 4];
+    let no_cookie = [0xff; 8];
     let request: [&[u8]; 12] = [
         &REQUEST_BYTES.to_ne_bytes(),
         &SOCK_DIAG_BY_FAMILY.to_ne_bytes(),
@@ -54,7 +57,8 @@ fn inode(from_port: u16, to_port: u16) -> Option<u32> {
 fn a_caller_is_known_until_it_hangs_up() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let call = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-    let (accepted, pids) = (listener.accept().unwrap().0, [u32::MAX, std::process::id()]);
+    let accepted = listener.accept().unwrap().0;
+    let pids = [u32::MAX, std::process::id()];
     assert_eq!(caller(&accepted, &pids), Some(1));
     drop(call);
     assert_eq!(caller(&accepted, &pids), None);

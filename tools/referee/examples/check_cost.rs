@@ -6,7 +6,7 @@
 
 use rayon::prelude::*;
 use referee::check;
-use referee::history::{Ask, Batch, History, Outcome, Read, SECOND, Sample, Snapshot, Trip, Write};
+use referee::history::{Ask, Bulk, History, Outcome, Read, SECOND, Sample, Snapshot, Trip, Write};
 use referee::market::Market;
 use referee::read_back::thin_out;
 use referee::state::State;
@@ -41,19 +41,19 @@ fn make_up(market: &Market, state: &State, seconds: u64) -> History {
         let result = Ok(Snapshot { epoch: due / EPOCH, stale: false });
         Read { trip: trip(due), session: n as u32 % 1500, ask: Ask::Fresh, result }
     };
-    let batch = |n: u64| {
+    let bulk = |n: u64| {
         let due = n * SECOND / BULKS_A_SECOND;
         let outcome = Outcome::Acknowledged(due / EPOCH + 1);
         let writes: Vec<_> = (0..10).map(|_| Write { outcome, ..state.claim(market) }).collect();
         writes.iter().for_each(|write| state.release(write.id, write.after));
-        Batch { trip: trip(due), writes, dropped: 0 }
+        Bulk { trip: trip(due), writes, dropped: 0 }
     };
     let end = seconds * SECOND;
     let sample = |n| Sample { search: market.search(n), epoch: n * end / SAMPLES / EPOCH, answer: Vec::new() };
     History {
         end,
         reads: (0..seconds * SEARCHES_A_SECOND).into_par_iter().map(read).collect(),
-        batches: (0..seconds * BULKS_A_SECOND).map(batch).collect(),
+        bulks: (0..seconds * BULKS_A_SECOND).map(bulk).collect(),
         samples: (0..SAMPLES).map(sample).collect(),
         ..History::default()
     }

@@ -73,9 +73,12 @@ pub fn anomalies(target: &Target, options: &Options) -> Result<bool> {
         probe.clean_up(rounds);
     }
 
-    let (mut summary, mut found, mut usable) = (Map::new(), 0, true);
+    let mut summary = Map::new();
+    let mut found = 0;
+    let mut usable = true;
     for (name, rate) in ["missed_edit", "older_rev", "torn_handover", "torn_bulk"].into_iter().zip(&rates) {
-        let (anomalies, searches) = (rate.anomalies.load(SeqCst), rate.searches.load(SeqCst));
+        let anomalies = rate.anomalies.load(SeqCst);
+        let searches = rate.searches.load(SeqCst);
         println!("{name}: {anomalies} of {searches} searches ({:.2}%)", 100.0 * anomalies as f64 / searches as f64);
         summary.insert(name.into(), json!([anomalies, searches]));
         found += anomalies;
@@ -117,7 +120,8 @@ impl Probe<'_> {
         std::thread::sleep(WRITE_GAP);
         let write =
             |writes: &[_]| self.write(round, writes, self.options.wait_for_refresh.then_some("refresh=wait_for"));
-        let (gain, loss) = ((rev, true), (rev - 1, false));
+        let gain = (rev, true);
+        let loss = (rev - 1, false);
         match self.kind {
             Kind::Handover => write(&[gain]) && write(&[loss]),
             Kind::BulkHandover => write(&[gain, loss]),

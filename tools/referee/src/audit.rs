@@ -23,7 +23,8 @@ pub struct Options {
 pub fn audit(target: &mut Target, options: &Options) -> Result<bool> {
     ensure!(options.searches > 0, "--searches 0 would check nothing");
     let state = target.resume()?;
-    let (target, market) = (&*target, &target.market);
+    let target = &*target;
+    let market = &target.market;
     target.refresh()?;
     let with_scores = !target.options.peer || {
         let stats: Value = target.insist(&target.request("GET", "/_stats/docs", ""))?;
@@ -38,7 +39,8 @@ pub fn audit(target: &mut Target, options: &Options) -> Result<bool> {
     let answers = exact::check(&Collection::new(market, &history), &samples, with_scores);
 
     let written: HashMap<_, _> = history.earlier.iter().copied().collect();
-    let (listings, spread) = (market.workload.listings, options.read_back as u64);
+    let listings = market.workload.listings;
+    let spread = options.read_back as u64;
     let mut ids = read_back::thin_out(written.keys().copied().collect(), options.read_back);
     ids.extend((0..spread).map(|n| n * listings / spread));
     let mut kept = Check::new(check::KEPT);

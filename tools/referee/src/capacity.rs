@@ -51,7 +51,8 @@ pub fn capacity(target: &mut Target, options: &Options) -> Result<bool> {
         retried: false,
     };
     while search.rate >= LOWEST_RATE {
-        let (rate, confirming) = (search.rate, search.confirmations > 0);
+        let rate = search.rate;
+        let confirming = search.confirmations > 0;
         let plan = run::Options { rate, ..if confirming { options.run.clone() } else { trial.clone() } };
         results::begin_phase(if confirming { "confirming" } else { "trial" });
         let report = run::measure(target, &mut state, &plan)?;
@@ -74,7 +75,8 @@ pub fn capacity(target: &mut Target, options: &Options) -> Result<bool> {
 
 impl Options {
     fn met_by(&self, report: &Report, rate: f64) -> bool {
-        let (search_ms, edit_ms) = (report.searches.latency_ms(0.99), report.edits.latency_ms(0.99));
+        let search_ms = report.searches.latency_ms(0.99);
+        let edit_ms = report.edits.latency_ms(0.99);
         let failed = report.searches.failed_percent().max(report.edits.failed_percent());
         let fast = search_ms <= self.search_p99_ms && edit_ms <= self.edit_p99_ms;
         let met = fast && failed <= self.failed_percent && report.unusable.is_none();

@@ -52,8 +52,8 @@ pub fn load(target: &Target, options: &Options) -> Result<bool> {
     let next_batch = AtomicU64::new(options.part);
     let loaded = AtomicU64::new(0);
     let reported_s = AtomicU64::new(0);
-    let batches = listings.div_ceil(options.batch).saturating_sub(options.part).div_ceil(options.parts);
-    concurrently(options.clients, (0..batches).into_par_iter(), |_| {
+    let bulks = listings.div_ceil(options.batch).saturating_sub(options.part).div_ceil(options.parts);
+    concurrently(options.clients, (0..bulks).into_par_iter(), |_| {
         let first = next_batch.fetch_add(options.parts, Relaxed) * options.batch;
         let ids = first..listings.min(first + options.batch);
         send(target, ids.clone().collect())?;

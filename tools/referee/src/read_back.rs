@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 
 /// Fills in `history.stored` for every listing with a failed write, and about `sample` others.
 pub fn after_run(target: &Target, history: &mut History, sample: usize) -> Result<()> {
-    let doubtful = history.batches.iter().filter(|batch| batch.writes.iter().any(|write| write.is_unknown()));
-    await_nodes(target, doubtful.map(|batch| batch.trip.node).collect());
+    let doubtful = history.bulks.iter().filter(|bulk| bulk.writes.iter().any(|write| write.is_unknown()));
+    await_nodes(target, doubtful.map(|bulk| bulk.trip.node).collect());
     let failed = history.writes().filter(|write| write.failure().is_some()).map(|write| write.id);
     let ids = thin_out(history.writes().map(|write| write.id).collect(), sample).into_iter().chain(failed).collect();
     history.stored = fetch(target, ids)?;

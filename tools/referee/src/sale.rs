@@ -50,7 +50,8 @@ impl Sale {
             return None;
         }
         self.left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).ok()?;
-        let (listings, first) = (state.header.listings, Random::keyed(&[state.header.seed, self.number.into()]).bits());
+        let listings = state.header.listings;
+        let first = Random::keyed(&[state.header.seed, self.number.into()]).bits();
         let turns = std::iter::repeat_with(|| self.tried.fetch_add(1, Relaxed)).take_while(|&turn| turn < listings);
         let mut ids = turns.map(|turn| ((u128::from(first) + u128::from(turn) * STRIDE) % u128::from(listings)) as u64);
         ids.find_map(|id| state.claim_for_sale(id, self.number))

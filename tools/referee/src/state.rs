@@ -47,7 +47,9 @@ struct Entry {
 impl State {
     /// A freshly loaded index.
     pub fn new(market: &Market, epoch: u64) -> Self {
-        let (seed, listings, fingerprint) = (market.workload.seed, market.workload.listings, fingerprint(market));
+        let seed = market.workload.seed;
+        let listings = market.workload.listings;
+        let fingerprint = fingerprint(market);
         Self::with(Header { seed, listings, fingerprint, epoch, next_id: listings.into(), ..Header::default() })
     }
 
@@ -90,14 +92,16 @@ impl State {
         let mut shard = self.shard(id);
         let entry = shard.entry(id).or_insert(Entry { next_rev: 1, live: Some(0), busy: false });
         let rev = sale::revision(sale, entry.live.filter(|_| !entry.busy)?);
-        (entry.next_rev, entry.busy) = (rev + 1, true);
+        entry.next_rev = rev + 1;
+        entry.busy = true;
         Some(Write { id, rev, before: entry.live, after: Some(rev), outcome: Outcome::Unknown(Failure::Timeout) })
     }
 
     /// Frees a claimed listing, now that it is known what it holds.
     pub fn release(&self, id: u64, live: Live) {
         if let Some(entry) = self.shard(id).get_mut(&id) {
-            (entry.live, entry.busy) = (live, false);
+            entry.live = live;
+            entry.busy = false;
         }
     }
 

@@ -32,9 +32,9 @@ impl Stats {
                 spans[place][0].add(&read.trip, std::iter::once(read.result.err()));
             }
         }
-        for batch in &history.batches {
-            if let Some(place) = place(&batch.trip) {
-                spans[place][1].add(&batch.trip, batch.failures());
+        for bulk in &history.bulks {
+            if let Some(place) = place(&bulk.trip) {
+                spans[place][1].add(&bulk.trip, bulk.failures());
             }
         }
         for stats in spans.iter_mut().flatten() {
@@ -134,9 +134,9 @@ pub fn requests(history: &History) -> String {
         let stale = read.result.is_ok_and(|snapshot| snapshot.stale);
         row(kind, read.trip, read.result.err(), if stale { "stale" } else { "ok" });
     }
-    for batch in &history.batches {
-        let dropped = (batch.dropped > 0).then_some(Failure::Backlog);
-        row("edit", batch.trip, dropped.or(batch.writes.iter().find_map(Write::failure)), "ok");
+    for bulk in &history.bulks {
+        let dropped = (bulk.dropped > 0).then_some(Failure::Backlog);
+        row("edit", bulk.trip, dropped.or(bulk.writes.iter().find_map(Write::failure)), "ok");
     }
     csv
 }

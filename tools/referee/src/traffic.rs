@@ -2,7 +2,7 @@
 //! thread that takes the next due time from its lane, sleeps until then and sends.
 
 use crate::histograms::Histograms;
-use crate::history::{Ask, Batch, Failure, History, Outcome, Read, SECOND, Sample, Trip, Write};
+use crate::history::{Ask, Bulk, Failure, History, Outcome, Read, SECOND, Sample, Trip, Write};
 use crate::http::{Request, Response};
 use crate::lane::Lane;
 use crate::market::Search;
@@ -105,14 +105,14 @@ pub fn drive(target: &Target, state: &State, options: &Options, script: Option<S
         for thread in threads {
             let part = thread.join().expect("a client panicked");
             history.reads.extend(part.reads);
-            history.batches.extend(part.batches);
+            history.bulks.extend(part.bulks);
             history.samples.extend(part.samples);
         }
         drop(clients_running);
     });
     history.end = traffic.end.load(Relaxed);
     history.reads.par_sort_by_key(|read| read.trip.sent);
-    history.batches.par_sort_by_key(|batch| batch.trip.sent);
+    history.bulks.par_sort_by_key(|bulk| bulk.trip.sent);
     history.samples.extend(traffic.chosen_samples());
     history
 }
@@ -197,18 +197,18 @@ impl Traffic<'_> {
         let mut log = History::default();
         while let Some(trip) = self.next_trip(lane) {
             let node = trip.ok().map(|trip| trip.node);
-            let batch = match trip {
-                Err(trip) => Batch { trip, writes: Vec::new(), dropped: self.target.market.workload.edits.per_request },
+            let bulk = match trip {
+                Err(trip) => Bulk { trip, writes: Vec::new(), dropped: self.target.market.workload.edits.per_request },
                 Ok(trip) => {
-                    let batch = self.edit(trip);
-                    lane.leave(&batch.trip, batch.writes.iter().all(|write| write.failure().is_some()));
-                    batch
+                    let bulk = self.edit(trip);
+                    lane.leave(&bulk.trip, bulk.writes.iter().all(|write| write.failure().is_some()));
+                    bulk
                 }
             };
             if let Some(histograms) = &self.histograms {
-                histograms.add("edit", node, &batch.trip, batch.failures());
+                histograms.add("edit", node, &bulk.trip, bulk.failures());
             }
-            log.batches.push(batch);
+            log.bulks.push(bulk);
         }
         log
     }
@@ -221,7 +221,7 @@ impl Traffic<'_> {
     }
 
     fn isolated_seller(&self, isolation: &Isolation) -> History {
-        History { batches: self.probes(isolation).map(|trip| self.edit(trip)).collect(), ..History::default() }
+        History { bulks: self.probes(isolation).map(|trip| self.edit(trip)).collect(), ..History::default() }
     }
 
     fn probes<'a>(&'a self, isolation: &'a Isolation) -> impl Iterator<Item = Trip> + 'a {
@@ -236,11 +236,13 @@ impl Traffic<'_> {
 
     /// Asks the same few searches under one point in time, through every node in turn.
     fn pinned_shopper(&self, seconds: f64, session: u32) -> Option<History> {
-        let (target, span) = (self.target, (seconds * SECOND as f64) as u64);
+        let target = self.target;
+        let span = (seconds * SECOND as f64) as u64;
         self.sleep_until(self.options.pin_from.map_or(SECOND.min(self.options.end() / 10), micros));
         let open = format!("/_search/point_in_time?keep_alive={}s", (seconds + target.options.patience + 60.0) as u64);
         let pit: Value = target.insist(&target.request("POST", &open, "")).map_err(|e| eprintln!("{e:#}")).ok()?;
-        let (opened, epoch) = (self.now(), pit["epoch"].as_u64()?);
+        let opened = self.now();
+        let epoch = pit["epoch"].as_u64()?;
         let searches: Vec<Search> = (0..PINNED_SEARCHES).map(|_| self.next_search()).collect();
         let mut log = History::default();
         for due in (1..=PINNED_ROUNDS).map(|round| opened + span * round / PINNED_ROUNDS) {
@@ -290,7 +292,8 @@ impl Traffic<'_> {
 
     /// `token` is the session's `min_epoch`, if it passes one.
     fn search(&self, mut trip: Trip, session: u32, token: &mut Option<u64>) -> Read {
-        let (search, ask) = (self.next_search(), token.map_or(Ask::Fresh, Ask::MinEpoch));
+        let search = self.next_search();
+        let ask = token.map_or(Ask::Fresh, Ask::MinEpoch);
         let path = token.map_or("/_search".into(), |epoch| format!("/_search?min_epoch={epoch}"));
         let request = self.target.request("POST", &path, wire::search_body(&self.target.market, &search));
         let result =
@@ -308,7 +311,7 @@ impl Traffic<'_> {
         Read { trip, session, ask, result }
     }
 
-    fn edit(&self, mut trip: Trip) -> Batch {
+    fn edit(&self, mut trip: Trip) -> Bulk {
         let market = &self.target.market;
         let mut writes: Vec<Write> = (0..market.workload.edits.per_request).map(|_| self.next_write()).collect();
         let mut request = wire::write_request(self.target, &writes);
@@ -325,7 +328,7 @@ impl Traffic<'_> {
                 Outcome::Unknown(_) => {}
             }
         }
-        Batch { trip, writes, dropped: 0 }
+        Bulk { trip, writes, dropped: 0 }
     }
 
     /// Takes from each reservoir in turn, so the rare kinds get a third of the sample each.

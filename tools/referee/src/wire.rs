@@ -137,7 +137,8 @@ pub fn search_body(market: &Market, search: &Search) -> String {
     filters.extend(search.price.map(|(low, high)| format!(r#"{{"range":{{"price":{{"gte":{low},"lte":{high}}}}}}}"#)));
     let mut clauses = Vec::new();
     if !search.words.is_empty() {
-        let (words, operator) = (text(market, &search.words), if search.any_word { "or" } else { "and" });
+        let words = text(market, &search.words);
+        let operator = if search.any_word { "or" } else { "and" };
         clauses.push(format!(r#""must":[{{"match":{{"title":{{"query":"{words}","operator":"{operator}"}}}}}}]"#));
     }
     if !filters.is_empty() {
@@ -154,9 +155,11 @@ pub fn search_body(market: &Market, search: &Search) -> String {
     let facet = search
         .facet
         .then(|| format!(r#","aggs":{{"categories":{{"terms":{{"field":"category","size":{FACET_SIZE}}}}}}}"#));
-    let (page, limit) = (market.workload.searches.page, market.workload.searches.count_up_to);
+    let page = market.workload.searches.page;
+    let limit = market.workload.searches.count_up_to;
     let head = format!(r#""size":{page},"from":{},"track_total_hits":{limit}"#, search.from);
-    let (clauses, facet) = (clauses.join(","), facet.unwrap_or_default());
+    let clauses = clauses.join(",");
+    let facet = facet.unwrap_or_default();
     format!(r#"{{{head},"_source":["title","price","rev"],"query":{{"bool":{{{clauses}}}}}{sort}{facet}}}"#)
 }
 

@@ -88,7 +88,8 @@ fn record(options: &Options) -> Result<History> {
         workload.run(options.seed, || thread::sleep(Duration::from_secs(options.seconds)));
         workload.read_back(options.seed);
     }
-    let (history, path) = (recorder.history.into_inner(), options.out.join("history.jsonl"));
+    let history = recorder.history.into_inner();
+    let path = options.out.join("history.jsonl");
     history.save(&path)?;
     eprintln!("the history is in {}", path.display());
     Ok(history)

@@ -19,7 +19,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::copying;
-use crate::dir::damage;
+use crate::damage::damage;
 use crate::system::Stream;
 
 const MAGIC: [u8; 8] = *b"EPOCHRPC";

@@ -19,7 +19,7 @@ use super::connection::{Connection, Outbox};
 use super::frame::{self, Header, Kind};
 use super::{Address, Error, Request, Rpc, body, server};
 use crate::copying;
-use crate::dir::damage;
+use crate::damage::damage;
 use crate::system::Stream;
 
 /// Short, so that a healed network is found by a fresh attempt and not by TCP's backoff.
@@ -59,9 +59,9 @@ impl Link {
     pub fn new(peer: Address) -> Link {
         Link {
             peer,
-            outbox: Default::default(),
-            calls: Default::default(),
-            next_call: Default::default(),
+            outbox: Outbox::default(),
+            calls: Mutex::default(),
+            next_call: AtomicU64::new(0),
             responsive: AtomicBool::new(true),
             version_mismatch: Mutex::default(),
         }
@@ -130,6 +130,7 @@ impl Link {
         async move {
             let FailOnDrop(link) = &link;
             loop {
+                // The pause is random, so that nodes which lost the same peer do not all come back at once.
                 let started = Instant::now();
                 let pause = RETRY_PAUSE.mul_f64(1.0 + rpc.0.host.random() as f64 / u64::MAX as f64);
                 let connected = link.connect(&rpc).await;
@@ -140,6 +141,7 @@ impl Link {
                         link.responsive.store(true, Relaxed);
                         let Err(error) = link.exchange(Connection::new(stream)).await;
                         super::report(&link.peer, &error);
+                        // The peer may have got any of the open calls. New ones queue up for the next connection.
                         link.fail(Error::Lost(link.blame(error)), None);
                         sleep_until(started + pause).await;
                     }
@@ -147,10 +149,12 @@ impl Link {
                         if link.is_responsive() {
                             super::report(&link.peer, &error);
                         }
+                        // Nothing was sent. Until the pause ends new calls fail at once, and their callers go elsewhere.
                         let cause = link.blame(error);
                         link.fail(Error::NotSent(cause.clone()), Some(cause));
                         sleep_until(started + pause).await;
                         link.calls.lock().down = None;
+                        // The next call tries again, and without one, so does a timer.
                         let called = poll_fn(|cx| link.outbox.poll_filled(cx));
                         let _ = timeout_at(started + PROBE_INTERVAL, called).await;
                     }

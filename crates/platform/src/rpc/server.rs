@@ -15,7 +15,7 @@ use serde::Serialize;
 use super::connection::{Connection, Outbox};
 use super::frame::{self, Header, Kind};
 use super::{Request, Rpc, body};
-use crate::dir::damage;
+use crate::damage::damage;
 use crate::system::{Listener, Stream};
 use crate::{Host, copying};
 
@@ -103,6 +103,7 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
     let outbox = Arc::new(Outbox::default());
     let mut progress_sent = host.now();
     poll_fn(|cx| {
+        // The cluster version may have risen since the hello.
         frame::check_overlap(rpc.versions(), versions)?;
         // The last poll's handlers may have used up the task's budget before it could write.
         connection.flush(cx, &outbox)?;
@@ -132,6 +133,7 @@ async fn exchange(rpc: &Rpc, mut stream: Box<dyn Stream>, peer: &str) -> io::Res
                 break;
             }
         }
+        // A large request may take seconds to arrive, and its sender must not take that time for silence.
         if connection.is_mid_frame() && woken - progress_sent > PROGRESS_INTERVAL {
             outbox.push(&frame::signal(Kind::Progress));
             progress_sent = woken;

@@ -16,7 +16,7 @@ use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::dir::damage;
+use crate::damage::damage;
 use crate::envelope::Envelope;
 
 const HEADER: Envelope = Envelope { magic: *b"EPOCHLOG", version: 1 };

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use self::format::{Format, HEADER_BYTES, MAX_RECORD_BYTES, PREFIX_BYTES};
 use crate::Dir;
-use crate::dir::damage;
+use crate::damage::damage;
 use crate::system::File;
 
 /// Consecutively numbered records, in rolling, checksummed files that have a [`Dir`] to themselves.

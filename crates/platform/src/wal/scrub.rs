@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use super::Wal;
 use crate::Host;
-use crate::dir::damage;
+use crate::damage::damage;
 
 /// A busy log is trimmed within a minute, so to keep up with it would be work for nothing. An idle one is small.
 const BYTES_PER_SECOND: f64 = (1 << 20) as f64;

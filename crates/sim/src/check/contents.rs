@@ -6,8 +6,7 @@
 use crate::coverage::{self, Landmark};
 use crate::history::{Answer, Call, History, Question, Seen};
 use crate::listing::{Listing, MAIN_INDEX, Request};
-use crate::reference::{Reference, Seals};
-use crate::splits::{Reissue, Reissues};
+use crate::reference::{Reference, Reissue, Reissues, Seals};
 use epochal_model::{Document, Epoch, ErrorKind, Split, Written};
 use std::collections::BTreeMap;
 

@@ -19,8 +19,8 @@ impl Known {
         let answers = history.reads.iter().filter_map(|read| {
             read.result.ok().filter(|seen| with_stale || !seen.stale).map(|seen| (read.trip.done, seen.epoch))
         });
-        let acknowledgements = history.batches.iter().filter_map(|batch| {
-            batch.writes.iter().filter_map(Write::acknowledged).max().map(|epoch| (batch.trip.done, epoch))
+        let acknowledgements = history.bulks.iter().filter_map(|bulk| {
+            bulk.writes.iter().filter_map(Write::acknowledged).max().map(|epoch| (bulk.trip.done, epoch))
         });
         let mut steps: Vec<_> = answers.chain(acknowledgements).collect();
         steps.par_sort_unstable();
@@ -49,7 +49,8 @@ pub fn check(history: &History) -> Vec<Check> {
         ["proper answers", "fresh", "session order", "stale only with min_epoch", "at most 5 s stale", PINNED]
             .map(Check::new);
     let [proper, fresh, ordered, allowed, recent, pinned] = &mut checks;
-    let (known_fresh, known) = (Known::new(history, false), Known::new(history, true));
+    let known_fresh = Known::new(history, false);
+    let known = Known::new(history, true);
     let mut sessions = HashMap::new();
     for read in &history.reads {
         let describe = || format!("{read:?}");

@@ -51,15 +51,18 @@ fn page(
     hits: &[Value],
     with_scores: bool,
 ) -> Result<()> {
-    let (Expected { least, most, scorer }, search) = (expected, &sample.search);
+    let Expected { least, most, scorer } = expected;
+    let search = &sample.search;
     let length = |ranking: &Ranking| ranking.top.len().saturating_sub(search.from);
     ensure!((length(least)..=length(most)).contains(&hits.len()), "{} hits, not {}", hits.len(), length(most));
-    let (mut ids, mut previous) = (HashSet::new(), f64::MIN);
+    let mut ids = HashSet::new();
+    let mut previous = f64::MIN;
     for (hit, place) in hits.iter().zip(search.from..) {
         let id: u64 = hit["_id"].as_str().and_then(|id| id.parse().ok()).context("a hit has a foreign _id")?;
         ensure!(ids.insert(id), "{id} is returned twice");
         let rev = collection.at(id, sample.epoch).with_context(|| format!("{id} does not exist"))?;
-        let (listing, source) = (collection.market.listing(id, rev).expect("it is live"), &hit["_source"]);
+        let listing = collection.market.listing(id, rev).expect("it is live");
+        let source = &hit["_source"];
         ensure!(source["rev"] == rev, "{id} has rev {}, not {rev}", source["rev"]);
         let title = wire::text(collection.market, &listing.title);
         ensure!(source["title"] == title, "{id} at rev {rev} has the title {title:?}");
@@ -76,7 +79,8 @@ fn page(
         let slack = key.abs() * tolerance;
         ensure!((reported - key).abs() <= slack, "{id} is sorted by {value}, not {}", key.abs());
         ensure!(reported >= std::mem::replace(&mut previous, reported), "{id} is out of order");
-        let (best, worst) = (most.top[place], least.top.get(place).map_or(f64::MAX, |entry| entry.0));
+        let best = most.top[place];
+        let worst = least.top.get(place).map_or(f64::MAX, |entry| entry.0);
         let fits = (best.0 - 2.0 * slack..=worst + 2.0 * slack).contains(&key);
         ensure!(fits, "{id} ({}) is at place {place}, where {} ({}) belongs", key.abs(), best.1, best.0.abs());
     }
@@ -96,15 +100,19 @@ fn total(Expected { least, most, .. }: &Expected, total: &Value, limit: u64) -> 
 
 fn facets(Expected { least, most, .. }: &Expected, facets: &Value) -> Result<()> {
     let buckets = facets["buckets"].as_array().context("no facets")?;
-    let (mut left, mut previous) = (least.categories.clone(), u64::MAX);
-    let (mut shown, mut sum) = (HashSet::new(), facets["sum_other_doc_count"].as_u64().context("no sum of others")?);
+    let mut left = least.categories.clone();
+    let mut previous = u64::MAX;
+    let mut shown = HashSet::new();
+    let mut sum = facets["sum_other_doc_count"].as_u64().context("no sum of others")?;
     for bucket in buckets {
         let category = bucket["key"].as_str().and_then(|key| key.strip_prefix('c')?.parse().ok());
         let (category, count): (u32, u64) = category.zip(bucket["doc_count"].as_u64()).context("a bad bucket")?;
-        let (low, high) = (left.remove(&category).unwrap_or(0), most.categories.get(&category).copied().unwrap_or(0));
+        let low = left.remove(&category).unwrap_or(0);
+        let high = most.categories.get(&category).copied().unwrap_or(0);
         ensure!((low.max(1)..=high).contains(&count), "c{category} has {high} matches, not {count}");
         ensure!(shown.insert(category) && count <= previous, "c{category} is out of order");
-        (previous, sum) = (count, sum + count);
+        previous = count;
+        sum += count;
     }
     ensure!(buckets.len() <= FACET_SIZE, "too many facets");
     let cutoff = if buckets.len() < FACET_SIZE { 0 } else { previous };

@@ -1,7 +1,7 @@
 //! One small correct history, and one way to spoil it for each promise.
 
 use super::*;
-use crate::history::{Ask, Batch, Failure, Live, Outcome, Read, SECOND, Sample, Snapshot, Stored, Trip, Write};
+use crate::history::{Ask, Bulk, Failure, Live, Outcome, Read, SECOND, Sample, Snapshot, Stored, Trip, Write};
 use crate::market::{Search, Sort};
 use crate::wire;
 use serde_json::{Value, json};
@@ -27,9 +27,9 @@ fn read(second: u64, session: u32, ask: Ask, epoch: u64, stale: bool) -> Read {
     Read { trip: trip(second), session, ask, result: Ok(Snapshot { epoch, stale }) }
 }
 
-fn batch(second: u64, writes: &[(u64, u32, Live, Outcome)]) -> Batch {
+fn bulk(second: u64, writes: &[(u64, u32, Live, Outcome)]) -> Bulk {
     let writes = writes.iter().map(|&(id, rev, after, outcome)| Write { id, rev, before: Some(0), after, outcome });
-    Batch { trip: trip(second), writes: writes.collect(), dropped: 0 }
+    Bulk { trip: trip(second), writes: writes.collect(), dropped: 0 }
 }
 
 fn stored(live: Live, epoch: u64) -> Stored {
@@ -42,18 +42,20 @@ impl Case {
     fn correct() -> Self {
         let mut market = Market { workload: toml::from_str(include_str!("../../workloads/peak.toml")).unwrap() };
         market.workload.listings = LISTINGS;
-        (market.workload.searches.page, market.workload.searches.count_up_to) = (5, LISTINGS);
+        market.workload.searches.page = 5;
+        market.workload.searches.count_up_to = LISTINGS;
         let has_word = |id, rev| market.listing(id, rev).map(|listing| listing.title.contains(&WORD));
         let mut ranked: Vec<u64> = (0..LISTINGS).filter(|&id| has_word(id, 0) == Some(true)).collect();
         ranked.sort_by_key(|&id| std::cmp::Reverse(market.listing(id, 0).unwrap().rank));
         let other = (0..).find(|&id| has_word(id, 0) == Some(false) && has_word(id, 1) == Some(false)).unwrap();
-        let (acknowledged, refused) = (Outcome::Acknowledged, Outcome::Refused(Failure::Status(429)));
+        let acknowledged = Outcome::Acknowledged;
+        let refused = Outcome::Refused(Failure::Status(429));
         let history = History {
             first_epoch: 10,
-            batches: vec![
-                batch(1, &[(ranked[0], 1, None, acknowledged(11)), (other, 1, Some(1), acknowledged(11))]),
-                batch(3, &[(ranked[1], 1, None, acknowledged(12))]),
-                batch(4, &[(ranked[2], 1, Some(1), refused)]),
+            bulks: vec![
+                bulk(1, &[(ranked[0], 1, None, acknowledged(11)), (other, 1, Some(1), acknowledged(11))]),
+                bulk(3, &[(ranked[1], 1, None, acknowledged(12))]),
+                bulk(4, &[(ranked[2], 1, Some(1), refused)]),
             ],
             reads: vec![
                 read(2, 0, Ask::Fresh, 11, false),
@@ -82,7 +84,7 @@ impl Case {
     }
 
     fn edited(&mut self) -> &mut Stored {
-        self.history.stored.get_mut(&self.history.batches[0].writes[1].id).unwrap()
+        self.history.stored.get_mut(&self.history.bulks[0].writes[1].id).unwrap()
     }
 }
 
@@ -138,7 +140,7 @@ fn wrong_total() {
 #[test]
 fn delete_at_unknown_epoch_may_go_either_way() {
     let unknown = |case: &mut Case| {
-        case.history.batches[1] = batch(1, &[(case.ranked[1], 1, None, Outcome::Unknown(Failure::Timeout))]);
+        case.history.bulks[1] = bulk(1, &[(case.ranked[1], 1, None, Outcome::Unknown(Failure::Timeout))]);
     };
     for (broken, places, deleted) in
         [(&[][..], [1, 2, 3, 4, 5], 1), (&[], [2, 3, 4, 5, 6], 2), (&[EXACT], [3, 4, 5, 6, 7], 2)]
@@ -164,7 +166,7 @@ fn resurrected_refused_write() {
 #[test]
 fn torn_bulk() {
     check(&["one epoch for a bulk"], |case| {
-        case.history.batches[0].writes.iter_mut().for_each(|write| write.outcome = Outcome::Unknown(Failure::Timeout));
+        case.history.bulks[0].writes.iter_mut().for_each(|write| write.outcome = Outcome::Unknown(Failure::Timeout));
         case.history.stored.insert(case.ranked[0], stored(Some(0), 1));
         case.answer_with(&[0, 1, 2, 3, 4], 0);
     });
@@ -173,8 +175,8 @@ fn torn_bulk() {
 #[test]
 fn write_into_the_past() {
     check(&["a listing's epochs in order", "no write into a visible epoch"], |case| {
-        let id = case.history.batches[0].writes[1].id;
-        case.history.batches.push(batch(6, &[(id, 2, None, Outcome::Acknowledged(10))]));
+        let id = case.history.bulks[0].writes[1].id;
+        case.history.bulks.push(bulk(6, &[(id, 2, None, Outcome::Acknowledged(10))]));
         *case.edited() = stored(None, 0);
     });
 }

@@ -43,7 +43,8 @@ impl Server {
         let quirk = Mutex::new((Quirk::None, Instant::now(), 0));
         let server = Arc::new(Server { store: RwLock::default(), quirk, requests: AtomicU64::new(0) });
         let urls = [false, true].map(|second| {
-            let (listener, server) = (TcpListener::bind("127.0.0.1:0").unwrap(), server.clone());
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let server = server.clone();
             let url = format!("http://{}", listener.local_addr().unwrap());
             std::thread::spawn(move || {
                 for stream in listener.incoming().flatten() {
@@ -69,7 +70,8 @@ impl Server {
             let body: Vec<Value> = serde_json::Deserializer::from_slice(&body).into_iter().flatten().collect();
             let line: Vec<&str> = head[0].split(' ').collect();
             let (status, answer) = self.answer(line[0], line[1], &body, second)?;
-            let (answer, head) = (answer.to_string(), format!("HTTP/1.1 {status} X\r\n"));
+            let answer = answer.to_string();
+            let head = format!("HTTP/1.1 {status} X\r\n");
             let message = match second {
                 false => format!("{head}Content-Length: {}\r\n\r\n{answer}", answer.len()),
                 true => format!("{head}Transfer-Encoding: chunked\r\n\r\n{:x}\r\n{answer}\r\n0\r\n\r\n", answer.len()),
@@ -138,7 +140,8 @@ impl Server {
             }
             _ => return Some((400, json!({}))),
         };
-        (answer["epoch"], answer["stale"]) = (json!(epoch), json!(cut_off));
+        answer["epoch"] = json!(epoch);
+        answer["stale"] = json!(cut_off);
         Some((200, answer))
     }
 
@@ -166,7 +169,8 @@ impl Server {
 }
 
 fn bulk(lines: &[Value]) -> Vec<(&str, &str, &Value)> {
-    let (mut lines, mut writes) = (lines.iter(), Vec::new());
+    let mut lines = lines.iter();
+    let mut writes = Vec::new();
     while let Some((action, target)) = lines.next().and_then(|line| line.as_object()?.iter().next()) {
         let body = if action == "delete" { &Value::Null } else { lines.next().unwrap() };
         writes.push((action.as_str(), target["_id"].as_str().unwrap(), body));
@@ -189,7 +193,8 @@ fn words(text: &Value) -> impl Iterator<Item = &str> {
 fn holds(query: &Value, doc: &Value) -> bool {
     let (kind, clause) = query.as_object().unwrap().iter().next().unwrap();
     let (field, wanted) = clause.as_object().unwrap().iter().next().unwrap();
-    let (value, all) = (&doc[field], |part| list(&clause[part]).iter());
+    let value = &doc[field];
+    let all = |part| list(&clause[part]).iter();
     let present = |word| words(value).any(|other| other == word);
     match kind.as_str() {
         "bool" => all("must").chain(all("filter")).all(|q| holds(q, doc)) && !all("must_not").any(|q| holds(q, doc)),

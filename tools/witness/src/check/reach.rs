@@ -10,7 +10,8 @@ pub fn check(history: &History, report: &mut Report) {
     let layouts = history.events.iter().filter_map(|e| if let Event::Layout(layout) = e { Some(layout) } else { None });
     let layouts = Vec::from_iter(layouts);
     let layout = |time: Time| layouts[..layouts.partition_point(|layout| layout.at <= time)].last().copied();
-    let (faults, known) = (Vec::from_iter(history.faults()), history.faults_known());
+    let faults = Vec::from_iter(history.faults());
+    let known = history.faults_known();
     let in_fault = |time| !known || faults.iter().any(|f| (f.began..f.ended).contains(&time));
     let calls = Vec::from_iter(history.calls().map(|(_, call)| call).filter(|call| in_fault(call.sent)));
     let count = |wanted: &dyn Fn(&Call) -> bool| calls.iter().filter(|call| wanted(call)).count();

@@ -14,7 +14,8 @@ use crate::history::History;
 use crate::op::{Op, Read};
 
 pub fn check(history: &History, collection: &Collection, report: &mut Report) {
-    let (mut rankings, mut cases) = (Rankings::default(), Vec::new());
+    let mut rankings = Rankings::default();
+    let mut cases = Vec::new();
     for (line, call) in history.calls() {
         let Op::Read { index, read, .. } = &call.op else { continue };
         let Some(epoch) = call.reply().and_then(|reply| reply.epoch_header) else { continue };
@@ -111,7 +112,8 @@ fn exact_search(search: &Value, docs: &[Live], answer: &Value) -> Result<()> {
     matches
         .sort_by(|a, b| if sort.is_empty() { b.score.total_cmp(&a.score) } else { compare_keys(&a.key, &b.key, sort) });
     let [from, size] = ["from", "size"].map(|name| search[name].as_u64().unwrap_or(0) as usize);
-    let (page, hits) = (matches.iter().skip(from).take(size), elements(&answer["hits"]["hits"]));
+    let page = matches.iter().skip(from).take(size);
+    let hits = elements(&answer["hits"]["hits"]);
     ensure!(hits.len() == page.len(), "{} hits instead of {}", hits.len(), page.len());
     let mut seen = HashSet::new();
     // Any document may stand in a place if it ties with the one that the reference put there.

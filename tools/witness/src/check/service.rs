@@ -98,7 +98,8 @@ impl<'a> Circumstances<'a> {
     }
 
     fn describe(&self, call: &Call) -> String {
-        let (request, faults) = (call.op.request(), Vec::from_iter(self.during(call).map(|fault| &fault.what)));
+        let request = call.op.request();
+        let faults = Vec::from_iter(self.during(call).map(|fault| &fault.what));
         format!(
             "{} {} at gateway {}, from {} to {} ms, during {faults:?}: {}",
             request.method,

@@ -84,7 +84,8 @@ impl Story {
     }
 
     fn add(&mut self, name: &'static str, op: Op, status: u16, body: Value) -> &mut Call {
-        let (sent, outcome) = (self.calls.len() as u64 * SECOND, answered(status, &body));
+        let sent = self.calls.len() as u64 * SECOND;
+        let outcome = answered(status, &body);
         self.calls
             .push((name, Call { gateway: 0, sent, ended: sent + 10 * MILLISECOND, timeout_ms: None, op, outcome }));
         self.call(name)
@@ -104,7 +105,8 @@ impl Story {
     }
 
     fn set(&mut self, name: &str, pointer: &str, value: Value) {
-        let (status, mut body) = (self.reply(name).status, self.call(name).json());
+        let status = self.reply(name).status;
+        let mut body = self.call(name).json();
         *body.pointer_mut(pointer).unwrap() = value;
         self.answer(name, status, body);
     }
@@ -122,7 +124,8 @@ impl Story {
 }
 
 fn answered(status: u16, body: &Value) -> Outcome {
-    let (epoch_header, retry_after) = (body["epoch"].as_u64(), Some("1".into()));
+    let epoch_header = body["epoch"].as_u64();
+    let retry_after = Some("1".into());
     Outcome::Answered(Reply { status, epoch_header, retry_after, body: body.to_string() })
 }
 

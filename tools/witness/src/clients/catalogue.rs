@@ -17,7 +17,8 @@ const PINS_PER_SHOPPER: usize = 3;
 
 /// Writes every document once, through all gateways.
 pub fn load(workload: &Workload, seed: u64) -> Result<()> {
-    let (numbers, gateways) = (Vec::from_iter(0..workload.extras.catalogue), workload.gateways.len());
+    let numbers = Vec::from_iter(0..workload.extras.catalogue);
+    let gateways = workload.gateways.len();
     let load_share = |home| {
         let mut client = Client::new(workload, home, Rng::with_seed(seed << 8 | home as u64));
         numbers.chunks(LOAD_BULK).skip(home).step_by(gateways).all(|numbers| {
@@ -49,7 +50,8 @@ pub fn edit(mut client: Client) {
 
 /// Searches now and at points in time, which it opens along the way and keeps to the end.
 pub fn shop(mut client: Client) {
-    let (index, mut pins) = (client.workload.catalogue.clone(), Vec::new());
+    let index = client.workload.catalogue.clone();
+    let mut pins = Vec::new();
     while client.pace(400) {
         if pins.len() < PINS_PER_SHOPPER && client.rng.usize(..=pins.len() * 100) == 0 {
             let opened = client.call(client.home, &Op::OpenPin { index: index.clone(), keep_alive_s: 600 });
@@ -81,7 +83,8 @@ impl Client<'_> {
     }
 
     fn listing(&mut self, verb: Verb, number: usize) -> Action {
-        let (sale, rng) = (self.sale(), &mut self.rng);
+        let sale = self.sale();
+        let rng = &mut self.rng;
         let mut doc = generate::document(rng, if verb == Verb::Index { 0.95 } else { 0.3 });
         if let Value::String(title) = &mut doc["title"] {
             (0..rng.u8(..4)).for_each(|_| *title += &format!(" {}", rare_word(rng)));

@@ -34,7 +34,9 @@ fn surge(client: &mut Client, was_decided: bool) -> bool {
 }
 
 fn write(mut client: Client, writer: usize) {
-    let (ledger, mut count, mut decided) = (&client.workload.ledger, 0, true);
+    let ledger = &client.workload.ledger;
+    let mut count = 0;
+    let mut decided = true;
     while surge(&mut client, decided) {
         count += 1;
         let index = |id| Action::new(Verb::Index, ledger, id, json!({"rev": 0}));

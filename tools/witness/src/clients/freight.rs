@@ -14,12 +14,15 @@ pub const TIMEOUTS_MS: [u64; 2] = [30_000, 1500];
 const PADDINGS: [usize; 3] = [0, 2000, 9400];
 
 pub fn write(mut client: Client) {
-    let (workload, mut count) = (client.workload, 0);
+    let workload = client.workload;
+    let mut count = 0;
     while client.pace(3000) {
         count += 1;
-        let (name, padding) = (format!("{}-{count}", workload.freight), PADDINGS[client.rng.usize(..PADDINGS.len())]);
+        let name = format!("{}-{count}", workload.freight);
+        let padding = PADDINGS[client.rng.usize(..PADDINGS.len())];
         let index = |number| {
-            let (id, doc) = (format!("d{}", number * TURNS + count % TURNS), generate::document(&mut client.rng, 0.9));
+            let id = format!("d{}", number * TURNS + count % TURNS);
+            let doc = generate::document(&mut client.rng, 0.9);
             Action { padding, ..Action::new(Verb::Index, &workload.freight, id, doc) }
         };
         let mut actions = Vec::from_iter((0..BULK_DOCUMENTS).map(index));
@@ -46,7 +49,8 @@ pub fn read(mut client: Client) {
                 }))
             }
         };
-        let (index, min_epoch) = (client.workload.freight.clone(), client.rng.bool().then_some(0));
+        let index = client.workload.freight.clone();
+        let min_epoch = client.rng.bool().then_some(0);
         client.call(client.home, &Op::Read { index, read, min_epoch });
     }
 }

@@ -48,8 +48,10 @@ impl<'a> Workload<'a> {
     /// Creates the indexes. Their names are new each time, as somebody else's cluster may hold an earlier run's.
     pub fn prepare(recorder: &'a Recorder, gateways: Vec<Gateway>, extras: Extras, seed: u64) -> Result<Self> {
         let run = fastrand::u32(..);
-        let (listings, ledger) = (format!("listings-{run:x}"), format!("ledger-{run:x}"));
-        let (catalogue, freight) = (format!("catalogue-{run:x}"), format!("freight-{run:x}"));
+        let listings = format!("listings-{run:x}");
+        let ledger = format!("ledger-{run:x}");
+        let catalogue = format!("catalogue-{run:x}");
+        let freight = format!("freight-{run:x}");
         let optional = [(extras.catalogue > 0).then_some(&catalogue), extras.bulks.then_some(&freight)];
         for index in [&listings, &ledger].into_iter().chain(optional.into_iter().flatten()) {
             let request = Request::new("PUT", format!("/{index}"), generate::mappings().to_string());
@@ -57,8 +59,17 @@ impl<'a> Workload<'a> {
             let created = matches!(&outcome, Outcome::Answered(reply) if reply.status == 200);
             ensure!(created, "cannot create {index}: {}", serde_json::to_string(&outcome)?);
         }
-        let (pins, stopping) = Default::default();
-        let workload = Self { recorder, gateways, extras, listings, ledger, catalogue, freight, pins, stopping };
+        let workload = Self {
+            recorder,
+            gateways,
+            extras,
+            listings,
+            ledger,
+            catalogue,
+            freight,
+            pins: Default::default(),
+            stopping: Default::default(),
+        };
         catalogue::load(&workload, seed)?;
         Ok(workload)
     }
@@ -91,7 +102,8 @@ impl<'a> Workload<'a> {
             let client = client();
             scope.spawn(move || readers::read(client, token));
         }
-        let (keeper, user) = (client(), client());
+        let keeper = client();
+        let user = client();
         scope.spawn(move || readers::cycle_pins(keeper));
         scope.spawn(move || readers::read_lasting_pins(user));
     }
@@ -125,7 +137,9 @@ impl<'a> Workload<'a> {
 
     /// Reads every document that was ever sent through every gateway, and tries old keys and pins again.
     pub fn read_back(&self, seed: u64) {
-        let (receipts, mut keyed, mut pins) = (self.receipts(), Vec::new(), Vec::new());
+        let receipts = self.receipts();
+        let mut keyed = Vec::new();
+        let mut pins = Vec::new();
         for (_, call) in self.recorder.history.lock().calls() {
             match &call.op {
                 // A key is promised for 10 minutes; half of that leaves room for retries.
@@ -141,7 +155,8 @@ impl<'a> Workload<'a> {
             }
         }
         let ids = |count| Vec::from_iter((0..count).map(|number| format!("d{number}")));
-        let (listings, catalogue) = (ids(generate::DOCUMENTS), ids(self.extras.catalogue));
+        let listings = ids(generate::DOCUMENTS);
+        let catalogue = ids(self.extras.catalogue);
         let mut rng = Rng::with_seed(seed);
         for home in 0..self.gateways.len() {
             let mut client = Client::new(self, home, rng.fork());
@@ -206,7 +221,8 @@ impl<'a> Workload<'a> {
             let list = |name: &str| status[name].as_array().into_iter().flatten();
             let split = list("split_terms").filter(|term| term["field"] == "tags" && !term["pieces"][1].is_null());
             let name = |term: &Value| Some((term["index"].as_str()?.into(), term["term"].as_str()?.into()));
-            let (split_tags, moves) = (split.filter_map(name).collect(), list("moves").count());
+            let split_tags = split.filter_map(name).collect();
+            let moves = list("moves").count();
             self.recorder.record(Event::Layout(Layout { at: self.recorder.now(), split_tags, moves }));
         }
     }

@@ -25,7 +25,8 @@ pub fn read(mut client: Client, token: Token) {
             Token::Zero => (client.home, Some(0)),
             Token::Highest => (client.pick_gateway(), Some(highest)),
         };
-        let (index, rng) = (client.workload.listings.clone(), &mut client.rng);
+        let index = client.workload.listings.clone();
+        let rng = &mut client.rng;
         let read = match rng.u8(..10) {
             0 => Read::MultiSearch((0..3).map(|_| generate::search(rng)).collect()),
             1 => Read::Count(generate::query(rng, 2)),

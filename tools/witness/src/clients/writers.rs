@@ -28,16 +28,19 @@ pub fn write(mut client: Client, writer: usize) {
 /// If one of these took effect, the document's versions would have a gap.
 pub fn trespass(mut client: Client) {
     while client.pace(200) {
-        let (id, doc) = (generate::id(&mut client.rng), generate::document(&mut client.rng, 0.9));
+        let id = generate::id(&mut client.rng);
+        let doc = generate::document(&mut client.rng, 0.9);
         let actions = vec![Action::new(Verb::Index, &client.workload.listings, id, doc)];
-        let (gateway, bulk) = (client.pick_gateway(), client.rng.bool());
+        let gateway = client.pick_gateway();
+        let bulk = client.rng.bool();
         client.call(gateway, &Op::Trespass(Write { key: None, bulk, actions }));
     }
 }
 
 impl Client<'_> {
     fn write_once(&mut self, receipt: String, documents: impl Iterator<Item = usize>) {
-        let (listings, ledger) = (&self.workload.listings, &self.workload.ledger);
+        let listings = &self.workload.listings;
+        let ledger = &self.workload.ledger;
         let index =
             |number| Action::new(Verb::Index, listings, format!("d{number}"), generate::document(&mut self.rng, 0.9));
         let mut actions: Vec<_> = documents.map(index).collect();
@@ -49,7 +52,8 @@ impl Client<'_> {
         let bulk = self.rng.bool();
         let mut actions: Vec<_> = (0..if bulk { self.rng.u8(1..9) } else { 1 }).map(|_| self.action()).collect();
         if bulk && self.rng.u8(..10) == 0 {
-            let (id, bad) = (generate::id(&mut self.rng), json!({"price": "dear"}));
+            let id = generate::id(&mut self.rng);
+            let bad = json!({"price": "dear"});
             actions.push(Action::new(Verb::Index, &self.workload.listings, id, bad));
         }
         let write = Write { key: Some(key), bulk, actions };
@@ -66,7 +70,8 @@ impl Client<'_> {
         match self.rng.u8(..20) {
             0 | 1 => drop(self.call(elsewhere, &op)),
             2 => {
-                let (id, doc) = (generate::id(&mut self.rng), generate::document(&mut self.rng, 0.9));
+                let id = generate::id(&mut self.rng);
+                let doc = generate::document(&mut self.rng, 0.9);
                 let actions = vec![Action::new(Verb::Index, &self.workload.listings, id, doc)];
                 self.call(elsewhere, &Op::ReuseKey(Write { actions, ..write }));
             }
@@ -84,7 +89,8 @@ impl Client<'_> {
     }
 
     fn action(&mut self) -> Action {
-        let (listings, rng) = (&self.workload.listings, &mut self.rng);
+        let listings = &self.workload.listings;
+        let rng = &mut self.rng;
         let id = generate::id(rng);
         let (verb, doc) = match rng.u8(..12) {
             0..=3 => (Verb::Index, generate::document(rng, 0.9)),
@@ -95,7 +101,8 @@ impl Client<'_> {
             8 => (Verb::Create, generate::document(rng, 0.9)),
             9 | 10 => (Verb::Delete, json!(null)),
             _ => {
-                let (index, doc) = (self.workload.ledger.clone(), generate::document(rng, 0.0));
+                let index = self.workload.ledger.clone();
+                let doc = generate::document(rng, 0.0);
                 return Action { verb: Verb::Index, index, id: None, doc, if_seq_no: None, padding: 0 };
             }
         };

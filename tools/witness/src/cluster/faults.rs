@@ -110,7 +110,8 @@ impl Strike<'_> {
         self.fault.what += &format!(" {}", NAMES[node]);
         self.fault.tolerable =
             !matches!(kind, Kind::TwoDown | Kind::Amnesia | Kind::KillAll | Kind::KillAllAndRollOneBack);
-        let (all, dir) = (self.cluster.nodes(), self.cluster.dir(node));
+        let all = self.cluster.nodes();
+        let dir = self.cluster.dir(node);
         let zone = Vec::from_iter(all.iter().copied().filter(|&other| self.cluster.zone(other) == node % 3));
         match kind {
             Kind::Kill | Kind::KillLeader => self.restart(&[node], 3000, |_| Ok(())),
@@ -227,7 +228,8 @@ impl Strike<'_> {
 
     /// Returns a closure that puts the copy back.
     fn back_up(&mut self, node: usize) -> Result<impl FnOnce() -> Result<()> + use<>> {
-        let (dir, backup) = (self.cluster.dir(node), self.cluster.data.path().join("backup"));
+        let dir = self.cluster.dir(node);
+        let backup = self.cluster.data.path().join("backup");
         self.fault.stopped.push(node);
         self.cluster.signal(node, Signal::STOP)?;
         // Lets system calls that are under way finish.
@@ -245,8 +247,10 @@ impl Strike<'_> {
 
     /// If `node` voted or answered before catching up, it and the laggard would be a majority that lacks writes.
     fn amnesia(&mut self, node: usize) -> Result<()> {
-        let (holder, laggard) = (next_replica(node), next_replica(next_replica(node)));
-        let (dir, restore) = (self.cluster.dir(node), self.back_up(node)?);
+        let holder = next_replica(node);
+        let laggard = next_replica(next_replica(node));
+        let dir = self.cluster.dir(node);
+        let restore = self.back_up(node)?;
         self.fault.stopped.extend([holder, laggard]);
         pause_ms(500);
         self.cluster.kill(&[laggard])?;
