@@ -5,7 +5,7 @@ use crate::client::DEFAULT_TIMEOUT;
 use crate::coverage::{self, Landmark};
 use crate::history::{Answer, Call, History, Question};
 use crate::listing::MAIN_INDEX;
-use crate::timeline::{Plight, Timeline};
+use crate::timeline::{Timeline, Trouble};
 use epochal_model::{Error, ErrorKind, Term};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -21,12 +21,12 @@ pub(super) fn check(history: &History, cluster: &Cluster) {
     for (number, call) in history.calls.iter().enumerate() {
         let deadline = call.sent + call.timeout;
         let span = call.sent..=call.reply.as_ref().map_or(deadline, |(at, _)| *at);
-        let out = timeline.ever(Plight::Out, &span);
+        let out = timeline.ever(Trouble::Out, &span);
         let Some((finished, result)) = &call.reply else {
             promise!(out.contains(&call.gateway), number, call, "a gateway without faults gave no answer");
             continue;
         };
-        let was_frozen = timeline.ever(Plight::Frozen, &span).contains(&call.gateway);
+        let was_frozen = timeline.ever(Trouble::Frozen, &span).contains(&call.gateway);
         promise!(*finished <= deadline || was_frozen, number, call, "an answer came after its timeout");
 
         let is_stale = matches!(result, Ok(Answer::Read(read)) if read.stale);
@@ -34,7 +34,7 @@ pub(super) fn check(history: &History, cluster: &Cluster) {
         if result.as_ref().is_err_and(|error| error.kind == ErrorKind::DisksFull) {
             let is_write = matches!(call.question, Question::Write(_) | Question::WriteAside(_));
             promise!(is_write, number, call, "something other than a write was refused for want of room");
-            let cramped = timeline.ever(Plight::Cramped, &(Duration::ZERO..=*finished));
+            let cramped = timeline.ever(Trouble::ShortOfSpace, &(Duration::ZERO..=*finished));
             let zones = BTreeSet::from_iter(cramped.iter().map(|&node| &cluster.shape.members[node].zone));
             promise!(zones.len() > 1, number, call, "a write was refused, though disks had room");
             coverage::note(Landmark::DisksFull);
@@ -81,8 +81,8 @@ fn is_failure(error: &Error) -> bool {
 /// New pins are refused while the open ones press on any one replica's space, and for a while in log time, which any
 /// fault may hold up.
 fn may_lack_room_for_pin(timeline: &Timeline, call: &Call, finished: Duration) -> bool {
-    let was_cramped = !timeline.ever(Plight::Cramped, &(Duration::ZERO..=finished)).is_empty();
-    let was_calm = timeline.ever(Plight::Out, &(call.sent.saturating_sub(MAX_PIN_REFUSAL)..=finished)).is_empty();
+    let was_cramped = !timeline.ever(Trouble::ShortOfSpace, &(Duration::ZERO..=finished)).is_empty();
+    let was_calm = timeline.ever(Trouble::Out, &(call.sent.saturating_sub(MAX_PIN_REFUSAL)..=finished)).is_empty();
     matches!(call.question, Question::OpenPin(..)) && was_cramped && !was_calm
 }
 
