@@ -1,5 +1,8 @@
 # A share for applying, and refusing only what must be refused
 
+> **In short.** Searches wait in a line of their own at each replica, so that a hot group cannot stop all writes. A busy replica passes steps to its
+> peers, and at last refuses them.
+
 **The problem.** At 400 million listings and 10,000 searches a second, one group's three machines were full while the rest were half
 idle, and no edit was acknowledged for 20 s. The watermark needs two replicas of every group, so one hot group stops all writes.
 

@@ -1,5 +1,11 @@
 # A thousand nodes: what grew with the cluster
 
+> **In short.** In a large cluster, document nodes relay the groups' feeds and reports, and epochs are longer, so that the calls do not grow with
+> partitions times groups.
+>
+> **Since then.** The pause between epochs [has another rule](fewer-packets.md#what-was-changed), and digests
+> [are compared at every epoch](mending.md#agreement). [A second try](many-small-nodes.md) had the present search.
+
 **The problem.** Nothing above 90 nodes had been run. At 1,000 the cluster did start, in 16 s, but idle it took 3.2
 cores, a gateway 34 MB and a member of the coordinator 158 MB. With 24 document nodes and 240 term nodes a zone, an epoch
 was 17,280 feeds and 2,376 reports, and each report had its member go through all 264 replica sets. At the 40 epochs a

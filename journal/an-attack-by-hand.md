@@ -1,5 +1,8 @@
 # An attack by hand
 
+> **In short.** Hostile requests found memory and time that nothing bounded on the replicas. Each step of a search now has an account, and costly steps
+> leave the workers.
+
 **The problem.** [The accounts](metering-requests.md) and [the budget of an epoch](bounding-an-epoch.md) had been tested by those who wrote
 them, and the search had been rewritten since. So somebody else wrote [124 hostile inputs](../tools/amplify/by_hand/inputs.py) from the manuals alone.
 They were sent to three nodes of 1G that held 150,000 listings, while a bystander searched, patched and read through every gateway.

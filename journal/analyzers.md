@@ -1,11 +1,14 @@
 # Analyzers that multiply
 
+> **In short.** Each word is pushed through all stages of an analyzer and charged as it goes, so that n-grams and patterns cannot run away with an
+> epoch.
+
 ## The problem
 
 Of eleven real integrations, none worked completely, and many stopped at their first request: the definition of an index with n-grams, shingles,
 a character filter or a normalizer. Epochal had one tokenizer, and filters that made at most one word of one.
 
-Analysis runs while an epoch is applied, on every replica, and [an epoch cannot be refused](bounding-an-epoch.md). Until now its work was
+Analysis runs while an epoch is applied, on every replica, and [an epoch cannot be refused](bounding-an-epoch.md). Before this, its work was
 proportional to the text, so it was paid for by the byte. That is no longer so. Sixteen `keyword_repeat` filters make 65,536 words of one, sixteen
 character filters that each turn `a` into ten make 10^16 bytes, and finding all matches of `.*!|a` is quadratic in any engine.
 

@@ -1,5 +1,10 @@
 # Answering in time on too few cores
 
+> **In short.** A request's timeout runs from when the kernel had its bytes, and a gateway that is short of cores gives up early by as much as it is
+> woken late.
+>
+> **Since then.** The hang that is not explained below led to [the end of idle scheduling](catching-up-gently.md#no-more-idle-scheduling).
+
 **The problem.** `witness --seed 1 --overload`, with six nodes and 354 clients on two cores, saw 503s come 251 to 330 ms after
 their timeout, where 250 are allowed. All were in the first surge.
 

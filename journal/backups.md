@@ -1,5 +1,7 @@
 # Backups and imports
 
+> **In short.** A backup holds the documents of one pinned epoch, and not files, so it can be restored into a cluster of any size.
+
 **The problem.** A backup must be one epoch of a cluster that goes on writing, fit a cluster of another size, and be quick
 enough for tens of millions of documents.
 

@@ -1,5 +1,10 @@
 # Bounding what an epoch costs
 
+> **In short.** Each write's work is counted in the same way on every replica, and an item that its request cannot pay for fails. So no epoch can be too
+> large to apply.
+>
+> **Since then.** A third of the reserve [is shared equally](an-attack-by-hand.md#holes-that-were-known) among an epoch's requests.
+
 ## The problem
 
 A review sent 3,000 patches of one 880 KB document, in a bulk of 139 KB. Each patch makes a whole new version, with all of its values

@@ -1,5 +1,8 @@
 # Bugs found, and what found them
 
+> **In short.** This is a list and not a decision: each bug, by what found it, with its cause and its test. [Its last part](#checks-that-were-changed) has every check
+> that was changed, and why. An item describes the code of its day.
+
 ## By a hostile review: keys, backups and words
 
 **A reused `Idempotency-Key` destroyed acknowledged documents, with no fault at all.** Made-up ids were a hash of the key and the position,

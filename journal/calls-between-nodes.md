@@ -1,5 +1,8 @@
 # Calls between nodes
 
+> **In short.** Nodes talk in our own frames over TCP, and not gRPC, so that a caller knows whether a failed request may have run, and the simulator
+> controls every timer.
+
 **Problem.** By estimate a machine passes about 300,000 messages a second, so system calls and wake-ups matter more than
 bytes. The same code must also run in the simulator.
 

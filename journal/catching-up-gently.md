@@ -1,5 +1,11 @@
 # Catching up without slowing searches
 
+> **In short.** A replica that is behind rests between records so that searches keep their cores, unless that would make it fall short of twice the
+> cluster's pace.
+>
+> **Since then.** Only [the last section](#no-more-idle-scheduling) and [the schedule](#too-gently-a-schedule) describe the code. The turns and the idle
+> scheduling of the earlier ones are gone.
+
 ## The first attempt
 
 **The problem.** With six nodes on one 8-core machine, the fault table's row `older-disk-leader` had a search p99 of 67 ms,

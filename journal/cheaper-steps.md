@@ -1,6 +1,10 @@
 # Cheaper steps
 
-> This describes the search of `2cfd397`. Marks remain, but the cache and the trips are gone: see [driver-runs-the-pass.md](driver-runs-the-pass.md).
+> **In short.** Each row has a bit, a *mark*, for each hot term that it has, so a filter on such a term needs no other group. The rest of this entry
+> tuned the first search.
+>
+> **Replaced.** That search was the one of `2cfd397`. Marks remain, but the cache and the trips are gone: see
+> [driver-runs-the-pass.md](driver-runs-the-pass.md).
 
 **The problem.** Searching the groups was 35% of the nodes' CPU at the main job, and its dearest 1% of searches took a
 quarter of that. The aim was to halve it. **It fell by a fifth**, with a quarter fewer steps and a third fewer bytes.

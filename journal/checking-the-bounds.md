@@ -1,5 +1,7 @@
 # Planting bugs in the signatures and the bounds
 
+> **In short.** Bugs were planted in the bounds by which a search skips postings, and the tests were sharpened until they caught all 28.
+
 **The problem.** A search skips nearly all postings on the word of signatures, codes, the extremes of blocks and bounds of BM25. If one of those is a
 little too tight, a page now and then lacks a hit, and nothing else shows it. Property tests compare every search with a naive evaluator, but a test that
 passes says little until it is known to fail when it should.

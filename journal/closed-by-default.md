@@ -1,6 +1,10 @@
 # Closed by default
 
-Until now `--listen 0.0.0.0:9300` let anybody read, write and join. [docs/security.md](../docs/security.md) says what
+> **In short.** A node listens beyond loopback only with mutual TLS and API keys, or when told to go without. TLS costs about 5% of the CPU.
+>
+> **Since then.** CI checks that the fuzz targets build, and web pages [are kept out](sharing-a-gateway.md#web-pages) with or without keys.
+
+At first `--listen 0.0.0.0:9300` let anybody read, write and join. [docs/security.md](../docs/security.md) says what
 replaced that. Only the choices marked as built were built; the other options were turned down by reasoning.
 
 ## Where TLS goes
@@ -85,7 +89,7 @@ anything; the very first had found [one bug](bugs-found.md), in `store`.
 | `changes` | An epoch's changes, which are then flushed and read | 3,154,307 | 2,357,059 |
 | `store` | The manifest and segments, with and without forged checksums | 4,818,845 | 4,811,815 |
 
-CI does not build the targets, and `changes` and `store` had fallen behind the store's options; the run at `f0cdd49` had
+CI did not build the targets then, and `changes` and `store` had fallen behind the store's options; the run at `f0cdd49` had
 the one-line repair of `d12d7e8`. Their store has a dozen rows, so it never holds a list of several blocks.
 
 Two targets first failed through their own faults: one took a clear refusal of an unknown version for a failure, and the

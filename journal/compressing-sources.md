@@ -1,5 +1,9 @@
 # Compressing sources
 
+> **In short.** Each document is compressed alone, so that a page can fetch it without its neighbours. The codebook has [4,096 tokens](#4096-tokens).
+>
+> **Since then.** FSST, the first choice below, was replaced.
+
 **The problem.** Sources are most of a partition's bytes. A page fetches 24 that are far apart, 600,000 a second at the
 peak, so compressing them in blocks would mean decompressing many for each one wanted. Each must stand alone.
 

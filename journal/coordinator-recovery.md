@@ -1,5 +1,9 @@
 # Recovering a coordinator replica whose disk cannot be trusted
 
+> **In short.** After every start, a member of the coordinator hears from both of its peers, twice, and adopts the best log before it takes part.
+>
+> **Since then.** [Two empty disks](two-lost-disks.md) stop the cluster, where at first they adopted the third.
+
 **Problem.** An older copy of a disk passes every checksum. Its replica has forgotten votes and acknowledgements, and
 can help a deposed leader overwrite a committed entry. So after every start a replica hears from both peers before it
 takes part, adopts the highest term and the best log, and counts that term's vote as spent.

@@ -1,5 +1,8 @@
 # The cost of an edit
 
+> **In short.** Applying an edit went from 69 µs to 33, mostly by keeping short terms as integers and touching less memory. The present search then made
+> it about a fifth dearer.
+
 At the peak, every zone applies 60,000 edits a second, on the cores that also answer searches. In a profile of the
 first version's cluster an edit cost each zone 50 to 90 µs, two thirds of it in the partition.
 

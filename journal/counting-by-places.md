@@ -1,5 +1,8 @@
 # Counting by places
 
+> **In short.** A facet counts matches by their places in a block of 4,096 postings, with masks, and never decodes them. That took two fifths off such
+> searches.
+
 **The problem.** At 400 million listings, searches with a facet were a tenth of all searches and a quarter of the work, and nearly all of the
 slowest. Counting a match took about 7 ns: its seq was decoded into a vector, looked up in the live bitmap, and compacted along with its code. A posting
 that a signature left open cost some 60 ns, much of it in a dozen passes over vectors of candidates. The aim was a quarter of the CPU.

@@ -1,5 +1,8 @@
 # Dealing the commonest words out before any search
 
+> **In short.** While an index is still small, its commonest words are dealt out among the groups by the work that their searches are expected to be,
+> since moving them later takes hours.
+
 **The problem.** At 400 million listings in 15 groups, the busiest machine had 1.7 to 1.9 times the mean CPU, and it was the one that refused
 searches at the peak. The limit is 1.3. The cluster already moved terms off a group whose steps had to wait, but moving a word of 30 million
 postings means reissuing 30 million documents, which takes hours. And a shop that is loaded in nine minutes has seen no search by then.

@@ -1,5 +1,12 @@
 # The driver's group runs the pass
 
+> **In short.** The group that has a search's rarest word scans that list, drops most postings by what is stored beside them, and asks other groups only
+> about the few that are left. This is the present search.
+>
+> **Since then.** Signatures [are weighted](weighted-signatures.md), facets [are counted by places](counting-by-places.md), unions
+> [go in stages](stages-of-a-union.md), filters [are copied](copying-filters.md), and the data [is smaller](fewer-bytes.md).
+> [docs/performance.md](../docs/performance.md) has the current figures.
+
 **The problem.** At 400 million listings, `2cfd397` met the latency limit at no rate. A search took 12 ms of CPU and 227 KB of
 network, where the peak on 256 cores leaves about 2 ms and 50 KB. The cause was the same in every class of search: the rarest word's
 list was sent, nearly whole, to the groups of the other words, and every candidate had its row read on the way. Both grow with the

@@ -1,5 +1,8 @@
 # Mappings that grow, and aliases
 
+> **In short.** A gateway glances at each document's keys, and adds any new fields in an epoch before the write's. The coordinator turns away a write
+> that was aimed by an outdated alias or mapping.
+
 A write may bring a new field, or name an index that does not exist. Three things stood against that. Gateways did not
 look inside documents, and the main job should not start paying for it; yet its mapping says nothing of `dynamic`,
 which in OpenSearch means *true*. Partitions apply an epoch each alone, so none of them may choose a field's type. And

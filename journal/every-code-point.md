@@ -1,5 +1,7 @@
 # Cutting words as Lucene does, for every code point
 
+> **In short.** The tokenizer is a small grammar over kinds of characters, and is compared with OpenSearch on every code point.
+
 **The problem.** `match ★` found nothing, and on a real catalogue most scores differed a little from OpenSearch's, since a
 dropped word changes a field's length and so the average of them all. The tokenizer took Unicode's word boundaries from a
 library, and kept the pieces that had a letter, a digit or an emoji. It had been compared with OpenSearch on prose and on some 90 odd values.

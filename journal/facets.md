@@ -1,7 +1,9 @@
 # Facets, and what else a step spends
 
-> This describes the search of `2cfd397`. Facets are now counted from the codes beside the postings: see [driver-runs-the-pass.md](driver-runs-the-pass.md)
-> and [counting-by-places.md](counting-by-places.md).
+> **In short.** The first search counted facets from masks of its blocks, and numbered a facet's keywords once for all segments.
+>
+> **Replaced.** That search was the one of `2cfd397`. Facets are now counted from the codes beside the postings: see
+> [driver-runs-the-pass.md](driver-runs-the-pass.md) and [counting-by-places.md](counting-by-places.md).
 
 **The problem.** Searching the groups was 26% of the nodes' CPU at the main job, and its dearest searches set the p99. Facets
 over common words were half of the dearest 1%. The aims were a counted posting at 2 or 3 ns, the mean down by a quarter, and

@@ -1,5 +1,8 @@
 # Running the fault table on one machine
 
+> **In short.** Faults are injected into real processes on one machine without privileges: relays stand in for cuts, and a limit on file size for a full
+> disk.
+
 The table has to run with one command, in CI and on a laptop, so it must not need privileges. The options below were
 reasoned about, not measured.
 

@@ -1,5 +1,8 @@
 # Fewer bytes for each listing
 
+> **In short.** A listing went from about 800 bytes to 684, through fewer marks, better compression and narrower columns. Each group of terms costs 13
+> more, so few large machines are best.
+
 **The problem.** 256 cores have 915 bytes of memory for each of 400 million listings and each replica. The first load took about 590 in
 15 groups and 210 in the partitions, and left each node with 3 to 5 GB of heap. It did not fit, and
 [met the limits at no rate](driver-runs-the-pass.md#at-400-million). The aim was 650. **It is now 684 with 15 groups, and 625 with 10.**

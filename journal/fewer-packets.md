@@ -1,5 +1,11 @@
 # Fewer packets: what it costs to be fifty machines
 
+> **In short.** From nine machines a zone the roles are parted, epochs come less often as a cluster grows, and a gateway times its batch to the next
+> one.
+>
+> **Since then.** A wave's fetches [share one call](fixed-costs.md#what-was-changed), which replaced holding them back on the connection. Busy epochs
+> [are 50 ms apart](cost-of-an-edit.md#against-2cfd397-with-the-new-search), not 40.
+
 **The problem.** On 60 machines, 500 searches and 1,200 edits a second kept 75 cores busy, and 60,000 edits alone kept 80, of which
 only 34 were in the nodes. Every packet there goes through a tunnel. Dividing the one by the other, each message cost a quarter of a
 millisecond or so. The peak is to run on about 51 machines with half of their 255 cores busy, so messages had to be counted.

@@ -1,5 +1,10 @@
 # Fitting 400 million listings in memory
 
+> **In short.** To fit 400 million listings in memory, rows are packed by the bit, merges have a cap, and the epochs of deletes are forgotten once
+> nobody can need them.
+>
+> **Since then.** [A second round](fewer-bytes.md) saved more, with fewer marks and earlier rewrites.
+
 ## The problem
 
 256 cores come with 1,100 GB, which is 915 bytes for each listing and replica, files and heap together. Documents take 205 of

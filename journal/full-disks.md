@@ -1,5 +1,10 @@
 # Disks that fill together
 
+> **In short.** Each node keeps a reserve on its disk. Once two nodes of a set are into theirs, writes are refused, while deletes and merges still have
+> room.
+>
+> **Since then.** Merges [have a cap](fitting-in-memory.md#merges), so large indexes can fill 80% of a disk and not 60%.
+
 **Problem.** The three replicas of a set hold the same data, so equal disks fill in the same second. A review gave each node
 150 MB and wrote documents of 200 KB. Write 560 got a 504, with nothing free on any disk. After that nothing worked for good: deleting
 the index takes an epoch, and an epoch takes a write to two of those disks.

@@ -1,6 +1,8 @@
 # Gathering the words of a scored search
 
-> This describes the search of `2cfd397`. Gathering is gone: see [driver-runs-the-pass.md](driver-runs-the-pass.md) and
+> **In short.** In the first search, a scored search for any of many words fetched the short lists to the gateway, and probed the long ones.
+>
+> **Replaced.** That search was the one of `2cfd397`. Gathering is gone: see [driver-runs-the-pass.md](driver-runs-the-pass.md) and
 > [stages-of-a-union.md](stages-of-a-union.md).
 
 **The problem.** A scored search for any of 4 to 10 words took 29 steps, 12 of them one after another, and 50 words took

@@ -1,5 +1,11 @@
 # Hot terms
 
+> **In short.** A term that overloads its shard is split from some version on. No posting moves: the older documents are written again, in a way that
+> clients cannot see.
+>
+> **Since then.** The commonest words [are dealt out ahead](dealing-out-words.md) of any search, and a busy group
+> [sheds terms](a-share-for-applying.md#evening-out-the-machines). The costs here are those of the first search.
+
 **The problem.** With each term whole on one shard, the busiest of 240 took 3.7 to 4.2 times the mean `postings_written`.
 The limit is 1.5. A term must be split while it is written and searched, stay exact at pinned epochs, and come back
 together when it cools. The store made that awkward: it only appends, in order of seq, so it cannot take in old postings.

@@ -1,5 +1,11 @@
 # The HTTP layer
 
+> **In short.** A search is parsed as a tree from which each known key is taken, so that whatever is left over gets a 400. Tests replay OpenSearch's
+> recorded answers.
+>
+> **Since then.** A gateway [glances at documents' keys](dynamic-mapping.md), and options that cannot change an answer
+> [get a warning](libraries-and-tools.md#refuse-ignore-or-warn) and not a 400.
+
 **The problem.** At the target load a search may cost about 500 µs of CPU in all, and an edit about 60 µs on each
 replica. The edge must take little of that, answer as OpenSearch does, and never ignore part of a request.
 

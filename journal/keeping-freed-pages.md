@@ -1,5 +1,10 @@
 # Keeping freed pages, and the frozen node that missed its limit
 
+> **In short.** A node keeps the memory that it has freed, up to half of its budget, so that its heap stays in huge pages. A frozen node's searches are
+> spread over both of its peers.
+>
+> **Since then.** It also [gives pages back](fewer-bytes.md#the-heap) after a load, and when the machine is nearly full.
+
 **The problem.** At 80% of the sustained rate, a run with a frozen node had a search p99 of 72 ms, where 50 are allowed. Its plot
 showed three bursts of about 0.4 s, in which the *median* search took up to 80 ms. The largest began before the freeze.
 

@@ -1,5 +1,7 @@
 # The launcher: how it knows what is running
 
+> **In short.** `epochal cluster` has no supervisor. It knows that a node runs by a lock which the node inherits, and stops one by killing it.
+
 Scripts run `kill -9 PID` and `epochal cluster up` back to back, and keep cluster directories across reboots. So a recorded
 pid may be a zombie, a stranger, or a node that is dead but has not yet let go of its ports. These options were reasoned
 about, not measured:

@@ -1,11 +1,14 @@
 # What libraries and tools ask for
 
+> **In short.** Real libraries send options that their users never chose. Those that cannot change an answer get a warning, one shard is taken as 240,
+> and a scroll keeps its place in its id.
+
 Of eleven real integrations, none worked completely. Most did not fail on a search, but before it: on an option that they
 send whether or not their user chose it. The tests in `tools/clients` run real software, with OpenSearch 3.9 as the control.
 
 ## Refuse, ignore or warn
 
-Until now, whatever was not done was refused. That is safe, and it stopped every library at its first request. Ignoring options would let
+Before this, whatever was not done was refused. That is safe, and it stopped every library at its first request. Ignoring options would let
 them all start, and would some day give a wrong answer in silence. So there are three kinds. What changes which documents an answer has
 is done or refused. What states our own behaviour, such as `"coerce": true`, is accepted. The rest gets a `Warning` header, which
 OpenSearch's clients log.

@@ -1,5 +1,8 @@
 # Made-up ids, and retries that learn them
 
+> **In short.** Ids that the cluster makes up are random, and their seed is kept with the request's results, so a retry learns the same ids and a reused
+> key gets new ones.
+
 **The problem.** A write without an id gets one from its gateway, which needs it to choose the partition. A retry under the same
 `Idempotency-Key` may come through another gateway, and must be told the same ids. At first they were a hash of the key and the
 item's position, so every gateway arrived at the same ones with nothing stored. But a key is forgotten after 11 minutes. A nightly

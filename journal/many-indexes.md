@@ -1,8 +1,11 @@
 # More small files than a process may map
 
+> **In short.** Once a process nears its limit of mapped files, it reads small ones into memory instead. A cluster allows 1,500 indexes, the number that
+> was seen to hold.
+
 ## The problem
 
-A cluster allows 10,000 indexes, but 1,500 small ones kept all three nodes of a cluster failing. Every index has up to five
+A cluster allowed 10,000 indexes, but 1,500 small ones kept all three nodes of a cluster failing. Every index has up to five
 segments of two files in each replica, every file was mapped, and Linux allows a process 65,530 maps by default. A flush that
 cannot map its file ends the node's incarnation, and the next incarnation fails at the same flush.
 

@@ -1,5 +1,8 @@
 # Many small nodes: why 1,000 of them still miss the peak
 
+> **In short.** Gateways that are too idle to batch anything share a relay. Even so, 1,000 small nodes carry a seventh of what 15 large ones do on the
+> same cores, so run one node to a machine.
+
 **The problem.** 1,000 nodes on 120 cores carried about 6,000 searches a second with `2cfd397`, where 15 nodes carry 25,000. The aim was the
 peak, and at least 15,000. **Both were missed: the limits were met at 3,500,** on machines that were slower and less even than the earlier ones.
 Several costs that grow with the nodes were removed. The largest was not, and it is the nodes themselves.

@@ -1,5 +1,8 @@
 # Who is right when replicas differ, and how a replica is mended
 
+> **In short.** Postings leave a partition only once a second replica has derived the same. A damaged replica is replaced by a copy that is checked
+> before anything is deleted.
+
 ## The problem
 
 A review reproduced two ways in which one flipped bit did lasting harm.

@@ -1,5 +1,10 @@
 # Metering what a request makes
 
+> **In short.** Whatever a request makes is first charged to its account, and every loop that a client can prolong looks at its deadline.
+>
+> **Since then.** Steps on replicas have accounts too, and the check of a phrase
+> [does stop at the timeout](an-attack-by-hand.md#the-cures-and-the-wrong-guesses).
+
 **The problem.** Somebody tried 189 bad inputs on `2cfd397`, and seven small requests took a gateway far past its `--memory` or its timeout. Most
 needed only a read key. A gateway is usually also a replica and a member of the coordinator, so that is a node lost. Every one was within the
 limits, because the limits were on what a request *is*: 8 MB of JSON, 1,024 searches, 65,535 buckets, 256 bytes in a tag. Limits multiply, and
@@ -94,5 +99,5 @@ All readings of the clock, the old ones included, have about 1%.
 - **That an unsigned counter would do for the pool.** One thread can give a chunk back just before another, of the same request, has drawn it. The test with four threads found that.
 - **That a search could be charged for every reply.** A long one folds thousands into the same few buckets, and would be refused for memory that it never held. It is charged by
   its largest reply, so the buckets of a `terms` aggregation over millions of distinct values are not fully counted.
-- **Checking a phrase does not look at the deadline.** 500 equal words against a document of a million of them took 54 s with a timeout of 2 s.
+- **Checking a phrase did not look at the deadline.** 500 equal words against a document of a million of them took 54 s with a timeout of 2 s.
 - **What a write shows of its documents is not known beforehand.** It is charged afterwards, even if that overdraws the pool. The cost of an epoch bounds it.

@@ -1,6 +1,9 @@
 # Holding millions of idempotency keys
 
-**The problem.** The coordinator remembers each key for 11 minutes, and held at most a million: 1,500 keyed requests a second. Tallyhall's peak
+> **In short.** The coordinator keeps idempotency keys in chunks of one second, at 22 bytes each, so that 10,000 a second neither fill its memory nor
+> pause it.
+
+**The problem.** The coordinator remembers each key for 11 minutes, and held at most a million: 1,500 keyed requests a second. The benchmark's peak
 is 6,000 bulks a second, and safe retries need a key on each. The aim was 10,000 a second, which is 6.6 million keys.
 
 Raising the limit was not enough. Keys were in a B-tree and a queue, and a snapshot serialized both on the task that sends heartbeats, under

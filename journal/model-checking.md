@@ -1,5 +1,10 @@
 # Checking the protocol in models
 
+> **In short.** The protocol is checked in several small models, each exhaustively, and each safeguard has a test that shows what breaks without it.
+>
+> **Since then.** There are also models of [moves](moving-replicas.md), [regrouping](regrouping.md), [repartitioning](repartitioning.md) and
+> [poison epochs](poison-epochs.md).
+
 **Problem.** Each trap in the design needs several rare events in one order. Random faults may never find it.
 
 **Options.** One model of the whole cluster was only reasoned about: its states would be roughly the product of those
@@ -32,5 +37,5 @@ So a replica must lend its slices even while its store is closed: `LendSlicesWhi
 because a new incarnation counts only once it has all that was sealed before it registered. That is as well, since a member
 that lags behind the log cannot know of the new incarnation.
 
-**Not covered.** Raft and the recovery of its disks; splits and moves, which do not exist yet; two processes alive
+**Not covered.** Raft and the recovery of its disks; splits and moves, which did not exist then; two processes alive
 under one name; and progress, beyond the absence of states in which no replica can move.

@@ -1,5 +1,10 @@
 # Moving replicas
 
+> **In short.** A whole replica is copied to its new node, and one entry of the coordinator's log swaps the two nodes.
+>
+> **Since then.** The numbers of [groups](regrouping.md) and [partitions](repartitioning.md) follow the nodes, so they no longer limit how many a zone
+> can use.
+
 **The problem.** The layout was fixed at founding. Nodes must come and go under load, with no wrong answer and no failed
 request, and without using up the allowance of one lost disk.
 

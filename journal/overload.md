@@ -1,5 +1,10 @@
 # Overload: refusing early, expensive searches, and a memory budget
 
+> **In short.** A gateway refuses requests once a backlog has stood for a second and is not shrinking. Expensive searches take turns apart, and the
+> memory budget becomes a limit on the rate of writes.
+>
+> **Since then.** Groups [refuse searches too](a-share-for-applying.md), and each request's memory [is metered](metering-requests.md).
+
 **How far to trust the figures.** All are single runs on a machine that was shared with builds and other clusters, with
 a load average of 15 to 1,000. Unless said otherwise: three nodes confined to three cores, and 300,000 listings. What
 that cluster could do varied between 3,000 and 6,000 searches a second, so only large differences mean anything.

@@ -1,5 +1,8 @@
 # An epoch that cannot be applied
 
+> **In short.** If an epoch cannot be applied, writes stop but reads and backups go on at the epoch before, once the disks prove that no client has seen
+> the bad one.
+
 ## The problem
 
 Applying an epoch is meant never to fail, and [a budget](bounding-an-epoch.md) now removes the ways that were known. But a bug can

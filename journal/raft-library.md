@@ -1,5 +1,9 @@
 # The Raft library, and how it is driven
 
+> **In short.** The coordinator, which puts all writes in order, uses the `raft` crate, with its timeouts and its messages under our control.
+>
+> **Since then.** Elections have been timed on real processes, in [the fault table](../results/fault-results.md#the-fault-table).
+
 **Problem.** The coordinator needs Raft that replays from a seed, builds with no system package, replaces a leader
 within about 600 ms, and holds no election merely because a sync took long.
 
@@ -26,4 +30,4 @@ within about 600 ms, and holds no election merely because a sync took long.
 **Measured, in simulated time** (`crates/consensus/tests/sim/elections.rs`, 100 seeds each), from the fault to the next
 commit: a killed leader 304 to 380 ms, median 347; a frozen one 306 to 382 ms, median 346. With every sync taking 0.5
 to 1 s, a loaded cluster keeps its leader, and can still elect a new one. A leader that is heard but hears nothing takes
-longer, since it must first notice; the test allows 1.3 s. None of this has been measured on real processes here.
+longer, since it must first notice; the test allows 1.3 s.

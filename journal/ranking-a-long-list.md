@@ -1,5 +1,8 @@
 # Ranking a long list
 
+> **In short.** A long list is ranked only after a sample of it has shown how many of its postings match, and the scan loads its memory ahead. Wider
+> instructions and fewer cache lines gave next to nothing.
+
 **The problem.** At 400 million listings, searches for all of their words and those driven by a tag or a category took 64% of the steps' work. At 100 million
 (`search_cost DIR 100000000 6 4000`) a superblock of 4,096 postings took about 5 µs to scan and a candidate 200 ns, and no function had over 9% of the profile.
 

@@ -1,5 +1,7 @@
 # Reading sources without a tree
 
+> **In short.** Documents are analyzed, merged and filtered by one cursor over their JSON text, without building a tree.
+
 **Problem.** For each edit, each replica of a partition merges a patch and analyzes two sources, the old and the new.
 Each search filters a page of 24. At 25,000 searches a second that is 600,000 sources.
 

@@ -1,5 +1,10 @@
 # Reads in waves, and other small savings
 
+> **In short.** A busy gateway asks for the watermark every few milliseconds, and all the reads that have arrived meanwhile set out together, sharing
+> their system calls.
+>
+> **Since then.** Fat LTO is only in the `dist` profile. The other figures are of the first search.
+
 **The problem.** With hot terms split and the features of a listings search added, 15,000 searches a second kept a
 32-thread machine 92% busy. The profile was flat. Of the nodes' CPU: searching the groups 35%, the gateway 21%, applying
 edits 15%, sending and receiving 7%, fetching documents 4%, logs 2%, flushes and merges 2%. No function had over 7%, and

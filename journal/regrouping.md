@@ -1,5 +1,10 @@
 # Changing the number of groups while the cluster serves
 
+> **In short.** To change the number of groups, which hold the terms, the cluster adds a whole new set, writes every document to it again, and switches
+> at one epoch.
+>
+> **Since then.** [Partitions can change too](repartitioning.md), and that entry also speeds this up and has placement look at the disks.
+
 ## The problem
 
 The numbers of partitions and groups were fixed at founding, and a zone can use no more nodes than there are sets. A
@@ -88,7 +93,7 @@ The first three were [taken up later](repartitioning.md).
   cannot have two.
 - **Placement still counts.** The groups of one grouping are alike by their hash and by the splitting of hot terms, so they are evened
   out by number, each grouping apart. Free disk decides only whether a regrouping begins.
-- **It is slow at Tallyhall's size.** A batch has 100 documents for each new group, and the next waits three times as long as
+- **It is slow at 400 million listings.** A batch has 100 documents for each new group, and the next waits three times as long as
   it took. That gave 1,700 to 3,900 documents a second here. With 15 groups and writes of 80 ms, 400 million would take about a day. Meanwhile the term nodes need memory for both groupings. Nothing
   larger than the run above was measured.
 - A regrouping cannot be called off, and group numbers are not used again, so there can be 65,535 groups in a cluster's life.

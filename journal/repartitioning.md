@@ -1,5 +1,8 @@
 # Changing the number of partitions while the cluster serves
 
+> **In short.** To change the number of partitions, which hold the documents, the cluster adds a new set and sends it the rows oldest first, until it
+> has caught up with the writes.
+
 ## The problem
 
 The number of groups [followed the nodes](regrouping.md), and that of partitions was fixed at founding. A cluster founded with 3 nodes

@@ -1,5 +1,9 @@
 # Replicate groups of shards, and let replicas pull
 
+> **In short.** Many shards are stored and replicated as one *group*, and each replica pulls its next epoch. Every restart is treated alike.
+>
+> **Since then.** A cluster [can change its number of groups](regrouping.md) while it serves, without splitting any.
+
 **The problem.** There are 240 shards of three replicas. If each were its own unit, with a log and a report, an epoch
 would cost 720 syncs, and a sync that takes 0.3 ms alone was measured at 49 ms when 720 files shared the disk.
 
@@ -23,5 +27,5 @@ Registering is not an epoch. The first sketch made it one, and would have deadlo
 watermark stalls, sealing stops, and neither could have come back. It is also a compare-and-swap on the incarnation's
 number, or a delayed request from a dead process could end the incarnation of its successor.
 
-**What it costs.** Growing a cluster means splitting a group, which is not built yet. A partition writes each slice
+**What it costs.** A zone can use no more term nodes than there are groups. A partition writes each slice
 twice, once staged and once in its log.

@@ -1,5 +1,7 @@
 # A fuzzer for requests that multiply
 
+> **In short.** `tools/amplify` builds valid requests from a grammar, with sizes at their limits, and watches real nodes' memory and the watermark.
+
 **The problem.** The fuzzers in `fuzz/` had nothing more to show, and a reviewer still stopped the cluster with a bulk of 139 KB.
 They mutate bytes and wait for a panic. These requests were valid, and their cost was a product: of a patch's repeats and a document's
 size, or of a pattern's stars and a document's keys. No mutation of a small input gets there, and nothing panics.

@@ -1,5 +1,8 @@
 # Upgrading while the cluster serves
 
+> **In short.** All nodes keep to one cluster version, which an operator raises. Each value is written in the oldest version that can hold it, so until
+> then any node can go back.
+
 **The problem.** Two builds could work together only if the protocol's one number and the format's one number were the same. Otherwise the way was a backup and a
 restore, with the writers stopped. And nothing made anybody raise those numbers: `da9bb75` changed a message, and both stayed as they were. Postcard writes neither names nor field
 numbers, so an old node would have read that message as another value, without an error.

@@ -1,6 +1,9 @@
 # How a search is planned and run
 
-> This describes the search of `2cfd397`. Trips are gone, and a driver's group runs its pass: see [driver-runs-the-pass.md](driver-runs-the-pass.md).
+> **In short.** In the first search, candidates made *trips* from the rarest word's group to the group of each other word in turn.
+>
+> **Replaced.** That search was the one of `2cfd397`. Trips are gone, and a driver's group runs its pass: see
+> [driver-runs-the-pass.md](driver-runs-the-pass.md).
 
 ## The problem
 

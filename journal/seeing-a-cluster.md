@@ -1,5 +1,7 @@
 # Seeing a cluster
 
+> **In short.** Only gateways serve metrics. They ask the coordinator and the other nodes when somebody looks, so a frozen node is seen like any other.
+
 **The problem.** Operators need to know why the watermark stands, and the node that is at fault is the one that cannot
 tell them. Most nodes of a large cluster have no gateway, and so no HTTP. The simulator runs many nodes in one process,
 so a process-wide registry of counters would mix them up, and the main job has no CPU to spare.

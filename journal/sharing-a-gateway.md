@@ -1,5 +1,8 @@
 # Sharing a gateway among keys, and keeping web pages out
 
+> **In short.** An API key may hold three times what is still free of a gateway's connections and memory, so some is always left for the others.
+> Requests that a web page forges are refused.
+
 **The problem.** Somebody who had written none of the code tried 189 attacks on `2cfd397`. Four of those that worked needed no
 costly request at all.
 

@@ -1,5 +1,10 @@
 # Signatures
 
+> **In short.** Beside each posting is a small Bloom filter of its title's words, which rules most candidates out on the spot. Keeping only the commoner
+> words in it saved too little.
+>
+> **Since then.** A word [sets 2 bits or 5](weighted-signatures.md), by how common it is, and no longer 3.
+
 ## Options: ranking them, and the bits for a word
 
 A signature has 62 bits, and each of a text's words sets 3. A prototype had done better by *ranking*. The rarest word of a search drives, so a

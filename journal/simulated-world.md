@@ -1,5 +1,9 @@
 # The simulated world
 
+> **In short.** The production code runs on one thread with a simulated clock, disk and network, so that any failure can be replayed from its seed.
+>
+> **Since then.** [A lint](../crates/clippy.toml) keeps real clocks, randomness and threads out of that code.
+
 **Problem.** Protocol bugs need rare orderings of crashes and messages, and a failure is only useful if it can be replayed.
 
 **Options**, reasoned about and not measured. Writing every component as a state machine without I/O gives replay but

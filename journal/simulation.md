@@ -1,5 +1,10 @@
 # Simulating the cluster
 
+> **In short.** Whole clusters run under seeded faults. Each request leaves a document that shows where it came in the history, so every answer can be
+> checked against a plain map.
+>
+> **Since then.** One run in 16 [waits out the life of idempotency keys](made-up-ids.md).
+
 `crates/sim` runs the production nodes in the [simulated world](simulated-world.md), under seeded faults, and checks
 every answer. What it found is in [bugs-found.md](bugs-found.md).
 

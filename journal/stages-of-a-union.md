@@ -1,5 +1,7 @@
 # The stages of a scored union
 
+> **In short.** A scored search for any of several words scans the rare words' lists first, and skips the common ones once they cannot reach the page.
+
 **The problem.** A scored search for any of several words gave each word a pass, five at once. None had a threshold, so the commonest word's list was
 scanned and ranked in full, although it can hardly ever put a hit on the page by itself. At 400 million such searches were 1.4% of all and 12% of
 the work. At 10 million, `long-searches` took 2.3 times the CPU of `2cfd397`, which had [a strategy of its own](gathering.md) for them.

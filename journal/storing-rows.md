@@ -1,5 +1,10 @@
 # Storing rows
 
+> **In short.** The store holds immutable rows, one for each version. Epochs exist only in memory, for the last seconds, so a segment on disk has none.
+>
+> **Since then.** Pins [keep no checkpoint of their own](version-pileup.md#pins), merges [are lazier](writing-less.md#merging-less), rows
+> [are packed by the bit](fitting-in-memory.md), and every 64 bytes [have a checksum](verifying-reads.md).
+
 **The problem.** [Versions](versions-instead-of-ordinals.md) make every edit a kill and a new row, in every group. At
 the peak, 12 nodes each take 60,000 of those a second, and share a disk that writes about 220 MB/s. Yet any epoch of
 the last seven seconds must read exactly.
@@ -8,8 +13,6 @@ All figures are from `cargo run --release -p epochal-store --example churn`: one
 quarter of the terms and sources each, 10 million of the benchmark's listings, and 256 MiB or 20 s to a memtable. Other
 work was loading the machine, so the times are rough. The byte counts do not depend on that, except through when
 merges finish.
-
-[Version pileup](version-pileup.md) has since changed pins and the merge policy.
 
 ## Choices
 

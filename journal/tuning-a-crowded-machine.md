@@ -1,5 +1,11 @@
 # Twelve nodes on one machine: where the time went
 
+> **In short.** Where nodes share cores, they use batch scheduling, keep few segments, map them in huge pages, and ask a second replica only if the
+> first is silent.
+>
+> **Since then.** These figures are of the first search. Epochs [are longer](fewer-packets.md#what-was-changed), rounds of the watermark
+> [are spaced out](reads-in-waves.md) after all, and flushes [rest](writing-less.md#out-of-the-tail) in place of a random delay.
+
 **The problem.** The first version spent about 2.8 ms of CPU for each search and its 2.4 edits at 10 million listings,
 where the peak allows about 1.1. A profile of the running cluster put a third of that in searching the groups, a quarter
 in the kernel, 14% in applying edits and 10% in the allocator. [Searching](where-covered-values-live.md),

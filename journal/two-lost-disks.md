@@ -1,5 +1,8 @@
 # Two lost disks, and a zone down while a member restarts
 
+> **In short.** If two of three copies are lost, the cluster stops and says so. `epochal salvage` then makes a backup of what is left, for a new
+> cluster.
+
 ## Two disks wiped, and the third behind
 
 **Problem.** A review killed one node of three, wrote 100 documents, wiped the other two and started all three. The cluster

@@ -1,5 +1,9 @@
 # Verifying every read
 
+> **In short.** Every 64 bytes of a segment carry a checksum, which every read verifies. It costs about 6% of a search and 7% of the disk.
+>
+> **Since then.** A damaged log [seldom costs a copy](mending.md#copying). The costs here are those of the first search.
+
 ## The problem
 
 Segments are mapped, and were checked only when they were opened or merged. A review flipped one bit in a running node's

@@ -1,5 +1,11 @@
 # Version pileup: pins, old rows, and a disk that stays level
 
+> **In short.** All the points in time of one memtable share a snapshot that is kept aside, so they force no flush and fresh searches never meet old
+> versions.
+>
+> **Since then.** The merge policy [was changed](writing-less.md#merging-less) [twice more](fitting-in-memory.md#merges), and sources have
+> [another compression](compressing-sources.md#4096-tokens).
+
 **The problem.** Reading the code against the promises showed five gaps.
 
 1. A pin was a checkpoint that was kept, so opening one froze every memtable in the cluster. A client that opened one

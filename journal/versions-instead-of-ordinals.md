@@ -1,5 +1,10 @@
 # Name versions, not documents
 
+> **In short.** Every write makes a new version of its document, and the version's number is what a posting list holds. Documents have no numbers of
+> their own.
+>
+> **Since then.** Segments that span more than 2^32 versions [can be merged](version-pileup.md#rows-that-are-never-edited).
+
 **The problem.** The starting design gave each listing a 32-bit ordinal, and each posting a birth and a death epoch.
 Working through it showed three costs before any code was written. An edit must find and mark each of about 47 old
 postings. Ordinals run out within a month at the peak unless they are reused, and reuse must wait for pins. And a
@@ -26,4 +31,4 @@ one (`fjall` was the candidate) that could not have run on the simulated disk.
 
 **What it costs.** A price edit rewrites all of a listing's postings. Lists have gaps where dead versions were, which
 costs about a bit a posting for each doubling of churn. A segment spans at most 2^32 versions, 20 hours at the peak, so
-listings that are never edited will leave one small segment for each such span; nothing merges those yet.
+listings that are never edited would have left one small segment for each such span.

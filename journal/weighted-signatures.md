@@ -1,5 +1,8 @@
 # Common words set more bits of a signature
 
+> **In short.** A signature is a small Bloom filter of a title's words, kept beside each posting. Common words set 5 of its bits and others 2, which
+> halves the false candidates for no more bytes.
+
 **The problem.** At 100 million listings, 63% of the CPU of a search for two or more common words went into its candidates: decoding
 a block for each, probing for it, and dropping it again. Nearly nine in ten were false. A search with fewer than 1,000 matches in a list of
 220,000 postings moved 7,400 candidates. [signatures.md](signatures.md) had concluded that most candidates are true matches. That holds at 10 million,

@@ -1,6 +1,9 @@
 # Where covered values live
 
-> This describes the search of `2cfd397`. The cache is gone, and long lists store codes: see [driver-runs-the-pass.md](driver-runs-the-pass.md).
+> **In short.** The values that a search filters and sorts by stayed in rows, and the first search kept a cache of them beside the postings.
+>
+> **Replaced.** That search was the one of `2cfd397`. The cache is gone, and long lists store codes: see
+> [driver-runs-the-pass.md](driver-runs-the-pass.md).
 
 **The problem.** A group filters, sorts, scores and counts by values that it *covers*. They were only in rows, one for
 each version, shared by all of a group's terms. Reading one took three dependent cache misses (rank, deletes, record),
@@ -69,7 +72,7 @@ limit a large cluster.
 - **Dense terms' maps go by seq**, not by row, and hold small frequencies. A probe is one miss, and the disk grew by 2%.
 - **Hits are built only for a step's winners**, and a table remembers where its searched terms are in all its segments.
 
-The cache has since been [made denser](cheaper-steps.md).
+The cache was later [made denser](cheaper-steps.md).
 
 ## Wrong guesses, and what is left
 

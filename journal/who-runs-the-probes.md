@@ -1,6 +1,9 @@
 # Who runs the probes: the gateway, or the groups
 
-> This describes the search of `2cfd397`. Journeys are gone: see [driver-runs-the-pass.md](driver-runs-the-pass.md).
+> **In short.** In the first search, the candidates of long lists went straight from group to group, as *journeys*, and those of short ones by way of
+> the gateway.
+>
+> **Replaced.** That search was the one of `2cfd397`. Journeys are gone: see [driver-runs-the-pass.md](driver-runs-the-pass.md).
 
 **The problem.** A trip's candidates went from the driver to the gateway, and from there to the next group. On one machine
 that costs little. At 40 million listings on separate machines it was 55 to 80 KB a search, and the dearest searches made

@@ -1,5 +1,8 @@
 # Who verifies a candidate
 
+> **In short.** Whether a candidate has a search's other words is asked of those words' groups, and not of the nodes that hold the documents. Both were
+> built, and the first was cheaper on every workload.
+
 ## The problem
 
 A signature can only rule a posting out. Whatever passes is a *candidate*, and someone must say for certain whether it has the

@@ -1,5 +1,7 @@
 # The write-ahead log
 
+> **In short.** Logs are plain appends. A small seal after each sync tells a torn end, which may be dropped, from damage, which may not.
+
 **Problem.** Every edit waits for log syncs, and the disk's write bandwidth is the scarcest thing we have.
 
 **Options.** Writing 30 kB and calling `fdatasync`, 300 times, on ext4 without a journal. Medians of two runs:

@@ -1,5 +1,9 @@
 # Writing less, and more evenly
 
+> **In short.** Larger memtables, lazier merges and jobs that rest took a fifth off an edit's CPU and a quarter off the bytes written.
+>
+> **Since then.** Large tables [have a cap on merges](fitting-in-memory.md#merges), and [are rewritten sooner](fewer-bytes.md#what-was-changed).
+
 **The problem.** At 40,800 edits a second the write path took 27% of the nodes' CPU: 55 µs for each edit and replica, of which
 17 were flushes and merges. The disk wrote 250 to 310 MB/s, and the searches' median swung in waves of about 5 s. The aim was
 half the cost. **It fell by a fifth.** Nearly all of that is in what runs around applying; applying itself is hardly cheaper.
@@ -71,7 +75,7 @@ In `edit_cost`, that took 21.5 and 22.2 µs to 21.1 and 20.9. Against the code b
 24.7 on a million listings, with no gain in loading: groups pay a little for their larger memtables.
 
 **A wrong guess, for the [second time](cost-of-an-edit.md):** that wrongly guessed branches are what encoding and decoding cost. A format
-that writes every mention alike needs no branch in either, and I expected it to save 3.7 µs. It saved 0.75 (20.3 and 20.2), for 411
+that writes every mention alike needs no branch in either, and we expected it to save 3.7 µs. It saved 0.75 (20.3 and 20.2), for 411
 bytes of feeds in place of 367. Its loop has some 130 instructions, and on a core that is shared, their number is what counts.
 "Keep short terms as integers from analysis to merging, and look them up before locking readers out" has it, and the next commit
 takes it out.
