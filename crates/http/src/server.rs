@@ -18,7 +18,7 @@ use epochal_gateway::{Gateway, Work};
 use epochal_model::{Account, ErrorKind, Holder};
 use epochal_platform::since_arrival;
 use epochal_platform::tls::{Ticket, Tls};
-use futures::FutureExt;
+use futures::future::{BoxFuture, FutureExt};
 use http_body_util::Full;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{body::Incoming, http::request::Parts, server::conn::http1, service::service_fn};
@@ -65,7 +65,12 @@ struct Server {
 }
 
 /// Answers HTTP/1.1 clients for as long as it is polled.
-pub async fn serve(listener: TcpListener, gateway: Gateway, node_name: String, access: Access) {
+pub fn serve(listener: TcpListener, gateway: Gateway, node_name: String, access: Access) -> BoxFuture<'static, ()> {
+    // An unboxed future is compiled in the crate that polls it. For the program, that is after all else has been built.
+    accept_clients(listener, gateway, node_name, access).boxed()
+}
+
+async fn accept_clients(listener: TcpListener, gateway: Gateway, node_name: String, access: Access) {
     let keys = match &access {
         Access::Guarded(guard) => guard.keys.count(),
         Access::Loopback | Access::Open => 1,

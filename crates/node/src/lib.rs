@@ -15,6 +15,7 @@ use epochal_model::{DiskSpace, Member, NodeId, NodeState, Pool, Roles, Size};
 use epochal_platform::rpc::Rpc;
 use epochal_platform::{Host, is_damage};
 use epochal_replica::{Replicas, Routes, Stopped};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
@@ -74,7 +75,12 @@ struct Identity {
 
 impl Node {
     /// Returns once the node listens. It serves when it has registered and caught up.
-    pub async fn start(host: &Host, Config { member, listen, seeds, found, without }: Config) -> io::Result<Arc<Node>> {
+    pub fn start(host: &Host, config: Config) -> BoxFuture<'_, io::Result<Arc<Node>>> {
+        // Boxed, so that the roles' tasks are compiled here, side by side with `http`, and not afterwards in the program.
+        Box::pin(Node::assemble(host, config))
+    }
+
+    async fn assemble(host: &Host, Config { member, listen, seeds, found, without }: Config) -> io::Result<Arc<Node>> {
         let seat = check_seeds(&member, &seeds)?;
         let absent = without.map(|seed| place_of_absent(&seed, &seeds)).transpose()?;
         let identity = read_identity(host, &member.name).await?;
