@@ -1,5 +1,7 @@
 # Making the code easier to read, without changing what it does
 
+> **In short.** Names, assertions and test tools were reworked across the repository, and the simulator's exact replays showed that behaviour had not changed.
+
 **The problem.** A review found the code hard to inherit. It used its own words where the field has one (*census*, *deaths*,
 *vigil*, *life*), and one word for several things (six types were called `Tally`). About 500 lines bound two or more unrelated
 values at once, as `let (a, b) = (x, y)`. The protocol asserted almost nothing. The simulator recognised 68 kinds of event by words
