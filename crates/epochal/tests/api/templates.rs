@@ -67,3 +67,19 @@ fn a_template_that_is_bad_or_ambiguous_is_refused() {
     refused(again, 400, "illegal_argument_exception", "already exists");
     refused(client.delete("/_template/shops"), 404, "index_template_missing_exception", "shops");
 }
+
+#[test]
+fn a_bulk_creates_indexes_from_a_large_template_a_few_at_a_time() {
+    let server = Server::start();
+    let client = server.client();
+    let mappings = json!({"_meta": {"note": "x".repeat(16_000)}, "properties": {"price": {"type": "float"}}});
+    client.put("/_template/large", json!({"index_patterns": "shop-*", "mappings": mappings})).ok();
+    let epoch = || client.get("/_count").ok()["epoch"].as_u64().unwrap();
+    let before = epoch();
+    let lines =
+        (0..60).flat_map(|number| [json!({"index": {"_index": format!("shop-{number}")}}), json!({"price": 1})]);
+    assert_eq!(client.post_lines("/_bulk?timeout=25s", lines).ok()["errors"], false);
+    assert!(epoch() - before >= 20, "no more than three of them fit in one round");
+    assert_eq!(client.get("/shop-*/_count").ok()["count"], 60);
+    assert_eq!(price_type(&client, "shop-59"), "float");
+}

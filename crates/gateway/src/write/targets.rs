@@ -24,6 +24,9 @@ const WORK_FOR_EACH_WRITE: usize = 256;
 const FIELDS_FOR_A_SCAN: usize = 16;
 /// Each may have to be created or remapped, and has its mapping in the epoch and a memtable in every store.
 const MAX_INDEXES: usize = 256;
+/// Of those that one request proposes at once. Each has all of its template, which every member of the coordinator
+/// must log, and whose aliases it must check while no epoch is sealed.
+const MAX_BYTES_OF_NEW_INDEXES: usize = 32 << 10;
 
 /// Where one request's writes go.
 #[derive(Default)]
@@ -141,7 +144,14 @@ async fn survey(
         }
         None => Intent::CreateIndex(name.into(), Sharding::default(), Schema::default(), Vec::new()),
     };
-    let mut needs = Vec::from_iter(missing.into_iter().map(create));
+    // The next survey finds the rest still missing.
+    let mut bytes = 0;
+    let has_room = |need: &Intent| {
+        let had_room = bytes < MAX_BYTES_OF_NEW_INDEXES;
+        bytes += epochal_compat::encode(need).len();
+        had_room
+    };
+    let mut needs = Vec::from_iter(missing.into_iter().map(create).take_while(has_room));
     let mut by_name = BTreeMap::new();
     for (target, index, discovery) in found.into_values().flatten() {
         needs.extend(discovery.finish().map(|change| Intent::Remap(target.clone(), change)));
