@@ -49,6 +49,9 @@ FIELDS = {
     "price": {"type": "integer"},
     "sizes": {"type": "long"},
     "weight": {"type": "double"},
+    "hash": {"type": "unsigned_long"},
+    "widths": {"type": "short"},
+    "needs": {"type": "integer"},
     "listed": {"type": "date"},
     "new": {"type": "boolean"},
     "number": {"type": "integer"},
@@ -95,6 +98,9 @@ class Corpus:
             "sizes": lambda: rng.randint(-5, 20),
             "weight": lambda: round(rng.uniform(1.5, 300), rng.randint(0, 4)),
             "listed": lambda: f"2025-{rng.randint(1, 12):02}-{rng.randint(1, 28):02}T{rng.randint(0, 23):02}:30:00Z",
+            "hash": lambda: rng.randint(1, 15) * 2**60 + rng.randint(0, 2),
+            "widths": lambda: rng.randint(1, 9),
+            "needs": lambda: rng.randint(0, 3),
             "new": lambda: rng.random() < 0.2,
         }[field]()
 
@@ -108,7 +114,8 @@ class Corpus:
             "tags": several(lambda: value("tags"), 4),
             "category": value("category"),
             "seller": {"city": value("seller.city"), "stars": value("seller.stars")},
+            "widths": rng.sample(range(1, 10), rng.randint(0, 3)),
             "sizes": several(lambda: value("sizes"), 4),
-            **{field: value(field) for field in ["price", "weight", "listed", "new"]},
+            **{field: value(field) for field in ["price", "weight", "listed", "new", "hash", "needs"]},
         }
         return {"number": number, **{name: it for name, it in fields.items() if rng.random() < 0.92}}

@@ -56,7 +56,9 @@ def difference(ours, theirs, path=""):
     else:
         are_floats = isinstance(ours, float) and isinstance(theirs, float)
         tolerance = TOLERANCE if "score" in path else 1e-12
-        is_same = math.isclose(ours, theirs, rel_tol=tolerance, abs_tol=1e-9) if are_floats else ours == theirs
+        # OpenSearch takes a variance as the difference of two large sums, which loses digits.
+        slack = 1e-4 if re.search("variance|std_deviation", path) else 1e-9
+        is_same = math.isclose(ours, theirs, rel_tol=tolerance, abs_tol=slack) if are_floats else ours == theirs
         return None if is_same else f"{path}: Epochal {json.dumps(ours)[:500]}, OpenSearch {json.dumps(theirs)[:500]}"
     return next(filter(None, (difference(a, b, where) for where, a, b in pairs)), None)
 
@@ -187,6 +189,9 @@ def main():
             tally["disagreements"] += 1
             print(unlike + (f"\n    {json.dumps(request, ensure_ascii=False)}" if request else ""), flush=True)
 
+    # With this short cut, OpenSearch gives a `date_histogram` of no matches an empty bucket.
+    no_short_cut = {"transient": {"search.max_aggregation_rewrite_filters": 0}}
+    assert Server(options.opensearch).send("PUT", "/_cluster/settings", no_short_cut)["acknowledged"]
     for unlike in compare_analysis(epochal, opensearch, corpus):
         note("words analyzed", unlike)
     epochal.create("listings", 240)

@@ -19,6 +19,12 @@ class Searches:
         return {name: self.rng.choice(values) for name, values in options.items() if self.rng.random() < chance}
 
     def search(self):
+        # Four phrase prefixes and a fuzzy word ask for more expansions than Epochal allows one query.
+        while str(search := self.any_search()).count("'max_expansions': 1000") > 3:
+            pass
+        return search
+
+    def any_search(self):
         rng = self.rng
         search = {"query": self.query(rng.choice([0, 0, 0, 1, 1, 2]))}
         search |= self.some(0.4, size=[0, 3, 40], track_total_hits=[True, False, 20], **{"from": [2, 15]})
@@ -36,7 +42,10 @@ class Searches:
         # For these, OpenSearch marks words by rules that Epochal does not copy.
         if re.search("slop|phrase_prefix|query_string|cross_fields", str(search["query"])):
             search.pop("highlight", None)
-        if "wildcard" in str(search["query"]):
+        # Beside a phrase, OpenSearch does not mark a pattern that is just one word.
+        if re.search("wildcard|regexp", str(search["query"])) and re.search("phrase|title.folded", str(search["query"])):
+            search.pop("highlight", None)
+        if re.search("wildcard|regexp", str(search["query"])):
             search.get("highlight", {}).pop("require_field_match", None)
         if "sort" in search and "highlight" not in search and rng.random() < 0.3:
             search["collapse"] = {"field": rng.choice(["category", "seller.city", "price"])}
@@ -45,7 +54,7 @@ class Searches:
         return search
 
     def sort_key(self):
-        field = self.rng.choice([*NUMBERS, "category", "seller.city", "listed"])
+        field = self.rng.choice([*NUMBERS, "category", "seller.city", "listed", "hash"])
         return {field: self.some(0.5, order=["asc", "desc"], missing=["_first", "_last"], mode=["min", "max"])}
 
     def highlight(self):
@@ -60,15 +69,18 @@ class Searches:
 
     def aggregation(self, depth=0):
         rng = self.rng
-        make = rng.choice([self.by_value, self.by_value, self.by_value, self.by_filter, self.by_date, self.without_buckets])
+        make = rng.choice([self.by_value, self.by_value, self.by_value, self.by_filter, self.by_date, self.without_buckets, self.metric])
+        if depth == 0:
+            make = rng.choice([make] * 8 + [self.composite, self.date_range])
         aggregation = make()
         [(kind, options)] = aggregation.items()
         if kind == "terms" and depth == 0 and options["field"] in ["category", "seller.city", "sizes"]:
             options |= self.some(0.2, min_doc_count=[0])
-        has_buckets = kind in ["terms", "range", "histogram", "date_histogram", "filter", "filters", "missing"]
+        has_buckets = kind in ["terms", "range", "histogram", "date_histogram", "filter", "filters", "missing", "composite", "date_range"]
         # Each bucket with aggregations inside takes a search, so there are many buckets at one level only.
         if has_buckets and depth < 2 and rng.random() < 0.5 and "d" not in options.get("fixed_interval", ""):
-            below = depth + (1 if kind in ["filter", "missing"] else 2)
+            # Two levels inside the `missing` of an unmapped field, OpenSearch mixes the buckets of the level between.
+            below = depth + (1 if kind == "filter" or (kind == "missing" and options["field"] != "nothing") else 2)
             aggregation["aggs"] = {f"b{place}": self.aggregation(below) for place in range(rng.randint(1, 2))}
             # OpenSearch counts nothing in a bucket if all that is inside it is a `min` or `max` of an unmapped field.
             if all((it.get("min") or it.get("max")) == {"field": "nothing"} for it in aggregation["aggs"].values()):
@@ -94,6 +106,23 @@ class Searches:
         if "offset" not in options:
             options |= self.some(0.2, extended_bounds=[{"min": 1730000000000, "max": 1770000000000}])
         return {"date_histogram": {"field": "listed", **options}}
+
+    def date_range(self):
+        ranges = [self.some(0.8, **{"from": [self.date_math()], "to": [self.date_math()]}) for _ in range(3)]
+        return {"date_range": {"field": "listed", "ranges": list({str(it): it for it in ranges}.values())}}
+
+    def composite(self):
+        rng = self.rng
+        # Only here, OpenSearch counts a document twice for a number that it has twice, as some do in `sizes`.
+        fields = rng.sample(["category", "seller.city", "widths", "new", "needs"], rng.randint(1, 3))
+        source = lambda field: {"field": field, **self.some(0.4, order=["asc", "desc"], missing_bucket=[True])}
+        options = {"sources": [{field: {"terms": source(field)}} for field in fields], **self.some(0.5, size=[1, 30])}
+        return {"composite": options | self.some(0.5, after=[{field: self.corpus.value(field) for field in fields}])}
+
+    def metric(self):
+        kind = self.rng.choice(["extended_stats", "extended_stats", "stats", "avg", "min", "value_count"])
+        options = {"field": self.rng.choice([*NUMBERS, "nothing"]), **self.some(0.5, missing=[3, 2.5])}
+        return {kind: options | (self.some(0.3, sigma=[1.5]) if kind == "extended_stats" else {})}
 
     def without_buckets(self):
         # OpenSearch estimates a cardinality, and is only sure to be right about a small one.
@@ -137,6 +166,7 @@ class Searches:
         rng = self.rng
         leaves = [self.match, self.match, self.multi_match, self.phrase, self.as_typed, self.spelling, self.exact]
         leaves += [self.loose_phrase, self.wildcard, self.cross_fields, self.simple_query_string, self.query_string]
+        leaves += [rng.choice([self.regexp, self.regexp, self.terms_set, self.relative_dates])]
         kind, options = self.compound(depth - 1) if depth else rng.choice(leaves)()
         inner = next(iter(options.values())) if kind in ON_A_FIELD else options
         inner |= self.some(0.15, boost=[0.5, 3])
@@ -231,7 +261,8 @@ class Searches:
         return "match_phrase", {field: {"query": " ".join(words), "slop": rng.choice([1, 2, 5, 20])}}
 
     def word(self, field):
-        return max(re.findall(r"[a-zA-Z]+", self.text(field, 2)), key=len, default="the").replace("OR", "or")
+        word = max(re.findall(r"[a-zA-Z]+", self.text(field, 2)), key=len, default="the")
+        return word.lower() if word in ["AND", "OR", "NOT"] else word
 
     def pattern(self, word):
         return "".join(self.rng.choice([letter] * 6 + ["*", "?"]) if at else letter for at, letter in enumerate(word))
@@ -244,6 +275,33 @@ class Searches:
         if self.rng.random() < 0.3 and value.isascii():
             return kind, {field: {"value": value.swapcase(), "case_insensitive": True}}
         return kind, {field: {"value": value}}
+
+    def regexp(self):
+        rng = self.rng
+        field = rng.choice([*TEXTS, "category", "seller.city"])
+        word = self.corpus.value(field) if field in KEYWORDS else self.word(field).lower()
+        piece = lambda it: rng.choice([it] * 8 + [".", ".*", f"{it}?", f"[{it}ae]+", "[^o]", f"({it}|es){{1,2}}"])
+        pattern = "".join(map(piece, word[:6])) + rng.choice(["", ".*", "@"])
+        if rng.random() < 0.2 and pattern.isascii():
+            return "regexp", {field: {"value": pattern.swapcase(), "case_insensitive": True}}
+        return "regexp", {field: {"value": pattern, **self.some(0.2, flags=["NONE", "ANYSTRING|EMPTY"])}}
+
+    def terms_set(self):
+        field = self.rng.choice(["tags", "sizes", "body"])
+        value = lambda: self.word(field).lower() if field == "body" else self.corpus.value(field)
+        terms = list(dict.fromkeys(value() for _ in range(self.rng.randint(1, 5))))
+        return "terms_set", {field: {"terms": terms, "minimum_should_match_field": "needs"}}
+
+    def date_math(self):
+        rng = self.rng
+        anchor = self.corpus.value("listed")[: rng.choice([None, 10, 16])]
+        step = lambda: rng.choice(["+1", "-2", "+40", "/", "/"]) + rng.choice("MMwdddhms")
+        return rng.choice([anchor, *[anchor + "||" + "".join(step() for _ in range(rng.randint(1, 3)))] * 4, "now/y"])
+
+    def relative_dates(self):
+        bounds = {self.rng.choice(ends): self.date_math() for ends in [["gt", "gte"], ["lt", "lte"]]}
+        bounds = dict(self.rng.sample(sorted(bounds.items()), self.rng.randint(1, 2)))
+        return "range", {"listed": bounds | self.some(0.5, time_zone=["Europe/Paris", "America/Santiago", "+05:30"])}
 
     def fields(self):
         return [field + self.rng.choice(["", "^2"]) for field in self.rng.sample(TYPED, self.rng.randint(1, 3))]
@@ -293,7 +351,7 @@ class Searches:
 
     def exact(self):
         rng = self.rng
-        field = rng.choice([*KEYWORDS, *NUMBERS, "listed", "new", "new", "title"])
+        field = rng.choice([*KEYWORDS, *NUMBERS, "listed", "new", "new", "title", "hash"])
         value = lambda: self.text(field, 1).lower() if field == "title" else self.corpus.value(field)
         return rng.choice(
             [
@@ -315,4 +373,4 @@ class Searches:
 
 
 ON_A_FIELD = {"match", "match_phrase", "match_phrase_prefix", "match_bool_prefix"}
-ON_A_FIELD |= {"prefix", "wildcard", "fuzzy", "term", "range"}
+ON_A_FIELD |= {"prefix", "wildcard", "fuzzy", "term", "range", "regexp", "terms_set"}

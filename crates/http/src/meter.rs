@@ -4,29 +4,45 @@ use crate::failure::Result;
 use epochal_gateway::Reader;
 use epochal_model::{Account, ErrorKind};
 use epochal_platform::Deadline;
+use jiff::Timestamp;
 
 /// Any loop whose length or yield a client can choose must consult one of these.
 #[derive(Clone, Copy)]
 pub struct Meter<'a> {
     pub account: &'a Account,
     pub deadline: Deadline,
+    /// What `now` means in a search, so that all of its parts and pages agree.
+    now: Option<Timestamp>,
 }
 
 impl<'a> Meter<'a> {
+    pub fn new(account: &'a Account, deadline: Deadline) -> Meter<'a> {
+        Meter { account, deadline, now: None }
+    }
+
     /// For work inside a read, whose charges are refunded if it has to start again.
     pub fn of(reader: &'a Reader) -> Meter<'a> {
-        Meter { account: reader.account(), deadline: reader.deadline() }
+        Meter::new(reader.account(), reader.deadline())
     }
 
     #[cfg(test)]
     pub fn unlimited() -> Meter<'static> {
         static ACCOUNT: std::sync::LazyLock<Account> = std::sync::LazyLock::new(Account::unlimited);
-        Meter { account: &ACCOUNT, deadline: Deadline::after(std::time::Duration::MAX) }
+        Meter::new(&ACCOUNT, Deadline::after(std::time::Duration::MAX))
     }
 
     /// The same deadline, with charges going to a part of the account.
     pub fn on<'b>(self, part: &'b Account) -> Meter<'b> {
-        Meter { account: part, deadline: self.deadline }
+        Meter { account: part, deadline: self.deadline, now: self.now }
+    }
+
+    /// With the wall clock stopped at this time.
+    pub fn at(self, now: Timestamp) -> Meter<'a> {
+        Meter { now: Some(now), ..self }
+    }
+
+    pub fn now(self) -> Timestamp {
+        self.now.unwrap_or_else(Timestamp::now)
     }
 
     /// Asks leave to go on, and to take so many more bytes.

@@ -110,9 +110,8 @@ impl Reply {
     /// A reply that there is no time or no memory to compress is sent as it is. The account stays charged for the body,
     /// and for no more, until the client has taken it.
     pub fn into_response(self, may_compress: bool, account: Account, deadline: Deadline) -> Response<Full<Bytes>> {
-        let compressed = (may_compress && self.body.len() >= MIN_BYTES_TO_COMPRESS).then(|| {
-            in_proportion_to(self.body.len() * 4, || gzip(&self.body, Meter { account: &account, deadline }).ok())
-        });
+        let compressed = (may_compress && self.body.len() >= MIN_BYTES_TO_COMPRESS)
+            .then(|| in_proportion_to(self.body.len() * 4, || gzip(&self.body, Meter::new(&account, deadline)).ok()));
         let compressed = compressed.flatten();
         let is_compressed = compressed.is_some();
         let mut response = Response::new(Full::new(Unsent::hold(compressed.unwrap_or(self.body), account)));

@@ -109,7 +109,7 @@ impl Deadline {
     }
 
     pub fn meter<'a>(&self, account: &'a Account) -> Meter<'a> {
-        Meter { account, deadline: epochal_platform::Deadline::after(self.left()) }
+        Meter::new(account, epochal_platform::Deadline::after(self.left()))
     }
 
     pub fn took_ms(&self) -> u64 {

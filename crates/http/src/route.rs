@@ -2,7 +2,7 @@
 
 use crate::failure::{Failure, Result};
 use crate::manage::indexes::{self, Part};
-use crate::manage::{aliases, analyze, backup, orders, settings, templates};
+use crate::manage::{aliases, analyze, backup, field_caps, orders, settings, templates};
 use crate::observe::{self, Traffic, cat, cluster, console, metrics, metrics::Scope, nodes};
 use crate::reply::Reply;
 use crate::request::Request;
@@ -41,6 +41,8 @@ pub async fn route(
             scroll::clear(request, ids.first().copied()).await
         }
         ("GET" | "POST", _, ["_count"]) => search::count(request, index).await,
+        ("GET" | "POST", _, ["_validate", "query"]) => Box::pin(search::validate::validate(request, index)).await,
+        ("GET" | "POST", _, ["_field_caps"]) => Box::pin(field_caps::describe(request, index)).await,
         ("GET" | "POST", _, ["_msearch"]) => search::multi_search(request, index).await,
         ("GET" | "POST", _, ["_mget"]) => get::multi_get(request, index).await,
         ("GET" | "HEAD", Some(index), ["_doc", id]) => get::document(request, index, id).await,
@@ -139,6 +141,7 @@ pub fn work(method: &Method, path: &str) -> Option<Work> {
         ("_search", Some("point_in_time")) => None,
         ("_search", Some("scroll")) if method == Method::DELETE => None,
         ("_search" | "_count" | "_msearch" | "_mget" | "_source" | "_analyze", _) => Some(Work::Read),
+        ("_validate" | "_field_caps", _) => Some(Work::Read),
         ("_doc", _) if matches!(method.as_str(), "GET" | "HEAD") => Some(Work::Read),
         ("_doc" | "_bulk" | "_create" | "_update" | "_delete_by_query" | "_reindex", _) => Some(Work::Write),
         _ => None,

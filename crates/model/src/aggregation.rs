@@ -41,6 +41,8 @@ pub enum Arithmetic {
     Stats,
     /// A bucket from each of these, which ascend, up to the next. The last has no end. Its key is its place here.
     Intervals(Vec<f64>),
+    /// A bucket for each number, which is its key. It counts values, so a match that has one twice counts twice.
+    Frequencies,
 }
 
 /// The answer to an [`Aggregation`].

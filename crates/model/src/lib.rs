@@ -6,6 +6,7 @@
 mod account;
 mod aggregation;
 mod analyzer;
+mod automaton;
 mod common_words;
 pub mod cost;
 mod epoch;
@@ -36,6 +37,7 @@ pub use analyzer::{
     Analyzers, CharFilter, CharacterClass, Characters, Delimiting, Grams, Namesakes, PartClass, Pipeline, Reading,
     Replacement, Shingles, Stemmer, Stretch, Tokenizer, WordEdit, WordFilter, WordSet,
 };
+pub use automaton::Automaton;
 pub use common_words::{CommonWords, MAX_COMMON_WORDS, WordHash, WordWeight, WordWeights};
 pub use epoch::{Epoch, EpochHead, LogTime, Seq};
 pub use error::{Error, ErrorKind};

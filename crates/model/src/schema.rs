@@ -348,9 +348,11 @@ pub enum FieldKind {
     Date,
     /// 0 or 1.
     Boolean,
+    /// 64 bits, without a sign.
+    UnsignedLong,
 }
 
-/// Every numeric kind is stored as an `i64` that sorts as the value does. Whole numbers, dates and booleans are
+/// Every numeric kind is stored as an `i64` that sorts as the value does. Signed integers, dates and booleans are
 /// themselves. A `float` is rounded to single precision, widened, and encoded as a `double` is.
 pub mod number {
     /// Encodes a floating-point value.
@@ -365,7 +367,21 @@ pub mod number {
 
     /// The value that an encoded number of this kind stands for, to the nearest double.
     pub fn decode(kind: super::FieldKind, number: i64) -> f64 {
-        if matches!(kind, super::FieldKind::Float | super::FieldKind::Double) { to_f64(number) } else { number as f64 }
+        match kind {
+            super::FieldKind::Float | super::FieldKind::Double => to_f64(number),
+            super::FieldKind::UnsignedLong => to_u64(number) as f64,
+            _ => number as f64,
+        }
+    }
+
+    /// Encodes an `unsigned_long`, by moving its range down by half.
+    pub fn from_u64(value: u64) -> i64 {
+        value as i64 ^ i64::MIN
+    }
+
+    /// Undoes [`from_u64`].
+    pub fn to_u64(number: i64) -> u64 {
+        (number ^ i64::MIN) as u64
     }
 
     /// Negative floats sort backwards as integers, unless all but their sign is inverted.

@@ -1,7 +1,8 @@
 //! Patterns for words and keywords.
 
-use crate::FieldId;
+use crate::{Automaton, FieldId};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// Stands for every word or keyword of an indexed field that fits a pattern.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -12,6 +13,8 @@ pub struct Wildcard {
     pub symbols: Vec<Symbol>,
     /// Whether ASCII letters match in either case.
     pub ignores_case: bool,
+    /// For a regular expression: what a word must fit as well.
+    pub automaton: Option<Arc<Automaton>>,
 }
 
 /// One part of a [`Wildcard`].
@@ -55,12 +58,14 @@ impl Wildcard {
             }
             last <<= u32::from(*symbol != Symbol::Any);
         }
+        let automaton = self.automaton.clone();
         move |word| {
             let read = |states: u128, letter: char| {
                 let takes = takes_any | letters.get(&fold(letter)).unwrap_or(&0);
                 Some((states & takes) << 1 | states & loops).filter(|&states| states != 0)
             };
             word.chars().try_fold(1, read).is_some_and(|states| states & last != 0)
+                && automaton.as_ref().is_none_or(|automaton| automaton.fits(word))
         }
     }
 }

@@ -30,11 +30,13 @@ impl Summary {
         (self.count, self.min, self.max) = (self.count + 1, self.min.min(value), self.max.max(value));
         let (power, whole) = if matches!(kind, FieldKind::Float | FieldKind::Double) {
             let (fraction, power) = libm::frexp(value);
-            (power - f64::MANTISSA_DIGITS as i32, libm::ldexp(fraction, f64::MANTISSA_DIGITS as i32) as i64)
+            (power - f64::MANTISSA_DIGITS as i32, libm::ldexp(fraction, f64::MANTISSA_DIGITS as i32) as i128)
+        } else if kind == FieldKind::UnsignedLong {
+            (0, number::to_u64(encoded).into())
         } else {
-            (0, encoded)
+            (0, encoded.into())
         };
-        *self.sums.entry(power).or_default() += i128::from(whole);
+        *self.sums.entry(power).or_default() += whole;
     }
 
     pub fn merge(&mut self, other: Summary) {

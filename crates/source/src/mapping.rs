@@ -15,11 +15,12 @@ const MAX_NESTING: usize = 64;
 /// It travels with every epoch that writes to its index.
 const MAX_META_BYTES: usize = 16 << 10;
 
-const KINDS: [(&str, FieldKind); 8] = [
+const KINDS: [(&str, FieldKind); 9] = [
     ("text", FieldKind::Text),
     ("keyword", FieldKind::Keyword),
     ("integer", FieldKind::Integer),
     ("long", FieldKind::Long),
+    ("unsigned_long", FieldKind::UnsignedLong),
     ("float", FieldKind::Float),
     ("double", FieldKind::Double),
     ("date", FieldKind::Date),
@@ -203,8 +204,11 @@ fn add_object(schema: &mut Schema, name: &str) -> Result<(), Error> {
 }
 
 fn add_flat_object(schema: &mut Schema, name: &str, definition: &Object) -> Result<(), Error> {
-    if let Some(parameter) = definition.keys().find(|parameter| *parameter != "type") {
-        return Err(unsupported(parameter, name, FLAT));
+    let parameters = definition.iter().filter(|(parameter, _)| *parameter != "type");
+    let parameters =
+        String::from_iter(parameters.take(8).map(|(it, value)| format!(" [{} : {}]", excerpt(it), show(value))));
+    if !parameters.is_empty() {
+        return Err(invalid(format!("Mapping definition for [{name}] has unsupported parameters: {parameters}")));
     }
     schema.check_room(name)?;
     schema.fields.push(Field { flat: true, doc_values: false, ..Field::new(name, FieldKind::Keyword) });

@@ -105,6 +105,7 @@ pub fn render_number(kind: FieldKind, number: i64) -> Json {
         (FieldKind::Float | FieldKind::Double, f64::INFINITY) => "Infinity".into(),
         (FieldKind::Float | FieldKind::Double, f64::NEG_INFINITY) => "-Infinity".into(),
         (FieldKind::Float | FieldKind::Double, float) => float.into(),
+        (FieldKind::UnsignedLong, _) => number::to_u64(number).into(),
         _ => number.into(),
     }
 }
@@ -133,6 +134,7 @@ pub(crate) fn coerce(field: &Field, text: &str) -> Result<Option<i64>, Error> {
     match kind {
         FieldKind::Boolean if text.is_empty() => Ok(Some(0)),
         FieldKind::Integer | FieldKind::Long | FieldKind::Float | FieldKind::Double if text.is_empty() => Ok(None),
+        FieldKind::UnsignedLong if text.is_empty() => Ok(None),
         FieldKind::Integer | FieldKind::Long => {
             let (floor, ceiling) = whole(kind, text)?;
             if let Some(bits) = field.bits().filter(|bits| floor < -(1 << (bits - 1)) || ceiling >= 1 << (bits - 1)) {
@@ -157,7 +159,7 @@ fn scaled(factor: f64, text: &str) -> Result<i64, Error> {
 /// The nearest encoded numbers at or below, and at or above, a value. They differ only around a fraction.
 fn bracket(Notation { kind, date_format, .. }: Notation, text: &str, round: Round) -> Result<(i64, i64), Error> {
     let exact = match kind {
-        FieldKind::Integer | FieldKind::Long => return whole(kind, text),
+        FieldKind::Integer | FieldKind::Long | FieldKind::UnsignedLong => return whole(kind, text),
         FieldKind::Float | FieldKind::Double if text == "-0" => number::from_f64(0.0),
         FieldKind::Float => finite(text, text.trim().parse::<f32>().ok().map(f64::from))?,
         FieldKind::Double => finite(text, text.trim().parse().ok())?,
@@ -175,9 +177,12 @@ fn whole(kind: FieldKind, text: &str) -> Result<(i64, i64), Error> {
     let Decimal { floor, ceiling } = Decimal::parse(text.trim_ascii()).ok_or_else(|| unfit(text, "is not a number"))?;
     let (min, max, problem): (i128, i128, _) = match kind {
         FieldKind::Integer => (i32::MIN.into(), i32::MAX.into(), "is out of range for an integer"),
+        FieldKind::UnsignedLong => (0, u64::MAX.into(), "is out of range for an unsigned long"),
         _ => (i64::MIN.into(), i64::MAX.into(), "is out of range for a long"),
     };
-    if min <= floor && ceiling <= max { Ok((floor as i64, ceiling as i64)) } else { Err(unfit(text, problem)) }
+    let encode =
+        |value: i128| if kind == FieldKind::UnsignedLong { number::from_u64(value as u64) } else { value as i64 };
+    if min <= floor && ceiling <= max { Ok((encode(floor), encode(ceiling))) } else { Err(unfit(text, problem)) }
 }
 
 fn finite(text: &str, float: Option<f64>) -> Result<i64, Error> {
@@ -190,7 +195,7 @@ fn finite(text: &str, float: Option<f64>) -> Result<i64, Error> {
 
 fn not_a_date(text: &str, format: &str) -> Error {
     if text.starts_with("now") || text.contains("||") {
-        unfit(text, "uses date math, which is not supported: give the date itself")
+        unfit(text, "uses date math, which only a range takes: give the date itself")
     } else {
         unfit(text, &format!("is not a date in the format [{format}]"))
     }

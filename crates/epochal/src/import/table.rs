@@ -105,7 +105,7 @@ fn commonest_delimiter(start: &[u8]) -> u8 {
 fn mapped_kind(mappings: &Value, name: &str) -> Option<Kind> {
     let field = name.split('.').try_fold(mappings, |parent, key| parent["properties"].get(key))?;
     Some(match field["type"].as_str()? {
-        "byte" | "short" | "integer" | "long" | "float" | "double" | "scaled_float" => Kind::Number,
+        "byte" | "short" | "integer" | "long" | "unsigned_long" | "float" | "double" | "scaled_float" => Kind::Number,
         "boolean" => Kind::Flag,
         _ => Kind::Text,
     })

@@ -2,6 +2,7 @@
 
 mod aliases;
 mod analysis;
+mod analytics;
 mod bad_input;
 mod browsers;
 mod costly_writes;

@@ -5,6 +5,7 @@ pub mod analyze;
 pub mod backup;
 mod common_filters;
 pub mod definition;
+pub mod field_caps;
 mod idle_options;
 pub mod indexes;
 pub mod orders;

@@ -9,6 +9,9 @@ use crate::reply::{Quoted, emit, escaped_len};
 use epochal_model::{Bool, Document, Found, Query, Search, SourceFilter};
 use std::collections::BTreeSet;
 
+/// What is around an id that is shown as a field.
+const ID_FIELD_BYTES: usize = 24;
+
 /// For each hit, members of its JSON, each with its leading comma.
 pub async fn of_hits(
     searcher: &Searcher<'_>,
@@ -19,14 +22,26 @@ pub async fn of_hits(
 ) -> Result<Vec<Vec<u8>>> {
     let meter = Meter::of(searcher.reader);
     let mut extras = vec![Vec::new(); documents.len()];
+    let mut shown = vec![None; documents.len()];
     if let Some(fields) = body.fields.resolve(&searcher.index.schema, meter)? {
         let has_sources = body.source == SourceFilter::All;
         let fetched = if has_sources { Vec::new() } else { fetch(searcher, found, &SourceFilter::All).await? };
-        for (out, whole) in extras.iter_mut().zip(if has_sources { documents } else { &fetched }) {
-            if let Some(fields) = fields.of(whole.source.as_deref().unwrap_or_default(), meter)? {
-                emit!(out, r#","fields":"#, fields.as_str());
-            }
+        for (shown, whole) in shown.iter_mut().zip(if has_sources { documents } else { &fetched }) {
+            *shown = fields.of(whole.source.as_deref().unwrap_or_default(), meter)?;
             tokio::task::consume_budget().await;
+        }
+    }
+    let shows_id = body.fields.include_id();
+    for ((out, shown), Document { id, .. }) in extras.iter_mut().zip(shown).zip(documents) {
+        if shows_id {
+            meter.spend(2 * (ID_FIELD_BYTES + escaped_len(id)))?;
+            emit!(out, r#","fields":{"_id":["#, Quoted(id), "]");
+            match shown {
+                Some(others) => emit!(out, ",", &others[1..]),
+                None => emit!(out, "}"),
+            }
+        } else if let Some(fields) = shown {
+            emit!(out, r#","fields":"#, fields.as_str());
         }
     }
 

@@ -76,6 +76,11 @@ impl Wishes {
         self.all.is_empty()
     }
 
+    /// Magento asks for nothing else of a hit, and in this way.
+    pub fn include_id(&self) -> bool {
+        self.all.iter().any(|wish| wish.manner != Manner::Stored && wish.name == "_id")
+    }
+
     /// `None` if no field of this mapping is asked for.
     pub fn resolve<'a>(&self, schema: &'a Schema, meter: Meter) -> Result<Option<Fields<'a>>> {
         let mut views = vec![None; schema.fields.len()];

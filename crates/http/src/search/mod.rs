@@ -7,6 +7,7 @@ mod aggregations;
 mod answer;
 mod body;
 mod collapse;
+mod date_math;
 mod extras;
 mod fields;
 #[cfg(test)]
@@ -16,10 +17,12 @@ mod minimum_should_match;
 mod narrowing;
 mod profile;
 mod query;
+mod regexp;
 pub mod scroll;
 mod several;
 mod sort;
 pub mod url_query;
+pub mod validate;
 
 use crate::failure::{Failure, Result, own_fault};
 use crate::json::{self, Object};

@@ -46,6 +46,8 @@ struct Cursor {
 struct Id {
     parameters: String,
     body: String,
+    /// When it began, in milliseconds since 1970.
+    now: i64,
     cursor: Cursor,
 }
 
@@ -175,10 +177,11 @@ pub async fn resume(mut request: Request<'_>, in_path: Option<&str>) -> Result<R
 
     let pit = PinUse { pin: pin_of(&id)?, keep_alive };
     request.account.charge(id.len() * ID_EXPANSION)?;
-    let Id { parameters, body, cursor } = in_proportion_to(id.len() * 10, || decode(&id)).ok_or_else(not_an_id)?;
+    let Id { parameters, body, now, cursor } = in_proportion_to(id.len() * 10, || decode(&id)).ok_or_else(not_an_id)?;
     let mut original = Request { params: Params::parse(&parameters)?, body: body.into(), ..request };
     let (mut body, typed_keys) = parse_search(&mut original, None)?;
     body.total_as_number = total_as_number;
+    body.now = jiff::Timestamp::from_millisecond(now).map_err(|_| not_an_id())?;
     let mut scroll = Scroll { pit, cursor };
     let page = scroll.next(&original, original.account, &body, min_epoch).await?;
     reply(&original, &scroll, parameters.clone(), page, &body, typed_keys)
@@ -222,7 +225,8 @@ fn reply(
     body: &SearchBody,
     typed_keys: bool,
 ) -> Result<Reply> {
-    let id = Id { parameters, body: String::from_utf8_lossy(&request.body).into(), cursor: scroll.cursor.clone() };
+    let now = body.now.as_millisecond();
+    let id = Id { parameters, body: String::from_utf8_lossy(&request.body).into(), now, cursor: scroll.cursor.clone() };
     let id = serde_json::to_vec(&id).expect("plain values serialize");
     request.account.charge(id.len() * 4)?;
     let id = pins::encode(scroll.pit.pin) + &BASE64_URL_SAFE_NO_PAD.encode(id);

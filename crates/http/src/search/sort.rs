@@ -18,6 +18,7 @@ const KINDS: &[(&str, FieldKind)] = &[
     ("short", FieldKind::Integer),
     ("integer", FieldKind::Integer),
     ("long", FieldKind::Long),
+    ("unsigned_long", FieldKind::UnsignedLong),
     ("float", FieldKind::Float),
     ("double", FieldKind::Double),
     ("date", FieldKind::Date),
@@ -193,7 +194,7 @@ impl Level {
         let (low, high) = match self.kind {
             FieldKind::Text | FieldKind::Keyword => return None,
             FieldKind::Integer | FieldKind::Boolean => (i32::MIN.into(), i32::MAX.into()),
-            FieldKind::Long | FieldKind::Date => (i64::MIN, i64::MAX),
+            FieldKind::Long | FieldKind::UnsignedLong | FieldKind::Date => (i64::MIN, i64::MAX),
             FieldKind::Float | FieldKind::Double => {
                 (number::from_f64(f64::NEG_INFINITY), number::from_f64(f64::INFINITY))
             }

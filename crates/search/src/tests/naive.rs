@@ -98,6 +98,11 @@ fn aggregate<'a>(aggregation: &Aggregation, matches: impl Iterator<Item = &'a Fi
             let each = |(key, (&from, &to)): (usize, (&f64, &f64))| count(key as f64, &|it| (from..to).contains(&it));
             Aggregated::Counts(starts.iter().zip(ends).enumerate().filter_map(each).collect())
         }
+        Arithmetic::Frequencies => {
+            let mut values = Vec::from_iter(all().map(|number| number as f64));
+            values.sort_by(f64::total_cmp);
+            Aggregated::Counts(values.chunk_by(f64::eq).map(|run| (run[0], run.len() as u64)).collect())
+        }
         Arithmetic::Stats => Aggregated::Stats(all().min().zip(all().max()).map(|(min, max)| Stats {
             count: all().count() as u64,
             min: min as f64,

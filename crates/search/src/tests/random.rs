@@ -168,7 +168,7 @@ impl Random {
                 };
                 let symbols = word.chars().map(symbol).collect();
                 let field = self.field(|field| field.indexed && field.kind != FieldKind::Long);
-                Query::Wildcard(Wildcard { field, symbols, ignores_case: false })
+                Query::Wildcard(Wildcard { field, symbols, ignores_case: false, automaton: None })
             }
             3 => {
                 let places = vec![vec![self.word()], vec![self.pick(&["w", "w1", "w2", "av", "x"]).into()]];
@@ -232,6 +232,7 @@ impl Random {
             2 => Arithmetic::Stats,
             3 => Arithmetic::Intervals(vec![self.pick(&[-1e6, -3.0]), 0.0, 2.5, self.pick(&[3.0, 20.0])]),
             4 => return Aggregation::Distinct(self.field(|field| field.doc_values)),
+            5 if self.rng.bool() => Arithmetic::Frequencies,
             _ => return Aggregation::Terms(self.terms_aggregation()),
         };
         Aggregation::Numbers(self.field(|field| field.kind == FieldKind::Long && field.doc_values), arithmetic)

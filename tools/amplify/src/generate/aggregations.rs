@@ -44,7 +44,7 @@ pub fn aggregations(dice: &mut Dice, index: &Index, room: usize) -> String {
 /// The member that gives an aggregation its type.
 fn with_buckets(dice: &mut Dice, index: &Index, buckets: usize, room: usize) -> String {
     let keyed = dice.one_in(2);
-    match dice.below(8) {
+    match dice.below(9) {
         0 | 1 => format!(r#""terms":{{"field":"{}","size":{buckets}}}"#, dice.pick(&["tags", "price", "group"])),
         2 => {
             let option = match dice.below(3) {
@@ -68,6 +68,11 @@ fn with_buckets(dice: &mut Dice, index: &Index, buckets: usize, room: usize) -> 
                 r#""date_histogram":{{"field":"listed","calendar_interval":"day","time_zone":"America/Santiago","extended_bounds":{bounds}}}"#
             )
         }
+        7 => {
+            let field = dice.pick(&["tags", "price", "group"]);
+            let source = |place| format!(r#"{{"s{place}":{{"terms":{{"field":"{field}","missing_bucket":true}}}}}}"#);
+            format!(r#""composite":{{"size":{buckets},"sources":[{}]}}"#, list(dice.size("sources", 16), source))
+        }
         6 => format!(r#""filter":{}"#, leaf(dice, index, 100, room)),
         _ => {
             let count = buckets.min(256).min(room / 100).max(1);
@@ -78,8 +83,12 @@ fn with_buckets(dice: &mut Dice, index: &Index, buckets: usize, room: usize) -> 
 }
 
 fn without_buckets(dice: &mut Dice) -> String {
-    match dice.below(3) {
-        0 => r#""stats":{"field":"price"}"#.into(),
+    match dice.below(4) {
+        0 => format!(r#""{}":{{"field":"price","missing":1}}"#, dice.pick(&["stats", "extended_stats"])),
+        2 => {
+            let percents = list(dice.size("percents", 1000), |place| (place as f64 / 10.0).to_string());
+            format!(r#""percentiles":{{"field":"price","percents":[{percents}]}}"#)
+        }
         1 => format!(r#""cardinality":{{"field":"{}"}}"#, dice.pick(&["tags", "price"])),
         _ => format!(r#""top_hits":{{{}}}"#, inner_hits(dice)),
     }

@@ -21,12 +21,13 @@ pub struct Chain {
 
 impl Chain {
     pub fn draw(dice: &mut Dice) -> Chain {
+        let char_filters = if dice.one_in(3) { dice.size("char_filters", MAX_FILTERS / 2) } else { 0 };
         Chain {
             char_filter: char_filter(dice),
             tokenizer: tokenizer(dice),
             filter: filter(dice),
-            char_filters: if dice.one_in(3) { dice.size("char_filters", MAX_FILTERS) } else { 0 },
-            filters: dice.size("filters", MAX_FILTERS),
+            char_filters,
+            filters: dice.size("filters", MAX_FILTERS - char_filters),
         }
     }
 
@@ -88,7 +89,7 @@ fn pattern_replace(dice: &mut Dice) -> String {
 
 /// One that matches everywhere, has a large automaton, or reads to the end of the text for each match.
 fn costly_pattern(dice: &mut Dice) -> &'static str {
-    dice.pick(&["w", "", ".+", ".*w.{20}z", ".*z|w", "(w|x|[0-9]){1,100}"])
+    dice.pick(&["w", "", ".+", ".*w.{6}z", ".*z|w", "(w|x|[0-9]){1,30}"])
 }
 
 pub fn analyze(dice: &mut Dice, index: &Index) -> Draft {

@@ -67,6 +67,11 @@ pub fn describe(dice: &mut Dice, index: &Index) -> Draft {
     Draft::new("GET", format!("{before}{names}{after}"), parameters(dice, &[]), String::new())
 }
 
+pub fn field_caps(dice: &mut Dice, index: &Index) -> Draft {
+    let fields = format!("&fields={},*&include_unmapped={}", patterns(dice, 1000, 50_000).join(","), dice.one_in(2));
+    Draft::new("GET", format!("/{}*/_field_caps", index.name), fields, String::new())
+}
+
 pub fn observe(dice: &mut Dice, _: &Index) -> Draft {
     let path = dice.pick(&["/_epochal/status", "/metrics", "/_cluster/health", "/_cat/nodes", "/_cat/shards", "/"]);
     let parameters = match path {

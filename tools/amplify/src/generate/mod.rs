@@ -64,7 +64,7 @@ static CREATE: Kind = write("create-index", 0, |dice, index| {
     Draft::new("PUT", format!("/{}", index.name), String::new(), index.definition(dice))
 });
 static STOCK: Kind = write("stock", 0, writes::stock);
-static KINDS: [Kind; 23] = [
+static KINDS: [Kind; 24] = [
     read("search", 20, reads::search),
     read("search-several", 1, reads::search_of_several),
     read("count", 2, reads::count),
@@ -86,6 +86,7 @@ static KINDS: [Kind; 23] = [
     write("add-aliases", 1, management::add_aliases),
     write("remove-aliases", 1, management::remove_aliases),
     read("describe", 2, management::describe),
+    read("field-caps", 1, management::field_caps),
     read("observe", 1, management::observe),
     write("pin", 1, management::pin),
 ];

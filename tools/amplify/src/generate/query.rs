@@ -87,7 +87,7 @@ pub fn leaf(dice: &mut Dice, index: &Index, clauses: usize, room: usize) -> Stri
     let fit = room / index.word_bytes();
     let text = |dice: &mut Dice| index.text(first, dice.size("words", clauses.min(fit)));
     let field = dice.pick(&["title", "title", "tags", "attributes"]);
-    match dice.below(16) {
+    match dice.below(18) {
         0 => format!(
             r#"{{"match":{{"title":{{"query":"{}","operator":"{}"}}}}}}"#,
             text(dice),
@@ -133,6 +133,12 @@ pub fn leaf(dice: &mut Dice, index: &Index, clauses: usize, room: usize) -> Stri
             let pattern = dice.pick(&["*?", "*1", "*x"]).repeat(dice.size("pattern_pieces", 63.min(room / 4)));
             let options = format!(r#""value":"{pattern}","case_insensitive":{}"#, dice.one_in(2));
             format!(r#"{{"wildcard":{{"{}":{{{options}}}}}}}"#, dice.pick(&["title", "tags"]))
+        }
+        15 => format!(r#"{{"regexp":{{"{field}":"{}"}}}}"#, patterns::regular_expression(dice, room)),
+        16 => {
+            let count = dice.size("terms", clauses.isqrt().min(fit));
+            let terms = list(count, |place| format!(r#""{}""#, index.word(place)));
+            format!(r#"{{"terms_set":{{"{field}":{{"terms":[{terms}],"minimum_should_match_field":"price"}}}}}}"#)
         }
         13 | 14 => query_string(dice, index, clauses, room),
         _ => format!(r#"{{"range":{{"{}":{{"gte":"0"}}}}}}"#, dice.pick(&["price", "tags", "attributes"])),

@@ -32,7 +32,8 @@ pub fn scroll(dice: &mut Dice, index: &Index) -> Draft {
 
 pub fn count(dice: &mut Dice, index: &Index) -> Draft {
     let body = format!(r#"{{"query":{}}}"#, query::query(dice, index, JSON_ROOM));
-    Draft::new("POST", format!("/{}/_count", index.name), parameters(dice, &[]), body)
+    let endpoint = dice.pick(&["/_count", "/_count", "*/_validate/query"]);
+    Draft::new("POST", format!("/{}{endpoint}", index.name), parameters(dice, &[]), body)
 }
 
 pub fn multi_search(dice: &mut Dice, index: &Index) -> Draft {

@@ -96,7 +96,7 @@ impl Client<'_> {
         let deep = format!("{}{{\"match_all\":{{}}}}{}", "{\"bool\":{\"must\":".repeat(500), "}}".repeat(500));
         let nonsense = [
             ("_search", "{\"query\":".to_owned()),
-            ("_search", json!({"query": {"regexp": {"title": "o.*k"}}}).to_string()),
+            ("_search", json!({"query": {"span_term": {"title": "oak"}}}).to_string()),
             ("_search", json!({"from": 9999, "size": 2}).to_string()),
             ("_search", format!("{{\"query\":{deep}}}")),
             ("_search/point_in_time?keep_alive=25h", String::new()),

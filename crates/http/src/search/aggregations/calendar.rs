@@ -2,6 +2,7 @@
 
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use crate::search::date_math::zone;
 use epochal_model::FieldKind;
 use epochal_source::{Notation, key_as_string};
 use jiff::civil::Date;
@@ -136,12 +137,6 @@ fn span(text: &str) -> Option<i64> {
     let millis =
         units.iter().find_map(|(unit, millis)| text.strip_suffix(unit)?.parse::<i64>().ok()?.checked_mul(*millis));
     millis.filter(|millis| (-MAX_SPAN..=MAX_SPAN).contains(millis))
-}
-
-fn zone(name: &str, json: Json) -> Result<TimeZone> {
-    let parser = jiff::fmt::temporal::DateTimeParser::new();
-    let zone = json.as_str().and_then(|text| parser.parse_time_zone(if text == "Z" { "UTC" } else { text }).ok());
-    zone.ok_or_else(|| json::expected(name, "a zone such as [Europe/Paris] or [+01:00]", &json))
 }
 
 /// From Java's patterns.

@@ -57,10 +57,16 @@ impl<'a> Evaluation<'a> {
                 Kind::Terms(terms) if terms.needs_more_searches() => {
                     return Ok(Outcome { result, ..Outcome::default() });
                 }
+                Kind::Distribution(_) => {
+                    // Its numbers are no buckets, and are not shown.
+                    let result = result.unwrap_or(Aggregated::Counts(Vec::new()));
+                    self.meter.spend(result.bytes())?;
+                    return Ok(Outcome { result: Some(result), ..Outcome::default() });
+                }
                 Kind::Terms(terms) => terms.finish(&mut result, self.meter)?,
                 Kind::Numbers(numbers) => numbers.finish(&mut result),
                 Kind::Filters(filters) => filters.begin(&mut result),
-                Kind::Dates(_) | Kind::Count(_) | Kind::TopHits(_) => 0,
+                Kind::Dates(_) | Kind::Count(_) | Kind::TopHits(_) | Kind::Composite(_) => 0,
             };
             self.meter.spend(result.as_ref().map_or(0, room_for))?;
             self.add_buckets(buckets)?;
@@ -100,7 +106,14 @@ impl<'a> Evaluation<'a> {
                         self.meter.spend(outcome.result.as_ref().map_or(0, room_for))?;
                     }
                     Kind::TopHits(body) => outcome.hits = Some(Box::new(narrower.answer(scope, body).await?)),
+                    Kind::Composite(composite) => {
+                        outcome.combinations = composite.page(narrower, scope).await?;
+                        self.add_buckets(outcome.combinations.len())?;
+                    }
                     _ => {}
+                }
+                if let Some(missing) = &aggregation.missing {
+                    missing.add_to(&mut outcome.result, narrower, scope).await?;
                 }
             }
             self.descend(narrower, scope, level, outcomes).await?;
@@ -166,6 +179,7 @@ fn select<'a>(level: &[&'a Aggregation], outcomes: &[Outcome]) -> Vec<Selection<
             (Kind::Terms(terms), Some(Aggregated::Terms(result))) => owned(terms.filters(result)),
             (Kind::Numbers(numbers), Some(Aggregated::Counts(counts))) => owned(numbers.filters(counts)),
             (Kind::Dates(dates), Some(Aggregated::Counts(counts))) => owned(dates.filters(counts)),
+            (Kind::Composite(composite), _) => owned(composite.filters(&outcome.combinations)),
             _ => continue,
         };
         let is_global = aggregation.is_global();

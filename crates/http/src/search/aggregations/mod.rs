@@ -1,10 +1,13 @@
 //! Aggregations: their tree, as it is read and written. [`evaluate`] works it out.
 
 mod calendar;
+mod composite;
 mod count;
 mod dates;
+mod distribution;
 mod evaluate;
 mod filters;
+mod missing;
 mod numbers;
 mod selector;
 mod terms;
@@ -16,11 +19,14 @@ use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::meter::Meter;
 use crate::reply::{Quoted, emit, escaped_len, separated};
+use composite::Composite;
 use count::Count;
 use dates::Dates;
+use distribution::Distribution;
 use epochal_model::{Aggregated, Field, FieldId, Schema};
 use evaluate::Evaluation;
 use filters::Filters;
+use missing::Missing;
 use numbers::Numbers;
 use serde_json::Value as Json;
 use terms::Terms;
@@ -45,6 +51,7 @@ struct Aggregation {
     name: String,
     type_name: &'static str,
     kind: Kind,
+    missing: Option<Missing>,
     /// The client's own notes, which come back with the answer.
     meta: Option<Json>,
     /// What the client's own words take in the response, each time that it is shown.
@@ -59,6 +66,8 @@ enum Kind {
     Dates(Dates),
     Filters(Filters),
     Count(Count),
+    Distribution(Distribution),
+    Composite(Composite),
     TopHits(Box<SearchBody>),
 }
 
@@ -70,6 +79,8 @@ struct Outcome {
     /// For each of its buckets, those of the aggregations inside it.
     inner: Vec<Vec<Outcome>>,
     hits: Option<Box<Answer>>,
+    /// The buckets of a `composite`.
+    combinations: Vec<(composite::Key, u64)>,
 }
 
 /// Writes the aggregations inside the bucket at some place, each after a comma.
@@ -88,7 +99,7 @@ impl Aggregations {
     pub fn need_more_searches(&self) -> bool {
         let is_plain = |it: &Aggregation| match &it.kind {
             Kind::Terms(terms) => !terms.needs_more_searches(),
-            kind => matches!(kind, Kind::Numbers(_) | Kind::Count(_)),
+            kind => matches!(kind, Kind::Numbers(_) | Kind::Count(_) | Kind::Distribution(_)) && it.missing.is_none(),
         };
         !self.asked.iter().all(|aggregation| is_plain(aggregation) && aggregation.inner.is_empty())
     }
@@ -125,7 +136,8 @@ impl Aggregation {
             Kind::Numbers(numbers) => numbers.request(),
             Kind::Dates(dates) => dates.request(),
             Kind::Count(count) => count.request.clone(),
-            Kind::Filters(_) | Kind::TopHits(_) => None,
+            Kind::Distribution(distribution) => distribution.request(),
+            Kind::Filters(_) | Kind::TopHits(_) | Kind::Composite(_) => None,
         }
     }
 
@@ -138,6 +150,7 @@ impl Aggregation {
         match kind {
             _ if !typed_keys => emit!(out, Quoted(name), ":{"),
             Kind::Terms(terms) => emit!(out, Quoted(format_args!("{}#{name}", terms.type_name())), ":{"),
+            Kind::Distribution(it) => emit!(out, Quoted(format_args!("{}#{name}", it.type_name())), ":{"),
             _ => emit!(out, Quoted(format_args!("{type_name}#{name}")), ":{"),
         }
         if let Some(meta) = &self.meta {
@@ -154,6 +167,8 @@ impl Aggregation {
             Kind::Numbers(numbers) => numbers.write(out, &outcome.result, &inner),
             Kind::Dates(dates) => dates.write(out, &outcome.result, &inner),
             Kind::Filters(filters) => filters.write(out, &outcome.result, &inner),
+            Kind::Distribution(distribution) => distribution.write(out, &outcome.result),
+            Kind::Composite(composite) => composite.write(out, outcome, &inner),
             Kind::Count(_) => emit!(out, r#""value":"#, count::value(&outcome.result)),
             Kind::TopHits(body) => outcome.hits.as_ref().expect("they were searched for").write_hits(out, body),
         }
@@ -186,13 +201,21 @@ impl Parser<'_> {
         let meta = definition.read("meta", json::members)?.map(Json::Object);
         let inner = definition.take("aggs").or_else(|| definition.take("aggregations"));
         let inner = inner.map_or(Ok(Vec::new()), |inner| self.level(inner, depth + 1))?;
-        let types = [&["terms", "date_histogram", "top_hits"], numbers::TYPES, filters::TYPES, count::TYPES];
+        let types = [
+            &["terms", "date_histogram", "top_hits", "composite"],
+            numbers::TYPES,
+            distribution::TYPES,
+            filters::TYPES,
+            count::TYPES,
+        ];
         let given = types.into_iter().flatten().find_map(|&kind| Some((kind, definition.take(kind)?)));
         definition.finish()?;
         let (type_name, options) =
             given.ok_or_else(|| Failure::malformed(format!("the aggregation [{name}] needs a type")))?;
 
+        let mut missing = None;
         let kind = match type_name {
+            "composite" => Kind::Composite(Composite::parse(self.schema, Object::new(type_name, options)?)?),
             "global" if depth > 0 => {
                 return Err(Failure::illegal(format!("[{name}] is [global], so must be at the top")));
             }
@@ -204,12 +227,13 @@ impl Parser<'_> {
             _ if filters::TYPES.contains(&type_name) => {
                 Kind::Filters(Filters::parse(type_name, self.schema, options, self.meter)?)
             }
-            _ => self.on_field(&name, type_name, Object::new(type_name, options)?, &inner)?,
+            _ => self.on_field(&name, type_name, Object::new(type_name, options)?, &inner, &mut missing)?,
         };
         let (has_buckets, name_bytes) = match &kind {
             Kind::Filters(filters) => (true, filters.name_bytes()),
             Kind::Numbers(numbers) => (numbers.has_buckets(), numbers.name_bytes()),
-            Kind::Terms(_) | Kind::Dates(_) => (true, 0),
+            Kind::Terms(_) | Kind::Dates(_) | Kind::Composite(_) => (true, 0),
+            Kind::Distribution(distribution) => (false, distribution.answer_bytes()),
             Kind::Count(_) | Kind::TopHits(_) => (false, 0),
         };
         if !has_buckets && !inner.is_empty() {
@@ -217,7 +241,7 @@ impl Parser<'_> {
         }
         let meta_bytes = meta.as_ref().map_or(0, |meta| meta.to_string().len());
         let label_bytes = BUCKET_BYTES + escaped_len(&name) + name_bytes + meta_bytes;
-        Ok(Aggregation { name, type_name, kind, meta, label_bytes, inner })
+        Ok(Aggregation { name, type_name, kind, missing, meta, label_bytes, inner })
     }
 
     fn on_field(
@@ -226,14 +250,19 @@ impl Parser<'_> {
         type_name: &'static str,
         mut options: Object,
         inner: &[Aggregation],
+        missing: &mut Option<Missing>,
     ) -> Result<Kind> {
         let field = options.read("field", json::string)?;
-        let mapped = field.as_deref().map(|field| look_up(self.schema, field)).transpose()?.flatten();
+        let mapped = field.as_deref().map(|field| look_up(self.schema, type_name, field)).transpose()?.flatten();
+        *missing = Missing::parse(type_name, mapped, &mut options)?;
         let kind = match type_name {
             "terms" => Kind::Terms(Terms::parse(name, mapped, &mut options, inner, self.meter)?),
             "date_histogram" => Kind::Dates(Dates::parse(mapped, &mut options)?),
             _ if count::TYPES.contains(&type_name) => Kind::Count(Count::parse(type_name, mapped, &mut options)?),
-            _ => Kind::Numbers(Numbers::parse(type_name, mapped, &mut options)?),
+            _ if distribution::TYPES.contains(&type_name) => {
+                Kind::Distribution(Distribution::parse(type_name, mapped, &mut options)?)
+            }
+            _ => Kind::Numbers(Numbers::parse(type_name, mapped, &mut options, self.meter)?),
         };
         options.finish()?;
         field.ok_or_else(|| Failure::malformed(format!("the aggregation [{name}] needs a [field]")))?;
@@ -241,9 +270,13 @@ impl Parser<'_> {
     }
 }
 
-fn look_up<'a>(schema: &'a Schema, field: &str) -> Result<Option<(FieldId, &'a Field)>> {
-    if ["_id", "_index", "_seq_no"].contains(&field) || super::query::flat::owner(schema, field).is_some() {
+fn look_up<'a>(schema: &'a Schema, type_name: &str, field: &str) -> Result<Option<(FieldId, &'a Field)>> {
+    if ["_id", "_index", "_seq_no"].contains(&field) {
         return Err(Failure::illegal(format!("aggregating on [{field}] is not supported")));
+    }
+    if super::query::flat::owner(schema, field).is_some() {
+        let reason = format!("Field [{field}] of type [flat_object] is not supported for aggregation [{type_name}]");
+        return Err(Failure::illegal(reason));
     }
     Ok(schema.find(field))
 }
@@ -280,7 +313,9 @@ mod tests {
     #[test]
     fn a_bad_aggregation_names_its_fault() {
         for (definition, fault) in [
-            (json!({"percentiles": {"field": "price"}}), "[percentiles]"),
+            (json!({"rare_terms": {"field": "price"}}), "[rare_terms]"),
+            (json!({"percentiles": {"field": "price", "percents": [101]}}), "[percents]"),
+            (json!({"composite": {"sources": [{"a": {"histogram": {}}}]}}), "[histogram]"),
             (json!({"min": {"field": "price"}, "aggs": {"b": {"global": {}}}}), "[global]"),
             (json!({"min": {"field": "price"}, "aggs": {"b": {"min": {"field": "price"}}}}), "[aggs]"),
             (json!({"terms": {"field": "tags", "order": {"cheapest": "asc"}}}), "[cheapest]"),

@@ -3,13 +3,15 @@
 use super::{MAX_BUCKETS, WriteInner};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use crate::meter::Meter;
 use crate::reply::{Quoted, emit, escaped_len, separated};
+use crate::search::date_math::{DateReader, End};
 use crate::search::sort::kind_with_doc_values;
 use epochal_model::{Aggregated, Aggregation, Arithmetic, Field, FieldId, FieldKind, Query, Stats, number};
-use epochal_source::{Notation, key_as_string, parse_number};
+use epochal_source::{Notation, key_as_string};
 use serde_json::{Map, Value as Json};
 
-pub const TYPES: &[&str] = &["range", "histogram", "stats", "min", "max", "sum", "avg"];
+pub const TYPES: &[&str] = &["range", "date_range", "histogram", "stats", "min", "max", "sum", "avg"];
 /// Every match is tested against each.
 const MAX_RANGES: usize = 256;
 
@@ -42,15 +44,29 @@ struct Range {
 }
 
 impl Numbers {
-    pub fn parse(type_name: &'static str, field: Option<(FieldId, &Field)>, options: &mut Object) -> Result<Numbers> {
-        let kind = field.map_or(Ok(FieldKind::Double), |(_, field)| kind_with_doc_values(field))?;
+    pub fn parse(
+        type_name: &'static str,
+        field: Option<(FieldId, &Field)>,
+        options: &mut Object,
+        meter: Meter,
+    ) -> Result<Numbers> {
+        let if_unmapped = if type_name == "date_range" { FieldKind::Date } else { FieldKind::Double };
+        let kind = field.map_or(Ok(if_unmapped), |(_, field)| kind_with_doc_values(field))?;
         if let Some((_, Field { name, kind: FieldKind::Keyword, .. })) = field {
             let reason = format!("Field [{name}] of type [keyword] is not supported for aggregation [{type_name}]");
             return Err(Failure::illegal(reason).in_search_phase());
         }
-        let date_format = field.and_then(|(_, field)| field.date_format());
+        let format = if type_name == "date_range" { options.read("format", json::string)? } else { None };
+        let date_format = format.as_deref().or(field.and_then(|(_, field)| field.date_format()));
         let shape = match type_name {
-            "range" => Shape::Ranges(parse_ranges(kind, date_format, options.require("ranges")?)?),
+            "date_range" if kind != FieldKind::Date => {
+                return Err(Failure::illegal("[date_range] needs a date; use [range]").in_search_phase());
+            }
+            "range" | "date_range" => {
+                let notation = Notation::from(kind).with_date_format(date_format)?;
+                let dates = (kind == FieldKind::Date).then(|| DateReader { notation, zone: None, now: meter.now() });
+                Shape::Ranges(parse_ranges(dates, options.require("ranges")?)?)
+            }
             "histogram" => parse_histogram(options)?,
             _ => Shape::Stats,
         };
@@ -238,25 +254,29 @@ impl Numbers {
         key_as_string(Notation::new(self.kind, self.date_format.as_deref()), value as i64)
     }
 
-    /// As Java writes it, since clients find buckets by these names.
     fn spell(&self, value: f64) -> String {
-        self.as_string(value).unwrap_or_else(|| match format!("{value:E}") {
-            _ if value == 0.0 || (1e-3..1e7).contains(&value.abs()) => format!("{value:?}"),
-            text if text.contains('.') => text,
-            text => text.replace('E', ".0E"),
-        })
+        self.as_string(value).unwrap_or_else(|| spell(value))
     }
 }
 
-fn write_members(out: &mut Vec<u8>, members: &Map<String, Json>) {
+/// As Java writes it, since clients find buckets by these names.
+pub fn spell(value: f64) -> String {
+    match format!("{value:E}") {
+        _ if value == 0.0 || (1e-3..1e7).contains(&value.abs()) => format!("{value:?}"),
+        text if text.contains('.') => text,
+        text => text.replace('E', ".0E"),
+    }
+}
+
+pub fn write_members(out: &mut Vec<u8>, members: &Map<String, Json>) {
     separated(out, members, |out, (name, value)| emit!(out, Quoted(name), ":", Quoted(value)));
 }
 
-fn parse_ranges(kind: FieldKind, date_format: Option<&str>, ranges: Json) -> Result<Vec<Range>> {
+fn parse_ranges(dates: Option<DateReader>, ranges: Json) -> Result<Vec<Range>> {
     let end = |name: &str, value: Json| match value {
         Json::Null => Ok(None),
-        Json::String(_) if kind == FieldKind::Date => {
-            Ok(parse_number(Notation::new(kind, date_format), &value)?.map(|date| date as f64))
+        Json::String(_) if dates.is_some() => {
+            dates.as_ref().map(|dates| Ok(dates.read(&value, End::First)? as f64)).transpose()
         }
         value => json::number(name, value).map(Some),
     };

@@ -1,5 +1,6 @@
 //! The `terms` aggregation.
 
+use super::missing::lacking;
 use super::selector::{self, Selector};
 use super::{Kind, MAX_BUCKETS, Outcome, WriteInner, count};
 use crate::failure::{Failure, Result};
@@ -122,7 +123,7 @@ impl Terms {
             added.extend(buckets_of(all.pop()).into_iter().map(|bucket| Bucket { count: 0, ..bucket }));
         }
         if let Some(value) = self.missing.clone() {
-            let (count, _) = narrower.count(&scope.and(&self.lacking()), Vec::new()).await?;
+            let (count, _) = narrower.count(&scope.and(&lacking(self.field)), Vec::new()).await?;
             added.push(Bucket { value, count });
         }
         let found = buckets_of(result);
@@ -145,11 +146,6 @@ impl Terms {
             BucketOrder::ValueDescending => buckets.reverse(),
         }
         buckets
-    }
-
-    /// The documents without a value.
-    fn lacking(&self) -> Query {
-        Query::Bool(Bool { must_not: Vec::from_iter(self.field.map(Query::Exists)), ..Bool::default() })
     }
 
     /// Brings the result to the size asked for, unless metrics are to decide, and tells how many buckets it has.
@@ -181,7 +177,7 @@ impl Terms {
             if self.missing.as_ref() != Some(value) {
                 return having;
             }
-            Query::Bool(Bool { should: vec![having, self.lacking()], minimum_should_match: 1, ..Bool::default() })
+            Query::Bool(Bool { should: vec![having, lacking(self.field)], minimum_should_match: 1, ..Bool::default() })
         };
         result.buckets.iter().map(filter).collect()
     }
@@ -210,6 +206,7 @@ impl Terms {
         match self.kind {
             FieldKind::Text | FieldKind::Keyword => "sterms",
             FieldKind::Float | FieldKind::Double => "dterms",
+            FieldKind::UnsignedLong => "ulterms",
             FieldKind::Integer | FieldKind::Long | FieldKind::Date | FieldKind::Boolean => "lterms",
         }
     }

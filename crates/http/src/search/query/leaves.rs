@@ -3,10 +3,12 @@
 use super::{COPIES_OF_A_KEYWORD, Compiler, NO_CHOICE, flat};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use crate::search::date_math::{self, DateReader, End};
 use epochal_model::{Bool, Error, Field, FieldId, FieldKind, Query};
 use epochal_source::{Notation, normalized, parse_keyword, parse_range, parse_term};
 use serde_json::Value as Json;
 use std::borrow::Cow;
+use std::fmt::Display;
 use std::ops::{Bound, RangeInclusive};
 
 const MAX_TERMS: usize = 65_536;
@@ -67,6 +69,40 @@ impl Compiler<'_> {
         })
     }
 
+    /// For each count of the terms, a document matches if it has so many and asks for no more.
+    pub(super) fn terms_set(&mut self, name: &str, options: &mut Object) -> Result<Query> {
+        let values = json::array("terms", options.require("terms")?)?;
+        if options.take("minimum_should_match_script").is_some() {
+            return Err(Failure::malformed("[minimum_should_match_script] is not supported; use a [bool] of terms"));
+        }
+        let counter = json::string("minimum_should_match_field", options.require("minimum_should_match_field")?)?;
+        let Searched::Number(counter, FieldKind::Integer | FieldKind::Long) = self.look_up(&counter)? else {
+            return Err(Failure::against_mapping(format!("[terms_set] needs [{counter}] to be mapped as an integer")));
+        };
+        self.add_clauses(values.len().saturating_mul(values.len() + 2))?;
+        let searched = self.look_up(name)?;
+        let terms = values.iter().map(|value| {
+            self.meter.spend(COPIES_OF_A_KEYWORD * values.len() * (name.len() + text(name, value)?.len()))?;
+            self.equal_to(name, searched, value)
+        });
+        let terms: Vec<Query> = terms.collect::<Result<_>>()?;
+        let at_least = |count: usize| {
+            let filter = vec![between(counter, i64::MIN..=count as i64)];
+            Query::Bool(Bool { filter, should: terms.clone(), minimum_should_match: count, ..Bool::default() })
+        };
+        if terms.is_empty() {
+            return Ok(NO_CHOICE);
+        }
+        let enough =
+            Bool { should: (1..=terms.len()).map(at_least).collect(), minimum_should_match: 1, ..Bool::default() };
+        Ok(Query::Bool(Bool {
+            should: terms,
+            filter: vec![Query::Bool(enough)],
+            minimum_should_match: 1,
+            ..Bool::default()
+        }))
+    }
+
     pub(super) fn ids(&mut self, options: &mut Object) -> Result<Query> {
         let ids = limited("ids", options.read("values", json::strings)?.unwrap_or_default())?;
         Ok(if ids.is_empty() { Query::None } else { Query::Ids(distinct(ids)) })
@@ -76,6 +112,7 @@ impl Compiler<'_> {
         let lower = bound(options, ["gte", "gt", "from", "include_lower"])?;
         let upper = bound(options, ["lte", "lt", "to", "include_upper"])?;
         let format = options.read("format", json::string)?;
+        let zone = options.read("time_zone", date_math::zone)?;
         let as_text = |bound: &Bound<Json>| match bound {
             Bound::Included(value) => text(name, value).map(Bound::Included),
             Bound::Excluded(value) => text(name, value).map(Bound::Excluded),
@@ -96,6 +133,23 @@ impl Compiler<'_> {
                     Query::TermRange(field, normalized(lower)?, normalized(upper)?)
                 }
             },
+            Searched::Number(field, FieldKind::Date) => {
+                let notation = Notation::from(self.schema.field(field)).with_date_format(format.as_deref())?;
+                let dates = DateReader { notation, zone, now: self.meter.now() };
+                let read = |date, end| dates.read(date, end).map_err(|failure| unfit_because(name, &failure.reason));
+                let first = match &lower {
+                    Bound::Included(date) => Some(read(date, End::First)?),
+                    Bound::Excluded(date) => read(date, End::Last)?.checked_add(1),
+                    Bound::Unbounded => Some(i64::MIN),
+                };
+                let last = match &upper {
+                    Bound::Included(date) => Some(read(date, End::Last)?),
+                    Bound::Excluded(date) => read(date, End::First)?.checked_sub(1),
+                    Bound::Unbounded => Some(i64::MAX),
+                };
+                let range = first.zip(last).map(|(first, last)| first..=last).filter(|range| !range.is_empty());
+                range.map_or(NO_CHOICE, |range| between(field, range))
+            }
             Searched::Number(field, kind) => {
                 let notation = Notation::from(self.schema.field(field)).with_date_format(format.as_deref())?;
                 let range = parse_range(notation, lower.as_ref(), upper.as_ref()).map_err(unfit(name))?;
@@ -220,7 +274,11 @@ pub fn text(field: &str, value: &Json) -> Result<String> {
 }
 
 fn unfit(field: &str) -> impl Fn(Error) -> Failure {
-    move |error| Failure::against_mapping(format!("failed to create query on field [{field}]: {error}"))
+    move |error| unfit_because(field, &error)
+}
+
+fn unfit_because(field: &str, reason: &dyn Display) -> Failure {
+    Failure::against_mapping(format!("failed to create query on field [{field}]: {reason}"))
 }
 
 fn limited<T>(query: &str, values: Vec<T>) -> Result<Vec<T>> {

@@ -95,6 +95,8 @@ impl Compiler<'_> {
             "match_phrase" => self.on_text("match_phrase", Manner::Phrase, body),
             "match_phrase_prefix" => self.on_text("match_phrase_prefix", Manner::PhraseAsTyped, body),
             "wildcard" => self.on_field("wildcard", Some("value"), body, Self::wildcard),
+            "regexp" => self.on_field("regexp", Some("value"), body, Self::regexp),
+            "terms_set" => self.on_field("terms_set", None, body, Self::terms_set),
             "query_string" => self.on_string("query_string", body, Self::query_string),
             "simple_query_string" => self.on_string("simple_query_string", body, Self::simple_query_string),
             "multi_match" => self.with_options(Object::new("multi_match", body)?, Self::multi_match),

@@ -1,15 +1,18 @@
-//! `wildcard`, and `case_insensitive` in the queries that have it.
+//! `wildcard` and `regexp`, and `case_insensitive` in the queries that have it.
 
 use super::Compiler;
-use super::leaves::text;
+use super::leaves::{Searched, text};
 use super::text::beginning_with;
 use crate::failure::{Failure, Result};
 use crate::in_proportion_to;
 use crate::json::{self, Object};
-use epochal_model::{Query, Symbol, Wildcard};
+use crate::search::regexp::{self, Regexp};
+use epochal_model::{FieldId, Query, Symbol, Wildcard};
 
 /// Each pattern goes through a dictionary, as a fuzzy word does, and counts as one with so many expansions.
 const EXPANSIONS_FOR_A_PATTERN: usize = 50;
+/// It is in the query, and in a step for each group that is asked at once.
+const COPIES_OF_AN_AUTOMATON: usize = 8;
 
 impl Compiler<'_> {
     pub(super) fn wildcard(&mut self, name: &str, options: &mut Object) -> Result<Query> {
@@ -21,14 +24,55 @@ impl Compiler<'_> {
         self.fitting(name, in_proportion_to(pattern.len(), || symbols(&pattern)), ignores_case)
     }
 
+    pub(super) fn regexp(&mut self, name: &str, options: &mut Object) -> Result<Query> {
+        let mut regexp = Regexp::new(text(name, &options.require("value")?)?);
+        regexp.operators = options.read("flags", regexp::operators)?.unwrap_or(regexp.operators);
+        regexp.ignores_case = options.read("case_insensitive", json::flag)?.unwrap_or(false);
+        // The limit on an automaton is fixed here.
+        options.ignore(&["max_determinized_states"]);
+        allow_constant_rewrite(options)?;
+        let Some((field, key)) = self.terms_of("regexp", name)? else { return Ok(Query::None) };
+        regexp.prefix = key;
+        regexp.pattern = self.normalized(field, regexp.pattern)?;
+        self.matching(name, field, &regexp)
+    }
+
+    fn matching(&mut self, name: &str, field: FieldId, regexp: &Regexp) -> Result<Query> {
+        self.add_pattern(name, field)?;
+        let automaton = regexp.compile("regexp", self.meter)?;
+        self.meter.spend(COPIES_OF_AN_AUTOMATON * automaton.bytes())?;
+        let prefix = automaton.prefix(Wildcard::MAX_SYMBOLS - 1);
+        let symbols = prefix.chars().map(Symbol::Just).chain([Symbol::Any]).collect();
+        Ok(Query::Wildcard(Wildcard { field, symbols, ignores_case: false, automaton: Some(automaton.into()) }))
+    }
+
+    /// The field, if it is mapped, and what its terms have before a value, which is a key in a `flat_object`.
+    pub(super) fn terms_of(&self, query: &str, name: &str) -> Result<Option<(FieldId, String)>> {
+        match self.look_up(name)? {
+            Searched::Flat(key) => Ok(Some((key.field(), key.term("")))),
+            _ => Ok(self.words_of(query, name)?.map(|field| (field, String::new()))),
+        }
+    }
+
+    fn add_pattern(&mut self, name: &str, field: FieldId) -> Result<()> {
+        if !self.schema.field(field).indexed {
+            return Err(Failure::against_mapping(format!("a pattern needs [{name}] to be indexed")));
+        }
+        self.add_expansions(EXPANSIONS_FOR_A_PATTERN)
+    }
+
     /// A `term` or a `prefix` in either case.
     pub(super) fn in_any_case(&mut self, name: &str, value: &str, end: Option<Symbol>) -> Result<Query> {
         self.fitting(name, value.chars().take(Wildcard::MAX_SYMBOLS + 1).map(Symbol::Just).chain(end).collect(), true)
     }
 
     pub(super) fn fitting(&mut self, name: &str, given: Vec<Symbol>, ignores_case: bool) -> Result<Query> {
-        let Some(field) = self.words_of("wildcard", name)? else { return Ok(Query::None) };
-        let mut symbols = Vec::new();
+        let Some((field, key)) = self.terms_of("wildcard", name)? else { return Ok(Query::None) };
+        if ignores_case && !key.is_empty() {
+            // A wildcard would ignore the case of the key too.
+            return self.matching(name, field, &Regexp { prefix: key, ..Regexp::new(either_case(&given)) });
+        }
+        let mut symbols = Vec::from_iter(key.chars().take(Wildcard::MAX_SYMBOLS + 1).map(Symbol::Just));
         for run in given.chunk_by(|a, b| matches!((a, b), (Symbol::Just(_), Symbol::Just(_)))) {
             let letters = run.iter().filter_map(|it| if let Symbol::Just(letter) = it { Some(letter) } else { None });
             match run {
@@ -37,7 +81,7 @@ impl Compiler<'_> {
             }
         }
         symbols.dedup_by(|a, b| [*a, *b] == [Symbol::Any; 2]);
-        let wildcard = Wildcard { field, symbols, ignores_case };
+        let wildcard = Wildcard { field, symbols, ignores_case, automaton: None };
         let prefix = wildcard.prefix();
         if wildcard.symbols.len() > Wildcard::MAX_SYMBOLS {
             let reason = format!("a pattern for [{name}] is limited to {} characters", Wildcard::MAX_SYMBOLS);
@@ -47,10 +91,7 @@ impl Compiler<'_> {
             [] => Ok(Query::Terms(field, vec![prefix])),
             [Symbol::Any] if prefix.is_empty() => Ok(Query::Exists(field)),
             [Symbol::Any] => Ok(beginning_with(field, prefix)),
-            _ if !self.schema.field(field).indexed => {
-                Err(Failure::against_mapping(format!("a pattern needs [{name}] to be indexed")))
-            }
-            _ => self.add_expansions(EXPANSIONS_FOR_A_PATTERN).map(|()| Query::Wildcard(wildcard)),
+            _ => self.add_pattern(name, field).map(|()| Query::Wildcard(wildcard)),
         }
     }
 }
@@ -58,6 +99,19 @@ impl Compiler<'_> {
 /// The other values of `rewrite` score each word for itself.
 pub fn allow_constant_rewrite(options: &mut Object) -> Result<()> {
     options.choice("rewrite", &[("constant_score", ()), ("constant_score_boolean", ())]).map(|_| ())
+}
+
+/// A regular expression for a pattern whose ASCII letters match in either case.
+fn either_case(symbols: &[Symbol]) -> String {
+    let translate = |symbol: &Symbol| match *symbol {
+        Symbol::Any => ".*".into(),
+        Symbol::One => ".".into(),
+        Symbol::Just(letter) if letter.is_ascii_alphabetic() => {
+            format!("[{}{}]", letter.to_ascii_lowercase(), letter.to_ascii_uppercase())
+        }
+        Symbol::Just(other) => format!("\\{other}"),
+    };
+    symbols.iter().take(regexp::MAX_PATTERN_CHARS + 1).map(translate).collect()
 }
 
 /// A backslash makes the next character plain.

@@ -121,7 +121,7 @@ fn a_query_string_matches_the_same_in_a_filter() {
 fn a_bad_query_names_its_fault() {
     let nested = (0..=MAX_DEPTH).fold(json!({"match_all": {}}), |inner, _| json!({"bool": {"must": inner}}));
     for (query, fault) in [
-        (json!({"regexp": {"title": "a"}}), "[regexp]"),
+        (json!({"span_term": {"title": "a"}}), "[span_term]"),
         (json!({"wildcard": {"price": "1*"}}), "[price]"),
         (json!({"wildcard": {"title": "?".repeat(128)}}), "127 characters"),
         (json!({"match_phrase_prefix": {"tags": "a"}}), "[tags]"),
@@ -161,7 +161,7 @@ fn a_bad_query_names_its_fault() {
         (json!({"term": {"_index": "shop"}}), "[_index]"),
         (json!({"terms": {"tags": {"index": "other"}}}), "lookup"),
         (json!({"range": {"price": {"gt": 1, "gte": 2}}}), "[gte]"),
-        (json!({"range": {"listed": {"gt": 1, "time_zone": "+01:00"}}}), "[time_zone]"),
+        (json!({"range": {"listed": {"gt": 1, "time_zone": "Atlantis"}}}), "[time_zone]"),
         (json!({"match_all": {"boost": -1}}), "[boost]"),
         (json!({"bool": {"name": "a"}}), "[name]"),
         (json!({}), "exactly one key"),

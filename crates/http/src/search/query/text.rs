@@ -76,7 +76,21 @@ impl Compiler<'_> {
     pub(super) fn fuzzy(&mut self, name: &str, options: &mut Object) -> Result<Query> {
         let (value, lengths) = (text(name, &options.require("value")?)?, options.read("fuzziness", lengths)?);
         let fuzziness = Fuzziness::parse(lengths.unwrap_or(AUTO), "transpositions", options)?;
-        self.words_of("fuzzy", name)?.map_or(Ok(Query::None), |field| self.near(field, value, &fuzziness))
+        let Some((field, key)) = self.terms_of("fuzzy", name)? else { return Ok(Query::None) };
+        Ok(match self.near(field, value, &fuzziness)? {
+            query if key.is_empty() => query,
+            Query::Fuzzy(fuzzy) => {
+                let fixed = key.chars().count() + fuzzy.fixed;
+                let word = key + &fuzzy.word;
+                if word.chars().count() > Fuzzy::MAX_CHARS {
+                    let reason = format!("[fuzzy] takes {} characters, with the key of [{name}]", Fuzzy::MAX_CHARS);
+                    return Err(Failure::against_mapping(reason));
+                }
+                self.constant(Query::Fuzzy(Fuzzy { word, fixed, ..fuzzy }))
+            }
+            Query::Term(_, word) => self.constant(Query::Term(field, key + &word)),
+            _ => unreachable!("a word is either exact or fuzzy"),
+        })
     }
 
     /// The field, if it is mapped, for a query that only texts and keywords have.

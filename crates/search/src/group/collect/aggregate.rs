@@ -150,6 +150,7 @@ impl<'a> Aggregator<'a> {
                 self.numbers
                     .extend(places.filter(|&place| last.replace(place) != Some(place)).map(|it| key_of(it as f64)));
             }
+            Arithmetic::Frequencies => self.numbers.extend(row.iter().map(|it| key_of(value(it)))),
             Arithmetic::Stats => row
                 .iter()
                 .for_each(|&it| self.buckets.summary.get_or_insert_with(Box::<Summary>::default).add(kind, it)),

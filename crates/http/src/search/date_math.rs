@@ -1,0 +1,152 @@
+//! Dates such as `now-7d/d` and `2025-01-31||+1M`, and dates in a `time_zone`. Times are milliseconds since 1970.
+
+use crate::failure::{Failure, Result};
+use crate::json;
+use epochal_source::{Notation, parse_keyword, parse_term};
+use jiff::tz::{Offset, TimeZone};
+use jiff::{Span, Timestamp, Unit, ZonedDateTime};
+use serde_json::Value as Json;
+
+const MAX_BYTES: usize = 256;
+
+/// What a request's dates are read by.
+pub struct DateReader<'a> {
+    pub notation: Notation<'a>,
+    /// For rounding, and for dates that name no zone of their own.
+    pub zone: Option<TimeZone>,
+    pub now: Timestamp,
+}
+
+/// Which end of its span a rounded or incomplete date stands for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum End {
+    First,
+    Last,
+}
+
+impl DateReader<'_> {
+    pub fn read(&self, date: &Json, end: End) -> Result<i64> {
+        let text = parse_keyword(date)?;
+        let (anchor, steps) = match (text.strip_prefix("now"), text.split_once("||")) {
+            (Some(steps), _) => (self.now.as_millisecond(), steps),
+            (None, Some((anchor, steps))) => (self.plain(anchor, End::First)?, steps),
+            (None, None) => return self.plain(&text, end),
+        };
+        self.follow(anchor, steps, end).ok_or_else(|| {
+            json::expected("date math", "like [now-7d/d], with the units y, M, w, d, h, m and s, and in range", date)
+        })
+    }
+
+    fn plain(&self, text: &str, end: End) -> Result<i64> {
+        let unfit = || Failure::illegal(format!("the date [{text}] is out of range"));
+        let span = parse_term(self.notation, &text.into())?.ok_or_else(unfit)?;
+        let time = if end == End::First { *span.start() } else { *span.end() };
+        match &self.zone {
+            Some(zone) if !is_absolute(text, *span.start()) => {
+                let shown = Timestamp::from_millisecond(time).map(|time| Offset::UTC.to_datetime(time));
+                shown.and_then(|shown| zone.to_timestamp(shown)).map(|it| it.as_millisecond()).map_err(|_| unfit())
+            }
+            _ => Ok(time),
+        }
+    }
+
+    fn follow(&self, anchor: i64, mut steps: &str, end: End) -> Option<i64> {
+        if steps.len() > MAX_BYTES {
+            return None;
+        }
+        let zone = self.zone.clone().unwrap_or(TimeZone::UTC);
+        let mut time = Timestamp::from_millisecond(anchor).ok()?.to_zoned_datetime(zone);
+        while !steps.is_empty() {
+            let (step, rest) = steps.split_at(steps.find(|letter: char| letter.is_ascii_alphabetic())?);
+            let unit = unit(rest.as_bytes()[0])?;
+            time = match step {
+                "/" if end == End::First => round_down(&time, unit)?,
+                "/" => add(&add(&round_down(&time, unit)?, 1, unit)?, -1, Unit::Millisecond)?,
+                "+" => add(&time, 1, unit)?,
+                "-" => add(&time, -1, unit)?,
+                _ if step.starts_with(['+', '-']) => add(&time, step.parse().ok()?, unit)?,
+                _ => return None,
+            };
+            steps = &rest[1..];
+        }
+        Some(time.timestamp().as_millisecond())
+    }
+}
+
+/// Whether a date counts from 1970, or names its zone.
+fn is_absolute(text: &str, time: i64) -> bool {
+    match text.parse::<f64>() {
+        Ok(number) => [1.0, 1000.0].iter().any(|unit| (number * unit - time as f64).abs() <= 1.0),
+        Err(_) => text.split_once(['T', ':']).is_some_and(|(_, time)| time.contains(['Z', 'U', '+', '-'])),
+    }
+}
+
+fn unit(letter: u8) -> Option<Unit> {
+    Some(match letter {
+        b'y' => Unit::Year,
+        b'M' => Unit::Month,
+        b'w' => Unit::Week,
+        b'd' => Unit::Day,
+        b'h' | b'H' => Unit::Hour,
+        b'm' => Unit::Minute,
+        b's' => Unit::Second,
+        _ => return None,
+    })
+}
+
+fn add(time: &ZonedDateTime, count: i64, unit: Unit) -> Option<ZonedDateTime> {
+    let span = match unit {
+        Unit::Year => Span::new().try_years(count),
+        Unit::Month => Span::new().try_months(count),
+        Unit::Week => Span::new().try_weeks(count),
+        Unit::Day => Span::new().try_days(count),
+        Unit::Hour => Span::new().try_hours(count),
+        Unit::Minute => Span::new().try_minutes(count),
+        Unit::Second => Span::new().try_seconds(count),
+        _ => Span::new().try_milliseconds(count),
+    };
+    time.checked_add(span.ok()?).ok()
+}
+
+fn round_down(time: &ZonedDateTime, unit: Unit) -> Option<ZonedDateTime> {
+    let start = match unit {
+        Unit::Year => time.first_of_year().ok()?.start_of_day(),
+        Unit::Month => time.first_of_month().ok()?.start_of_day(),
+        Unit::Week => add(time, (-time.weekday().to_monday_zero_offset()).into(), Unit::Day)?.start_of_day(),
+        Unit::Day => time.start_of_day(),
+        Unit::Hour => time.with().minute(0).second(0).subsec_nanosecond(0).build(),
+        Unit::Minute => time.with().second(0).subsec_nanosecond(0).build(),
+        _ => time.with().subsec_nanosecond(0).build(),
+    };
+    start.ok()
+}
+
+pub fn zone(name: &str, json: Json) -> Result<TimeZone> {
+    let parser = jiff::fmt::temporal::DateTimeParser::new();
+    let zone = json.as_str().and_then(|text| parser.parse_time_zone(if text == "Z" { "UTC" } else { text }).ok());
+    zone.ok_or_else(|| json::expected(name, "a zone such as [Europe/Paris] or [+01:00]", &json))
+}
+
+#[test]
+fn steps_follow_the_calendar_and_the_clocks_of_a_zone() {
+    let reader = DateReader {
+        notation: epochal_model::FieldKind::Date.into(),
+        zone: Some(TimeZone::get("Europe/Paris").unwrap()),
+        now: "2025-03-30T20:15:00Z".parse().unwrap(),
+    };
+    for (date, end, expected) in [
+        ("now", End::Last, "2025-03-30T20:15:00Z"),
+        ("now-1d", End::First, "2025-03-29T21:15:00Z"),
+        ("now/w", End::First, "2025-03-23T23:00:00Z"),
+        ("now/d", End::Last, "2025-03-30T21:59:59.999Z"),
+        ("2025-01-31||+1M+h", End::Last, "2025-02-28T00:00:00Z"),
+        ("2025-07-01", End::Last, "2025-07-01T21:59:59.999Z"),
+        ("2025-07-01T10:00-03:00", End::First, "2025-07-01T13:00:00Z"),
+        ("86400000", End::First, "1970-01-02T00:00:00Z"),
+    ] {
+        assert_eq!(Timestamp::from_millisecond(reader.read(&date.into(), end).unwrap()).unwrap().to_string(), expected);
+    }
+    for date in ["now-", "now1d", "now/2d", "now+1x", "now+99999y", "now+éd", "soon||+1d"] {
+        assert!(reader.read(&date.into(), End::First).is_err(), "{date}");
+    }
+}

@@ -1,0 +1,207 @@
+//! Lucene's regular expressions, which always match a whole word.
+
+use crate::failure::{Failure, Result};
+use crate::in_proportion_to;
+use crate::json;
+use crate::meter::Meter;
+use epochal_model::Automaton;
+use regex_automata::dfa::{Automaton as _, StartKind, dense};
+use regex_automata::nfa::thompson;
+use regex_automata::util::start;
+use regex_automata::{Anchored, MatchKind};
+use serde_json::Value as Json;
+use std::collections::BTreeMap;
+
+/// OpenSearch's `index.max_regex_length`.
+pub const MAX_PATTERN_CHARS: usize = 1000;
+/// For each stage of building an automaton, which then takes some milliseconds at most.
+const MAX_AUTOMATON_BYTES: usize = 1 << 20;
+/// The characters that are plain unless a flag makes operators of them.
+const FLAGS: &[(&str, &str)] = &[
+    ("ALL", ALL_OPERATORS),
+    ("NONE", ""),
+    ("ANYSTRING", "@"),
+    ("COMPLEMENT", "~"),
+    ("EMPTY", "#"),
+    ("INTERSECTION", "&"),
+    ("INTERVAL", "<"),
+];
+const ALL_OPERATORS: &str = "@~#&<";
+
+pub struct Regexp {
+    pub pattern: String,
+    /// Those that [`operators`] gives.
+    pub operators: String,
+    pub ignores_case: bool,
+    /// Comes before the pattern, just as it is.
+    pub prefix: String,
+}
+
+impl Regexp {
+    pub fn new(pattern: String) -> Regexp {
+        Regexp { pattern, operators: ALL_OPERATORS.into(), ignores_case: false, prefix: String::new() }
+    }
+
+    /// `name` is what an error calls it.
+    pub fn compile(&self, name: &str, meter: Meter) -> Result<Automaton> {
+        meter.check_time()?;
+        let automaton = in_proportion_to(MAX_AUTOMATON_BYTES, || self.build().map(|dfa| tabulate(&dfa)))
+            .map_err(|why| Failure::illegal(format!("[{name}] has a regular expression that {why}")))?;
+        meter.spend(automaton.bytes()).map(|()| automaton)
+    }
+
+    fn build(&self) -> std::result::Result<dense::DFA<Vec<u32>>, String> {
+        if self.pattern.chars().chain(self.prefix.chars()).count() > MAX_PATTERN_CHARS {
+            return Err(format!("is longer than {MAX_PATTERN_CHARS} characters"));
+        }
+        let prefix = String::from_iter(self.prefix.chars().map(literal));
+        let limit = Some(MAX_AUTOMATON_BYTES);
+        let config = dense::Config::new().start_kind(StartKind::Anchored).match_kind(MatchKind::All);
+        let flags = if self.ignores_case { "si" } else { "s" };
+        dense::Builder::new()
+            .configure(config.dfa_size_limit(limit).determinize_size_limit(limit))
+            .thompson(thompson::Config::new().nfa_size_limit(limit))
+            .build(&format!(r"{prefix}(?{flags}:{})\z", translate(&self.pattern, &self.operators)?))
+            .map_err(|_| "is malformed or too complex".into())
+    }
+}
+
+/// Reads `flags`, such as `EMPTY|ANYSTRING`.
+pub fn operators(name: &str, flags: Json) -> Result<String> {
+    match json::string(name, flags)?.as_str() {
+        "" => Ok(ALL_OPERATORS.into()),
+        flags => flags.split('|').map(|flag| json::choice(name, flag.into(), FLAGS)).collect(),
+    }
+}
+
+/// Numbers the states that can be reached. Their size limit keeps them below [`Automaton::DEAD`].
+fn tabulate(dfa: &dense::DFA<Vec<u32>>) -> Automaton {
+    let columns = Vec::from_iter((0..=u8::MAX).map(|byte| dfa.byte_classes().get(byte)));
+    let mut examples = Vec::from_iter(0..=u8::MAX);
+    examples.dedup_by_key(|byte| columns[usize::from(*byte)]);
+    let first = dfa.start_state(&start::Config::new().anchored(Anchored::Yes)).expect("it was built for this start");
+    let mut states = vec![first];
+    let mut numbers = BTreeMap::from([(first, 0)]);
+    let mut transitions = Vec::new();
+    while let Some(&state) = states.get(transitions.len()) {
+        let next = |&byte: &u8| match dfa.next_state(state, byte) {
+            next if dfa.is_dead_state(next) => Automaton::DEAD,
+            next => *numbers.entry(next).or_insert_with(|| {
+                states.push(next);
+                (states.len() - 1) as u16
+            }),
+        };
+        transitions.push(examples.iter().map(next).collect());
+    }
+    let accepts = states.iter().map(|&state| dfa.is_match_state(dfa.next_eoi_state(state))).collect();
+    Automaton { columns, transitions, accepts }
+}
+
+fn literal(letter: char) -> String {
+    format!(r"\x{{{:x}}}", u32::from(letter))
+}
+
+/// From Lucene's syntax to Rust's. In Lucene's, `^` and `$` are plain characters, and `+?` is two repetitions.
+fn translate(pattern: &str, operators: &str) -> std::result::Result<String, String> {
+    let escaped = |letter: Option<char>| match letter {
+        Some('d') => Ok("[0-9]".into()),
+        Some('D') => Ok("[^0-9]".into()),
+        Some('w') => Ok("[[:word:]]".into()),
+        Some('W') => Ok("[[:^word:]]".into()),
+        Some('s') => Ok(r"[ \t\n\r]".into()),
+        Some('S') => Ok(r"[^ \t\n\r]".into()),
+        other => other.map(literal).ok_or("ends in a backslash"),
+    };
+    let mut out = String::new();
+    // Where the last thing that can be repeated begins, and each group that is open.
+    let mut last = None;
+    let mut groups = Vec::new();
+    let mut letters = pattern.chars().peekable();
+    while let Some(letter) = letters.next() {
+        let mut start = Some(out.len());
+        match (letter, last) {
+            ('*' | '+' | '?' | '{', Some(repeated)) => {
+                out.insert_str(repeated, "(?:");
+                out.extend([')', letter]);
+                if letter == '{' {
+                    out.extend(std::iter::from_fn(|| letters.next_if(|it| it.is_ascii_digit() || *it == ',')));
+                    out.push(letters.next_if_eq(&'}').ok_or("lacks a [}]")?);
+                }
+                start = last;
+            }
+            ('(', _) => {
+                groups.push(start.take());
+                out.push_str("(?:");
+            }
+            (')', _) => {
+                start = groups.pop().ok_or("lacks a [(]")?;
+                out.push(')');
+            }
+            ('|', _) => {
+                start = None;
+                out.push('|');
+            }
+            ('[', _) => {
+                out.push('[');
+                out.extend(letters.next_if_eq(&'^'));
+                let mut is_first = true;
+                loop {
+                    match letters.next().ok_or("lacks a []]")? {
+                        ']' if !is_first => break out.push(']'),
+                        '-' if !is_first => out.push('-'),
+                        '\\' => out += &escaped(letters.next())?,
+                        other => out += &literal(other),
+                    }
+                    is_first = false;
+                }
+            }
+            ('"', _) => {
+                out += &format!("(?:{})", String::from_iter(letters.by_ref().take_while(|&it| it != '"').map(literal)))
+            }
+            ('\\', _) => out += &escaped(letters.next())?,
+            ('.', _) => out.push('.'),
+            ('@', _) if operators.contains('@') => out.push_str(".*"),
+            _ if operators.contains(letter) => {
+                return Err(format!("has the operator [{letter}], which is not supported"));
+            }
+            _ => out += &literal(letter),
+        }
+        last = start;
+    }
+    if groups.is_empty() { Ok(out) } else { Err("lacks a [)]".into()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn compile(pattern: &str) -> Result<Automaton> {
+        Regexp::new(pattern.into()).compile("include", Meter::unlimited())
+    }
+
+    #[test]
+    fn patterns_mean_what_they_do_in_lucene() {
+        for (pattern, yes, no) in [
+            ("a|ab", "ab", "abc"),
+            ("([a-zA-Z]+ )+?[oO]ak.*", "Oak table", "cloak"),
+            ("^a$", "^a$", "a"),
+            (r#""a.b"\d{2}"#, "a.b12", "axb12"),
+            ("[^é-ü].@", "aé\n", "éa"),
+        ] {
+            let automaton = compile(pattern).unwrap();
+            assert!(automaton.fits(yes) && !automaton.fits(no), "{pattern}");
+        }
+        for pattern in ["(a", "a)", "[a", "a&b", ".*a.{40}", "a{999}{999}{999}"] {
+            assert!(compile(pattern).is_err(), "{pattern}");
+        }
+    }
+
+    #[test]
+    fn a_prefix_ends_where_there_is_a_choice() {
+        for (pattern, prefix) in
+            [("oak.*", "oak"), ("oaks?", "oak"), ("o(ak|at)", "oa"), ("caf[éè]", "caf"), (".a", "")]
+        {
+            assert_eq!(compile(pattern).unwrap().prefix(100), prefix);
+        }
+    }
+}

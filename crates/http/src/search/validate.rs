@@ -1,0 +1,57 @@
+//! `_validate/query`: whether a query fits the mappings of some indexes. It is compiled, and not run.
+
+use super::body::SearchBody;
+use super::url_query;
+use crate::failure::{Result, own_fault};
+use crate::manage::selection::Selection;
+use crate::meter::Meter;
+use crate::reply::{Reply, escaped_len};
+use crate::request::Request;
+use epochal_gateway::Reader;
+use serde_json::{Value as Json, json};
+
+/// A verdict without its words, as a tree and as text.
+const VERDICT_BYTES: usize = 512;
+
+pub async fn validate(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
+    let before = request.account.charged();
+    let mut given = request.object("validate")?;
+    url_query::move_into(&mut given, &mut request.params);
+    let mut body = SearchBody::parse_count(given, index)?;
+    body.bytes = request.account.charged() - before;
+    body.selection = Selection::from_params(&mut request.params)?;
+    let explains = request.params.flag("explain")?.unwrap_or(false);
+    request.params.allow("rewrite", &["false"])?;
+    request.params.ignore(&["all_shards"]);
+    let options = request.read_options(None)?;
+    request.params.finish()?;
+    let judge = |reader: Reader| std::future::ready(own_fault(verdicts(&reader, &body)));
+    Ok(Reply::of_read(request.read(options, judge).await?, |verdicts, _| {
+        let mut answer = json!({
+            "_shards": {"total": verdicts.len(), "successful": verdicts.len(), "failed": 0},
+            "valid": verdicts.iter().all(|verdict| verdict["valid"] == true),
+        });
+        if explains {
+            answer["explanations"] = verdicts.into();
+        }
+        Reply::ok(&answer)
+    }))
+}
+
+fn verdicts(reader: &Reader, body: &SearchBody) -> Result<Vec<Json>> {
+    let meter = Meter::of(reader);
+    let mut verdicts = Vec::new();
+    for index in body.indexes(reader)? {
+        let fault = match body.plan(&index.schema, meter.on(&meter.account.part())) {
+            Ok(_) => None,
+            Err(failure) if failure.status == 400 => Some(failure.reason),
+            Err(failure) => return Err(failure),
+        };
+        meter.spend(VERDICT_BYTES + 2 * (index.name.len() + fault.as_deref().map_or(0, escaped_len)))?;
+        verdicts.push(match fault {
+            None => json!({"index": index.name, "valid": true}),
+            Some(error) => json!({"index": index.name, "valid": false, "error": error}),
+        });
+    }
+    Ok(verdicts)
+}
