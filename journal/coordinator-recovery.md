@@ -28,9 +28,9 @@ worse than the one that the replica started with.
 
 | Removed | Fails |
 | --- | --- |
-| All recovery, unless the disk is empty | `a_rolled_back_replica_does_not_help_a_deposed_leader` (two replicas applied different commands), `all_three_restart_at_once…`, the fault loop |
-| Adopting the best log | `a_wiped_replica_does_not_elect_one_that_lacks_a_command`, `all_three_restart_at_once…`, the fault loop |
-| The fence | `a_leader_forgets_what_a_restarted_replica_acknowledged` only: the fault loop does not find it |
+| All recovery, unless the disk is empty | `trap_1_a_rolled_back_replica_does_not_help_a_deposed_leader` (two replicas applied different commands), `all_three_restart_at_once…`, the fault loop |
+| Adopting the best log | `trap_1_a_wiped_replica_does_not_elect_one_that_lacks_a_command`, `all_three_restart_at_once…`, the fault loop |
+| The fence | `trap_1_a_leader_forgets_what_a_restarted_replica_acknowledged` only: the fault loop does not find it |
 
 With all in place the fault loop passed seeds 0 to 1999, in which 5.6 million commands were acknowledged. No test
 isolates the tickets or the spent vote; those rest on the argument in `recovery.rs` and `links.rs`.
