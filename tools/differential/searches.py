@@ -32,12 +32,13 @@ class Searches:
         if rng.random() < 0.3:
             search["sort"] = [*(self.sort_key() for _ in range(rng.randint(0, 2))), {"number": "asc"}]
             search |= self.some(0.3, track_scores=[True])
+        search |= self.some(0.03, min_score=[0.731, 2.377])
         if rng.random() < 0.15:
             search["post_filter"] = self.query(rng.randint(0, 1))
         if rng.random() < 0.3:
             search["aggs"] = {f"a{place}": self.aggregation() for place in range(rng.randint(1, 3))}
         # Inside a `function_score`, OpenSearch loses track of which words are a phrase, and marks the wrong ones.
-        if rng.random() < 0.3 and "function_score" not in str(search["query"]):
+        if rng.random() < 0.3 and not re.search("function_score|boosting", str(search["query"])):
             search["highlight"] = self.highlight()
         # For these, OpenSearch marks words by rules that Epochal does not copy.
         if re.search("slop|phrase_prefix|query_string|cross_fields", str(search["query"])):
@@ -169,13 +170,14 @@ class Searches:
         leaves += [rng.choice([self.regexp, self.regexp, self.terms_set, self.relative_dates])]
         kind, options = self.compound(depth - 1) if depth else rng.choice(leaves)()
         inner = next(iter(options.values())) if kind in ON_A_FIELD else options
-        inner |= self.some(0.15, boost=[0.5, 3])
+        # Whether a boost counts towards a `min_score` inside it depends, in OpenSearch, on whether hits are wanted.
+        inner |= self.some(0 if "min_score" in str(options) else 0.15, boost=[0.5, 3])
         return {kind: options}
 
     def compound(self, depth):
         rng = self.rng
         queries = lambda *counts: [self.query(rng.randint(0, depth)) for _ in range(rng.choice(counts))]
-        kind = rng.choice(["bool", "bool", "bool", "constant_score", "dis_max", "function_score", "function_score"])
+        kind = rng.choice(["bool", "bool", "bool", "constant_score", "dis_max", "boosting"] + ["function_score"] * 3)
         if kind == "bool":
             options = {"must": queries(0, 1), "filter": queries(0, 0, 1), "should": queries(1, 2, 3)}
             return kind, options | {"must_not": queries(0, 0, 1)} | self.some(0.2, minimum_should_match=[1, 2, "50%"])
@@ -183,12 +185,29 @@ class Searches:
             return kind, {"filter": self.query(depth)}
         if kind == "dis_max":
             return kind, {"queries": queries(1, 2, 3), **self.some(0.5, tie_breaker=[0.3, 1])}
+        if kind == "boosting":
+            return kind, {"positive": self.query(depth), "negative": self.query(0), "negative_boost": rng.choice([0.2, 2])}
+        options = self.some(0.4, boost_mode=["multiply", "sum", "replace", "avg", "max", "min"], max_boost=[3])
+        options |= self.some(0.6, score_mode=["multiply", "sum", "avg", "first", "max", "min"])
+        # No score is at all likely to be within rounding of these.
+        options |= self.some(0.15, min_score=[0.731, 2.377])
+        weighted = lambda: self.function() | self.some(0.4, weight=[0.5, 2, 0])
+        filtered = lambda: weighted() | ({"filter": self.query(0)} if rng.random() < 0.6 else {})
+        functions = rng.choice([self.function(), {"functions": [filtered() for _ in range(rng.choice([0, 1, 2, 4]))]}])
+        return kind, {"query": self.query(depth), **functions, **options}
+
+    def function(self):
+        rng = self.rng
         # No value is missing or below 1. OpenSearch fails a search in which one would make a score negative.
-        factor = {"field": rng.choice(["price", "weight", "seller.stars"]), "missing": 2}
-        function = {"field_value_factor": factor | self.some(0.7, modifier=MODIFIERS, factor=[1.2, 5])}
-        function = rng.choice([function, {"functions": [function | self.some(0.5, weight=[0.5, 2])]}])
-        options = self.some(0.4, boost_mode=["multiply", "sum", "replace"], max_boost=[3])
-        return kind, {"query": self.query(depth), **function, **options}
+        factor = {"field": rng.choice(["price", "weight", "seller.stars", "nothing"]), "missing": 2}
+        factor |= self.some(0.7, modifier=MODIFIERS, factor=[1.2, 5])
+        field = rng.choice([*NUMBERS, "listed"])
+        distances = ["12h", "20d", "200d"] if field == "listed" else [0.5, 7, 300]
+        decay = {"origin": self.corpus.value(field), "scale": rng.choice(distances)}
+        decay |= self.some(0.4, offset=distances, decay=[0.1, 0.8])
+        decay = {field: decay} | self.some(0.4, multi_value_mode=["min", "max", "avg", "sum"])
+        kinds = [{"field_value_factor": factor}, {rng.choice(["gauss", "exp", "linear"]): decay}, {"weight": 1.5}]
+        return rng.choice(kinds)
 
     def text(self, field, most):
         """Mostly from a document, so that it is found."""

@@ -11,6 +11,7 @@ mod common_words;
 pub mod cost;
 mod epoch;
 mod error;
+mod functions;
 mod grouping;
 mod growth;
 mod head;
@@ -41,6 +42,9 @@ pub use automaton::Automaton;
 pub use common_words::{CommonWords, MAX_COMMON_WORDS, WordHash, WordWeight, WordWeights};
 pub use epoch::{Epoch, EpochHead, LogTime, Seq};
 pub use error::{Error, ErrorKind};
+pub use functions::{
+    BoostMode, Curve, Decay, DistanceMode, Function, FunctionScore, Modifier, ScoreMode, ValueFactor, WeightedFunction,
+};
 pub use grouping::{Grouping, Regrouping};
 pub use growth::{Extent, MappingChange};
 pub use head::Head;
@@ -53,8 +57,8 @@ pub use orders::{Order, Policy, Size};
 pub use partitioning::Partitioning;
 pub use pattern::Pattern;
 pub use query::{
-    Bool, Bucket, BucketOrder, Effect, Factor, Found, Fuzzy, Hit, LoosePhrase, Modifier, Query, Search, SortBy,
-    SortKey, SortMode, SourceFilter, TermsAggregation, TermsResult, Total, Value, Weight,
+    Bool, Bucket, BucketOrder, Found, Fuzzy, Hit, LoosePhrase, PhraseBound, Query, Search, SortBy, SortKey, SortMode,
+    SourceFilter, TermsAggregation, TermsResult, Total, Value, Weight,
 };
 pub use schema::{
     ColumnId, Field, FieldId, FieldKind, FieldOption, Index, IndexId, Schema, Sharding, UnknownFields, number,

@@ -1,6 +1,6 @@
 //! Searches and their answers. Field names are already resolved, and text is already cut into words.
 
-use crate::{Aggregated, Aggregation, FieldId, Seq, Slot, Stretch, Wildcard};
+use crate::{Aggregated, Aggregation, FieldId, FunctionScore, Seq, Slot, Stretch, Wildcard};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::ops::Bound;
@@ -34,8 +34,8 @@ pub enum Query {
     Boost(Box<Query>, f32),
     /// Any of the queries, scored by the best, and by this share of the others, from 0 to 1.
     Best(Vec<Query>, f32),
-    /// The query, with its score changed by a function of a field.
-    Scaled(Box<Query>, Factor),
+    /// A query with its scores changed by functions.
+    FunctionScore(Box<FunctionScore>),
     /// Any of these distinct words, scored as if they were one word, as common as the commonest of them.
     Synonyms(FieldId, Vec<String>),
     /// Words that are spelled nearly as one is.
@@ -53,6 +53,21 @@ pub enum Query {
     LoosePhrase(LoosePhrase),
     /// Like [`Query::Best`] of some words, each in its field and with its boost, but all weighed as the commonest is.
     Blended(Vec<(FieldId, String, f32)>, f32),
+    /// What postings can tell of a phrase. The engine makes it, to choose which documents to read.
+    PhraseBound(PhraseBound),
+}
+
+/// Matches the documents that have all of some words of a phrase, with the highest score that the phrase can have in each.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PhraseBound {
+    /// A text.
+    pub field: FieldId,
+    /// Each has a place of its own in the phrase. With a slop, they are all that it has.
+    pub words: Vec<String>,
+    /// The phrase's.
+    pub weight: Weight,
+    /// Whether the words may be out of place.
+    pub has_slop: bool,
 }
 
 /// Scored as a [`Query::Phrase`] is, but an occurrence that takes *n* moves counts as 1 / (1 + *n*) of one.
@@ -104,46 +119,6 @@ pub struct Fuzzy {
 impl Fuzzy {
     /// No word of a text is longer.
     pub const MAX_CHARS: usize = 255;
-}
-
-/// A function of a document's lowest number in a field. It is 0 where it would be negative or undefined.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Factor {
-    /// A field of numbers with `doc_values`.
-    pub field: FieldId,
-    /// Stands in for a number that the document lacks.
-    pub missing: Option<f64>,
-    /// First the number is multiplied by this,
-    pub scale: f32,
-    /// then modified,
-    pub modifier: Modifier,
-    /// then multiplied by this,
-    pub weight: f32,
-    /// and last limited to this.
-    pub most: f32,
-    /// What becomes of the query's own score.
-    pub effect: Effect,
-}
-
-/// How a [`Factor`] changes a score. As in OpenSearch, boosts apply to the query's score alone.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[expect(missing_docs, reason = "the names say it")]
-pub enum Effect {
-    Multiply,
-    Add,
-    Replace,
-}
-
-/// The curve of a [`Factor`].
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[expect(missing_docs, reason = "the names say it")]
-pub enum Modifier {
-    None,
-    Log10 { plus: u8 },
-    Ln { plus: u8 },
-    Square,
-    SquareRoot,
-    Reciprocal,
 }
 
 /// A combination of queries, scored by the sum of the `must` and `should` clauses that match.

@@ -1,6 +1,6 @@
-//! Sums and functions of the numbers in columns.
+//! Sums of the numbers in columns.
 
-use epochal_model::{Factor, FieldKind, Modifier, Stats, number};
+use epochal_model::{FieldKind, Stats, number};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -52,23 +52,6 @@ impl Summary {
         let sum = self.sums.iter().fold(0.0, |sum, (&power, &whole)| sum + libm::ldexp(whole as f64, power));
         (self.count > 0).then_some(Stats { count: self.count, min: self.min, max: self.max, sum })
     }
-}
-
-/// What a score is multiplied by, for a document that has this number.
-pub fn factor(factor: &Factor, value: Option<f64>) -> f64 {
-    let Some(value) = value.or(factor.missing) else { return 0.0 };
-    let value = value * f64::from(factor.scale);
-    let modified = match factor.modifier {
-        Modifier::None => value,
-        Modifier::Log10 { plus } => libm::log10(value + f64::from(plus)),
-        Modifier::Ln { plus: 0 } => libm::log(value),
-        Modifier::Ln { plus } => libm::log1p(value + f64::from(plus - 1)),
-        Modifier::Square => value * value,
-        Modifier::SquareRoot => value.sqrt(),
-        Modifier::Reciprocal => 1.0 / value,
-    };
-    let weighted = modified * f64::from(factor.weight);
-    if weighted > 0.0 { weighted.min(factor.most.into()) } else { 0.0 }
 }
 
 #[test]

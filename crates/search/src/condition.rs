@@ -1,5 +1,6 @@
 //! Which documents match: a formula over lists and columns, kept in its simplest form.
 
+use crate::score::Score;
 use crate::step::nested;
 use epochal_model::{ColumnId, Seq};
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,23 @@ pub enum Condition {
     AtLeast(usize, #[serde(deserialize_with = "nested")] Vec<Condition>),
     /// The version is one of these, which ascend.
     Among(Arc<[Seq]>),
+    /// The score is at least so high. Its terms have their weights.
+    Reaches(#[serde(deserialize_with = "nested")] Box<Score>, f32),
+}
+
+/// Kleene's three-valued logic. In this order, "and" is the minimum.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Truth {
+    No,
+    Undecided,
+    Yes,
+}
+
+impl Truth {
+    #[inline]
+    pub fn between(is_certain: bool, is_possible: bool) -> Truth {
+        [Truth::No, Truth::Undecided, Truth::Yes][usize::from(is_certain) + usize::from(is_possible)]
+    }
 }
 
 /// A test of one value of a column.
@@ -103,6 +121,8 @@ impl Condition {
         match self {
             Condition::In(_) | Condition::Among(_) => 0,
             Condition::Column { .. } => 1,
+            // It reads lengths too.
+            Condition::Reaches(score, _) => 1 + score.column_reads(),
             Condition::Not(inner) => inner.column_reads(),
             Condition::All(clauses) | Condition::AtLeast(_, clauses) => clauses.iter().map(Self::column_reads).sum(),
         }
@@ -121,6 +141,7 @@ impl Condition {
                 Condition::FALSE
             }
             Condition::Column { .. } | Condition::Among(_) => self.clone(),
+            Condition::Reaches(score, min) => Condition::Reaches(score.given(known).into(), *min),
             Condition::Not(inner) => inner.given(known).negated(),
             Condition::All(clauses) => Condition::all(clauses.iter().map(|clause| clause.given(known))),
             Condition::AtLeast(needed, clauses) => {
@@ -137,6 +158,13 @@ impl Condition {
         }
     }
 
+    /// The fewest versions that every match is known to be among.
+    pub fn possible_seqs(&self) -> Option<&[Seq]> {
+        let among =
+            self.clauses().iter().filter_map(|it| if let Condition::Among(seqs) = it { Some(seqs) } else { None });
+        among.map(|seqs| &seqs[..]).min_by_key(|seqs| seqs.len())
+    }
+
     /// The list that holds just the documents that meet this condition, if there is one.
     pub fn as_list(&self) -> Option<ListId> {
         match self {
@@ -151,6 +179,7 @@ impl Condition {
         match self {
             Condition::In(list) => out.push(*list),
             Condition::Column { .. } | Condition::Among(_) => {}
+            Condition::Reaches(score, _) => score.probed_lists(out),
             Condition::Not(inner) => inner.probed_lists(out),
             Condition::All(clauses) | Condition::AtLeast(_, clauses) => {
                 clauses.iter().for_each(|clause| clause.probed_lists(out));
@@ -163,7 +192,7 @@ impl Condition {
         match self {
             Condition::In(list) => out.push(*list),
             Condition::Column { twins, .. } => out.extend(twins),
-            Condition::Not(_) | Condition::Among(_) => {}
+            Condition::Not(_) | Condition::Among(_) | Condition::Reaches(..) => {}
             Condition::All(clauses) | Condition::AtLeast(_, clauses) => {
                 clauses.iter().for_each(|clause| clause.driving_lists(out));
             }
@@ -177,7 +206,7 @@ impl Condition {
             Condition::Column { twins, .. } if !twins.is_empty() => {
                 Some((twins.iter().map(|&list| cost(list)).fold(0, u64::saturating_add), twins.clone()))
             }
-            Condition::Column { .. } | Condition::Not(_) | Condition::Among(_) => None,
+            Condition::Column { .. } | Condition::Not(_) | Condition::Among(_) | Condition::Reaches(..) => None,
             Condition::All(clauses) => clauses.iter().filter_map(|clause| clause.driver_set(cost)).min(),
             Condition::AtLeast(needed, clauses) => {
                 // A match fails at most `len - needed` clauses, so it meets one of any `len - needed + 1`.
@@ -196,6 +225,11 @@ impl Condition {
         match self {
             Condition::In(_) => true,
             Condition::Column { .. } | Condition::Among(_) => false,
+            Condition::Reaches(score, _) => {
+                let mut lists = Vec::new();
+                score.probed_lists(&mut lists);
+                !lists.is_empty()
+            }
             Condition::Not(inner) => inner.names_lists(),
             Condition::All(clauses) | Condition::AtLeast(_, clauses) => clauses.iter().any(Condition::names_lists),
         }

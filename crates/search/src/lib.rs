@@ -32,6 +32,7 @@
 //! earlier searches. Exact ones, which BM25 needs, come back with the first round of probes.
 //!
 //! A query with phrases, fuzzy words or synonyms is first *rewritten* into one without, by searches of its own.
+//! What only a document's text can decide is left until the best candidates are known (`gateway/two_phase.rs`).
 //!
 //! Steps speak only of terms and [`Seq`](epochal_model::Seq)s, which mean the same on every replica, and no state outlives
 //! one but the [`FilterCache`], which only spares probes. So any step may go to any replica, or to two, and the result is the same.
@@ -41,6 +42,7 @@
 mod arithmetic;
 mod buckets;
 mod condition;
+mod functions;
 mod gateway;
 mod group;
 mod limits;
@@ -54,6 +56,7 @@ mod step;
 #[cfg(test)]
 mod tests;
 
+pub use functions::of_value;
 pub use gateway::{Estimates, Groups, Plan, Profile, Watched, holders, occurrences, rewrite, search};
 pub use group::{FilterCache, Peers, answer};
 pub use limits::Limits;

@@ -21,6 +21,8 @@ pub struct Limits {
     pub filter_uses: u32,
     /// How many postings are copied at once, which takes about a millisecond.
     pub chunk_postings: u32,
+    /// How many documents are read first for a phrase. A step that asks for many more is set aside as expensive.
+    pub first_reads: u32,
 }
 
 impl Limits {
@@ -34,6 +36,7 @@ impl Limits {
         expanded_terms: 2 << 10,
         filter_uses: 16,
         chunk_postings: 128 << 10,
+        first_reads: 500,
     };
 
     /// Other limits, so that a small collection takes the paths of a large one.
@@ -48,6 +51,7 @@ impl Limits {
             expanded_terms: change(self.expanded_terms),
             filter_uses: change(self.filter_uses),
             chunk_postings: change(self.chunk_postings),
+            first_reads: change(self.first_reads),
         }
     }
 }

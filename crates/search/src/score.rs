@@ -5,8 +5,10 @@
 //! Every operation is monotonic even after rounding, so bounds that are computed in the same way are safe.
 
 use crate::condition::{Condition, ListId};
+use crate::functions::{ANY_VALUE, Functions};
 use crate::step::nested;
-use epochal_model::{ColumnId, Factor, FieldId, FieldKind, Seq, Weight, length};
+use epochal_model::{ColumnId, FieldId, Seq, Weight, length};
+use epochal_store::Bounds;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -27,17 +29,20 @@ pub enum Score {
     Pooled(Vec<Bm25>),
     /// The highest, and this share of the others.
     Best(#[serde(deserialize_with = "nested")] Vec<Score>, f32),
-    Scaled(#[serde(deserialize_with = "nested")] Box<Score>, Box<Scale>),
+    Combined(#[serde(deserialize_with = "nested")] Box<Score>, Box<Functions>),
     /// By ascending seq, and zero for other versions. With it comes the highest.
     Listed(Arc<[(Seq, f32)]>, f32),
+    Phrase(PhraseScore),
 }
 
-/// A [`Factor`], as a group needs to know it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Scale {
-    pub column: ColumnId,
-    pub kind: FieldKind,
-    pub factor: Factor,
+/// The highest score that a phrase can have, by the frequencies of its words.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PhraseScore {
+    /// Each has the weight of the phrase.
+    pub terms: Vec<Bm25>,
+    pub has_slop: bool,
+    /// It comes last, as in [`Score::listed`], so that this is the very score if every occurrence that may be there is.
+    pub boost: f32,
 }
 
 /// A product in which zero beats even the infinite bound of a term that is not weighed yet.
@@ -101,8 +106,9 @@ impl Score {
         Score::Listed(scores, highest)
     }
 
-    pub fn scaled(self, column: ColumnId, kind: FieldKind, factor: Factor) -> Score {
-        if self == Score::ZERO { self } else { Score::Scaled(self.into(), Scale { column, kind, factor }.into()) }
+    pub fn with_functions(self, mut functions: Functions) -> Score {
+        functions.highest = functions.bound(&|_| ANY_VALUE);
+        Score::Combined(self.into(), functions.into())
     }
 
     /// This score for documents that meet the condition, and zero for the others.
@@ -119,12 +125,13 @@ impl Score {
     pub fn given(&self, known: &impl Fn(ListId) -> Option<bool>) -> Score {
         match self {
             Score::Term(term) if known(term.list) == Some(false) => Score::ZERO,
-            Score::Term(_) | Score::Constant(_) | Score::Listed(..) => self.clone(),
+            Score::Phrase(phrase) if phrase.terms.iter().any(|term| known(term.list) == Some(false)) => Score::ZERO,
+            Score::Term(_) | Score::Constant(_) | Score::Listed(..) | Score::Phrase(_) => self.clone(),
             Score::Pooled(terms) => {
                 Score::pooled(terms.iter().filter(|term| known(term.list) != Some(false)).cloned().collect())
             }
             Score::Best(parts, others) => Score::best(parts.iter().map(|part| part.given(known)), *others),
-            Score::Scaled(inner, scale) => inner.given(known).scaled(scale.column, scale.kind, scale.factor),
+            Score::Combined(inner, functions) => inner.given(known).with_functions(functions.given(known)),
             Score::Sum(parts) => Score::sum(parts.iter().map(|part| part.given(known))),
             Score::When(condition, inner) => inner.given(known).when(condition.given(known)),
         }
@@ -136,13 +143,11 @@ impl Score {
         match self {
             Score::Term(term) if term.mean_length.is_none() => {
                 let Some((holders, field)) = statistics(term) else { return };
-                let weight = field.weight(holders);
-                term.weight *= weight.rarity;
-                term.mean_length = Some(weight.mean_length);
+                *term = term.weighed(field.weight(holders));
             }
-            Score::Term(_) | Score::Constant(_) | Score::Pooled(_) | Score::Listed(..) => {}
+            Score::Term(_) | Score::Constant(_) | Score::Pooled(_) | Score::Listed(..) | Score::Phrase(_) => {}
             Score::Sum(parts) | Score::Best(parts, _) => parts.iter_mut().for_each(|part| part.weigh(statistics)),
-            Score::When(_, inner) | Score::Scaled(inner, _) => inner.weigh(statistics),
+            Score::When(_, inner) | Score::Combined(inner, _) => inner.weigh(statistics),
         }
     }
 
@@ -171,7 +176,12 @@ impl Score {
                 let (highest, sum) = bounds.fold((0.0, 0.0), |(highest, sum), part| (part.max(highest), sum + part));
                 blend(highest, sum, *others)
             }
-            Score::Scaled(inner, scale) => times(inner.bound(of_term), scale.factor.most.into()),
+            Score::Combined(inner, functions) => functions.apply(inner.bound(of_term), functions.highest),
+            Score::Phrase(PhraseScore { terms, has_slop, boost }) => {
+                let lowest = terms.iter().map(of_term).reduce(f32::min).unwrap_or(0.0);
+                // With a slop, it may have more occurrences than any of its words.
+                f64::from(if *has_slop && lowest > 0.0 { terms[0].weight } else { lowest } * boost)
+            }
             Score::Listed(_, highest) => f64::from(*highest),
         }
     }
@@ -182,7 +192,23 @@ impl Score {
             Score::Constant(_) | Score::Term(_) | Score::Pooled(_) | Score::Listed(..) => true,
             Score::Sum(parts) | Score::Best(parts, _) => parts.iter().all(Score::is_bounded_by_sum),
             Score::When(_, inner) => inner.is_bounded_by_sum(),
-            Score::Scaled(..) => false,
+            Score::Phrase(phrase) => phrase.boost <= 1.0 && !phrase.has_slop,
+            Score::Combined(inner, _) => matches!(**inner, Score::Constant(_)),
+        }
+    }
+
+    /// Makes its bounds those of the documents whose values are within these. Tells whether any has changed.
+    pub fn narrow(&mut self, of_column: &impl Fn(ColumnId) -> Bounds) -> bool {
+        match self {
+            Score::Constant(_) | Score::Term(_) | Score::Pooled(_) | Score::Listed(..) | Score::Phrase(_) => false,
+            Score::Sum(parts) | Score::Best(parts, _) => {
+                parts.iter_mut().fold(false, |any, it| any | it.narrow(of_column))
+            }
+            Score::When(_, inner) => inner.narrow(of_column),
+            Score::Combined(inner, functions) => {
+                let highest = functions.bound(of_column);
+                inner.narrow(of_column) | (std::mem::replace(&mut functions.highest, highest) != highest)
+            }
         }
     }
 
@@ -190,19 +216,19 @@ impl Score {
         match self {
             Score::Constant(_) | Score::Listed(..) => {}
             Score::Term(term) => each(term),
-            Score::Pooled(terms) => terms.iter().for_each(each),
+            Score::Pooled(terms) | Score::Phrase(PhraseScore { terms, .. }) => terms.iter().for_each(each),
             Score::Sum(parts) | Score::Best(parts, _) => parts.iter().for_each(|part| part.for_each_term(each)),
-            Score::When(_, inner) | Score::Scaled(inner, _) => inner.for_each_term(each),
+            Score::When(_, inner) | Score::Combined(inner, _) => inner.for_each_term(each),
         }
     }
 
     /// How many times computing it may read a row's values, lengths aside.
     pub fn column_reads(&self) -> usize {
         match self {
-            Score::Constant(_) | Score::Listed(..) | Score::Term(_) | Score::Pooled(_) => 0,
+            Score::Constant(_) | Score::Listed(..) | Score::Term(_) | Score::Pooled(_) | Score::Phrase(_) => 0,
             Score::Sum(parts) | Score::Best(parts, _) => parts.iter().map(Score::column_reads).sum(),
             Score::When(condition, inner) => condition.column_reads() + inner.column_reads(),
-            Score::Scaled(inner, _) => 1 + inner.column_reads(),
+            Score::Combined(inner, functions) => functions.column_reads() + inner.column_reads(),
         }
     }
 
@@ -211,9 +237,14 @@ impl Score {
         match self {
             Score::Constant(_) | Score::Listed(..) => {}
             Score::Term(term) => out.push(term.list),
-            Score::Pooled(terms) => out.extend(terms.iter().map(|term| term.list)),
+            Score::Pooled(terms) | Score::Phrase(PhraseScore { terms, .. }) => {
+                out.extend(terms.iter().map(|term| term.list))
+            }
             Score::Sum(parts) | Score::Best(parts, _) => parts.iter().for_each(|part| part.probed_lists(out)),
-            Score::Scaled(inner, _) => inner.probed_lists(out),
+            Score::Combined(inner, functions) => {
+                functions.clauses.iter().for_each(|clause| clause.filter.probed_lists(out));
+                inner.probed_lists(out);
+            }
             Score::When(condition, inner) => {
                 condition.probed_lists(out);
                 inner.probed_lists(out);
@@ -236,6 +267,10 @@ impl FieldStatistics {
 }
 
 impl Bm25 {
+    pub fn weighed(&self, Weight { rarity, mean_length }: Weight) -> Bm25 {
+        Bm25 { weight: self.weight * rarity, mean_length: Some(mean_length), ..*self }
+    }
+
     /// The score of something that has no list, in a text whose length has this code.
     pub fn of_weight(Weight { rarity, mean_length }: Weight, frequency: f32, length_code: u8) -> f32 {
         rarity - rarity / (1.0 + frequency * norm(length::decode(length_code), mean_length))

@@ -1,4 +1,7 @@
 //! How many edits apart two words are.
+//!
+//! A row of the usual table of distances is a state of the word's Levenshtein automaton. So the rows of one word also
+//! tell the next beginning that can lead to a match, and a walk through a dictionary skips all that lies between.
 
 use epochal_model::Fuzzy;
 
@@ -13,13 +16,26 @@ pub struct Speller<'a> {
     distances: Vec<usize>,
     /// Whether no word that begins with `seen` is near enough.
     is_hopeless: bool,
+    /// The fixed characters, and after them what [`Speller::next_beginning`] last made.
+    beginning: String,
+    fixed_bytes: usize,
 }
 
 impl<'a> Speller<'a> {
     /// Prepares to measure against a fuzzy word.
     pub fn new(fuzzy: &'a Fuzzy) -> Speller<'a> {
         let wanted: Vec<char> = fuzzy.word.chars().skip(fuzzy.fixed).take(Fuzzy::MAX_CHARS).collect();
-        Speller { fuzzy, distances: (0..=wanted.len()).collect(), wanted, seen: Vec::new(), is_hopeless: false }
+        let beginning = String::from_iter(fuzzy.word.chars().take(fuzzy.fixed));
+        let distances = (0..=wanted.len()).collect();
+        Speller {
+            fuzzy,
+            distances,
+            wanted,
+            seen: Vec::new(),
+            is_hopeless: false,
+            fixed_bytes: beginning.len(),
+            beginning,
+        }
     }
 
     /// The edits, if they are few enough. The word must begin with the characters that are fixed.
@@ -43,6 +59,30 @@ impl<'a> Speller<'a> {
         self.distances.last().copied().filter(|&distance| distance <= most)
     }
 
+    /// Whether the last word was given up on before its end, or at that.
+    pub(crate) fn is_hopeless(&self) -> bool {
+        self.is_hopeless
+    }
+
+    /// After a word that is hopeless, the first string that a word which is near enough can begin with, if there is any.
+    pub(crate) fn next_beginning(&mut self) -> Option<&str> {
+        let max_edits = usize::from(self.fuzzy.edits);
+        let rows = self.distances.chunks(self.wanted.len() + 1);
+        let (len, letter) = self.seen.iter().zip(rows).enumerate().rev().find_map(|(len, (&letter, row))| {
+            let next = if row.iter().any(|&distance| distance < max_edits) {
+                (letter..=char::MAX).nth(1)
+            } else {
+                // With no edit left, only a letter of the word itself leads on.
+                let reached = self.wanted.iter().zip(row).filter(|&(_, &distance)| distance == max_edits);
+                reached.map(|(&wanted, _)| wanted).filter(|&wanted| wanted > letter).min()
+            };
+            Some((len, next?))
+        })?;
+        self.beginning.truncate(self.fixed_bytes);
+        self.beginning.extend(self.seen[..len].iter().chain([&letter]));
+        Some(&self.beginning)
+    }
+
     fn add_row(&mut self, letter: char) {
         let Speller { fuzzy, wanted, seen, distances, .. } = self;
         let width = wanted.len() + 1;
@@ -57,5 +97,30 @@ impl<'a> Speller<'a> {
             distances.push(best);
         }
         seen.push(letter);
+    }
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn skipping_passes_over_no_word_that_is_near_enough(
+        word in "[abcé]{0,7}",
+        dictionary in proptest::collection::btree_set("[abcdé]{0,7}", 0..400),
+        edits in 0..=2u8,
+        swaps: bool,
+    ) {
+        let fuzzy = Fuzzy { field: epochal_model::FieldId(0), word, edits, swaps, fixed: 0, max_words: 1 };
+        let mut speller = Speller::new(&fuzzy);
+        let mut found = Vec::new();
+        let mut target = Some(String::new());
+        for other in &dictionary {
+            if target.as_ref().is_some_and(|target| other >= target) {
+                found.extend(speller.edits(other).map(|_| other));
+                if speller.is_hopeless() {
+                    target = speller.next_beginning().map(String::from);
+                }
+            }
+        }
+        assert_eq!(found, Vec::from_iter(dictionary.iter().filter(|it| Speller::new(&fuzzy).edits(it).is_some())));
     }
 }

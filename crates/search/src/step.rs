@@ -69,16 +69,7 @@ pub enum Request {
         lists: Vec<(ListId, Terms)>,
         fields: Vec<FieldId>,
     },
-    /// The first terms between these bounds that some document has.
-    Expand {
-        from: Bound<Term>,
-        to: Bound<Term>,
-        /// If set, only those that are spelled nearly so.
-        near: Option<Fuzzy>,
-        /// If set, only those that fit this.
-        like: Option<Wildcard>,
-        budget: u32,
-    },
+    Expand(Box<Expansion>),
     Pass(Box<Pass>),
     Probe(Vec<Probe>),
     /// The group's first postings of a term in a range, up to about so many.
@@ -87,6 +78,24 @@ pub enum Request {
         seqs: Range<Seq>,
         max: u32,
     },
+}
+
+/// Asks for the first terms of one field between two bounds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Expansion {
+    pub field: FieldId,
+    pub from: Bound<Term>,
+    pub to: Bound<Term>,
+    /// If set, only those that are spelled nearly so.
+    pub near: Option<Fuzzy>,
+    /// If set, only those that fit this.
+    pub like: Option<Wildcard>,
+    /// Whether to leave out those that no document has at the epoch, which takes longer than to find them.
+    pub are_held: bool,
+    /// The most to return.
+    pub budget: u32,
+    /// The most to look at in each part.
+    pub looks: u32,
 }
 
 /// Asks which of some versions each of some lists has, dead or alive.
@@ -100,7 +109,7 @@ impl Request {
     pub fn terms(&self) -> Box<dyn Iterator<Item = &Term> + '_> {
         match self {
             Request::Measure { lists, .. } => Box::new(lists.iter().flat_map(|(_, terms)| terms)),
-            Request::Expand { .. } => Box::new([].into_iter()),
+            Request::Expand(_) => Box::new([].into_iter()),
             Request::Pass(pass) => Box::new(pass.lists.iter().flat_map(|list| &list.terms)),
             Request::Probe(probes) => {
                 Box::new(probes.iter().flat_map(|probe| &probe.lists).flat_map(|list| &list.terms))

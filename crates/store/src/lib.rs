@@ -76,6 +76,7 @@ pub use interner::Key;
 pub use mask::{Mask, Masks, Verdict};
 pub use read::{
     GlobalOrdinals, Interval, Keywords, Liveness, Numbers, OrdinalMap, Part, Postings, Row, Snapshot, Superblock,
+    TermCursor,
 };
 pub use read::{OutOfTime, read_within};
 pub use segment::{Footprint, check_file};

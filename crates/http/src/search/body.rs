@@ -12,7 +12,7 @@ use crate::meter::Meter;
 use crate::params::{Params, parse_duration};
 use crate::{in_proportion_to, pins, source_filter};
 use epochal_gateway::PinUse;
-use epochal_model::{Query, Schema, Search, SortBy, SourceFilter, Value};
+use epochal_model::{FunctionScore, Query, Schema, Search, SortBy, SourceFilter, Value};
 use jiff::Timestamp;
 use serde_json::{Value as Json, json};
 use std::time::Duration;
@@ -55,6 +55,7 @@ pub struct SearchBody {
     query: Option<Json>,
     /// Takes the place of `query`, for the hits inside another search.
     compiled_query: Option<Query>,
+    min_score: Option<f32>,
     post_filter: Option<Json>,
     sort: Vec<Json>,
     search_after: Option<Vec<Json>>,
@@ -180,6 +181,7 @@ impl SearchBody {
             collapse: body.take("collapse"),
             query: body.take("query"),
             compiled_query: None,
+            min_score: body.read("min_score", json::number)?.map(|min| min as f32),
             post_filter: body.take("post_filter"),
             sort: body.take("sort").map(json::one_or_many).unwrap_or_default(),
             search_after: body.read("search_after", json::array)?,
@@ -289,6 +291,10 @@ impl SearchBody {
         let query = match &self.query {
             Some(query) => compile(query.clone())?,
             None => self.compiled_query.clone().unwrap_or(Query::All),
+        };
+        let query = match self.min_score {
+            None => query,
+            min_score => FunctionScore { min_score, ..FunctionScore::of(query) }.into(),
         };
         let post_filter = self.post_filter.clone().map(compile).transpose()?;
         let mut order = Order::parse(schema, self.sort.clone(), self.track_scores)?;

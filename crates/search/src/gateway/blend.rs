@@ -30,7 +30,7 @@ impl<G: Groups> Searcher<'_, G> {
     }
 
     /// How many documents have a word, and its field's totals.
-    async fn statistics_of(&self, id: FieldId, word: &str) -> Result<(u64, FieldStatistics), Error> {
+    pub(super) async fn statistics_of(&self, id: FieldId, word: &str) -> Result<(u64, FieldStatistics), Error> {
         field(self.index, id)?;
         let term = Term::new(id, word.as_bytes());
         let measure = async |group| {

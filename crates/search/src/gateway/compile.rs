@@ -3,18 +3,23 @@
 use super::expand::TermRange;
 use super::{Estimates, Groups, Searcher};
 use crate::condition::{Condition, ListId, Predicate};
+use crate::functions::{Clause, Functions};
+use crate::order;
 use crate::place::Place;
-use crate::score::{Bm25, Score};
+use crate::score::{Bm25, PhraseScore, Score};
 use crate::step::Terms;
 use epochal_model::{
-    Bool, Effect, Error, ErrorKind, Field, FieldId, FieldKind, Index, Mark, Query, Search, SortBy, Term, Weight,
+    Bool, BoostMode, Error, ErrorKind, Field, FieldId, FieldKind, FunctionScore, Index, Mark, PhraseBound, Query,
+    Search, SortBy, Term, Weight,
 };
+use futures::future::try_join_all;
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
 const MAX_DEPTH: usize = 120;
 /// Keeps every weight finite, so that no score is NaN.
 const MAX_BOOST: f32 = 1e30;
+const WORDS_WEIGHED_AT_ONCE: usize = 32;
 
 /// A query in terms of lists and columns.
 pub struct Compiled {
@@ -71,23 +76,31 @@ impl<G: Groups> Searcher<'_, G> {
     pub(super) async fn compile(&self, search: &Search) -> Result<Compiled, Error> {
         check(self.index, search)?;
         let is_scored = search.size > 0 && search.sort.iter().any(|key| key.by == SortBy::Score);
-        let compiler = |expansions: Vec<Vec<Term>>| Compiler {
+        let compiler = |expansions: Vec<Vec<String>>, weights: Vec<Weight>| Compiler {
             index: self.index,
             estimates: self.estimates,
             shortest_alone: u64::from(self.groups.limits().short_list) / 2,
             lists: Vec::new(),
-            ranges: Vec::new(),
+            unknown: Unknown::default(),
             expansions: expansions.into_iter(),
+            weights: weights.into_iter(),
+            needs_weights: false,
+            outer_boost: 1.0,
         };
-        let (compiled, ranges) = compiler(Vec::new()).compile(&search.query, is_scored)?;
-        if ranges.is_empty() {
+        let (compiled, Unknown { ranges, words }) = compiler(Vec::new(), Vec::new()).compile(search, is_scored)?;
+        if ranges.is_empty() && words.is_empty() {
             return Ok(compiled);
         }
         let mut expansions = Vec::new();
         for range in &ranges {
-            expansions.push(self.expand(range).await?);
+            expansions.push(self.words_in(range).await?);
         }
-        Ok(compiler(expansions).compile(&search.query, is_scored)?.0)
+        let mut weights = Vec::new();
+        for some in words.chunks(WORDS_WEIGHED_AT_ONCE) {
+            let steps = Vec::from_iter(some.iter().map(|(field, word)| self.statistics_of(*field, word)));
+            weights.extend(try_join_all(steps).await?.into_iter().map(|(holders, totals)| totals.weight(holders)));
+        }
+        Ok(compiler(expansions, weights).compile(search, is_scored)?.0)
     }
 }
 
@@ -98,21 +111,38 @@ struct Compiler<'a> {
     shortest_alone: u64,
     /// By [`ListId`].
     lists: Vec<CompiledList>,
-    /// The ranges that only the dictionaries can resolve, in the order met.
+    unknown: Unknown,
+    /// A first compilation finds what is unknown, and a second is given it: each range's words, and each word's weight.
+    expansions: std::vec::IntoIter<Vec<String>>,
+    weights: std::vec::IntoIter<Weight>,
+    /// Set inside a `min_score`. Nothing could be counted there before the weights were known.
+    needs_weights: bool,
+    /// The product of the boosts around the part at hand, back to the nearest filter. A `min_score` depends on it even
+    /// when no score is wanted.
+    outer_boost: f32,
+}
+
+/// What only the dictionaries can tell, in the order met.
+#[derive(Default)]
+struct Unknown {
     ranges: Vec<TermRange>,
-    /// The terms of those ranges. A first compilation finds the ranges, and a second is given their terms.
-    expansions: std::vec::IntoIter<Vec<Term>>,
+    words: Vec<(FieldId, String)>,
 }
 
 impl Compiler<'_> {
-    fn compile(mut self, query: &Query, is_scored: bool) -> Result<(Compiled, Vec<TermRange>), Error> {
-        let (mut condition, score) = self.query(query, is_scored.then_some(1.0), 0)?;
+    fn compile(mut self, search: &Search, is_scored: bool) -> Result<(Compiled, Unknown), Error> {
+        let (mut condition, score) = self.query(&search.query, is_scored.then_some(1.0), 0)?;
         if condition.driver_set(&|_| 1).is_none() {
             let shards = 0..self.index.shards.min(self.index.groups.count.into());
             let pieces = shards.map(|shard| (Place::Whole(self.index.group_of_shard(shard)), Term::every_document()));
-            condition = Condition::all([self.disjoint_lists(pieces), condition]);
+            let mut drivers = vec![self.disjoint_lists(pieces)];
+            // If the optional words drive first, the other documents need no probes, and can seldom reach the page.
+            if order::is_led_by_score(&search.sort) && search.after.is_none() {
+                score.for_each_term(&mut |term| drivers.push(Condition::In(term.list)));
+            }
+            condition = Condition::all([Condition::at_least(1, drivers), condition]);
         }
-        Ok((Compiled { condition, score, is_scored, documents: 0, lists: self.lists }, self.ranges))
+        Ok((Compiled { condition, score, is_scored, documents: 0, lists: self.lists }, self.unknown))
     }
 
     /// The score holds for documents that meet the condition. Without a `boost`, none is wanted.
@@ -143,22 +173,15 @@ impl Compiler<'_> {
                 self.disjoint_lists(ids.iter().map(|id| Term::id(id)).map(|term| (Place::of(index, &term), term)))
             }
             Query::Bool(clauses) => return self.combination(clauses, boost, depth + 1),
-            Query::Constant(inner) => self.query(inner, None, depth + 1)?.0,
+            Query::Constant(inner) => self.under_boost(1.0, |this| this.query(inner, None, depth + 1))?.0,
             Query::Boost(inner, factor) => {
-                return self.query(inner, boost.map(|boost| (boost * factor.abs()).min(MAX_BOOST)), depth + 1);
+                let product = (self.outer_boost * factor.abs()).min(MAX_BOOST);
+                return self.under_boost(product, |this| this.query(inner, boost.map(|_| product), depth + 1));
             }
             Query::Best(options, _) if boost.is_none() => self.disjunction(options, depth + 1)?,
             Query::Best(options, others) => return self.best(options, *others, boost, depth + 1),
-            Query::Scaled(inner, factor) => {
-                let inner_boost = boost.filter(|_| factor.effect != Effect::Replace);
-                let (condition, score) = self.query(inner, inner_boost, depth + 1)?;
-                let kind = field(index, factor.field)?.kind;
-                let scaled = |score: Score| score.scaled(factor.field.column(), kind, *factor);
-                if boost.is_none() || factor.effect == Effect::Multiply {
-                    return Ok((condition, scaled(score)));
-                }
-                return Ok((condition, Score::sum([score, scaled(Score::Constant(1.0))])));
-            }
+            Query::FunctionScore(scored) => return self.function_score(scored, boost, depth + 1),
+            Query::PhraseBound(bound) => return self.phrase_bound(bound, boost),
             Query::Weighed(id, words, weight) => match boost {
                 Some(boost) => return self.weighed(*id, words, *weight, boost),
                 None => self.any_of(*id, words.iter().collect())?,
@@ -177,14 +200,22 @@ impl Compiler<'_> {
         Ok((condition, Score::Constant(boost.unwrap_or(0.0))))
     }
 
+    fn under_boost<T>(&mut self, boost: f32, compile: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.outer_boost, boost);
+        let compiled = compile(self);
+        self.outer_boost = outer;
+        compiled
+    }
+
     fn combination(&mut self, query: &Bool, boost: Option<f32>, depth: usize) -> Result<(Condition, Score), Error> {
         let (mut clauses, mut scores) = (Vec::new(), Vec::new());
-        for (queries, boost) in [(&query.must, boost), (&query.filter, None)] {
-            for query in queries {
-                let (condition, score) = self.query(query, boost, depth)?;
-                clauses.push(condition);
-                scores.push(score);
-            }
+        for query in &query.must {
+            let (condition, score) = self.query(query, boost, depth)?;
+            clauses.push(condition);
+            scores.push(score);
+        }
+        for query in &query.filter {
+            clauses.push(self.under_boost(1.0, |this| this.query(query, None, depth))?.0);
         }
         match (boost, query.minimum_should_match) {
             (None, 0) => {}
@@ -199,7 +230,7 @@ impl Compiler<'_> {
                 clauses.push(Condition::at_least(needed, options));
             }
         }
-        clauses.push(self.disjunction(&query.must_not, depth)?.negated());
+        clauses.push(self.under_boost(1.0, |this| this.disjunction(&query.must_not, depth))?.negated());
         Ok((Condition::all(clauses), Score::sum(scores)))
     }
 
@@ -219,6 +250,46 @@ impl Compiler<'_> {
         Ok((Condition::at_least(1, options), Score::best(scores, others.clamp(0.0, 1.0))))
     }
 
+    fn function_score(
+        &mut self,
+        scored: &FunctionScore,
+        boost: Option<f32>,
+        depth: usize,
+    ) -> Result<(Condition, Score), Error> {
+        let Some(inner_boost) = boost.or(scored.min_score.map(|_| self.outer_boost)) else {
+            return self.query(&scored.query, None, depth);
+        };
+        let outer = self.needs_weights;
+        self.needs_weights |= scored.min_score.is_some();
+        let is_replaced = scored.boost_mode == BoostMode::Replace && !scored.functions.is_empty();
+        let (condition, mut score) = self.query(&scored.query, (!is_replaced).then_some(inner_boost), depth)?;
+        self.needs_weights = outer;
+
+        let mut clauses = Vec::new();
+        for function in &scored.functions {
+            let kind = function.function.field().map(|id| field(self.index, id).map(|field| field.kind)).transpose()?;
+            let (filter, _) = self.under_boost(1.0, |this| this.query(&function.filter, None, depth))?;
+            clauses.push(Clause { filter, function: function.function, kind, weight: function.weight });
+        }
+        if !clauses.is_empty() {
+            let FunctionScore { score_mode, boost_mode, max_factor, .. } = *scored;
+            score = score.with_functions(Functions { clauses, score_mode, boost_mode, max_factor, highest: 0.0 });
+        }
+        let minimum = scored.min_score.map(|min| Condition::Reaches(score.clone().into(), min));
+        Ok((Condition::all([condition].into_iter().chain(minimum)), boost.map_or(Score::ZERO, |_| score)))
+    }
+
+    fn phrase_bound(&mut self, bound: &PhraseBound, boost: Option<f32>) -> Result<(Condition, Score), Error> {
+        let Some(boost) = boost else {
+            let each = bound.words.iter().map(|word| self.any_of(bound.field, vec![word]));
+            return Ok((Condition::all(each.collect::<Result<Vec<_>, _>>()?), Score::ZERO));
+        };
+        let terms = bound.words.iter().map(|word| Ok(self.term(bound.field, word, 1.0)?.weighed(bound.weight)));
+        let terms: Vec<Bm25> = terms.collect::<Result<_, Error>>()?;
+        let condition = Condition::all(terms.iter().map(|term| Condition::In(term.list)));
+        Ok((condition, Score::Phrase(PhraseScore { terms, has_slop: bound.has_slop, boost })))
+    }
+
     fn weighed(
         &mut self,
         id: FieldId,
@@ -226,15 +297,9 @@ impl Compiler<'_> {
         given: Weight,
         boost: f32,
     ) -> Result<(Condition, Score), Error> {
-        let (mut options, mut terms) = (Vec::new(), Vec::new());
-        for word in words {
-            let (condition, score) = self.scored_term(id, word, boost)?;
-            options.push(condition);
-            score.for_each_term(&mut |term| {
-                terms.push(Bm25 { weight: boost * given.rarity, mean_length: Some(given.mean_length), ..term.clone() });
-            });
-        }
-        Ok((Condition::at_least(1, options), Score::pooled(terms)))
+        let terms = words.iter().map(|word| Ok(self.term(id, word, boost)?.weighed(given)));
+        let terms: Vec<Bm25> = terms.collect::<Result<_, Error>>()?;
+        Ok((Condition::in_any(terms.iter().map(|term| term.list)), Score::pooled(terms)))
     }
 
     /// Any of the queries, unscored. Terms of one field that share a group become one list, and so one pass.
@@ -255,12 +320,23 @@ impl Compiler<'_> {
     }
 
     fn scored_term(&mut self, id: FieldId, value: &str, boost: f32) -> Result<(Condition, Score), Error> {
+        let mut term = self.term(id, value, boost)?;
+        if self.needs_weights {
+            self.unknown.words.push((id, value.into()));
+            if let Some(weight) = self.weights.next() {
+                term = term.weighed(weight);
+            }
+        }
+        Ok((Condition::In(term.list), Score::Term(term)))
+    }
+
+    /// A new list of one term, whose frequencies are wanted.
+    fn term(&mut self, id: FieldId, value: &str, boost: f32) -> Result<Bm25, Error> {
         let is_text = field(self.index, id)?.kind == FieldKind::Text;
         let term = Term::new(id, value.as_bytes());
         let list = self.lists_of([(Place::of(self.index, &term), term)])[0];
         self.lists[list.0 as usize].is_scored = is_text;
-        let term = Bm25 { list, field: id, is_text, weight: boost, mean_length: None };
-        Ok((Condition::In(list), Score::Term(term)))
+        Ok(Bm25 { list, field: id, is_text, weight: boost, mean_length: None })
     }
 
     fn any_of(&mut self, id: FieldId, mut values: Vec<&String>) -> Result<Condition, Error> {
@@ -288,9 +364,9 @@ impl Compiler<'_> {
         if field(index, id)?.doc_values {
             return Ok(Condition::column(id.column(), Predicate::KeywordRange(from.clone(), to.clone()), Vec::new()));
         }
-        self.ranges.push(TermRange::new(id, from, to));
-        let terms = self.expansions.next().unwrap_or_default();
-        Ok(Condition::in_any(self.lists_of(terms.into_iter().map(|term| (Place::of(index, &term), term)))))
+        self.unknown.ranges.push(TermRange::new(id, from, to));
+        let words = self.expansions.next().unwrap_or_default();
+        self.any_of(id, words.iter().collect())
     }
 
     /// Any of some terms of which no document has two.

@@ -1,16 +1,19 @@
 //! The gateway's side of a search: compile it, learn what is needed to plan it, run its passes, and merge their results.
 
 mod blend;
+mod check;
 mod compile;
 mod estimates;
 mod execute;
 mod expand;
+mod fuzzy;
 mod phrase;
 mod plan;
 mod profile;
 mod rewrite;
 mod stages;
 mod statistics;
+mod two_phase;
 
 pub use estimates::Estimates;
 pub use phrase::occurrences;
@@ -23,6 +26,7 @@ use bytes::Bytes;
 use compile::Compiled;
 use epochal_model::{Account, Epoch, Error, Found, GroupId, Hit, Index, Query, Search, Seq, SortBy, Term};
 use execute::Outcome;
+use rewrite::Setting;
 use std::ops::Range;
 
 /// The groups of one index at one epoch.
@@ -31,7 +35,7 @@ pub trait Groups: Sized + Sync {
     fn ask(&self, group: GroupId, step: Step) -> impl Future<Output = Result<Answer, Error>> + Send;
 
     /// The sources of some hits, in order, with the epochs that wrote them. Each may leave out all but these dotted paths.
-    /// Only phrases need them.
+    /// Only phrases and wide prefixes need them.
     fn sources(
         &self,
         hits: &[Hit],
@@ -66,21 +70,21 @@ pub async fn search(
     search: &Search,
 ) -> Result<Found, Error> {
     let searcher = Searcher { groups, estimates, index };
-    if rewrite::is_plain(&search.query) {
+    if rewrite::is_plain(index, &search.query) {
         return searcher.run(search, 0..Seq::MAX).await;
     }
-    let query = searcher.rewrite(&search.query, &[]).await?;
-    searcher.run(&Search { query, ..search.clone() }, 0..Seq::MAX).await
+    // Boxed, lest every search's future be larger.
+    Box::pin(two_phase::search(&searcher, search)).await
 }
 
-/// A query that means the same at this epoch, with its phrases and fuzzy words looked up. It is for running several times.
+/// A query that means the same at this epoch, with its fuzzy words and required phrases looked up. It is for running several times.
 pub async fn rewrite(
     groups: &impl Groups,
     estimates: &Estimates,
     index: &Index,
     query: &Query,
 ) -> Result<Query, Error> {
-    Searcher { groups, estimates, index }.rewrite(query, &[]).await
+    Searcher { groups, estimates, index }.rewrite(query, Setting::SHARED).await
 }
 
 /// The newest versions below a seq that have a word or keyword, up to so many.

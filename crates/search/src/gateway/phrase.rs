@@ -1,139 +1,22 @@
-//! Phrases. Postings have no positions, so they only find the candidates, whose documents then decide.
+//! Finds a phrase in a document's text.
 
-use super::compile::field;
-use super::rewrite::bare_search;
-use super::{Groups, Searcher};
+use super::Groups;
+use super::check::{COMPARISONS_BETWEEN_PAUSES, COMPARISONS_FOR_A_BYTE, Texts, Yielder};
 use crate::score::Bm25;
 use crate::slop::windows;
-use epochal_model::{
-    Account, Bool, Error, ErrorKind, FieldId, Hit, Query, Reading, Seq, SortBy, Stretch, Weight, length,
-};
-use epochal_source::{Analyzer, texts};
+use epochal_model::{Account, Bool, Error, FieldId, PhraseBound, Query, Reading, Stretch, Weight, length};
 use foldhash::HashMap;
-use futures::future::{try_join, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
 use std::ops::Range;
 
-/// The most documents that one phrase may have read. The versions that have it go with every later step.
-const MAX_CANDIDATES: usize = 100_000;
-/// So many are asked for first, since a step that asks for many more is set aside as expensive.
-const USUAL_CANDIDATES: usize = 500;
-/// The rest come in pages, since each group would otherwise make a hit of every one.
-const CANDIDATES_IN_A_PAGE: usize = 8 << 10;
-/// How many are read and checked at a time, between which the gateway's thread is free for others.
-const DOCUMENTS_AT_ONCE: usize = 512;
-/// How many such reads are under way at a time.
-const READS_AT_ONCE: usize = 6;
-/// Comparing so many words takes about a millisecond, as does analyzing an eighth as many bytes.
-const COMPARISONS_BETWEEN_PAUSES: usize = 512 << 10;
-const COMPARISONS_FOR_A_BYTE: usize = 8;
 /// A text has a word, and so a [`Word`], for every two of its bytes at most. Their buffer grows by doubling. With a slop,
 /// each word also has the places that it can fill.
-const MEMORY_FOR_A_BYTE: usize = size_of::<Word>() + size_of::<u64>() / 2;
+pub const MEMORY_FOR_A_BYTE: usize = size_of::<Word>() + size_of::<u64>() / 2;
 const MEMORY_FOR_AN_ADDED_WORD: usize = 2 * size_of::<(usize, u32)>();
-/// A version that has the phrase stays in the query, and is copied into the steps that are under way.
-const MEMORY_FOR_A_MATCH: usize = 256;
+/// Covers the rounding of boosts that are multiplied in another order.
+const ROUNDING: f32 = 1.0 + 1e-4;
 
 /// A word's number among those of the phrase. In a text, `None` is any other word or a gap.
 type Word = Option<u32>;
-
-/// A query for the documents that have the phrase, of those that match the `context`. With a `slop`, every reading must be
-/// one word or a gap.
-pub(super) async fn find(
-    searcher: &Searcher<'_, impl Groups>,
-    id: FieldId,
-    stretches: &[Stretch],
-    slop: u32,
-    context: &[&Query],
-) -> Result<Query, Error> {
-    let Searcher { groups, index, .. } = *searcher;
-    let field = field(index, id)?;
-    let has_words = with_words(id, stretches);
-    let filter = context.iter().copied().chain([&has_words]).cloned().collect();
-    let query = Query::Bool(Bool { filter, ..Bool::default() });
-    let account = groups.account().part();
-    let (candidates, weight) = try_join(candidates(searcher, query, &account), weigh(searcher, id, stretches)).await?;
-    let Some(weight) = weight else { return Ok(Query::None) };
-    if candidates.len() > MAX_CANDIDATES {
-        return Err(ErrorKind::IllegalArgument.because(format!(
-            "more than {MAX_CANDIDATES} documents have all the words of a phrase in [{}], and each would have to be \
-             read; add a word or a filter",
-            field.name
-        )));
-    }
-
-    let analyzer = Analyzer::of_documents(&index.schema, field);
-    let paths = index.schema.paths_into(field);
-    let phrase = Phrase::new(stretches);
-    let check = async |hits: &[Hit]| {
-        let sources = groups.sources(hits, &paths).await?;
-        let account = groups.account().part();
-        let sizes = || sources.iter().map(|(_, source)| source.len());
-        account.charge(sizes().sum::<usize>() + MEMORY_FOR_A_BYTE * sizes().max().unwrap_or(0))?;
-
-        let mut scores: Vec<(Seq, f32)> = Vec::new();
-        let mut yielder = Yielder { groups, comparisons: 0 };
-        for (hit, (written, source)) in hits.iter().zip(&sources) {
-            yielder.spend(COMPARISONS_FOR_A_BYTE * source.len()).await?;
-            // The field's texts one after another, and where each is.
-            let mut words = Words::default();
-            let mut places = Vec::new();
-            let mut length = 0;
-            let mut tokens: usize = 0;
-            let extent = index.schema.extent_at(*written).unwrap_or(index.schema.extent());
-            texts(&index.schema, extent, source, id, |text| {
-                let start = words.first.len();
-                analyzer.tokens(text, |token| {
-                    let position = start + token.position as usize;
-                    length += u32::from(position >= words.first.len());
-                    words.add(position, phrase.numbers.get(token.word).copied());
-                    tokens += 1;
-                });
-                places.push(start..words.first.len());
-            })?;
-            words.others.sort_unstable();
-            // N-grams and shingles make more words than were allowed for.
-            let excess = tokens.saturating_sub(source.len() / 2);
-            let scratch = account.part();
-            scratch.charge(MEMORY_FOR_AN_ADDED_WORD * excess)?;
-            yielder.spend(2 * COMPARISONS_FOR_A_BYTE * excess).await?;
-            let mut frequency = 0.0;
-            for place in places {
-                frequency += match slop {
-                    0 => phrase.frequency(&words, place, &mut yielder).await? as f32,
-                    _ => phrase.sloppy_frequency(&words, place, slop as usize, &mut yielder).await?,
-                };
-            }
-            if frequency > 0.0 {
-                scores.push((hit.seq, Bm25::of_weight(weight, frequency, length::encode(length))));
-            }
-        }
-        groups.account().charge(MEMORY_FOR_A_MATCH * scores.len())?;
-        Ok::<_, Error>(scores)
-    };
-    let checks: Vec<_> = candidates.chunks(DOCUMENTS_AT_ONCE).map(check).collect();
-    let mut scores: Vec<(Seq, f32)> = stream::iter(checks).buffered(READS_AT_ONCE).try_concat().await?;
-    scores.reverse();
-    Ok(Query::Bool(Bool { must: vec![Query::Versions(scores)], filter: vec![has_words], ..Bool::default() }))
-}
-
-/// The matches, newest first, unless there are more than [`MAX_CANDIDATES`].
-async fn candidates(searcher: &Searcher<'_, impl Groups>, query: Query, account: &Account) -> Result<Vec<Hit>, Error> {
-    let mut search = bare_search(query, SortBy::Seq, USUAL_CANDIDATES);
-    let mut candidates: Vec<Hit> = Vec::new();
-    loop {
-        let below = candidates.last().map_or(Seq::MAX, |hit| hit.seq);
-        let page = searcher.run(&search, 0..below).await?.hits;
-        let is_last = page.len() < search.size;
-        // Their buffer grows by doubling.
-        account.charge(2 * size_of_val(&page[..]))?;
-        candidates.extend(page.into_iter().map(|hit| Hit { sort: Default::default(), ..hit }));
-        if is_last || candidates.len() > MAX_CANDIDATES {
-            return Ok(candidates);
-        }
-        search.size = CANDIDATES_IN_A_PAGE;
-    }
-}
 
 /// The words of some texts, by position.
 #[derive(Default)]
@@ -158,17 +41,20 @@ impl Words {
 }
 
 /// A phrase whose words are numbers, which are quick to compare.
-struct Phrase<'a> {
-    numbers: HashMap<&'a str, u32>,
+pub struct Phrase {
+    numbers: HashMap<String, u32>,
     stretches: Vec<Vec<Vec<Word>>>,
+    slop: u32,
+    weight: Weight,
     /// The most that it takes to tell whether an occurrence begins at some word.
     comparisons: usize,
 }
 
-impl<'a> Phrase<'a> {
-    fn new(stretches: &'a [Stretch]) -> Phrase<'a> {
+impl Phrase {
+    /// With a `slop`, every reading must be one word or a gap.
+    pub fn new(stretches: &[Stretch], slop: u32, weight: Weight) -> Phrase {
         let words = stretches.iter().flatten().flatten().flatten();
-        let numbers: HashMap<&str, u32> = words.map(String::as_str).zip(0..).collect();
+        let numbers: HashMap<String, u32> = words.cloned().zip(0..).collect();
         let numbered = |reading: &Reading| reading.iter().map(|word| word.as_deref().map(|it| numbers[it])).collect();
 
         // Readings of different lengths leave several places at which the next stretch may begin.
@@ -180,7 +66,45 @@ impl<'a> Phrase<'a> {
             places += lengths().max().unwrap_or(0) - lengths().min().unwrap_or(0);
         }
         let stretches = stretches.iter().map(|stretch| stretch.iter().map(numbered).collect()).collect();
-        Phrase { numbers, stretches, comparisons: comparisons.max(1) }
+        Phrase { numbers, stretches, slop, weight, comparisons: comparisons.max(1) }
+    }
+
+    /// Its score in a document, if it is there.
+    pub async fn score(
+        &self,
+        texts: &Texts<'_>,
+        account: &Account,
+        yielder: &mut Yielder<'_, impl Groups>,
+    ) -> Result<Option<f32>, Error> {
+        // The field's texts one after another, and where each is.
+        let mut words = Words::default();
+        let mut places = Vec::new();
+        let mut length = 0;
+        let mut tokens: usize = 0;
+        texts.each(|text| {
+            let start = words.first.len();
+            texts.analyzer.tokens(text, |token| {
+                let position = start + token.position as usize;
+                length += u32::from(position >= words.first.len());
+                words.add(position, self.numbers.get(token.word).copied());
+                tokens += 1;
+            });
+            places.push(start..words.first.len());
+        })?;
+        words.others.sort_unstable();
+        // N-grams and shingles make more words than were allowed for.
+        let excess = tokens.saturating_sub(texts.source.len() / 2);
+        let scratch = account.part();
+        scratch.charge(MEMORY_FOR_AN_ADDED_WORD * excess)?;
+        yielder.spend(2 * COMPARISONS_FOR_A_BYTE * excess).await?;
+        let mut frequency = 0.0;
+        for place in places {
+            frequency += match self.slop {
+                0 => self.frequency(&words, place, yielder).await? as f32,
+                slop => self.sloppy_frequency(&words, place, slop as usize, yielder).await?,
+            };
+        }
+        Ok((frequency > 0.0).then(|| Bm25::of_weight(self.weight, frequency, length::encode(length))))
     }
 
     async fn frequency(
@@ -230,24 +154,6 @@ impl<'a> Phrase<'a> {
     }
 }
 
-/// Gives way now and then, since a client can make a check as long as it likes.
-struct Yielder<'a, G> {
-    groups: &'a G,
-    /// Since the last pause.
-    comparisons: usize,
-}
-
-impl<G: Groups> Yielder<'_, G> {
-    async fn spend(&mut self, comparisons: usize) -> Result<(), Error> {
-        self.comparisons += comparisons;
-        if self.comparisons >= COMPARISONS_BETWEEN_PAUSES {
-            self.comparisons = 0;
-            self.groups.give_way().await?;
-        }
-        Ok(())
-    }
-}
-
 /// Where a text has a phrase that begins at one of `starts`, given whether it `has` a word at a position. A gap in the
 /// phrase stands for any word. As in Lucene, each reading of the first stretch makes an occurrence of its own, which ends
 /// as soon as it can.
@@ -284,7 +190,7 @@ pub fn occurrences<'a, W>(
 }
 
 /// The documents that have all the words of some reading, in any order.
-fn with_words(field: FieldId, stretches: &[Stretch]) -> Query {
+pub fn with_words(field: FieldId, stretches: &[Stretch]) -> Query {
     let all = |filter| Query::Bool(Bool { filter, ..Bool::default() });
     let reading = |words: &Reading| all(words.iter().flatten().map(|word| Query::Term(field, word.clone())).collect());
     let stretch = |stretch: &Stretch| {
@@ -293,19 +199,33 @@ fn with_words(field: FieldId, stretches: &[Stretch]) -> Query {
     all(stretches.iter().map(stretch).collect())
 }
 
-/// A phrase is as rare as its words together. Lucene counts a word twice if it is there twice, except in the kind of
+/// A query for those documents, with scores that the phrase's are never above.
+pub fn upper_bound(field: FieldId, stretches: &[Stretch], slop: u32, weight: Weight) -> Query {
+    let only_word = |stretch: &Stretch| match &stretch[..] {
+        [reading] if reading.len() == 1 => reading[0].clone(),
+        _ => None,
+    };
+    let words: Vec<String> = stretches.iter().filter_map(only_word).collect();
+    // Otherwise several occurrences may share the place of one of those words.
+    let is_bounded = match slop {
+        0 => only_word(&stretches[0]).is_some() && stretches.iter().flatten().all(|reading| reading.len() == 1),
+        _ => words.len() == stretches.iter().flatten().flatten().flatten().count(),
+    };
+    if !is_bounded {
+        return Query::Boost(Query::Constant(with_words(field, stretches).into()).into(), weight.rarity * ROUNDING);
+    }
+    let others: Vec<Stretch> = stretches.iter().filter(|stretch| only_word(stretch).is_none()).cloned().collect();
+    let must = vec![Query::PhraseBound(PhraseBound { field, words, weight, has_slop: slop > 0 })];
+    Query::Bool(Bool { must, filter: vec![with_words(field, &others)], ..Bool::default() })
+}
+
+/// The words whose rarities add up to a phrase's. Lucene counts a word twice if it is there twice, except in the kind of
 /// query that it makes when a synonym is itself a phrase.
-async fn weigh(
-    searcher: &Searcher<'_, impl Groups>,
-    field: FieldId,
-    stretches: &[Stretch],
-) -> Result<Option<Weight>, Error> {
+pub fn weighed_words(stretches: &[Stretch]) -> Vec<&String> {
     let mut words: Vec<&String> = stretches.iter().flatten().flatten().flatten().collect();
     if stretches.iter().any(|stretch| stretch.len() > 1 && stretch.iter().any(|reading| reading.len() > 1)) {
         words.sort_unstable();
         words.dedup();
     }
-    let weights = try_join_all(words.into_iter().map(|word| searcher.weigh(field, std::slice::from_ref(word)))).await?;
-    let rarity = weights.iter().flatten().map(|weight| f64::from(weight.rarity)).sum::<f64>() as f32;
-    Ok(weights.into_iter().flatten().next().map(|weight| Weight { rarity, ..weight }))
+    words
 }

@@ -182,7 +182,9 @@ impl<'a> Plan<'a> {
     /// How many of the driver's postings take about as long as a range should. `None` if nearly all will be skipped.
     fn range_postings(&self, driver: ListId, has_probes: bool, condition: &Condition, count_limit: u64) -> Option<u32> {
         let counted = self.limits.range_postings;
-        if has_probes && self.query.list(driver).signed_text.is_none() {
+        if condition.possible_seqs().is_some() {
+            None
+        } else if has_probes && self.query.list(driver).signed_text.is_none() {
             Some(counted.div_ceil(MATCHES_PER_CANDIDATE))
         } else if count_limit >= HIGH_COUNT_LIMIT {
             Some(counted)

@@ -1,30 +1,58 @@
 //! Replaces the queries that postings cannot answer by themselves with ones that they can.
 //!
-//! A fuzzy word or a pattern becomes the words that it stands for, synonyms get a weight to share, and a [`phrase`] becomes the
-//! versions that have it. All of it is read at the search's epoch, so the new query means just what the old one did.
+//! A fuzzy word or a pattern becomes the words that it stands for, and synonyms get a weight to share. A phrase, or a prefix
+//! of too many words, takes a [`Check`] of documents. Where it can, that is left to [`two_phase`](super::two_phase), and
+//! otherwise it becomes the versions that pass. All of it is read at the search's epoch, so the new query means just what
+//! the old one did.
 
+use super::check::Check;
 use super::compile::field;
-use super::expand::TermRange;
-use super::{Groups, Searcher, phrase};
-use crate::spelling::Speller;
-use epochal_model::{Bool, Error, FieldId, Fuzzy, LoosePhrase, Query, Search, SortBy, SortKey, Stretch, Term, Weight};
+use super::expand::{MAX_TERMS, TermRange};
+use super::{Groups, Searcher};
+use epochal_model::{Bool, Error, FieldId, FieldKind, Index, LoosePhrase, Query, Search, SortBy, SortKey, Weight};
 use futures::future::{BoxFuture, FutureExt, try_join_all};
+use std::ops::Bound;
 
 /// How many clauses are rewritten at a time.
 const CLAUSES_AT_ONCE: usize = 6;
+/// A range of a text is checked in documents if its terms would fill more than so many steps.
+const MAX_STEPS_OF_TERMS: usize = 8;
+/// To find so many matches of a prefix that has hundreds of words, it is as a rule quicker to read documents.
+const FEW_MATCHES: u64 = 100;
 
 /// Whether a query can be compiled as it is.
-pub fn is_plain(query: &Query) -> bool {
-    match query {
+pub fn is_plain(index: &Index, query: &Query) -> bool {
+    holds_throughout(query, &|part| match part {
         Query::Synonyms(..) | Query::Fuzzy(_) | Query::Phrase(..) => false,
         Query::Wildcard(_) | Query::LoosePhrase(_) | Query::Blended(..) => false,
-        Query::Constant(inner) | Query::Boost(inner, _) | Query::Scaled(inner, _) => is_plain(inner),
-        Query::Best(options, _) => options.iter().all(is_plain),
+        Query::TermRange(id, ..) => !is_text(index, *id),
+        _ => true,
+    })
+}
+
+/// Whether it can also be taken out of its place. What a `min_score` matches depends on the boosts around it.
+fn can_be_context(index: &Index, query: &Query) -> bool {
+    is_plain(index, query)
+        && holds_throughout(query, &|part| !matches!(part, Query::FunctionScore(it) if it.min_score.is_some()))
+}
+
+/// Whether something is true of a query and of every query inside it.
+fn holds_throughout(query: &Query, holds: &impl Fn(&Query) -> bool) -> bool {
+    let within = |part| holds_throughout(part, holds);
+    let holds_within = match query {
+        Query::Constant(inner) | Query::Boost(inner, _) => within(inner),
+        Query::FunctionScore(scored) => within(&scored.query) && scored.functions.iter().all(|it| within(&it.filter)),
+        Query::Best(options, _) => options.iter().all(within),
         Query::Bool(Bool { must, filter, should, must_not, .. }) => {
-            [must, filter, should, must_not].into_iter().flatten().all(is_plain)
+            [must, filter, should, must_not].into_iter().flatten().all(within)
         }
         _ => true,
-    }
+    };
+    holds_within && holds(query)
+}
+
+pub fn is_text(index: &Index, id: FieldId) -> bool {
+    field(index, id).is_ok_and(|field| field.kind == FieldKind::Text)
 }
 
 /// A search for some matches alone, by one key.
@@ -33,14 +61,65 @@ pub fn bare_search(query: Query, by: SortBy, size: usize) -> Search {
     Search { query, sort, after: None, from: 0, size, count_up_to: 0, aggregations: Vec::new() }
 }
 
+/// Where a part of a query stands in the whole.
+#[derive(Clone, Copy)]
+pub struct Setting<'a> {
+    /// The clauses that are required around it. Its rewriting need only be right about documents that match them all,
+    /// which spares a phrase most of its candidates.
+    context: &'a [&'a Query],
+    is_scored: bool,
+    /// Whether a check may be left for later here,
+    defers: bool,
+    /// and in a clause below this that only adds to the score.
+    defers_optional: bool,
+    /// Whether that is only the last resort.
+    reads_first: bool,
+    /// Whether a range is checked even if its terms could be listed, as long as they are many.
+    pub tries_reading: bool,
+}
+
+impl Setting<'_> {
+    /// That of a search's whole query.
+    pub fn of(search: &Search) -> Setting<'static> {
+        let scores = || search.sort.iter().filter(|key| key.by == SortBy::Score && search.size > 0);
+        // An upper bound of a score says nothing of its place if the lowest come first.
+        let defers_optional = scores().all(|key| key.descending);
+        let is_scored = scores().next().is_some();
+        Setting {
+            context: &[],
+            is_scored,
+            defers: defers_optional && search.aggregations.is_empty(),
+            defers_optional,
+            // Bounds cannot tell which documents come before a score, so all of those would be read.
+            reads_first: is_scored && search.after.is_some(),
+            tries_reading: search.after.is_none()
+                && search.count_up_to.max(search.from.saturating_add(search.size) as u64) <= FEW_MATCHES,
+        }
+    }
+
+    /// That of a query which several searches will share. Most of those count, and have no use for optional clauses.
+    pub const SHARED: Setting<'static> = Setting {
+        context: &[],
+        is_scored: true,
+        defers: false,
+        defers_optional: true,
+        reads_first: false,
+        tries_reading: false,
+    };
+
+    fn unscored(self) -> Self {
+        Setting { is_scored: false, ..self }
+    }
+
+    /// For a clause by matching which a document may lose its match or some of its score.
+    fn adverse(self) -> Self {
+        Setting { is_scored: false, defers: false, defers_optional: false, ..self }
+    }
+}
+
 impl<G: Groups> Searcher<'_, G> {
-    /// The result need only be right about documents that match all of the `context`: the clauses that are required
-    /// around the query. That spares a phrase most of its candidates.
-    pub(super) fn rewrite<'a>(
-        &'a self,
-        query: &'a Query,
-        context: &'a [&'a Query],
-    ) -> BoxFuture<'a, Result<Query, Error>> {
+    /// The result is [plain](is_plain) but for the checks that are deferred.
+    pub(super) fn rewrite<'a>(&'a self, query: &'a Query, setting: Setting<'a>) -> BoxFuture<'a, Result<Query, Error>> {
         let rewritten = async move {
             Ok(match query {
                 Query::Synonyms(field, words) => match self.weigh(*field, words).await? {
@@ -48,52 +127,109 @@ impl<G: Groups> Searcher<'_, G> {
                     None => Query::None,
                 },
                 Query::Fuzzy(fuzzy) => self.respell(fuzzy).await?,
-                Query::Phrase(field, stretches) => phrase::find(self, *field, stretches, 0, context).await?,
-                Query::LoosePhrase(loose) => self.complete(loose, context).await?,
+                Query::Phrase(..) => self.check_or_defer(query, setting).await?,
+                Query::LoosePhrase(loose) => self.complete(loose, setting).await?,
+                Query::TermRange(id, from, to) if is_text(self.index, *id) => {
+                    self.list_range(*id, from, to, setting).await?
+                }
                 Query::Wildcard(wildcard) => {
                     field(self.index, wildcard.field)?;
                     Query::Terms(wildcard.field, self.words_in(&TermRange::like(wildcard)).await?)
                 }
                 Query::Blended(words, others) => self.blend(words, *others).await?,
-                Query::Constant(inner) => Query::Constant(self.rewrite(inner, context).await?.into()),
-                Query::Boost(inner, factor) => Query::Boost(self.rewrite(inner, context).await?.into(), *factor),
-                Query::Scaled(inner, factor) => Query::Scaled(self.rewrite(inner, context).await?.into(), *factor),
-                Query::Best(options, others) => Query::Best(self.each(options, context).await?, *others),
-                Query::Bool(clauses) => {
-                    let required = clauses.must.iter().chain(&clauses.filter).filter(|clause| is_plain(clause));
-                    let context: Vec<&Query> = context.iter().copied().chain(required).collect();
-                    let (must, filter, should, must_not) = futures::future::try_join4(
-                        self.each(&clauses.must, &context),
-                        self.each(&clauses.filter, &context),
-                        self.each(&clauses.should, &context),
-                        self.each(&clauses.must_not, &context),
-                    )
-                    .await?;
-                    Query::Bool(Bool { must, filter, should, must_not, ..*clauses })
+                Query::Constant(inner) => Query::Constant(self.rewrite(inner, setting.unscored()).await?.into()),
+                Query::Boost(inner, factor) => Query::Boost(self.rewrite(inner, setting).await?.into(), *factor),
+                Query::FunctionScore(scored) => {
+                    let inner = match scored.min_score {
+                        Some(_) => Setting { is_scored: true, defers_optional: setting.defers, ..setting },
+                        None => setting,
+                    };
+                    let mut rewritten = scored.with_query(self.rewrite(&scored.query, inner).await?);
+                    if !inner.is_scored {
+                        return Ok(rewritten.query);
+                    }
+                    let required = Some(&rewritten.query).filter(|query| can_be_context(self.index, query));
+                    let context: Vec<&Query> = setting.context.iter().copied().chain(required).collect();
+                    for function in &mut rewritten.functions {
+                        function.filter =
+                            self.rewrite(&function.filter, Setting { context: &context, ..setting }.adverse()).await?;
+                    }
+                    rewritten.into()
                 }
+                Query::Best(options, others) => Query::Best(self.each(options, setting).await?, *others),
+                Query::Bool(clauses) => self.rewrite_clauses(clauses, setting).await?,
                 plain => plain.clone(),
             })
         };
         rewritten.boxed()
     }
 
-    async fn each(&self, queries: &[Query], context: &[&Query]) -> Result<Vec<Query>, Error> {
+    async fn rewrite_clauses(&self, clauses: &Bool, setting: Setting<'_>) -> Result<Query, Error> {
+        let required = clauses.must.iter().chain(&clauses.filter).filter(|clause| can_be_context(self.index, clause));
+        let context: Vec<&Query> = setting.context.iter().copied().chain(required).collect();
+        let setting = Setting { context: &context, ..setting };
+        let should = match clauses.minimum_should_match {
+            0 if !setting.is_scored => self.each(&[], setting),
+            0 => self.each(&clauses.should, Setting { defers: setting.defers_optional, ..setting }),
+            _ => self.each(&clauses.should, setting),
+        };
+        let (must, filter, should, must_not) = futures::future::try_join4(
+            self.each(&clauses.must, setting),
+            self.each(&clauses.filter, setting.unscored()),
+            should,
+            self.each(&clauses.must_not, setting.adverse()),
+        )
+        .await?;
+        Ok(Query::Bool(Bool { must, filter, should, must_not, ..*clauses }))
+    }
+
+    async fn each(&self, queries: &[Query], setting: Setting<'_>) -> Result<Vec<Query>, Error> {
         let mut rewritten = Vec::with_capacity(queries.len());
         for some in queries.chunks(CLAUSES_AT_ONCE) {
-            rewritten.extend(try_join_all(some.iter().map(|query| self.rewrite(query, context))).await?);
+            rewritten.extend(try_join_all(some.iter().map(|query| self.rewrite(query, setting))).await?);
         }
         Ok(rewritten)
     }
 
+    async fn check_or_defer(&self, query: &Query, setting: Setting<'_>) -> Result<Query, Error> {
+        if setting.defers && !setting.reads_first {
+            return Ok(query.clone());
+        }
+        let check = Check::new(self, query).await?;
+        match check.of_all_candidates(self, setting.context).await? {
+            Some(versions) => Ok(versions),
+            None if setting.defers => Ok(query.clone()),
+            None => Err(check.too_many_candidates(self.index)),
+        }
+    }
+
+    /// The words of a text in a range, unless they are so many that it is better to look for them in documents.
+    async fn list_range(
+        &self,
+        id: FieldId,
+        from: &Bound<String>,
+        to: &Bound<String>,
+        setting: Setting<'_>,
+    ) -> Result<Query, Error> {
+        let range = TermRange::new(id, from, to);
+        let range = if setting.defers { range.or_former() } else { range };
+        let in_a_step = self.groups.limits().expanded_terms as usize;
+        let max = if setting.defers && setting.tries_reading { in_a_step / 4 } else { MAX_STEPS_OF_TERMS * in_a_step };
+        match self.words_up_to(&range, max.min(MAX_TERMS)).await? {
+            Some(words) => Ok(Query::Terms(id, words)),
+            None => self.check_or_defer(&Query::TermRange(id, from.clone(), to.clone()), setting).await,
+        }
+    }
+
     /// Finishes the last word of a phrase, if need be, and then finds it.
-    async fn complete(&self, loose: &LoosePhrase, context: &[&Query]) -> Result<Query, Error> {
-        let LoosePhrase { field: id, slop, .. } = *loose;
+    async fn complete(&self, loose: &LoosePhrase, setting: Setting<'_>) -> Result<Query, Error> {
+        let id = loose.field;
         field(self.index, id)?;
         let mut places = loose.places.clone();
         let last = places.last_mut().expect("a phrase has a word");
         if let Some(max) = loose.completions {
             for prefix in std::mem::take(last) {
-                last.extend(self.words_in(&TermRange::beginning_with(id, &prefix, Some(max))).await?);
+                last.extend(self.first_words_in(&TermRange::beginning_with(id, &prefix), max, |_| true).await?);
             }
             last.sort_unstable();
             last.dedup();
@@ -106,49 +242,30 @@ impl<G: Groups> Searcher<'_, G> {
             let should = words.iter().map(|word| Query::Term(id, word.clone())).collect();
             return Ok(Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() }));
         }
-        let stretch = |words: Vec<String>| -> Stretch {
-            if words.is_empty() { vec![vec![None]] } else { words.into_iter().map(|word| vec![Some(word)]).collect() }
-        };
-        phrase::find(self, id, &Vec::from_iter(places.into_iter().map(stretch)), slop, context).await
+        self.check_or_defer(&Query::LoosePhrase(LoosePhrase { places, completions: None, ..*loose }), setting).await
     }
 
     /// The weight of the commonest of some words, unless no document has any.
     pub(super) async fn weigh(&self, field: FieldId, words: &[String]) -> Result<Option<Weight>, Error> {
-        let should = words.iter().map(|word| Query::Term(field, word.clone())).collect();
+        let weights = self.weigh_each(field, words.iter()).await?;
+        Ok(weights.into_iter().min_by(|a, b| a.rarity.total_cmp(&b.rarity)))
+    }
+
+    /// The weights of those of some words that any document has, in their order.
+    pub(super) async fn weigh_each(
+        &self,
+        field: FieldId,
+        words: impl Iterator<Item = &String>,
+    ) -> Result<Vec<Weight>, Error> {
+        let should = words.map(|word| Query::Term(field, word.clone())).collect();
         let any = Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() });
-        let search = bare_search(any, SortBy::Score, 1);
-        let mut query = self.compile(&search).await?;
+        let mut query = self.compile(&bare_search(any, SortBy::Score, 1)).await?;
         let lists = query.driving_lists();
         self.measure(&mut query, lists).await?;
         let mut weights = Vec::new();
         query.score.for_each_term(&mut |term| {
             weights.extend(term.mean_length.map(|mean_length| Weight { rarity: term.weight, mean_length }));
         });
-        Ok(weights.into_iter().min_by(|a, b| a.rarity.total_cmp(&b.rarity)))
-    }
-
-    /// Weighs the nearest words alike, as Lucene does. Otherwise a misprint would beat the word for being rarer.
-    async fn respell(&self, fuzzy: &Fuzzy) -> Result<Query, Error> {
-        field(self.index, fuzzy.field)?;
-        let terms = self.expand(&TermRange::near(fuzzy)).await?;
-        let mut speller = Speller::new(fuzzy);
-        let with_likeness = |term: &Term| {
-            let word = str::from_utf8(term.field_and_value()?.1).ok()?;
-            let (edits, length) = (speller.edits(word)?, word.chars().count().min(fuzzy.word.chars().count()));
-            Some((word.to_owned(), if edits == 0 { 1.0 } else { 1.0 - edits as f32 / length as f32 }))
-        };
-        let mut nearest: Vec<(String, f32)> = terms.iter().filter_map(with_likeness).collect();
-        nearest.sort_by(|a, b| b.1.total_cmp(&a.1).then(a.0.cmp(&b.0)));
-        // A term that is split comes from each of its groups.
-        nearest.dedup();
-        nearest.truncate(fuzzy.max_words);
-
-        let words: Vec<String> = nearest.iter().map(|(word, _)| word.clone()).collect();
-        let Some(weight) = self.weigh(fuzzy.field, &words).await? else { return Ok(Query::None) };
-        let option = |(word, likeness): (String, f32)| {
-            Query::Boost(Query::Weighed(fuzzy.field, vec![word], weight).into(), likeness.max(0.0))
-        };
-        let should = nearest.into_iter().map(option).collect();
-        Ok(Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() }))
+        Ok(weights)
     }
 }

@@ -85,7 +85,13 @@ impl<'a> Candidates<'a> {
 
     /// Whether each candidate has a frequency that a probe would tell more of.
     pub fn have_open_frequencies(&self) -> Values<bool> {
-        self.lists.iter().zip(&self.frequencies).fold(Values::Same(false), |any, (list, frequencies)| match any {
+        self.are_open_in(|_| true)
+    }
+
+    /// The same for some of the lists.
+    pub fn are_open_in(&self, is_meant: impl Fn(&List) -> bool) -> Values<bool> {
+        let lists = self.lists.iter().zip(&self.frequencies).filter(|(list, _)| is_meant(list));
+        lists.fold(Values::Same(false), |any, (list, frequencies)| match any {
             Values::Same(true) => any,
             _ => any.zip(frequencies, |any, frequency| any | frequency.is_open(list)),
         })

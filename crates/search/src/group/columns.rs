@@ -82,6 +82,26 @@ pub fn numbers(part: Part, column: ColumnId, mode: SortMode, rows: &[RowId]) -> 
     part.numbers(column).map_or_else(|| vec![None; rows.len()], |numbers| pick(numbers, mode, rows))
 }
 
+/// A function of all of each row's numbers, which ascend.
+pub fn map_numbers<T: Clone>(part: Part, column: ColumnId, rows: &[RowId], f: impl Fn(&[i64]) -> T) -> Vec<T> {
+    let mut results = vec![f(&[]); rows.len()];
+    let Some(numbers) = part.numbers(column) else { return results };
+    let mut row = Vec::new();
+    let mut current = 0;
+    numbers.each(rows, |place, number| {
+        if place != current && !row.is_empty() {
+            results[current] = f(&row);
+            row.clear();
+        }
+        current = place;
+        row.push(number);
+    });
+    if !row.is_empty() {
+        results[current] = f(&row);
+    }
+    results
+}
+
 fn pick(numbers: Numbers, mode: SortMode, rows: &[RowId]) -> Vec<Option<i64>> {
     let mut picked = Vec::with_capacity(rows.len());
     match mode {

@@ -3,13 +3,14 @@
 use crate::condition::ListId;
 use crate::score::FieldStatistics;
 use crate::spelling::Speller;
-use crate::step::{ListStatistics, Reply};
-use epochal_model::{FieldId, Fuzzy, GroupId, Term, Wildcard};
-use epochal_store::Snapshot;
-use std::ops::Bound;
+use crate::step::{Expansion, ListStatistics, Reply};
+use epochal_model::{FieldId, GroupId, Term, Wildcard};
+use epochal_store::{Snapshot, TermCursor};
+use std::collections::BTreeSet;
+use std::ops::{Bound, RangeBounds};
 
-/// How many terms can be passed over for their spelling in the time that it takes to keep one.
-const PASSED_FOR_ONE: usize = 16;
+/// How many terms can be passed over one by one in the time that it takes to skip ahead.
+const LOOKS_FOR_A_SEEK: u32 = 8;
 
 fn count(snapshot: &Snapshot, term: &Term) -> u64 {
     snapshot.count(term.as_bytes()).try_into().unwrap_or(0)
@@ -27,40 +28,93 @@ pub fn field_statistics(snapshot: &Snapshot, field: FieldId) -> FieldStatistics 
     }
 }
 
-pub fn expand(
-    snapshot: &Snapshot,
-    from: &Bound<Term>,
-    to: &Bound<Term>,
-    near: Option<&Fuzzy>,
-    like: Option<&Wildcard>,
-    budget: usize,
-) -> Reply {
-    let budget = budget.max(1);
-    let field = near.map(|fuzzy| fuzzy.field).or(like.map(|wildcard| wildcard.field));
-    let prefix = field.map(|field| Term::prefix(field).1);
-    let mut speller = near.map(Speller::new);
-    let fits = like.map(Wildcard::matcher);
-    let mut is_wanted = |term: &[u8]| {
-        let Some(word) = prefix.and_then(|prefix| str::from_utf8(term.get(prefix..)?).ok()) else { return true };
-        speller.as_mut().is_none_or(|speller| speller.edits(word).is_some())
-            && fits.as_ref().is_none_or(|fits| fits(word))
+pub fn expand(snapshot: &Snapshot, expansion: &Expansion) -> Reply {
+    let (prefix, len) = Term::prefix(expansion.field);
+    let prefix = &prefix[..len];
+    let start = match &expansion.from {
+        Bound::Included(term) => term.as_bytes().to_vec(),
+        Bound::Excluded(term) => [term.as_bytes(), &[0]].concat(),
+        Bound::Unbounded => prefix.to_vec(),
     };
-    // Where each part ran out of looks, if it did.
-    let (mut terms, mut stops) = (Vec::new(), Vec::new());
-    for part in snapshot.parts() {
-        let (enough, mut looks) = (terms.len() + budget, budget * PASSED_FOR_ONE);
-        part.terms(from.as_ref().map(Term::as_bytes), to.as_ref().map(Term::as_bytes), |term| {
-            looks -= 1;
-            terms.extend(is_wanted(term).then(|| Term::from_bytes(term)));
-            stops.extend((looks == 0).then(|| Term::from_bytes(term)));
-            terms.len() < enough && looks > 0
-        });
+    let mut walk = Walk {
+        expansion,
+        prefix,
+        speller: expansion.near.as_ref().map(Speller::new),
+        fits: expansion.like.as_ref().map(Wildcard::matcher),
+        found: BTreeSet::new(),
+        last: None,
+    };
+    snapshot.parts().flat_map(|part| part.term_cursors(prefix, &start)).for_each(|cursor| walk.through(cursor));
+
+    let Walk { found, last, .. } = walk;
+    let terms = found.into_iter().take_while(|term| last.as_ref().is_none_or(|last| term <= last));
+    let terms = terms.filter(|term| !expansion.are_held || count(snapshot, term) > 0).collect();
+    Reply::Expanded { terms, resume_after: last }
+}
+
+/// Gathers the first wanted terms of several cursors.
+struct Walk<'a, F> {
+    expansion: &'a Expansion,
+    /// That of the field.
+    prefix: &'a [u8],
+    speller: Option<Speller<'a>>,
+    fits: Option<F>,
+    found: BTreeSet<Term>,
+    /// Set once the budget or some cursor's looks have run out: the last term that the answer is complete to.
+    last: Option<Term>,
+}
+
+impl<F: Fn(&str) -> bool> Walk<'_, F> {
+    fn through(&mut self, mut cursor: TermCursor) {
+        let mut looks = self.expansion.looks;
+        let mut target = Vec::new();
+        while let Some(term) = cursor.term() {
+            let end = self.last.as_ref().map_or(self.expansion.to.as_ref(), Bound::Included).map(Term::as_bytes);
+            let is_within = RangeBounds::<[u8]>::contains(&(Bound::Unbounded, end), term);
+            let Some(word) = term.strip_prefix(self.prefix).filter(|_| is_within) else { return };
+            if self.is_wanted(word) {
+                self.keep(term);
+            }
+            if looks == 0 {
+                return self.end_at(Term::from_bytes(term));
+            }
+            match self.speller.as_mut().filter(|speller| speller.is_hopeless()) {
+                None => {
+                    looks -= 1;
+                    cursor.advance();
+                }
+                Some(speller) => {
+                    let Some(next) = speller.next_beginning() else { return };
+                    target.clear();
+                    target.extend_from_slice(self.prefix);
+                    target.extend_from_slice(next.as_bytes());
+                    looks = looks.saturating_sub(LOOKS_FOR_A_SEEK);
+                    cursor.advance();
+                    cursor.seek(&target);
+                }
+            }
+        }
     }
-    // The first terms of all are among the first of each part.
-    terms.sort();
-    terms.dedup();
-    terms.truncate(budget);
-    let resume_after = stops.into_iter().chain(terms.get(budget - 1).cloned()).min();
-    terms.retain(|term| resume_after.as_ref().is_none_or(|last| term <= last) && count(snapshot, term) > 0);
-    Reply::Expanded { terms, resume_after }
+
+    fn is_wanted(&mut self, word: &[u8]) -> bool {
+        str::from_utf8(word).is_ok_and(|word| {
+            self.speller.as_mut().is_none_or(|speller| speller.edits(word).is_some())
+                && self.fits.as_ref().is_none_or(|fits| fits(word))
+        })
+    }
+
+    fn keep(&mut self, term: &[u8]) {
+        let budget = self.expansion.budget.max(1) as usize;
+        self.found.insert(Term::from_bytes(term));
+        if self.found.len() > budget {
+            self.found.pop_last();
+        }
+        if let Some(last) = self.found.last().filter(|_| self.found.len() == budget) {
+            self.end_at(last.clone());
+        }
+    }
+
+    fn end_at(&mut self, term: Term) {
+        self.last = self.last.take().into_iter().chain([term]).min();
+    }
 }

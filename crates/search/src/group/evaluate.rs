@@ -5,27 +5,12 @@
 
 use super::candidates::{Candidates, Frequency, Values};
 use super::columns;
-use crate::arithmetic;
-use crate::condition::Condition;
+use crate::condition::{Condition, Truth};
+use crate::functions::{self, Clause, Functions};
 use crate::order::{self, NormalizedKey};
-use crate::score::{Bm25, Scale, Score, blend, times};
-use epochal_model::{FieldId, SortBy, SortKey, SortMode, number};
+use crate::score::{Bm25, PhraseScore, Score, blend};
+use epochal_model::{FieldId, Function, SortBy, SortKey, SortMode, Value};
 use std::ops::RangeInclusive;
-
-/// Kleene's three-valued logic. In this order, "and" is the minimum.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Truth {
-    No,
-    Undecided,
-    Yes,
-}
-
-impl Truth {
-    #[inline]
-    fn between(is_certain: bool, is_possible: bool) -> Truth {
-        [Truth::No, Truth::Undecided, Truth::Yes][usize::from(is_certain) + usize::from(is_possible)]
-    }
-}
 
 /// Whether each candidate meets all of some clauses.
 pub fn all<'c>(clauses: impl IntoIterator<Item = &'c Condition>, candidates: &Candidates) -> Values<Truth> {
@@ -41,6 +26,15 @@ fn truth(condition: &Condition, candidates: &Candidates) -> Values<Truth> {
         }
         Condition::Among(seqs) => {
             Values::Each(candidates.seqs.iter().map(|seq| decided(seqs.binary_search(seq).is_ok())).collect())
+        }
+        Condition::Reaches(score, min) => {
+            let mut lists = Vec::new();
+            score.probed_lists(&mut lists);
+            let are_open = candidates.are_open_in(|list| lists.contains(&list.id));
+            scores(score, candidates).zip(&are_open, |bound, is_open| {
+                let reaches = bound as f32 >= *min;
+                Truth::between(reaches && !is_open, reaches)
+            })
         }
         Condition::Not(inner) => truth(inner, candidates).map(|it| Truth::between(it == Truth::No, it != Truth::Yes)),
         Condition::All(clauses) => all(clauses, candidates),
@@ -96,6 +90,30 @@ fn norms(term: &Bm25, candidates: &Candidates) -> Vec<f32> {
     }
 }
 
+/// The candidates' values of a score function.
+fn values(clause: &Clause, candidates: &Candidates) -> Values<f64> {
+    let Candidates { part, rows, seqs, .. } = candidates;
+    Values::Each(match &clause.function {
+        Function::Constant(value) => return Values::Same(functions::usable(*value)),
+        Function::Value(field, factor) => {
+            let numbers = columns::numbers(*part, field.column(), SortMode::Min, rows).into_iter();
+            numbers.map(|number| functions::of_value(factor, number.map(|it| clause.decode(it)))).collect()
+        }
+        Function::Decay(field, decay) => columns::map_numbers(*part, field.column(), rows, |numbers| {
+            functions::of_distances(decay, numbers.iter().map(|&number| (clause.decode(number) - decay.origin).abs()))
+        }),
+        Function::Random(None, seed) => seqs.iter().map(|seq| functions::random(*seed, &seq.to_le_bytes())).collect(),
+        Function::Random(Some(field), seed) => {
+            let random = |value| match value {
+                Some(Value::Number(number)) => functions::random(*seed, &number.to_le_bytes()),
+                Some(Value::Keyword(keyword)) => functions::random(*seed, keyword.as_bytes()),
+                None => functions::random(*seed, &[]),
+            };
+            columns::values(*part, field.column(), SortMode::Min, rows).into_iter().map(random).collect()
+        }
+    })
+}
+
 /// A document has a keyword once at the most.
 #[inline]
 fn highest(term: &Bm25, frequency: Frequency) -> u32 {
@@ -134,7 +152,10 @@ impl Scorer<'_, '_> {
                 let both = parts.iter().fold(Values::Same((0.0, 0.0)), |both, part| both.zip(&self.of(part), take));
                 both.map(|(highest, sum)| blend(highest, sum, *others))
             }
-            Score::Scaled(inner, scale) => self.of(inner).zip(&self.factors(scale), times),
+            Score::Combined(inner, functions) => {
+                self.of(inner).zip(&self.factors(functions), |score, factor| functions.apply(score, factor))
+            }
+            Score::Phrase(phrase) => self.phrase(phrase),
             Score::Listed(scores, _) => {
                 let find =
                     |seq| scores.binary_search_by_key(seq, |&(seq, _)| seq).map_or(0.0, |at| scores[at].1.into());
@@ -143,9 +164,26 @@ impl Scorer<'_, '_> {
         }
     }
 
-    fn factors(&self, &Scale { column, kind, ref factor }: &Scale) -> Values<f64> {
-        Values::Each(columns::numbers(self.candidates.part, column, SortMode::Min, &self.candidates.rows))
-            .map(|encoded| arithmetic::factor(factor, encoded.map(|encoded| number::decode(kind, encoded))))
+    fn phrase(&mut self, phrase: &PhraseScore) -> Values<f64> {
+        let Some(first) = phrase.terms.first() else { return Values::Same(0.0) };
+        // Each occurrence has a place of its own for each word. With a slop, each has at least one word in a new place.
+        let take = |(lowest, repeats): (u32, u32), frequency: Frequency| {
+            (lowest.min(frequency.max), repeats.saturating_add(frequency.max.saturating_sub(1)))
+        };
+        let each = phrase.terms.iter().map(|term| self.candidates.frequencies_of(term.list));
+        let both = each.fold(Values::Same((u32::MAX, 0)), |both, frequencies| both.zip(frequencies, take));
+        both.zip(self.norms(first), |(lowest, repeats), norm| {
+            let occurrences = if phrase.has_slop && lowest > 0 { repeats.saturating_add(1) } else { lowest };
+            f64::from(first.score(occurrences, norm) * phrase.boost)
+        })
+    }
+
+    fn factors(&self, functions: &Functions) -> Values<f64> {
+        let known = |clause: &Clause| (truth(&clause.filter, self.candidates), values(clause, self.candidates));
+        let known: Vec<_> = functions.clauses.iter().map(known).collect();
+        let factor =
+            |place| functions.factor(known.iter().map(|(truths, values)| (truths.get(place), values.get(place))));
+        Values::Each((0..self.candidates.len()).map(factor).collect())
     }
 
     fn norms(&mut self, term: &Bm25) -> &Values<f32> {

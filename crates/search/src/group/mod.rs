@@ -6,6 +6,7 @@ mod columns;
 mod deferred;
 mod dictionary;
 mod evaluate;
+mod factors;
 mod filter_cache;
 mod pass;
 mod prefilter;
@@ -46,9 +47,7 @@ pub async fn answer(snapshot: &Snapshot, group: GroupId, step: &Step, peers: &im
             lists: lists.iter().map(|(id, terms)| dictionary::measure(snapshot, group, *id, terms)).collect(),
             fields: fields.iter().map(|&field| (field, dictionary::field_statistics(snapshot, field))).collect(),
         },
-        Request::Expand { from, to, near, like, budget } => {
-            dictionary::expand(snapshot, from, to, near.as_ref(), like.as_ref(), *budget as usize)
-        }
+        Request::Expand(expansion) => dictionary::expand(snapshot, expansion),
         Request::Probe(probes) => probe::answer(snapshot, group, probes)?,
         Request::List { term, seqs, max } => filter_cache::postings_in(snapshot, term, seqs, *max as usize),
         // Its state is large, and the other steps should not have to make room for it.

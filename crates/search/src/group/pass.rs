@@ -14,13 +14,13 @@
 use super::candidates::{Candidates, Frequency, Values, places_where};
 use super::collect::{Collector, Counters, KthBest, Memory, TopK, is_foregone};
 use super::deferred::Deferred;
-use super::evaluate::{self, Truth};
+use super::evaluate;
 use super::prefilter::{ListTest, Presence};
 use super::probe::ListReader;
 use super::pruning::Pruner;
 use super::scan::Cursor;
 use super::{Peers, dictionary, ranges};
-use crate::condition::Condition;
+use crate::condition::{Condition, Truth};
 use crate::order::{self, Threshold};
 use crate::score::Score;
 use crate::step::{List, ListStatistics, Pass, PassResults, Reply};

@@ -5,7 +5,10 @@ use crate::condition::ListId;
 use crate::packing::PackedFrequencies;
 use crate::step::{Probe, ProbedList, Reply};
 use epochal_model::{Error, GroupId, Seq};
-use epochal_store::{Part, Postings, Snapshot};
+use epochal_store::{BLOCK, Part, Postings, Snapshot};
+
+/// So many seqs are walked through in the time that it takes to look one posting up among them.
+const SEQS_PER_LOOKUP: usize = 16;
 
 /// A list's postings in a snapshot.
 pub struct ListReader<'a> {
@@ -35,7 +38,19 @@ impl<'a> ListReader<'a> {
     /// Whether each is in the list.
     fn contains(&self, seqs: &[Seq]) -> Vec<bool> {
         let mut are_present = vec![false; seqs.len()];
-        self.reached_by(seqs).for_each(|postings| postings.contains(seqs, &mut are_present));
+        for postings in self.reached_by(seqs) {
+            // A prefix has thousands of such lists, and each would otherwise take a walk through all the seqs.
+            if postings.len() <= BLOCK.min(seqs.len() / SEQS_PER_LOOKUP) {
+                postings.find_last(|seq| {
+                    let first = seqs.partition_point(|&other| other < seq);
+                    let equal = seqs[first..].iter().take_while(|&&other| other == seq).count();
+                    are_present[first..first + equal].fill(true);
+                    None::<()>
+                });
+            } else {
+                postings.contains(seqs, &mut are_present);
+            }
+        }
         are_present
     }
 

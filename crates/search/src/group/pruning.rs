@@ -3,7 +3,9 @@
 //! For a sort by a field, the bound is the column's block maximum and then each posting's code. For a score it is, as in
 //! Block-Max WAND (Ding and Suel, 2011), BM25 at the block's highest frequency and shortest length. Signatures then sort
 //! the postings into classes by which words they may have and repeat, and each class has a longest competitive length.
+//! With score functions, each also has a range of competitive values in a column ([`factors`](super::factors)).
 
+use super::factors::{FactorBounds, bounds_in};
 use super::prefilter::Presence;
 use crate::condition::{Condition, ListId, Predicate};
 use crate::order::{self, NormalizedKey, Threshold};
@@ -60,8 +62,14 @@ impl<'a> Pruner<'a> {
         self.scores = order::is_led_by_score(&pass.goal.sort).then(|| ScoreBounds::new(pass, score, presence));
     }
 
+    /// Must be told of a part, and how many postings the driver has there, before it is asked about those.
+    pub fn enter(&mut self, part: Part<'a>, postings: usize) {
+        self.scores.iter_mut().for_each(|scores| scores.enter(part, postings));
+    }
+
     /// Cuts some blocks of a list into their superblocks, to be taken best first.
-    pub fn runs(&self, part: Part<'a>, postings: Postings<'a>, blocks: Range<usize>) -> BinaryHeap<Run> {
+    pub fn runs(&mut self, part: Part<'a>, postings: Postings<'a>, blocks: Range<usize>) -> BinaryHeap<Run> {
+        self.enter(part, postings.len());
         let mut runs: Vec<Run> = (blocks.start / SUPERBLOCK..blocks.end.div_ceil(SUPERBLOCK))
             .map(|run| (run * SUPERBLOCK).max(blocks.start)..((run + 1) * SUPERBLOCK).min(blocks.end))
             .map(|Range { start, end }| Run { best_key: NormalizedKey::MIN, end, start })
@@ -174,7 +182,13 @@ impl<'a> Pruner<'a> {
 
 /// Upper bounds of a score, for classes of the driver's postings.
 struct ScoreBounds {
+    /// Without the `factors`.
     score: Score,
+    /// Those of the functions that come last, if any do.
+    factors: Option<FactorBounds>,
+    /// Whether it has any functions. Then the bounds are those of the part with these seqs.
+    has_functions: bool,
+    part: Range<Seq>,
     highest: f64,
     driver: ListId,
     /// The text whose lengths the bounds go by: that of the driver, or else that of its signatures.
@@ -186,6 +200,8 @@ struct ScoreBounds {
     bounds: HashMap<(Class, u8), f64>,
     /// For each class, the key that was last asked about, and the longest text that reaches it.
     longest: HashMap<Class, (NormalizedKey, Option<u8>)>,
+    /// Likewise, the values that reach it.
+    intervals: HashMap<Class, (NormalizedKey, Option<(ColumnId, Interval)>)>,
 }
 
 struct Word {
@@ -203,6 +219,10 @@ enum Class {
     Driver(u32),
     /// How often the driver and the [`Word`]s are repeated, and that at most so many optional words are present.
     Words(Repeats, usize),
+}
+
+impl Class {
+    const ANY: Class = Class::Driver(u32::MAX);
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -231,8 +251,15 @@ impl ScoreBounds {
             }
         });
         let highest = score.bound(&Bm25::max_score);
+        let (inner, factors) = match score {
+            Score::Combined(inner, functions) => (&**inner, Some(FactorBounds::new((**functions).clone()))),
+            _ => (score, None),
+        };
         ScoreBounds {
-            score: score.clone(),
+            score: inner.clone(),
+            factors,
+            has_functions: score.column_reads() > 0,
+            part: 0..0,
             highest,
             driver: pass.driver,
             text,
@@ -240,6 +267,60 @@ impl ScoreBounds {
             words,
             bounds: HashMap::default(),
             longest: HashMap::default(),
+            intervals: HashMap::default(),
+        }
+    }
+
+    fn enter(&mut self, part: Part, postings: usize) {
+        if !self.has_functions || std::mem::replace(&mut self.part, part.seqs()) == part.seqs() {
+            return;
+        }
+        if self.score.narrow(&|column| bounds_in(part, column)) {
+            self.bounds.clear();
+        }
+        self.factors.iter_mut().for_each(|factors| factors.enter(part, postings));
+        self.longest.clear();
+        self.intervals.clear();
+        self.highest = self.with_factor(self.score.bound(&Bm25::max_score));
+    }
+
+    /// The most that the functions can make of a score.
+    fn with_factor(&self, score: f64) -> f64 {
+        self.factors.as_ref().map_or(score, |factors| factors.functions.apply(score, factors.highest))
+    }
+
+    /// The values in a column for which a class is competitive, if the functions make that depend on one.
+    fn interval<'a>(
+        &mut self,
+        by: &SortKey,
+        part: Part<'a>,
+        class: Class,
+        least: NormalizedKey,
+    ) -> Option<(Numbers<'a>, Interval)> {
+        self.factors.as_ref()?;
+        if self.intervals.get(&class).is_none_or(|(key, _)| *key != least) {
+            let shortest = self.lengths(part).map_or(0, |lengths| lengths.bounds().min.clamp(0, u8::MAX.into()));
+            let score = self.bound(class, shortest as u8);
+            let factors = self.factors.as_ref()?;
+            let interval = factors.interval(|it| order::score_key(by, factors.functions.apply(score, it)) >= least);
+            self.intervals.insert(class, (least, interval));
+        }
+        let (column, interval) = self.intervals[&class].1.clone()?;
+        Some((part.numbers(column)?, interval))
+    }
+
+    /// Those of some postings in a class whose factors may be high enough.
+    fn with_enough_factor<'a>(
+        &mut self,
+        by: &SortKey,
+        superblock: &mut Superblock<'a>,
+        class: Class,
+        least: NormalizedKey,
+        wanted: Masks,
+    ) -> Masks {
+        match self.interval(by, superblock.part(), class, least) {
+            Some((numbers, interval)) => superblock.within(numbers, &interval, wanted).possible,
+            None => wanted,
         }
     }
 
@@ -257,6 +338,9 @@ impl ScoreBounds {
     ) -> Masks {
         if order::score_key(by, self.highest) < least {
             return Masks::NONE;
+        }
+        if let Some((numbers, interval)) = self.interval(by, part, Class::ANY, least) {
+            wanted = superblock.skim(numbers, &interval, wanted);
         }
         // Other words may be repeated any number of times, which leaves the driver's bounds nothing to decide.
         let is_worthwhile = self.driver_repeated.is_some() && self.words.is_empty() && least > Threshold::NONE.key;
@@ -288,7 +372,9 @@ impl ScoreBounds {
         if order::score_key(by, self.highest) < least {
             return Masks::NONE;
         }
-        let Some(lengths) = self.lengths(part) else { return wanted };
+        let Some(lengths) = self.lengths(part) else {
+            return self.with_enough_factor(by, superblock, Class::ANY, least, wanted);
+        };
         let mut repeating = Masks::NONE;
         // At each place, the postings that may have more than so many optional words.
         let mut more_than = [Masks::NONE; COUNTED_WORDS];
@@ -322,9 +408,10 @@ impl ScoreBounds {
                 let more = more_than.get(optional).map_or(Masks::NONE, |&more| rest & more);
                 let class = Class::Words(repeats, if optional < COUNTED_WORDS { optional } else { usize::MAX });
                 if let Some(longest) = self.longest(by, class, least) {
+                    let members = self.with_enough_factor(by, superblock, class, least, rest - more);
                     match by_length.iter_mut().find(|(length, _)| *length == longest) {
-                        Some((_, postings)) => *postings = *postings | (rest - more),
-                        None => by_length.push((longest, rest - more)),
+                        Some((_, postings)) => *postings = *postings | members,
+                        None => by_length.push((longest, members)),
                     }
                 }
                 rest = more;
@@ -342,7 +429,10 @@ impl ScoreBounds {
         if let Some(&(_, longest)) = self.longest.get(&class).filter(|(key, _)| *key == least) {
             return longest;
         }
-        let mut is_competitive = |length: u8| order::score_key(by, self.bound(class, length)) >= least;
+        let mut is_competitive = |length: u8| {
+            let score = self.bound(class, length);
+            order::score_key(by, self.with_factor(score)) >= least
+        };
         let longest = is_competitive(0).then(|| {
             (0..u8::BITS).rev().fold(0, |longest, bit| longest | u8::from(is_competitive(longest | 1 << bit)) << bit)
         });
@@ -350,7 +440,7 @@ impl ScoreBounds {
         longest
     }
 
-    /// The highest score in a class, among texts whose length code is at least this.
+    /// The highest score in a class before the `factors`, among texts whose length code is at least this.
     fn bound(&mut self, class: Class, length: u8) -> f64 {
         if let Some(&known) = self.bounds.get(&(class, length)) {
             return known;

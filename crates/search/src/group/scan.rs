@@ -123,6 +123,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         }
         self.count(source, certain);
         if self.pass.goal.depth > 0 {
+            self.pruner.enter(source.part, source.postings.len());
             let least = least_key(source, self.top_k.threshold(), source.superblock.blocks().end);
             let skimmed = self.pruner.skim(source.part, &mut source.superblock, least, certain);
             let mut candidates = self.no_candidates(source.part);
@@ -232,6 +233,7 @@ impl<'a, P: Peers> Execution<'a, P> {
         out: &mut Candidates<'a>,
     ) {
         let wanted = self.select(source, blocks);
+        self.pruner.enter(source.part, source.postings.len());
         let mut wanted = self.pruner.skim(source.part, &mut source.superblock, least, wanted);
         if !source.superblock.has_codes() && !source.superblock.has_signatures() {
             // Its filters would read every row, whereas the threshold has the blocks' extremes to go by.
@@ -274,7 +276,8 @@ impl<'a, P: Peers> Execution<'a, P> {
     /// Turns to the superblock that has the last of some blocks, and gives their postings in it.
     fn select(&self, source: &mut Source<'a>, blocks: Range<usize>) -> Masks {
         source.superblock.seek((blocks.end - 1) / SUPERBLOCK);
-        source.superblock.select(blocks, &self.pass.seqs)
+        let selected = source.superblock.select(blocks, &self.pass.seqs);
+        self.pass.condition.possible_seqs().map_or(selected, |seqs| source.superblock.among(seqs, selected))
     }
 
     fn prefilter(&mut self, source: &mut Source<'a>, wanted: Masks) -> Prefiltered {

@@ -1,9 +1,9 @@
 //! One round of a [pass](super::pass): probes the other groups for its candidates, all at once, and collects the matches.
 
 use super::candidates::{Candidates, Frequency, Values, places_where};
-use super::evaluate::Truth;
 use super::pass::{Execution, Purpose};
 use super::{Peers, probe};
+use crate::condition::Truth;
 use crate::packing::PackedSeqs;
 use crate::step::{List, Probe, ProbedList, Reply, Request, Step, unexpected};
 use epochal_model::{Error, ErrorKind, GroupId, Seq};

@@ -6,7 +6,8 @@ use super::random::{Random, field};
 use crate::Limits;
 use crate::step::Step;
 use epochal_model::{
-    Bool, Effect, Factor, FieldId, FieldKind, GroupId, Modifier, Query, Schema, Search, SortBy, SortKey, Term, Value,
+    Bool, FieldId, FieldKind, Function, FunctionScore, GroupId, Modifier, Query, Schema, Search, SortBy, SortKey, Term,
+    Value, ValueFactor, WeightedFunction,
 };
 use epochal_platform::sim::World;
 use proptest::prelude::*;
@@ -62,7 +63,11 @@ fn check_history(seed: u64, ids: usize, epochs: usize, searches_an_epoch: usize)
             edit(&mut cluster, &mut random, ids / 2).await;
             for _ in 0..searches_an_epoch {
                 let epoch = random.pick(&cluster.readable_epochs());
-                let search = if random.rng.usize(..4) == 0 { random.search_for_any_word() } else { random.search() };
+                let search = match random.rng.usize(..5) {
+                    0 => random.search_for_any_word(),
+                    1 => random.search_of_a_shop(),
+                    _ => random.search(),
+                };
                 let (found, traffic) = cluster.check(random.limits(), epoch, &search).await;
                 named.extend(terms(&traffic).map(|(_, term)| term.clone()).filter(|it| it.field_and_value().is_some()));
                 if random.rng.bool() {
@@ -135,10 +140,9 @@ fn pruning_keeps_those_who_win_by_repeating_a_common_word_or_by_a_factor() {
         let word = |(word, boost): (&str, f32)| Query::Boost(Query::Term(FieldId(0), word.into()).into(), boost);
         let should = [("common", 1.0), ("oak", 0.45), ("elm", 0.45)].map(word).into();
         let words = Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() });
-        let (modifier, effect) = (Modifier::None, Effect::Multiply);
-        let factor =
-            Factor { field: FieldId(1), missing: None, scale: 1.0, modifier, weight: 1.0, most: f32::MAX, effect };
-        for query in [words.clone(), Query::Scaled(words.into(), factor)] {
+        let function = Function::Value(FieldId(1), ValueFactor { missing: None, scale: 1.0, modifier: Modifier::None });
+        let functions = vec![WeightedFunction { filter: Query::All, function, weight: 1.0 }];
+        for query in [words.clone(), FunctionScore { functions, ..FunctionScore::of(words) }.into()] {
             let sort = vec![SortKey { by: SortBy::Score, descending: true, missing_first: false }];
             let search =
                 Search { query, sort, after: None, from: 0, size: 3, count_up_to: 0, aggregations: Vec::new() };

@@ -1,9 +1,10 @@
 //! Searches by looking at every document. It shares no code with the engine or the analyzer.
 
 use epochal_model::{
-    Aggregated, Aggregation, Arithmetic, Bucket, BucketOrder, Effect, Factor, FieldId, FieldKind, Found, Fuzzy, Hit,
-    LoosePhrase, Modifier, Query, Reading, Schema, Search, Seq, Slot, SortBy, SortMode, Stats, Stretch, Symbol,
-    TermsAggregation, TermsResult, Total, Value, length, number,
+    Aggregated, Aggregation, Arithmetic, BoostMode, Bucket, BucketOrder, Curve, DistanceMode, FieldId, FieldKind,
+    Found, Function, FunctionScore, Fuzzy, Hit, LoosePhrase, Modifier, Query, Reading, Schema, ScoreMode, Search, Seq,
+    Slot, SortBy, SortMode, Stats, Stretch, Symbol, TermsAggregation, TermsResult, Total, Value, WeightedFunction,
+    length, number,
 };
 use std::cell::RefCell;
 use std::cmp::{Ordering, Reverse};
@@ -172,7 +173,7 @@ impl<'a> Naive<'a> {
             Query::NumberRange(field, low, high) => numbers(field).any(|number| (low..=high).contains(&number)),
             Query::Exists(field) => values(field).len() > 0,
             Query::Ids(ids) => ids.contains(id),
-            Query::Constant(inner) => self.score(inner, boost, id, fields).is_some(),
+            Query::Constant(inner) => self.score(inner, 1.0, id, fields).is_some(),
             Query::Boost(inner, factor) => return self.score(inner, boost * factor, id, fields),
             Query::Best(options, others) => {
                 let scores: Vec<f64> =
@@ -180,13 +181,11 @@ impl<'a> Naive<'a> {
                 let (best, others) = (scores.iter().copied().reduce(f64::max)?, f64::from(*others));
                 return Some(best * (1.0 - others) + scores.iter().fold(0.0, |sum, score| sum + score) * others);
             }
-            Query::Scaled(inner, factor) => {
-                let (score, value) = (self.score(inner, boost, id, fields)?, apply(factor, fields));
-                return Some(match factor.effect {
-                    Effect::Multiply => (score * value).min(1e30),
-                    Effect::Add => score + value.min(1e30),
-                    Effect::Replace => value.min(1e30),
-                });
+            Query::FunctionScore(scored) => {
+                let score = self.score(&scored.query, boost, id, fields)?;
+                let applying = scored.functions.iter().filter(|it| self.score(&it.filter, 1.0, id, fields).is_some());
+                let score = combine(scored, score, &applying.collect::<Vec<_>>(), self.collection[id].0, fields);
+                return Some(score).filter(|&score| scored.min_score.is_none_or(|min| score as f32 >= min));
             }
             Query::Synonyms(field, wanted) => {
                 let frequency = words(field).filter(|word| wanted.contains(word)).count();
@@ -238,14 +237,18 @@ impl<'a> Naive<'a> {
                 let (best, others) = (scores.iter().copied().reduce(f64::max)?, f64::from(*others));
                 return Some(best * (1.0 - others) + scores.iter().sum::<f64>() * others);
             }
-            Query::Weighed(..) | Query::Versions(_) => unreachable!("only the engine makes these"),
+            Query::Weighed(..) | Query::Versions(_) | Query::PhraseBound(_) => {
+                unreachable!("only the engine makes these")
+            }
             Query::Bool(clauses) => {
                 let scores = |queries: &'a [Query]| queries.iter().map(|query| self.score(query, boost, id, fields));
+                // A boost does not reach a clause that is not scored, where it could decide a `min_score`.
+                let passes = |query| self.score(query, 1.0, id, fields).is_some();
                 let must: Vec<f64> = scores(&clauses.must).collect::<Option<_>>()?;
                 let should: Vec<f64> = scores(&clauses.should).flatten().collect();
                 let matches = should.len() >= clauses.minimum_should_match
-                    && scores(&clauses.filter).all(|score| score.is_some())
-                    && scores(&clauses.must_not).all(|score| score.is_none());
+                    && clauses.filter.iter().all(passes)
+                    && !clauses.must_not.iter().any(passes);
                 return matches.then(|| must.iter().chain(&should).fold(0.0, |sum, score| sum + score));
             }
         };
@@ -374,14 +377,69 @@ fn begins_with(text: &[&String], stretches: &[Stretch]) -> bool {
     })
 }
 
-fn apply(factor: &Factor, fields: &Fields) -> f64 {
-    let number = numbers_of(fields, factor.field).into_iter().min().map(|number| number as f64).or(factor.missing);
-    let number = number.unwrap_or(f64::NAN) * f64::from(factor.scale);
-    let modified = match factor.modifier {
-        Modifier::None => number,
-        Modifier::Log10 { plus } => libm::log10(number + f64::from(plus)),
-        Modifier::Reciprocal => 1.0 / number,
-        other => unreachable!("{other:?} is left to the comparison with OpenSearch"),
+fn combine(scored: &FunctionScore, score: f64, applying: &[&WeightedFunction], seq: Seq, fields: &Fields) -> f64 {
+    let times = |a: f64, b: f64| (a * b).min(1e30);
+    let mut values = applying.iter().map(|it| times(value_of(&it.function, seq, fields), it.weight.into()));
+    let weights: f64 = applying.iter().map(|it| f64::from(it.weight)).sum();
+    let factor = match scored.score_mode {
+        ScoreMode::Multiply => values.reduce(times),
+        ScoreMode::Sum => (weights > 0.0).then(|| values.sum()),
+        ScoreMode::Average => (weights > 0.0).then(|| values.sum::<f64>() / weights),
+        ScoreMode::First => values.next(),
+        ScoreMode::Max => values.reduce(f64::max),
+        ScoreMode::Min => values.reduce(f64::min),
     };
-    (modified * f64::from(factor.weight)).max(0.0).min(factor.most.into())
+    let factor = factor.unwrap_or(1.0).min(scored.max_factor.into());
+    match scored.boost_mode {
+        _ if scored.functions.is_empty() => score,
+        BoostMode::Multiply => times(score, factor),
+        BoostMode::Replace => factor,
+        BoostMode::Sum => score + factor,
+        BoostMode::Average => (score + factor) / 2.0,
+        BoostMode::Max => score.max(factor),
+        BoostMode::Min => score.min(factor),
+    }
+}
+
+fn value_of(function: &Function, seq: Seq, fields: &Fields) -> f64 {
+    let random = |seed, bytes: &[u8]| (xxhash_rust::xxh3::xxh3_64_with_seed(bytes, seed) >> 40) as f64 / 16_777_216.0;
+    let value = match *function {
+        Function::Constant(value) => value,
+        Function::Value(field, factor) => {
+            let number = numbers_of(fields, field).into_iter().min().map(|number| number as f64).or(factor.missing);
+            let number = number.unwrap_or(f64::NAN) * f64::from(factor.scale);
+            match factor.modifier {
+                Modifier::None => number,
+                Modifier::Log10 { plus } => libm::log10(number + f64::from(plus)),
+                Modifier::Square => number * number,
+                Modifier::Reciprocal => 1.0 / number,
+                other => unreachable!("{other:?} is left to the comparison with OpenSearch"),
+            }
+        }
+        Function::Decay(field, decay) => {
+            let mut numbers = numbers_of(fields, field);
+            numbers.sort_unstable();
+            let distances = numbers.iter().map(|&it| ((it as f64 - decay.origin).abs() - decay.offset).max(0.0));
+            let distance = match decay.mode {
+                _ if numbers.is_empty() => 0.0,
+                DistanceMode::Min => distances.fold(f64::INFINITY, f64::min),
+                DistanceMode::Max => distances.fold(0.0, f64::max),
+                DistanceMode::Average => distances.sum::<f64>() / numbers.len() as f64,
+                DistanceMode::Sum => distances.sum(),
+            };
+            let scales = distance / decay.scale;
+            match decay.curve {
+                Curve::Gauss => libm::exp(libm::log(decay.decay) * scales * scales),
+                Curve::Exponential => libm::exp(libm::log(decay.decay) * scales),
+                Curve::Linear => 1.0 - (1.0 - decay.decay) * scales,
+            }
+        }
+        Function::Random(None, seed) => random(seed, &seq.to_le_bytes()),
+        Function::Random(Some(field), seed) => match fields[usize::from(field.0)].iter().min() {
+            Some(Value::Number(number)) => random(seed, &number.to_le_bytes()),
+            Some(Value::Keyword(keyword)) => random(seed, keyword.as_bytes()),
+            None => random(seed, &[]),
+        },
+    };
+    if value > 0.0 { value.min(f32::MAX.into()) } else { 0.0 }
 }

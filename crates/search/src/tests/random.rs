@@ -3,8 +3,9 @@
 use super::naive::Fields;
 use crate::Limits;
 use epochal_model::{
-    Aggregation, Arithmetic, Bool, BucketOrder, Effect, Factor, Field, FieldId, FieldKind, Fuzzy, LoosePhrase,
-    Modifier, Query, Schema, Search, SortBy, SortKey, SortMode, Stretch, Symbol, TermsAggregation, Value, Wildcard,
+    Aggregation, Arithmetic, Bool, BoostMode, BucketOrder, Curve, Decay, DistanceMode, Field, FieldId, FieldKind,
+    Function, FunctionScore, Fuzzy, LoosePhrase, Modifier, Query, Schema, ScoreMode, Search, SortBy, SortKey, SortMode,
+    Stretch, Symbol, TermsAggregation, Value, ValueFactor, WeightedFunction, Wildcard,
 };
 use fastrand::Rng;
 use std::collections::BTreeSet;
@@ -70,6 +71,7 @@ impl Random {
             expanded_terms: shrunk(usual.expanded_terms),
             filter_uses: shrunk(usual.filter_uses),
             chunk_postings: shrunk(usual.chunk_postings),
+            first_reads: shrunk(usual.first_reads),
         }
     }
 
@@ -113,6 +115,30 @@ impl Random {
             search.sort[0] = SortKey { by: SortBy::Score, descending: true, missing_first: false };
         }
         search
+    }
+
+    /// What a shop would send: some words, with a boost for their phrase, a prefix, or score functions, by score.
+    pub fn search_of_a_shop(&mut self) -> Search {
+        let words: Vec<String> = (0..self.pick(&[1, 2, 2, 3])).map(|_| self.word()).collect();
+        let mut clauses = Vec::from_iter(words.iter().map(|word| Query::Term(FieldId(0), word.clone())));
+        if self.rng.usize(..4) == 0 {
+            clauses.push(Query::TermRange(FieldId(0), Bound::Included("w1".into()), Bound::Excluded("w2".into())));
+        }
+        let matching = match self.rng.bool() {
+            true => Bool { must: clauses, ..Bool::default() },
+            false => Bool { should: clauses, minimum_should_match: 1, ..Bool::default() },
+        };
+        let mut should = Vec::new();
+        if words.len() > 1 && self.rng.bool() {
+            let phrase = Query::Phrase(FieldId(0), words.into_iter().map(|word| vec![vec![Some(word)]]).collect());
+            should.push(Query::Boost(phrase.into(), self.pick(&[1.0, 2.5])));
+        }
+        let mut query = Query::Bool(Bool { must: vec![Query::Bool(matching)], should, ..Bool::default() });
+        if self.rng.usize(..3) > 0 {
+            query = self.with_functions(query);
+        }
+        let sort = vec![SortKey { by: SortBy::Score, descending: true, missing_first: false }];
+        Search { query, sort, ..self.search() }
     }
 
     fn query(&mut self, depth: usize) -> Query {
@@ -199,19 +225,59 @@ impl Random {
 
     /// A score that is not a sum.
     fn rescored(&mut self, depth: usize) -> Query {
-        if self.rng.bool() {
+        if self.rng.usize(..3) == 0 {
             return Query::Best(self.queries(&[1, 2, 4], depth), self.pick(&[0.0, 0.3, 1.0]));
         }
-        let factor = Factor {
-            field: self.field(|field| field.kind == FieldKind::Long && field.doc_values),
-            missing: self.pick(&[None, Some(2.0)]),
-            scale: self.pick(&[1.0, 0.1, -2.0]),
-            modifier: self.pick(&[Modifier::None, Modifier::Log10 { plus: 2 }, Modifier::Reciprocal]),
-            weight: self.pick(&[1.0, 3.0]),
-            most: self.pick(&[f32::MAX, 2.0]),
-            effect: self.pick(&[Effect::Multiply, Effect::Add, Effect::Replace]),
+        let query = self.query(depth);
+        self.with_functions(query)
+    }
+
+    pub fn with_functions(&mut self, query: Query) -> Query {
+        use BoostMode::*;
+        let modes =
+            [ScoreMode::Multiply, ScoreMode::Sum, ScoreMode::Average, ScoreMode::First, ScoreMode::Max, ScoreMode::Min];
+        let count = self.pick(&[0, 1, 1, 1, 2, 4]);
+        let function = |_| WeightedFunction {
+            filter: if self.rng.bool() { Query::All } else { self.query(0) },
+            function: self.function(),
+            weight: self.pick(&[1.0, 1.0, 3.0, 0.2, 0.0]),
         };
-        Query::Scaled(Box::new(self.query(depth)), factor)
+        Query::from(FunctionScore {
+            query,
+            functions: (0..count).map(function).collect(),
+            score_mode: self.pick(&modes),
+            max_factor: self.pick(&[f32::MAX, f32::MAX, 2.0]),
+            boost_mode: self.pick(&[Multiply, Multiply, Multiply, Replace, Sum, Average, Max, Min]),
+            min_score: self.pick(&[None, None, None, None, Some(0.4), Some(1.5)]),
+        })
+    }
+
+    fn function(&mut self) -> Function {
+        let numbers = self.field(|field| field.kind == FieldKind::Long && field.doc_values);
+        match self.rng.usize(..8) {
+            0 => Function::Constant(1.0),
+            1 => Function::Random(self.rng.bool().then(|| self.field(|field| field.doc_values)), self.rng.u64(..)),
+            2..5 => {
+                let modifiers = [Modifier::None, Modifier::Log10 { plus: 2 }, Modifier::Square, Modifier::Reciprocal];
+                let factor = ValueFactor {
+                    missing: self.pick(&[None, Some(2.0), Some(1e6)]),
+                    scale: self.pick(&[1.0, 0.1, -2.0]),
+                    modifier: self.pick(&modifiers),
+                };
+                Function::Value(numbers, factor)
+            }
+            _ => {
+                let decay = Decay {
+                    curve: self.pick(&[Curve::Gauss, Curve::Exponential, Curve::Linear]),
+                    origin: self.number() as f64,
+                    offset: self.pick(&[0.0, 2.0]),
+                    scale: self.pick(&[1.5, 20.0, 1e4]),
+                    decay: self.pick(&[0.5, 0.1]),
+                    mode: self.pick(&[DistanceMode::Min, DistanceMode::Max, DistanceMode::Average, DistanceMode::Sum]),
+                };
+                Function::Decay(numbers, decay)
+            }
+        }
     }
 
     fn queries(&mut self, counts: &[usize], depth: usize) -> Vec<Query> {

@@ -4,10 +4,11 @@ use super::cluster::{Cluster, Traffic};
 use super::random::field;
 use crate::Limits;
 use epochal_model::{
-    Aggregation, Bool, BucketOrder, FieldId, FieldKind, Query, Schema, Search, SortBy, SortKey, SortMode, Term,
-    TermsAggregation, Value, number,
+    Aggregation, Bool, BucketOrder, FieldId, FieldKind, Function, FunctionScore, Modifier, Query, Schema, Search,
+    SortBy, SortKey, SortMode, Term, TermsAggregation, Value, ValueFactor, WeightedFunction, number,
 };
 use epochal_platform::sim::World;
+use std::ops::Bound;
 
 const DOCUMENTS: usize = 20_000;
 const GROUPS: u16 = 30;
@@ -199,8 +200,35 @@ fn scores_follow_the_textbook_formula() {
 fn a_phrase_reads_only_documents_that_have_its_words_and_pass_the_clauses_around_it() {
     with_cluster(async |cluster| {
         let phrase = Query::Phrase(TEXT, ["in2", "in3"].map(|word| vec![vec![Some(word.into())]]).into());
-        let read = async |query| cluster.check(LIMITS, cluster.latest(), &page(query, SortBy::Score)).await.1.read;
+        let aggregations = vec![Aggregation::Distinct(KEYWORD)];
+        let search = |query| Search { aggregations: aggregations.clone(), ..page(query, SortBy::Score) };
+        let read = async |query| cluster.check(LIMITS, cluster.latest(), &search(query)).await.1.read;
         assert_eq!(read(phrase.clone()).await, DOCUMENTS.div_ceil(6));
         assert_eq!(read(all([phrase, every(1000)])).await, DOCUMENTS.div_ceil(3000));
+    });
+}
+
+#[test]
+fn a_page_reads_only_the_best_candidates_of_a_phrase_or_a_wide_prefix() {
+    with_cluster(async |cluster| {
+        let phrase = Query::Phrase(TEXT, ["in2", "in3"].map(|word| vec![vec![Some(word.into())]]).into());
+        let boosted = Query::Bool(Bool { must: vec![every(2)], should: vec![phrase.clone()], ..Bool::default() });
+        let prefix = Query::TermRange(TEXT, Bound::Included("only1".into()), Bound::Excluded("only3".into()));
+        let limits = Limits { first_reads: 300, expanded_terms: 64, ..LIMITS };
+        for query in [phrase, boosted, all([every(3), prefix])] {
+            let (_, Traffic { read, .. }) = cluster.check(limits, cluster.latest(), &page(query, SortBy::Score)).await;
+            assert!((1..=1200).contains(&read), "{read} documents were read");
+        }
+    });
+}
+
+#[test]
+fn a_boost_by_a_field_skips_the_postings_whose_values_are_too_low() {
+    with_cluster(async |cluster| {
+        let function = Function::Value(TIME, ValueFactor { missing: None, scale: 1.0, modifier: Modifier::Square });
+        let functions = vec![WeightedFunction { filter: Query::All, function, weight: 1.0 }];
+        let search = page(FunctionScore { functions, ..FunctionScore::of(every(1)) }.into(), SortBy::Score);
+        let (_, Traffic { scanned, .. }) = cluster.check(LIMITS, cluster.latest(), &search).await;
+        assert!(scanned <= DOCUMENTS / 2, "{scanned} of {DOCUMENTS} postings were scanned");
     });
 }

@@ -5,6 +5,7 @@
 
 pub mod column_cache;
 mod flush;
+pub mod sorted_terms;
 mod terms;
 
 pub use terms::{is_repeated, offset};
@@ -21,6 +22,7 @@ use bytes::Bytes;
 use column_cache::ColumnCache;
 use epochal_model::{Epoch, Seq, Signature};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use sorted_terms::SortedTerms;
 use std::ops::Range;
 use terms::{FREQUENCY_BITS, Selection, TERMS_PER_LOCK, Terms};
 
@@ -31,6 +33,7 @@ pub struct Memtable {
     pub base: Seq,
     pub ordinal_maps: OrdinalMaps,
     pub column_cache: ColumnCache,
+    sorted_terms: SortedTerms,
     contents: RwLock<Contents>,
 }
 
@@ -65,6 +68,7 @@ impl Memtable {
             base,
             ordinal_maps: OrdinalMaps::default(),
             column_cache: ColumnCache::default(),
+            sorted_terms: SortedTerms::default(),
             contents: RwLock::new(contents),
         }
     }

@@ -13,6 +13,7 @@ mod postings;
 mod scan;
 mod superblock;
 mod term_cache;
+mod term_cursor;
 mod time_limit;
 mod values;
 
@@ -23,6 +24,7 @@ pub use part::Part;
 pub use postings::Postings;
 pub use superblock::Superblock;
 pub use term_cache::TermCache;
+pub use term_cursor::TermCursor;
 pub use time_limit::{OutOfTime, read_within};
 pub use values::Interval;
 

@@ -3,13 +3,13 @@
 use super::{Keywords, Numbers, Postings};
 use crate::column::ColumnKey;
 use crate::deletes::RowSet;
-use crate::memtable::{Contents, Extent, Memtable, offset};
+use crate::memtable::{Contents, Extent, Memtable};
 use crate::rank::ones;
 use crate::segment::{LiveBitmap, RUN, Segment};
 use crate::{Key, RowId, mask};
 use epochal_model::{ColumnId, Epoch, Seq};
 use std::hint::select_unpredictable;
-use std::ops::{Bound, Range, RangeBounds};
+use std::ops::Range;
 
 /// The rows of a snapshot in one range of seqs.
 #[derive(Clone, Copy)]
@@ -102,54 +102,6 @@ impl<'a> Part<'a> {
     /// A column of keywords, unless no row here has any in it.
     pub fn keywords(&self, column: ColumnId) -> Option<Keywords<'a>> {
         Numbers::new(self.kind, ColumnKey::Keywords(column)).map(Keywords)
-    }
-
-    /// Visits the terms in a range that have postings here, in order, until `each` returns false. A memtable has to
-    /// look at all its terms for this.
-    pub fn terms(&self, from: Bound<&[u8]>, to: Bound<&[u8]>, mut each: impl FnMut(&[u8]) -> bool) {
-        let reached = |term: &[u8]| RangeBounds::<[u8]>::contains(&(from, Bound::Unbounded), term);
-        let within = |term: &[u8]| RangeBounds::<[u8]>::contains(&(Bound::Unbounded, to), term);
-        match self.kind {
-            Kind::Segment(segment, _) => {
-                let all_born = segment.rows.seqs().end <= self.unborn;
-                let mut each = |term: &[u8]| !(all_born || self.postings(Key::new(term)).is_some()) || each(term);
-                let (Bound::Included(start) | Bound::Excluded(start)) = from else {
-                    return segment.terms_near(&[], |term| within(term) && each(term));
-                };
-                segment.terms_near(start, |term| !reached(term) || (within(term) && each(term)));
-            }
-            Kind::Memtable(memtable, extent) => {
-                let (mut text, mut found) = (Vec::new(), Vec::new());
-                let len = memtable.read().terms.dictionary.len() as u32;
-                // Between stretches, the writer gets its turn.
-                for first in (0..len).step_by(4096) {
-                    let terms = &memtable.read().terms;
-                    for id in first..len.min(first + 4096) {
-                        let term = terms.dictionary.text(id);
-                        let visible = || terms.list(id).first().is_some_and(|&oldest| offset(oldest) < extent.span);
-                        if reached(term) && within(term) && visible() {
-                            found.push(text.len()..text.len() + term.len());
-                            text.extend_from_slice(term);
-                        }
-                    }
-                }
-                // Most callers want only the first few, so they are sorted a growing share at a time.
-                let mut rest = &mut found[..];
-                let mut share = 4096;
-                while !rest.is_empty() {
-                    if share < rest.len() {
-                        rest.select_nth_unstable_by_key(share, |term| &text[term.clone()]);
-                    }
-                    let (first, later) = rest.split_at_mut(share.min(rest.len()));
-                    first.sort_unstable_by_key(|term| &text[term.clone()]);
-                    if !first.iter().all(|term| each(&text[term.clone()])) {
-                        break;
-                    }
-                    rest = later;
-                    share *= 8;
-                }
-            }
-        }
     }
 
     pub(super) fn row(&self, seq: Seq) -> Option<RowId> {

@@ -238,7 +238,7 @@ impl<'a> Postings<'a> {
     }
 
     /// Tries the seqs from the last to the first.
-    pub(super) fn find_last<T>(&self, mut each: impl FnMut(Seq) -> Option<T>) -> Option<T> {
+    pub fn find_last<T>(&self, mut each: impl FnMut(Seq) -> Option<T>) -> Option<T> {
         let mut decoded = [0; BLOCK];
         let mut blocks = (0..self.blocks()).rev();
         blocks.find_map(|block| self.offsets(block, &mut decoded).iter().rev().find_map(|&at| each(self.seq(at))))

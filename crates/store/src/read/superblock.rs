@@ -121,6 +121,29 @@ impl<'a> Superblock<'a> {
         selected
     }
 
+    /// The postings that are among some ascending seqs. It reads only the blocks that could have one.
+    pub fn among(&mut self, seqs: &[Seq], wanted: Masks) -> Masks {
+        let postings = self.postings;
+        let own = self.seqs();
+        let mut seqs = &seqs[seqs.partition_point(|&seq| seq < own.start)..];
+        let mut found = Masks::NONE;
+        for (place, block) in self.blocks().enumerate() {
+            if seqs.first().is_none_or(|&seq| seq >= own.end) {
+                break;
+            }
+            let last = postings.last(block);
+            let (in_block, later) = seqs.split_at(seqs.iter().take_while(|&&seq| seq <= last).count());
+            seqs = later;
+            for seq in in_block {
+                let offsets = &self.decode(place)[..postings.places(block).len()];
+                if let Ok(at) = offsets.binary_search_by_key(seq, |&offset| postings.seq(offset)) {
+                    found.0[place] |= 1 << at;
+                }
+            }
+        }
+        found & wanted
+    }
+
     /// Whether tests of columns are cheap, since the list has codes for them.
     pub fn has_codes(&self) -> bool {
         self.postings.payload().is_some_and(|payload| payload.contents.is_long)

@@ -83,6 +83,12 @@ impl<'a> Superblock<'a> {
         verdict
     }
 
+    /// The postings that pass, in a column where no row has several values. Only what the codes leave open has its rows read.
+    pub fn exactly_within(&mut self, numbers: Numbers<'a>, interval: &Interval, wanted: Masks) -> Masks {
+        let Verdict { certain, possible } = self.within(numbers, interval, wanted);
+        if possible == certain { certain } else { certain | self.within_by_rows(numbers, interval, possible - certain) }
+    }
+
     /// Appends the postings' codes in a column, and tells whether the list has any. The code of a keyword is one more than
     /// its ordinal, and that of no value is 0.
     pub fn append_codes(&mut self, numbers: Numbers<'a>, wanted: &Masks, out: &mut Vec<u32>) -> bool {

@@ -17,6 +17,8 @@ use crate::codec::{Reader, Shape, bisect, common_prefix, prefetch, put_term, put
 use crate::interner::Key;
 use epochal_platform::Dir;
 use serde::{Deserialize, Serialize};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{cmp::Ordering, io, ops::Range};
 
 /// A lookup reads a slot, then the position of a page, then the page.
@@ -37,6 +39,8 @@ pub struct Dictionary {
     pub file: Lines,
     pub checksum: u64,
     footer: Footer,
+    /// The [`head_of`] each page's first term, or zero until a seek has read it. Pages lie far apart in the file.
+    heads: OnceLock<Box<[AtomicU64]>>,
 }
 
 /// What a dictionary says of a term.
@@ -54,6 +58,11 @@ fn home(hash: u64, slots: usize) -> usize {
     ((u128::from(hash) * slots as u128) >> 64) as usize
 }
 
+/// A term's first bytes, as a number. Terms whose heads differ sort as those do.
+fn head_of(term: &[u8]) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|at| term.get(at).copied().unwrap_or(0)))
+}
+
 /// The bits of a slot that number a page.
 fn page_mask(pages: usize) -> u32 {
     (pages + 1).next_power_of_two() as u32 - 1
@@ -61,7 +70,8 @@ fn page_mask(pages: usize) -> u32 {
 
 impl Dictionary {
     pub fn open(dir: &Dir, name: &str) -> io::Result<Dictionary> {
-        file::open(dir, name).map(|Opened { file, footer, checksum }| Dictionary { file, checksum, footer })
+        let Opened { file, footer, checksum } = file::open(dir, name)?;
+        Ok(Dictionary { file, checksum, footer, heads: OnceLock::new() })
     }
 
     /// The bytes spent on terms that have no postings here and a negative net. Each cancels an older segment's entry.
@@ -105,12 +115,36 @@ impl Dictionary {
         alike.map(move |slot| (slot & mask) as usize - 1)
     }
 
-    /// A cursor that will come to the first term at or after this one within a page.
-    pub fn cursor_near(&self, term: &[u8]) -> Cursor<'_> {
-        let begins_by = |mut page: Page, bytes: &[u8]| page.next(bytes).is_some_and(|(_, first, _)| first <= term);
-        let next_page = bisect(0, self.pages(), |page| self.read_page(page, begins_by) == Some(true)).saturating_sub(1);
+    pub fn cursor(&self) -> Cursor<'_> {
         let entry = Entry { shape: Shape::List { len: 0, net: 0 }, start: 0, end: 0, payload: Contents::default() };
-        Cursor { dictionary: self, page: Page::default(), bytes: Vec::new(), next_page, term: Vec::new(), entry }
+        Cursor { dictionary: self, page: Page::default(), bytes: Vec::new(), next_page: 0, term: Vec::new(), entry }
+    }
+
+    /// The first page from one on that begins after a term, or else the number of pages.
+    fn first_page_after(&self, from: usize, term: &[u8]) -> usize {
+        let pages = self.pages();
+        let heads = self.heads.get_or_init(|| (0..pages).map(|_| AtomicU64::new(0)).collect());
+        let wanted = head_of(term);
+        let begins_by = |number: usize| {
+            let head = heads[number].load(Relaxed);
+            if head != 0 && head != wanted {
+                return head < wanted;
+            }
+            let compare = |mut page: Page, bytes: &[u8]| {
+                let (_, first, _) = page.next(bytes)?;
+                heads[number].store(head_of(first), Relaxed);
+                Some(first <= term)
+            };
+            self.read_page(number, compare).flatten() == Some(true)
+        };
+        // Most seeks are short, so this gallops.
+        let mut low = from.min(pages);
+        let mut step = 1;
+        while low + step <= pages && begins_by(low + step - 1) {
+            low += step;
+            step *= 2;
+        }
+        bisect(low, pages.min(low + step - 1), begins_by)
     }
 
     fn pages(&self) -> usize {
@@ -205,6 +239,22 @@ impl Cursor<'_> {
         self.term.truncate(shared);
         self.term.extend_from_slice(rest);
         self.entry = entry;
+        true
+    }
+
+    /// From some term, goes on to the first that is not below the target. Tells whether there is one.
+    pub fn seek(&mut self, target: &[u8]) -> bool {
+        let after = self.dictionary.first_page_after(self.next_page, target);
+        if after > self.next_page {
+            self.next_page = after - 1;
+            self.page.left = 0;
+        }
+        // Terms are short, so a call to compare them would take longer than this.
+        while self.term.iter().lt(target) {
+            if !self.advance() {
+                return false;
+            }
+        }
         true
     }
 }

@@ -19,7 +19,7 @@ impl Footprint {
         let lines = segment.bytes() as usize / LINE_BYTES;
         note(None, ("checksums", lines * (LINE_BYTES - CONTENT_BYTES)));
         segment.rows.footprint().into_iter().for_each(|item| note(None, item));
-        let mut cursor = segment.dictionary.cursor_near(&[]);
+        let mut cursor = segment.dictionary.cursor();
         while cursor.advance() {
             let field = Term::field_of(&cursor.term);
             segment.list_at(cursor.entry).iter().flat_map(|list| list.footprint()).for_each(|item| note(field, item));

@@ -30,7 +30,7 @@ mod rows_writer;
 pub use block::Decoded;
 pub use build::{Input, Source, SourceColumn, SourceTerms, build};
 pub use codes::{CodeRanges, Encoding};
-pub use dictionary::Entry as Located;
+pub use dictionary::{Cursor as DictionaryCursor, Entry as Located};
 pub use extremes::Extremes;
 pub use file::{check_file, copy_stored};
 pub use footprint::Footprint;
@@ -173,10 +173,10 @@ impl Segment {
         self.list_at(self.locate(key)?)
     }
 
-    /// Visits the terms that have postings, from one at or a little before `from`, until `each` returns false.
-    pub fn terms_near(&self, from: &[u8], mut each: impl FnMut(&[u8]) -> bool) {
-        let mut cursor = self.dictionary.cursor_near(from);
-        while cursor.advance() && (self.list_at(cursor.entry).is_none() || each(&cursor.term)) {}
+    /// A cursor on the first term that is not below this one, if there is any.
+    pub fn terms_from(&self, start: &[u8]) -> Option<DictionaryCursor<'_>> {
+        let mut cursor = self.dictionary.cursor();
+        (cursor.advance() && cursor.seek(start)).then_some(cursor)
     }
 }
 
@@ -212,7 +212,7 @@ impl Source for Segment {
     fn source_terms(&self) -> impl SourceTerms {
         SegmentTerms {
             segment: self,
-            cursor: self.dictionary.cursor_near(&[]),
+            cursor: self.dictionary.cursor(),
             decoded: [0; _],
             frequencies: Vec::new(),
             signatures: Vec::new(),

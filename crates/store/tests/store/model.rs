@@ -8,7 +8,6 @@ use epochal_store::{
 };
 use fastrand::Rng;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
 
 const NUMBER_COLUMNS: u16 = 6;
 const KEYWORD_COLUMNS: u16 = 2;
@@ -234,19 +233,30 @@ fn check_part(part: Part<'_>, seqs: &[Seq], alive: &BTreeMap<Seq, &Row>) {
         assert_eq!(keywords.and_then(|keywords| keywords.ordinal(b"2 is absent")), None);
     }
 
-    let terms = |from, to| {
+    let mut all = Vec::new();
+    for mut cursor in part.term_cursors(b"", b"") {
         let mut terms = Vec::new();
-        part.terms(from, to, |term| {
+        while let Some(term) = cursor.term() {
             terms.push(term.to_vec());
-            true
-        });
-        terms
-    };
-    let all = terms(Bound::Unbounded, Bound::Unbounded);
-    assert!(all.is_sorted_by(|a, b| a < b) && all.iter().all(|term| part.postings(Key::new(term)).is_some()));
+            cursor.advance();
+        }
+        assert!(terms.is_sorted_by(|a, b| a < b));
+        all.extend(terms);
+    }
+    all.sort();
     assert!(expected.iter().flat_map(|row| row.terms.keys()).all(|term| all.binary_search(term).is_ok()));
-    let some = all.iter().filter(|term| term[..] > b"2"[..] && term[..] <= b"4"[..]);
-    assert!(terms(Bound::Excluded(b"2"), Bound::Included(b"4")).iter().eq(some));
+    for stride in [1, 7, 40] {
+        let mut cursors = part.term_cursors(b"", b"");
+        for (place, term) in all.iter().enumerate().step_by(stride) {
+            for (target, next) in [(term.clone(), Some(term)), ([&term[..], b"\0"].concat(), all.get(place + 1))] {
+                cursors.iter_mut().for_each(|cursor| cursor.seek(&target));
+                // A memtable may have got more terms since.
+                let found = cursors.iter().filter_map(|cursor| cursor.term()).min();
+                assert!(found.is_none_or(|found| *found >= *target));
+                assert!(next.is_none_or(|next| found.is_some_and(|found| *found <= **next)));
+            }
+        }
+    }
 }
 
 /// Each row's values, on which all the ways of reading them must agree.

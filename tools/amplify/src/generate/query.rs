@@ -11,6 +11,8 @@ const MAX_DEPTH: usize = 25;
 const MAX_WINDOW: usize = 10_000;
 const MAX_QUERY_STRING: usize = 32_000;
 const MAX_NAMED: usize = 128;
+/// Of the 128, the rest are left to the queries that bury others.
+const MAX_FUNCTIONS: usize = 100;
 
 /// A search's body, of about `room` bytes at most.
 pub fn search(dice: &mut Dice, index: &Index, room: usize) -> String {
@@ -78,7 +80,28 @@ pub fn query(dice: &mut Dice, index: &Index, room: usize) -> String {
     for _ in 1..dice.size("query_depth", MAX_DEPTH.min(room / 100)) {
         query = format!("{before}{query}{after}");
     }
+    if dice.one_in(6) {
+        let min_score = dice.pick(&["", r#","min_score":0.5"#]);
+        query = format!(
+            r#"{{"function_score":{{"query":{query},"functions":[{}]{min_score}}}}}"#,
+            functions(dice, index, room / 8)
+        );
+    }
     query
+}
+
+fn functions(dice: &mut Dice, index: &Index, room: usize) -> String {
+    let function = dice.pick(&[
+        r#""weight":2"#,
+        r#""field_value_factor":{"field":"price","modifier":"ln2p"}"#,
+        r#""gauss":{"price":{"origin":5,"scale":9},"multi_value_mode":"avg"}"#,
+        r#""random_score":{"seed":1,"field":"tags"}"#,
+    ]);
+    let has_filters = dice.one_in(2);
+    list(dice.size("functions", MAX_FUNCTIONS.min(room / 150).max(1)), |place| match has_filters {
+        true => format!(r#"{{{function},"filter":{{"match":{{"title":"{}"}}}}}}"#, index.word(place)),
+        false => format!("{{{function}}}"),
+    })
 }
 
 /// One that counts for at most so many clauses.

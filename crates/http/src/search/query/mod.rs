@@ -42,7 +42,7 @@ pub fn compile(schema: &Schema, query: Json, meter: Meter) -> Result<Query> {
 
 /// The same, adding the parts that have a `_name` to a list.
 pub fn compile_naming(schema: &Schema, query: Json, meter: Meter, named: &mut Vec<(String, Query)>) -> Result<Query> {
-    Compiler { schema, meter, depth: 0, clauses: 0, expansions: 0, scoring: true, named }.query(query)
+    Compiler::new(schema, meter, named).query(query)
 }
 
 /// For a query whose scores are not wanted.
@@ -53,7 +53,7 @@ pub fn compile_filter(schema: &Schema, filter: Json, meter: Meter) -> Result<Que
 /// They share the limits of one query.
 pub fn compile_filters(schema: &Schema, filters: Vec<Json>, meter: Meter) -> Result<Vec<Query>> {
     let named = &mut Vec::new();
-    let mut compiler = Compiler { schema, meter, depth: 0, clauses: 0, expansions: 0, scoring: false, named };
+    let mut compiler = Compiler { scoring: false, ..Compiler::new(schema, meter, named) };
     filters.into_iter().map(|filter| compiler.query(filter)).collect()
 }
 
@@ -66,12 +66,29 @@ struct Compiler<'a> {
     clauses: usize,
     /// How many words the fuzzy ones so far may stand for.
     expansions: usize,
+    /// The score functions so far, and the queries with a `min_score`.
+    functions: usize,
+    min_scores: usize,
     /// False inside a filter, where whatever only shapes the score is left out.
     scoring: bool,
     named: &'a mut Vec<(String, Query)>,
 }
 
-impl Compiler<'_> {
+impl<'a> Compiler<'a> {
+    fn new(schema: &'a Schema, meter: Meter<'a>, named: &'a mut Vec<(String, Query)>) -> Compiler<'a> {
+        Compiler {
+            schema,
+            meter,
+            depth: 0,
+            clauses: 0,
+            expansions: 0,
+            functions: 0,
+            min_scores: 0,
+            scoring: true,
+            named,
+        }
+    }
+
     fn query(&mut self, json: Json) -> Result<Query> {
         if self.depth > MAX_DEPTH {
             return Err(Failure::illegal(format!("the query is nested too deeply: the limit is {MAX_DEPTH} levels")));
@@ -102,6 +119,7 @@ impl Compiler<'_> {
             "multi_match" => self.with_options(Object::new("multi_match", body)?, Self::multi_match),
             "dis_max" => self.with_options(Object::new("dis_max", body)?, Self::dis_max),
             "function_score" => self.with_options(Object::new("function_score", body)?, Self::function_score),
+            "boosting" => self.with_options(Object::new("boosting", body)?, Self::boosting),
             "range" => self.on_field("range", None, body, Self::range),
             "wrapper" => self.wrapper(Object::new("wrapper", body)?),
             _ => Err(Failure::malformed(format!("unknown query [{kind}]: it is not supported"))),
@@ -248,7 +266,8 @@ impl Compiler<'_> {
 /// OpenSearch drops a `bool` that requires such a query, and so highlights none of its words.
 fn is_match_none(query: &Query) -> bool {
     match query {
-        Query::Constant(inner) | Query::Boost(inner, _) | Query::Scaled(inner, _) => is_match_none(inner),
+        Query::Constant(inner) | Query::Boost(inner, _) => is_match_none(inner),
+        Query::FunctionScore(scored) => is_match_none(&scored.query),
         _ => *query == Query::None,
     }
 }

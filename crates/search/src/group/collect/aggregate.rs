@@ -8,7 +8,8 @@ use crate::group::candidates::Candidates;
 use crate::group::columns::rows_at_once;
 use crate::step::{Counted, PassResults};
 use epochal_model::{Arithmetic, ColumnId, FieldKind, number};
-use epochal_store::{GlobalOrdinals, Keywords, Masks, Numbers, Part, RowId, Snapshot, Superblock};
+use epochal_store::{Bounds, GlobalOrdinals, Interval, Keywords, Masks, Numbers, Part, RowId, Snapshot, Superblock};
+use std::ops::RangeInclusive;
 
 /// Ordinals are counted in an array once there is a match for so many of its places. Until then they are gathered.
 const PLACES_PER_MATCH: usize = 16;
@@ -16,6 +17,11 @@ const PLACES_PER_MATCH: usize = 16;
 const MAX_UNCOUNTED_NUMBERS: usize = 32 << 10;
 /// Keywords are charged for as they are spelled, so many bytes at a time.
 const MAX_UNCHARGED_BYTES: usize = 64 << 10;
+/// More ranges than this are cheaper to count by the rows.
+const MAX_RANGES_BY_CODES: usize = 16;
+
+/// From one value up to another, which is not included.
+type ValueRange = (f64, f64);
 
 /// One aggregation's counts in one pass.
 pub struct Aggregator<'a> {
@@ -75,7 +81,16 @@ impl<'a> Aggregator<'a> {
 
     pub fn can_count_in_place(&self, part: Part<'a>, superblock: &Superblock<'a>) -> bool {
         let has_ordinals = |keywords: Keywords<'a>| superblock.has_codes_of(keywords.ordinals());
-        is_foregone(self.counted, part) || part.keywords(self.counted.column).is_some_and(has_ordinals)
+        is_foregone(self.counted, part)
+            || part.keywords(self.counted.column).is_some_and(has_ordinals)
+            || self.few_ranges(part).is_some_and(|(numbers, ..)| superblock.has_codes_of(numbers))
+    }
+
+    /// Its column and its ranges, if each of those can be counted by a test of the column.
+    fn few_ranges(&self, part: Part<'a>) -> Option<(Numbers<'a>, FieldKind, &'a [ValueRange])> {
+        let Some((kind, Arithmetic::Ranges(ranges))) = &self.counted.arithmetic else { return None };
+        let numbers = part.numbers(self.counted.column)?;
+        (ranges.len() <= MAX_RANGES_BY_CODES && !numbers.is_multi_valued()).then_some((numbers, *kind, &ranges[..]))
     }
 
     pub fn count_in_place(&mut self, part: Part<'a>, superblock: &mut Superblock<'a>, matches: &Masks) {
@@ -84,6 +99,13 @@ impl<'a> Aggregator<'a> {
         } else if let Some(keywords) = part.keywords(self.counted.column).filter(|_| !self.meter.is_refused()) {
             self.ordinals(part, keywords).add_postings(superblock, matches);
             self.charge();
+        } else if let Some((numbers, kind, ranges)) = self.few_ranges(part) {
+            self.in_ranges.resize(ranges.len(), 0);
+            for (count, &range) in self.in_ranges.iter_mut().zip(ranges) {
+                let Some(values) = encoded_range(kind, numbers.bounds(), range) else { continue };
+                let interval = Interval { values, or_missing: false };
+                *count += superblock.exactly_within(numbers, &interval, *matches).len() as u64;
+            }
         }
     }
 
@@ -240,6 +262,21 @@ impl<'a> Collector<'a> for Aggregator<'a> {
         self.charge();
         results.buckets.push(self.buckets);
     }
+}
+
+/// The encoded numbers within some bounds whose values are from one up to another, if there are any.
+fn encoded_range(kind: FieldKind, bounds: Bounds, (from, to): ValueRange) -> Option<RangeInclusive<i64>> {
+    let first_not_below = |value: f64| {
+        let mut numbers = i128::from(bounds.min)..i128::from(bounds.max) + 1;
+        while !numbers.is_empty() {
+            let middle = numbers.start + (numbers.end - numbers.start) / 2;
+            if number::decode(kind, middle as i64) < value { numbers.start = middle + 1 } else { numbers.end = middle }
+        }
+        numbers.start
+    };
+    let first = first_not_below(from);
+    let end = first_not_below(to);
+    (first < end).then(|| first as i64..=(end - 1) as i64)
 }
 
 /// The key of a range's or a histogram's bucket.

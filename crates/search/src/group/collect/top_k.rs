@@ -21,6 +21,8 @@ pub struct KthBest<'a> {
     by: &'a SortKey,
     /// The key of `search_after`. A candidate that has it may come before that, and so does not count towards the k.
     ceiling: Option<NormalizedKey>,
+    /// Unless it is older than this, which is where `search_after` is among the ties, if it says.
+    ceiling_seq: Seq,
     /// It is false for keywords, of which a key is only the start.
     ties_go_by_seq: bool,
     /// Whether a version may be offered more than once.
@@ -39,6 +41,7 @@ impl<'a> KthBest<'a> {
             k,
             by,
             ceiling,
+            ceiling_seq: 0,
             ties_go_by_seq: order::ties_go_by_seq(sort),
             has_duplicates: true,
             threshold: Threshold::NONE,
@@ -65,8 +68,9 @@ impl<'a> KthBest<'a> {
         }
         let standings = keys.iter().copied().zip(candidates.seqs.iter().copied());
         let least = self.threshold.max(floor);
+        let ceiling = self.ceiling.map(|key| (key, if self.ties_go_by_seq { self.ceiling_seq } else { 0 }));
         let counts =
-            |&(key, seq): &(NormalizedKey, Seq)| least.admits(key, seq) && self.ceiling.is_none_or(|it| key < it);
+            |&(key, seq): &(NormalizedKey, Seq)| least.admits(key, seq) && ceiling.is_none_or(|it| (key, seq) < it);
         self.leaders.extend(standings.filter(counts));
         if self.leaders.len() > self.k.saturating_add(self.k / 4) {
             self.raise_threshold();
@@ -137,12 +141,16 @@ impl<'a> TopK<'a> {
     pub fn new(pass: &'a Pass, by: &'a SortKey, memory: &'a Memory) -> TopK<'a> {
         let goal = &*pass.goal;
         let ceiling = goal.after.iter().flatten().next().map(|value| order::value_key(by, value));
+        let ceiling_seq = match goal.after.as_deref() {
+            Some([_, Some(Value::Number(seq)), ..]) => (*seq).max(0) as Seq,
+            _ => 0,
+        };
         TopK {
             goal,
             by,
             rival: pass.threshold.as_ref(),
             floor: pass.threshold.as_ref().map_or(Threshold::NONE, |hit| Threshold::of(&goal.sort, hit)),
-            best: KthBest::new(goal.depth, by, &goal.sort, ceiling),
+            best: KthBest { ceiling_seq, ..KthBest::new(goal.depth, by, &goal.sort, ceiling) },
             best_key: None,
             hits: TopHits::new(&goal.sort, goal.depth),
             meter: memory.meter(),

@@ -1,0 +1,166 @@
+//! Functions of a document's values that change its score.
+
+use crate::{FieldId, Query};
+use serde::{Deserialize, Serialize};
+
+/// A query whose scores are changed by some functions. As in OpenSearch, a boost applies to the query's score alone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FunctionScore {
+    /// What matches.
+    pub query: Query,
+    /// With none, the query's score stays as it is.
+    pub functions: Vec<WeightedFunction>,
+    /// How those that apply to a document make one *factor*. Where none applies, that is 1.
+    pub score_mode: ScoreMode,
+    /// The factor is limited to this.
+    pub max_factor: f32,
+    /// How the factor and the query's score make the new score.
+    pub boost_mode: BoostMode,
+    /// A document whose new score is lower does not match.
+    pub min_score: Option<f32>,
+}
+
+impl FunctionScore {
+    /// One that changes nothing yet.
+    pub fn of(query: Query) -> FunctionScore {
+        FunctionScore {
+            query,
+            functions: Vec::new(),
+            score_mode: ScoreMode::Multiply,
+            max_factor: f32::MAX,
+            boost_mode: BoostMode::Multiply,
+            min_score: None,
+        }
+    }
+
+    /// The same functions over another query.
+    pub fn with_query(&self, query: Query) -> FunctionScore {
+        FunctionScore { query, functions: self.functions.clone(), ..*self }
+    }
+}
+
+impl From<FunctionScore> for Query {
+    fn from(scored: FunctionScore) -> Query {
+        Query::FunctionScore(Box::new(scored))
+    }
+}
+
+/// One of the functions of a [`FunctionScore`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WeightedFunction {
+    /// The documents that it applies to.
+    pub filter: Query,
+    /// Its value for each.
+    pub function: Function,
+    /// What that is multiplied by. It is not negative.
+    pub weight: f32,
+}
+
+/// A number for each document. It is 0 where it would be negative or undefined.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Function {
+    /// The same for all.
+    Constant(f64),
+    /// Of the lowest number in a field with `doc_values`.
+    Value(FieldId, ValueFactor),
+    /// Of how far the numbers in such a field are from an origin. It is 1 for a document that has none.
+    Decay(FieldId, Decay),
+    /// From 0 to 1, by a hash of a seed and of the lowest value in a field, or else of the version's seq.
+    Random(Option<FieldId>, u64),
+}
+
+impl Function {
+    /// The field that it reads.
+    pub fn field(&self) -> Option<FieldId> {
+        match *self {
+            Function::Constant(_) => None,
+            Function::Value(field, _) | Function::Decay(field, _) => Some(field),
+            Function::Random(field, _) => field,
+        }
+    }
+}
+
+/// What `field_value_factor` makes of a number.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ValueFactor {
+    /// Stands in for a number that the document lacks.
+    pub missing: Option<f64>,
+    /// First the number is multiplied by this,
+    pub scale: f32,
+    /// and then modified.
+    pub modifier: Modifier,
+}
+
+/// The curve of a [`ValueFactor`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say it")]
+pub enum Modifier {
+    None,
+    Log10 { plus: u8 },
+    Ln { plus: u8 },
+    Square,
+    SquareRoot,
+    Reciprocal,
+}
+
+/// Is 1 up to `offset` from the origin, and has fallen to `decay` at `scale` beyond that.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Decay {
+    /// The way in which it falls.
+    pub curve: Curve,
+    /// For a date, this and the distances are in milliseconds.
+    pub origin: f64,
+    /// Not negative.
+    pub offset: f64,
+    /// Above 0.
+    pub scale: f64,
+    /// Between 0 and 1.
+    pub decay: f64,
+    /// What stands for the distances of several values.
+    pub mode: DistanceMode,
+}
+
+/// The shape of a [`Decay`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say it")]
+pub enum Curve {
+    Gauss,
+    Exponential,
+    Linear,
+}
+
+/// How the distances of a document's several values make one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say it")]
+pub enum DistanceMode {
+    Min,
+    Max,
+    Average,
+    Sum,
+}
+
+/// See [`FunctionScore::score_mode`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say it")]
+pub enum ScoreMode {
+    Multiply,
+    /// It is 1 if all that apply have the weight 0.
+    Sum,
+    /// That sum, over the sum of the weights.
+    Average,
+    First,
+    Max,
+    Min,
+}
+
+/// See [`FunctionScore::boost_mode`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say it")]
+pub enum BoostMode {
+    Multiply,
+    Replace,
+    Sum,
+    Average,
+    Max,
+    Min,
+}

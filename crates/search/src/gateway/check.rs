@@ -1,0 +1,229 @@
+//! What only a document's text can decide: a phrase, since postings have no positions, and a prefix that has too many words
+//! to look up. Postings find the candidates, whose documents are then read.
+
+use super::compile::field;
+use super::expand::TermRange;
+use super::phrase::{self, MEMORY_FOR_A_BYTE, Phrase};
+use super::rewrite::bare_search;
+use super::{Groups, Searcher};
+use epochal_model::{
+    Account, Bool, Epoch, Error, ErrorKind, FieldId, Hit, Index, Query, Schema, Seq, SortBy, Stretch, Weight,
+};
+use epochal_source::{Analyzer, texts};
+use futures::{StreamExt, TryStreamExt, stream};
+use std::ops::{Bound, RangeBounds};
+
+/// The most candidates of a check that needs them all at once. The versions that pass go with every later step.
+const MAX_CANDIDATES: usize = 100_000;
+/// After the first few they come in pages, since each group would otherwise make a hit of every one.
+pub const CANDIDATES_IN_A_PAGE: usize = 8 << 10;
+/// How many are read and checked at a time, between which the gateway's thread is free for others.
+const DOCUMENTS_AT_ONCE: usize = 512;
+/// How many such reads are under way at a time.
+const READS_AT_ONCE: usize = 6;
+/// Comparing so many words takes about a millisecond, as does analyzing an eighth as many bytes.
+pub const COMPARISONS_BETWEEN_PAUSES: usize = 512 << 10;
+pub const COMPARISONS_FOR_A_BYTE: usize = 8;
+/// A version that passes stays in the query, and is copied into the steps that are under way.
+const MEMORY_FOR_A_MATCH: usize = 256;
+/// So many of a wide range's words are looked up, for a count that they may settle by themselves.
+const SAMPLED_WORDS: usize = 256;
+
+pub struct Check {
+    field: FieldId,
+    test: Test,
+    /// Matches every document that passes.
+    candidates: Query,
+    /// So does this, with at least the score that it has.
+    pub upper_bound: Query,
+}
+
+enum Test {
+    /// A phrase that has no word which any document has.
+    Never,
+    Phrase(Phrase),
+    Range(Bound<String>, Bound<String>),
+}
+
+impl Check {
+    /// For a phrase whose words are all finished, or a range of a text's words.
+    pub(super) async fn new(searcher: &Searcher<'_, impl Groups>, query: &Query) -> Result<Check, Error> {
+        match query {
+            Query::Phrase(field, stretches) => Check::of_phrase(searcher, *field, stretches, 0).await,
+            Query::LoosePhrase(loose) => {
+                let stretch = |words: &Vec<String>| match &words[..] {
+                    [] => vec![vec![None]],
+                    _ => words.iter().map(|word| vec![Some(word.clone())]).collect(),
+                };
+                let stretches: Vec<Stretch> = loose.places.iter().map(stretch).collect();
+                Check::of_phrase(searcher, loose.field, &stretches, loose.slop).await
+            }
+            Query::TermRange(field, from, to) => {
+                let test = Test::Range(from.clone(), to.clone());
+                Ok(Check { field: *field, test, candidates: Query::All, upper_bound: Query::All })
+            }
+            _ => unreachable!("no other query takes a check"),
+        }
+    }
+
+    async fn of_phrase(
+        searcher: &Searcher<'_, impl Groups>,
+        id: FieldId,
+        stretches: &[Stretch],
+        slop: u32,
+    ) -> Result<Check, Error> {
+        field(searcher.index, id)?;
+        let weights = searcher.weigh_each(id, phrase::weighed_words(stretches).into_iter()).await?;
+        let Some(&first) = weights.first() else {
+            return Ok(Check { field: id, test: Test::Never, candidates: Query::None, upper_bound: Query::None });
+        };
+        let weight = Weight { rarity: weights.iter().map(|it| f64::from(it.rarity)).sum::<f64>() as f32, ..first };
+        Ok(Check {
+            field: id,
+            test: Test::Phrase(Phrase::new(stretches, slop, weight)),
+            candidates: phrase::with_words(id, stretches),
+            upper_bound: phrase::upper_bound(id, stretches, slop, weight),
+        })
+    }
+
+    /// A query for some of the documents that pass, with their scores. It takes no reading.
+    pub(super) async fn lower_bound(&self, searcher: &Searcher<'_, impl Groups>) -> Result<Query, Error> {
+        let Test::Range(from, to) = &self.test else { return Ok(Query::None) };
+        let range = TermRange::new(self.field, from, to).or_former();
+        let sampled = SAMPLED_WORDS.min(searcher.groups.limits().expanded_terms as usize);
+        Ok(Query::Terms(self.field, searcher.first_words_in(&range, sampled, |_| true).await?))
+    }
+
+    /// A query for the documents that pass, of those that match the `context`. `None` if too many would have to be read.
+    pub(super) async fn of_all_candidates(
+        &self,
+        searcher: &Searcher<'_, impl Groups>,
+        context: &[&Query],
+    ) -> Result<Option<Query>, Error> {
+        let filter = context.iter().copied().chain([&self.candidates]).cloned().collect();
+        let first_reads = searcher.groups.limits().first_reads.max(1) as usize;
+        let mut search = bare_search(Query::Bool(Bool { filter, ..Bool::default() }), SortBy::Seq, first_reads);
+        let account = searcher.groups.account().part();
+        let mut candidates: Vec<Hit> = Vec::new();
+        while candidates.len() <= MAX_CANDIDATES {
+            let below = candidates.last().map_or(Seq::MAX, |hit| hit.seq);
+            let page = searcher.run(&search, 0..below).await?.hits;
+            let is_last = page.len() < search.size;
+            // Their buffer grows by doubling.
+            account.charge(2 * size_of_val(&page[..]))?;
+            candidates.extend(page.into_iter().map(|hit| Hit { sort: Default::default(), ..hit }));
+            if is_last && candidates.len() <= MAX_CANDIDATES {
+                return Ok(Some(self.of_hits(searcher, &candidates, searcher.groups.account()).await?));
+            }
+            search.size = CANDIDATES_IN_A_PAGE;
+        }
+        Ok(None)
+    }
+
+    pub fn too_many_candidates(&self, index: &Index) -> Error {
+        let name = &index.schema.field(self.field).name;
+        let what = match self.test {
+            Test::Range(..) => format!(
+                "a range or prefix on [{name}] covers too many terms, and over {MAX_CANDIDATES} documents pass the clauses around it"
+            ),
+            _ => format!("more than {MAX_CANDIDATES} documents have all the words of a phrase in [{name}]"),
+        };
+        ErrorKind::IllegalArgument.because(format!(
+            "{what}; each would have to be read, to aggregate or exclude the matches; add a word or a filter"
+        ))
+    }
+
+    /// A query for those of some hits that pass, with their scores. It is charged to the account.
+    pub(super) async fn of_hits(
+        &self,
+        searcher: &Searcher<'_, impl Groups>,
+        hits: &[Hit],
+        account: &Account,
+    ) -> Result<Query, Error> {
+        let reads = hits.chunks(DOCUMENTS_AT_ONCE).filter(|_| !matches!(self.test, Test::Never));
+        let reads: Vec<_> = reads.map(|hits| self.read(searcher, hits, account)).collect();
+        let mut scores: Vec<(Seq, f32)> = stream::iter(reads).buffered(READS_AT_ONCE).try_concat().await?;
+        scores.sort_by_key(|&(seq, _)| seq);
+        // The candidates give it a list to drive by.
+        let filter = vec![self.candidates.clone()];
+        Ok(Query::Bool(Bool { must: vec![Query::Versions(scores)], filter, ..Bool::default() }))
+    }
+
+    async fn read(
+        &self,
+        searcher: &Searcher<'_, impl Groups>,
+        hits: &[Hit],
+        for_matches: &Account,
+    ) -> Result<Vec<(Seq, f32)>, Error> {
+        let Searcher { groups, index, .. } = *searcher;
+        let schema = &index.schema;
+        let field = schema.field(self.field);
+        let analyzer = Analyzer::of_documents(schema, field);
+        let sources = groups.sources(hits, &schema.paths_into(field)).await?;
+        let account = groups.account().part();
+        let sizes = || sources.iter().map(|(_, source)| source.len());
+        account.charge(sizes().sum::<usize>() + MEMORY_FOR_A_BYTE * sizes().max().unwrap_or(0))?;
+
+        let mut scores = Vec::new();
+        let mut yielder = Yielder { groups, comparisons: 0 };
+        for (hit, (written, source)) in hits.iter().zip(&sources) {
+            yielder.spend(COMPARISONS_FOR_A_BYTE * source.len()).await?;
+            let texts = Texts { schema, field: self.field, analyzer, source, written: *written };
+            let score = match &self.test {
+                Test::Never => None,
+                Test::Phrase(phrase) => phrase.score(&texts, &account, &mut yielder).await?,
+                Test::Range(from, to) => {
+                    let range = (from.as_ref().map(String::as_str), to.as_ref().map(String::as_str));
+                    let mut has_word = false;
+                    let mut tokens: usize = 0;
+                    texts.each(|text| {
+                        analyzer.tokens(text, |token| {
+                            has_word |= RangeBounds::<str>::contains(&range, token.word);
+                            tokens += 1;
+                        })
+                    })?;
+                    yielder.spend(2 * COMPARISONS_FOR_A_BYTE * tokens.saturating_sub(source.len() / 2)).await?;
+                    has_word.then_some(1.0)
+                }
+            };
+            scores.extend(score.map(|score| (hit.seq, score)));
+        }
+        for_matches.charge(MEMORY_FOR_A_MATCH * scores.len())?;
+        Ok(scores)
+    }
+}
+
+/// One field of one document.
+pub struct Texts<'a> {
+    schema: &'a Schema,
+    field: FieldId,
+    pub analyzer: Analyzer<'a>,
+    pub source: &'a [u8],
+    written: Epoch,
+}
+
+impl Texts<'_> {
+    /// Visits them, by the mapping that the document was written under.
+    pub fn each(&self, each: impl FnMut(&str)) -> Result<(), Error> {
+        let extent = self.schema.extent_at(self.written).unwrap_or(self.schema.extent());
+        texts(self.schema, extent, self.source, self.field, each)
+    }
+}
+
+/// Gives way now and then, since a client can make a check as long as it likes.
+pub struct Yielder<'a, G> {
+    groups: &'a G,
+    /// Since the last pause.
+    comparisons: usize,
+}
+
+impl<G: Groups> Yielder<'_, G> {
+    pub async fn spend(&mut self, comparisons: usize) -> Result<(), Error> {
+        self.comparisons += comparisons;
+        if self.comparisons >= COMPARISONS_BETWEEN_PAUSES {
+            self.comparisons = 0;
+            self.groups.give_way().await?;
+        }
+        Ok(())
+    }
+}
