@@ -11,7 +11,7 @@ use crate::run::{Isolation, Options, micros};
 use crate::sale::Sale;
 use crate::state::State;
 use crate::target::Target;
-use crate::wire;
+use crate::{shop, wire};
 use rayon::prelude::*;
 use serde_json::{Value, json};
 use std::fs::File;
@@ -265,7 +265,14 @@ impl Traffic<'_> {
     }
 
     fn next_search(&self) -> Search {
-        let n = self.state.header.next_search.fetch_add(1, Relaxed) + u64::from(self.options.part) * SEARCHES_PER_PART;
+        self.search_at(self.next_number())
+    }
+
+    fn next_number(&self) -> u64 {
+        self.state.header.next_search.fetch_add(1, Relaxed) + u64::from(self.options.part) * SEARCHES_PER_PART
+    }
+
+    fn search_at(&self, n: u64) -> Search {
         let mut search = self.target.market.search(n);
         search.tags.extend(self.open_sale().and_then(|sale| sale.filter(n)));
         search
@@ -292,10 +299,17 @@ impl Traffic<'_> {
 
     /// `token` is the session's `min_epoch`, if it passes one.
     fn search(&self, mut trip: Trip, session: u32, token: &mut Option<u64>) -> Read {
-        let search = self.next_search();
+        let market = &self.target.market;
+        let number = self.next_number();
+        let search = self.search_at(number);
         let ask = token.map_or(Ask::Fresh, Ask::MinEpoch);
+        let shop = market.workload.searches.shop.as_ref().filter(|_| !search.words.is_empty());
+        let body = match shop {
+            Some(shop) => shop::search_body(market, shop, &search, number),
+            None => wire::search_body(market, &search),
+        };
         let path = token.map_or("/_search".into(), |epoch| format!("/_search?min_epoch={epoch}"));
-        let request = self.target.request("POST", &path, wire::search_body(&self.target.market, &search));
+        let request = self.target.request("POST", &path, body);
         let result =
             wire::snapshot(self.call(&mut trip, &request), self.target.options.peer).map(|(snapshot, answer)| {
                 *token = token.map(|epoch| epoch.max(snapshot.epoch));
@@ -305,7 +319,9 @@ impl Traffic<'_> {
                     false if trip.done < self.troubled_until.load(Relaxed) => troubled,
                     false => calm,
                 };
-                reservoir.offer(Sample { search, epoch: snapshot.epoch, answer }, self.options.check);
+                if shop.is_none() {
+                    reservoir.offer(Sample { search, epoch: snapshot.epoch, answer }, self.options.check);
+                }
                 snapshot
             });
         Read { trip, session, ask, result }

@@ -130,21 +130,27 @@ pub fn outcomes(response: Result<Response, Failure>, count: usize, peer: bool) -
     vec![shared; count]
 }
 
-pub fn search_body(market: &Market, search: &Search) -> String {
+/// The clauses of a `bool` for all that a search asks besides its words.
+pub fn filter_clauses(market: &Market, search: &Search) -> Vec<String> {
     let tag = |&tag: &Word| format!(r#"{{"term":{{"tags":{}}}}}"#, tags(market, &[tag]));
     let mut filters: Vec<String> = search.tags.iter().map(tag).collect();
     filters.extend(search.category.map(|category| format!(r#"{{"term":{{"category":"c{category}"}}}}"#)));
     filters.extend(search.price.map(|(low, high)| format!(r#"{{"range":{{"price":{{"gte":{low},"lte":{high}}}}}}}"#)));
     let mut clauses = Vec::new();
-    if !search.words.is_empty() {
-        let words = text(market, &search.words);
-        let operator = if search.any_word { "or" } else { "and" };
-        clauses.push(format!(r#""must":[{{"match":{{"title":{{"query":"{words}","operator":"{operator}"}}}}}}]"#));
-    }
     if !filters.is_empty() {
         clauses.push(format!(r#""filter":[{}]"#, filters.join(",")));
     }
     clauses.extend(search.without_tag.map(|without| format!(r#""must_not":[{}]"#, tag(&without))));
+    clauses
+}
+
+pub fn search_body(market: &Market, search: &Search) -> String {
+    let mut clauses = filter_clauses(market, search);
+    if !search.words.is_empty() {
+        let words = text(market, &search.words);
+        let operator = if search.any_word { "or" } else { "and" };
+        clauses.insert(0, format!(r#""must":[{{"match":{{"title":{{"query":"{words}","operator":"{operator}"}}}}}}]"#));
+    }
     let sort = match search.sort {
         Sort::Score => "",
         Sort::Rank => r#","sort":[{"rank":"desc"}]"#,
