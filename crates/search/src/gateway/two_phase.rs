@@ -21,8 +21,8 @@ use futures::future::try_join_all;
 
 /// The most documents that one search may read, which takes some seconds.
 const MAX_READS: usize = 1_000_000;
-/// A trial ends at so many times the first reads, which take about as long as the longest list of terms.
-const TRIAL_READS: usize = 42;
+/// A trial ends at so many times the first reads, which take about as long as a list of thousands of terms.
+const TRIAL_READS: usize = 9;
 /// Each page of candidates takes a search of the whole index, so they grow quickly.
 const PAGE_GROWTH: usize = 8;
 /// How many checks are prepared at a time.
@@ -133,6 +133,8 @@ impl<G: Groups> Phases<'_, G> {
                 break true;
             } else if top.last().is_some_and(|hit| compare_hits(&search.sort, hit, last).is_le()) {
                 break false;
+            } else if self.is_trial && self.is_behind(matches, depth) {
+                return Err(Stop::TooManyReads { was_trial: true });
             } else if is_at_end {
                 next_page.after = Some(last.sort.to_vec());
                 next_page.size = next_page.size.saturating_mul(PAGE_GROWTH).min(CANDIDATES_IN_A_PAGE);
@@ -150,6 +152,15 @@ impl<G: Groups> Phases<'_, G> {
         }
         found.total = total(matches, search.count_up_to);
         Ok((found, matches > search.count_up_to || is_exhausted && starts_at_top))
+    }
+
+    fn max_reads_in_trial(&self) -> usize {
+        TRIAL_READS * self.searcher.groups.limits().first_reads as usize
+    }
+
+    /// Whether matches come too seldom for a trial to fill the page.
+    fn is_behind(&self, matches: u64, depth: usize) -> bool {
+        self.decides_matches && (matches as usize).saturating_mul(self.max_reads_in_trial()) < depth * self.reads
     }
 
     fn first_candidates(&self, depth: usize) -> Search {
@@ -205,8 +216,7 @@ impl<G: Groups> Phases<'_, G> {
     /// Reads some candidates, and gives the best so many of them by the exact query, and how many match.
     async fn among(&mut self, candidates: &[Hit], size: usize) -> Result<Found, Stop> {
         self.reads += candidates.len() * self.checks.len();
-        let max_in_trial = TRIAL_READS * self.searcher.groups.limits().first_reads as usize;
-        if self.reads > if self.is_trial { max_in_trial } else { MAX_READS } {
+        if self.reads > if self.is_trial { self.max_reads_in_trial() } else { MAX_READS } {
             return Err(Stop::TooManyReads { was_trial: self.is_trial });
         }
         let account = self.searcher.groups.account().part();
