@@ -56,6 +56,10 @@ FIELDS = {
     "new": {"type": "boolean"},
     "number": {"type": "integer"},
 }
+# A listing's variants, and their offers, have the fields that it has.
+NESTED_FIELDS = {name: definition for name, definition in FIELDS.items() if name != "number"}
+OFFERS = {"type": "nested", "properties": NESTED_FIELDS}
+FIELDS["variants"] = {"type": "nested", "properties": NESTED_FIELDS | {"offers": OFFERS}}
 TEXTS = ["title", "title.folded", "title.shop", "body", "notes"]
 KEYWORDS = ["tags", "category", "seller.city"]
 NUMBERS = ["price", "sizes", "weight", "seller.stars"]
@@ -105,11 +109,18 @@ class Corpus:
         }[field]()
 
     def listing(self, number):
+        rng = self.rng
+        # One object may stand without an array around it.
+        some = lambda make: rng.choice([make(), *([make() for _ in range(count)] for count in [0, 1, 2, 2, 3, 5])])
+        variant = lambda: self.fields(1) | ({"offers": some(lambda: self.fields(0))} if rng.random() < 0.3 else {})
+        return {"number": number, **self.fields(5), **({"variants": some(variant)} if rng.random() < 0.5 else {})}
+
+    def fields(self, most_sentences):
         rng, value = self.rng, self.value
         several = lambda make, most: [make() for _ in range(rng.randint(0, most))]
         fields = {
             "title": " ".join([self.stretch(12), *rng.sample(ACCENTED, rng.choice([0, 0, 0, 1]))]),
-            "body": " ".join(several(lambda: rng.choice(self.sentences), 5)),
+            "body": " ".join(several(lambda: rng.choice(self.sentences), most_sentences)),
             "notes": several(lambda: self.stretch(6), 3),
             "tags": several(lambda: value("tags"), 4),
             "category": value("category"),
@@ -118,4 +129,4 @@ class Corpus:
             "sizes": several(lambda: value("sizes"), 4),
             **{field: value(field) for field in ["price", "weight", "listed", "new", "hash", "needs"]},
         }
-        return {"number": number, **{name: it for name, it in fields.items() if rng.random() < 0.92}}
+        return {name: it for name, it in fields.items() if rng.random() < 0.92}

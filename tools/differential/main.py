@@ -11,6 +11,7 @@ import sys
 from urllib.parse import urlparse
 
 from corpus import ACCENTED, ANALYSIS, FIELDS, Corpus
+from nested import NestedSearches
 from searches import Searches
 
 # As docs/api.md promises of scores.
@@ -142,6 +143,8 @@ def compare_search(epochal, opensearch, search, tally):
     hits = ours["hits"]["hits"]
     tally["with hits"] += bool(hits)
     tally["with highlights"] += any("highlight" in hit for hit in hits)
+    tally["with inner hits"] += any("inner_hits" in hit for hit in hits)
+    tally["with suggestions"] += any(entry["options"] for entries in ours.get("suggest", {}).values() for entry in entries)
     tally["with aggregations"] += "aggregations" in ours
     count = theirs["hits"]["total"]["value"]
     if ours["hits"].setdefault("total") != total(search, count):
@@ -159,8 +162,8 @@ def compare_search(epochal, opensearch, search, tally):
         theirs["hits"]["hits"] = [by_id.pop(hit["_id"], None) for hit in hits]
     if not hits:
         theirs["hits"]["max_score"] = None
-    unlike = difference(*({key: answer.get(key) for key in ["hits", "aggregations"]} for answer in (ours, theirs)))
-    if unlike and ".highlight." in unlike and not is_whole(search["highlight"]):
+    unlike = difference(*({key: answer.get(key) for key in ["hits", "aggregations", "suggest"]} for answer in (ours, theirs)))
+    if unlike and ".highlight." in unlike and ".inner_hits." not in unlike and not is_whole(search["highlight"]):
         # Java finds sentences and words by rules of its own, so fragments may end elsewhere. The marks may not differ.
         tally["with a fragment cut elsewhere"] += 1
         whole = search | {"highlight": search["highlight"] | {"number_of_fragments": 0, "order": "none"}}
@@ -179,6 +182,7 @@ def main():
     parser.add_argument("--documents", type=int, default=2000)
     parser.add_argument("--rounds", type=int, default=3, help="each edits the documents and then searches")
     parser.add_argument("--searches", type=int, default=2000, help="in each round")
+    parser.add_argument("--nested", type=float, default=0.2, help="the share of them that are of nested objects")
     options = parser.parse_args()
     epochal, opensearch = Server(options.epochal, options.prefix), Server(options.opensearch, options.prefix)
     corpus, tally, documents = Corpus(random.Random(options.seed)), collections.Counter(), {}
@@ -199,8 +203,9 @@ def main():
     for _ in range(options.rounds):
         for unlike in write(epochal, opensearch, corpus, options.documents, documents):
             note("checks of writes", unlike)
-        searches = Searches(corpus, documents)
-        for search in (searches.search() for _ in range(options.searches)):
+        plain, nested = Searches(corpus, documents), NestedSearches(corpus, documents)
+        for _ in range(options.searches):
+            search = (nested if corpus.rng.random() < options.nested else plain).search()
             note("searches", compare_search(epochal, opensearch, search, tally), search)
     disagreements = tally.pop("disagreements", 0)
     print(", ".join(f"{count} {what}" for what, count in tally.items()) + f": {disagreements} disagreements")

@@ -21,7 +21,7 @@ mod write;
 pub use admission::Work;
 pub use epochal_coordinator::{Pin, PinInfo};
 pub use epochal_replica::{Phase, Timing};
-pub use epochal_search::{Profile, Speller, occurrences, of_value, windows};
+pub use epochal_search::{Profile, Speller, Spelling, matches_object, occurrences, of_value, rank_objects, windows};
 pub use read::timeline::{SearchTimes, TimeSums};
 pub use read::{PinUse, Read, ReadOptions, Reader};
 pub use relay::serve_as_relay;

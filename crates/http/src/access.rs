@@ -57,7 +57,7 @@ impl Right {
             | ("GET", Some("metrics"), ["gateway"]) => Right::Read,
 
             ("POST" | "PUT", _, ["_bulk"])
-            | ("POST", Some(_), ["_delete_by_query"])
+            | ("POST", Some(_), ["_delete_by_query" | "_update_by_query"])
             | ("POST", None, ["_reindex"])
             | ("POST" | "PUT" | "DELETE", Some(_), ["_doc"] | ["_doc" | "_create" | "_update", _])
             | ("GET" | "POST", _, ["_refresh" | "_flush"]) => Right::Write,
@@ -163,7 +163,7 @@ mod tests {
             POST /_search/scroll, DELETE /_search/scroll/a, GET /_nodes/http, GET /_cat/aliases, GET /_template";
         let write = "POST /_bulk, PUT /shop/_bulk, POST /shop/_doc, PUT /shop/_doc/_search, DELETE /shop/_doc/1, \
             PUT /shop/_create/1, POST /shop/_update/1, POST /shop/_refresh, POST /shop/%5Fbulk, \
-            POST /shop/_delete_by_query, POST /_reindex";
+            POST /shop/_delete_by_query, POST /shop/_update_by_query, POST /_reindex";
         let admin = "PUT /shop, DELETE /shop, DELETE /metrics, PUT /shop/_mapping, POST /_aliases, PUT /shop/_alias/a, \
             DELETE /shop/_alias/a, GET /_search/point_in_time/_all, DELETE /_search/point_in_time/_all, \
             DELETE /_epochal/nodes/a1, PUT /_epochal/policy, POST /_epochal/backup, GET /_epochal/backup/1, \

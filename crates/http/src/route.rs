@@ -55,6 +55,7 @@ pub async fn route(
         ("POST", Some(index), ["_update", id]) => write::single(request, Verb::Update, index, Some(id)).await,
         ("DELETE", Some(index), ["_doc", id]) => write::single(request, Verb::Delete, index, Some(id)).await,
         ("POST", Some(index), ["_delete_by_query"]) => Box::pin(write::by_query::delete(request, index)).await,
+        ("POST", Some(index), ["_update_by_query"]) => Box::pin(write::by_query::update(request, index)).await,
         ("POST", None, ["_reindex"]) => Box::pin(write::by_query::reindex(request)).await,
 
         ("POST", Some(index), ["_search", "point_in_time"]) => pins::open(request, indexes::single(index)?).await,
@@ -143,7 +144,9 @@ pub fn work(method: &Method, path: &str) -> Option<Work> {
         ("_search" | "_count" | "_msearch" | "_mget" | "_source" | "_analyze", _) => Some(Work::Read),
         ("_validate" | "_field_caps", _) => Some(Work::Read),
         ("_doc", _) if matches!(method.as_str(), "GET" | "HEAD") => Some(Work::Read),
-        ("_doc" | "_bulk" | "_create" | "_update" | "_delete_by_query" | "_reindex", _) => Some(Work::Write),
+        ("_doc" | "_bulk" | "_create" | "_update" | "_delete_by_query" | "_update_by_query" | "_reindex", _) => {
+            Some(Work::Write)
+        }
         _ => None,
     }
 }

@@ -188,6 +188,7 @@ impl Indexer {
         self.signed.clear();
         self.holders.drain(..).for_each(|group| self.groups[group].writer.number(ColumnId::MARKS, marks));
         self.adjust_totals(analysis.lengths().filter(|&(field, _)| kept(field).is_none()), 1);
+        self.count_objects(analysis, 1);
     }
 
     /// A term that the new version inherits from the old one is a removal as well, but changes no count.
@@ -233,6 +234,17 @@ impl Indexer {
     fn remove_fields(&mut self, seq: Seq, analysis: &Analysis) {
         analysis.terms().for_each(|(term, _)| self.remove_posting(seq, term));
         self.adjust_totals(analysis.lengths(), -1);
+        self.count_objects(analysis, -1);
+    }
+
+    /// A term's own count is of documents, but BM25 in nested objects goes by how many of those have it.
+    #[inline]
+    fn count_objects(&mut self, analysis: &Analysis, sign: i64) {
+        for (term, objects) in analysis.nested_terms() {
+            let counter = Term::objects_with(term);
+            let group = self.placement.group_of(&counter);
+            self.groups[usize::from(group.0)].writer.count(counter.as_bytes(), sign * i64::from(objects));
+        }
     }
 
     #[inline(always)]
@@ -286,6 +298,9 @@ fn start_row(writer: &mut ChangeWriter, seq: Seq, slot: Slot, analysis: &Analysi
             Covered::Number(number) => writer.number(column, number),
             Covered::Keyword(keyword) => new_keywords += usize::from(writer.keyword(column, keyword)),
         }
+    }
+    if !analysis.nested_record().is_empty() {
+        writer.blob(analysis.nested_record());
     }
     new_keywords
 }

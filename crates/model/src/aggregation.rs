@@ -1,6 +1,6 @@
 //! What a search can work out over all of its matches.
 
-use crate::{FieldId, TermsAggregation, TermsResult};
+use crate::{FieldId, NestedLevel, TermsAggregation, TermsResult, recursive};
 use serde::{Deserialize, Serialize};
 
 /// A question about a field with `doc_values`. A match counts once in a bucket, however many of its values are in it.
@@ -12,15 +12,19 @@ pub enum Aggregation {
     Numbers(FieldId, Arithmetic),
     /// How many different values there are.
     Distinct(FieldId),
+    /// One of the others, over the nested objects that this way leads to, as if they were the matches. With no other, it
+    /// counts them, in one bucket of [`Aggregated::Counts`].
+    Objects(Vec<NestedLevel>, #[serde(deserialize_with = "recursive")] Option<Box<Aggregation>>),
 }
 
 impl Aggregation {
-    /// The field that it is about.
-    pub fn field(&self) -> FieldId {
-        match *self {
+    /// The field that it is about, unless it only counts objects.
+    pub fn field(&self) -> Option<FieldId> {
+        match self {
             Aggregation::Terms(TermsAggregation { field, .. })
             | Aggregation::Numbers(field, _)
-            | Aggregation::Distinct(field) => field,
+            | Aggregation::Distinct(field) => Some(*field),
+            Aggregation::Objects(_, inner) => inner.as_ref()?.field(),
         }
     }
 }

@@ -20,8 +20,12 @@ pub struct MappingChange {
     pub fields: Vec<Field>,
     /// Objects.
     pub objects: Vec<String>,
+    /// Those of them that are nested.
+    pub nested: Vec<String>,
     /// Replaces [`Schema::unknown_fields`].
     pub unknown_fields: Option<UnknownFields>,
+    /// Sets some of [`Schema::unknown_fields_in`].
+    pub unknown_fields_in: BTreeMap<String, UnknownFields>,
     /// Replaces [`Schema::templates`].
     pub templates: Option<Vec<String>>,
     /// Replaces [`Schema::meta`].
@@ -57,6 +61,8 @@ impl Schema {
     pub fn truncate(&mut self, extent: Extent) {
         self.fields.truncate(extent.fields);
         self.objects.truncate(extent.objects);
+        self.nested.retain(|path| self.objects.contains(path));
+        self.unknown_fields_in.retain(|path, _| self.objects.contains(path));
     }
 
     /// The mapping after a change in an epoch.
@@ -80,6 +86,13 @@ impl Schema {
             schema.check_room(&object)?;
             schema.objects.push(object);
         }
+        for path in change.nested.into_iter().filter(|path| !self.nested.contains(path)) {
+            if self.objects.contains(&path) {
+                let reason = format!("cannot change object mapping of [{path}] from non-nested to nested");
+                return Err(ErrorKind::IllegalArgument.because(reason));
+            }
+            schema.add_nested(path)?;
+        }
         for field in change.fields {
             match self.find(&field.name) {
                 Some((_, known)) if *known == field => {}
@@ -99,9 +112,20 @@ impl Schema {
             schema.growth.push((epoch, self.extent()));
         }
         schema.unknown_fields = change.unknown_fields.unwrap_or(schema.unknown_fields);
+        schema.unknown_fields_in.extend(change.unknown_fields_in);
         schema.templates = change.templates.unwrap_or(schema.templates);
         schema.meta = change.meta.or(schema.meta);
         Ok(schema)
+    }
+
+    /// Makes one of its objects nested. No document may have been written with it yet.
+    pub fn add_nested(&mut self, path: String) -> Result<(), Error> {
+        if self.nested.len() == Schema::MAX_NESTED {
+            let reason = format!("the limit of nested fields [{}] has been exceeded", Schema::MAX_NESTED);
+            return Err(ErrorKind::IllegalArgument.because(reason));
+        }
+        self.nested.push(path);
+        Ok(())
     }
 
     /// Whether nothing in it depends on an analyzer.

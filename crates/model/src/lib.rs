@@ -19,10 +19,12 @@ mod layout;
 pub mod length;
 mod memory;
 mod names;
+mod nested;
 mod orders;
 mod partitioning;
 mod pattern;
 mod query;
+mod recursion;
 mod schema;
 mod signature;
 mod split;
@@ -53,13 +55,15 @@ pub use layout::{
 };
 pub use memory::Quota;
 pub use names::{Alias, AliasChange, check_alias_name, check_index_name};
+pub use nested::{Nested, NestedId, NestedLevel, ObjectSort, Reduction};
 pub use orders::{Order, Policy, Size};
 pub use partitioning::Partitioning;
 pub use pattern::Pattern;
 pub use query::{
     Bool, Bucket, BucketOrder, Found, Fuzzy, Hit, LoosePhrase, PhraseBound, Query, Search, SortBy, SortKey, SortMode,
-    SourceFilter, TermsAggregation, TermsResult, Total, Value, Weight,
+    SourceFilter, TermsAggregation, TermsResult, Total, Value, WeighedPhrase, Weight,
 };
+pub use recursion::recursive;
 pub use schema::{
     ColumnId, Field, FieldId, FieldKind, FieldOption, Index, IndexId, Schema, Sharding, UnknownFields, number,
 };

@@ -1,9 +1,12 @@
 //! Searches and their answers. Field names are already resolved, and text is already cut into words.
 
-use crate::{Aggregated, Aggregation, FieldId, FunctionScore, Seq, Slot, Stretch, Wildcard};
+use crate::{
+    Aggregated, Aggregation, FieldId, FunctionScore, Nested, ObjectSort, Seq, Slot, Stretch, Wildcard, recursive,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::ops::Bound;
+use std::sync::Arc;
 
 /// Which documents match, and how well.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,15 +30,15 @@ pub enum Query {
     /// Any of these documents, with score 1.
     Ids(Vec<String>),
     /// A combination.
-    Bool(Bool),
+    Bool(#[serde(deserialize_with = "recursive")] Bool),
     /// What the query matches, with score 1.
-    Constant(Box<Query>),
+    Constant(#[serde(deserialize_with = "recursive")] Box<Query>),
     /// The query, with its score multiplied by a factor that is not negative.
-    Boost(Box<Query>, f32),
+    Boost(#[serde(deserialize_with = "recursive")] Box<Query>, f32),
     /// Any of the queries, scored by the best, and by this share of the others, from 0 to 1.
-    Best(Vec<Query>, f32),
+    Best(#[serde(deserialize_with = "recursive")] Vec<Query>, f32),
     /// A query with its scores changed by functions.
-    FunctionScore(Box<FunctionScore>),
+    FunctionScore(#[serde(deserialize_with = "recursive")] Box<FunctionScore>),
     /// Any of these distinct words, scored as if they were one word, as common as the commonest of them.
     Synonyms(FieldId, Vec<String>),
     /// Words that are spelled nearly as one is.
@@ -55,6 +58,23 @@ pub enum Query {
     Blended(Vec<(FieldId, String, f32)>, f32),
     /// What postings can tell of a phrase. The engine makes it, to choose which documents to read.
     PhraseBound(PhraseBound),
+    /// See [`Nested`].
+    Nested(Arc<Nested>),
+    /// What the engine makes of a phrase in nested objects, whose records have the positions of their words.
+    WeighedPhrase(Box<WeighedPhrase>),
+}
+
+/// A phrase with all that it takes to find it in a text, and to score it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WeighedPhrase {
+    /// A text.
+    pub field: FieldId,
+    /// As in a [`Query::Phrase`].
+    pub stretches: Vec<Stretch>,
+    /// As in a [`LoosePhrase`]. Unless it is 0, every reading is one word or a gap.
+    pub slop: u32,
+    /// That of its words together.
+    pub weight: Weight,
 }
 
 /// Matches the documents that have all of some words of a phrase, with the highest score that the phrase can have in each.
@@ -168,7 +188,7 @@ pub struct SortKey {
 }
 
 /// What a [`SortKey`] compares.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SortBy {
     /// The score, as a [`Value::Number`] encoded by [`number::from_f64`](crate::number::from_f64) from an `f32`.
     Score,
@@ -176,6 +196,8 @@ pub enum SortBy {
     Seq,
     /// A field with `doc_values`.
     Field(FieldId, SortMode),
+    /// A field of some nested objects.
+    Objects(Arc<ObjectSort>),
 }
 
 /// Which of a field's several values stands for the document.

@@ -135,6 +135,8 @@ impl ColumnId {
     pub const SLOT: ColumnId = ColumnId(0);
     /// In a group, the [`Mark`]s of the version's split terms.
     pub const MARKS: ColumnId = ColumnId(u16::MAX);
+    /// No row has a value in this one.
+    pub const EMPTY: ColumnId = ColumnId(u16::MAX - 1);
 }
 
 impl FieldId {
@@ -161,8 +163,12 @@ pub struct Schema {
     pub fields: Vec<Field>,
     /// The dotted paths of the objects, including those with no fields.
     pub objects: Vec<String>,
+    /// Those of the objects that are [nested](crate::Nested), by [`NestedId`](crate::NestedId).
+    pub nested: Vec<String>,
     /// What becomes of a field that is not listed.
     pub unknown_fields: UnknownFields,
+    /// The objects that have their own say in that, for all that lies inside them.
+    pub unknown_fields_in: BTreeMap<String, UnknownFields>,
     /// Those that the index defines.
     pub analyzers: Analyzers,
     /// The `dynamic_templates`, each as the JSON that defined it.
@@ -171,7 +177,7 @@ pub struct Schema {
     pub growth: Vec<(Epoch, Extent)>,
     /// The mapping's `_meta`, as JSON. It means something only to clients.
     pub meta: Option<String>,
-    /// The index's settings that can change, by their dotted names. Only gateways look at them.
+    /// The index's settings that can change, by their dotted names.
     pub settings: BTreeMap<String, String>,
 }
 
@@ -184,6 +190,12 @@ impl Schema {
     /// The field with this id.
     pub fn field(&self, id: FieldId) -> &Field {
         &self.fields[usize::from(id.0)]
+    }
+
+    /// What becomes of a field with this path, if it is not listed.
+    pub fn rule_for_unknown(&self, path: &str) -> UnknownFields {
+        let innermost = path.rmatch_indices('.').find_map(|(dot, _)| self.unknown_fields_in.get(&path[..dot]));
+        *innermost.unwrap_or(&self.unknown_fields)
     }
 
     /// The paths in a document from which a field gets its values: its own, and those that are copied to it.

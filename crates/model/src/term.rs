@@ -17,6 +17,7 @@ const EVERY_DOCUMENT: u8 = 1;
 const FIELD_DOCUMENTS: u8 = 2;
 const FIELD_LENGTH: u8 = 3;
 const POSTINGS_WRITTEN: u8 = 4;
+const OBJECTS_WITH: u8 = 5;
 const FIRST_FIELD: u8 = 8;
 /// Fields that one byte cannot number follow this byte with two more.
 const WIDE_FIELD: u8 = u8::MAX;
@@ -74,7 +75,8 @@ impl Term {
         Term::tagged(EVERY_DOCUMENT, &[])
     }
 
-    /// Counts, in every group alike, the index's documents that have a term in this field.
+    /// Counts, in every group alike, the index's documents that have a term in this field, or for a field of nested
+    /// objects, the objects.
     pub fn field_documents(field: FieldId) -> Term {
         Term::tagged(FIELD_DOCUMENTS, &field.0.to_be_bytes())
     }
@@ -82,6 +84,11 @@ impl Term {
     /// Counts, in every group alike, this field's words (or distinct keywords) summed over the index's documents.
     pub fn field_length(field: FieldId) -> Term {
         Term::tagged(FIELD_LENGTH, &field.0.to_be_bytes())
+    }
+
+    /// Counts, in the group of its own home shard, the nested objects that have a term, given as [`Term::as_bytes`].
+    pub fn objects_with(term: &[u8]) -> Term {
+        Term::tagged(OBJECTS_WITH, term)
     }
 
     /// Counts, in the shard's group, the postings ever added to it or removed from it.

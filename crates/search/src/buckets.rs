@@ -108,7 +108,10 @@ impl Buckets {
             Aggregation::Numbers(_, Arithmetic::Stats) => {
                 Aggregated::Stats(self.summary.as_deref().and_then(Summary::stats))
             }
-            Aggregation::Numbers(..) => Aggregated::Counts(self.iter().filter_map(keyed).collect()),
+            Aggregation::Objects(_, Some(inner)) => self.result(inner),
+            Aggregation::Numbers(..) | Aggregation::Objects(_, None) => {
+                Aggregated::Counts(self.iter().filter_map(keyed).collect())
+            }
         }
     }
 

@@ -1,8 +1,8 @@
 //! Which documents match: a formula over lists and columns, kept in its simplest form.
 
+use crate::nested::READS_FOR_A_RECORD;
 use crate::score::Score;
-use crate::step::nested;
-use epochal_model::{ColumnId, Seq};
+use epochal_model::{ColumnId, Nested, Seq, recursive};
 use serde::{Deserialize, Serialize};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -23,13 +23,15 @@ pub enum Condition {
         #[serde(skip)]
         twins: Vec<ListId>,
     },
-    Not(#[serde(deserialize_with = "nested")] Box<Condition>),
-    All(#[serde(deserialize_with = "nested")] Vec<Condition>),
-    AtLeast(usize, #[serde(deserialize_with = "nested")] Vec<Condition>),
+    Not(#[serde(deserialize_with = "recursive")] Box<Condition>),
+    All(#[serde(deserialize_with = "recursive")] Vec<Condition>),
+    AtLeast(usize, #[serde(deserialize_with = "recursive")] Vec<Condition>),
     /// The version is one of these, which ascend.
     Among(Arc<[Seq]>),
     /// The score is at least so high. Its terms have their weights.
-    Reaches(#[serde(deserialize_with = "nested")] Box<Score>, f32),
+    Reaches(#[serde(deserialize_with = "recursive")] Box<Score>, f32),
+    /// One of the objects in the row's record matches.
+    Nested(Arc<Nested>),
 }
 
 /// Kleene's three-valued logic. In this order, "and" is the minimum.
@@ -121,6 +123,7 @@ impl Condition {
         match self {
             Condition::In(_) | Condition::Among(_) => 0,
             Condition::Column { .. } => 1,
+            Condition::Nested(_) => READS_FOR_A_RECORD,
             // It reads lengths too.
             Condition::Reaches(score, _) => 1 + score.column_reads(),
             Condition::Not(inner) => inner.column_reads(),
@@ -140,7 +143,7 @@ impl Condition {
             Condition::Column { twins, .. } if !twins.is_empty() && twins.iter().all(|&list| known(list).is_some()) => {
                 Condition::FALSE
             }
-            Condition::Column { .. } | Condition::Among(_) => self.clone(),
+            Condition::Column { .. } | Condition::Among(_) | Condition::Nested(_) => self.clone(),
             Condition::Reaches(score, min) => Condition::Reaches(score.given(known).into(), *min),
             Condition::Not(inner) => inner.given(known).negated(),
             Condition::All(clauses) => Condition::all(clauses.iter().map(|clause| clause.given(known))),
@@ -178,7 +181,7 @@ impl Condition {
     pub fn probed_lists(&self, out: &mut Vec<ListId>) {
         match self {
             Condition::In(list) => out.push(*list),
-            Condition::Column { .. } | Condition::Among(_) => {}
+            Condition::Column { .. } | Condition::Among(_) | Condition::Nested(_) => {}
             Condition::Reaches(score, _) => score.probed_lists(out),
             Condition::Not(inner) => inner.probed_lists(out),
             Condition::All(clauses) | Condition::AtLeast(_, clauses) => {
@@ -192,7 +195,7 @@ impl Condition {
         match self {
             Condition::In(list) => out.push(*list),
             Condition::Column { twins, .. } => out.extend(twins),
-            Condition::Not(_) | Condition::Among(_) | Condition::Reaches(..) => {}
+            Condition::Not(_) | Condition::Among(_) | Condition::Nested(_) | Condition::Reaches(..) => {}
             Condition::All(clauses) | Condition::AtLeast(_, clauses) => {
                 clauses.iter().for_each(|clause| clause.driving_lists(out));
             }
@@ -206,7 +209,11 @@ impl Condition {
             Condition::Column { twins, .. } if !twins.is_empty() => {
                 Some((twins.iter().map(|&list| cost(list)).fold(0, u64::saturating_add), twins.clone()))
             }
-            Condition::Column { .. } | Condition::Not(_) | Condition::Among(_) | Condition::Reaches(..) => None,
+            Condition::Column { .. }
+            | Condition::Not(_)
+            | Condition::Among(_)
+            | Condition::Nested(_)
+            | Condition::Reaches(..) => None,
             Condition::All(clauses) => clauses.iter().filter_map(|clause| clause.driver_set(cost)).min(),
             Condition::AtLeast(needed, clauses) => {
                 // A match fails at most `len - needed` clauses, so it meets one of any `len - needed + 1`.
@@ -224,7 +231,7 @@ impl Condition {
     pub fn names_lists(&self) -> bool {
         match self {
             Condition::In(_) => true,
-            Condition::Column { .. } | Condition::Among(_) => false,
+            Condition::Column { .. } | Condition::Among(_) | Condition::Nested(_) => false,
             Condition::Reaches(score, _) => {
                 let mut lists = Vec::new();
                 score.probed_lists(&mut lists);

@@ -5,9 +5,9 @@
 
 use crate::condition::{Condition, ListId, Truth};
 use crate::score::times;
-use crate::step::nested;
 use epochal_model::{
     BoostMode, ColumnId, Curve, Decay, DistanceMode, FieldKind, Function, Modifier, ScoreMode, ValueFactor, number,
+    recursive,
 };
 use epochal_store::Bounds;
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,7 @@ pub struct Functions {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Clause {
-    #[serde(deserialize_with = "nested")]
+    #[serde(deserialize_with = "recursive")]
     pub filter: Condition,
     pub function: Function,
     /// That of its field, if it has one.

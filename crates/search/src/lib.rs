@@ -33,6 +33,7 @@
 //!
 //! A query with phrases, fuzzy words or synonyms is first *rewritten* into one without, by searches of its own.
 //! What only a document's text can decide is left until the best candidates are known (`gateway/two_phase.rs`).
+//! A query of nested objects has ordinary lists for its drivers, and is decided by a record in each candidate's row (`nested/`).
 //!
 //! Steps speak only of terms and [`Seq`](epochal_model::Seq)s, which mean the same on every replica, and no state outlives
 //! one but the [`FilterCache`], which only spares probes. So any step may go to any replica, or to two, and the result is the same.
@@ -46,6 +47,7 @@ mod functions;
 mod gateway;
 mod group;
 mod limits;
+mod nested;
 mod order;
 mod packing;
 mod place;
@@ -57,9 +59,12 @@ mod step;
 mod tests;
 
 pub use functions::of_value;
-pub use gateway::{Estimates, Groups, Plan, Profile, Watched, holders, occurrences, rewrite, search};
+pub use gateway::{
+    Estimates, Groups, Plan, Profile, Spelling, Watched, holders, occurrences, rewrite, search, spellings,
+};
 pub use group::{FilterCache, Peers, answer};
 pub use limits::Limits;
+pub use nested::{matches_object, rank_objects};
 pub use slop::windows;
 pub use spelling::Speller;
 pub use step::{Answer, Step};

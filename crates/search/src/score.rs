@@ -6,8 +6,8 @@
 
 use crate::condition::{Condition, ListId};
 use crate::functions::{ANY_VALUE, Functions};
-use crate::step::nested;
-use epochal_model::{ColumnId, FieldId, Seq, Weight, length};
+use crate::nested::{READS_FOR_A_RECORD, highest_score};
+use epochal_model::{ColumnId, FieldId, Nested, Seq, Weight, length, recursive};
 use epochal_store::Bounds;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -22,17 +22,23 @@ pub enum Score {
     Constant(f32),
     /// Zero for a document without the term.
     Term(Bm25),
-    Sum(#[serde(deserialize_with = "nested")] Vec<Score>),
+    Sum(#[serde(deserialize_with = "recursive")] Vec<Score>),
     /// Zero for a document that does not meet the condition.
-    When(Condition, #[serde(deserialize_with = "nested")] Box<Score>),
+    When(Condition, #[serde(deserialize_with = "recursive")] Box<Score>),
     /// Several terms of one field and one weight, scored as one term with the sum of their frequencies.
     Pooled(Vec<Bm25>),
     /// The highest, and this share of the others.
-    Best(#[serde(deserialize_with = "nested")] Vec<Score>, f32),
-    Combined(#[serde(deserialize_with = "nested")] Box<Score>, Box<Functions>),
+    Best(#[serde(deserialize_with = "recursive")] Vec<Score>, f32),
+    Combined(#[serde(deserialize_with = "recursive")] Box<Score>, Box<Functions>),
     /// By ascending seq, and zero for other versions. With it comes the highest.
     Listed(Arc<[(Seq, f32)]>, f32),
     Phrase(PhraseScore),
+    /// That of the objects in the row's record, times the boost. With it comes a bound, which rounding may not pass.
+    Nested {
+        nested: Arc<Nested>,
+        boost: f32,
+        highest: f32,
+    },
 }
 
 /// The highest score that a phrase can have, by the frequencies of its words.
@@ -106,6 +112,11 @@ impl Score {
         Score::Listed(scores, highest)
     }
 
+    pub fn nested(nested: Arc<Nested>, boost: f32) -> Score {
+        let highest = times(highest_score(&nested), boost.into()) as f32;
+        Score::Nested { nested, boost, highest }
+    }
+
     pub fn with_functions(self, mut functions: Functions) -> Score {
         functions.highest = functions.bound(&|_| ANY_VALUE);
         Score::Combined(self.into(), functions.into())
@@ -126,7 +137,9 @@ impl Score {
         match self {
             Score::Term(term) if known(term.list) == Some(false) => Score::ZERO,
             Score::Phrase(phrase) if phrase.terms.iter().any(|term| known(term.list) == Some(false)) => Score::ZERO,
-            Score::Term(_) | Score::Constant(_) | Score::Listed(..) | Score::Phrase(_) => self.clone(),
+            Score::Term(_) | Score::Constant(_) | Score::Listed(..) | Score::Phrase(_) | Score::Nested { .. } => {
+                self.clone()
+            }
             Score::Pooled(terms) => {
                 Score::pooled(terms.iter().filter(|term| known(term.list) != Some(false)).cloned().collect())
             }
@@ -145,7 +158,12 @@ impl Score {
                 let Some((holders, field)) = statistics(term) else { return };
                 *term = term.weighed(field.weight(holders));
             }
-            Score::Term(_) | Score::Constant(_) | Score::Pooled(_) | Score::Listed(..) | Score::Phrase(_) => {}
+            Score::Term(_)
+            | Score::Constant(_)
+            | Score::Pooled(_)
+            | Score::Listed(..)
+            | Score::Phrase(_)
+            | Score::Nested { .. } => {}
             Score::Sum(parts) | Score::Best(parts, _) => parts.iter_mut().for_each(|part| part.weigh(statistics)),
             Score::When(_, inner) | Score::Combined(inner, _) => inner.weigh(statistics),
         }
@@ -182,14 +200,14 @@ impl Score {
                 // With a slop, it may have more occurrences than any of its words.
                 f64::from(if *has_slop && lowest > 0.0 { terms[0].weight } else { lowest } * boost)
             }
-            Score::Listed(_, highest) => f64::from(*highest),
+            Score::Listed(_, highest) | Score::Nested { highest, .. } => f64::from(*highest),
         }
     }
 
     /// Whether it is never more than its constants and the scores of its terms come to.
     pub fn is_bounded_by_sum(&self) -> bool {
         match self {
-            Score::Constant(_) | Score::Term(_) | Score::Pooled(_) | Score::Listed(..) => true,
+            Score::Constant(_) | Score::Term(_) | Score::Pooled(_) | Score::Listed(..) | Score::Nested { .. } => true,
             Score::Sum(parts) | Score::Best(parts, _) => parts.iter().all(Score::is_bounded_by_sum),
             Score::When(_, inner) => inner.is_bounded_by_sum(),
             Score::Phrase(phrase) => phrase.boost <= 1.0 && !phrase.has_slop,
@@ -201,6 +219,7 @@ impl Score {
     pub fn narrow(&mut self, of_column: &impl Fn(ColumnId) -> Bounds) -> bool {
         match self {
             Score::Constant(_) | Score::Term(_) | Score::Pooled(_) | Score::Listed(..) | Score::Phrase(_) => false,
+            Score::Nested { .. } => false,
             Score::Sum(parts) | Score::Best(parts, _) => {
                 parts.iter_mut().fold(false, |any, it| any | it.narrow(of_column))
             }
@@ -214,7 +233,7 @@ impl Score {
 
     pub fn for_each_term<'a>(&'a self, each: &mut impl FnMut(&'a Bm25)) {
         match self {
-            Score::Constant(_) | Score::Listed(..) => {}
+            Score::Constant(_) | Score::Listed(..) | Score::Nested { .. } => {}
             Score::Term(term) => each(term),
             Score::Pooled(terms) | Score::Phrase(PhraseScore { terms, .. }) => terms.iter().for_each(each),
             Score::Sum(parts) | Score::Best(parts, _) => parts.iter().for_each(|part| part.for_each_term(each)),
@@ -226,6 +245,7 @@ impl Score {
     pub fn column_reads(&self) -> usize {
         match self {
             Score::Constant(_) | Score::Listed(..) | Score::Term(_) | Score::Pooled(_) | Score::Phrase(_) => 0,
+            Score::Nested { .. } => READS_FOR_A_RECORD,
             Score::Sum(parts) | Score::Best(parts, _) => parts.iter().map(Score::column_reads).sum(),
             Score::When(condition, inner) => condition.column_reads() + inner.column_reads(),
             Score::Combined(inner, functions) => functions.column_reads() + inner.column_reads(),
@@ -235,7 +255,7 @@ impl Score {
     /// Adds the lists that must be probed to compute this.
     pub fn probed_lists(&self, out: &mut Vec<ListId>) {
         match self {
-            Score::Constant(_) | Score::Listed(..) => {}
+            Score::Constant(_) | Score::Listed(..) | Score::Nested { .. } => {}
             Score::Term(term) => out.push(term.list),
             Score::Pooled(terms) | Score::Phrase(PhraseScore { terms, .. }) => {
                 out.extend(terms.iter().map(|term| term.list))

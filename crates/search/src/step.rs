@@ -3,16 +3,16 @@
 use crate::Limits;
 use crate::buckets::Buckets;
 use crate::condition::{Condition, ListId, Predicate};
+use crate::nested::READS_FOR_A_RECORD;
 use crate::packing::{PackedFrequencies, PackedSeqs};
 use crate::place::Place;
 use crate::score::{FieldStatistics, Score};
 use epochal_model::{
-    Aggregation, Arithmetic, ColumnId, Error, ErrorKind, FieldId, FieldKind, Fuzzy, GroupId, Hit, Mark, Schema, Seq,
-    SortKey, Term, Value, Wildcard, WordWeight,
+    Aggregation, Arithmetic, ColumnId, Error, ErrorKind, FieldId, FieldKind, Fuzzy, GroupId, Hit, Mark, NestedLevel,
+    Schema, Seq, SortKey, Term, TermsAggregation, Value, Wildcard, WordWeight,
 };
-use serde::{Deserialize, Deserializer, Serialize, de};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use std::cell::Cell;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
 
@@ -267,15 +267,31 @@ pub struct Counted {
     pub arithmetic: Option<(FieldKind, Arithmetic)>,
     /// A keyword that every match has in the column. Where no row has two, that tells the buckets.
     pub required: Option<String>,
+    /// If set, these are counted in place of the matches, and `column` means nothing.
+    pub objects: Option<Box<CountedObjects>>,
+}
+
+/// Some of each match's nested objects.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountedObjects {
+    pub levels: Vec<NestedLevel>,
+    /// Whose values are counted. Without one, all objects are in one bucket.
+    pub field: Option<FieldId>,
 }
 
 impl Counted {
     pub fn new(schema: &Schema, aggregation: &Aggregation, condition: &Condition) -> Counted {
-        let arithmetic = match aggregation {
-            Aggregation::Terms(_) | Aggregation::Distinct(_) => None,
-            Aggregation::Numbers(field, arithmetic) => Some((schema.field(*field).kind, arithmetic.clone())),
+        let (field, arithmetic) = match aggregation {
+            Aggregation::Terms(TermsAggregation { field, .. }) | Aggregation::Distinct(field) => (field, None),
+            Aggregation::Numbers(field, arithmetic) => (field, Some((schema.field(*field).kind, arithmetic.clone()))),
+            Aggregation::Objects(levels, inner) => {
+                let objects = Some(Box::new(CountedObjects { levels: levels.clone(), field: aggregation.field() }));
+                let arithmetic = inner.as_ref().and_then(|inner| Counted::new(schema, inner, condition).arithmetic);
+                // With no codes to count by, no shortcut spares the rows.
+                return Counted { column: ColumnId::EMPTY, arithmetic, required: None, objects };
+            }
         };
-        let column = aggregation.field().column();
+        let column = field.column();
         let required = condition.clauses().iter().find_map(|clause| match clause {
             Condition::Column { column: tested, predicate, .. } if *tested == column => match &**predicate {
                 Predicate::Keywords(keywords) if keywords.len() == 1 => Some(keywords[0].clone()),
@@ -283,12 +299,13 @@ impl Counted {
             },
             _ => None,
         });
-        Counted { column, arithmetic, required }
+        Counted { column, arithmetic, required, objects: None }
     }
 
     /// Counting a match takes about as long as reading so many of its values.
     fn column_reads(&self) -> usize {
         match &self.arithmetic {
+            _ if self.objects.is_some() => 2 + READS_FOR_A_RECORD,
             Some((_, Arithmetic::Ranges(ranges))) => 2 + ranges.len() / 4,
             Some((_, Arithmetic::Intervals(_))) => 4,
             _ => 2,
@@ -343,20 +360,4 @@ impl PassResults {
         self.cost.steps += other.cost.steps;
         self.cost.work.extend(other.cost.work);
     }
-}
-
-/// Decodes a field through which a type contains itself, so that evaluating it cannot overflow the stack.
-pub fn nested<'de, T: Deserialize<'de>, D: Deserializer<'de>>(deserializer: D) -> Result<T, D::Error> {
-    /// Above anything that a query within the gateway's own limit compiles to.
-    const MAX_DEPTH: u32 = 400;
-    thread_local!(static DEPTH: Cell<u32> = const { Cell::new(0) });
-
-    let depth = DEPTH.get();
-    if depth == MAX_DEPTH {
-        return Err(de::Error::custom("a search step is nested too deeply"));
-    }
-    DEPTH.set(depth + 1);
-    let value = T::deserialize(deserializer);
-    DEPTH.set(depth);
-    value
 }

@@ -2,6 +2,7 @@
 
 use crate::Analyzer;
 use crate::document::{self, Buffers, Known};
+use crate::nested::NestedFindings;
 use crate::terms::Terms;
 use crate::value::coerce;
 use crate::words::words_in;
@@ -17,12 +18,12 @@ const MAX_RETAINED_BYTES: usize = 64 * 1024;
 
 /// What things cost, in the unit of [`epochal_model::cost`]. A term's includes all that is done for its posting.
 const SCHEMA_FIELD_COST: usize = 3;
-const VALUE_COST: usize = 40;
-const VALUE_BYTE_COST: usize = 4;
+pub(crate) const VALUE_COST: usize = 40;
+pub(crate) const VALUE_BYTE_COST: usize = 4;
 /// For each date that is read by it.
-const DATE_FORMAT_BYTE_COST: usize = 8;
-const TERM_COST: usize = 100;
-const LONG_TERM_BYTE_COST: usize = 16;
+pub(crate) const DATE_FORMAT_BYTE_COST: usize = 8;
+pub(crate) const TERM_COST: usize = 100;
+pub(crate) const LONG_TERM_BYTE_COST: usize = 16;
 /// Beyond so many terms, a document's are mostly rare ones, each of which misses every cache on its way.
 const COMMON_TERMS: usize = 1000;
 const RARE_TERM_COST: usize = 200;
@@ -32,6 +33,8 @@ const RARE_TERM_COST: usize = 200;
 pub struct Analysis {
     buffers: Buffers,
     findings: Findings,
+    /// Only if the schema has nested objects.
+    nested: Option<Box<NestedFindings>>,
     source_bytes: usize,
 }
 
@@ -99,11 +102,43 @@ impl Analysis {
             let before = std::mem::replace(&mut charged, findings.cost());
             meter.charge(VALUE_COST + VALUE_BYTE_COST * text.len() + charged - before)
         });
-        match outcome {
-            Ok(()) => findings.finish(schema),
-            Err(_) => *self = Analysis::default(),
+        let outcome = outcome.and_then(|()| {
+            self.findings.finish(schema);
+            self.read_nested(schema, accepted, source, meter)
+        });
+        outcome.inspect_err(|_| *self = Analysis::default())
+    }
+
+    /// A second walk, so that indexes without nested objects pay nothing for them.
+    #[inline]
+    fn read_nested(
+        &mut self,
+        schema: &Schema,
+        accepted: Option<Extent>,
+        source: &[u8],
+        meter: &CostMeter,
+    ) -> Result<(), Error> {
+        if schema.nested.is_empty() {
+            self.nested = None;
+            return Ok(());
         }
-        outcome
+        let nested = self.nested.get_or_insert_default();
+        nested.read(schema, accepted, source, meter)?;
+        // BM25 goes by the lengths of the objects, and not by those of all of them together.
+        nested.lengths.iter().for_each(|(id, _)| self.findings.lengths[usize::from(id.0)] = None);
+        Ok(())
+    }
+
+    /// The nested objects one by one, as [`Objects`](crate::Objects) reads them. It is empty if there are none.
+    #[inline]
+    pub fn nested_record(&self) -> &[u8] {
+        self.nested.as_ref().map_or(&[], |nested| &nested.record)
+    }
+
+    /// The terms that nested objects have, each with the number of those.
+    #[inline]
+    pub fn nested_terms(&self) -> impl Iterator<Item = (&[u8], u32)> {
+        self.nested.iter().flat_map(|nested| nested.terms.iter()).map(|(_, term, objects)| (term, objects))
     }
 
     /// The distinct terms, as [`Term::as_bytes`](epochal_model::Term::as_bytes), each with its frequency, which is 1 for a keyword. They come in the
@@ -127,10 +162,12 @@ impl Analysis {
         self.findings.cells.iter().map(|(id, cell)| (id.column(), cell.get(&self.findings.keywords)))
     }
 
-    /// The fields that have a term, each with its number of words or of distinct keywords.
+    /// The fields that have a term, each with its number of words or of distinct keywords. A field of nested objects
+    /// comes once for each object.
     pub fn lengths(&self) -> impl Iterator<Item = (FieldId, u32)> {
         let lengths = (0..).map(FieldId).zip(&self.findings.lengths);
-        lengths.filter_map(|(id, length)| Some((id, length.filter(|&length| length > 0)?)))
+        let own = lengths.filter_map(|(id, length)| Some((id, length.filter(|&length| length > 0)?)));
+        own.chain(self.nested.iter().flat_map(|nested| nested.lengths.iter().copied()))
     }
 }
 
@@ -284,7 +321,7 @@ impl Findings {
 }
 
 #[inline]
-fn is_ignored(field: &Field, keyword: &str) -> bool {
+pub(crate) fn is_ignored(field: &Field, keyword: &str) -> bool {
     // Java counts UTF-16 code units, of which there are never more than bytes.
     let exceeds = |limit: u32| keyword.len() > limit as usize && keyword.encode_utf16().count() > limit as usize;
     field.ignore_above.is_some_and(exceeds) || !(field.indexed || field.doc_values)

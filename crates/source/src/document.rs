@@ -36,6 +36,28 @@ pub struct Known<'a> {
     pub spans: &'a [Range<usize>],
 }
 
+/// Is shown what a [`walk`] finds.
+pub trait Visitor {
+    fn value(&mut self, id: FieldId, field: &Field, text: &str) -> Result<(), Error>;
+
+    /// A mapped object begins at this byte of the source.
+    fn enter(&mut self, _path: &str, _start: usize) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// It ends before this one, or before some white space does.
+    fn leave(&mut self, _path: &str, _end: usize) -> Result<(), Error> {
+        Ok(())
+    }
+}
+
+impl<F: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Visitor for F {
+    #[inline(always)]
+    fn value(&mut self, id: FieldId, field: &Field, text: &str) -> Result<(), Error> {
+        self(id, field, text)
+    }
+}
+
 /// Checks a source, and gives `visit` every value but null of every mapped field, in the order of the source.
 /// A value is given as text, whether it was a string, a number or a boolean. Fields that are written exactly as
 /// in the `known` source may be passed over.
@@ -50,7 +72,20 @@ pub fn walk(
     known: Known<'_>,
     buffers: &mut Buffers,
     meter: &CostMeter,
-    visit: impl FnMut(FieldId, &Field, &str) -> Result<(), Error>,
+    mut visit: impl FnMut(FieldId, &Field, &str) -> Result<(), Error>,
+) -> Result<(), Error> {
+    walk_with(schema, accepted, source, known, buffers, meter, &mut visit)
+}
+
+/// The same, for a visitor that may want to know where objects begin and end.
+pub fn walk_with(
+    schema: &Schema,
+    accepted: Option<Extent>,
+    source: &[u8],
+    known: Known<'_>,
+    buffers: &mut Buffers,
+    meter: &CostMeter,
+    visitor: &mut impl Visitor,
 ) -> Result<(), Error> {
     let mut cursor = Cursor::at_object(source)?;
     buffers.path.clear();
@@ -60,9 +95,9 @@ pub fn walk(
     buffers.passed.resize(schema.fields.len(), false);
     let extent = accepted.unwrap_or(schema.extent());
     let (fields, objects) = (&schema.fields[..extent.fields], &schema.objects[..extent.objects]);
-    let unknown_fields = accepted.is_none().then_some(schema.unknown_fields);
+    let rules = accepted.is_none().then_some(schema);
     let has_copies = fields.iter().any(|field| !field.options.is_empty() && field.copy_targets().next().is_some());
-    Walk { fields, objects, unknown_fields, has_copies, known, buffers, meter, visit }.members(&mut cursor)?;
+    Walk { fields, objects, rules, has_copies, known, buffers, meter, visitor }.members(&mut cursor)?;
     cursor.finish()
 }
 
@@ -95,12 +130,30 @@ pub fn texts(
 
 /// Whether the whole schema would accept a source, and find nothing in it that a part of the schema does not.
 pub fn lies_within(schema: &Schema, extent: Extent, source: &[u8]) -> bool {
-    let mut is_within = true;
-    let walked = walk_once(schema, None, source, |FieldId(place), _, _| {
-        is_within &= usize::from(place) < extent.fields;
+    let mut bounds = Bounds { schema, extent, is_within: true };
+    let meter = CostMeter::unlimited();
+    let walked = walk_with(schema, None, source, Known::default(), &mut Buffers::default(), &meter, &mut bounds);
+    walked.is_ok() && bounds.is_within
+}
+
+struct Bounds<'a> {
+    schema: &'a Schema,
+    extent: Extent,
+    is_within: bool,
+}
+
+impl Visitor for Bounds<'_> {
+    fn value(&mut self, FieldId(place): FieldId, _: &Field, _: &str) -> Result<(), Error> {
+        self.is_within &= usize::from(place) < self.extent.fields;
         Ok(())
-    });
-    walked.is_ok() && is_within
+    }
+
+    /// A nested object is found even if it has no values.
+    fn enter(&mut self, path: &str, _: usize) -> Result<(), Error> {
+        let is_later = || self.schema.objects[self.extent.objects..].iter().any(|object| object == path);
+        self.is_within &= !(self.schema.find_nested(path).is_some() && is_later());
+        Ok(())
+    }
 }
 
 /// The keyword for a value inside a `flat_object`. The key is each part of its path after a dot. Every value is also
@@ -145,20 +198,20 @@ pub fn field_values(schema: &Schema, source: &[u8], is_wanted: &[bool]) -> Json 
 struct Walk<'a, V> {
     fields: &'a [Field],
     objects: &'a [String],
-    /// `None` if the source was accepted long ago.
-    unknown_fields: Option<UnknownFields>,
+    /// Says what becomes of unknown fields. `None` if the source was accepted long ago.
+    rules: Option<&'a Schema>,
     /// Whether any field has a `copy_to`.
     has_copies: bool,
     known: Known<'a>,
     buffers: &'a mut Buffers,
     meter: &'a CostMeter,
-    visit: V,
+    visitor: &'a mut V,
 }
 
-impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
+impl<V: Visitor> Walk<'_, V> {
     fn members(&mut self, cursor: &mut Cursor) -> Result<(), Error> {
         let parent = self.buffers.path.len();
-        let is_checked = self.unknown_fields.is_none();
+        let is_checked = self.rules.is_none();
         let mut member = |cursor: &mut Cursor, key: &str| {
             if parent > 0 {
                 self.buffers.path.push('.');
@@ -210,9 +263,9 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
         if self.objects.contains(path) {
             self.objects(cursor)
         } else {
-            if let Some(unknown_fields) = self.unknown_fields {
+            if let Some(rules) = self.rules {
                 check_path(self.fields, path)?;
-                check_unknown(unknown_fields, path)?;
+                check_unknown(rules.rule_for_unknown(path), path)?;
             }
             cursor.check()
         }
@@ -230,12 +283,12 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
                 self.meter.charge(REREAD_BYTE_COST * bytes)?;
                 self.values(&mut member.clone(), (id, other))?;
             }
-            if let Some(unknown_fields) = self.unknown_fields.filter(|_| !is_mapped) {
+            if let Some(rules) = self.rules.filter(|_| !is_mapped) {
                 if self.objects.iter().chain(fields.iter().map(|it| &it.path)).any(|path| path == target) {
                     return Err(unfit(field, &format!("it cannot be copied to [{target}], which is an object")));
                 }
                 check_path(fields, target)?;
-                check_unknown(unknown_fields, target)?;
+                check_unknown(rules.rule_for_unknown(target), target)?;
             }
         }
         self.meter.charge(fields.iter().map(|other| 2 + 2 * other.options.len()).sum())?;
@@ -249,7 +302,7 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
                 Shape::Scalar => self.value(cursor, (id, field)),
                 _ => self.values(cursor, (id, field)),
             }),
-            Shape::Object if self.unknown_fields.is_none() => cursor.check(),
+            Shape::Object if self.rules.is_none() => cursor.check(),
             Shape::Object => Err(unfit(field, "its value is an object")),
             Shape::Scalar => self.value(cursor, (id, field)),
         }
@@ -258,7 +311,7 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
     #[inline(always)]
     fn value(&mut self, cursor: &mut Cursor, (id, field): (FieldId, &Field)) -> Result<(), Error> {
         let text = as_text(cursor.scalar()?, &mut self.buffers.unescaped);
-        text.map_or(Ok(()), |text| (self.visit)(id, field, text)).map_err(|error| unfit(field, &error.reason))
+        text.map_or(Ok(()), |text| self.visitor.value(id, field, text)).map_err(|error| unfit(field, &error.reason))
     }
 
     fn flat(&mut self, cursor: &mut Cursor, (id, field): (FieldId, &Field), key: &str) -> Result<(), Error> {
@@ -267,13 +320,15 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
             Shape::Object => cursor.unchecked_object(|cursor, part| {
                 match key.len() + part.len() < MAX_FLAT_KEY_BYTES && !part.contains('\0') {
                     true => self.flat(cursor, (id, field), &format!("{key}.{part}")),
-                    false if self.unknown_fields.is_none() => cursor.check(),
+                    false if self.rules.is_none() => cursor.check(),
                     false => Err(unfit(field, &format!("a key has a null character, or {MAX_FLAT_KEY_BYTES} bytes"))),
                 }
             }),
             Shape::Scalar => match as_text(cursor.scalar()?, &mut self.buffers.unescaped) {
-                Some(_) if key.is_empty() && self.unknown_fields.is_some() => Err(unfit(field, "it is not an object")),
-                Some(text) => [key, ""].into_iter().try_for_each(|key| (self.visit)(id, field, &flat_term(key, text))),
+                Some(_) if key.is_empty() && self.rules.is_some() => Err(unfit(field, "it is not an object")),
+                Some(text) => {
+                    [key, ""].into_iter().try_for_each(|key| self.visitor.value(id, field, &flat_term(key, text)))
+                }
                 None => Ok(()),
             },
         }
@@ -281,9 +336,13 @@ impl<V: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Walk<'_, V> {
 
     fn objects(&mut self, cursor: &mut Cursor) -> Result<(), Error> {
         match cursor.shape() {
-            Shape::Object => self.members(cursor),
+            Shape::Object => {
+                self.visitor.enter(&self.buffers.path, cursor.position())?;
+                self.members(cursor)?;
+                self.visitor.leave(&self.buffers.path, cursor.position())
+            }
             Shape::Array => cursor.array(|cursor| self.objects(cursor)),
-            Shape::Scalar if self.unknown_fields.is_none() => cursor.check(),
+            Shape::Scalar if self.rules.is_none() => cursor.check(),
             Shape::Scalar => match cursor.scalar()? {
                 Scalar::Null => Ok(()),
                 _ => {
@@ -340,6 +399,6 @@ fn unfit(field: &Field, problem: &str) -> Error {
 }
 
 #[cold]
-fn bad(reason: String) -> Error {
+pub fn bad(reason: String) -> Error {
     ErrorKind::BadDocument.because(reason)
 }

@@ -44,7 +44,7 @@ impl<'a> Discovery<'a> {
 
     /// The same, but it asks for leave now and then, and stops with the error of a refusal.
     pub fn read_with_leave(&mut self, source: &[u8], leave: Leave) -> Result<(), Error> {
-        if matches!(self.known.unknown_fields, UnknownFields::Refuse | UnknownFields::Ignore) {
+        if !self.known.unknown_fields_in.values().chain([&self.known.unknown_fields]).any(|&rule| may_add(rule)) {
             return Ok(());
         }
         let Ok(start) = Cursor::at_object(source) else { return Ok(()) };
@@ -78,8 +78,15 @@ impl<'a> Discovery<'a> {
         let known = self.known.extent();
         let mut grown = self.grown.filter(|grown| grown.extent() != known)?;
         let (fields, objects) = (grown.fields.split_off(known.fields), grown.objects.split_off(known.objects));
-        Some(MappingChange { fields, objects, ..MappingChange::default() })
+        let nested = grown.nested.split_off(self.known.nested.len());
+        grown.unknown_fields_in.retain(|path, _| objects.contains(path));
+        let unknown_fields_in = grown.unknown_fields_in;
+        Some(MappingChange { fields, objects, nested, unknown_fields_in, ..MappingChange::default() })
     }
+}
+
+fn may_add(rule: UnknownFields) -> bool {
+    !matches!(rule, UnknownFields::Refuse | UnknownFields::Ignore)
 }
 
 /// Nobody knows beforehand how many terms a source makes, so it is read again with four times the room until that is enough.
@@ -139,7 +146,7 @@ fn glance(
                 glance(schema, path, cursor, all_known, yielder)?;
             } else {
                 // Some clients send every optional field, and those that are always empty are never mapped.
-                *all_known &= matches!(cursor.skip()?, "null" | "[]");
+                *all_known &= matches!(cursor.skip()?, "null" | "[]") || !may_add(schema.rule_for_unknown(path));
             }
             path.truncate(parent);
             Ok(())
@@ -177,7 +184,8 @@ impl Growth<'_> {
     fn map_if_unknown(&mut self, path: &str, cursor: &Cursor) -> Result<(), Error> {
         self.yielder.tick()?;
         let is_field = self.schema.fields.iter().any(|field| field.path == path);
-        if !is_field && !self.schema.objects.iter().any(|object| object == path) {
+        let is_known = is_field || self.schema.objects.iter().any(|object| object == path);
+        if !is_known && may_add(self.schema.rule_for_unknown(path)) {
             check_path(&self.schema.fields, path)?;
             let detected = match cursor.shape() {
                 Shape::Scalar => detect(cursor.clone().scalar()?),
@@ -192,7 +200,7 @@ impl Growth<'_> {
 
     fn choose(&self, path: &str, detected: Detected) -> Option<Json> {
         let by_template = self.templates.definition(path, detected.name, &detected.definition["type"]);
-        by_template.or((self.schema.unknown_fields == UnknownFields::Add).then_some(detected.definition))
+        by_template.or((self.schema.rule_for_unknown(path) == UnknownFields::Add).then_some(detected.definition))
     }
 }
 

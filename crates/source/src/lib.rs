@@ -2,6 +2,7 @@
 //!
 //! - [`parse_mapping`] turns a mapping into a [`Schema`](epochal_model::Schema), and [`render_mapping`] turns it back.
 //! - [`Analysis`] checks a source against a schema, and finds its terms and covered values.
+//! - [`Objects`] reads the record that an analysis makes of a document's nested objects.
 //! - An [`Analyzer`] cuts a text into words, in the way that the index's settings ask.
 //! - [`Discovery`] finds the fields that sources have and a schema lacks.
 //! - [`merge()`] applies a partial update, and [`Projection`] picks out the fields that a reader asked for.
@@ -32,6 +33,7 @@ mod dynamic;
 mod json;
 mod mapping;
 mod merge;
+mod nested;
 mod projection;
 mod templates;
 mod terms;
@@ -44,6 +46,7 @@ pub use document::{field_values, flat_term, lies_within, stored_values, texts};
 pub use dynamic::{Discovery, Leave};
 pub use mapping::{parse_mapping, parse_mapping_change, parse_mapping_with, render_mapping};
 pub use merge::{merge, merge_metered};
+pub use nested::{Location, NestedObject, NestedText, Objects, Values, locate_nested};
 pub use projection::Projection;
 pub use value::{
     Notation, key_as_string, parse_keyword, parse_number, parse_range, parse_term, render_number, render_sort_value,

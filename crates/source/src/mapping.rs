@@ -3,7 +3,7 @@
 use crate::templates::Templates;
 use crate::{Analyzer, date, excerpt};
 use epochal_model::{
-    Analyzers, Error, ErrorKind, Field, FieldKind, FieldOption, MappingChange, Schema, UnknownFields, number,
+    Analyzers, Error, ErrorKind, Extent, Field, FieldKind, FieldOption, MappingChange, Schema, UnknownFields, number,
 };
 use serde_json::{Map, Value as Json, json};
 
@@ -28,6 +28,7 @@ const KINDS: [(&str, FieldKind); 9] = [
 ];
 
 const FLAT: &str = "flat_object";
+const NESTED: &str = "nested";
 const SCALED: &str = "scaled_float";
 /// Integers of a smaller range, with their bits.
 const NARROW: [(&str, u8); 2] = [("short", 16), ("byte", 8)];
@@ -53,12 +54,15 @@ pub fn parse_mapping_with(analyzers: Analyzers, mappings: &Json) -> Result<Schem
 
 /// Reads a request to add to the mapping of an index that has this one.
 pub fn parse_mapping_change(schema: &Schema, mappings: &Json) -> Result<MappingChange, Error> {
-    let Schema { fields, objects, unknown_fields, templates, meta, .. } = read_into(emptied(schema), mappings)?;
+    let Schema { fields, objects, nested, unknown_fields, unknown_fields_in, templates, meta, .. } =
+        read_into(emptied(schema), mappings)?;
     let unknown_fields = mappings.get("dynamic").map(|_| unknown_fields);
     Ok(MappingChange {
         fields,
         objects,
+        nested,
         unknown_fields,
+        unknown_fields_in,
         templates: mappings.get("dynamic_templates").map(|_| templates),
         meta: mappings.get("_meta").and(meta),
         ..MappingChange::default()
@@ -67,7 +71,9 @@ pub fn parse_mapping_change(schema: &Schema, mappings: &Json) -> Result<MappingC
 
 /// All of a schema but its fields and objects.
 pub(crate) fn emptied(schema: &Schema) -> Schema {
-    Schema { fields: Vec::new(), objects: Vec::new(), ..schema.clone() }
+    let mut emptied = schema.clone();
+    emptied.truncate(Extent { fields: 0, objects: 0 });
+    emptied
 }
 
 fn read_into(mut schema: Schema, mappings: &Json) -> Result<Schema, Error> {
@@ -156,7 +162,7 @@ pub(crate) fn add_properties(schema: &mut Schema, prefix: &str, properties: &Jso
         let definition = as_object(definition, &name)?;
         match definition.get("type") {
             Some(kind) if kind == FLAT => add_flat_object(schema, &name, definition)?,
-            Some(kind) if kind != "object" => add_field(schema, &name, &name, definition)?,
+            Some(kind) if kind != "object" && kind != NESTED => add_field(schema, &name, &name, definition)?,
             None if !definition.contains_key("properties") && !definition.contains_key("dynamic") => {
                 return Err(invalid(format!("no type specified for field [{name}]")));
             }
@@ -183,12 +189,11 @@ fn define_object(schema: &mut Schema, name: &str, definition: &Object) -> Result
     add_object(schema, name)?;
     for (parameter, value) in definition {
         match parameter.as_str() {
+            "type" if value == NESTED && schema.find_nested(name).is_none() => schema.add_nested(name.to_owned())?,
             "type" => {}
             "properties" => add_properties(schema, &format!("{name}."), value)?,
-            "dynamic" if parse_dynamic(value)? == schema.unknown_fields => {}
-            "dynamic" => {
-                return Err(invalid(format!("[dynamic] on object [{name}] is not supported unless it is the index's")));
-            }
+            "dynamic" => _ = schema.unknown_fields_in.insert(name.to_owned(), parse_dynamic(value)?),
+            "include_in_parent" | "include_in_root" if show(value) == "false" => {}
             _ => return Err(unsupported(parameter, name, "object")),
         }
     }
@@ -307,14 +312,27 @@ fn parse_copy_targets(name: &str, value: &Json) -> Result<Vec<FieldOption>, Erro
 fn render_properties(schema: &Schema, prefix: &str) -> Option<Json> {
     let fields =
         schema.fields.iter().filter_map(|field| Some((child(prefix, &field.name)?, render_field(schema, field))));
-    let objects = schema.objects.iter().filter_map(|object| {
-        let key = child(prefix, object)?;
-        let properties = render_properties(schema, &format!("{object}."));
-        Some((key, properties.map_or(json!({"type": "object"}), |properties| json!({"properties": properties}))))
-    });
+    let objects =
+        schema.objects.iter().filter_map(|object| Some((child(prefix, object)?, render_object(schema, object))));
     let mut properties: Object = fields.chain(objects).collect();
     properties.sort_keys();
     (!properties.is_empty()).then_some(properties.into())
+}
+
+fn render_object(schema: &Schema, path: &str) -> Json {
+    let properties = render_properties(schema, &format!("{path}."));
+    let mut definition = match (schema.find_nested(path), &properties) {
+        (Some(_), _) => json!({"type": NESTED}),
+        (None, None) => json!({"type": "object"}),
+        (None, Some(_)) => json!({}),
+    };
+    if let Some(&rule) = schema.unknown_fields_in.get(path) {
+        definition["dynamic"] = dynamic_name(rule).into();
+    }
+    if let Some(properties) = properties {
+        definition["properties"] = properties;
+    }
+    definition
 }
 
 fn render_field(schema: &Schema, field: &Field) -> Json {

@@ -166,14 +166,14 @@ fn an_unsupported_mapping_is_refused_by_name() {
         (json!({"properties": {"a": {"type": "long"}, "a.b": {"type": "long"}}}), "both a field and an object"),
         (json!({"properties": {["a"; 21].join("."): {"type": "long"}}}), "depth"),
         (field(json!({})), "no type"),
-        (field(json!({"type": "nested"})), "[nested]"),
+        (field(json!({"type": "nested", "include_in_root": true})), "[include_in_root]"),
         (field(json!({"type": "text", "analyzer": "thai"})), "[analyzer]"),
         (field(json!({"type": "text", "doc_values": true})), "[doc_values]"),
         (field(json!({"type": "date", "format": "YYYY-ww"})), "[format]"),
         (field(json!({"type": "long", "ignore_above": 5})), "[ignore_above]"),
         (field(json!({"type": "long", "index": "no"})), "true or false"),
         (field(json!({"type": "object", "enabled": false})), "[enabled]"),
-        (field(json!({"type": "object", "dynamic": false})), "[dynamic] on object"),
+        (field(json!({"type": "object", "dynamic": "runtime"})), "[dynamic]"),
     ] {
         let error = parse_mapping(&mapping).unwrap_err();
         assert!(error.reason.contains(cause), "{error} lacks {cause}");

@@ -78,7 +78,7 @@ pub use read::{
     GlobalOrdinals, Interval, Keywords, Liveness, Numbers, OrdinalMap, Part, Postings, Row, Snapshot, Superblock,
     TermCursor,
 };
-pub use read::{OutOfTime, read_within};
+pub use read::{OutOfTime, count_values, read_within};
 pub use segment::{Footprint, check_file};
 pub use store::{Options, Store, Unreadable};
 

@@ -65,6 +65,7 @@ impl State {
             return Ok(Outcome::Done);
         }
         let has_new_rules = schema.unknown_fields != old.schema.unknown_fields
+            || schema.unknown_fields_in != old.schema.unknown_fields_in
             || schema.templates != old.schema.templates
             || schema.analyzers != old.schema.analyzers;
         let index = Arc::new(Index { schema, ..Index::clone(&old) });

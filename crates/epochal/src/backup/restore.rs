@@ -13,7 +13,6 @@ use std::path::PathBuf;
 
 /// They describe the cluster that was backed up, and the new one has its own.
 const SETTINGS_LEFT_BEHIND: [&str; 5] = ["creation_date", "number_of_replicas", "provided_name", "uuid", "version"];
-const DYNAMIC_VALUES: [&str; 5] = ["false", "true", "strict", "false_allow_templates", "strict_allow_templates"];
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -114,6 +113,10 @@ fn restore(gateways: &mut Gateways, archive: &Archive, manifest: &Manifest, prog
             }
         }
         set_rules(gateways, &path, &definition["mappings"])?;
+        if let Some(limits) = definition["settings"]["index"].get("mapping") {
+            let body = json!({"mapping": limits}).to_string();
+            gateways.ask::<Value>("PUT", &format!("/{}/_settings", segment(name)), &body)?;
+        }
         let count = &gateways.ask::<Value>("GET", &format!("/{}/_count", segment(name)), "")?["count"];
         ensure!(count == documents, "{name} has {count} documents, where the backup has {documents}");
     }
@@ -122,16 +125,22 @@ fn restore(gateways: &mut Gateways, archive: &Archive, manifest: &Manifest, prog
 
 /// Puts back the rules for unknown fields, which [`mappings`] leaves out.
 fn set_rules(gateways: &mut Gateways, path: &str, mappings: &Value) -> Result<()> {
-    let mut put = |body: Value| gateways.ask::<Value>("PUT", path, &body.to_string()).map(drop);
-    if let Some(templates) = mappings.get("dynamic_templates") {
-        // A template may name the `dynamic` that the index had when it was set, and is taken only with that one.
-        let mut attempts = DYNAMIC_VALUES.iter().map(|it| put(json!({"dynamic": it, "dynamic_templates": templates})));
-        let first = attempts.next().expect("there are values");
-        if first.is_err() && !attempts.any(|attempt| attempt.is_ok()) {
-            return first;
-        }
+    let mut mappings = mappings.clone();
+    if mappings.get("dynamic").is_none() {
+        mappings["dynamic"] = true.into();
     }
-    put(json!({"dynamic": mappings.get("dynamic").unwrap_or(&Value::Bool(true))}))
+    gateways.ask::<Value>("PUT", path, &mappings.to_string()).map(drop)
+}
+
+/// Leaves it to the index to say what becomes of unknown fields.
+fn remove_rules_of_objects(parent: &mut Value) {
+    for child in parent.get_mut("properties").and_then(Value::as_object_mut).into_iter().flat_map(|it| it.values_mut())
+    {
+        if let Some(definition) = child.as_object_mut() {
+            definition.remove("dynamic");
+        }
+        remove_rules_of_objects(child);
+    }
 }
 
 /// Last, and in as few steps as can be, so that clients who go by an alias never see part of an index.
@@ -154,6 +163,8 @@ fn add_aliases(gateways: &mut Gateways, manifest: &Manifest) -> Result<()> {
 fn create(gateways: &mut Gateways, name: &str, index: &SavedIndex) -> Result<()> {
     let mut settings = index.definition["settings"]["index"].as_object().cloned().unwrap_or_default();
     settings.retain(|setting, _| !SETTINGS_LEFT_BEHIND.contains(&setting.as_str()));
+    // These limits come back after the documents, which may be from before they were lowered.
+    settings.remove("mapping");
     gateways.create_index(name, &json!({"settings": settings}))
 }
 
@@ -164,6 +175,7 @@ fn mappings(index: &SavedIndex) -> impl Iterator<Item = (Option<u64>, Value)> {
         // Documents may have fields from a time when unknown ones were ignored, and those must neither be refused now
         // nor change the mapping.
         let mut mapping = mapping.clone();
+        remove_rules_of_objects(&mut mapping);
         mapping["dynamic"] = false.into();
         mapping["dynamic_templates"] = json!([]);
         (number, mapping)

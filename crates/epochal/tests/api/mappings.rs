@@ -174,3 +174,18 @@ fn a_short_and_a_byte_are_integers_of_a_smaller_range() {
     refused(client.put("/shop/_doc/2", json!({"stock": -32_769})), 400, "mapper_parsing_exception", "out of range");
     assert_eq!(client.post("/shop/_count", json!({"query": {"range": {"stock": {"gt": 5}}}})).ok()["count"], 1);
 }
+
+#[test]
+fn an_object_has_its_own_say_about_unknown_fields() {
+    let server = Server::start();
+    let client = server.client();
+    let properties =
+        json!({"custom": {"type": "object", "dynamic": "true"}, "raw": {"type": "object", "dynamic": "false"}});
+    let mut mappings = json!({"dynamic": "strict", "properties": properties});
+    client.put("/shop", json!({"mappings": mappings})).ok();
+    client.put("/shop/_doc/1", json!({"custom": {"size": {"cm": 3}}, "raw": {"note": 1}})).ok();
+    refused(client.put("/shop/_doc/2", json!({"other": 1})), 400, "strict_dynamic_mapping_exception", "[other]");
+    mappings["properties"]["custom"] =
+        json!({"dynamic": "true", "properties": {"size": {"properties": {"cm": {"type": "long"}}}}});
+    assert_eq!(client.get("/shop/_mapping").ok()["shop"]["mappings"], mappings);
+}

@@ -136,6 +136,7 @@ fn nodes_health_and_aliases_are_listed() {
     client.put("/shop/_alias/live", json!({"is_write_index": true})).ok();
     assert_eq!(client.get("/_cat/aliases/li*").text, "live shop - - - true\n");
     assert_eq!(client.get("/_cat/aliases/other").text, "");
+    assert_eq!(client.get("/_cluster/health/live?wait_for_status=yellow").ok()["active_primary_shards"], 240);
     assert_eq!(client.get("/_cat/health?format=json").ok()[0]["status"], "green");
     let nodes = client.get("/_nodes/_all/http").ok();
     let node = nodes["nodes"].as_object().unwrap().values().next().unwrap();

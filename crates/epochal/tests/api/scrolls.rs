@@ -157,3 +157,23 @@ fn a_query_can_be_in_the_url() {
     assert_eq!(rest_of(std::slice::from_ref(&client), first).len(), 20);
     assert_eq!(client.send("POST", "/shop/_delete_by_query?q=tags:t0", "").ok()["deleted"], 15);
 }
+
+#[test]
+fn an_update_by_query_sets_fields_or_only_indexes_again() {
+    let (_server, client) = shop();
+    load(&client, "shop", 10);
+    let count_of = |query: Value| client.post("/shop/_count", json!({"query": query})).ok()["count"].take();
+    let script = json!({"source": "ctx._source.price = params.price", "params": {"price": 99}});
+    let body = json!({"query": {"term": {"tags": "t1"}}, "script": script});
+    let summary = client.post("/shop/_update_by_query?scroll_size=2", body).ok();
+    assert_eq!([&summary["updated"], &summary["batches"]], [5, 3]);
+    assert_eq!(count_of(json!({"term": {"price": 99}})), 5);
+
+    let title = json!({"type": "text", "fields": {"raw": {"type": "keyword"}}});
+    client.put("/shop/_mapping", json!({"properties": {"title": title}})).ok();
+    assert_eq!(client.send("POST", "/shop/_update_by_query", "").ok()["updated"], 10);
+    assert_eq!(count_of(json!({"term": {"title.raw": "oak table"}})), 3);
+
+    let sum = client.post("/shop/_update_by_query", json!({"script": "ctx._source.price += 1"}));
+    refused(sum, 400, "illegal_argument_exception", "[script]");
+}

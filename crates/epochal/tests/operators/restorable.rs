@@ -35,7 +35,8 @@ const SCALARS: &[&str] = &[
     r#""\ud800""#,
 ];
 const DYNAMIC: &[&str] = &["true", "false", "strict", "false_allow_templates", "strict_allow_templates"];
-const TYPES: &[&str] = &["text", "keyword", "integer", "long", "float", "date", "boolean", "flat_object", "object"];
+const TYPES: &[&str] =
+    &["text", "keyword", "integer", "long", "float", "date", "boolean", "flat_object", "object", "nested"];
 
 /// Its method, its path below the index, and its body. Many are refused, which does not matter.
 type Request = (&'static str, String, String);

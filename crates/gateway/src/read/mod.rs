@@ -16,13 +16,13 @@ use crate::{Gateway, Pin, Shared, deadline, punctual};
 use bytes::Bytes;
 use epochal_coordinator::{Catalog, Intent};
 use epochal_model::{
-    Account, Alias, Document, Epoch, Error, ErrorKind, Found, GroupId, Hit, Index, IndexId, PartitionId, Partitioning,
-    Query, ReplicaSet, Search, Seq, Slot, SourceFilter, Term,
+    Account, Alias, Document, Epoch, Error, ErrorKind, Found, Fuzzy, GroupId, Hit, Index, IndexId, PartitionId,
+    Partitioning, Query, ReplicaSet, Search, Seq, Slot, SourceFilter, Term,
 };
 use epochal_platform::Deadline;
 use epochal_replica::messages::{Fetch, Insistence, Refusal, RunStep, StepReply, Wanted};
 use epochal_replica::{Hedge, Phase, Timing};
-use epochal_search::{Answer, Groups, Limits, Plan, Profile, Step, Watched};
+use epochal_search::{Answer, Groups, Limits, Plan, Profile, Spelling, Step, Watched};
 use futures::future::{join, try_join_all};
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -357,6 +357,14 @@ impl Reader {
                 epochal_search::rewrite(&Watched { groups, index, profile }, estimates, index, query).await
             }
         }
+    }
+
+    /// The words that a fuzzy one could stand for, and how common each is.
+    pub async fn spellings(&self, index: &Index, fuzzy: &Fuzzy) -> Result<Vec<Spelling>, Error> {
+        let groups = IndexAtEpoch::new(self, index);
+        let spellings = epochal_search::spellings(&groups, &self.gateway.estimates, index, fuzzy).await?;
+        self.account().charge(spellings.iter().map(|it| size_of::<Spelling>() + it.word.len()).sum())?;
+        Ok(spellings)
     }
 
     fn keep(&self, found: Found) -> Result<Found, Error> {

@@ -143,7 +143,8 @@ struct EarlierMappings {
 
 impl EarlierMappings {
     fn new(schema: &Schema) -> EarlierMappings {
-        let schema = Schema { unknown_fields: UnknownFields::Ignore, ..schema.clone() };
+        let schema =
+            Schema { unknown_fields: UnknownFields::Ignore, unknown_fields_in: BTreeMap::new(), ..schema.clone() };
         EarlierMappings { schema, needed: BTreeMap::new() }
     }
 

@@ -29,7 +29,6 @@ const IDLE_SETTINGS: &[&str] = &[
     "mapping.depth.limit",
     "mapping.field_name_length.limit",
     "mapping.nested_fields.limit",
-    "mapping.nested_objects.limit",
     "mapping.total_fields.limit",
     "max_docvalue_fields_search",
     "max_inner_result_window",
@@ -117,6 +116,14 @@ impl Changes {
                         warnings.add(&format!("[from] + [size] is at most {MAX_RESULT_WINDOW}, whatever [{name}] is"));
                     }
                     changes.keep(name, window.into())?;
+                }
+                Schema::NESTED_OBJECTS_LIMIT => {
+                    let limit = json::count(&name, value)?;
+                    let max = Schema::MAX_NESTED_OBJECTS;
+                    if limit > max as u64 {
+                        warnings.add(&format!("a document has at most {max} nested objects, whatever [{name}] is"));
+                    }
+                    changes.keep(name, limit.into())?;
                 }
                 _ if is_in(SWITCHES, &name) && json::as_flag(&value) == Some(false) => {}
                 _ if is_in(IDLE_SETTINGS, &name) => {

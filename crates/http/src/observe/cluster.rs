@@ -1,6 +1,7 @@
 //! What the cluster says about itself: `/`, `/_cluster/health` and `/_epochal/status`.
 
 use crate::failure::Result;
+use crate::manage::selection::Selection;
 use crate::observe::{describe_progress, role_names, state_name};
 use crate::reply::{Quoted, Reply, emit, separated};
 use crate::request::Request;
@@ -130,8 +131,8 @@ pub enum Health {
 }
 
 impl Health {
-    pub fn of(status: &Status, index: Option<&str>) -> Health {
-        if !status.available || (index.is_some() && shards(status, index) == 0) {
+    pub fn of(status: &Status, indexes: Option<&[String]>) -> Health {
+        if !status.available || (indexes.is_some() && shards(status, indexes) == 0) {
             Health::Red
         } else if status.write_block.is_none() && status.nodes.iter().all(|node| node.state == NodeState::Serving) {
             Health::Green
@@ -163,39 +164,49 @@ pub async fn health(mut request: Request<'_>, index: Option<&str>) -> Result<Rep
     params.allow("level", &["cluster"])?;
     params.ignore(&["expand_wildcards", "wait_for_events"]);
     params.ignore(&["local", "cluster_manager_timeout", "master_timeout"]);
+    let options = request.read_options(None)?;
     request.finish_without_body()?;
 
     let mut status = Status::default();
+    let mut indexes = index.map(|name| vec![name.to_owned()]);
     let wait = async {
-        status = request.gateway.status().await;
-        while Health::of(&status, index) < wanted || (must_be_still && !status.moves.is_empty()) {
-            sleep(PAUSE_BETWEEN_HEALTH_CHECKS).await;
+        loop {
             status = request.gateway.status().await;
+            // It may be an alias, a list or a pattern.
+            if let Some(name) = index.filter(|_| status.available && shards(&status, indexes.as_deref()) == 0) {
+                let select = |reader| async move { Ok(Selection::default().select(&reader, name)) };
+                let selected = request.read(options, select).await.ok().and_then(|read| read.value.ok());
+                indexes = Some(selected.into_iter().flatten().map(|index| index.name.clone()).collect());
+            }
+            if Health::of(&status, indexes.as_deref()) >= wanted && (!must_be_still || status.moves.is_empty()) {
+                break;
+            }
+            sleep(PAUSE_BETWEEN_HEALTH_CHECKS).await;
         }
     };
     let timed_out = timeout(request.deadline.left(), wait).await.is_err();
-    let body = describe_health(&status, index, request.gateway.copies(), timed_out);
+    let body = describe_health(&status, indexes.as_deref(), request.gateway.copies(), timed_out);
     Ok(Reply::new(if timed_out { 408 } else { 200 }, body.to_string().into_bytes()))
 }
 
 /// Replicas are not reported one by one, so their counts go by the share of the data nodes in each state.
-pub fn describe_health(status: &Status, index: Option<&str>, copies: usize, timed_out: bool) -> Json {
+pub fn describe_health(status: &Status, indexes: Option<&[String]>, copies: usize, timed_out: bool) -> Json {
     let is_running = |node: &&NodeStatus| node.state != NodeState::Unreachable;
     let data_nodes = || status.nodes.iter().filter(|node| node.member.roles.documents || node.member.roles.terms);
     let share =
         |state| data_nodes().filter(|node| node.state == state).count() as f64 / data_nodes().count().max(1) as f64;
-    let replicas = shards(status, index) * copies;
+    let replicas = shards(status, indexes) * copies;
     let [active, initializing] =
         [NodeState::Serving, NodeState::CatchingUp].map(|state| (replicas as f64 * share(state)) as usize);
     json!({
         "cluster_name": CLUSTER_NAME,
-        "status": Health::of(status, index).name(),
+        "status": Health::of(status, indexes).name(),
         "timed_out": timed_out,
         "number_of_nodes": status.nodes.iter().filter(is_running).count(),
         "number_of_data_nodes": data_nodes().filter(is_running).count(),
         "discovered_master": status.leader.is_some(),
         "discovered_cluster_manager": status.leader.is_some(),
-        "active_primary_shards": shards(status, index),
+        "active_primary_shards": shards(status, indexes),
         "active_shards": active,
         "relocating_shards": status.moves.len(),
         "initializing_shards": initializing,
@@ -208,6 +219,6 @@ pub fn describe_health(status: &Status, index: Option<&str>, copies: usize, time
     })
 }
 
-fn shards(status: &Status, index: Option<&str>) -> usize {
-    status.shards.iter().filter(|shard| index.is_none_or(|index| shard.index == index)).count()
+fn shards(status: &Status, indexes: Option<&[String]>) -> usize {
+    status.shards.iter().filter(|shard| indexes.is_none_or(|names| names.contains(&shard.index))).count()
 }

@@ -4,6 +4,7 @@ use super::aggregations::Aggregations;
 use super::body::SearchBody;
 use super::collapse::Collapse;
 use super::sort::Order;
+use super::suggest::Suggestions;
 use crate::reply::{Quoted, emit, escaped_len, separated};
 use crate::{PRIMARY_TERM, get, pins};
 use epochal_model::{Document, Found, Hit, Index, Total, Value};
@@ -27,6 +28,7 @@ pub struct Answer {
     /// Likewise, more members of its JSON.
     pub extras: Vec<Vec<u8>>,
     pub collapse: Option<Box<Collapse>>,
+    pub suggestions: Suggestions,
     pub profile: Option<Json>,
 }
 
@@ -52,6 +54,7 @@ impl Answer {
         out.push(b',');
         self.write_hits(out, body);
         self.aggregations.write(out, typed_keys);
+        self.suggestions.write(out, typed_keys);
         if let Some(profile) = &self.profile {
             emit!(out, r#","profile":"#, Quoted(profile));
         }

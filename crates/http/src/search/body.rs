@@ -12,7 +12,7 @@ use crate::meter::Meter;
 use crate::params::{Params, parse_duration};
 use crate::{in_proportion_to, pins, source_filter};
 use epochal_gateway::PinUse;
-use epochal_model::{FunctionScore, Query, Schema, Search, SortBy, SourceFilter, Value};
+use epochal_model::{FunctionScore, NestedId, Query, Schema, Search, SortBy, SourceFilter, Value};
 use jiff::Timestamp;
 use serde_json::{Value as Json, json};
 use std::time::Duration;
@@ -50,6 +50,9 @@ pub struct SearchBody {
     pub profile: bool,
     pub highlight: Option<Json>,
     pub collapse: Option<Json>,
+    pub suggest: Option<Json>,
+    /// The nested objects that it searches, if it is for the inner hits of a `nested` query.
+    pub within: Option<NestedId>,
     from: usize,
     size: usize,
     query: Option<Json>,
@@ -71,8 +74,7 @@ pub struct Plan {
     pub post_filter: Option<Query>,
     pub order: Order,
     pub aggregations: Aggregations,
-    /// The queries that have a `_name`.
-    pub named: Vec<(String, Query)>,
+    pub parts: query::Parts,
 }
 
 impl SearchBody {
@@ -174,11 +176,13 @@ impl SearchBody {
             track_scores: body.read("track_scores", json::flag)?.unwrap_or(false),
             show_version: body.read("version", json::flag)?.unwrap_or(false),
             show_seq_no: body.read("seq_no_primary_term", json::flag)?.unwrap_or(false),
+            within: None,
             from: from as usize,
             size: size as usize,
             profile: body.read("profile", json::flag)?.unwrap_or(false),
             highlight: body.take("highlight"),
             collapse: body.take("collapse"),
+            suggest: body.take("suggest"),
             query: body.take("query"),
             compiled_query: None,
             min_score: body.read("min_score", json::number)?.map(|min| min as f32),
@@ -187,6 +191,10 @@ impl SearchBody {
             search_after: body.read("search_after", json::array)?,
             aggregations: body.take("aggs").or_else(|| body.take("aggregations")),
         };
+        // As in OpenSearch, a search that asks only for suggestions has no hits.
+        if search.suggest.is_some() && search.query.is_none() && search.aggregations.is_none() {
+            search.compiled_query = Some(Query::None);
+        }
         if search.search_after.is_some() && search.collapse.is_some() {
             return Err(Failure::illegal("[collapse] cannot be used with [search_after]").in_search_phase());
         }
@@ -235,8 +243,10 @@ impl SearchBody {
             [key] => key == "_doc" || key.get("_doc").is_some(),
             _ => false,
         };
-        if !is_unordered || self.aggregations.is_some() {
-            return Err(Failure::illegal("a scroll of several indexes needs a [sort] by [_doc] alone, and no [aggs]"));
+        if !is_unordered || self.aggregations.is_some() || self.suggest.is_some() {
+            return Err(Failure::illegal(
+                "a scroll of several indexes needs a [sort] by [_doc] alone, and no [aggs] or [suggest]",
+            ));
         }
         Ok(())
     }
@@ -246,6 +256,7 @@ impl SearchBody {
         let mut page = SearchBody { scrolls_after: Some(after), ..self.clone() };
         page.count_up_to = counts.then_some(COUNT_ALL);
         page.aggregations.take_if(|_| !counts);
+        page.suggest.take_if(|_| !counts);
         page
     }
 
@@ -265,8 +276,8 @@ impl SearchBody {
                 "[sort], [search_after], [aggs] and [profile] need one index, not several indexes",
             ));
         }
-        if self.collapse.is_some() {
-            return Err(Failure::illegal("[collapse] needs one index, not several indexes"));
+        if self.collapse.is_some() || self.suggest.is_some() {
+            return Err(Failure::illegal("[collapse] and [suggest] need one index, not several indexes"));
         }
         Ok((self.from, SearchBody { from: 0, size: self.from + self.size, ..self.clone() }))
     }
@@ -286,8 +297,8 @@ impl SearchBody {
 
     fn compile(&self, schema: &Schema, meter: Meter) -> Result<Plan> {
         check_window((self.from + self.size) as u64, result_window(schema))?;
-        let mut named = Vec::new();
-        let mut compile = |query| query::compile_naming(schema, query, meter, &mut named);
+        let mut parts = query::Parts::default();
+        let mut compile = |query| query::compile_with_parts(schema, query, meter, &mut parts);
         let query = match &self.query {
             Some(query) => compile(query.clone())?,
             None => self.compiled_query.clone().unwrap_or(Query::All),
@@ -297,7 +308,7 @@ impl SearchBody {
             min_score => FunctionScore { min_score, ..FunctionScore::of(query) }.into(),
         };
         let post_filter = self.post_filter.clone().map(compile).transpose()?;
-        let mut order = Order::parse(schema, self.sort.clone(), self.track_scores)?;
+        let mut order = Order::parse(schema, self.within, self.sort.clone(), self.track_scores, meter)?;
         if self.scrolls_after.is_some() && query == Query::All {
             order = order.knowing_equal_scores();
         }
@@ -326,7 +337,7 @@ impl SearchBody {
             }
             search.after = after.clone();
         }
-        Ok(Plan { search, post_filter, order, aggregations, named })
+        Ok(Plan { search, post_filter, order, aggregations, parts })
     }
 }
 

@@ -39,9 +39,10 @@ impl Collapse {
     pub fn parse(schema: &Schema, options: Json, meter: Meter) -> Result<Collapse> {
         let mut options = Object::new("collapse", options)?;
         let name = json::string("field", options.require("field")?)?;
-        let (field, mapped) = schema.find(&name).ok_or_else(|| {
-            Failure::against_mapping(format!("no mapping found for [{name}] in order to collapse on"))
-        })?;
+        let (field, mapped) =
+            schema.find(&name).filter(|_| schema.nested_around(&name).is_none()).ok_or_else(|| {
+                Failure::against_mapping(format!("no mapping found for [{name}] in order to collapse on"))
+            })?;
         let lists = options.take("inner_hits").map(json::one_or_many).unwrap_or_default();
         options.ignore(&["max_concurrent_group_searches"]);
         options.finish()?;
@@ -65,6 +66,10 @@ impl Collapse {
             values: Vec::new(),
             answers: Vec::new(),
         })
+    }
+
+    pub fn has_inner_hits(&self) -> bool {
+        !self.inner_hits.is_empty()
     }
 
     /// The total and the aggregations are of all the matches. The narrower must have the search's query.

@@ -1,8 +1,9 @@
-//! What a hit may show besides its source and highlights: its `fields`, and the named queries that it matches.
+//! What a hit may show besides its source and highlights: its `fields`, the named queries that it matches, and its inner hits.
 
 use super::body::SearchBody;
 use super::profile::Searcher;
-use super::{fetch, sort};
+use super::query::Parts;
+use super::{fetch, inner_hits, sort};
 use crate::failure::Result;
 use crate::meter::Meter;
 use crate::reply::{Quoted, emit, escaped_len};
@@ -16,17 +17,19 @@ const ID_FIELD_BYTES: usize = 24;
 pub async fn of_hits(
     searcher: &Searcher<'_>,
     body: &SearchBody,
-    named: Vec<(String, Query)>,
+    Parts { named, inner_hits }: Parts,
     found: &Found,
     documents: &[Document],
 ) -> Result<Vec<Vec<u8>>> {
     let meter = Meter::of(searcher.reader);
     let mut extras = vec![Vec::new(); documents.len()];
+    let fields = body.fields.resolve(&searcher.index.schema, None, meter)?;
+    let must_fetch = body.source != SourceFilter::All && (fields.is_some() || !inner_hits.is_empty());
+    let fetched = if must_fetch { fetch(searcher, found, &SourceFilter::All).await? } else { Vec::new() };
+    let whole_documents = if must_fetch { &fetched } else { documents };
     let mut shown = vec![None; documents.len()];
-    if let Some(fields) = body.fields.resolve(&searcher.index.schema, meter)? {
-        let has_sources = body.source == SourceFilter::All;
-        let fetched = if has_sources { Vec::new() } else { fetch(searcher, found, &SourceFilter::All).await? };
-        for (shown, whole) in shown.iter_mut().zip(if has_sources { documents } else { &fetched }) {
+    if let Some(fields) = fields {
+        for (shown, whole) in shown.iter_mut().zip(whole_documents) {
             *shown = fields.of(whole.source.as_deref().unwrap_or_default(), meter)?;
             tokio::task::consume_budget().await;
         }
@@ -55,6 +58,9 @@ pub async fn of_hits(
     }
     for (out, names) in extras.iter_mut().zip(matched).filter(|(_, names)| !names.is_empty()) {
         emit!(out, r#","matched_queries":"#, Quoted(names));
+    }
+    if !inner_hits.is_empty() {
+        inner_hits::write(searcher, &inner_hits, whole_documents, &mut extras).await?;
     }
     Ok(extras)
 }

@@ -6,7 +6,7 @@ use crate::get::STORED_FIELD_EXPANSION;
 use crate::in_proportion_to;
 use crate::json::{self, Object};
 use crate::meter::Meter;
-use epochal_model::{Field, FieldKind, Pattern, Schema};
+use epochal_model::{Field, FieldKind, NestedId, Pattern, Schema};
 use epochal_source::{Notation, key_as_string};
 use serde_json::{Map, Value as Json};
 
@@ -82,13 +82,19 @@ impl Wishes {
     }
 
     /// `None` if no field of this mapping is asked for.
-    pub fn resolve<'a>(&self, schema: &'a Schema, meter: Meter) -> Result<Option<Fields<'a>>> {
+    pub fn resolve<'a>(
+        &self,
+        schema: &'a Schema,
+        within: Option<NestedId>,
+        meter: Meter,
+    ) -> Result<Option<Fields<'a>>> {
         let mut views = vec![None; schema.fields.len()];
         for Wish { manner, name, format } in &self.all {
             meter.check_time()?;
             let pattern = Pattern::new(name);
             for (field, view) in schema.fields.iter().zip(&mut views).filter(|(field, _)| pattern.fits(&field.name)) {
                 match manner {
+                    Manner::Stored | Manner::DocValues if schema.nested_around(&field.name) != within => continue,
                     Manner::Stored if !field.stored => continue,
                     Manner::DocValues if name.contains('*') && !field.doc_values => continue,
                     Manner::DocValues => drop(kind_with_doc_values(field)?),

@@ -13,6 +13,7 @@ mod fields;
 #[cfg(test)]
 mod fixture;
 mod highlight;
+mod inner_hits;
 mod minimum_should_match;
 mod narrowing;
 mod profile;
@@ -21,6 +22,7 @@ mod regexp;
 pub mod scroll;
 mod several;
 mod sort;
+mod suggest;
 pub mod url_query;
 pub mod validate;
 
@@ -40,6 +42,7 @@ use highlight::Highlighter;
 use narrowing::Narrower;
 use profile::Searcher;
 use std::sync::Arc;
+use suggest::Suggestions;
 
 pub use body::SearchBody;
 pub use scroll::Scroll;
@@ -233,7 +236,7 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
     let meter = Meter::of(reader);
     let plan_account = meter.account.part();
     let for_plan = meter.on(&plan_account);
-    let Plan { search, post_filter, order, mut aggregations, named } = body.plan(&index.schema, for_plan)?;
+    let Plan { search, post_filter, order, mut aggregations, parts } = body.plan(&index.schema, for_plan)?;
     let highlighter =
         body.highlight.clone().map(|options| Highlighter::parse(&index.schema, &search.query, options, for_plan));
     let highlighter = highlighter.transpose()?;
@@ -246,6 +249,9 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
     let for_hits = filtered.as_ref().unwrap_or(&search);
     let collapse = body.collapse.clone().map(|options| Collapse::parse(&index.schema, options, for_plan).map(Box::new));
     let mut collapse = collapse.transpose()?;
+    if collapse.as_ref().is_some_and(|collapse| collapse.has_inner_hits()) && !parts.inner_hits.is_empty() {
+        return Err(Failure::illegal("[inner_hits] cannot be in both [collapse] and a [nested] query"));
+    }
     let mut found = match &mut collapse {
         None => searcher.search(for_hits).await?,
         Some(collapse) => {
@@ -287,9 +293,13 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
             Box::pin(highlighter.apply_to_all(reader, &texts)).await?
         }
     };
-    let extras = match named.is_empty() && body.fields.is_empty() {
+    let extras = match parts.named.is_empty() && parts.inner_hits.is_empty() && body.fields.is_empty() {
         true => Vec::new(),
-        false => Box::pin(extras::of_hits(&searcher, body, named, &found, &documents)).await?,
+        false => Box::pin(extras::of_hits(&searcher, body, parts, &found, &documents)).await?,
+    };
+    let suggestions = match body.suggest.clone() {
+        None => Suggestions::default(),
+        Some(suggesters) => Box::pin(Suggestions::find(&searcher, suggesters)).await?,
     };
     meter.account.charge(searcher.room_for_profile())?;
     let profile = searcher.into_profile();
@@ -303,6 +313,7 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
         highlights,
         extras,
         collapse,
+        suggestions,
         profile,
     };
     meter.account.charge(answer.room_for_hits())?;

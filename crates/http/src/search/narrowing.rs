@@ -6,7 +6,9 @@ use super::profile::Searcher;
 use super::{run_on, sort};
 use crate::failure::{Failure, Result};
 use crate::meter::Meter;
-use epochal_model::{Aggregated, Aggregation, Bool, Found, Index, Query, Search, Total};
+use epochal_model::{
+    Aggregated, Aggregation, Bool, Found, Index, Nested, NestedId, NestedLevel, Query, Schema, Search, Total,
+};
 use futures::future::{BoxFuture, FutureExt};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -15,31 +17,90 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 const MAX_SEARCHES: usize = 1024;
 pub const CONCURRENT_SEARCHES: usize = 8;
 
-/// Some of the documents.
+/// Some of the documents, or some of their nested objects.
 #[derive(Clone, Default)]
 pub struct Scope<'a> {
     /// Whether the search's query is left out.
     pub is_global: bool,
-    pub filters: Vec<&'a Query>,
+    steps: Vec<Step<'a>>,
+}
+
+#[derive(Clone, Copy)]
+enum Step<'a> {
+    /// Keeps those that match.
+    Filter(&'a Query),
+    /// Goes down to the objects inside them, or up to the objects or documents around them.
+    Move(Option<NestedId>),
 }
 
 impl<'a> Scope<'a> {
+    pub fn everything() -> Scope<'a> {
+        Scope { is_global: true, steps: Vec::new() }
+    }
+
     pub fn and(&self, filter: &'a Query) -> Scope<'a> {
-        Scope { is_global: self.is_global, filters: [&self.filters[..], &[filter]].concat() }
+        self.then(Step::Filter(filter))
+    }
+
+    pub fn moved_to(&self, path: Option<NestedId>) -> Scope<'a> {
+        self.then(Step::Move(path))
+    }
+
+    fn then(&self, step: Step<'a>) -> Scope<'a> {
+        Scope { is_global: self.is_global, steps: [&self.steps[..], &[step]].concat() }
     }
 
     fn is_empty(&self) -> bool {
-        self.filters.contains(&&Query::None)
+        self.steps.iter().any(|step| matches!(step, Step::Filter(Query::None)))
     }
 
-    /// It scores as the query does.
-    fn narrow(&self, query: &Query) -> Query {
+    /// The filters of its documents, and the way from those to its objects. A way that went down and up again leaves a
+    /// filter: that there is something down there.
+    fn resolve(&self, schema: &Schema) -> (Vec<Query>, Vec<NestedLevel>) {
+        let mut of_documents = Vec::new();
+        let mut levels: Vec<(NestedId, Vec<Query>)> = Vec::new();
+        for &step in &self.steps {
+            let filter = match step {
+                Step::Filter(filter) => Some(filter.clone()),
+                Step::Move(to) => {
+                    let is_on_the_way = |path| to.is_some_and(|to| to == path || schema.is_nested_in(to, Some(path)));
+                    let kept = levels.iter().take_while(|(path, _)| is_on_the_way(*path)).count();
+                    let left = levels.split_off(kept).into_iter().map(level).collect();
+                    let is_there = levels.last().map(|(path, _)| *path) == to;
+                    levels.extend(to.filter(|_| !is_there).map(|path| (path, Vec::new())));
+                    having(left)
+                }
+            };
+            levels.last_mut().map_or(&mut of_documents, |(_, filters)| filters).extend(filter);
+        }
+        (of_documents, levels.into_iter().map(level).collect())
+    }
+
+    /// Matches the documents that are in it or have objects in it. It scores as the query does.
+    fn narrow(&self, schema: &Schema, query: &Query) -> Query {
         if self.is_empty() {
             return Query::None;
         }
         let must = vec![if self.is_global { Query::All } else { query.clone() }];
-        Query::Bool(Bool { must, filter: self.filters.iter().copied().cloned().collect(), ..Bool::default() })
+        let (mut filter, mut levels) = self.resolve(schema);
+        // A level without a filter would rule out few documents, and only by reading their records.
+        while levels.pop_if(|level| level.filter == Query::All).is_some() {}
+        filter.extend(having(levels));
+        Query::Bool(Bool { must, filter, ..Bool::default() })
     }
+}
+
+fn level((path, filter): (NestedId, Vec<Query>)) -> NestedLevel {
+    let filter = if filter.is_empty() { Query::All } else { Query::Bool(Bool { filter, ..Bool::default() }) };
+    NestedLevel { path, filter }
+}
+
+/// Matches whatever has an object at the end of a way, unless that is empty.
+fn having(levels: Vec<NestedLevel>) -> Option<Query> {
+    levels.into_iter().rev().fold(None, |deeper, NestedLevel { path, filter }| {
+        let filter = [filter].into_iter().filter(|filter| *filter != Query::All).chain(deeper).collect();
+        Some(Query::Nested(Arc::new(Nested { path, query: level((path, filter)).filter, score_mode: None })))
+    })
 }
 
 pub struct Narrower<'a> {
@@ -70,23 +131,31 @@ impl<'a> Narrower<'a> {
         Meter::of(self.searcher.reader)
     }
 
-    /// How many documents are in a scope, and the result of each aggregation. An empty scope may have no results.
-    pub async fn count(&self, scope: &Scope<'_>, aggregations: Vec<Aggregation>) -> Result<(u64, Vec<Aggregated>)> {
+    /// How many documents or objects are in a scope, and the result of each aggregation. An empty scope may have no results.
+    pub async fn count(&self, scope: &Scope<'_>, mut aggregations: Vec<Aggregation>) -> Result<(u64, Vec<Aggregated>)> {
         if scope.is_empty() {
             return Ok((0, Vec::new()));
+        }
+        let (_, levels) = scope.resolve(&self.index.schema);
+        if !levels.is_empty() {
+            let each = aggregations.into_iter().map(|inner| Some(Box::new(inner))).chain([None]);
+            aggregations = each.map(|inner| Aggregation::Objects(levels.clone(), inner)).collect();
         }
         let sort = vec![sort::BEST_FIRST];
         let count_up_to = i64::MAX as u64;
         let search = Search { query: Query::All, sort, after: None, from: 0, size: 0, count_up_to, aggregations };
-        let found = self.search(scope, search).await?;
-        let (Total::Exactly(count) | Total::MoreThan(count)) = found.total;
-        Ok((count, found.aggregations))
+        let Found { total, mut aggregations, .. } = self.search(scope, search).await?;
+        let count = match (aggregations.pop_if(|_| !levels.is_empty()), total) {
+            (Some(Aggregated::Counts(objects)), _) => objects.first().map_or(0, |&(_, count)| count),
+            (_, Total::Exactly(count) | Total::MoreThan(count)) => count,
+        };
+        Ok((count, aggregations))
     }
 
     /// Runs a search with the scope in place of its query.
     pub async fn search(&self, scope: &Scope<'_>, search: Search) -> Result<Found> {
         let _turn = self.turn().await?;
-        Ok(self.searcher.search(&Search { query: scope.narrow(&self.rewritten), ..search }).await?)
+        Ok(self.searcher.search(&Search { query: scope.narrow(&self.index.schema, &self.rewritten), ..search }).await?)
     }
 
     /// Likewise for a whole body, which may ask for sources and highlights.
@@ -95,7 +164,8 @@ impl<'a> Narrower<'a> {
             let _turn = if scope.is_empty() { None } else { Some(self.turn().await?) };
             // Rewriting loses the order of a phrase's words.
             let query = if body.highlight.is_some() { self.query } else { &self.rewritten };
-            run_on(self.searcher.reader, &body.with_query(scope.narrow(query)), self.index.clone()).await
+            run_on(self.searcher.reader, &body.with_query(scope.narrow(&self.index.schema, query)), self.index.clone())
+                .await
         };
         answer.boxed()
     }

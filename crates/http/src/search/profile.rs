@@ -4,6 +4,7 @@ use epochal_gateway::{Phase, Profile, Reader};
 use epochal_model::{Error, Found, Index, Query, Search};
 use parking_lot::Mutex;
 use serde_json::{Value as Json, json};
+use std::sync::Arc;
 
 /// A shard is an object of six members in a tree of JSON, and then some text.
 const BYTES_FOR_A_SHARD: usize = 1500;
@@ -11,7 +12,7 @@ const BYTES_FOR_A_SHARD: usize = 1500;
 /// Runs the searches of one request, and adds up their cost if that is wanted.
 pub struct Searcher<'a> {
     pub reader: &'a Reader,
-    pub index: &'a Index,
+    pub index: &'a Arc<Index>,
     pub profile: Option<Mutex<Profile>>,
 }
 

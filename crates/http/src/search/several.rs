@@ -49,6 +49,7 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
         highlights,
         extras,
         collapse: None,
+        suggestions: Default::default(),
         profile: None,
     })
 }

@@ -1,17 +1,26 @@
 //! `sort`, the sort values of hits, and their way back in through `search_after`.
 
+use super::query::compile_filter;
+use super::query::nested::path_below;
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use crate::meter::Meter;
 use crate::reply::{Quoted, emit, separated};
-use epochal_model::{Field, FieldKind, Hit, Schema, SortBy, SortKey, SortMode, Value, number};
+use epochal_model::{
+    Field, FieldKind, Hit, NestedId, NestedLevel, ObjectSort, Query, Reduction, Schema, SortBy, SortKey, SortMode,
+    Value, number,
+};
 use epochal_source::{parse_keyword, parse_number, render_sort_value};
 use serde_json::Value as Json;
+use std::sync::Arc;
 
 const MAX_KEYS: usize = 32;
 pub const BEST_FIRST: SortKey = SortKey { by: SortBy::Score, descending: true, missing_first: false };
 pub const NEWEST_FIRST: SortKey = SortKey { by: SortBy::Seq, descending: true, missing_first: false };
 
 const DIRECTIONS: &[(&str, bool)] = &[("asc", false), ("desc", true)];
+const MODES: &[(&str, Reduction)] =
+    &[("min", Reduction::Min), ("max", Reduction::Max), ("sum", Reduction::Sum), ("avg", Reduction::Mean)];
 const KINDS: &[(&str, FieldKind)] = &[
     ("keyword", FieldKind::Keyword),
     ("byte", FieldKind::Integer),
@@ -26,6 +35,7 @@ const KINDS: &[(&str, FieldKind)] = &[
 ];
 
 /// How the client asked for its hits to be ordered.
+#[derive(Clone)]
 pub struct Order {
     /// Empty if it is by descending score alone, in which case hits show no sort values.
     levels: Vec<Level>,
@@ -35,6 +45,7 @@ pub struct Order {
     equal_score: Option<f32>,
 }
 
+#[derive(Clone)]
 struct Level {
     /// `None` for a field that is not mapped. Every hit lacks it, so the engine is not asked.
     key: Option<SortKey>,
@@ -45,14 +56,27 @@ struct Level {
 }
 
 impl Order {
-    pub fn parse(schema: &Schema, sort: Vec<Json>, track_scores: bool) -> Result<Order> {
+    /// For hits that are documents, or else some nested objects.
+    pub fn parse(
+        schema: &Schema,
+        within: Option<NestedId>,
+        sort: Vec<Json>,
+        track_scores: bool,
+        meter: Meter,
+    ) -> Result<Order> {
         let mut levels = Vec::new();
         for entry in sort {
             match entry {
-                Json::String(name) => levels.push(Level::parse(schema, &name, Object::empty("sort"))?),
+                Json::String(name) => levels.push(Level::parse(schema, within, &name, Object::empty("sort"), meter)?),
                 entry => {
                     for (name, options) in json::members("sort", entry)? {
-                        levels.push(Level::parse(schema, &name, Object::or_shorthand("sort", "order", options)?)?);
+                        levels.push(Level::parse(
+                            schema,
+                            within,
+                            &name,
+                            Object::or_shorthand("sort", "order", options)?,
+                            meter,
+                        )?);
                     }
                 }
             }
@@ -155,7 +179,13 @@ impl Order {
 }
 
 impl Level {
-    fn parse(schema: &Schema, name: &str, mut options: Object) -> Result<Level> {
+    fn parse(
+        schema: &Schema,
+        within: Option<NestedId>,
+        name: &str,
+        mut options: Object,
+        meter: Meter,
+    ) -> Result<Level> {
         let descending = options.choice("order", DIRECTIONS)?.unwrap_or(name == "_score");
         let mut missing_first = false;
         let (by, kind) = match name {
@@ -168,13 +198,18 @@ impl Level {
             }
             _ => {
                 missing_first = options.choice("missing", &[("_last", false), ("_first", true)])?.unwrap_or(false);
-                let mode = options.choice("mode", &[("min", SortMode::Min), ("max", SortMode::Max)])?;
-                let mode = mode.unwrap_or(if descending { SortMode::Max } else { SortMode::Min });
+                let mode = options.choice("mode", MODES)?;
+                let mode = mode.unwrap_or(if descending { Reduction::Max } else { Reduction::Min });
+                let way = take_way(&mut options);
                 if super::query::flat::owner(schema, name).is_some() {
                     return Err(Failure::illegal(format!("sorting on [{name}], of a flat_object, is not supported")));
                 }
                 match (schema.find(name), options.choice("unmapped_type", KINDS)?) {
-                    (Some((id, field)), _) => (Some(SortBy::Field(id, mode)), kind_with_doc_values(field)?),
+                    (Some((id, field)), _) => {
+                        let kind = kind_with_doc_values(field)?;
+                        let levels = parse_levels(schema, within, way, meter)?;
+                        (key_of_field(schema, within, ObjectSort { levels, field: id, kind, reduction: mode })?, kind)
+                    }
                     (None, Some(kind)) => (None, kind),
                     (None, None) => {
                         return Err(Failure::against_mapping(format!(
@@ -216,11 +251,62 @@ impl Level {
     }
 }
 
+/// The `nested` of a sort key, in either of its spellings.
+fn take_way(options: &mut Object) -> Option<Json> {
+    options.take("nested").or_else(|| {
+        let path = ("path", options.take("nested_path")?);
+        Some([path].into_iter().chain(options.take("nested_filter").map(|filter| ("filter", filter))).collect())
+    })
+}
+
+fn parse_levels(
+    schema: &Schema,
+    mut within: Option<NestedId>,
+    mut way: Option<Json>,
+    meter: Meter,
+) -> Result<Vec<NestedLevel>> {
+    let mut levels = Vec::new();
+    while let Some(options) = way {
+        let mut options = Object::new("nested", options)?;
+        let path = path_below(schema, within, &json::string("path", options.require("path")?)?)?;
+        within = Some(path);
+        let filter = options.take("filter").map(|filter| compile_filter(schema, within, filter, meter));
+        levels.push(NestedLevel { path, filter: filter.unwrap_or(Ok(Query::All))? });
+        way = options.take("nested");
+        options.finish()?;
+    }
+    Ok(levels)
+}
+
+/// `None` if the field is not one of those of the hits, or of the objects that the levels lead to.
+fn key_of_field(schema: &Schema, within: Option<NestedId>, sort: ObjectSort) -> Result<Option<SortBy>> {
+    let name = &schema.field(sort.field).name;
+    let mode = match sort.reduction {
+        Reduction::Min => Some(SortMode::Min),
+        Reduction::Max => Some(SortMode::Max),
+        _ if sort.kind != FieldKind::Keyword && !sort.levels.is_empty() => None,
+        _ => {
+            let reason = format!("the [mode] of [{name}] can be [sum] or [avg] only for numbers, and with [nested]");
+            return Err(Failure::malformed(reason));
+        }
+    };
+    if schema.nested_around(name) != sort.levels.last().map(|level| level.path).or(within) {
+        return Ok(None);
+    }
+    // A document's column has the values of all of its objects, and bounds by which whole blocks are skipped.
+    let is_in_column = within.is_none() && sort.levels.iter().all(|level| level.filter == Query::All);
+    Ok(Some(match mode {
+        Some(mode) if is_in_column || sort.levels.is_empty() => SortBy::Field(sort.field, mode),
+        _ => SortBy::Objects(Arc::new(sort)),
+    }))
+}
+
 /// Whether these could be the values of a hit.
 pub fn fit_keys(schema: &Schema, keys: &[SortKey], values: &[Option<Value>]) -> bool {
-    let fits = |(key, value): (&SortKey, &Option<Value>)| match (key.by, value) {
-        (SortBy::Field(..), None) => true,
-        (SortBy::Field(field, _), Some(value)) => {
+    let fits = |(key, value): (&SortKey, &Option<Value>)| match (&key.by, value) {
+        (SortBy::Field(..) | SortBy::Objects(_), None) => true,
+        (SortBy::Objects(sort), Some(value)) => matches!(value, Value::Keyword(_)) == (sort.kind == FieldKind::Keyword),
+        (&SortBy::Field(field, _), Some(value)) => {
             matches!(value, Value::Keyword(_)) == (schema.field(field).kind == FieldKind::Keyword)
         }
         (_, value) => matches!(value, Some(Value::Number(_))),
@@ -246,7 +332,7 @@ mod tests {
     use serde_json::json;
 
     fn order(sort: Json, track_scores: bool) -> Result<Order> {
-        Order::parse(&schema(), json::one_or_many(sort), track_scores)
+        Order::parse(&schema(), None, json::one_or_many(sort), track_scores, Meter::unlimited())
     }
 
     /// Checks how a hit's values are shown, and that they come back as they were.
@@ -278,7 +364,7 @@ mod tests {
 
     #[test]
     fn the_direction_chooses_among_several_values() {
-        let by = |sort| order(sort, false).unwrap().keys()[0].by;
+        let by = |sort| order(sort, false).unwrap().keys().remove(0).by;
         assert_eq!(by(json!("price")), SortBy::Field(field("price"), SortMode::Min));
         assert_eq!(by(json!({"price": "desc"})), SortBy::Field(field("price"), SortMode::Max));
         assert_eq!(by(json!({"price": {"mode": "max"}})), SortBy::Field(field("price"), SortMode::Max));

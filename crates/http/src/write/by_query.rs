@@ -1,8 +1,12 @@
-//! `_delete_by_query` and `_reindex`: a scroll through the matches of one epoch, with a batch of writes for each page.
+//! `_delete_by_query`, `_update_by_query` and `_reindex`: a scroll through the matches of one epoch,
+//! with a batch of writes for each page.
 
+use super::assignments::Assignments;
 use crate::failure::{Failure, Result};
+use crate::in_proportion_to;
 use crate::json::{self, Object};
 use crate::manage::selection::Selection;
+use crate::meter::Meter;
 use crate::reply::{Quoted, Reply, emit, separated};
 use crate::request::Request;
 use crate::search::{Scroll, SearchBody, url_query};
@@ -34,6 +38,8 @@ struct Job {
 enum Task {
     /// Unless it has changed since.
     Delete,
+    /// Likewise. With nothing to assign, it is only indexed again, by the mapping as it is now.
+    Update(Assignments),
     Copy(Destination),
 }
 
@@ -70,6 +76,15 @@ pub async fn delete(mut request: Request<'_>, index: &str) -> Result<Reply> {
     body.ignore(&["_source"]);
     let search = json!({"query": query, "_source": false});
     Job::parse(&mut request, body, Task::Delete, index, search, batch)?.run(&request).await
+}
+
+pub async fn update(mut request: Request<'_>, index: &str) -> Result<Reply> {
+    let mut body = begin(&request, "update_by_query")?;
+    url_query::move_into(&mut body, &mut request.params);
+    let search = body.take("query").map(|query| ("query", query)).into_iter().collect();
+    let batch = request.params.number("scroll_size")?.or(body.read("size", json::count)?);
+    let assignments = body.take("script").map(Assignments::parse).transpose()?.unwrap_or_default();
+    Job::parse(&mut request, body, Task::Update(assignments), index, search, batch)?.run(&request).await
 }
 
 pub async fn reindex(mut request: Request<'_>) -> Result<Reply> {
@@ -195,11 +210,16 @@ impl Job {
             return Ok(false);
         }
         let index = match &self.task {
-            Task::Delete => &page.indexes[0].name,
+            Task::Delete | Task::Update(_) => &page.indexes[0].name,
             Task::Copy(destination) => &destination.index,
         };
         let room = usize::try_from(self.max_docs - counts.written()).unwrap_or(usize::MAX);
-        let writes = page.documents.into_iter().take(room).map(|document| self.task.write(index, document)).collect();
+        let meter = request.meter().on(&account);
+        let writes = page.documents.into_iter().take(room).map(|document| self.task.write(index, document, meter));
+        let writes =
+            in_proportion_to(account.charged() + self.task.added_bytes() * room.min(MAX_BATCH as usize), || {
+                writes.collect::<Result<_>>()
+            })?;
         let outcomes = request.gateway.write_for(&account, writes, None, request.deadline.left()).await?;
         *scroll = advanced;
 
@@ -225,10 +245,21 @@ impl Job {
 }
 
 impl Task {
-    fn write(&self, index: &str, Document { id, version, seq, routing, source, .. }: Document) -> Write {
+    /// The most by which a document grows.
+    fn added_bytes(&self) -> usize {
+        if let Task::Update(assignments) = self { assignments.bytes() } else { 0 }
+    }
+
+    fn write(&self, index: &str, document: Document, meter: Meter) -> Result<Write> {
+        let Document { id, version, seq, routing, source, .. } = document;
         let mut extras = Extras { routing, ..Extras::default() };
         let (expect, action, if_seq) = match self {
             Task::Delete => (Expect::Index, Action::Delete, Some(seq)),
+            Task::Update(assignments) => {
+                let source = source.expect("an update asks for the source");
+                meter.spend(2 * (source.len() + assignments.bytes()))?;
+                (Expect::Index, Action::Index(assignments.apply(source)?), Some(seq))
+            }
             Task::Copy(Destination { expect, only_creates, may_repeat_version, .. }) => {
                 extras.version = may_repeat_version.map(|may_repeat| ExternalVersion { number: version, may_repeat });
                 let source = source.expect("a copy asks for the source");
@@ -236,7 +267,7 @@ impl Task {
             }
         };
         let extras = (extras != Extras::default()).then(|| Box::new(extras));
-        Write { index: index.into(), expect, id: Some(id), action, if_seq, extras }
+        Ok(Write { index: index.into(), expect, id: Some(id), action, if_seq, extras })
     }
 }
 
@@ -261,6 +292,8 @@ impl Counts {
         });
         if matches!(task, Task::Copy(_)) {
             summary["created"] = self.created.into();
+        }
+        if !matches!(task, Task::Delete) {
             summary["updated"] = self.updated.into();
         }
         let status = self.failures.iter().map(|(.., failure)| failure.status).max().unwrap_or(200);

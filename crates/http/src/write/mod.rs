@@ -1,5 +1,6 @@
 //! Writes: one document at a time, or in `_bulk`.
 
+mod assignments;
 mod bulk;
 pub mod by_query;
 mod item;

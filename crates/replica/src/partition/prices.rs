@@ -50,7 +50,7 @@ impl GroupRows {
     /// A version has a row, with all of its covered values, in each group that has its id or one of its terms.
     pub fn quote(&self, analysis: &Analysis) -> Quote {
         let rows = self.groups.iter().map(|&groups| groups.min(1 + analysis.term_count())).sum::<usize>();
-        let mut row_cost = 0;
+        let mut row_cost = COVERED_BYTE * analysis.nested_record().len();
         let mut new_columns = 0;
         let mut last = None;
         let mut keywords: usize = 0;

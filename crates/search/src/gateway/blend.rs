@@ -29,10 +29,11 @@ impl<G: Groups> Searcher<'_, G> {
         Ok(Query::Best(options, others))
     }
 
-    /// How many documents have a word, and its field's totals.
+    /// How many documents or nested objects have a word, and its field's totals.
     pub(super) async fn statistics_of(&self, id: FieldId, word: &str) -> Result<(u64, FieldStatistics), Error> {
         field(self.index, id)?;
         let term = Term::new(id, word.as_bytes());
+        let term = if self.is_nested(id) { Term::objects_with(term.as_bytes()) } else { term };
         let measure = async |group| {
             let lists = vec![(ListId(0), Terms::from_iter([term.clone()]))];
             let Reply::Measured { lists, fields } =

@@ -7,7 +7,8 @@ use super::phrase::{self, MEMORY_FOR_A_BYTE, Phrase};
 use super::rewrite::bare_search;
 use super::{Groups, Searcher};
 use epochal_model::{
-    Account, Bool, Epoch, Error, ErrorKind, FieldId, Hit, Index, Query, Schema, Seq, SortBy, Stretch, Weight,
+    Account, Bool, Epoch, Error, ErrorKind, FieldId, Hit, Index, LoosePhrase, Query, Schema, Seq, SortBy, Stretch,
+    Weight,
 };
 use epochal_source::{Analyzer, texts};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -51,12 +52,7 @@ impl Check {
         match query {
             Query::Phrase(field, stretches) => Check::of_phrase(searcher, *field, stretches, 0).await,
             Query::LoosePhrase(loose) => {
-                let stretch = |words: &Vec<String>| match &words[..] {
-                    [] => vec![vec![None]],
-                    _ => words.iter().map(|word| vec![Some(word.clone())]).collect(),
-                };
-                let stretches: Vec<Stretch> = loose.places.iter().map(stretch).collect();
-                Check::of_phrase(searcher, loose.field, &stretches, loose.slop).await
+                Check::of_phrase(searcher, loose.field, &stretches_of(loose), loose.slop).await
             }
             Query::TermRange(field, from, to) => {
                 let test = Test::Range(from.clone(), to.clone());
@@ -73,11 +69,9 @@ impl Check {
         slop: u32,
     ) -> Result<Check, Error> {
         field(searcher.index, id)?;
-        let weights = searcher.weigh_each(id, phrase::weighed_words(stretches).into_iter()).await?;
-        let Some(&first) = weights.first() else {
+        let Some(weight) = searcher.weigh_phrase(id, stretches).await? else {
             return Ok(Check { field: id, test: Test::Never, candidates: Query::None, upper_bound: Query::None });
         };
-        let weight = Weight { rarity: weights.iter().map(|it| f64::from(it.rarity)).sum::<f64>() as f32, ..first };
         Ok(Check {
             field: id,
             test: Test::Phrase(Phrase::new(stretches, slop, weight)),
@@ -191,6 +185,23 @@ impl Check {
         for_matches.charge(MEMORY_FOR_A_MATCH * scores.len())?;
         Ok(scores)
     }
+}
+
+impl<G: Groups> Searcher<'_, G> {
+    /// A phrase is as rare as its words together. `None` if no document has any.
+    pub(super) async fn weigh_phrase(&self, field: FieldId, stretches: &[Stretch]) -> Result<Option<Weight>, Error> {
+        let weights = self.weigh_each(field, phrase::weighed_words(stretches).into_iter()).await?;
+        let rarity = weights.iter().map(|it| f64::from(it.rarity)).sum::<f64>() as f32;
+        Ok(weights.first().map(|&first| Weight { rarity, ..first }))
+    }
+}
+
+pub fn stretches_of(loose: &LoosePhrase) -> Vec<Stretch> {
+    let stretch = |words: &Vec<String>| match &words[..] {
+        [] => vec![vec![None]],
+        _ => words.iter().map(|word| vec![Some(word.clone())]).collect(),
+    };
+    loose.places.iter().map(stretch).collect()
 }
 
 /// One field of one document.

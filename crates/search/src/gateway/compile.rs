@@ -4,17 +4,19 @@ use super::expand::TermRange;
 use super::{Estimates, Groups, Searcher};
 use crate::condition::{Condition, ListId, Predicate};
 use crate::functions::{Clause, Functions};
+use crate::nested::{flatten, uniform_score};
 use crate::order;
 use crate::place::Place;
-use crate::score::{Bm25, PhraseScore, Score};
+use crate::score::{Bm25, PhraseScore, Score, times};
 use crate::step::Terms;
 use epochal_model::{
-    Bool, BoostMode, Error, ErrorKind, Field, FieldId, FieldKind, FunctionScore, Index, Mark, PhraseBound, Query,
-    Search, SortBy, Term, Weight,
+    Bool, BoostMode, Error, ErrorKind, Field, FieldId, FieldKind, FunctionScore, Index, Mark, Nested, PhraseBound,
+    Query, Search, SortBy, Term, Weight,
 };
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::sync::Arc;
 
 const MAX_DEPTH: usize = 120;
 /// Keeps every weight finite, so that no score is NaN.
@@ -190,6 +192,10 @@ impl Compiler<'_> {
                 let seqs = scores.iter().map(|&(seq, _)| seq).collect();
                 return Ok((Condition::among(seqs), boost.map_or(Score::ZERO, |boost| Score::listed(scores, boost))));
             }
+            Query::Nested(nested) => return self.nested(nested, boost, depth + 1),
+            Query::WeighedPhrase(_) => {
+                return Err(ErrorKind::IllegalArgument.because("a phrase in nested objects needs a nested query"));
+            }
             Query::Synonyms(..)
             | Query::Fuzzy(_)
             | Query::Phrase(..)
@@ -205,6 +211,19 @@ impl Compiler<'_> {
         let compiled = compile(self);
         self.outer_boost = outer;
         compiled
+    }
+
+    /// Postings and columns find the candidates, and records are read only for what those leave open.
+    fn nested(&mut self, nested: &Arc<Nested>, boost: Option<f32>, depth: usize) -> Result<(Condition, Score), Error> {
+        let flattened = flatten(&nested.query);
+        let (candidates, _) = self.query(&flattened.query, None, depth)?;
+        let by_record = (!flattened.is_exact).then(|| Condition::Nested(nested.clone()));
+        let score = match (boost, uniform_score(nested)) {
+            (None, _) => Score::ZERO,
+            (Some(boost), Some(score)) => Score::Constant(times(score, boost.into()) as f32),
+            (Some(boost), None) => Score::nested(nested.clone(), boost),
+        };
+        Ok((Condition::all([candidates].into_iter().chain(by_record)), score))
     }
 
     fn combination(&mut self, query: &Bool, boost: Option<f32>, depth: usize) -> Result<(Condition, Score), Error> {
@@ -421,8 +440,12 @@ fn check(index: &Index, search: &Search) -> Result<(), Error> {
     if search.sort.is_empty() || search.after.as_ref().is_some_and(|after| after.len() != search.sort.len()) {
         return Err(ErrorKind::IllegalArgument.because("a search needs a sort key, and search_after a value for each"));
     }
-    let sorted = search.sort.iter().filter_map(|key| if let SortBy::Field(id, _) = key.by { Some(id) } else { None });
-    for id in sorted.chain(search.aggregations.iter().map(|aggregation| aggregation.field())) {
+    let sorted = search.sort.iter().filter_map(|key| match &key.by {
+        SortBy::Field(id, _) => Some(*id),
+        SortBy::Objects(sort) => Some(sort.field),
+        _ => None,
+    });
+    for id in sorted.chain(search.aggregations.iter().filter_map(|aggregation| aggregation.field())) {
         let field = field(index, id)?;
         if !field.doc_values {
             let reason = format!("[{}] has no doc_values, so it cannot be sorted or aggregated on", field.name);

@@ -7,24 +7,27 @@ mod estimates;
 mod execute;
 mod expand;
 mod fuzzy;
+mod nested;
 mod phrase;
 mod plan;
 mod profile;
 mod rewrite;
+mod spellings;
 mod stages;
 mod statistics;
 mod two_phase;
 
 pub use estimates::Estimates;
-pub use phrase::occurrences;
+pub use phrase::{occurrences, with_words};
 pub use plan::Plan;
 pub use profile::{Profile, Watched};
+pub use spellings::Spelling;
 
 use crate::Limits;
 use crate::step::{Answer, Reply, Request, Step};
 use bytes::Bytes;
 use compile::Compiled;
-use epochal_model::{Account, Epoch, Error, Found, GroupId, Hit, Index, Query, Search, Seq, SortBy, Term};
+use epochal_model::{Account, Epoch, Error, Found, Fuzzy, GroupId, Hit, Index, Query, Search, Seq, SortBy, Term};
 use execute::Outcome;
 use rewrite::Setting;
 use std::ops::Range;
@@ -70,6 +73,9 @@ pub async fn search(
     search: &Search,
 ) -> Result<Found, Error> {
     let searcher = Searcher { groups, estimates, index };
+    if nested::has_levels(search) {
+        return Box::pin(searcher.search_with_levels(search)).await;
+    }
     if rewrite::is_plain(index, &search.query) {
         return searcher.run(search, 0..Seq::MAX).await;
     }
@@ -85,6 +91,16 @@ pub async fn rewrite(
     query: &Query,
 ) -> Result<Query, Error> {
     Searcher { groups, estimates, index }.rewrite(query, Setting::SHARED).await
+}
+
+/// All the words that a fuzzy one could stand for, itself included, in alphabetical order.
+pub async fn spellings(
+    groups: &impl Groups,
+    estimates: &Estimates,
+    index: &Index,
+    fuzzy: &Fuzzy,
+) -> Result<Vec<Spelling>, Error> {
+    Searcher { groups, estimates, index }.spellings(fuzzy).await
 }
 
 /// The newest versions below a seq that have a word or keyword, up to so many.

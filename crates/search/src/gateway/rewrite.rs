@@ -24,7 +24,7 @@ const FEW_MATCHES: u64 = 100;
 pub fn is_plain(index: &Index, query: &Query) -> bool {
     holds_throughout(query, &|part| match part {
         Query::Synonyms(..) | Query::Fuzzy(_) | Query::Phrase(..) => false,
-        Query::Wildcard(_) | Query::LoosePhrase(_) | Query::Blended(..) => false,
+        Query::Wildcard(_) | Query::LoosePhrase(_) | Query::Blended(..) | Query::Nested(_) => false,
         Query::TermRange(id, ..) => !is_text(index, *id),
         _ => true,
     })
@@ -107,6 +107,9 @@ impl Setting<'_> {
         tries_reading: false,
     };
 
+    /// That of a query inside a nested one. No document is read for it, and the clauses outside say nothing of an object.
+    pub const OF_OBJECTS: Setting<'static> = Setting { defers_optional: false, ..Setting::SHARED };
+
     fn unscored(self) -> Self {
         Setting { is_scored: false, ..self }
     }
@@ -118,7 +121,7 @@ impl Setting<'_> {
 }
 
 impl<G: Groups> Searcher<'_, G> {
-    /// The result is [plain](is_plain) but for the checks that are deferred.
+    /// The result is [plain](is_plain) but for its nested queries, and the checks that are deferred.
     pub(super) fn rewrite<'a>(&'a self, query: &'a Query, setting: Setting<'a>) -> BoxFuture<'a, Result<Query, Error>> {
         let rewritten = async move {
             Ok(match query {
@@ -137,6 +140,7 @@ impl<G: Groups> Searcher<'_, G> {
                     Query::Terms(wildcard.field, self.words_in(&TermRange::like(wildcard)).await?)
                 }
                 Query::Blended(words, others) => self.blend(words, *others).await?,
+                Query::Nested(nested) => self.rewrite_nested(nested, setting.is_scored).await?,
                 Query::Constant(inner) => Query::Constant(self.rewrite(inner, setting.unscored()).await?.into()),
                 Query::Boost(inner, factor) => Query::Boost(self.rewrite(inner, setting).await?.into(), *factor),
                 Query::FunctionScore(scored) => {
@@ -192,6 +196,9 @@ impl<G: Groups> Searcher<'_, G> {
     }
 
     async fn check_or_defer(&self, query: &Query, setting: Setting<'_>) -> Result<Query, Error> {
+        if let Some(for_records) = self.leave_to_records(query).await? {
+            return Ok(for_records);
+        }
         if setting.defers && !setting.reads_first {
             return Ok(query.clone());
         }
@@ -240,7 +247,8 @@ impl<G: Groups> Searcher<'_, G> {
         }
         if let [words] = &places[..] {
             let should = words.iter().map(|word| Query::Term(id, word.clone())).collect();
-            return Ok(Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() }));
+            let any = Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() });
+            return if self.is_nested(id) { self.rewrite_for_objects(&any, setting.is_scored).await } else { Ok(any) };
         }
         self.check_or_defer(&Query::LoosePhrase(LoosePhrase { places, completions: None, ..*loose }), setting).await
     }
@@ -257,6 +265,9 @@ impl<G: Groups> Searcher<'_, G> {
         field: FieldId,
         words: impl Iterator<Item = &String>,
     ) -> Result<Vec<Weight>, Error> {
+        if self.is_nested(field) {
+            return self.weigh_in_objects(field, words.collect()).await;
+        }
         let should = words.map(|word| Query::Term(field, word.clone())).collect();
         let any = Query::Bool(Bool { should, minimum_should_match: 1, ..Bool::default() });
         let mut query = self.compile(&bare_search(any, SortBy::Score, 1)).await?;

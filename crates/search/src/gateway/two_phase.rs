@@ -13,7 +13,7 @@
 //! which nothing tells beforehand. So for a small page that is given a *trial*, and the words are listed if it drags on.
 
 use super::check::{CANDIDATES_IN_A_PAGE, Check};
-use super::rewrite::{Setting, bare_search, is_plain, is_text};
+use super::rewrite::{Setting, bare_search, is_text};
 use super::{Groups, Searcher};
 use crate::order::{TopHits, compare_hits, compare_values};
 use epochal_model::{Bool, Error, ErrorKind, Found, Hit, Index, Query, Search, Seq, SortBy, SortKey, Total};
@@ -60,9 +60,6 @@ impl From<Error> for Stop {
 
 /// Answers a search that has been rewritten.
 async fn attempt(searcher: &Searcher<'_, impl Groups>, search: &Search, tries_reading: bool) -> Result<Found, Stop> {
-    if is_plain(searcher.index, &search.query) {
-        return Ok(searcher.run(search, 0..Seq::MAX).await?);
-    }
     let mut deferred = Vec::new();
     let mut decides_matches = false;
     replace_checks(searcher.index, &search.query, true, &mut |query, is_decisive| {
@@ -70,6 +67,9 @@ async fn attempt(searcher: &Searcher<'_, impl Groups>, search: &Search, tries_re
         decides_matches |= is_decisive;
         Query::None
     });
+    if deferred.is_empty() {
+        return Ok(searcher.run(search, 0..Seq::MAX).await?);
+    }
     let is_trial = tries_reading && deferred.iter().any(|query| matches!(query, Query::TermRange(..)));
     let mut checks = Vec::new();
     for some in deferred.chunks(CHECKS_AT_ONCE) {

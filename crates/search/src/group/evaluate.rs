@@ -7,9 +7,11 @@ use super::candidates::{Candidates, Frequency, Values};
 use super::columns;
 use crate::condition::{Condition, Truth};
 use crate::functions::{self, Clause, Functions};
+use crate::nested::{self, map_records};
 use crate::order::{self, NormalizedKey};
-use crate::score::{Bm25, PhraseScore, Score, blend};
+use crate::score::{Bm25, PhraseScore, Score, blend, times};
 use epochal_model::{FieldId, Function, SortBy, SortKey, SortMode, Value};
+use epochal_source::Objects;
 use std::ops::RangeInclusive;
 
 /// Whether each candidate meets all of some clauses.
@@ -36,6 +38,10 @@ fn truth(condition: &Condition, candidates: &Candidates) -> Values<Truth> {
                 Truth::between(reaches && !is_open, reaches)
             })
         }
+        Condition::Nested(nested) => {
+            let matches = |objects: Objects| decided(nested::score_of_parent(nested, objects).is_some());
+            Values::Each(map_records(candidates.part, &candidates.rows, matches))
+        }
         Condition::Not(inner) => truth(inner, candidates).map(|it| Truth::between(it == Truth::No, it != Truth::Yes)),
         Condition::All(clauses) => all(clauses, candidates),
         Condition::AtLeast(needed, clauses) => {
@@ -55,6 +61,9 @@ pub fn keys(by: &SortKey, candidates: &Candidates) -> Vec<NormalizedKey> {
         SortBy::Score => candidates.scores.map(|score| order::score_key(by, score)).into_vec(candidates.len()),
         SortBy::Seq => candidates.seqs.iter().map(|&seq| order::seq_key(by, seq)).collect(),
         SortBy::Field(field, mode) => columns::keys(candidates.part, field.column(), mode, by, &candidates.rows),
+        SortBy::Objects(ref sort) => map_records(candidates.part, &candidates.rows, |objects| {
+            order::value_key(by, &nested::sort_value(sort, objects))
+        }),
     }
 }
 
@@ -154,6 +163,11 @@ impl Scorer<'_, '_> {
             }
             Score::Combined(inner, functions) => {
                 self.of(inner).zip(&self.factors(functions), |score, factor| functions.apply(score, factor))
+            }
+            Score::Nested { nested, boost, highest } => {
+                let boosted = |score| times(score, f64::from(*boost)).min(f64::from(*highest));
+                let score = |objects: Objects| nested::score_of_parent(nested, objects).map_or(0.0, boosted);
+                Values::Each(map_records(candidates.part, &candidates.rows, score))
             }
             Score::Phrase(phrase) => self.phrase(phrase),
             Score::Listed(scores, _) => {

@@ -46,7 +46,7 @@ pub struct Pruner<'a> {
 
 impl<'a> Pruner<'a> {
     pub fn new(by: &'a SortKey, ceiling: NormalizedKey, pass: &Pass) -> Pruner<'a> {
-        let allowed = pass.condition.clauses().iter().find_map(|clause| match (clause, by.by) {
+        let allowed = pass.condition.clauses().iter().find_map(|clause| match (clause, &by.by) {
             (Condition::Column { column, predicate, .. }, SortBy::Field(field, _)) if *column == field.column() => {
                 let Predicate::NumberRange(low, high) = **predicate else { return None };
                 Some(low..=high)
@@ -169,7 +169,7 @@ impl<'a> Pruner<'a> {
     }
 
     fn best_of_run(&self, part: Part<'a>, postings: Postings<'a>, run: &Run) -> NormalizedKey {
-        match (self.by.by, &self.scores) {
+        match (&self.by.by, &self.scores) {
             (_, Some(scores)) => order::score_key(self.by, scores.highest),
             (SortBy::Seq, _) if self.by.descending => order::seq_key(self.by, postings.last(run.end - 1)),
             (SortBy::Seq, _) => {

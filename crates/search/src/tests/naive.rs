@@ -36,6 +36,7 @@ pub fn search(schema: &Schema, collection: &Collection, search: &Search) -> Foun
             SortBy::Seq => Some(Value::Number(seq as i64)),
             SortBy::Field(field, SortMode::Min) => fields[usize::from(field.0)].iter().min().cloned(),
             SortBy::Field(field, SortMode::Max) => fields[usize::from(field.0)].iter().max().cloned(),
+            SortBy::Objects(_) => unreachable!("these documents have no nested objects"),
         });
         Hit { seq, slot: Slot::of(id), sort: values.collect() }
     };
@@ -76,6 +77,7 @@ fn aggregate<'a>(aggregation: &Aggregation, matches: impl Iterator<Item = &'a Fi
             return Aggregated::Distinct(values.len() as u64);
         }
         Aggregation::Numbers(field, arithmetic) => (*field, arithmetic),
+        Aggregation::Objects(..) => unreachable!("these documents have no nested objects"),
     };
     let documents: Vec<Vec<i64>> = matches.map(|fields| numbers_of(fields, field)).collect();
     let all = || documents.iter().flatten().copied();
@@ -237,9 +239,10 @@ impl<'a> Naive<'a> {
                 let (best, others) = (scores.iter().copied().reduce(f64::max)?, f64::from(*others));
                 return Some(best * (1.0 - others) + scores.iter().sum::<f64>() * others);
             }
-            Query::Weighed(..) | Query::Versions(_) | Query::PhraseBound(_) => {
+            Query::Weighed(..) | Query::Versions(_) | Query::PhraseBound(_) | Query::WeighedPhrase(_) => {
                 unreachable!("only the engine makes these")
             }
+            Query::Nested(_) => unreachable!("these documents have no nested objects"),
             Query::Bool(clauses) => {
                 let scores = |queries: &'a [Query]| queries.iter().map(|query| self.score(query, boost, id, fields));
                 // A boost does not reach a clause that is not scored, where it could decide a `min_score`.

@@ -286,7 +286,15 @@ impl Random {
 
     fn sort_key(&mut self) -> SortKey {
         let by_field = SortBy::Field(self.field(|field| field.doc_values), self.pick(&[SortMode::Min, SortMode::Max]));
-        let by = self.pick(&[SortBy::Score, SortBy::Score, SortBy::Score, SortBy::Seq, by_field, by_field, by_field]);
+        let by = self.pick(&[
+            SortBy::Score,
+            SortBy::Score,
+            SortBy::Score,
+            SortBy::Seq,
+            by_field.clone(),
+            by_field.clone(),
+            by_field,
+        ]);
         let descending = self.rng.bool() || by == SortBy::Score && self.rng.usize(..4) > 0;
         SortKey { by, descending, missing_first: self.rng.usize(..4) == 0 }
     }

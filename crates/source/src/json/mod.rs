@@ -62,6 +62,12 @@ impl<'a> Cursor<'a> {
         self.at - earlier.at
     }
 
+    /// How many bytes it has passed.
+    #[inline]
+    pub fn position(&self) -> usize {
+        self.at
+    }
+
     /// The sort of the next value.
     #[inline]
     pub fn shape(&self) -> Shape {

@@ -25,7 +25,7 @@ pub use postings::Postings;
 pub use superblock::Superblock;
 pub use term_cache::TermCache;
 pub use term_cursor::TermCursor;
-pub use time_limit::{OutOfTime, read_within};
+pub use time_limit::{OutOfTime, count_values, read_within};
 pub use values::Interval;
 
 use crate::column::ColumnKey;
@@ -173,13 +173,6 @@ impl<'a> Row<'a> {
 
     /// Appends its blob.
     pub fn blob(&self, out: &mut Vec<u8>) {
-        match self.part.kind {
-            Kind::Segment(segment, _) => segment.rows.blob(self.row, out),
-            Kind::Memtable(memtable, _) => {
-                // A blob can be huge, so it is copied after the lock is released.
-                let blob = memtable.read().blob(self.row);
-                out.extend_from_slice(&blob);
-            }
-        }
+        self.part.blob(self.row, out);
     }
 }

@@ -104,6 +104,18 @@ impl<'a> Part<'a> {
         Numbers::new(self.kind, ColumnKey::Keywords(column)).map(Keywords)
     }
 
+    /// Appends a row's blob.
+    pub fn blob(&self, row: RowId, out: &mut Vec<u8>) {
+        match self.kind {
+            Kind::Segment(segment, _) => segment.rows.blob(row, out),
+            Kind::Memtable(memtable, _) => {
+                // A blob can be huge, so it is copied after the lock is released.
+                let blob = memtable.read().blob(row);
+                out.extend_from_slice(&blob);
+            }
+        }
+    }
+
     pub(super) fn row(&self, seq: Seq) -> Option<RowId> {
         match self.kind {
             Kind::Segment(segment, dead) => {

@@ -40,7 +40,7 @@ pub fn read_within<T>(time: Duration, work: impl FnOnce() -> T) -> Result<T, Out
 
 /// Is told that so many values of one row have been read.
 #[inline]
-pub(super) fn count_values(values: usize) {
+pub fn count_values(values: usize) {
     if values > 1 {
         VALUES_SINCE_LOOK.set(VALUES_SINCE_LOOK.get() + values);
         if VALUES_SINCE_LOOK.get() >= VALUES_BETWEEN_LOOKS {

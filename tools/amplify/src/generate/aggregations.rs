@@ -101,7 +101,7 @@ pub fn collapse(dice: &mut Dice) -> String {
     format!(r#"{{"field":"{}","inner_hits":[{lists}]}}"#, dice.pick(&["group", "listed"]))
 }
 
-fn inner_hits(dice: &mut Dice) -> String {
+pub fn inner_hits(dice: &mut Dice) -> String {
     let size = dice.size("inner_hits", MAX_INNER_HITS);
     match dice.below(4) {
         0 => format!(r#""size":{size},"highlight":{}"#, highlight(dice)),

@@ -13,17 +13,21 @@ enum Member {
     Picture { piece: &'static str, count: usize },
     Keys { count: usize, padding: usize, value: &'static str },
     Attributes { count: usize, depth: usize },
+    Variants { count: usize, words: usize, offers: usize },
     Nest { depth: usize, leaves: usize },
 }
 
 impl Shape {
     /// For documents of about `room` bytes at most. Often one member gets all of that.
     pub fn draw(dice: &mut Dice, index: &Index, room: usize) -> Shape {
-        const KINDS: usize = 7;
+        const KINDS: usize = 8;
         let mut kinds: Vec<usize> = (0..dice.pick(&[1, 1, 2, KINDS])).map(|_| dice.below(KINDS)).collect();
         // Searches need something to find.
         if !dice.one_in(8) {
             kinds.extend([0, 1, 2]);
+        }
+        if dice.one_in(2) {
+            kinds.insert(0, 6);
         }
         let mut rest = room;
         let mut members = Vec::new();
@@ -62,6 +66,11 @@ impl Member {
                 let depth = dice.size("attribute_depth", 15.min(room / 8));
                 Member::Attributes { count: dice.size("attributes", room / (index.word_bytes() + 10)), depth }
             }
+            6 => {
+                let count = dice.size("variants", (room / (60 + 2 * index.word_bytes())).min(5000));
+                let words = dice.size("variant_words", room / 2 / count / index.word_bytes());
+                Member::Variants { count, words, offers: dice.size("offers", (room / 32).min(5000) / count) }
+            }
             _ => {
                 let depth = dice.size("depth", (room / 8).min(if index.is_dynamic { 15 } else { 90 }));
                 Member::Nest { depth, leaves: dice.size("leaves", room / 8) }
@@ -91,6 +100,15 @@ impl Member {
             Member::Attributes { count, depth } => {
                 let leaves = list(count, |place| format!(r#""a{place}":"{}""#, index.word(number + place)));
                 format!(r#""attributes":{}"#, nested(depth, format!("{{{leaves}}}")))
+            }
+            Member::Variants { count, words, offers } => {
+                let offers = list(offers, |price| format!(r#"{{"price":{price}}}"#));
+                let variant = |place| {
+                    let own = number * count + place;
+                    let title = index.text(own * words, words);
+                    format!(r#"{{"title":"{title}","tags":"{}","price":{own},"offers":[{offers}]}}"#, index.word(own))
+                };
+                format!(r#""variants":[{}]"#, list(count, variant))
             }
             Member::Nest { depth, leaves } => {
                 format!(r#""nest":{}"#, nested(depth, format!("[{}]", list(leaves, |_| r#"{"a":1}"#.into()))))

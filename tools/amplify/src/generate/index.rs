@@ -64,6 +64,9 @@ impl Index {
                     "title":{{"type":"text","analyzer":"standard","search_analyzer":"asked","fields":{{{fields}}}}},
                     "tags":{{"type":"keyword","copy_to":[{copy_to}]}},{target_fields}
                     "group":{{"type":"keyword"}},"listed":{{"type":"date"}},"price":{{"type":"long"}},"revision":{{"type":"long"}},
+                    "variants":{{"type":"nested","properties":{{
+                        "title":{{"type":"text"}},"tags":{{"type":"keyword"}},"price":{{"type":"long"}},
+                        "offers":{{"type":"nested","properties":{{"price":{{"type":"long"}}}}}}}}}},
                     "attributes":{{"type":"flat_object"}},
                     "picture":{{"type":"keyword","index":false,"doc_values":false,"ignore_above":1}}}}}}}}"#
         )

@@ -10,6 +10,7 @@ mod dice;
 mod document;
 mod index;
 mod management;
+mod nested;
 mod patterns;
 mod query;
 mod reads;
@@ -64,9 +65,11 @@ static CREATE: Kind = write("create-index", 0, |dice, index| {
     Draft::new("PUT", format!("/{}", index.name), String::new(), index.definition(dice))
 });
 static STOCK: Kind = write("stock", 0, writes::stock);
-static KINDS: [Kind; 24] = [
+static KINDS: [Kind; 27] = [
     read("search", 20, reads::search),
     read("search-several", 1, reads::search_of_several),
+    read("search-nested", 6, nested::search),
+    read("suggest", 2, nested::suggest),
     read("count", 2, reads::count),
     read("msearch", 5, reads::multi_search),
     read("scroll", 2, reads::scroll),
@@ -80,6 +83,7 @@ static KINDS: [Kind; 24] = [
     write("bulk-trifles", 2, writes::bulk_of_trifles),
     write("bulk-novelties", 1, writes::bulk_of_novelties),
     write("delete-by-query", 1, writes::delete_by_query),
+    write("update-by-query", 1, writes::update_by_query),
     write("reindex", 2, writes::reindex),
     write("template", 2, management::template),
     write("remap", 1, management::remap),

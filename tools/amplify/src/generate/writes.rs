@@ -72,6 +72,14 @@ pub fn delete_by_query(dice: &mut Dice, index: &Index) -> Draft {
     Draft::new("POST", format!("/{}/_delete_by_query", index.name), parameters, body)
 }
 
+pub fn update_by_query(dice: &mut Dice, index: &Index) -> Draft {
+    let picture = ".".repeat(dice.size("picture", 65_000));
+    let script = format!(r#"{{"source":"ctx._source.picture = params.picture","params":{{"picture":"{picture}"}}}}"#);
+    let body = format!(r#"{{"query":{},"script":{script}}}"#, query::query(dice, index, JSON_ROOM / 4));
+    let parameters = format!("&conflicts=proceed&scroll_size={}", dice.size("batch", 10_000));
+    Draft::new("POST", format!("/{}/_update_by_query", index.name), parameters, body)
+}
+
 /// Into an index that the copy creates, from the case's template if it has one by then.
 pub fn reindex(dice: &mut Dice, index: &Index) -> Draft {
     let name = &index.name;

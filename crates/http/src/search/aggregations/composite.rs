@@ -174,7 +174,7 @@ impl Source {
         let missing_first = options.choice("missing_order", &places)?.unwrap_or(!descending);
         options.finish()?;
         let field = field.ok_or_else(|| Failure::malformed(format!("the source [{name}] needs a [field]")))?;
-        let field = look_up(schema, "composite", &field)?;
+        let field = look_up(schema, "composite", &field)?.filter(|_| schema.nested_around(&field).is_none());
         let kind = field.map_or(Ok(FieldKind::Keyword), |(_, field)| kind_with_doc_values(field))?;
         Ok(Source { name, field: field.map(|(id, _)| id), kind, descending, has_missing_bucket, missing_first })
     }

@@ -4,6 +4,7 @@
 //! own, filtered by what the bucket stands for. So groups never hold a product of buckets, and only the buckets that
 //! are shown cost anything.
 
+use super::filters::Within;
 use super::{Aggregation, BUCKET_BYTES, Kind, MAX_BUCKETS, Outcome};
 use crate::failure::{Failure, Result};
 use crate::meter::Meter;
@@ -29,6 +30,7 @@ pub struct Evaluation<'a> {
 struct Selection<'a> {
     filter: Cow<'a, Query>,
     is_global: bool,
+    destination: Option<Within>,
     /// The places of their aggregations, and their own places in those.
     buckets: Vec<(usize, usize)>,
 }
@@ -139,7 +141,8 @@ impl<'a> Evaluation<'a> {
             narrower.check_room_for(selections.iter().filter(|it| *it.filter != Query::None).count())?;
         }
         let search = async |selection: &Selection<'_>| {
-            let scope = Scope { is_global: scope.is_global || selection.is_global, ..scope.and(&selection.filter) };
+            let mut scope = selection.destination.map_or_else(|| scope.and(&selection.filter), |to| scope.moved_to(to));
+            scope.is_global |= selection.is_global;
             let below: Vec<&Aggregation> = selection.buckets.iter().flat_map(|&(at, _)| &level[at].inner).collect();
             let requests = below.iter().filter_map(|aggregation| aggregation.request()).collect();
             let needs_search = selection.buckets.iter().any(|&(at, _)| matches!(level[at].kind, Kind::Filters(_)))
@@ -183,16 +186,19 @@ fn select<'a>(level: &[&'a Aggregation], outcomes: &[Outcome]) -> Vec<Selection<
             _ => continue,
         };
         let is_global = aggregation.is_global();
+        let destination = if let Kind::Filters(filters) = &aggregation.kind { filters.destination } else { None };
         if let [filter] = &filters[..] {
-            let is_same =
-                |place: &&usize| (&selections[**place].filter, selections[**place].is_global) == (filter, is_global);
+            let is_same = |place: &&usize| {
+                let other = &selections[**place];
+                (&other.filter, other.is_global, other.destination) == (filter, is_global, destination)
+            };
             if let Some(&place) = shared.iter().find(is_same) {
                 selections[place].buckets.push((at, 0));
                 continue;
             }
             shared.push(selections.len());
         }
-        let selection = |(bucket, filter)| Selection { filter, is_global, buckets: vec![(at, bucket)] };
+        let selection = |(bucket, filter)| Selection { filter, is_global, destination, buckets: vec![(at, bucket)] };
         selections.extend(filters.into_iter().enumerate().map(selection));
     }
     selections

@@ -1,4 +1,5 @@
-//! The aggregations whose buckets are queries: `filter`, `filters`, `missing` and `global`.
+//! The aggregations whose buckets are queries: `filter`, `filters`, `missing` and `global`; and `nested` and
+//! `reverse_nested`, which go from documents to their objects and back.
 
 use super::WriteInner;
 use crate::failure::{Failure, Result};
@@ -6,16 +7,21 @@ use crate::json::{self, Object};
 use crate::meter::Meter;
 use crate::reply::{Quoted, emit, separated};
 use crate::search::query;
-use epochal_model::{Aggregated, Bool, Query, Schema};
+use epochal_model::{Aggregated, Bool, NestedId, Query, Schema};
 use serde_json::{Value as Json, json};
 
-pub const TYPES: &[&str] = &["filter", "filters", "missing", "global"];
+pub const TYPES: &[&str] = &["filter", "filters", "missing", "global", "nested", "reverse_nested"];
 const MAX_FILTERS: usize = 256;
+
+/// Some nested objects, or with `None` the documents.
+pub type Within = Option<NestedId>;
 
 pub struct Filters {
     shape: Shape,
     /// Each with its name.
     buckets: Vec<(String, Query)>,
+    /// What its bucket holds, if that is not what the one around it does.
+    pub destination: Option<Within>,
 }
 
 #[derive(PartialEq)]
@@ -26,17 +32,54 @@ enum Shape {
 }
 
 impl Filters {
-    pub fn parse(type_name: &'static str, schema: &Schema, options: Json, meter: Meter) -> Result<Filters> {
+    pub fn parse(
+        type_name: &'static str,
+        schema: &Schema,
+        within: Within,
+        options: Json,
+        meter: Meter,
+    ) -> Result<Filters> {
         let filter = match type_name {
-            "filters" => return Filters::parse_several(schema, Object::new(type_name, options)?, meter),
+            "filters" => return Filters::parse_several(schema, within, Object::new(type_name, options)?, meter),
+            "nested" => return Filters::parse_nested(schema, within, Object::new(type_name, options)?),
+            "reverse_nested" => return Filters::parse_reverse(schema, within, Object::new(type_name, options)?),
             "global" => Object::new(type_name, options)?.finish().map(|()| Query::All)?,
-            "missing" => query::compile_filter(schema, json!({"bool": {"must_not": {"exists": options}}}), meter)?,
-            _ => query::compile_filter(schema, options, meter)?,
+            "missing" => {
+                query::compile_filter(schema, within, json!({"bool": {"must_not": {"exists": options}}}), meter)?
+            }
+            _ => query::compile_filter(schema, within, options, meter)?,
         };
-        Ok(Filters { shape: Shape::Single, buckets: vec![(String::new(), filter)] })
+        Ok(Filters::single(filter, None))
     }
 
-    fn parse_several(schema: &Schema, mut options: Object, meter: Meter) -> Result<Filters> {
+    fn single(filter: Query, destination: Option<Within>) -> Filters {
+        Filters { shape: Shape::Single, buckets: vec![(String::new(), filter)], destination }
+    }
+
+    fn parse_nested(schema: &Schema, within: Within, mut options: Object) -> Result<Filters> {
+        let name = json::string("path", options.require("path")?)?;
+        options.finish()?;
+        if !schema.objects.contains(&name) {
+            return Ok(Filters::single(Query::None, None));
+        }
+        Ok(Filters::single(Query::All, Some(Some(query::nested::path_below(schema, within, &name)?))))
+    }
+
+    /// Without objects to come up from, it is inside a `nested` whose path is not mapped.
+    fn parse_reverse(schema: &Schema, within: Within, mut options: Object) -> Result<Filters> {
+        let name = options.read("path", json::string)?;
+        options.finish()?;
+        let Some(within) = within.filter(|_| name.as_ref().is_none_or(|name| schema.objects.contains(name))) else {
+            return Ok(Filters::single(Query::None, None));
+        };
+        let find = |name: String| {
+            let path = schema.find_nested(&name).filter(|&it| it == within || schema.is_nested_in(within, Some(it)));
+            path.ok_or_else(|| Failure::against_mapping(format!("[reverse_nested] is not inside a nested [{name}]")))
+        };
+        Ok(Filters::single(Query::All, Some(name.map(find).transpose()?)))
+    }
+
+    fn parse_several(schema: &Schema, within: Within, mut options: Object, meter: Meter) -> Result<Filters> {
         let (shape, mut given): (_, Vec<(String, Json)>) = match options.require("filters")? {
             Json::Array(filters) => (Shape::Listed, filters.into_iter().map(|it| (String::new(), it)).collect()),
             filters => (Shape::Keyed, json::members("filters", filters)?.into_iter().collect()),
@@ -49,12 +92,13 @@ impl Filters {
         }
         given.sort_by(|a, b| a.0.cmp(&b.0));
         let (names, filters): (Vec<String>, Vec<Json>) = given.into_iter().unzip();
-        let mut buckets: Vec<_> = names.into_iter().zip(query::compile_filters(schema, filters, meter)?).collect();
+        let mut buckets: Vec<_> =
+            names.into_iter().zip(query::compile_filters(schema, within, filters, meter)?).collect();
         if has_other {
             let must_not = buckets.iter().map(|(_, filter)| filter.clone()).collect();
             buckets.push((other_key.unwrap_or("_other_".into()), Query::Bool(Bool { must_not, ..Bool::default() })));
         }
-        Ok(Filters { shape, buckets })
+        Ok(Filters { shape, buckets, destination: None })
     }
 
     pub fn queries(&self) -> impl Iterator<Item = &Query> {

@@ -25,7 +25,7 @@ use dates::Dates;
 use distribution::Distribution;
 use epochal_model::{Aggregated, Field, FieldId, Schema};
 use evaluate::Evaluation;
-use filters::Filters;
+use filters::{Filters, Within};
 use missing::Missing;
 use numbers::Numbers;
 use serde_json::Value as Json;
@@ -88,7 +88,10 @@ type WriteInner<'a> = &'a dyn Fn(&mut Vec<u8>, usize);
 
 impl Aggregations {
     pub fn parse(schema: &Schema, all: Json, meter: Meter) -> Result<Aggregations> {
-        Ok(Aggregations { asked: Parser { schema, meter, count: 0 }.level(all, 0)?, outcomes: Vec::new() })
+        Ok(Aggregations {
+            asked: Parser { schema, meter, count: 0 }.level(all, Position::default())?,
+            outcomes: Vec::new(),
+        })
     }
 
     /// What the search itself is to count.
@@ -183,24 +186,34 @@ struct Parser<'a> {
     count: usize,
 }
 
+/// Where in the tree an aggregation is.
+#[derive(Clone, Copy, Default)]
+struct Position {
+    depth: usize,
+    /// What it counts.
+    within: Within,
+    /// Whether there is a `nested` above it.
+    is_below_nested: bool,
+}
+
 impl Parser<'_> {
-    fn level(&mut self, all: Json, depth: usize) -> Result<Vec<Aggregation>> {
+    fn level(&mut self, all: Json, position: Position) -> Result<Vec<Aggregation>> {
         let all = json::members("aggs", all)?;
         self.count += all.len();
-        if all.len() > MAX_AGGREGATIONS || self.count > MAX_IN_ALL || depth >= MAX_DEPTH {
+        if all.len() > MAX_AGGREGATIONS || self.count > MAX_IN_ALL || position.depth >= MAX_DEPTH {
             return Err(Failure::illegal(format!(
                 "[aggs] is limited to {MAX_AGGREGATIONS} aggregations side by side, {MAX_IN_ALL} in all, and \
                  {MAX_DEPTH} levels"
             )));
         }
-        all.into_iter().map(|(name, definition)| self.aggregation(name, definition, depth)).collect()
+        all.into_iter().map(|(name, definition)| self.aggregation(name, definition, position)).collect()
     }
 
-    fn aggregation(&mut self, name: String, definition: Json, depth: usize) -> Result<Aggregation> {
+    fn aggregation(&mut self, name: String, definition: Json, position: Position) -> Result<Aggregation> {
+        let Position { depth, within, is_below_nested } = position;
         let mut definition = Object::new("aggregation", definition)?;
         let meta = definition.read("meta", json::members)?.map(Json::Object);
         let inner = definition.take("aggs").or_else(|| definition.take("aggregations"));
-        let inner = inner.map_or(Ok(Vec::new()), |inner| self.level(inner, depth + 1))?;
         let types = [
             &["terms", "date_histogram", "top_hits", "composite"],
             numbers::TYPES,
@@ -213,21 +226,44 @@ impl Parser<'_> {
         let (type_name, options) =
             given.ok_or_else(|| Failure::malformed(format!("the aggregation [{name}] needs a type")))?;
 
+        let Parser { schema, meter, .. } = *self;
+        let parse_inner = |within| {
+            let position =
+                Position { depth: depth + 1, within, is_below_nested: is_below_nested || type_name == "nested" };
+            inner.map_or(Ok(Vec::new()), |inner| self.level(inner, position))
+        };
         let mut missing = None;
-        let kind = match type_name {
-            "composite" => Kind::Composite(Composite::parse(self.schema, Object::new(type_name, options)?)?),
+        let (kind, inner) = match type_name {
             "global" if depth > 0 => {
                 return Err(Failure::illegal(format!("[{name}] is [global], so must be at the top")));
             }
+            "reverse_nested" if !is_below_nested => {
+                return Err(Failure::illegal(format!("[{name}] is [reverse_nested], so must be inside a [nested]")));
+            }
+            "top_hits" | "composite" if within.is_some() => {
+                let reason = format!("[{name}] is [{type_name}], which is not supported for [nested] objects");
+                return Err(Failure::illegal(reason));
+            }
+            "composite" => {
+                (Kind::Composite(Composite::parse(schema, Object::new(type_name, options)?)?), parse_inner(within)?)
+            }
             "top_hits" => {
                 let body = SearchBody::parse_inner(Object::new(type_name, options)?)?;
-                body.plan(self.schema, self.meter)?;
-                Kind::TopHits(Box::new(body))
+                body.plan(schema, meter)?;
+                (Kind::TopHits(Box::new(body)), parse_inner(within)?)
             }
             _ if filters::TYPES.contains(&type_name) => {
-                Kind::Filters(Filters::parse(type_name, self.schema, options, self.meter)?)
+                let filters = Filters::parse(type_name, schema, within, options, meter)?;
+                let inner = parse_inner(filters.destination.unwrap_or(within))?;
+                (Kind::Filters(filters), inner)
             }
-            _ => self.on_field(&name, type_name, Object::new(type_name, options)?, &inner, &mut missing)?,
+            _ => {
+                let inner = parse_inner(within)?;
+                (
+                    self.on_field(&name, type_name, within, Object::new(type_name, options)?, &inner, &mut missing)?,
+                    inner,
+                )
+            }
         };
         let (has_buckets, name_bytes) = match &kind {
             Kind::Filters(filters) => (true, filters.name_bytes()),
@@ -248,12 +284,14 @@ impl Parser<'_> {
         &self,
         name: &str,
         type_name: &'static str,
+        within: Within,
         mut options: Object,
         inner: &[Aggregation],
         missing: &mut Option<Missing>,
     ) -> Result<Kind> {
         let field = options.read("field", json::string)?;
         let mapped = field.as_deref().map(|field| look_up(self.schema, type_name, field)).transpose()?.flatten();
+        let mapped = mapped.filter(|(_, field)| self.schema.nested_around(&field.name) == within);
         *missing = Missing::parse(type_name, mapped, &mut options)?;
         let kind = match type_name {
             "terms" => Kind::Terms(Terms::parse(name, mapped, &mut options, inner, self.meter)?),

@@ -118,8 +118,7 @@ impl Terms {
             |result| if let Some(Aggregated::Terms(result)) = result { result.buckets } else { Vec::new() };
         let mut added = Vec::new();
         if self.min_count == 0 && self.field.is_some() {
-            let everything = Scope { is_global: true, filters: Vec::new() };
-            let (_, mut all) = narrower.count(&everything, Vec::from_iter(self.request())).await?;
+            let (_, mut all) = narrower.count(&Scope::everything(), Vec::from_iter(self.request())).await?;
             added.extend(buckets_of(all.pop()).into_iter().map(|bucket| Bucket { count: 0, ..bucket }));
         }
         if let Some(value) = self.missing.clone() {

@@ -282,6 +282,7 @@ fn find_leaves<'a>(query: &'a Query, out: &mut Vec<(FieldId, &'a Query)>) {
         Query::LoosePhrase(loose) => out.push((loose.field, query)),
         Query::Blended(words, _) => out.extend(words.chunk_by(|a, b| a.0 == b.0).map(|alike| (alike[0].0, query))),
         Query::Constant(inner) | Query::Boost(inner, _) => find_leaves(inner, out),
+        Query::Nested(nested) => find_leaves(&nested.query, out),
         Query::FunctionScore(scored) => find_leaves(&scored.query, out),
         Query::Best(options, _) => options.iter().for_each(|option| find_leaves(option, out)),
         Query::Bool(clauses) => {

@@ -104,6 +104,7 @@ impl Compiler<'_> {
     }
 
     pub(super) fn ids(&mut self, options: &mut Object) -> Result<Query> {
+        self.require_documents("ids")?;
         let ids = limited("ids", options.read("values", json::strings)?.unwrap_or_default())?;
         Ok(if ids.is_empty() { Query::None } else { Query::Ids(distinct(ids)) })
     }
@@ -170,7 +171,7 @@ impl Compiler<'_> {
         if name.contains('*') || METADATA_FIELDS.contains(&name.as_str()) {
             return Err(Failure::against_mapping(format!("[exists] is not supported on [{name}]; name one field")));
         }
-        if let Some(key) = flat::Key::find(self.schema, &name) {
+        if let Some(key) = flat::Key::find(self.schema, &name).filter(|_| self.is_in_scope(&name)) {
             return self.any_of(key.exists());
         }
         let is_meant = |field: &Field| match self.schema.find(&name) {
@@ -178,6 +179,7 @@ impl Compiler<'_> {
             None => field.name.strip_prefix(&name).is_some_and(|rest| rest.starts_with('.')),
         };
         let fields = self.schema.iter().filter(|(_, field)| is_searchable(field) && is_meant(field));
+        let fields = fields.filter(|(_, field)| self.is_in_scope(&field.name));
         self.any_of(fields.map(|(field, _)| Query::Exists(field)).collect())
     }
 
@@ -232,8 +234,9 @@ impl Compiler<'_> {
     pub(super) fn look_up<'n>(&self, name: &'n str) -> Result<Searched<'n>> {
         let refuse = |why| Err(Failure::against_mapping(format!("Cannot search on field [{name}] since {why}")));
         match self.schema.find(name).filter(|(_, field)| !field.flat) {
-            None if name == "_id" => Ok(Searched::Id),
+            None if name == "_id" => self.require_documents("_id").map(|()| Searched::Id),
             None if METADATA_FIELDS.contains(&name) => refuse("of the metadata fields only [_id] is supported"),
+            _ if !self.is_in_scope(name) => Ok(Searched::Unmapped),
             None => Ok(flat::Key::find(self.schema, name).map_or(Searched::Unmapped, Searched::Flat)),
             Some((_, field)) if !is_searchable(field) => refuse("it is not indexed, and has no doc_values"),
             Some((id, field)) => Ok(match field.kind {

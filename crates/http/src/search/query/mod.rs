@@ -3,6 +3,7 @@
 mod fields;
 pub mod flat;
 mod leaves;
+pub mod nested;
 mod patterns;
 mod query_string;
 mod scoring;
@@ -13,12 +14,13 @@ mod tests;
 mod text;
 mod tokens;
 
+use super::inner_hits::InnerHits;
 use super::minimum_should_match;
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::meter::Meter;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use epochal_model::{Bool, Query, Schema};
+use epochal_model::{Bool, NestedId, Query, Schema};
 use serde_json::Value as Json;
 use text::Manner;
 
@@ -35,25 +37,37 @@ const NAMED_EXPANSION: usize = 16;
 /// Matches nothing, where OpenSearch finds that out too late to treat it as `match_none`.
 const NO_CHOICE: Query = Query::Best(Vec::new(), 0.0);
 
+/// The parts of a query of which each hit is to tell.
+#[derive(Default)]
+pub struct Parts {
+    /// Those that have a `_name`.
+    pub named: Vec<(String, Query)>,
+    pub inner_hits: Vec<InnerHits>,
+}
+
 #[cfg(test)]
 pub fn compile(schema: &Schema, query: Json, meter: Meter) -> Result<Query> {
-    compile_naming(schema, query, meter, &mut Vec::new())
+    compile_with_parts(schema, query, meter, &mut Parts::default())
 }
 
-/// The same, adding the parts that have a `_name` to a list.
-pub fn compile_naming(schema: &Schema, query: Json, meter: Meter, named: &mut Vec<(String, Query)>) -> Result<Query> {
-    Compiler::new(schema, meter, named).query(query)
+pub fn compile_with_parts(schema: &Schema, query: Json, meter: Meter, parts: &mut Parts) -> Result<Query> {
+    Compiler::new(schema, meter, parts).query(query)
 }
 
-/// For a query whose scores are not wanted.
-pub fn compile_filter(schema: &Schema, filter: Json, meter: Meter) -> Result<Query> {
-    Ok(compile_filters(schema, vec![filter], meter)?.remove(0))
+/// For a query whose scores are not wanted, of documents or of some nested objects.
+pub fn compile_filter(schema: &Schema, within: Option<NestedId>, filter: Json, meter: Meter) -> Result<Query> {
+    Ok(compile_filters(schema, within, vec![filter], meter)?.remove(0))
 }
 
 /// They share the limits of one query.
-pub fn compile_filters(schema: &Schema, filters: Vec<Json>, meter: Meter) -> Result<Vec<Query>> {
-    let named = &mut Vec::new();
-    let mut compiler = Compiler { scoring: false, ..Compiler::new(schema, meter, named) };
+pub fn compile_filters(
+    schema: &Schema,
+    within: Option<NestedId>,
+    filters: Vec<Json>,
+    meter: Meter,
+) -> Result<Vec<Query>> {
+    let parts = &mut Parts::default();
+    let mut compiler = Compiler { scoring: false, within, ..Compiler::new(schema, meter, parts) };
     filters.into_iter().map(|filter| compiler.query(filter)).collect()
 }
 
@@ -71,11 +85,13 @@ struct Compiler<'a> {
     min_scores: usize,
     /// False inside a filter, where whatever only shapes the score is left out.
     scoring: bool,
-    named: &'a mut Vec<(String, Query)>,
+    /// The nested objects that are being searched, unless it is the documents.
+    within: Option<NestedId>,
+    parts: &'a mut Parts,
 }
 
 impl<'a> Compiler<'a> {
-    fn new(schema: &'a Schema, meter: Meter<'a>, named: &'a mut Vec<(String, Query)>) -> Compiler<'a> {
+    fn new(schema: &'a Schema, meter: Meter<'a>, parts: &'a mut Parts) -> Compiler<'a> {
         Compiler {
             schema,
             meter,
@@ -85,7 +101,8 @@ impl<'a> Compiler<'a> {
             functions: 0,
             min_scores: 0,
             scoring: true,
-            named,
+            within: None,
+            parts,
         }
     }
 
@@ -120,6 +137,7 @@ impl<'a> Compiler<'a> {
             "dis_max" => self.with_options(Object::new("dis_max", body)?, Self::dis_max),
             "function_score" => self.with_options(Object::new("function_score", body)?, Self::function_score),
             "boosting" => self.with_options(Object::new("boosting", body)?, Self::boosting),
+            "nested" => self.with_options(Object::new("nested", body)?, Self::nested),
             "range" => self.on_field("range", None, body, Self::range),
             "wrapper" => self.wrapper(Object::new("wrapper", body)?),
             _ => Err(Failure::malformed(format!("unknown query [{kind}]: it is not supported"))),
@@ -144,13 +162,17 @@ impl<'a> Compiler<'a> {
     }
 
     fn add_named(&mut self, name: String, query: &Query) -> Result<()> {
-        if self.named.len() == MAX_NAMED {
+        if self.parts.named.len() == MAX_NAMED {
             return Err(Failure::illegal(format!("at most {MAX_NAMED} queries of a search may have a [_name]")));
         }
-        let text = serde_json::to_vec(query).expect("plain values serialize");
-        self.meter.spend(text.len() * NAMED_EXPANSION)?;
-        self.named.push((name, query.clone()));
+        self.pay_for_copy(query)?;
+        self.parts.named.push((name, query.clone()));
         Ok(())
+    }
+
+    fn pay_for_copy(&self, query: &Query) -> Result<()> {
+        let text = serde_json::to_vec(query).expect("plain values serialize");
+        self.meter.spend(text.len() * NAMED_EXPANSION)
     }
 
     fn boosted(&self, query: Query, boost: f32) -> Query {
@@ -192,17 +214,14 @@ impl<'a> Compiler<'a> {
     }
 
     fn bool(&mut self, options: &mut Object) -> Result<Query> {
-        let mut clauses = |key, scoring| match options.take(key) {
-            None | Some(Json::Null) => Ok(Vec::new()),
-            Some(queries) => json::one_or_many(queries).into_iter().map(|query| self.inner(query, scoring)).collect(),
-        };
-        let bool = Bool {
-            must: clauses("must", true)?,
-            filter: clauses("filter", false)?,
-            should: clauses("should", true)?,
-            must_not: clauses("must_not", false)?,
-            minimum_should_match: 0,
-        };
+        let must = self.clauses(options.take("must"), true)?;
+        let filter = self.clauses(options.take("filter"), false)?;
+        let should = self.clauses(options.take("should"), true)?;
+        // What a hit must not have, it does not show.
+        let shown = self.parts.inner_hits.len();
+        let must_not = self.clauses(options.take("must_not"), false)?;
+        self.parts.inner_hits.truncate(shown);
+        let bool = Bool { must, filter, should, must_not, minimum_should_match: 0 };
         let rule = options.read("minimum_should_match", json::string)?;
         options.allow("adjust_pure_negative", true)?;
         if bool == Bool::default() {
@@ -213,6 +232,11 @@ impl<'a> Compiler<'a> {
             (must, filter) => must.iter().chain(filter).any(is_match_none),
         };
         require_optional(bool, rule.as_deref()).map(|query| if is_void { Query::None } else { query })
+    }
+
+    fn clauses(&mut self, queries: Option<Json>, scoring: bool) -> Result<Vec<Query>> {
+        let queries = queries.filter(|queries| !queries.is_null()).map(json::one_or_many).unwrap_or_default();
+        queries.into_iter().map(|query| self.inner(query, scoring)).collect()
     }
 
     /// Spring Data sends in this way every query that it has as text, even `match_all`.

@@ -64,6 +64,7 @@ impl Compiler<'_> {
     }
 
     pub(super) fn boosting(&mut self, options: &mut Object) -> Result<Query> {
+        self.require_documents("boosting")?;
         let query = self.query(options.require("positive")?)?;
         let filter = self.inner(options.require("negative")?, false)?;
         let weight = boost("negative_boost", options.require("negative_boost")?)?;
@@ -72,6 +73,7 @@ impl Compiler<'_> {
     }
 
     pub(super) fn function_score(&mut self, options: &mut Object) -> Result<Query> {
+        self.require_documents("function_score")?;
         let min_score = options.read("min_score", json::number)?.map(|min| min as f32);
         self.min_scores += usize::from(min_score.is_some());
         if self.min_scores > MAX_MIN_SCORES {
@@ -156,7 +158,7 @@ impl Compiler<'_> {
             modifier: options.choice("modifier", MODIFIERS)?.unwrap_or(Modifier::None),
         };
         options.finish()?;
-        match self.schema.find(&name) {
+        match self.schema.find(&name).filter(|_| self.is_in_scope(&name)) {
             None if factor.missing.is_some() => Ok(Function::Constant(epochal_gateway::of_value(&factor, None))),
             Some((field, mapped)) if kind_with_doc_values(mapped)? != FieldKind::Keyword => {
                 Ok(Function::Value(field, factor))
@@ -178,7 +180,7 @@ impl Compiler<'_> {
         let Some(name) = name else { return Ok(Function::Random(None, seed)) };
         let unfit =
             || Failure::against_mapping(format!("[random_score] needs [_seq_no] or a mapped field, not [{name}]"));
-        let (field, mapped) = self.schema.find(&name).ok_or_else(unfit)?;
+        let (field, mapped) = self.schema.find(&name).filter(|_| self.is_in_scope(&name)).ok_or_else(unfit)?;
         kind_with_doc_values(mapped).map(|_| Function::Random(Some(field), seed))
     }
 
@@ -188,7 +190,7 @@ impl Compiler<'_> {
         let (name, options) = body.only()?;
         let mut options = Object::new(kind, options)?;
         let unfit = || Failure::against_mapping(format!("[{kind}] needs [{name}] to be mapped as a number or a date"));
-        let (field, mapped) = self.schema.find(&name).ok_or_else(unfit)?;
+        let (field, mapped) = self.schema.find(&name).filter(|_| self.is_in_scope(&name)).ok_or_else(unfit)?;
         let (origin, distance): (f64, ReadDistance) = match kind_with_doc_values(mapped)? {
             FieldKind::Keyword | FieldKind::Boolean => return Err(unfit()),
             FieldKind::Date => {

@@ -114,7 +114,7 @@ fn a_bool_loses_its_words_only_to_what_opensearch_takes_for_match_none() {
 #[test]
 fn a_query_string_matches_the_same_in_a_filter() {
     let query = json!({"simple_query_string": {"query": "a-b", "fields": ["title^2"], "minimum_should_match": 2}});
-    assert_eq!(compile_filter(&schema(), query.clone(), Meter::unlimited()).unwrap(), compiled(query));
+    assert_eq!(compile_filter(&schema(), None, query.clone(), Meter::unlimited()).unwrap(), compiled(query));
 }
 
 #[test]

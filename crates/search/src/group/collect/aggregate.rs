@@ -6,9 +6,11 @@ use crate::arithmetic::Summary;
 use crate::buckets::Buckets;
 use crate::group::candidates::Candidates;
 use crate::group::columns::rows_at_once;
-use crate::step::{Counted, PassResults};
+use crate::nested::{each_selected, map_records, values_of};
+use crate::step::{Counted, CountedObjects, PassResults};
 use epochal_model::{Arithmetic, ColumnId, FieldKind, number};
 use epochal_store::{Bounds, GlobalOrdinals, Interval, Keywords, Masks, Numbers, Part, RowId, Snapshot, Superblock};
+use foldhash::HashMap;
 use std::ops::RangeInclusive;
 
 /// Ordinals are counted in an array once there is a match for so many of its places. Until then they are gathered.
@@ -38,6 +40,9 @@ pub struct Aggregator<'a> {
     /// Then they are added up by their numbers in the whole snapshot, if they have any, and spelled only at the end.
     global_ordinals: Option<GlobalOrdinals<'a>>,
     numbered: Vec<u64>,
+    /// Those of nested objects have no ordinals. With them goes the memory that they take, here and as buckets.
+    by_keyword: HashMap<Vec<u8>, u64>,
+    keyword_bytes: usize,
     meter: Meter<'a>,
 }
 
@@ -64,6 +69,8 @@ impl<'a> Aggregator<'a> {
             current,
             global_ordinals,
             numbered,
+            by_keyword: HashMap::default(),
+            keyword_bytes: 0,
             meter: memory.meter(),
         }
     }
@@ -125,24 +132,53 @@ impl<'a> Aggregator<'a> {
 
     /// An array may be huge, so they are read one at a time.
     fn add_arrays(&mut self, numbers: Numbers, rows: &[RowId]) {
-        let counted = self.counted;
         let mut array = Vec::new();
         for &row in rows {
             array.clear();
             numbers.each(&[row], |_, number| array.push(number));
             array.sort_unstable();
-            match &counted.arithmetic {
-                None => self.numbers.extend(array.chunk_by(i64::eq).map(|run| run[0])),
-                Some((kind, arithmetic)) => self.calculate(*kind, arithmetic, &array),
-            }
-            if self.numbers.len() > MAX_UNCOUNTED_NUMBERS {
-                self.count_numbers();
-                self.charge();
-            }
+            self.add_array(&array);
             if self.meter.is_refused() {
                 return;
             }
         }
+    }
+
+    /// Takes the numbers of one row or one nested object, which ascend.
+    fn add_array(&mut self, array: &[i64]) {
+        let counted = self.counted;
+        match &counted.arithmetic {
+            None => self.numbers.extend(array.chunk_by(i64::eq).map(|run| run[0])),
+            Some((kind, arithmetic)) => self.calculate(*kind, arithmetic, array),
+        }
+        if self.numbers.len() > MAX_UNCOUNTED_NUMBERS {
+            self.count_numbers();
+            self.charge();
+        }
+    }
+
+    fn add_objects(&mut self, part: Part<'a>, rows: &[RowId], CountedObjects { levels, field }: &CountedObjects) {
+        let mut array = Vec::new();
+        map_records(part, rows, |objects| {
+            each_selected(levels, objects, &mut |object| {
+                let Some(field) = field else { return self.add_array(&[key_of(0.0)]) };
+                let Some(values) = values_of(object, *field).filter(|_| !self.meter.is_refused()) else { return };
+                array.clear();
+                array.extend(values.numbers());
+                self.add_array(&array);
+                values.keywords().for_each(|keyword| self.add_keyword(keyword));
+            });
+        });
+    }
+
+    fn add_keyword(&mut self, keyword: &[u8]) {
+        if let Some(count) = self.by_keyword.get_mut(keyword) {
+            *count += 1;
+            return;
+        }
+        self.by_keyword.insert(keyword.to_vec(), 1);
+        self.keyword_bytes += 2 * (size_of::<(Vec<u8>, u64)>() + keyword.len());
+        self.charge();
     }
 
     /// Takes the numbers of one row, which ascend.
@@ -187,7 +223,8 @@ impl<'a> Aggregator<'a> {
     fn charge(&mut self) {
         let of_part = |part: &Ordinals| size_of::<u32>() * (part.counts.len() + part.codes.len());
         let of_numbers = size_of_val(&self.numbers[..]) + size_of_val(&self.numbered[..]);
-        self.meter.set(self.buckets.bytes() + of_numbers + self.current.as_ref().map_or(0, of_part));
+        self.meter
+            .set(self.buckets.bytes() + self.keyword_bytes + of_numbers + self.current.as_ref().map_or(0, of_part));
     }
 
     fn ordinals(&mut self, part: Part<'a>, keywords: Keywords<'a>) -> &mut Ordinals<'a> {
@@ -220,7 +257,9 @@ impl<'a> Collector<'a> for Aggregator<'a> {
         if self.meter.is_refused() {
             return;
         }
-        if is_foregone(self.counted, part) {
+        if let Some(objects) = &self.counted.objects {
+            self.add_objects(part, rows, objects);
+        } else if is_foregone(self.counted, part) {
             self.add_foregone(matches.len() as u64);
         } else if let Some(keywords) = part.keywords(self.counted.column) {
             match matches.codes_of(self.counted.column) {
@@ -256,6 +295,7 @@ impl<'a> Collector<'a> for Aggregator<'a> {
             let spell = |keyword: &String, key: &mut Vec<u8>| key.extend(keyword.as_bytes());
             self.buckets.merge(Buckets::of_keywords([(keyword, self.with_required)], spell));
         }
+        self.buckets.merge(Buckets::of_keywords(self.by_keyword.drain(), |keyword, key| key.extend(keyword)));
         self.count_numbers();
         let in_ranges = (0_u32..).map(|place| key_of(place.into())).zip(std::mem::take(&mut self.in_ranges));
         self.buckets.merge(Buckets::of_numbers(in_ranges.filter(|&(_, count)| count > 0)));

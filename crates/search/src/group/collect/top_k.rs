@@ -7,9 +7,10 @@ use super::Collector;
 use super::meter::{Memory, Meter};
 use crate::group::candidates::{Candidates, Values};
 use crate::group::{columns, evaluate};
+use crate::nested::{map_records, sort_value};
 use crate::order::{self, NormalizedKey, Threshold, TopHits};
 use crate::step::{Goal, Pass, PassResults};
-use epochal_model::{ColumnId, Hit, Seq, Slot, SortBy, SortKey, SortMode, Value, number};
+use epochal_model::{ColumnId, FieldKind, Hit, Seq, Slot, SortBy, SortKey, SortMode, Value, number};
 use smallvec::SmallVec;
 
 /// Many matches may tie on their keys. Once so many more than k are held, they are told apart as hits.
@@ -65,6 +66,8 @@ impl<'a> KthBest<'a> {
     pub fn offer(&mut self, candidates: &Candidates<'a>, keys: &[NormalizedKey], floor: Threshold) {
         if let SortBy::Field(field, _) = self.by.by {
             self.ties_go_by_seq &= candidates.part.keywords(field.column()).is_none();
+        } else if let SortBy::Objects(sort) = &self.by.by {
+            self.ties_go_by_seq &= sort.kind != FieldKind::Keyword;
         }
         let standings = keys.iter().copied().zip(candidates.seqs.iter().copied());
         let least = self.threshold.max(floor);
@@ -222,6 +225,7 @@ fn hits(sort: &[SortKey], matches: &Candidates, meter: &Meter) -> Vec<Hit> {
             SortBy::Score => numbers(scores.map(order::score_number)).collect(),
             SortBy::Seq => numbers(Values::Each(seqs.iter().map(|&seq| seq as i64).collect())).collect(),
             SortBy::Field(field, mode) => columns::values(*part, field.column(), mode, rows),
+            SortBy::Objects(ref sort) => map_records(*part, rows, |objects| sort_value(sort, objects)),
         };
         meter.add(values.iter().flatten().map(Value::bytes).sum());
         hits.iter_mut().zip(values).for_each(|(hit, value)| hit.sort.push(value));

@@ -1,0 +1,71 @@
+//! The words that are spelled nearly as one is, and how common each is. Suggestions are chosen from them.
+
+use super::compile::field;
+use super::expand::TermRange;
+use super::{Groups, Searcher};
+use crate::condition::ListId;
+use crate::place::Place;
+use crate::spelling::Speller;
+use crate::step::{Reply, Request, Terms, unexpected};
+use epochal_model::{Error, FieldId, Fuzzy, GroupId, Term};
+use futures::future::try_join_all;
+use std::collections::BTreeMap;
+
+/// More in one step would have it set aside as expensive.
+const TERMS_IN_A_STEP: usize = 32;
+const STEPS_AT_ONCE: usize = 32;
+
+/// A word that some document has.
+pub struct Spelling {
+    /// As it is indexed.
+    pub word: String,
+    /// How far it is from the word that was asked about.
+    pub edits: usize,
+    /// How many documents have it, or in a field of nested objects how many of those.
+    pub holders: u64,
+}
+
+impl<G: Groups> Searcher<'_, G> {
+    pub(super) async fn spellings(&self, fuzzy: &Fuzzy) -> Result<Vec<Spelling>, Error> {
+        field(self.index, fuzzy.field)?;
+        let words = self.words_in(&TermRange::near(fuzzy)).await?;
+        let holders = self.count_holders(fuzzy.field, &words).await?;
+        let mut speller = Speller::new(fuzzy);
+        let spelling = |(word, holders): (String, u64)| Some(Spelling { edits: speller.edits(&word)?, word, holders });
+        Ok(words.into_iter().zip(holders).filter_map(spelling).collect())
+    }
+
+    async fn count_holders(&self, field: FieldId, words: &[String]) -> Result<Vec<u64>, Error> {
+        let is_nested = self.is_nested(field);
+        let mut by_group = BTreeMap::<GroupId, Vec<(usize, Term)>>::new();
+        for (place, word) in words.iter().enumerate() {
+            let term = Term::new(field, word.as_bytes());
+            let term = if is_nested { Term::objects_with(term.as_bytes()) } else { term };
+            for group in Place::of(self.index, &term).groups() {
+                by_group.entry(group).or_default().push((place, term.clone()));
+            }
+        }
+        let shares =
+            by_group.iter().flat_map(|(&group, terms)| terms.chunks(TERMS_IN_A_STEP).map(move |it| (group, it)));
+        let shares: Vec<(GroupId, &[(usize, Term)])> = shares.collect();
+        let mut holders = vec![0; words.len()];
+        for some in shares.chunks(STEPS_AT_ONCE) {
+            let steps: Vec<_> = some.iter().map(|&(group, terms)| self.count_in(group, terms)).collect();
+            for (place, count) in try_join_all(steps).await?.concat() {
+                holders[place] += count;
+            }
+        }
+        Ok(holders)
+    }
+
+    /// One group's share of the counts of some terms, each after its place.
+    async fn count_in(&self, group: GroupId, terms: &[(usize, Term)]) -> Result<Vec<(usize, u64)>, Error> {
+        let lists = vec![(ListId(0), terms.iter().map(|(_, term)| term.clone()).collect::<Terms>())];
+        let Reply::Measured { lists, .. } = self.ask(group, Request::Measure { lists, fields: Vec::new() }).await?
+        else {
+            return Err(unexpected(group));
+        };
+        let counts = lists.into_iter().flat_map(|list| list.documents);
+        Ok(terms.iter().map(|&(place, _)| place).zip(counts).collect())
+    }
+}

@@ -1,0 +1,198 @@
+//! Decides a [prepared](super::prepare) query for one object at a time, from its record alone.
+//!
+//! A record may be long and a query large, so the work is [counted](count_values), which ends it once time is up.
+
+use crate::score::{Bm25, blend, times};
+use crate::{occurrences, windows};
+use epochal_model::{
+    Bool, FieldId, FieldKind, Nested, NestedId, NestedLevel, ObjectSort, Query, Reduction, Value, WeighedPhrase,
+    Weight, length, number,
+};
+use epochal_source::{NestedObject, NestedText, Objects, Values};
+use epochal_store::count_values;
+use std::ops::RangeBounds;
+
+/// The score of what has these objects, if any of them matches.
+pub fn score_of_parent(nested: &Nested, objects: Objects) -> Option<f64> {
+    let mut scores = Reducer::default();
+    each_with_path(objects, nested.path, &mut |object| {
+        if nested.score_mode.is_some() || scores.count == 0 {
+            score(&nested.query, object).into_iter().for_each(|score| scores.add(score));
+        }
+    });
+    (scores.count > 0).then(|| nested.score_mode.map_or(0.0, |reduction| scores.result(reduction)))
+}
+
+/// Visits the objects that a way leads to.
+pub fn each_selected<'a>(levels: &[NestedLevel], objects: Objects<'a>, visit: &mut dyn FnMut(NestedObject<'a>)) {
+    let Some((level, deeper)) = levels.split_first() else { return };
+    each_with_path(objects, level.path, &mut |object| match score(&level.filter, object) {
+        None => {}
+        Some(_) if deeper.is_empty() => visit(object),
+        Some(_) => each_selected(deeper, object.children, visit),
+    });
+}
+
+/// The value by which whatever has these objects is sorted.
+pub fn sort_value(sort: &ObjectSort, objects: Objects) -> Option<Value> {
+    let mut all = Vec::new();
+    each_selected(&sort.levels, objects, &mut |object| all.extend(values_of(object, sort.field)));
+    let numbers = || all.iter().flat_map(|values| values.numbers());
+    let keywords = all.iter().flat_map(|values| values.keywords());
+    let keyword = |bytes| Value::Keyword(String::from_utf8_lossy(bytes).into());
+    match (sort.reduction, sort.kind) {
+        (Reduction::Max, FieldKind::Keyword) => keywords.max().map(keyword),
+        (_, FieldKind::Keyword) => keywords.min().map(keyword),
+        (Reduction::Min, _) => numbers().min().map(Value::Number),
+        (Reduction::Max, _) => numbers().max().map(Value::Number),
+        (Reduction::Sum, FieldKind::Integer | FieldKind::Long | FieldKind::Date | FieldKind::Boolean) => {
+            numbers().reduce(i64::wrapping_add).map(Value::Number)
+        }
+        (reduction, kind) => {
+            let mut reducer = Reducer::default();
+            numbers().for_each(|encoded| reducer.add(number::decode(kind, encoded)));
+            let result = (reducer.count > 0).then(|| reducer.result(reduction))?;
+            Some(Value::Number(match kind {
+                FieldKind::Float => number::from_f64(f64::from(result as f32)),
+                FieldKind::Double => number::from_f64(result),
+                FieldKind::UnsignedLong => number::from_u64(result.round() as u64),
+                // As Java rounds.
+                _ => (result + 0.5).floor() as i64,
+            }))
+        }
+    }
+}
+
+/// Visits those with one path, however deep they lie.
+pub fn each_with_path<'a>(objects: Objects<'a>, path: NestedId, visit: &mut dyn FnMut(NestedObject<'a>)) {
+    for object in objects.iter() {
+        count_values(2);
+        if object.path == path { visit(object) } else { each_with_path(object.children, path, visit) }
+    }
+}
+
+pub fn values_of(object: NestedObject, field: FieldId) -> Option<Values> {
+    count_values(object.size());
+    object.values(field)
+}
+
+/// `None` if the object does not match.
+pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
+    count_values(2);
+    let values = |field: &FieldId| values_of(object, *field);
+    let matches = match query {
+        Query::All => true,
+        Query::Terms(field, wanted) => {
+            terms(values(field)?).any(|term| wanted.binary_search_by(|it| it.as_bytes().cmp(term)).is_ok())
+        }
+        Query::TermRange(field, from, to) => {
+            let range = (from.as_ref().map(String::as_bytes), to.as_ref().map(String::as_bytes));
+            terms(values(field)?).any(|term| RangeBounds::<[u8]>::contains(&range, term))
+        }
+        Query::Numbers(field, wanted) => values(field)?.numbers().any(|number| wanted.binary_search(&number).is_ok()),
+        Query::NumberRange(field, low, high) => values(field)?.numbers().any(|number| (*low..=*high).contains(&number)),
+        Query::Exists(field) => values(field).is_some(),
+        Query::Constant(inner) => score(inner, object).is_some(),
+        Query::Weighed(field, words, weight) => {
+            let values = values(field)?;
+            count_values(words.len() * object.size());
+            let frequency = terms(values).filter(|&term| words.iter().any(|word| word.as_bytes() == term)).count();
+            return bm25(*weight, frequency as f32, values);
+        }
+        Query::WeighedPhrase(phrase) => {
+            let values = values(&phrase.field)?;
+            return bm25(phrase.weight, values.texts().map(|text| phrase_frequency(phrase, text)).sum(), values);
+        }
+        Query::Boost(inner, factor) => return Some(times(score(inner, object)?, f64::from(*factor))),
+        Query::Best(options, others) => {
+            let mut scores = Reducer::default();
+            options.iter().filter_map(|option| score(option, object)).for_each(|score| scores.add(score));
+            return (scores.count > 0).then(|| blend(scores.max, scores.sum, *others));
+        }
+        Query::Bool(clauses) => return combination(clauses, object),
+        Query::Nested(nested) => return score_of_parent(nested, object.children),
+        // All others have been rewritten, or cannot be asked of an object.
+        _ => false,
+    };
+    matches.then_some(1.0)
+}
+
+fn combination(clauses: &Bool, object: NestedObject) -> Option<f64> {
+    let matches = |query: &Query| score(query, object).is_some();
+    if !clauses.filter.iter().all(matches) || clauses.must_not.iter().any(matches) {
+        return None;
+    }
+    let required: f64 = clauses.must.iter().map(|query| score(query, object)).sum::<Option<_>>()?;
+    let mut optional = Reducer::default();
+    clauses.should.iter().filter_map(|query| score(query, object)).for_each(|score| optional.add(score));
+    (optional.count >= clauses.minimum_should_match).then_some(required + optional.sum)
+}
+
+/// The words of a text, the keywords, or the names of the booleans.
+fn terms<'a>(values: Values<'a>) -> impl Iterator<Item = &'a [u8]> {
+    let words = values.texts().flat_map(NestedText::words).map(|(_, word)| word);
+    let booleans = values.numbers().map(|number| if number == 1 { &b"true"[..] } else { b"false" });
+    values.keywords().chain(words).chain(booleans)
+}
+
+/// Only a text has frequencies and lengths other than 1.
+fn bm25(weight: Weight, frequency: f32, values: Values) -> Option<f64> {
+    (frequency > 0.0).then(|| match values.length() {
+        Some(length) => Bm25::of_weight(weight, frequency, length).into(),
+        None => Bm25::of_weight(weight, 1.0, length::encode(1)).into(),
+    })
+}
+
+fn phrase_frequency(phrase: &WeighedPhrase, text: NestedText) -> f32 {
+    let WeighedPhrase { stretches, slop, .. } = phrase;
+    let mut words: Vec<(usize, &[u8])> = text.words().collect();
+    words.sort_unstable();
+    let positions = words.last().map_or(0, |(position, _)| position + 1);
+    let has = |position: usize, word: &String| {
+        count_values(2);
+        words.binary_search(&(position, word.as_bytes())).is_ok()
+    };
+    let is_gap = |place: &usize| !stretches[*place].iter().flatten().any(Option::is_some);
+    let places = (0..stretches.len().min(u64::BITS as usize)).filter(|place| !is_gap(place));
+    if *slop == 0 || places.clone().count() < 2 {
+        return occurrences(stretches, has, 0..positions).count() as f32;
+    }
+    let fills = |position: usize| {
+        let can_fill = |place: &usize| stretches[*place].iter().flatten().flatten().any(|word| has(position, word));
+        places.clone().filter(can_fill).map(|place| 1 << place).sum()
+    };
+    let text: Vec<u64> = (0..positions).map(fills).collect();
+    let all = windows(&text, places).inspect(|_| count_values(stretches.len().pow(2)));
+    all.filter(|window| window.moves <= *slop as usize).map(|window| 1.0 / (1.0 + window.moves as f32)).sum()
+}
+
+struct Reducer {
+    count: usize,
+    min: f64,
+    max: f64,
+    sum: f64,
+}
+
+impl Default for Reducer {
+    fn default() -> Reducer {
+        Reducer { count: 0, min: f64::INFINITY, max: f64::NEG_INFINITY, sum: 0.0 }
+    }
+}
+
+impl Reducer {
+    fn add(&mut self, value: f64) {
+        self.count += 1;
+        self.min = self.min.min(value);
+        self.max = self.max.max(value);
+        self.sum += value;
+    }
+
+    fn result(&self, reduction: Reduction) -> f64 {
+        match reduction {
+            Reduction::Min => self.min,
+            Reduction::Max => self.max,
+            Reduction::Sum => self.sum,
+            Reduction::Mean => self.sum / self.count as f64,
+        }
+    }
+}
