@@ -61,3 +61,17 @@ is a flag for the C compiler that would change every node, and what it costs a s
 
 It left three findings open: a long phrase that ignored its timeout, and two bulks of distinct keywords. [The attack by hand](an-attack-by-hand.md) has
 their cures, what the fuzzer found next, and what is still open.
+
+## After analyzers, aggregations inside others, and templates
+
+The generator was taught all that had been added since it was written. Its first version had a third of its indexes refused, for too many filters, and so
+tested little; the table of statuses showed that. Then 383 cases on a release build (`--seed 3`, and `--seed 4` without most plain writes) and 51 on a debug build showed two faults.
+
+| What | Before | Cause | Cure | After |
+| --- | --- | --- | --- | --- |
+| Searches of 7 KB, in three cases; in a fourth, work that went on for 10 s after the timeout | Over 1,024 MB | A query string has each letter of a prefix or a fuzzy word analyzed by itself. Each got the budget of a whole *document*, and a character filter made 100 MB of one letter, which nobody was charged for. | Analysis is first tried with an allowance of 250 KB. Past that it is charged to the request and leaves the workers. | 215 to 545 MB |
+| Three bulks of 94 KB that name new indexes | 953 MB, and the watermark stood for 1.9 s | Each proposed 256 copies of a template with 1,000 aliases, all at once. | A request proposes 32 KB of new indexes at a time. | 59 MB, and all refused in 0.2 s, for the same bulks sent by hand to a new cluster |
+
+Our first guess for the searches was the expansion of their fuzzy words. What the cases really had in common was the index's analyzer, which `--save` now makes easy to see.
+
+Six more findings, on a debug build with a load of 60 on 22 cores, were a watermark that stood for 2 s during a large write. On a release build the same cases held it for 0.6 s at most.

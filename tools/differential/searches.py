@@ -46,7 +46,7 @@ class Searches:
         # Beside a phrase, OpenSearch does not mark a pattern that is just one word.
         if re.search("wildcard|regexp", str(search["query"])) and re.search("phrase|title.folded", str(search["query"])):
             search.pop("highlight", None)
-        if re.search("wildcard|regexp", str(search["query"])):
+        if re.search("wildcard|regexp|terms_set", str(search["query"])):
             search.get("highlight", {}).pop("require_field_match", None)
         if "sort" in search and "highlight" not in search and rng.random() < 0.3:
             search["collapse"] = {"field": rng.choice(["category", "seller.city", "price"])}

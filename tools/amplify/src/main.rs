@@ -10,11 +10,12 @@ mod watch;
 
 use anyhow::{Result, ensure};
 use clap::{Parser, builder::PossibleValuesParser};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 use summary::Summary;
 
+const GATEWAYS: usize = 3;
 const SHORT_CASES: u64 = 6;
 /// `--short` runs on a debug build and on any machine, so it tells only a hang from a delay.
 const SHORT_PATIENCE: u32 = 5;
@@ -52,6 +53,9 @@ struct Cli {
     /// Print a line for each request
     #[arg(long)]
     verbose: bool,
+    /// Send nothing, but write each request to a file in this directory: its method and path, and then its body
+    #[arg(long, value_name = "DIR", requires = "cases")]
+    save: Option<PathBuf>,
 }
 
 /// To pass any of these is a finding.
@@ -100,6 +104,9 @@ fn run(cli: &Cli) -> Result<bool> {
     let epochal =
         cli.epochal.clone().map_or_else(|| std::env::current_exe().map(|own| own.with_file_name("epochal")), Ok)?;
     let count = cli.cases.unwrap_or(if cli.short { SHORT_CASES } else { u64::MAX });
+    if let Some(dir) = &cli.save {
+        return (cli.first..cli.first + count).try_for_each(|number| save(cli.seed, number, dir)).map(|()| true);
+    }
     let end = Instant::now() + Duration::from_secs(60 * cli.minutes);
     let mut cases = (cli.first..cli.first.saturating_add(count)).take_while(|_| Instant::now() < end).peekable();
     let mut summary = Summary::default();
@@ -115,4 +122,13 @@ fn run(cli: &Cli) -> Result<bool> {
         "too few requests succeeded for this to mean anything"
     );
     Ok(true)
+}
+
+fn save(seed: u64, number: u64, dir: &Path) -> Result<()> {
+    std::fs::create_dir_all(dir)?;
+    for (place, shot) in generate::case(seed, number, GATEWAYS).enumerate() {
+        let text = format!("{} {}\n{}", shot.request.method, shot.request.path, shot.request.body);
+        std::fs::write(dir.join(format!("{number}-{place:02}-{}", shot.kind.name)), text)?;
+    }
+    Ok(())
 }

@@ -202,3 +202,27 @@ fn highlighting_ends_at_the_timeout_and_holds_nobody_up() {
         assert!(status == 503 && time < Duration::from_secs(5), "{status} after {time:?}");
     });
 }
+
+#[test]
+fn what_an_analyzer_makes_of_the_prefixes_in_a_query_string_is_charged_for() {
+    let (_cluster, client) = cramped_shop();
+    let analysis = json!({
+        "char_filter": {"swell": {"type": "mapping", "mappings": [format!("w => {}", "w".repeat(10_000))]}},
+        "analyzer": {
+            "once": {"char_filter": ["swell"], "tokenizer": "keyword"},
+            "twice": {"char_filter": ["swell", "swell"], "tokenizer": "keyword"},
+        },
+    });
+    let mappings = json!({"properties": {"title": {"type": "text"}}});
+    client.put("/swollen", json!({"settings": {"analysis": analysis}, "mappings": mappings})).ok();
+    let search = |analyzer: &str, text: String| {
+        let query = json!({"simple_query_string": {"query": text, "fields": ["title"], "analyzer": analyzer}});
+        client.post("/swollen/_validate/query?explain&timeout=30s", json!({"query": query})).ok()["explanations"][0]
+            .take()
+    };
+    assert_eq!(search("once", "w*".into())["valid"], true);
+    for verdict in [search("twice", "w*".into()), search("once", "wwwwwwww* ".repeat(1000))] {
+        let error = verdict["error"].as_str().unwrap_or_default();
+        assert!(error.contains("too costly") || error.contains("--memory"), "{verdict}");
+    }
+}

@@ -34,7 +34,7 @@ pub use token::Token;
 use token::{Sink, Source, TokenType};
 
 /// The most that analyzing what a client asks about may cost. It is as much memory, and as many nanoseconds.
-const MAX_SEARCH_COST: u64 = 16_000_000;
+pub const MAX_SEARCH_COST: u64 = 16_000_000;
 
 /// A way to turn text into words.
 #[derive(Clone, Copy)]
@@ -112,12 +112,17 @@ impl<'a> Analyzer<'a> {
     /// The words of a document's text. Their positions never fall, and several may share one.
     ///
     /// They end early only for a text that was too costly to index, which a field that was added later may meet.
-    pub fn tokens(self, text: &str, mut each: impl FnMut(Token)) {
+    pub fn tokens(self, text: &str, each: impl FnMut(Token)) {
+        self.tokens_within(text, &CostMeter::new(MAX_DOCUMENT_COST), each);
+    }
+
+    /// The same, for as long as a meter allows.
+    pub fn tokens_within(self, text: &str, meter: &CostMeter, mut each: impl FnMut(Token)) {
         let mut sink = |token: Token| {
             each(token);
             Ok(())
         };
-        _ = self.run(text, &CostMeter::new(MAX_DOCUMENT_COST), &mut sink);
+        _ = self.run(text, meter, &mut sink);
     }
 
     /// Gives each word to the sink, and tells how many positions the text has, with any gap at its end.
@@ -143,14 +148,18 @@ impl<'a> Analyzer<'a> {
 
     /// The words of a search's text, with their synonyms. `None` if the text has more than `most`, or is too costly.
     pub fn stretches(self, text: &str, most: usize) -> Option<Vec<Stretch>> {
+        self.stretches_within(text, most, &CostMeter::new(MAX_SEARCH_COST))
+    }
+
+    /// The same, with a meter to say what is too costly.
+    pub fn stretches_within(self, text: &str, most: usize, meter: &CostMeter) -> Option<Vec<Stretch>> {
         let synonyms = self.filters.iter().enumerate().find_map(|(place, filter)| match filter {
             WordFilter::Synonyms(rules) => Some((place, rules)),
             _ => None,
         });
-        let meter = CostMeter::new(MAX_SEARCH_COST);
-        let Some((place, rules)) = synonyms else { return self.by_position(text, most, &meter) };
+        let Some((place, rules)) = synonyms else { return self.by_position(text, most, meter) };
 
-        let words = Analyzer { filters: &self.filters[..place], ..self }.by_position(text, most, &meter)?;
+        let words = Analyzer { filters: &self.filters[..place], ..self }.by_position(text, most, meter)?;
         let mut stretches = synonyms::replace(rules, words);
         let later = Analyzer { filters: &self.filters[place + 1..], ..Analyzer::KEYWORD };
         for slot in stretches.iter_mut().flatten().flatten() {
@@ -159,7 +168,7 @@ impl<'a> Analyzer<'a> {
                 *slot = Some(token.word.to_owned());
                 Ok(())
             };
-            later.run(&word, &meter, &mut keep).ok()?;
+            later.run(&word, meter, &mut keep).ok()?;
         }
         Some(stretches.into_iter().flat_map(synonyms::tidied).collect())
     }

@@ -227,7 +227,7 @@ impl<'a> Parser<'a, '_> {
             let mut options = Object::empty("range");
             for (end, keys) in ends.iter().zip([["gt", "gte"], ["lt", "lte"]]) {
                 if let Some((value, is_included)) = end {
-                    options.set(keys[usize::from(*is_included)], compiler.folded(self.settings, name, value).into());
+                    options.set(keys[usize::from(*is_included)], compiler.folded(self.settings, name, value)?.into());
                 }
             }
             compiler.range(name, &mut options)

@@ -1,11 +1,13 @@
 //! What `simple_query_string` and `query_string` share: their options, and the queries for their words.
 
+use super::COPIES_OF_A_KEYWORD;
 use super::fields::Fields;
 use super::leaves::Searched;
 use super::text::{Fuzziness, Manner, Wanted, beginning_with};
 use super::{Compiler, MAX_DEPTH, NO_CHOICE, require_optional};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
+use epochal_model::cost::CostMeter;
 use epochal_model::{Query, Symbol};
 use epochal_source::Analyzer;
 
@@ -100,7 +102,7 @@ impl Compiler<'_> {
             }
             Searched::Flat(key) => Ok(beginning_with(key.field(), key.term(text))),
             _ => {
-                let prefix = compiler.folded(settings, name, text);
+                let prefix = compiler.folded(settings, name, text)?;
                 let Some(field) = compiler.words_of("prefix", name)? else { return Ok(NO_CHOICE) };
                 Ok(beginning_with(field, compiler.normalized(field, prefix)?))
             }
@@ -116,35 +118,43 @@ impl Compiler<'_> {
     ) -> Result<Query> {
         let fuzziness = Fuzziness { lengths, ..settings.fuzziness };
         self.across(fields, text.len(), |compiler, name| {
-            let word = compiler.folded(settings, name, text);
+            let word = compiler.folded(settings, name, text)?;
             compiler.words_of("fuzzy", name)?.map_or(Ok(NO_CHOICE), |field| compiler.near(field, word, &fuzziness))
         })
     }
 
     pub(super) fn patterned(&mut self, settings: &Settings, fields: &Fields, symbols: &[Symbol]) -> Result<Query> {
         self.across(fields, size_of_val(symbols), |compiler, name| {
-            let folded = |symbol: &Symbol| match symbol {
-                Symbol::Just(letter) => {
-                    compiler.folded(settings, name, &letter.to_string()).chars().map(Symbol::Just).collect()
+            let mut folded = Vec::new();
+            for symbol in symbols {
+                match symbol {
+                    Symbol::Just(letter) => {
+                        folded.extend(compiler.folded(settings, name, &letter.to_string())?.chars().map(Symbol::Just));
+                    }
+                    _ => folded.push(*symbol),
                 }
-                _ => vec![*symbol],
-            };
-            let symbols = symbols.iter().flat_map(folded).collect();
-            compiler.fitting(name, symbols, false)
+            }
+            compiler.fitting(name, folded, false)
         })
     }
 
     /// A part of a word is not stemmed or cut, but has its case and accents changed as a whole one would.
-    pub(super) fn folded(&self, settings: &Settings, name: &str, text: &str) -> String {
-        let Ok(Searched::Text(field)) = self.look_up(name) else { return text.into() };
+    pub(super) fn folded(&self, settings: &Settings, name: &str, text: &str) -> Result<String> {
+        let Ok(Searched::Text(field)) = self.look_up(name) else { return Ok(text.into()) };
         let named = settings.wanted.analyzer.as_ref().and_then(|name| Analyzer::named(self.schema, name));
         let analyzer = named.unwrap_or_else(|| Analyzer::of_searches(self.schema, self.schema.field(field)));
         // A letter by itself has no stem, and is dropped only if it is a stop word or no word at all.
-        let alone = |letter: char| {
+        let alone = |letter: char, cost: &CostMeter| {
             let mut word = None;
-            analyzer.tokens(letter.encode_utf8(&mut [0; 4]), |token| word = Some(token.word.to_owned()));
+            analyzer.tokens_within(letter.encode_utf8(&mut [0; 4]), cost, |token| word = Some(token.word.to_owned()));
             word.unwrap_or_else(|| letter.to_lowercase().collect())
         };
-        text.chars().map(alone).collect()
+        let folded = self.analyze(|cost| {
+            Some(String::from_iter(text.chars().take_while(|_| !cost.is_over()).map(|letter| alone(letter, cost))))
+        })?;
+        let folded =
+            folded.ok_or_else(|| Failure::against_mapping(format!("a word is too costly for [{name}] to analyze")))?;
+        self.meter.spend(COPIES_OF_A_KEYWORD * folded.len().saturating_sub(text.len()))?;
+        Ok(folded)
     }
 }

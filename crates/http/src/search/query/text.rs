@@ -5,14 +5,17 @@ use super::{COPIES_OF_A_KEYWORD, Compiler, MAX_CLAUSES, NO_CHOICE, require_optio
 use crate::failure::{Failure, Result};
 use crate::in_proportion_to;
 use crate::json::{self, Object};
+use epochal_model::cost::CostMeter;
 use epochal_model::{Bool, FieldId, Fuzzy, LoosePhrase, Query, Stretch, Symbol};
-use epochal_source::Analyzer;
+use epochal_source::{Analyzer, MAX_SEARCH_COST};
 use serde_json::Value as Json;
 use std::ops::Bound;
 
 const DEFAULT_EXPANSIONS: u64 = 50;
 /// Stop words are no clauses, so a text may have more words than a query has clauses.
 const MAX_WORDS: usize = 4 * MAX_CLAUSES;
+/// Some hundreds of words take less, in nanoseconds and in bytes.
+const USUAL_ANALYSIS_COST: u64 = 250_000;
 
 /// How the words of a text are to be found.
 #[derive(Clone, Copy, PartialEq)]
@@ -129,7 +132,7 @@ impl Compiler<'_> {
             Some(name) => Analyzer::named(self.schema, name)
                 .ok_or_else(|| Failure::against_mapping(format!("analyzer [{name}] not found")))?,
         };
-        let stretches = in_proportion_to(text.len() * 10, || analyzer.stretches(&text, MAX_WORDS));
+        let stretches = self.analyze(|cost| analyzer.stretches_within(&text, MAX_WORDS, cost))?;
         self.add_clauses(stretches.as_ref().map_or(MAX_WORDS, |it| it.iter().flatten().flatten().flatten().count()))?;
         let mut stretches = stretches.unwrap_or_default();
         // A filter can make words far longer than the text, and each is copied as a keyword is.
@@ -138,7 +141,7 @@ impl Compiler<'_> {
 
         let is_unfinished = wanted.manner == Manner::AsTyped
             && !stretches.last().is_some_and(is_gap)
-            && ends_in_a_word(analyzer, &text);
+            && self.analyze(|cost| Some(ends_in_a_word(analyzer, &text, cost)))? == Some(true);
         while stretches.pop_if(|stretch| is_gap(stretch)).is_some() {}
         let skipped = stretches.drain(..stretches.iter().take_while(|stretch| is_gap(stretch)).count()).len();
         if stretches.is_empty() {
@@ -170,6 +173,22 @@ impl Compiler<'_> {
             true => require_optional(Bool { must: clauses, ..Bool::default() }, wanted.rule.as_deref()),
             false => require_optional(Bool { should: clauses, ..Bool::default() }, wanted.rule.as_deref()),
         }
+    }
+
+    /// Runs an analyzer, and gives `None` if that is too costly. The length of a text says little of what it costs, so
+    /// this is first tried with a small allowance. Only if that runs out is it charged for, and taken off the workers.
+    pub(super) fn analyze<T>(&self, work: impl Fn(&CostMeter) -> Option<T>) -> Result<Option<T>> {
+        let within = |limit| {
+            let cost = CostMeter::new(limit);
+            let outcome = work(&cost);
+            (!cost.is_over()).then_some(outcome)
+        };
+        if let Some(outcome) = within(USUAL_ANALYSIS_COST) {
+            return Ok(outcome);
+        }
+        let scratch = self.meter.account.part();
+        self.meter.on(&scratch).spend(MAX_SEARCH_COST as usize)?;
+        Ok(in_proportion_to(MAX_SEARCH_COST as usize, || within(MAX_SEARCH_COST)).flatten())
     }
 
     /// With synonyms of several words, each way to read the text is a phrase of its own.
@@ -334,9 +353,9 @@ pub fn beginning_with(field: FieldId, prefix: String) -> Query {
 }
 
 /// A word with a space or a stop after it is finished.
-fn ends_in_a_word(analyzer: Analyzer, text: &str) -> bool {
+fn ends_in_a_word(analyzer: Analyzer, text: &str, cost: &CostMeter) -> bool {
     let mut end = 0;
-    analyzer.tokens(text, |token| end = end.max(token.span.end));
+    analyzer.tokens_within(text, cost, |token| end = end.max(token.span.end));
     end == text.len()
 }
 
