@@ -23,7 +23,7 @@ mod tuning;
 pub use catalog::{Catalog, Pin, PinInfo, Target};
 pub use client::{Client, Unanswered};
 pub use epochal_consensus::Config as Seat;
-pub use messages::{Overview, ReadWatermark, Receipt, Report, Watermark};
+pub use messages::{MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};
 pub use proposal::{
     Allotment, Batch, Decision, Founding, Incarnation, Intent, Joined, Outcome, PROPOSAL_TTL, Proposal, ProposalId,
     RESULTS, Repeat, Sealed, SealedBatch, Share, Stride, Transfer, Verdict,

@@ -3,6 +3,7 @@
 use crate::proposal::{Admission, Registration};
 use crate::roster::Change;
 use crate::{Catalog, Incarnation, Pin, Proposal, Roster, Sealed, Verdict};
+use epochal_compat::Since;
 use epochal_model::{Epoch, LogTime, NodeId, Progress, ReplicaSet};
 use epochal_platform::requests;
 use serde::{Deserialize, Serialize};
@@ -129,7 +130,12 @@ pub struct ReadWatermark {
     pub roster: u64,
     /// The version of the catalog that the asker has.
     pub catalog: u64,
+    /// For how long the asker would like each epoch to be announced before it becomes the watermark.
+    pub notice: Since<6, Duration>,
 }
+
+/// No member announces an epoch for longer, since its writes wait meanwhile.
+pub const MAX_NOTICE: Duration = Duration::from_millis(15);
 
 /// One member's watermark. It will never answer with a lower one, even after a restart.
 #[derive(Serialize, Deserialize)]
@@ -144,6 +150,8 @@ pub struct Watermark {
     pub roster: Option<Arc<Roster>>,
     /// Only if it is newer than the asker's. Either way, the asker's then covers `sealed`.
     pub catalog: Option<Arc<Catalog>>,
+    /// What the watermark is about to be, if the asker wants notice. No client may be shown it on that ground.
+    pub announced: Since<6, Epoch>,
 }
 
 /// Asks for the roster, if it is newer than this version and has a layout. Until then it changes with each founding

@@ -26,6 +26,7 @@ pub use read::timeline::{SearchTimes, TimeSums};
 pub use read::{PinUse, Read, ReadOptions, Reader};
 pub use relay::serve_as_relay;
 pub use status::{Health, Queues, ReadHealth, ReplicaUsage};
+pub use watermark::speculation::Guesses;
 
 use admission::turns::Turns;
 use epochal_coordinator::{Client, PROPOSAL_TTL, ProposalId};
@@ -114,6 +115,11 @@ impl Gateway {
     /// Where the time of its searches has gone.
     pub fn search_times(&self) -> SearchTimes {
         *self.0.recorder.times.lock()
+    }
+
+    /// How its speculative reads have ended.
+    pub fn guesses(&self) -> Guesses {
+        self.0.watermarks.guesses()
     }
 
     /// How many replicas there are of everything.

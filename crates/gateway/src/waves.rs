@@ -57,6 +57,14 @@ impl Waves {
         state.gap
     }
 
+    pub fn gap(&self) -> Duration {
+        self.state.lock().gap
+    }
+
+    pub fn reads_per_second(&self) -> f64 {
+        self.state.lock().reads_per_second
+    }
+
     /// Whether waves are as far apart as they get, so that each has many reads.
     pub fn are_full(&self) -> bool {
         self.state.lock().gap == self.max_gap

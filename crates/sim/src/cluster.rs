@@ -131,7 +131,7 @@ impl Cluster {
         };
         let build = self.state.lock().builds.get(&node).copied();
         let host = machine.boot().with_versions(build.unwrap_or(self.shape.versions));
-        let has_own_cores = host.random().is_multiple_of(2);
+        let has_own_cores = host.random().is_multiple_of(2) || self.shape.has_own_cores;
         let process = Process { host: host.with_own_cores(has_own_cores), node: Arc::default() };
         self.state.lock().processes.insert(node, process.clone());
         let host = process.host.clone();

@@ -19,6 +19,8 @@ pub struct Shape {
     groups: Count,
     /// Of the build that the nodes begin with.
     pub(crate) versions: Supported,
+    /// Otherwise each process is told at random whether it has its machine to itself.
+    pub(crate) has_own_cores: bool,
 }
 
 /// Who changes the number of partitions, or of groups.
@@ -52,12 +54,18 @@ impl Shape {
             partitions: Count::Fixed,
             groups: Count::Fixed,
             versions: Supported::BUILD,
+            has_own_cores: false,
         }
     }
 
     /// With this many partitions and as many groups, whatever the number of nodes.
     pub fn with_sets(self, sets: usize) -> Shape {
         Shape { sets: Some(sets), ..self }
+    }
+
+    /// Every process knows that it has its machine to itself.
+    pub fn with_own_cores(self) -> Shape {
+        Shape { has_own_cores: true, ..self }
     }
 
     /// The cluster chooses the number of its groups, as nodes come and go.

@@ -28,6 +28,8 @@ pub(crate) struct Reached {
     pub sealed: Epoch,
     /// It may be ahead of `sealed`, on a member that is behind with the log and has been told of it by a gateway.
     pub watermark: Epoch,
+    /// The watermark, or what it will be once its [notice](super::notice) is up.
+    pub announced: Epoch,
     /// What the replicas' reports add up to.
     quorum_epoch: Epoch,
     /// The last epoch sealed before this process registered, or a tighter bound on the watermark of that time.
@@ -42,7 +44,7 @@ pub(crate) enum Applied {
 impl Reached {
     /// How many sealed epochs the watermark has yet to reach.
     pub fn epochs_under_way(&self) -> u64 {
-        self.sealed.0.saturating_sub(self.watermark.0)
+        self.sealed.0.saturating_sub(self.announced.0)
     }
 
     /// A restart forgets the watermarks given out before it. None of them was above `rejoined_at`.
@@ -75,7 +77,7 @@ impl Ledger {
         self.progress.send_if_modified(|progress| {
             let before = *progress;
             change(progress);
-            progress.watermark = progress.watermark.max(progress.quorum_epoch.min(progress.sealed));
+            progress.announced = progress.watermark.max(progress.quorum_epoch.min(progress.sealed));
             assert!(progress.sealed >= before.sealed, "no epoch is unsealed");
             assert!(progress.watermark >= before.watermark, "the watermark never falls");
             *progress != before
@@ -131,13 +133,13 @@ impl StateMachine for Ledger {
 }
 
 #[test]
-fn a_quorum_raises_the_watermark_only_as_far_as_the_log() {
+fn a_quorums_epoch_is_announced_only_as_far_as_the_log() {
     let ledger = Ledger::default();
     ledger.advance(Epoch(4), Epoch(0));
     ledger.raise_quorum_epoch(Epoch(5));
-    assert_eq!(ledger.progress.borrow().watermark, Epoch(4));
+    assert_eq!(ledger.progress.borrow().announced, Epoch(4));
     ledger.advance(Epoch(6), Epoch(0));
-    assert_eq!(ledger.progress.borrow().watermark, Epoch(5));
+    assert_eq!(ledger.progress.borrow().announced, Epoch(5));
     ledger.raise_watermark(Epoch(7));
-    assert_eq!(ledger.progress.borrow().watermark, Epoch(7));
+    assert_eq!(ledger.progress.borrow().announced, Epoch(7));
 }

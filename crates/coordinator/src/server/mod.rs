@@ -1,12 +1,13 @@
 //! One member of the coordinator, and the requests that it answers.
 //!
-//! Every member applies the log to its [`ledger`], and adds the replicas' reports up to a watermark ([`quorum`]). The
-//! leader also seals epochs ([`sealer`]) at some [`pace`], and acts on nodes that have fallen silent
-//! ([`failure_detector`]). The [`watchdog`] only tells operators of a stall, or of an [`obstacle`] to taking part. At a
-//! poison epoch, [`standstill`] keeps reads going.
+//! Every member applies the log to its [`ledger`], and adds the replicas' reports up to a watermark ([`quorum`]), of
+//! which it may give [`notice`]. The leader also seals epochs ([`sealer`]) at some [`pace`], and acts on nodes that have
+//! fallen silent ([`failure_detector`]). The [`watchdog`] only tells operators of a stall, or of an [`obstacle`] to
+//! taking part. At a poison epoch, [`standstill`] keeps reads going.
 
 mod failure_detector;
 pub(crate) mod ledger;
+mod notice;
 mod obstacle;
 mod pace;
 pub(crate) mod quorum;
@@ -18,6 +19,7 @@ use crate::messages::*;
 use crate::roster::{Change, MAX_QUORUM_LEAD};
 use crate::state::{Command, State};
 use crate::{Incarnation, Joined, Roster, Seat};
+use epochal_compat::Since;
 use epochal_consensus::{Consensus, ProposeError, Standing};
 use epochal_events::{Event, emit};
 use epochal_model::{Epoch, NodeState};
@@ -25,6 +27,7 @@ use epochal_platform::Host;
 use epochal_platform::rpc::{self, Address, Rpc};
 use failure_detector::FailureDetector;
 use ledger::{Applied, Ledger};
+use notice::Notice;
 use parking_lot::Mutex;
 use quorum::QuorumTracker;
 use sealer::Sealer;
@@ -46,6 +49,7 @@ pub struct Coordinator {
     standing: watch::Receiver<Standing>,
     sealer: Arc<Sealer>,
     quorum: Mutex<QuorumTracker>,
+    notice: Arc<Notice>,
     standstill: Mutex<Standstill>,
     watchdog: Watchdog,
     failure_detector: FailureDetector,
@@ -72,11 +76,13 @@ impl Coordinator {
             standing,
             sealer,
             quorum: Default::default(),
+            notice: Arc::default(),
             standstill: Mutex::default(),
             failure_detector: Default::default(),
             watchdog: Default::default(),
             incarnation: Default::default(),
         });
+        host.spawn(this.notice.clone().run(this.ledger.clone())).detach();
         host.spawn(Watchdog::run(this.clone())).detach();
         rpc.serve_with(&this, Self::serve_or_forward);
         rpc.serve_with(&this, Self::follow);
@@ -219,7 +225,7 @@ impl Coordinator {
         for &Report { set, from, durable, .. } in reports {
             durable.inspect(|&durable| quorum.record(set, from, durable));
         }
-        let known = self.ledger.progress.borrow().watermark;
+        let known = self.ledger.progress.borrow().announced;
         if let Some(watermark) = quorum.watermark_above(known, &state.roster, &state.incarnations) {
             // Further on, a replica may have been handed over without this member's knowing.
             self.ledger.raise_quorum_epoch(watermark.min(Epoch(state.sealed.0 + MAX_QUORUM_LEAD)));
@@ -229,11 +235,14 @@ impl Coordinator {
     async fn read_watermark(self: Arc<Self>, asked: ReadWatermark) -> Option<Watermark> {
         // A gateway writes the higher of two answers back, so that a majority holds whatever a client is shown.
         self.ledger.raise_watermark(asked.known);
+        self.notice.ask_for(asked.notice.0);
         self.ledger.wait_until(|progress| progress.remembers_all() && progress.watermark >= asked.wait_for).await?;
         // A member that cannot hear the leader falls behind with the log, and may still be all that makes a majority.
         let state = self.ledger.state.lock();
+        let progress = *self.ledger.progress.borrow();
         Some(Watermark {
-            epoch: self.ledger.progress.borrow().watermark,
+            epoch: progress.watermark,
+            announced: if asked.notice.0.is_zero() { Since::default() } else { Since(progress.announced) },
             sealed: state.sealed,
             time: state.time(),
             roster: newer_layout(&state, asked.roster),

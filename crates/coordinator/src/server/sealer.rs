@@ -106,7 +106,7 @@ impl Sealer {
             let is_large = cluster_size.data_nodes >= LARGE_CLUSTER;
             let max_ahead = if is_large { MAX_EPOCHS_AHEAD_IF_LARGE } else { MAX_EPOCHS_AHEAD };
             let room = async {
-                let _ = progress.wait_for(|at| at.sealed.0 < at.watermark.0 + max_ahead).await;
+                let _ = progress.wait_for(|at| at.sealed.0 < at.announced.0 + max_ahead).await;
                 uncommitted.clone().acquire_owned().await
             };
             let Ok(Ok(permit)) = timeout(POLL, room).await else { continue };
@@ -140,7 +140,7 @@ impl Sealer {
     /// Waits for the watermark to reach the epoch that has just been committed, and adds that time to the mean.
     async fn measure_transit(&self, proposed_at: Duration, mut progress: watch::Receiver<Reached>) {
         let sealed = progress.borrow().sealed;
-        let _ = timeout(MAX_TRANSIT, progress.wait_for(|at| at.watermark >= sealed)).await;
+        let _ = timeout(MAX_TRANSIT, progress.wait_for(|at| at.announced >= sealed)).await;
         let mut transit = self.transit.lock();
         *transit = (7 * *transit + MAX_TRANSIT.min(self.host.now() - proposed_at)) / 8;
     }

@@ -96,6 +96,11 @@ impl Ticket {
         if is_too_late { Err(overloaded()) } else { Ok(reached) }
     }
 
+    /// Whether more such requests are in hand than can be finished in good time.
+    pub fn is_in_backlog(&self) -> bool {
+        self.admission.door.lock().backlog(self.work).is_standing()
+    }
+
     /// Takes note that a group has refused a step of this read, and whether most groups are refusing some.
     pub fn note_refusal(&mut self, by_most: bool) {
         self.outcome = Outcome::RefusedByGroup { by_most };

@@ -30,8 +30,8 @@ pub(crate) struct Turn {
 }
 
 struct Held {
-    /// Of the short reads, or of the long ones.
-    _place: OwnedSemaphorePermit,
+    /// Of the short reads, or of the long ones. `None` once the read has finished.
+    place: Option<OwnedSemaphorePermit>,
     /// `None` once the read is long, since its slowness then says nothing of the cluster.
     ticket: Option<Ticket>,
     effort: u32,
@@ -52,8 +52,8 @@ impl Turns {
     }
 
     pub async fn take(self: &Arc<Self>, ticket: Ticket) -> Result<Turn, Error> {
-        let _place = ticket.queue(self.short_reads.clone().acquire_owned()).await?.expect("it is never closed");
-        let held = Held { _place, ticket: Some(ticket), effort: 0 };
+        let place = ticket.queue(self.short_reads.clone().acquire_owned()).await?.expect("it is never closed");
+        let held = Held { place: Some(place), ticket: Some(ticket), effort: 0 };
         Ok(Turn { turns: self.clone(), held: Mutex::new(held) })
     }
 }
@@ -72,7 +72,8 @@ impl Turn {
                     let reason = format!("{MAX_LONG_READS} very expensive reads are under way at this gateway");
                     return Err(ErrorKind::Overloaded.because(reason));
                 };
-                (held._place, held.ticket) = (place, None);
+                held.place = Some(place);
+                held.ticket = None;
             }
         }
         Ok(self.turns.long_steps.acquire().await.ok())
@@ -85,9 +86,11 @@ impl Turn {
         }
     }
 
-    /// Counts the read as work that got done, unless a group refused it.
+    /// Lets the next read have the turn, and counts this one as work that got done, unless a group refused it.
     pub fn finish(&self) {
-        if let Some(ticket) = self.held.lock().ticket.take() {
+        let mut held = self.held.lock();
+        held.place = None;
+        if let Some(ticket) = held.ticket.take() {
             ticket.finish();
         }
     }

@@ -11,7 +11,7 @@ use crate::admission::{Ticket, Work};
 use crate::read::metering::Replies;
 use crate::read::timeline::Timeline;
 use crate::relay::{FetchPage, READ_PATIENCE};
-use crate::watermark::View;
+use crate::watermark::{Arrival, View};
 use crate::{Gateway, Pin, Shared, deadline, punctual};
 use bytes::Bytes;
 use epochal_coordinator::{Catalog, Intent};
@@ -23,7 +23,8 @@ use epochal_platform::Deadline;
 use epochal_replica::messages::{Fetch, Insistence, Refusal, RunStep, StepReply, Wanted};
 use epochal_replica::{Hedge, Phase, Timing};
 use epochal_search::{Answer, Groups, Limits, Plan, Profile, Spelling, Step, Watched};
-use futures::future::{join, try_join_all};
+use futures::FutureExt;
+use futures::future::{join, try_join, try_join_all};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -98,6 +99,8 @@ enum Kind {
     Newest {
         stale: bool,
     },
+    /// The epoch is a guess, which is checked meanwhile.
+    Speculative(Arrival),
     /// With the index that the pin was opened on.
     Pinned(Option<IndexId>),
 }
@@ -112,8 +115,10 @@ impl Gateway {
         self.read_for(&self.0.pool.open(), options, body).await
     }
 
-    /// Runs `body` at one epoch. If it takes so long that the epoch is collected, it is run again under a pin. The
-    /// account is left charged for what was found.
+    /// Runs `body` at one epoch. The account is left charged for what was found.
+    ///
+    /// `body` must have no effect but its value. It may be dropped and run again: at a later epoch if the first was a
+    /// wrong guess, or under a pin if it took so long that its epoch was collected.
     pub async fn read_for<T, F: Future<Output = Result<T, Error>> + Send>(
         &self,
         account: &Account,
@@ -146,7 +151,16 @@ impl Gateway {
     ) -> Result<Read<T>, Error> {
         let watermarks = &self.0.watermarks;
         let mut ticket = self.ticket()?;
-        let (mut view, stale) = watermarks.fresh_or_stale(min_epoch, deadline - Instant::now()).await?;
+        let arrival = watermarks.arrive();
+        if let Some(guess) =
+            watermarks.guess().filter(|guess| Some(guess.epoch) >= min_epoch && !ticket.is_in_backlog())
+        {
+            match self.run(ticket, resources, &guess, guess.epoch, Kind::Speculative(arrival), &body).await {
+                Some(value) => return Ok(Read { epoch: guess.epoch, stale: false, value: value? }),
+                None => ticket = self.ticket()?,
+            }
+        }
+        let (mut view, stale) = watermarks.fresh_or_stale(arrival, min_epoch, deadline - Instant::now()).await?;
         if let Some(least) = min_epoch.filter(|&least| view.epoch < least) {
             // Waiting for the future is no sign of an overload.
             drop(ticket);
@@ -201,7 +215,7 @@ impl Gateway {
         self.0.admission.enter(Work::Read)
     }
 
-    /// `None` if the epoch was collected on the way.
+    /// `None` if the epoch was collected on the way, or was a wrong guess.
     async fn run<T, F: Future<Output = Result<T, Error>>>(
         &self,
         ticket: Ticket,
@@ -224,13 +238,35 @@ impl Gateway {
             outlived: AtomicBool::new(false),
         });
         let (gateway, catalog) = (self.0.clone(), view.catalog.clone());
-        let output = body(Reader { gateway, epoch, catalog, kind, attempt: attempt.clone() }).await;
-        attempt.turn.finish();
+        let read = pin!(body(Reader { gateway, epoch, catalog, kind, attempt: attempt.clone() }));
+        let read = read.inspect(|_| attempt.turn.finish());
+        let output = match kind {
+            Kind::Speculative(arrival) => self.validate_meanwhile(read, arrival, epoch, &attempt.timeline).await?,
+            Kind::Newest { .. } | Kind::Pinned(_) => read.await,
+        };
         if attempt.outlived.load(Relaxed) {
             return None;
         }
         resources.account.absorb(&attempt.account);
         Some(output)
+    }
+
+    /// Holds a speculative read's value back until its guess has proved right. If it proves wrong, drops the read at once.
+    async fn validate_meanwhile<T>(
+        &self,
+        read: impl Future<Output = T>,
+        arrival: Arrival,
+        guess: Epoch,
+        timeline: &Timeline,
+    ) -> Option<T> {
+        let read = read.map(|value| Ok((value, Instant::now())));
+        let validation = self.0.watermarks.validate(arrival, guess).map(|is_right| is_right.then_some(()).ok_or(()));
+        let Ok(((value, ended), ())) = try_join(read, validation).await else {
+            timeline.discard();
+            return None;
+        };
+        timeline.append(Phase::Watermark, ended.elapsed());
+        Some(value)
     }
 
     fn decide_in_background(&self, intent: Intent) {

@@ -95,6 +95,17 @@ impl Timeline {
         self.state.lock().timing = before.then(call);
     }
 
+    /// Adds a wait that has just ended, and that nothing ran beside.
+    pub fn append(&self, phase: Phase, wait: Duration) {
+        let mut state = self.state.lock();
+        state.timing = state.timing.then(Timing::default().fill(phase, wait));
+    }
+
+    /// Leaves it unrecorded, since the read starts again with another.
+    pub fn discard(&self) {
+        self.state.lock().is_search = false;
+    }
+
     /// Putting a plan into words takes as long as making it, so only a search that is slow already pays for that.
     pub fn note_plan(&self, plan: &Plan) {
         if self.began.elapsed() > SLOW && self.recorder.may_log() {

@@ -78,6 +78,7 @@ impl Server {
             time,
             roster: Some(self.coordinator.roster()).filter(|roster| roster.version > asker.roster),
             catalog: Some(catalog).filter(|catalog| catalog.version > asker.catalog),
+            announced: Default::default(),
         })
     }
 

@@ -4,7 +4,7 @@ use super::{Traffic, role_names, state_name};
 use crate::failure::Result;
 use crate::reply::Reply;
 use crate::request::Request;
-use epochal_gateway::{Gateway, Phase, ReplicaUsage, SearchTimes};
+use epochal_gateway::{Gateway, Guesses, Phase, ReplicaUsage, SearchTimes};
 use epochal_model::{NodeState, NodeStatus, Progress, SetProgress, Status, TableUsage, Usage};
 use futures::future::join;
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
@@ -23,6 +23,7 @@ pub async fn scrape(request: Request<'_>, traffic: &Traffic, scope: Scope) -> Re
     let gauges = Gauges(Registry::new());
     gauges.of_gateway(request.gateway);
     gauges.of_searches(request.gateway.search_times());
+    gauges.of_guesses(request.gateway.guesses());
     if scope == Scope::Cluster {
         let (status, usage) = join(request.gateway.status(), request.gateway.usage()).await;
         gauges.of_nodes(&status);
@@ -65,6 +66,13 @@ impl Gauges {
                 seconds([which, phase.name()], time.as_secs_f64());
             }
         }
+    }
+
+    fn of_guesses(&self, Guesses { right, wrong }: Guesses) {
+        let help = "Reads that started before the watermark was known. Those whose guess was wrong were run again.";
+        let count = self.counters("speculative_reads_total", help, ["guess"]);
+        count(["right"], right as f64);
+        count(["wrong"], wrong as f64);
     }
 
     fn of_nodes(&self, status: &Status) {

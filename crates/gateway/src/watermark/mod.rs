@@ -6,10 +6,13 @@
 //! 1. Ask a majority, and take the highest answer.
 //! 2. If any answer was lower, have a majority adopt the highest.
 //!
-//! One such *round* serves all the reads that arrived before it began.
+//! One such *round* serves all the reads that arrived before it began. They need not wait for it to [start](speculation).
+
+pub mod speculation;
 
 use crate::relay::{READ_PATIENCE, ReadHeld, ReadView, Relay};
 use crate::{no_majority, status::ReadHealth, waves::Waves};
+use epochal_compat::Since;
 use epochal_coordinator::{Catalog, Client, ReadWatermark, Roster, Watermark, majority};
 use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet};
 use epochal_platform::{Host, rpc::Rpc};
@@ -55,12 +58,20 @@ pub(crate) struct Watermarks {
     pub waves: Waves,
     wanted: Notify,
     latest: watch::Sender<Latest>,
+    mean_round: Mutex<Duration>,
+    right_guesses: AtomicU64,
+    wrong_guesses: AtomicU64,
 }
+
+/// The number of the first round that begins after a read has arrived.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Arrival(u64);
 
 /// The highest that any member has said, confirmed or not.
 #[derive(Clone, Default)]
 struct Heard {
     epoch: Epoch,
+    announced: Epoch,
     /// The catalog covers every epoch up to this.
     sealed: Epoch,
     time: LogTime,
@@ -91,6 +102,8 @@ pub(crate) struct View {
 struct Latest {
     round: u64,
     view: Option<View>,
+    /// For speculative reads, if they pay. Unlike any other view, its epoch may not be confirmed yet.
+    guess: Option<View>,
     /// For how long the round after it has been going on.
     ticks: u32,
     /// Once cut off, the newest view that the replicas in reach hold. They may have been the third, which is behind.
@@ -119,6 +132,9 @@ impl Watermarks {
             waves: Waves::new(host.has_own_cores()),
             wanted,
             latest,
+            mean_round: Mutex::default(),
+            right_guesses: AtomicU64::new(0),
+            wrong_guesses: AtomicU64::new(0),
         });
         host.spawn(this.clone().run_rounds()).detach();
         this
@@ -131,17 +147,27 @@ impl Watermarks {
 
     /// A view of everything that was acknowledged or read before this call.
     pub async fn fresh(&self) -> Result<View, Error> {
-        Ok(self.fresh_or_stale(None, Duration::MAX).await?.0)
+        Ok(self.fresh_or_stale(self.arrive(), None, Duration::MAX).await?.0)
     }
 
-    /// A fresh view; or, if the gateway is cut off and a recent view reaches `least`, that one and `true`.
-    /// A read that has less time than it takes to be sure of a cut waits for half of that time.
-    pub async fn fresh_or_stale(&self, least: Option<Epoch>, time: Duration) -> Result<(View, bool), Error> {
-        let patience = (time.div_duration_f32(2 * TICK) as u32).clamp(MIN_TICKS_UNTIL_CUT_OFF, TICKS_UNTIL_CUT_OFF);
+    /// Takes note of a read, and has a round made for it.
+    pub fn arrive(&self) -> Arrival {
         // A round that has already begun may have had its answers before the request came.
         let round = self.rounds_begun.load(SeqCst) + 1;
         self.waves.count_read();
         self.wanted.notify_one();
+        Arrival(round)
+    }
+
+    /// A fresh view; or, if the gateway is cut off and a recent view reaches `least`, that one and `true`.
+    /// A read that has less time than it takes to be sure of a cut waits for half of that time.
+    pub async fn fresh_or_stale(
+        &self,
+        Arrival(round): Arrival,
+        least: Option<Epoch>,
+        time: Duration,
+    ) -> Result<(View, bool), Error> {
+        let patience = (time.div_duration_f32(2 * TICK) as u32).clamp(MIN_TICKS_UNTIL_CUT_OFF, TICKS_UNTIL_CUT_OFF);
         let mut changes = self.latest.subscribe();
         loop {
             {
@@ -195,7 +221,7 @@ impl Watermarks {
                     self.latest.send_modify(|latest| latest.ticks += 1);
                 }
             };
-            let Heard { epoch, sealed, time, catalog } = tokio::select! {
+            let Heard { epoch, announced, sealed, time, catalog } = tokio::select! {
                 biased;
                 confirmed = self.round() => confirmed,
                 never = count_ticks => never,
@@ -206,7 +232,11 @@ impl Watermarks {
             }
             recent.push_back(view.clone());
             recent.drain(..recent.partition_point(|view| view.asked + MAX_STALENESS < asked));
-            self.latest.send_replace(Latest { round, view: Some(view), ticks: 0, held: None });
+            self.observe_round(self.host.now() - asked);
+            // The catalog covers what has been sealed, and no more.
+            let guessed = epoch.max(announced.min(sealed));
+            let guess = (!self.wanted_notice().is_zero()).then(|| View { epoch: guessed, ..view.clone() });
+            self.latest.send_replace(Latest { round, view: Some(view), guess, ticks: 0, held: None });
             let _ = timeout(IDLE_ROUND, self.wanted.notified()).await;
 
             let partitions =
@@ -345,15 +375,17 @@ impl Watermarks {
 
     fn request(&self, known: Epoch, wait_for: Epoch, asker: Asker) -> ReadWatermark {
         let roster = self.coordinator.roster().version;
+        let notice = Since(if asker == Asker::Round { self.wanted_notice() } else { Duration::ZERO });
         let heard = self.heard.lock();
         let catalog = if asker == Asker::Round { heard.catalog.version } else { u64::MAX };
-        ReadWatermark { known: known.max(heard.epoch), wait_for, roster, catalog }
+        ReadWatermark { known: known.max(heard.epoch), wait_for, roster, catalog, notice }
     }
 
-    fn hear(&self, Watermark { epoch, sealed, time, roster, catalog }: Watermark) {
+    fn hear(&self, Watermark { epoch, sealed, time, roster, catalog, announced }: Watermark) {
         self.coordinator.learn_roster(roster);
         let mut heard = self.heard.lock();
         heard.epoch = heard.epoch.max(epoch);
+        heard.announced = heard.announced.max(announced.0);
         (heard.sealed, heard.time) = (heard.sealed.max(sealed), heard.time.max(time));
         if let Some(catalog) = catalog.filter(|catalog| catalog.version > heard.catalog.version) {
             heard.catalog = catalog;

@@ -1,0 +1,93 @@
+//! Starts a read while its round for the watermark is still under way.
+//!
+//! The read runs at a *guess*: the newest epoch that the last round heard of, which may only have been announced. Its
+//! answer is held back until two things are known, which are all that an ordinary read knows of its epoch:
+//!
+//! 1. A round that began after the read arrived has found nothing higher. So the answer is fresh.
+//! 2. The guess has been confirmed. So no later read can see less.
+//!
+//! If the first fails, the read is dropped and starts again, no later than it would have started anyway. That is rare,
+//! since the members announce each epoch for longer than a guess is in use. Only that rarity depends on clocks.
+
+use super::{Arrival, MIN_TICKS_UNTIL_CUT_OFF, View, Watermarks};
+use epochal_compat::ClusterVersion;
+use epochal_coordinator::MAX_NOTICE;
+use epochal_model::Epoch;
+use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// A quicker round is not worth hiding. With a slower one, too many guesses would be wrong, and the cause is probably
+/// a lack of the very CPU that they waste.
+const ROUNDS_WORTH_HIDING: RangeInclusive<Duration> = Duration::from_millis(1)..=Duration::from_millis(10);
+/// A read that arrives during one round takes its guess from the round before, and is checked by the round after.
+const ROUNDS_OF_NOTICE: u32 = 3;
+/// Fewer reads than this do not repay the writes' wait for the notice, and their guesses would be old.
+const MIN_READS_PER_SECOND: usize = 50;
+const MAX_GUESS_AGE: Duration = Duration::from_millis(30);
+/// An announced epoch is confirmed within the notice and a round, unless a member has failed meanwhile.
+const MAX_CONFIRMATION_WAIT: Duration = Duration::from_millis(100);
+const ROUNDS_REMEMBERED: u32 = 64;
+
+/// How a gateway's speculative reads have ended since it started.
+#[derive(Clone, Copy, Default)]
+pub struct Guesses {
+    /// Their answers were given.
+    pub right: u64,
+    /// They were run again.
+    pub wrong: u64,
+}
+
+impl Watermarks {
+    pub(super) fn observe_round(&self, took: Duration) {
+        // One that waited for a frozen member says nothing of the next.
+        let took = took.min(*ROUNDS_WORTH_HIDING.end() * 2);
+        let mut mean = self.mean_round.lock();
+        *mean = (*mean * (ROUNDS_REMEMBERED - 1) + took) / ROUNDS_REMEMBERED;
+    }
+
+    /// How much notice to ask the members for. It is zero unless reads are to speculate.
+    pub(super) fn wanted_notice(&self) -> Duration {
+        let round = *self.mean_round.lock();
+        // Where nodes share a machine, reads that set out one by one would cost the CPU that waves are there to save.
+        let pays = self.host.has_own_cores()
+            && ROUNDS_WORTH_HIDING.contains(&round)
+            && self.waves.reads_per_second() >= self.host.limit(MIN_READS_PER_SECOND) as f64
+            && self.coordinator.roster().cluster_version >= ClusterVersion::V6;
+        if pays { (round.max(self.waves.gap()) * ROUNDS_OF_NOTICE).min(MAX_NOTICE) } else { Duration::ZERO }
+    }
+
+    /// An epoch to start reading at. Nothing that is found there may be shown before [`validate`](Self::validate) allows it.
+    pub fn guess(&self) -> Option<View> {
+        let latest = self.latest.borrow();
+        latest.guess.as_ref().filter(|guess| self.host.now() < guess.asked + MAX_GUESS_AGE).cloned()
+    }
+
+    /// Whether a read may be answered from the epoch that it guessed.
+    pub async fn validate(&self, arrival: Arrival, guess: Epoch) -> bool {
+        let is_right = self.is_fresh(arrival, guess).await
+            && timeout(MAX_CONFIRMATION_WAIT, self.run_rounds_until(guess)).await.is_ok();
+        if is_right { &self.right_guesses } else { &self.wrong_guesses }.fetch_add(1, Relaxed);
+        is_right
+    }
+
+    pub fn guesses(&self) -> Guesses {
+        Guesses { right: self.right_guesses.load(Relaxed), wrong: self.wrong_guesses.load(Relaxed) }
+    }
+
+    /// It gives up early enough for the read to be answered as stale, if the gateway has been cut off.
+    async fn is_fresh(&self, Arrival(round): Arrival, guess: Epoch) -> bool {
+        let mut changes = self.latest.subscribe();
+        let latest = changes.wait_for(|latest| latest.round >= round || latest.ticks >= MIN_TICKS_UNTIL_CUT_OFF).await;
+        latest.is_ok_and(|latest| latest.round >= round && latest.view.as_ref().is_some_and(|view| view.epoch <= guess))
+    }
+
+    async fn run_rounds_until(&self, epoch: Epoch) {
+        let mut changes = self.latest.subscribe();
+        while changes.borrow_and_update().view.as_ref().is_none_or(|view| view.epoch < epoch) {
+            self.wanted.notify_one();
+            let _ = changes.changed().await;
+        }
+    }
+}
