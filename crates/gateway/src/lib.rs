@@ -92,6 +92,7 @@ impl Gateway {
             name: host.random(),
             ids_made: AtomicU64::new(0),
         }));
+        host.spawn(gateway.0.admission.clone().follow(coordinator.rosters())).detach();
         host.spawn(gateway.clone().tend_hot_terms()).detach();
         host.spawn(write::form_batches(gateway.0.clone())).detach();
         gateway

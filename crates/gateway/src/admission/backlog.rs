@@ -20,12 +20,16 @@ const MAX_WORK: Duration = Duration::from_secs(1);
 const SURGING: f64 = 1.25;
 const RATE_MEMORY: Duration = Duration::from_secs(1);
 const RECOVERY: Duration = Duration::from_secs(1);
-/// So few requests are never an overload, however slow they are.
+/// So few requests at a gateway are never an overload, however slow they are.
 const MIN_LIMIT: usize = 64;
+/// But hundreds of gateways with that many each are seconds of work. So they share this many, down to a few each.
+const MIN_LIMIT_OF_A_CLUSTER: usize = 1024;
+const MIN_SHARE: usize = 8;
 
 pub(crate) struct Backlog {
     target: Duration,
     may_surge: bool,
+    min_limit: usize,
     in_hand: usize,
     finished_per_second: f64,
     period: Period,
@@ -49,6 +53,7 @@ impl Backlog {
         Backlog {
             target,
             may_surge: false,
+            min_limit: MIN_LIMIT,
             in_hand: 0,
             finished_per_second: 0.0,
             period: Period { began: now, finished: 0, min_in_hand: 0 },
@@ -63,6 +68,11 @@ impl Backlog {
     /// catch up after a stall.
     pub fn may_surge(self) -> Backlog {
         Backlog { may_surge: true, ..self }
+    }
+
+    /// Takes note of how many gateways the cluster has.
+    pub fn share_among(&mut self, gateways: usize) {
+        self.min_limit = (MIN_LIMIT_OF_A_CLUSTER / gateways.max(1)).clamp(MIN_SHARE, MIN_LIMIT);
     }
 
     pub fn in_hand(&self) -> usize {
@@ -138,6 +148,6 @@ impl Backlog {
     }
 
     fn limit(&self) -> usize {
-        MIN_LIMIT.max((self.finished_per_second * self.target.as_secs_f64()) as usize)
+        self.min_limit.max((self.finished_per_second * self.target.as_secs_f64()) as usize)
     }
 }

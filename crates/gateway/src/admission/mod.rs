@@ -11,10 +11,12 @@ pub mod turns;
 
 use crate::admission::backlog::Backlog;
 use crate::admission::refusals::Refusals;
+use epochal_coordinator::Roster;
 use epochal_model::{Error, ErrorKind, Quota};
 use epochal_platform::Host;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
+use tokio::sync::watch;
 
 /// How long each kind may take during an overload.
 const READ_TARGET: Duration = Duration::from_millis(75);
@@ -57,6 +59,17 @@ enum Outcome {
 impl Admission {
     pub fn new(host: &Host) -> Arc<Admission> {
         Arc::new(Admission { host: host.clone(), door: Mutex::new(Door::new(host.now())) })
+    }
+
+    /// Keeps the backlogs told of how many gateways there are.
+    pub async fn follow(self: Arc<Self>, mut rosters: watch::Receiver<Arc<Roster>>) {
+        loop {
+            let gateways = rosters.borrow_and_update().members().filter(|(_, member)| member.roles.gateway).count();
+            self.door.lock().share_among(gateways);
+            if rosters.changed().await.is_err() {
+                return;
+            }
+        }
     }
 
     pub fn admit(&self, work: Work) -> Result<(), Error> {
@@ -142,6 +155,11 @@ impl Door {
         let reads = Backlog::new(READ_TARGET, now);
         let writes = Backlog::new(WRITE_TARGET, now).may_surge();
         Door { reads, writes, refusals: Refusals::default(), usual_writes: 0.0, allowance: 0.0, last_write: now }
+    }
+
+    fn share_among(&mut self, gateways: usize) {
+        self.reads.share_among(gateways);
+        self.writes.share_among(gateways);
     }
 
     fn backlog(&mut self, work: Work) -> &mut Backlog {
