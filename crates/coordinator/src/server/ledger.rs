@@ -42,7 +42,7 @@ pub(crate) enum Applied {
 }
 
 impl Reached {
-    /// How many sealed epochs the watermark has yet to reach.
+    /// How many sealed epochs the replicas have yet to finish.
     pub fn epochs_under_way(&self) -> u64 {
         self.sealed.0.saturating_sub(self.announced.0)
     }
