@@ -1,7 +1,6 @@
 //! What every replica has: a store, a log, and the rule for which epochs it may answer at.
 
 use crate::countdown::Countdown;
-use crate::group::pause::Pause;
 use crate::home::Home;
 use crate::jobs::Jobs;
 use crate::keeper::lagging::FAR;
@@ -34,7 +33,6 @@ pub(crate) struct Replica {
     pub progress: watch::Sender<Progress>,
     pub loans: Loans,
     pub jobs: Jobs,
-    pub pause: Pause,
     /// Until then, applying does not give way to reads.
     pub hurry_until: Mutex<Duration>,
     /// Of the epochs by which it is behind, while it is far behind.
@@ -99,7 +97,6 @@ impl Replica {
             joined_at,
             logged_at_start: logged,
             jobs: Jobs::new(host),
-            pause: Pause::default(),
             hurry_until: Mutex::default(),
             countdown: Countdown::default(),
             gap: Mutex::default(),

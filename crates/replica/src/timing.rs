@@ -21,7 +21,7 @@ pub enum Phase {
     Epoch,
     /// Waiting for a core at the replica.
     ReplicaQueue,
-    /// Waiting while the replica applies a later epoch.
+    /// Waiting while the replica applies a later epoch. Only one of the last release does that, during an upgrade.
     Paused,
     /// Running at the replica, with its page faults, and any time that the kernel gave to other threads.
     Working,

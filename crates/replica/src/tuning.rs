@@ -66,6 +66,6 @@ pub mod applying {
     /// has begun.
     pub const MAX_TIME_BEHIND_READS: Duration = Duration::from_millis(150);
     pub const HURRY_FOR: Duration = Duration::from_secs(2);
-    /// A group pauses for a record of up to this much, which is about ten milliseconds' work.
-    pub const PAUSING_BYTES: usize = 512 << 10;
+    /// A group applies a record of up to this much on the worker that fetched it. That is about ten milliseconds' work.
+    pub const GROUP_INLINE_BYTES: usize = 512 << 10;
 }

@@ -162,17 +162,6 @@ impl<T: Clone + Default> Interner<T> {
         prefetch(&self.entries, id as usize);
     }
 
-    /// The ids that are wanted, in the order of their strings.
-    pub fn sorted(&self, is_wanted: impl Fn(u32) -> bool) -> Vec<u32> {
-        let mut order: Vec<u128> = Vec::with_capacity(self.len());
-        order.extend((0..self.len() as u32).filter(|&id| is_wanted(id)).map(|id| Head::of(self.text(id)).numbered(id)));
-        order.sort_unstable();
-        for ties in order.chunk_by_mut(|a, b| a >> 32 == b >> 32).filter(|ties| ties.len() > 1) {
-            ties.sort_unstable_by_key(|&id| self.text(id as u32));
-        }
-        order.iter().map(|&id| id as u32).collect()
-    }
-
     #[inline(always)]
     fn is(&self, id: u32, key: Key<'_>) -> bool {
         if is_whole(&key.text) { self.entries[id as usize].text == key.text } else { self.text(id) == key.bytes }
@@ -213,6 +202,16 @@ impl<T: Clone + Default> Interner<T> {
         }
         larger.slots
     }
+}
+
+/// Some ids, in the order of their strings.
+pub fn sorted_by_text<'a>(ids: Vec<u32>, text: impl Fn(u32) -> &'a [u8]) -> Vec<u32> {
+    let mut order: Vec<u128> = ids.into_iter().map(|id| Head::of(text(id)).numbered(id)).collect();
+    order.sort_unstable();
+    for ties in order.chunk_by_mut(|a, b| a >> 32 == b >> 32).filter(|ties| ties.len() > 1) {
+        ties.sort_unstable_by_key(|&id| text(id as u32));
+    }
+    order.iter().map(|&id| id as u32).collect()
 }
 
 fn slots_for(entries: usize) -> usize {

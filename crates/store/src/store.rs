@@ -5,7 +5,7 @@ use crate::checkpoint::{self, Checkpoint, Export, PinnedSnapshots, Settled};
 use crate::codec::damaged;
 use crate::damage::Damage;
 use crate::maintain::{Maintenance, Policy};
-use crate::memtable::{self, Memtable};
+use crate::memtable::{self, MIN_TERMS_PER_STRIPE, Memtable};
 use crate::pinned::Rewind;
 use crate::read::{Snapshot, TermCache};
 use crate::segment::{self, Allowance};
@@ -184,24 +184,11 @@ impl Store {
     /// Applies the next epoch, in memory. An index may be listed several times, with seqs that ascend throughout.
     /// After an error, nothing has changed that a snapshot could show.
     pub fn apply(&self, head: &EpochHead, changes: &[(IndexId, Bytes)]) -> io::Result<()> {
-        self.apply_with(head, changes, || ())
-    }
-
-    /// Like [`Store::apply`], but takes a guard for just the time in which it contends with readers. Before that it makes
-    /// room, which now and then takes far longer.
-    pub fn apply_with<Guard>(
-        &self,
-        head: &EpochHead,
-        changes: &[(IndexId, Bytes)],
-        guard: impl FnOnce() -> Guard,
-    ) -> io::Result<()> {
         let decoded = changes.iter().map(|(index, bytes)| Ok((*index, Changes::decode(bytes)?)));
         let decoded = decoded.collect::<io::Result<Vec<_>>>()?;
         let mut writer = self.0.writer.lock();
         self.check(&writer, head, &decoded)?;
         writer.is_torn = true;
-        self.make_room(&mut writer, &decoded);
-        let _guard = guard();
         let bytes_before = writer.active.bytes;
         for (index, changes) in &decoded {
             self.insert(&mut writer, *index, changes, head.epoch);
@@ -288,25 +275,16 @@ impl Store {
         self.0.options.searched && changes.terms.len() > 0
     }
 
-    fn make_room(&self, writer: &mut Writer, changes: &[(IndexId, Changes<'_>)]) {
-        let mut needs = BTreeMap::new();
-        for (index, changes) in changes.iter().filter(|(_, it)| self.has_counts(it) || !it.seqs.is_empty()) {
-            let (_, rows, terms) = needs.entry(*index).or_insert((changes.seqs.first().copied(), 0, 0));
-            *rows += changes.seqs.len();
-            *terms += changes.terms.len();
-        }
-        for (index, (first, rows, terms)) in needs {
-            self.memtable_for(writer, index, first).make_room(rows, terms);
-        }
-    }
-
-    /// The memtable that takes an index's rows from this seq on, or just its counts.
-    fn memtable_for(&self, writer: &mut Writer, index: IndexId, first: Option<Seq>) -> Arc<Memtable> {
+    /// The memtable that takes an index's rows from this seq on, or just its counts. So many terms come with them.
+    fn memtable_for(&self, writer: &mut Writer, index: IndexId, first: Option<Seq>, terms: usize) -> Arc<Memtable> {
         let next_seq = *writer.next_seqs.entry(index).or_default();
         let memtables = writer.active.memtables.entry(index).or_default();
         if memtables.last().is_none_or(|last| first.is_some_and(|first| first - last.base >= memtable::SPAN)) {
             let previous = self.0.state.read().tables.get(&index).and_then(|table| table.memtables.last().cloned());
-            let memtable = Arc::new(Memtable::new(first.unwrap_or(next_seq), previous.as_deref()));
+            // Nobody searches a partition's ids, and its own writer looks them up many at a time.
+            let expected = terms.max(previous.as_ref().map_or(0, |previous| previous.terms.len()));
+            let stripes = if self.0.options.searched { expected / self.0.host.limit(MIN_TERMS_PER_STRIPE) } else { 1 };
+            let memtable = Arc::new(Memtable::new(first.unwrap_or(next_seq), stripes, previous.as_deref()));
             Arc::make_mut(self.0.state.write().tables.entry(index).or_default()).memtables.push(memtable.clone());
             memtables.push(memtable);
         }
@@ -318,7 +296,7 @@ impl Store {
         let mut done = 0;
         // One round is enough, unless the seqs run past the span of the memtable.
         while counts || done < changes.seqs.len() {
-            let memtable = self.memtable_for(writer, index, changes.seqs.get(done).copied());
+            let memtable = self.memtable_for(writer, index, changes.seqs.get(done).copied(), changes.terms.len());
             let end = done + changes.seqs[done..].partition_point(|seq| seq - memtable.base < memtable::SPAN);
             writer.active.bytes += memtable.insert(epoch, changes, done as u32..end as u32, counts);
             writer.next_seqs.extend(changes.seqs[..end].last().map(|last| (index, last + 1)));

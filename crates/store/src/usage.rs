@@ -21,7 +21,7 @@ impl Store {
             tables: checkpoint.tables.iter().map(|(&index, segments)| of_table(index, segments)).collect(),
             pinned_bytes,
             merge_bytes: checkpoint.tables.values().map(merge_bytes).sum(),
-            memtable_bytes: memtables.map(|memtable| memtable.read().bytes() as u64).sum(),
+            memtable_bytes: memtables.map(|memtable| memtable.bytes() as u64).sum(),
             flush_queue,
         }
     }

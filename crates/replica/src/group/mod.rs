@@ -5,7 +5,6 @@
 
 mod changes;
 mod feeds;
-pub mod pause;
 pub mod relay;
 pub mod scheduler;
 mod steps;
@@ -20,7 +19,6 @@ use crate::keeper::Upstream;
 use crate::messages::{CountWritten, GroupRecord, ReadRelayed, Refusal};
 use crate::replica::Replica;
 use crate::routes::Hedge;
-use crate::tuning::applying::PAUSING_BYTES;
 use bytes::Bytes;
 use epochal_events::{Event, emit};
 use epochal_model::{Epoch, GroupId, ReplicaSet, Term};
@@ -33,8 +31,7 @@ pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
         let cause = format!("the changes of epoch {} do not match their checksum", head.epoch);
         return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
     }
-    let pauses = record.len() <= replica.host.limit(PAUSING_BYTES);
-    replica.store.apply_with(&head, &changes.by_index, || pauses.then(|| replica.pause.begin()))
+    replica.store.apply(&head, &changes.by_index)
 }
 
 pub(crate) fn count_written(replica: &Replica, request: CountWritten) -> Result<Vec<u64>, Refusal> {

@@ -128,7 +128,7 @@ impl State<'_> {
                 self.due = scheduler::postpone(self.due, lasted);
             }
             // It keeps its place in line, but is no more overdue for having waited for something else.
-            Phase::Epoch | Phase::Paused => self.due += lasted,
+            Phase::Epoch => self.due += lasted,
             _ => {}
         }
         lasted
@@ -195,12 +195,8 @@ impl Running<'_> {
         self.is_long.load(Relaxed)
     }
 
-    /// Waits until the step may run: for a slot, for whatever must come after that, and for the end of any pause.
+    /// Waits until the step may run: for a slot, and for whatever must come after that.
     async fn resume(&self, with_slot: impl Future<Output = ()>) {
-        if self.state.lock().slot.is_none() {
-            // In line it would make the replica look busy, and its peers are applying the same epoch.
-            self.wait_out_pause().await;
-        }
         let (slot, due) = {
             let mut state = self.state.lock();
             (state.slot.take(), state.due)
@@ -213,16 +209,8 @@ impl Running<'_> {
         };
         with_slot.await;
         self.state.lock().end(Phase::ReplicaQueue);
-        self.wait_out_pause().await;
         self.replica.host.take_time().await;
         self.state.lock().slot = slot;
-    }
-
-    async fn wait_out_pause(&self) {
-        if self.replica.pause.is_on() {
-            self.replica.pause.wait_out().await;
-            self.state.lock().end(Phase::Paused);
-        }
     }
 
     async fn send(&self, group: GroupId, step: Step) -> StepReply {

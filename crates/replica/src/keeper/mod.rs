@@ -23,8 +23,7 @@ use crate::messages::{PassOn, ReadLog, Refusal};
 use crate::partition::digests::{Divergence, Doubt};
 use crate::replica::{Progress, Replica};
 use crate::routes::Hedge;
-use crate::tuning::applying::PAUSING_BYTES;
-use crate::tuning::applying::{HURRY_FOR, INLINE_BYTES, INLINE_COST, LATE, MAX_TIME_BEHIND_READS};
+use crate::tuning::applying::{GROUP_INLINE_BYTES, HURRY_FOR, INLINE_BYTES, INLINE_COST, LATE, MAX_TIME_BEHIND_READS};
 use bytes::Bytes;
 use epochal_coordinator::{Incarnation, Receipt, Report};
 use epochal_model::{Epoch, ReplicaSet};
@@ -251,7 +250,7 @@ impl Keeper<'_> {
 
     async fn apply_one(&self, record: Bytes, sealed: Epoch) -> io::Result<()> {
         let is_partition = matches!(self.set, ReplicaSet::Partition(_));
-        let inline_bytes = if is_partition { INLINE_BYTES } else { PAUSING_BYTES };
+        let inline_bytes = if is_partition { INLINE_BYTES } else { GROUP_INLINE_BYTES };
         let apply = self.applier(self.next_epoch());
         // A small record is tried right here, which saves two changes of thread.
         if record.len() <= self.context.host.limit(inline_bytes) && apply(&record, INLINE_COST)? {
@@ -268,7 +267,7 @@ impl Keeper<'_> {
             }
             Ok(())
         } else {
-            // A group holds the memtable's lock most of the time, so to give way to searches would only hold them up.
+            // A group holds one of the memtable's locks half of the time, so to give way to searches would only hold them up.
             self.replica.jobs.run(job).await
         }
     }

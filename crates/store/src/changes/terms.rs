@@ -6,7 +6,7 @@ use crate::interner::Key;
 use epochal_model::Head;
 use std::ops::Range;
 
-/// They have been checked, and ascend.
+/// They have been checked, and ascend unless they have been [regrouped](Self::regrouped).
 #[derive(Default)]
 pub struct TermChanges {
     /// [`Head::to_bytes`] of each term. The last four bytes of a long one's are its place in `long`.
@@ -72,11 +72,56 @@ impl TermChanges {
         }
     }
 
+    /// A copy in which the terms of each of so many classes are together, and the run that each class has.
+    pub fn regrouped(&self, classes: usize, class_of: impl Fn(Key<'_>) -> usize) -> (TermChanges, Vec<Range<usize>>) {
+        let class: Vec<u8> = (0..self.len()).map(|term| class_of(self.key(term)) as u8).collect();
+        let mut copy = TermChanges {
+            heads: vec![[0; 16]; self.len()],
+            long: self.long.clone(),
+            long_bytes: self.long_bytes.clone(),
+            nets: vec![0; self.len()],
+            postings: self.postings.clone(),
+        };
+
+        // Two counting sorts. Each run starts empty, and grows to its size.
+        let mut runs = empty_runs(classes, class.iter().copied());
+        let mut new_places = Vec::with_capacity(self.len());
+        for (term, &class) in class.iter().enumerate() {
+            let run = &mut runs[usize::from(class)];
+            copy.heads[run.end] = self.heads[term];
+            copy.nets[run.end] = self.nets[term];
+            new_places.push(run.end as u32);
+            run.end += 1;
+        }
+
+        let class_of = |posting: &Posting| class[posting.term as usize];
+        let mut runs_of_postings = empty_runs(classes, self.postings.iter().map(class_of));
+        for posting in &self.postings {
+            let run = &mut runs_of_postings[usize::from(class_of(posting))];
+            copy.postings[run.end] = Posting { term: new_places[posting.term as usize], ..*posting };
+            run.end += 1;
+        }
+        (copy, runs)
+    }
+
     /// The postings of a run of terms.
     pub fn postings(&self, terms: Range<usize>) -> &[Posting] {
         let start = |term| self.postings.partition_point(|posting| (posting.term as usize) < term);
         &self.postings[start(terms.start)..start(terms.end)]
     }
+}
+
+/// For each class, an empty range at the place where its items begin once all are sorted by class.
+fn empty_runs(classes: usize, items: impl Iterator<Item = u8>) -> Vec<Range<usize>> {
+    let mut sizes = vec![0; classes];
+    items.for_each(|class| sizes[usize::from(class)] += 1);
+    let mut start = 0;
+    let run = |size: usize| {
+        let run = start..start;
+        start += size;
+        run
+    };
+    sizes.into_iter().map(run).collect()
 }
 
 /// By a number of bytes, the bits that they take in a head.

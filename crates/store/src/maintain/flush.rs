@@ -36,14 +36,15 @@ impl Shared {
         {
             let newest = checkpoint.tables.get(&index).and_then(|table| table.last()).map(|it| &*it.segment);
             for memtable in memtables {
-                let contents = memtable.read();
-                let (source, rows) = (&*contents, contents.ranks.rows);
+                let source = &memtable.as_frozen();
+                let contents = &source.contents;
+                let rows = contents.ranks.rows;
                 let mut dropped = contents.unseen(generation.epoch, &pins);
                 expire(source, rows, generation.time, &mut dropped);
                 let segment =
                     self.build(&[Input { source, base: memtable.base, rows, dropped: &dropped }], newest, &breaks)?;
                 if !pins.is_empty() {
-                    let rewinds = contents.rewinds(&self.dir, segment.id, &pins, &breaks)?;
+                    let rewinds = source.rewinds(&self.dir, segment.id, &pins, &breaks)?;
                     let (segment, born) = (segment.clone(), contents.born(&pins, &dropped));
                     young.entry(index).or_default().push(Arc::new(Young::new(segment, born, rewinds, &pins)));
                 }

@@ -1,16 +1,30 @@
 //! A frozen memtable as the source of a segment.
 
-use super::{Contents, offset, terms::Terms};
+use super::stripes::{AllStripes, TermId};
+use super::{Contents, Memtable, offset};
 use crate::column::{Column, ColumnKey};
 use crate::deletes::RowSet;
 use crate::segment::{ListWriter, Posting, Rewinds, Source, SourceColumn, SourceTerms};
 use crate::{RowId, codec::prefetch, maintain::Breaks, rank};
 use epochal_model::{Epoch, FieldId, Seq, Signature, Term};
 use epochal_platform::Dir;
+use parking_lot::RwLockReadGuard;
 use std::io;
 
 /// So many postings are offered while the signatures of the next are on their way into the cache.
 const RUN: usize = 32;
+
+/// A memtable that takes no more rows, and so can stay locked.
+pub struct Frozen<'a> {
+    pub contents: RwLockReadGuard<'a, Contents>,
+    terms: AllStripes<'a>,
+}
+
+impl Memtable {
+    pub fn as_frozen(&self) -> Frozen<'_> {
+        Frozen { contents: self.read(), terms: self.terms.read_all() }
+    }
+}
 
 impl Contents {
     /// The rows that were dead at an epoch, and that none of some earlier pins can see.
@@ -37,41 +51,53 @@ impl Contents {
         by_pin.collect()
     }
 
-    /// Writes what takes the counts of this memtable's segment back to each pin. There is at least one.
-    pub fn rewinds(&self, dir: &Dir, segment: u64, pins: &[Epoch], breaks: &Breaks) -> io::Result<Rewinds> {
-        let (terms, undos) = (&self.terms, pins.iter().map(|&pin| self.extent(pin).undos).collect::<Vec<_>>());
-        let changed = terms.dictionary.sorted(|id| terms.has_changed(id, undos[0]));
-        let changed = changed.into_iter().map(|id| (terms.dictionary.text(id), id));
-        Rewinds::write(dir, segment, changed, |id, steps| terms.rewind(id, &undos, steps), breaks)
-    }
-}
-
-impl Source for Contents {
     fn offsets(&self) -> impl Iterator<Item = u64> {
         rank::offsets(self.ranks.words.iter().copied()).map(u64::from)
     }
+}
+
+impl Frozen<'_> {
+    /// Writes what takes the counts of this memtable's segment back to each pin. There is at least one.
+    pub fn rewinds(&self, dir: &Dir, segment: u64, pins: &[Epoch], breaks: &Breaks) -> io::Result<Rewinds> {
+        let changed = self.terms.sorted(|terms, id| terms.has_changed(id, pins[0]));
+        let changed = changed.into_iter().map(|term| (self.terms.text(term), self.terms.get(term)));
+        Rewinds::write(dir, segment, changed, |(terms, id), steps| terms.rewind(id, pins, steps), breaks)
+    }
+}
+
+impl Source for Frozen<'_> {
+    fn offsets(&self) -> impl Iterator<Item = u64> {
+        self.contents.offsets()
+    }
 
     fn column_keys(&self) -> impl Iterator<Item = ColumnKey> {
-        self.columns.iter().map(|column| column.key)
+        self.contents.columns.iter().map(|column| column.key)
     }
 
     fn source_column(&self, key: ColumnKey) -> Option<impl SourceColumn> {
-        self.column(key).map(|place| &self.columns[place])
+        self.contents.column(key).map(|place| &self.contents.columns[place])
     }
 
     fn has_blobs(&self) -> bool {
-        self.blob_bytes > 0
+        self.contents.blob_bytes > 0
     }
 
     fn append_blob(&self, row: RowId, out: &mut Vec<u8>) {
-        if let Some(blob) = self.blobs.get(row as usize) {
+        if let Some(blob) = self.contents.blobs.get(row as usize) {
             out.extend_from_slice(blob);
         }
     }
 
     fn source_terms(&self) -> impl SourceTerms {
-        let ahead = self.terms.dictionary.sorted(|_| true).into_iter();
-        SortedTerms { contents: self, terms: &self.terms, ahead, id: 0, field: None, signatures: None }
+        let ahead = self.terms.sorted(|_, _| true).into_iter();
+        SortedTerms {
+            contents: &self.contents,
+            terms: &self.terms,
+            ahead,
+            term: TermId::default(),
+            field: None,
+            signatures: None,
+        }
     }
 }
 
@@ -94,15 +120,21 @@ impl SourceColumn for &Column {
 
 struct SortedTerms<'a> {
     contents: &'a Contents,
-    terms: &'a Terms,
-    ahead: std::vec::IntoIter<u32>,
-    id: u32,
+    terms: &'a AllStripes<'a>,
+    ahead: std::vec::IntoIter<TermId>,
+    term: TermId,
     /// That of the last term that was offered, and its rows' signatures.
     field: Option<FieldId>,
     signatures: Option<&'a Column>,
 }
 
-impl SortedTerms<'_> {
+impl<'a> SortedTerms<'a> {
+    #[inline]
+    fn list(&self, term: TermId) -> &'a [u32] {
+        let (terms, id) = self.terms.get(term);
+        terms.list(id)
+    }
+
     #[inline]
     fn row(&self, posting: u32) -> RowId {
         self.contents.ranks.row(offset(posting)).expect("every posting has a row")
@@ -121,19 +153,21 @@ impl SourceTerms for SortedTerms<'_> {
     fn advance(&mut self) -> bool {
         // In this order, the entries and their lists are all over memory.
         if let [_, _, _, near, _, _, _, middle, _, _, _, far, ..] = *self.ahead.as_slice() {
-            self.terms.dictionary.prefetch_entry(far);
-            prefetch(self.terms.list(middle), 0);
-            self.prefetch_signatures(self.terms.list(near));
+            let (terms, id) = self.terms.get(far);
+            terms.dictionary.prefetch_entry(id);
+            prefetch(self.list(middle), 0);
+            self.prefetch_signatures(self.list(near));
         }
-        self.ahead.next().map(|id| self.id = id).is_some()
+        self.ahead.next().map(|term| self.term = term).is_some()
     }
 
     fn term(&self) -> &[u8] {
-        self.terms.dictionary.text(self.id)
+        self.terms.text(self.term)
     }
 
     fn net(&self) -> i64 {
-        self.terms.dictionary.value(self.id).net
+        let (terms, id) = self.terms.get(self.term);
+        terms.dictionary.value(id).net
     }
 
     fn offer(&mut self, base: Seq, list: &mut ListWriter<'_>) -> io::Result<()> {
@@ -143,13 +177,14 @@ impl SourceTerms for SortedTerms<'_> {
             self.signatures = column.map(|place| &self.contents.columns[place]);
             self.field = field;
         }
-        let mut ahead = self.terms.list(self.id).chunks(RUN).skip(1);
-        for postings in self.terms.list(self.id).chunks(RUN) {
+        let (terms, id) = self.terms.get(self.term);
+        let mut ahead = terms.list(id).chunks(RUN).skip(1);
+        for postings in terms.list(id).chunks(RUN) {
             self.prefetch_signatures(ahead.next().unwrap_or_default());
             let signature = |posting| Some(*self.signatures?.of(self.row(posting)).first()? as u64);
             list.offer(postings.iter().map(|&posting| Posting {
                 seq: base + Seq::from(offset(posting)),
-                frequency: self.terms.frequency(self.id, posting),
+                frequency: terms.frequency(id, posting),
                 signature: signature(posting).unwrap_or(Signature::FULL.0),
             }))?;
         }

@@ -6,8 +6,10 @@
 pub mod column_cache;
 mod flush;
 pub mod sorted_terms;
+mod stripes;
 mod terms;
 
+pub use stripes::{MIN_TERMS_PER_STRIPE, TermId};
 pub use terms::{is_repeated, offset};
 
 use crate::RowId;
@@ -24,7 +26,8 @@ use epochal_model::{Epoch, Seq, Signature};
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use sorted_terms::SortedTerms;
 use std::ops::Range;
-use terms::{FREQUENCY_BITS, Selection, TERMS_PER_LOCK, Terms};
+use stripes::Stripes;
+use terms::{FREQUENCY_BITS, Selection};
 
 /// The seqs that one memtable can cover.
 pub const SPAN: u64 = (1 << (u32::BITS - FREQUENCY_BITS)) - 1;
@@ -34,15 +37,16 @@ pub struct Memtable {
     pub ordinal_maps: OrdinalMaps,
     pub column_cache: ColumnCache,
     sorted_terms: SortedTerms,
+    pub terms: Stripes,
     contents: RwLock<Contents>,
 }
 
+/// All of a memtable but its terms.
 #[derive(Default)]
 pub struct Contents {
     pub ranks: RankWords,
     pub deletes: Deletes,
     pub columns: Vec<Column>,
-    pub terms: Terms,
     /// Slices of the changes, by row. Those past the end are empty.
     blobs: Vec<Bytes>,
     blob_bytes: usize,
@@ -57,80 +61,59 @@ pub struct Contents {
 pub struct Extent {
     /// One more than the last row's offset.
     pub span: u32,
-    pub undos: u32,
 }
 
 impl Memtable {
     /// The one before it, if any, tells how large it is likely to grow.
-    pub fn new(base: Seq, previous: Option<&Memtable>) -> Memtable {
+    pub fn new(base: Seq, stripes: usize, previous: Option<&Memtable>) -> Memtable {
         let contents = previous.map(|previous| previous.read().successor()).unwrap_or_default();
         Memtable {
             base,
             ordinal_maps: OrdinalMaps::default(),
             column_cache: ColumnCache::default(),
             sorted_terms: SortedTerms::default(),
+            terms: Stripes::new(stripes, previous.map(|previous| &previous.terms)),
             contents: RwLock::new(contents),
         }
     }
 
     pub fn read(&self) -> RwLockReadGuard<'_, Contents> {
-        self.contents
-            .try_read()
-            .unwrap_or_else(|| spin(|| self.contents.try_read()).unwrap_or_else(|| self.contents.read()))
+        read(&self.contents)
     }
 
-    fn write(&self) -> RwLockWriteGuard<'_, Contents> {
-        spin(|| self.contents.try_write()).unwrap_or_else(|| self.contents.write())
+    /// The memory in use.
+    pub fn bytes(&self) -> usize {
+        self.read().bytes() + self.terms.bytes()
     }
 
     /// Adds some of the rows of some changes, which must be within the span, and the counts if asked to. Returns the
     /// memory that this took.
     pub fn insert(&self, epoch: Epoch, changes: &Changes<'_>, rows: Range<u32>, counts: bool) -> usize {
-        let mut contents = self.write();
-        let bytes_before = contents.bytes();
-        let earlier_undos = contents.extent(Epoch(epoch.0 - 1)).undos;
-        let span = match rows.clone().next_back() {
-            Some(last) => (changes.seqs[last as usize] - self.base) as u32 + 1,
-            None => contents.extent(epoch).span,
-        };
-        contents.insert_rows(self.base, changes, rows.clone());
-        drop(contents);
-
-        let selection = Selection { changes, rows, base: self.base, counts, earlier_undos };
-        for first in (0..changes.terms.len()).step_by(TERMS_PER_LOCK) {
-            let run = first..changes.terms.len().min(first + TERMS_PER_LOCK);
-            let ids = self.read().terms.prepare(run.clone(), &selection);
-            self.write().terms.insert(run, ids, &selection);
+        let bytes_before = self.bytes();
+        if let Some(last) = rows.clone().next_back() {
+            self.make_room(rows.len());
+            let mut contents = write(&self.contents);
+            contents.insert_rows(self.base, changes, rows.clone());
+            // No snapshot of this epoch is taken until all of it has been inserted.
+            contents.extents.pop_if(|(last, _)| *last == epoch);
+            contents.extents.push((epoch, Extent { span: (changes.seqs[last as usize] - self.base) as u32 + 1 }));
         }
+        self.terms.insert(&changes.terms, &Selection { epoch, seqs: &changes.seqs, rows, base: self.base, counts });
 
-        let mut contents = self.write();
-        let extent = Extent { span, undos: contents.terms.undos() };
-        contents.extents.pop_if(|(last, _)| *last == epoch);
-        contents.extents.push((epoch, extent));
-        let bytes = contents.bytes();
+        let bytes = self.bytes();
         self.column_cache.follow(bytes);
         // A column that turns sparse shrinks.
         bytes.saturating_sub(bytes_before)
     }
 
-    /// Enlarges what so many more would be likely to outgrow. Growing in place would keep readers waiting for the copy.
-    pub fn make_room(&self, rows: usize, terms: usize) {
-        self.renew(|it| it.terms.dictionary.enlarged(terms), |it| &mut it.terms.dictionary);
-        self.renew(|it| enlarged(&it.terms.undos, terms + 1), |it| &mut it.terms.undos);
-        // One long list that moves takes much of the arena at once.
-        self.renew(|it| enlarged(&it.terms.arena, it.terms.arena.len() / 16 + terms), |it| &mut it.terms.arena);
+    /// Enlarges the columns that so many more rows would be likely to outgrow.
+    fn make_room(&self, rows: usize) {
         let columns = self.read().columns.len();
         for place in 0..columns {
             // A column that few rows have so far will not get many.
             let with_room = |values: &Vec<i64>| enlarged(values, rows.min(values.len()));
-            self.renew(|it| with_room(&it.columns[place].values), |it| &mut it.columns[place].values);
+            renew(&self.contents, |it| with_room(&it.columns[place].values), |it| &mut it.columns[place].values);
         }
-    }
-
-    /// Replaces a piece of the contents with a copy, if one is made. Only the writer changes them, so it stays true.
-    fn renew<T>(&self, copy: impl Fn(&Contents) -> Option<T>, piece: impl Fn(&mut Contents) -> &mut T) {
-        let Some(new) = copy(&self.read()) else { return };
-        let _freed_after_unlocking = std::mem::replace(piece(&mut self.write()), new);
     }
 
     /// Kills those of these rows that are here. None of the seqs is below the base.
@@ -140,6 +123,21 @@ impl Memtable {
             contents.deletes.kill(row, epoch);
         }
     }
+}
+
+fn read<T>(lock: &RwLock<T>) -> RwLockReadGuard<'_, T> {
+    lock.try_read().unwrap_or_else(|| spin(|| lock.try_read()).unwrap_or_else(|| lock.read()))
+}
+
+fn write<T>(lock: &RwLock<T>) -> RwLockWriteGuard<'_, T> {
+    spin(|| lock.try_write()).unwrap_or_else(|| lock.write())
+}
+
+/// Replaces a piece of what a lock guards with a larger copy, if one is made. To grow it in place would keep readers
+/// waiting. Only the writer changes it, so the copy stays true.
+fn renew<T, Piece>(lock: &RwLock<T>, copy: impl Fn(&T) -> Option<Piece>, piece: impl Fn(&mut T) -> &mut Piece) {
+    let Some(new) = copy(&read(lock)) else { return };
+    let _freed_after_unlocking = std::mem::replace(piece(&mut write(lock)), new);
 }
 
 /// Tries a lock for some tens of microseconds, which is as a rule enough. On a busy machine a thread that sleeps takes far
@@ -156,8 +154,8 @@ fn spin<Guard>(try_lock: impl Fn() -> Option<Guard>) -> Option<Guard> {
 impl Contents {
     /// Empty, with room for as much as these. Growing would copy them while readers wait.
     fn successor(&self) -> Contents {
-        let (terms, blobs) = (self.terms.successor(), Vec::with_capacity(self.blobs.len() * 5 / 4));
-        Contents { terms, blobs, usual_rows: self.ranks.rows as usize, ..Contents::default() }
+        let blobs = Vec::with_capacity(self.blobs.len() * 5 / 4);
+        Contents { blobs, usual_rows: self.ranks.rows as usize, ..Contents::default() }
     }
 
     pub fn extent(&self, epoch: Epoch) -> Extent {
@@ -219,10 +217,10 @@ impl Contents {
         }
     }
 
-    pub fn bytes(&self) -> usize {
+    fn bytes(&self) -> usize {
         let rows = size_of_val(&self.ranks.words[..]) + size_of::<u32>() * self.ranks.rows as usize;
         let columns: usize = self.columns.iter().map(Column::bytes).sum();
         let blobs = size_of_val(&self.blobs[..]) + self.blob_bytes;
-        rows + columns + blobs + self.terms.bytes() + size_of_val(&self.extents[..])
+        rows + columns + blobs + size_of_val(&self.extents[..])
     }
 }

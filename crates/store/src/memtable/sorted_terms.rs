@@ -3,7 +3,7 @@
 //! The writer keeps terms only by their hashes. So it is readers who sort them, each the ones that are new since the
 //! last, and only in the field that it asks about. Runs of like size are merged, so a term is sorted a few times in all.
 
-use super::Memtable;
+use super::{Memtable, read};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -20,8 +20,8 @@ pub struct SortedTerms(Mutex<BTreeMap<Vec<u8>, Runs>>);
 
 #[derive(Default)]
 struct Runs {
-    /// How many of the memtable's terms have been looked at.
-    seen: usize,
+    /// How many terms of each of the memtable's stripes have been looked at.
+    seen: Vec<usize>,
     runs: Vec<Arc<Run>>,
 }
 
@@ -37,14 +37,17 @@ impl Memtable {
     pub fn sorted_terms(&self, prefix: &[u8]) -> Vec<Arc<Run>> {
         let mut fields = self.sorted_terms.0.lock();
         let Runs { seen, runs } = fields.entry(prefix.to_vec()).or_default();
-        let len = self.read().terms.dictionary.len();
+        seen.resize(self.terms.each().count(), 0);
         let mut run = Run::default();
-        for first in (*seen..len).step_by(TERMS_PER_LOCK) {
-            let dictionary = &self.read().terms.dictionary;
-            let terms = (first..len.min(first + TERMS_PER_LOCK)).map(|id| dictionary.text(id as u32));
-            terms.filter(|term| term.starts_with(prefix)).for_each(|term| run.push(term));
+        for (stripe, seen) in self.terms.each().zip(seen) {
+            let len = read(stripe).dictionary.len();
+            for first in (*seen..len).step_by(TERMS_PER_LOCK) {
+                let dictionary = &read(stripe).dictionary;
+                let terms = (first..len.min(first + TERMS_PER_LOCK)).map(|id| dictionary.text(id as u32));
+                terms.filter(|term| term.starts_with(prefix)).for_each(|term| run.push(term));
+            }
+            *seen = len;
         }
-        *seen = len;
         if !run.spans.is_empty() {
             while let Some(older) = runs.pop_if(|older| older.spans.len() < RUN_RATIO * run.spans.len()) {
                 (0..older.spans.len()).filter_map(|place| older.get(place)).for_each(|term| run.push(term));

@@ -1,9 +1,10 @@
-//! A memtable's dictionary: for each term, its postings and the history of its count.
+//! One stripe of a memtable's dictionary: for each term, its postings and the history of its count.
 
-use crate::changes::{Changes, Posting};
-use crate::codec::prefetch;
+use crate::changes::{Posting, TermChanges};
+use crate::codec::{gallop, prefetch};
 use crate::interner::Interner;
 use crate::rank::ones;
+use epochal_model::{Epoch, Seq};
 use std::{collections::BTreeMap, hint::select_unpredictable, ops::Range};
 
 /// The low bits of a posting are its frequency, and the others its offset.
@@ -36,6 +37,8 @@ pub struct Terms {
     pub(super) undos: Vec<Undo>,
     /// The nets that are too wide for their undos, by the number of those.
     wide_nets: BTreeMap<u32, i64>,
+    /// Each epoch that has changed counts here, and how many undos there were before it.
+    epochs: Vec<(Epoch, u32)>,
 }
 
 /// Twenty bytes, as there may be millions.
@@ -68,12 +71,12 @@ pub(super) struct Undo {
 
 /// What to take from some changes.
 pub struct Selection<'a> {
-    pub changes: &'a Changes<'a>,
+    pub epoch: Epoch,
+    /// Of all their rows.
+    pub seqs: &'a [Seq],
     pub rows: Range<u32>,
     pub base: u64,
     pub counts: bool,
-    /// How many undos there were before this epoch.
-    pub earlier_undos: u32,
 }
 
 impl Terms {
@@ -86,8 +89,9 @@ impl Terms {
 
     /// Finds a run of the terms, and brings what inserting them will touch into the cache. That is most of the time
     /// that they take, and readers need not wait for it.
-    pub fn prepare(&self, run: Range<usize>, from: &Selection<'_>) -> [u32; TERMS_PER_LOCK] {
-        let (terms, mut hashes, mut ids) = (&from.changes.terms, [0; TERMS_PER_LOCK], [NEW; TERMS_PER_LOCK]);
+    pub fn prepare(&self, terms: &TermChanges, run: Range<usize>) -> [u32; TERMS_PER_LOCK] {
+        let mut hashes = [0; TERMS_PER_LOCK];
+        let mut ids = [NEW; TERMS_PER_LOCK];
         // Each round starts one of a term's three cache misses for each of three terms, so they overlap with the work.
         for round in 0..run.len() + 2 * LEAD {
             let place = |lag: usize| round.checked_sub(lag).filter(|&place| place < run.len());
@@ -111,20 +115,42 @@ impl Terms {
 
     /// Inserts the run that was prepared. Each loop does one thing for all of its terms, since a loop that did
     /// everything for one term would be mostly wrongly guessed branches.
-    pub fn insert(&mut self, run: Range<usize>, mut ids: [u32; TERMS_PER_LOCK], from: &Selection<'_>) {
-        let Changes { terms, seqs, .. } = from.changes;
+    pub fn insert(
+        &mut self,
+        terms: &TermChanges,
+        run: Range<usize>,
+        mut ids: [u32; TERMS_PER_LOCK],
+        from: &Selection<'_>,
+    ) {
         for (ids, first) in ids[..run.len()].chunks_mut(64).zip(run.clone().step_by(64)) {
             let new = ids.iter().rev().fold(0, |new, &id| new << 1 | u64::from(id == NEW));
             ones(new).for_each(|place| ids[place as usize] = self.dictionary.intern(terms.key(first + place as usize)));
         }
         for &Posting { term, row, frequency } in terms.postings(run.clone()) {
             if from.rows.contains(&row) {
-                self.push(ids[term as usize - run.start], (seqs[row as usize] - from.base) as u32, frequency);
+                self.push(ids[term as usize - run.start], (from.seqs[row as usize] - from.base) as u32, frequency);
             }
         }
         if from.counts {
-            ids.iter().zip(&terms.nets[run]).for_each(|(&id, &net)| self.count(id, net, from.earlier_undos));
+            let earlier_undos = self.begin(from.epoch);
+            ids.iter().zip(&terms.nets[run]).for_each(|(&id, &net)| self.count(id, net, earlier_undos));
         }
+    }
+
+    /// Takes note of an epoch, unless it has begun already, and gives the number of undos before it.
+    fn begin(&mut self, epoch: Epoch) -> u32 {
+        if self.epochs.last().is_none_or(|&(last, _)| last < epoch) {
+            self.epochs.push((epoch, self.undos.len() as u32));
+        }
+        self.epochs[self.epochs.len() - 1].1
+    }
+
+    /// How many undos there were at the end of an epoch.
+    fn undos_at(&self, epoch: Epoch) -> u32 {
+        // Snapshots are mostly fresh, so few epochs are too new for them.
+        let len = self.epochs.len();
+        let later = gallop(0, len, |back| self.epochs[len - 1 - back].0 > epoch);
+        self.epochs.get(len - later).map_or(self.undos.len() as u32, |&(_, undos)| undos)
     }
 
     /// A term's postings, ascending.
@@ -153,12 +179,9 @@ impl Terms {
         }
     }
 
-    pub fn undos(&self) -> u32 {
-        self.undos.len() as u32
-    }
-
-    /// A term's net as it was when there were so many undos.
-    pub fn net(&self, id: u32, undos: u32) -> i64 {
+    /// A term's net as it was at an epoch.
+    pub fn net(&self, id: u32, epoch: Epoch) -> i64 {
+        let undos = self.undos_at(epoch);
         let Term { mut net, mut undo, .. } = *self.dictionary.value(id);
         while undo > undos {
             (net, undo) = self.undo(undo);
@@ -166,17 +189,18 @@ impl Terms {
         net
     }
 
-    /// Whether a term's net has changed since there were so many undos.
-    pub fn has_changed(&self, id: u32, undos: u32) -> bool {
-        self.dictionary.value(id).undo > undos
+    /// Whether a term's net has changed since an epoch.
+    pub fn has_changed(&self, id: u32, epoch: Epoch) -> bool {
+        self.dictionary.value(id).undo > self.undos_at(epoch)
     }
 
-    /// Appends a term's steps for [`Rewinds`](crate::segment::Rewinds), given how many undos there were at each pin.
-    pub fn rewind(&self, id: u32, pins: &[u32], steps: &mut Vec<(usize, i64)>) {
+    /// Appends a term's steps for [`Rewinds`](crate::segment::Rewinds) back to some pins.
+    pub fn rewind(&self, id: u32, pins: &[Epoch], steps: &mut Vec<(usize, i64)>) {
         let Term { net: last, mut undo, .. } = *self.dictionary.value(id);
         let (mut net, mut difference) = (last, 0);
-        while let earlier @ 1.. = pins.partition_point(|&undos| undos < undo) {
-            while undo > pins[earlier - 1] {
+        while let earlier @ 1.. = pins.partition_point(|&pin| self.undos_at(pin) < undo) {
+            let undos = self.undos_at(pins[earlier - 1]);
+            while undo > undos {
                 (net, undo) = self.undo(undo);
             }
             if std::mem::replace(&mut difference, net.wrapping_sub(last)) != difference {
@@ -194,7 +218,10 @@ impl Terms {
 
     /// The memory in use.
     pub fn bytes(&self) -> usize {
-        self.dictionary.bytes() + size_of_val(&self.arena[..]) + size_of_val(&self.undos[..])
+        self.dictionary.bytes()
+            + size_of_val(&self.arena[..])
+            + size_of_val(&self.undos[..])
+            + size_of_val(&self.epochs[..])
     }
 
     #[inline]

@@ -19,10 +19,11 @@ impl Snapshot {
             match part.kind {
                 Kind::Segment(segment, _) => segment.sift(&mut likely),
                 Kind::Memtable(memtable, _) => {
-                    let dictionary = &memtable.read().terms.dictionary;
-                    likely.iter().for_each(|(_, key)| dictionary.prefetch_slot(key.hash));
-                    likely.iter().for_each(|(_, key)| dictionary.prefetch_likely_entry(key.hash));
-                    likely.retain(|&(_, key)| dictionary.find(key).is_some());
+                    let stripes = memtable.terms.read_all();
+                    let dictionary = |key| &stripes.home(key).dictionary;
+                    likely.iter().for_each(|&(_, key)| dictionary(key).prefetch_slot(key.hash));
+                    likely.iter().for_each(|&(_, key)| dictionary(key).prefetch_likely_entry(key.hash));
+                    likely.retain(|&(_, key)| dictionary(key).find(key).is_some());
                 }
             }
             for &(place, key) in &likely {

@@ -75,10 +75,8 @@ impl Snapshot {
     pub fn count(&self, term: &[u8]) -> i64 {
         let (key, Table { segments, memtables, term_cache, rewind }) = (Key::new(term), &*self.table);
         let entries = term_cache.look_up(segments, key);
-        let unsettled = memtables.iter().zip(&self.extents).map(|(memtable, extent)| {
-            let terms = &memtable.read().terms;
-            terms.dictionary.find(key).map_or(0, |id| terms.net(id, extent.undos))
-        });
+        let in_memtables = memtables.iter().filter_map(|memtable| memtable.terms.find(key));
+        let unsettled = in_memtables.map(|(term, stripe)| stripe.net(term.local(), self.epoch));
         entries.iter().flatten().map(|entry| entry.shape.net()).chain(unsettled).fold(rewind.of(key), i64::wrapping_add)
     }
 

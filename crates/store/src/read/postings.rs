@@ -3,7 +3,7 @@
 use super::Numbers;
 use crate::codec::{bisect, gallop, prefetch};
 use crate::column::Bounds;
-use crate::memtable::{Extent, Memtable, is_repeated, offset};
+use crate::memtable::{Extent, Memtable, TermId, is_repeated, offset};
 use crate::segment::{Decoded, Extremes, List, Payload};
 use crate::{BLOCK, Key, Mask, SUPERBLOCK, mask};
 use epochal_model::Seq;
@@ -27,7 +27,7 @@ pub struct Postings<'a> {
 #[derive(Clone, Copy)]
 enum Of<'a> {
     Segment(List<'a>),
-    Memtable { memtable: &'a Memtable, term: u32, max_frequency: u32 },
+    Memtable { memtable: &'a Memtable, term: TermId, max_frequency: u32 },
 }
 
 #[allow(clippy::len_without_is_empty, reason = "it is never empty")]
@@ -64,16 +64,15 @@ impl<'a> Postings<'a> {
     #[inline]
     pub(super) fn term_in_memtable(&self) -> Option<u32> {
         let Of::Memtable { term, .. } = self.of else { return None };
-        Some(term)
+        Some(term.0)
     }
 
     pub(super) fn of_memtable(memtable: &'a Memtable, extent: Extent, key: Key<'_>) -> Option<Postings<'a>> {
-        let terms = &memtable.read().terms;
-        let term = terms.dictionary.find(key)?;
-        let list = terms.list(term);
+        let (term, terms) = memtable.terms.find(key)?;
+        let list = terms.list(term.local());
         // Snapshots are mostly fresh, so few postings are too new for them.
         let len = list.len() - gallop(0, list.len(), |back| offset(list[list.len() - 1 - back]) >= extent.span);
-        let of = Of::Memtable { memtable, term, max_frequency: terms.max_frequency(term) };
+        let of = Of::Memtable { memtable, term, max_frequency: terms.max_frequency(term.local()) };
         (len > 0).then_some(Postings { of, base: memtable.base, end: memtable.base + Seq::from(extent.span), len })
     }
 
@@ -106,7 +105,9 @@ impl<'a> Postings<'a> {
         self.seq(match self.of {
             Of::Segment(list) if self.len == list.len => list.last(block),
             Of::Segment(list) => list.decode(block, &mut [0; BLOCK])[self.places(block).len() - 1],
-            Of::Memtable { memtable, term, .. } => offset(memtable.read().terms.list(term)[self.places(block).end - 1]),
+            Of::Memtable { memtable, term, .. } => {
+                offset(memtable.terms.of(term).list(term.local())[self.places(block).end - 1])
+            }
         })
     }
 
@@ -115,8 +116,8 @@ impl<'a> Postings<'a> {
         match self.of {
             Of::Segment(list) => list.prefetch(),
             Of::Memtable { memtable, term, .. } => {
-                let terms = &memtable.read().terms;
-                let list = &terms.list(term)[..self.len];
+                let terms = memtable.terms.of(term);
+                let list = &terms.list(term.local())[..self.len];
                 (BLOCK - 1..list.len()).step_by(BLOCK).rev().take(16).for_each(|last| prefetch(list, last));
             }
         }
@@ -134,7 +135,9 @@ impl<'a> Postings<'a> {
     pub(super) fn prefetch_block(&self, block: usize) {
         match self.of {
             Of::Segment(list) => list.prefetch_block(block),
-            Of::Memtable { memtable, term, .. } => load(&memtable.read().terms.list(term)[self.places(block)]),
+            Of::Memtable { memtable, term, .. } => {
+                load(&memtable.terms.of(term).list(term.local())[self.places(block)])
+            }
         }
     }
 
@@ -157,9 +160,9 @@ impl<'a> Postings<'a> {
                 list.read_block(block, |block| mask::extend(out, wanted, |place| block.frequency(place)));
             }
             Of::Memtable { memtable, term, .. } => {
-                let terms = &memtable.read().terms;
-                let postings = &terms.list(term)[self.places(block)];
-                mask::extend(out, wanted, |place| terms.frequency(term, postings[place]));
+                let terms = memtable.terms.of(term);
+                let postings = &terms.list(term.local())[self.places(block)];
+                mask::extend(out, wanted, |place| terms.frequency(term.local(), postings[place]));
             }
         }
     }
@@ -172,7 +175,7 @@ impl<'a> Postings<'a> {
             Of::Memtable { memtable, term, .. } => {
                 let places = self.places(block);
                 let mut postings = [0; BLOCK];
-                postings[..places.len()].copy_from_slice(&memtable.read().terms.list(term)[places]);
+                postings[..places.len()].copy_from_slice(&memtable.terms.of(term).list(term.local())[places]);
                 mask::passing(&postings, is_repeated)
             }
         }
@@ -245,9 +248,9 @@ impl<'a> Postings<'a> {
     }
 
     /// Reports the frequencies of seqs in a memtable's list. Those that are absent get 0, if they are reported at all.
-    fn search(&self, memtable: &Memtable, term: u32, seqs: &[Seq], mut report: impl FnMut(usize, u32)) {
-        let terms = &memtable.read().terms;
-        let (list, mut start) = (&terms.list(term)[..self.len], 0);
+    fn search(&self, memtable: &Memtable, term: TermId, seqs: &[Seq], mut report: impl FnMut(usize, u32)) {
+        let terms = memtable.terms.of(term);
+        let (list, mut start) = (&terms.list(term.local())[..self.len], 0);
         let wanted = |seqs: &[Seq], place: usize| (seqs[place.min(seqs.len() - 1)] - self.base) as u32;
         let load_if_short = |start: usize, end: usize, seqs: usize| {
             if end - start <= WORTH_LOADING * seqs {
@@ -266,7 +269,10 @@ impl<'a> Postings<'a> {
                 let wanted = std::array::from_fn(|place| wanted(seqs, place));
                 let places = bisect_all(list, start..=end, &wanted);
                 for (place, (at, wanted)) in (first..first + seqs.len()).zip(places.into_iter().zip(wanted)) {
-                    report(place, select_unpredictable(offset(list[at]) == wanted, terms.frequency(term, list[at]), 0));
+                    report(
+                        place,
+                        select_unpredictable(offset(list[at]) == wanted, terms.frequency(term.local(), list[at]), 0),
+                    );
                 }
                 start = end;
             }
@@ -277,8 +283,8 @@ impl<'a> Postings<'a> {
         match self.of {
             Of::Segment(list) => &list.decode(block, out)[..self.places(block).len()],
             Of::Memtable { memtable, term, .. } => {
-                let terms = &memtable.read().terms;
-                let postings = &terms.list(term)[self.places(block)];
+                let terms = memtable.terms.of(term);
+                let postings = &terms.list(term.local())[self.places(block)];
                 out.iter_mut().zip(postings).for_each(|(out, &posting)| *out = offset(posting));
                 &out[..postings.len()]
             }

@@ -1,0 +1,174 @@
+//! A memtable's terms, shared out by their hashes among several locks.
+//!
+//! To insert an epoch's terms takes a busy group a fifth of its time. Under one lock, searches would stand still for
+//! all of that. With lock striping the writer is in one stripe at a time, and a search seldom needs just that one.
+
+use super::terms::{Selection, TERMS_PER_LOCK, Terms};
+use super::{read, renew, write};
+use crate::changes::TermChanges;
+use crate::codec::enlarged;
+use crate::interner::{Key, sorted_by_text};
+use parking_lot::{RwLock, RwLockReadGuard};
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+const STRIPE_BITS: u32 = 5;
+const MAX_STRIPES: usize = 1 << STRIPE_BITS;
+/// A stripe takes some kilobytes however empty it is, and a node may hold thousands of small memtables.
+pub const MIN_TERMS_PER_STRIPE: usize = 512;
+
+pub struct Stripes {
+    /// Their number is a power of two.
+    stripes: Box<[Stripe]>,
+    bytes: AtomicUsize,
+}
+
+/// On cache lines of its own, since even a reader writes to the lock.
+#[repr(align(64))]
+struct Stripe(RwLock<Terms>);
+
+/// Names a term of one memtable: its id in its stripe, above the number of that stripe.
+#[derive(Clone, Copy, Default)]
+pub struct TermId(pub u32);
+
+impl TermId {
+    fn new(stripe: usize, id: u32) -> TermId {
+        assert!(id < 1 << (u32::BITS - STRIPE_BITS), "a memtable is frozen long before it has so many terms");
+        TermId(id << STRIPE_BITS | stripe as u32)
+    }
+
+    #[inline]
+    fn stripe(self) -> usize {
+        self.0 as usize % MAX_STRIPES
+    }
+
+    /// What its stripe knows it by.
+    #[inline]
+    pub fn local(self) -> u32 {
+        self.0 >> STRIPE_BITS
+    }
+}
+
+/// Every stripe, locked for reading.
+pub struct AllStripes<'a>(Vec<RwLockReadGuard<'a, Terms>>);
+
+impl Stripes {
+    /// About so many. If the memtable before had as many, each has room for what its predecessor held.
+    pub fn new(wanted: usize, previous: Option<&Stripes>) -> Stripes {
+        let count = 1 << wanted.clamp(1, MAX_STRIPES).ilog2();
+        let stripe = |place: usize| match previous.filter(|previous| previous.stripes.len() == count) {
+            Some(previous) => read(&previous.stripes[place].0).successor(),
+            None => Terms::default(),
+        };
+        Stripes { stripes: (0..count).map(|place| Stripe(RwLock::new(stripe(place)))).collect(), bytes: 0.into() }
+    }
+
+    /// The number of terms.
+    pub fn len(&self) -> usize {
+        self.each().map(|stripe| read(stripe).dictionary.len()).sum()
+    }
+
+    /// The memory in use.
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
+
+    /// A term, with its stripe locked.
+    #[inline]
+    pub fn find(&self, key: Key<'_>) -> Option<(TermId, RwLockReadGuard<'_, Terms>)> {
+        let stripe = stripe_of(key, self.stripes.len());
+        let terms = read(&self.stripes[stripe].0);
+        Some((TermId::new(stripe, terms.dictionary.find(key)?), terms))
+    }
+
+    /// Locks the stripe that has a term.
+    #[inline]
+    pub fn of(&self, term: TermId) -> RwLockReadGuard<'_, Terms> {
+        read(&self.stripes[term.stripe()].0)
+    }
+
+    pub fn each(&self) -> impl Iterator<Item = &RwLock<Terms>> {
+        self.stripes.iter().map(|stripe| &stripe.0)
+    }
+
+    pub fn read_all(&self) -> AllStripes<'_> {
+        AllStripes(self.each().map(read).collect())
+    }
+
+    /// Only one thread may do this at a time.
+    pub fn insert(&self, changes: &TermChanges, selection: &Selection<'_>) {
+        if let [only] = &*self.stripes {
+            return self.insert_into(&only.0, changes, 0..changes.len(), selection);
+        }
+        let count = self.stripes.len();
+        let (by_stripe, runs) = changes.regrouped(count, |key| stripe_of(key, count));
+        for (stripe, run) in self.each().zip(runs) {
+            self.insert_into(stripe, &by_stripe, run, selection);
+        }
+    }
+
+    fn insert_into(
+        &self,
+        stripe: &RwLock<Terms>,
+        changes: &TermChanges,
+        terms: Range<usize>,
+        selection: &Selection<'_>,
+    ) {
+        if terms.is_empty() {
+            return;
+        }
+        make_room(stripe, terms.len());
+        for first in terms.clone().step_by(TERMS_PER_LOCK) {
+            let run = first..terms.end.min(first + TERMS_PER_LOCK);
+            let ids = read(stripe).prepare(changes, run.clone());
+            let mut locked = write(stripe);
+            let bytes_before = locked.bytes();
+            locked.insert(changes, run, ids, selection);
+            self.bytes.fetch_add(locked.bytes() - bytes_before, Relaxed);
+        }
+    }
+}
+
+/// Enlarges what so many more terms would be likely to outgrow.
+fn make_room(stripe: &RwLock<Terms>, terms: usize) {
+    renew(stripe, |it| it.dictionary.enlarged(terms), |it| &mut it.dictionary);
+    renew(stripe, |it| enlarged(&it.undos, terms + 1), |it| &mut it.undos);
+    // One long list that moves takes much of the arena at once.
+    renew(stripe, |it| enlarged(&it.arena, it.arena.len() / 16 + terms), |it| &mut it.arena);
+}
+
+/// By the low bits of its hash, since a dictionary goes by the high ones.
+#[inline]
+fn stripe_of(key: Key<'_>, stripes: usize) -> usize {
+    key.hash as usize & (stripes - 1)
+}
+
+impl AllStripes<'_> {
+    /// The stripe that has a term, if any does.
+    #[inline]
+    pub fn home(&self, key: Key<'_>) -> &Terms {
+        &self.0[stripe_of(key, self.0.len())]
+    }
+
+    /// A term's stripe, and its id there.
+    #[inline]
+    pub fn get(&self, term: TermId) -> (&Terms, u32) {
+        (&self.0[term.stripe()], term.local())
+    }
+
+    #[inline]
+    pub fn text(&self, term: TermId) -> &[u8] {
+        let (terms, id) = self.get(term);
+        terms.dictionary.text(id)
+    }
+
+    /// The terms that are wanted, in order.
+    pub fn sorted(&self, is_wanted: impl Fn(&Terms, u32) -> bool) -> Vec<TermId> {
+        let mut ids = Vec::with_capacity(self.0.iter().map(|terms| terms.dictionary.len()).sum());
+        for (stripe, terms) in self.0.iter().enumerate() {
+            let wanted = (0..terms.dictionary.len() as u32).filter(|&id| is_wanted(terms, id));
+            ids.extend(wanted.map(|id| TermId::new(stripe, id).0));
+        }
+        sorted_by_text(ids, |id| self.text(TermId(id))).into_iter().map(TermId).collect()
+    }
+}
