@@ -166,3 +166,20 @@ fn a_write_just_after_a_flood_has_ended_is_let_in() {
     door.finish(Work::Read, now);
     assert!((0..100).all(|_| door.admits(Work::Write, now)));
 }
+
+#[test]
+fn one_of_hundreds_of_gateways_refuses_before_its_few_requests_take_seconds() {
+    const GATEWAYS: usize = 256;
+    /// The cluster is so much larger than the model's that this gateway's share of it is 40 reads a second.
+    const SHARE: f64 = 0.02;
+    let seconds_of_reads_in_a_surge = |gateways| {
+        let mut model = Model::at(0.0);
+        model.door.share_among(gateways);
+        assert_eq!(model.run(30.0, [0.5 * SHARE; 2], SHARE).refused, [0; 2]);
+        let totals = model.run(30.0, [2.0 * SHARE; 2], SHARE);
+        assert!(totals.finished.iter().sum::<f64>() > 1.6 * SHARE, "{totals:?}");
+        model.door.reads.in_hand() as f64 / (SHARE * CAPACITY)
+    };
+    assert!(seconds_of_reads_in_a_surge(1) > 1.0);
+    assert!(seconds_of_reads_in_a_surge(GATEWAYS) < 0.3);
+}
