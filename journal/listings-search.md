@@ -4,7 +4,7 @@
 > dictionary, and sums are exact in any order.
 >
 > **Since then.** Folding [has a table of its own](every-code-point.md) in place of `deunicode`, and there are [many more analyzers](analyzers.md). The
-> counts of steps are those of the first search.
+> counts of steps are those of the first search. Phrases, prefixes, fuzzy words and score functions [now do bounded work](a-shop-at-size.md).
 
 Analyzers, phrases, fuzzy words, scores that are not sums, aggregations of numbers, highlights and profiles. Two things
 bound every choice: each answer stays exact at one epoch, and a search that uses none of this must not pay for it.

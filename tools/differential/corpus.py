@@ -55,6 +55,7 @@ FIELDS = {
     "listed": {"type": "date"},
     "new": {"type": "boolean"},
     "number": {"type": "integer"},
+    "place": {"type": "geo_point"},
 }
 # A listing's variants, and their offers, have the fields that it has.
 NESTED_FIELDS = {name: definition for name, definition in FIELDS.items() if name != "number"}
@@ -106,7 +107,17 @@ class Corpus:
             "widths": lambda: rng.randint(1, 9),
             "needs": lambda: rng.randint(0, 3),
             "new": lambda: rng.random() < 0.2,
+            "place": self.point,
         }[field]()
+
+    def coordinates(self):
+        """In Yorkshire, or by the date line."""
+        lat, lon = self.rng.choice([(54, -1), (54, -1), (-17, 180)])
+        return round(lat + self.rng.uniform(-2, 2), 5), round((lon + self.rng.uniform(-2, 2) + 180) % 360 - 180, 5)
+
+    def point(self):
+        lat, lon = self.coordinates()
+        return self.rng.choice([[lon, lat], f"{lat},{lon}", f"POINT ({lon} {lat})"])
 
     def listing(self, number):
         rng = self.rng
@@ -126,6 +137,7 @@ class Corpus:
             "category": value("category"),
             "seller": {"city": value("seller.city"), "stars": value("seller.stars")},
             "widths": rng.sample(range(1, 10), rng.randint(0, 3)),
+            "place": rng.choice([self.point(), self.point(), several(self.point, 3)]),
             "sizes": several(lambda: value("sizes"), 4),
             **{field: value(field) for field in ["price", "weight", "listed", "new", "hash", "needs"]},
         }

@@ -160,6 +160,11 @@ def compare_search(epochal, opensearch, search, tally):
         same_hits = thorough | {"from": 0, "size": len(hits), "aggs": {}, "post_filter": {"bool": {"filter": wanted}}}
         by_id = {hit["_id"]: hit for hit in opensearch.search("listings", same_hits)["hits"]["hits"]}
         theirs["hits"]["hits"] = [by_id.pop(hit["_id"], None) for hit in hits]
+    is_by_distance = "_geo_distance" in str(search.get("sort"))
+    for our_hit, their_hit in zip(hits, theirs["hits"]["hits"]) if is_by_distance else []:
+        # Lucene's trigonometry is approximate, to within 40 cm.
+        if math.isclose(float(our_hit["sort"][0]), float(their_hit["sort"][0]), abs_tol=0.0004):
+            their_hit["sort"][0] = our_hit["sort"][0]
     if not hits:
         theirs["hits"]["max_score"] = None
     unlike = difference(*({key: answer.get(key) for key in ["hits", "aggregations", "suggest"]} for answer in (ours, theirs)))
@@ -168,7 +173,7 @@ def compare_search(epochal, opensearch, search, tally):
         tally["with a fragment cut elsewhere"] += 1
         whole = search | {"highlight": search["highlight"] | {"number_of_fragments": 0, "order": "none"}}
         return compare_search(epochal, opensearch, whole, tally)
-    if hits and "sort" in search and not {"search_after", "collapse"} & set(search) and not unlike:
+    if hits and "sort" in search and not {"search_after", "collapse"} & set(search) and not unlike and not is_by_distance:
         return compare_search(epochal, opensearch, search | {"from": 0, "search_after": hits[-1]["sort"]}, tally)
     return unlike
 

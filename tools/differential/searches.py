@@ -52,6 +52,13 @@ class Searches:
             search["collapse"] = {"field": rng.choice(["category", "seller.city", "price"])}
             search["collapse"] |= self.some(0.5, inner_hits=[{"name": "others", **self.inner_hits()}])
             search.pop("track_scores", None)
+        if "sort" in search and "collapse" not in search and rng.random() < 0.2:
+            options = self.some(0.3, order=["desc"], mode=["min", "max", "avg"])
+            search["sort"].insert(0, {"_geo_distance": {"place": self.corpus.point(), "unit": "km", **options}})
+        # The window takes in every match, since hits that tie at its edge fall in another order.
+        if "sort" not in search and rng.random() < 0.08:
+            options = self.some(0.4, query_weight=[0.7], rescore_query_weight=[2], score_mode=["multiply", "avg", "max", "min"])
+            search["rescore"] = {"window_size": 10000, "query": {"rescore_query": self.query(0), **options}}
         return search
 
     def sort_key(self):
@@ -166,6 +173,7 @@ class Searches:
     def query(self, depth):
         rng = self.rng
         leaves = [self.match, self.match, self.multi_match, self.phrase, self.as_typed, self.spelling, self.exact]
+        leaves += [self.area]
         leaves += [self.loose_phrase, self.wildcard, self.cross_fields, self.simple_query_string, self.query_string]
         leaves += [rng.choice([self.regexp, self.regexp, self.terms_set, self.relative_dates])]
         kind, options = self.compound(depth - 1) if depth else rng.choice(leaves)()
@@ -201,8 +209,8 @@ class Searches:
         # No value is missing or below 1. OpenSearch fails a search in which one would make a score negative.
         factor = {"field": rng.choice(["price", "weight", "seller.stars", "nothing"]), "missing": 2}
         factor |= self.some(0.7, modifier=MODIFIERS, factor=[1.2, 5])
-        field = rng.choice([*NUMBERS, "listed"])
-        distances = ["12h", "20d", "200d"] if field == "listed" else [0.5, 7, 300]
+        field = rng.choice([*NUMBERS, "listed", "place"])
+        distances = {"listed": ["12h", "20d", "200d"], "place": ["50km", "300mi"]}.get(field, [0.5, 7, 300])
         decay = {"origin": self.corpus.value(field), "scale": rng.choice(distances)}
         decay |= self.some(0.4, offset=distances, decay=[0.1, 0.8])
         decay = {field: decay} | self.some(0.4, multi_value_mode=["min", "max", "avg", "sum"])
@@ -360,6 +368,14 @@ class Searches:
         text = rng.choice([sequence(2)] * 9 + [self.misspelled(self.word("title")) + "x~1"])
         options = self.some(0.3, default_operator=["and"]) | self.some(0.1, tie_breaker=[0.4], phrase_slop=[1])
         return "query_string", {"query": text, "fields": self.fields(), **options}
+
+    def area(self):
+        if self.rng.random() < 0.5:
+            return "geo_distance", {"distance": self.rng.choice(["20km", "80mi", 150000]), "place": self.corpus.point()}
+        (bottom, left), (top, right) = sorted(self.corpus.coordinates() for _ in range(2))
+        # No point is on an edge.
+        corners = {"top_left": [left + 3e-6, top + 3e-6], "bottom_right": {"lat": bottom - 3e-6, "lon": right + 3e-6}}
+        return "geo_bounding_box", {"place": corners}
 
     def spelling(self):
         field = self.rng.choice([*TEXTS, *KEYWORDS])

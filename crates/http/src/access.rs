@@ -38,6 +38,7 @@ impl Right {
             ("GET" | "HEAD", None, ["_epochal", "ready" | "live"]) => return None,
 
             ("GET" | "POST", _, ["_search" | "_count" | "_msearch" | "_mget" | "_analyze"])
+            | ("GET" | "POST", Some(_), ["_explain", _])
             | ("GET" | "POST", _, ["_field_caps"] | ["_validate", "query"])
             | ("GET" | "HEAD", Some(_), ["_doc" | "_source", _])
             | ("POST" | "DELETE", _, ["_search", "point_in_time"])

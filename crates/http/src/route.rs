@@ -44,6 +44,9 @@ pub async fn route(
         ("GET" | "POST", _, ["_validate", "query"]) => Box::pin(search::validate::validate(request, index)).await,
         ("GET" | "POST", _, ["_field_caps"]) => Box::pin(field_caps::describe(request, index)).await,
         ("GET" | "POST", _, ["_msearch"]) => search::multi_search(request, index).await,
+        ("GET" | "POST", Some(index), ["_explain", id]) => {
+            Box::pin(search::explain::document(request, index, id)).await
+        }
         ("GET" | "POST", _, ["_mget"]) => get::multi_get(request, index).await,
         ("GET" | "HEAD", Some(index), ["_doc", id]) => get::document(request, index, id).await,
         ("GET" | "HEAD", Some(index), ["_source", id]) => get::source(request, index, id).await,
@@ -141,7 +144,7 @@ pub fn work(method: &Method, path: &str) -> Option<Work> {
     match (endpoint.next()?.as_ref(), endpoint.next().as_deref()) {
         ("_search", Some("point_in_time")) => None,
         ("_search", Some("scroll")) if method == Method::DELETE => None,
-        ("_search" | "_count" | "_msearch" | "_mget" | "_source" | "_analyze", _) => Some(Work::Read),
+        ("_search" | "_count" | "_msearch" | "_mget" | "_explain" | "_source" | "_analyze", _) => Some(Work::Read),
         ("_validate" | "_field_caps", _) => Some(Work::Read),
         ("_doc", _) if matches!(method.as_str(), "GET" | "HEAD") => Some(Work::Read),
         ("_doc" | "_bulk" | "_create" | "_update" | "_delete_by_query" | "_update_by_query" | "_reindex", _) => {

@@ -1,6 +1,6 @@
 //! Functions of a document's values that change its score.
 
-use crate::{FieldId, Query};
+use crate::{FieldId, GeoPoint, Query};
 use serde::{Deserialize, Serialize};
 
 /// A query whose scores are changed by some functions. As in OpenSearch, a boost applies to the query's score alone.
@@ -108,8 +108,8 @@ pub enum Modifier {
 pub struct Decay {
     /// The way in which it falls.
     pub curve: Curve,
-    /// For a date, this and the distances are in milliseconds.
-    pub origin: f64,
+    /// What the distances are from.
+    pub origin: Origin,
     /// Not negative.
     pub offset: f64,
     /// Above 0.
@@ -118,6 +118,15 @@ pub struct Decay {
     pub decay: f64,
     /// What stands for the distances of several values.
     pub mode: DistanceMode,
+}
+
+/// See [`Decay::origin`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Origin {
+    /// For a date, this and the distances are in milliseconds.
+    Number(f64),
+    /// The distances are in metres.
+    Point(GeoPoint),
 }
 
 /// The shape of a [`Decay`].
@@ -137,6 +146,19 @@ pub enum DistanceMode {
     Max,
     Average,
     Sum,
+}
+
+impl DistanceMode {
+    /// `None` if there are no distances.
+    pub fn reduce(self, distances: impl ExactSizeIterator<Item = f64>) -> Option<f64> {
+        let count = distances.len() as f64;
+        match self {
+            DistanceMode::Min => distances.reduce(f64::min),
+            DistanceMode::Max => distances.reduce(f64::max),
+            DistanceMode::Average => distances.reduce(|a, b| a + b).map(|sum| sum / count),
+            DistanceMode::Sum => distances.reduce(|a, b| a + b),
+        }
+    }
 }
 
 /// See [`FunctionScore::score_mode`].

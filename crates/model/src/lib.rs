@@ -12,6 +12,7 @@ pub mod cost;
 mod epoch;
 mod error;
 mod functions;
+mod geo;
 mod grouping;
 mod growth;
 mod head;
@@ -45,8 +46,10 @@ pub use common_words::{CommonWords, MAX_COMMON_WORDS, WordHash, WordWeight, Word
 pub use epoch::{Epoch, EpochHead, LogTime, Seq};
 pub use error::{Error, ErrorKind};
 pub use functions::{
-    BoostMode, Curve, Decay, DistanceMode, Function, FunctionScore, Modifier, ScoreMode, ValueFactor, WeightedFunction,
+    BoostMode, Curve, Decay, DistanceMode, Function, FunctionScore, Modifier, Origin, ScoreMode, ValueFactor,
+    WeightedFunction,
 };
+pub use geo::{Area, DistanceSort, GeoPoint};
 pub use grouping::{Grouping, Regrouping};
 pub use growth::{Extent, MappingChange};
 pub use head::Head;

@@ -1,7 +1,8 @@
 //! Searches and their answers. Field names are already resolved, and text is already cut into words.
 
 use crate::{
-    Aggregated, Aggregation, FieldId, FunctionScore, Nested, ObjectSort, Seq, Slot, Stretch, Wildcard, recursive,
+    Aggregated, Aggregation, Area, DistanceSort, FieldId, FunctionScore, Nested, ObjectSort, Seq, Slot, Stretch,
+    Wildcard, recursive,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -25,6 +26,8 @@ pub enum Query {
     Numbers(FieldId, Vec<i64>),
     /// An encoded number between these two, both included, with score 1.
     NumberRange(FieldId, i64, i64),
+    /// A point in this area, with score 1.
+    Within(FieldId, Area),
     /// The field has a value, with score 1.
     Exists(FieldId),
     /// Any of these documents, with score 1.
@@ -192,6 +195,8 @@ pub struct SortKey {
 pub enum SortBy {
     /// The score, as a [`Value::Number`] encoded by [`number::from_f64`](crate::number::from_f64) from an `f32`.
     Score,
+    /// A distance, as a [`Value::Number`] encoded by [`number::from_f64`](crate::number::from_f64).
+    Distance(DistanceSort),
     /// The version's [`Seq`], which no two hits share.
     Seq,
     /// A field with `doc_values`.

@@ -362,6 +362,8 @@ pub enum FieldKind {
     Boolean,
     /// 64 bits, without a sign.
     UnsignedLong,
+    /// A place, as [`GeoPoint::encode`](crate::GeoPoint::encode) makes a number of it.
+    GeoPoint,
 }
 
 /// Every numeric kind is stored as an `i64` that sorts as the value does. Signed integers, dates and booleans are

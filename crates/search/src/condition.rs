@@ -2,7 +2,7 @@
 
 use crate::nested::READS_FOR_A_RECORD;
 use crate::score::Score;
-use epochal_model::{ColumnId, Nested, Seq, recursive};
+use epochal_model::{Area, ColumnId, Nested, Seq, recursive};
 use serde::{Deserialize, Serialize};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -60,6 +60,7 @@ pub enum Predicate {
     /// One of these, which ascend.
     Keywords(Vec<String>),
     KeywordRange(Bound<String>, Bound<String>),
+    Within(Area),
 }
 
 impl Condition {

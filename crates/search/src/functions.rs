@@ -6,7 +6,7 @@
 use crate::condition::{Condition, ListId, Truth};
 use crate::score::times;
 use epochal_model::{
-    BoostMode, ColumnId, Curve, Decay, DistanceMode, FieldKind, Function, Modifier, ScoreMode, ValueFactor, number,
+    BoostMode, ColumnId, Curve, Decay, FieldKind, Function, GeoPoint, Modifier, Origin, ScoreMode, ValueFactor, number,
     recursive,
 };
 use epochal_store::Bounds;
@@ -143,6 +143,14 @@ impl Clause {
         self.kind.map_or(encoded as f64, |kind| number::decode(kind, encoded))
     }
 
+    /// How far one of its field's values is from an origin.
+    pub fn distance(&self, origin: Origin, encoded: i64) -> f64 {
+        match origin {
+            Origin::Number(origin) => (self.decode(encoded) - origin).abs(),
+            Origin::Point(origin) => origin.distance_to(GeoPoint::decode(encoded)),
+        }
+    }
+
     fn bound(&self, of_column: &impl Fn(ColumnId) -> Bounds) -> f64 {
         // The least and the greatest encoded numbers are no floats at all.
         let ends = |Bounds { min, max, .. }| {
@@ -162,7 +170,10 @@ impl Clause {
             Function::Decay(field, decay) => {
                 let bounds = of_column(field.column());
                 let Some((low, high)) = ends(bounds).filter(|_| !bounds.missing) else { return 1.0 };
-                let nearest = (low - decay.origin).max(decay.origin - high).max(0.0);
+                let nearest = match decay.origin {
+                    Origin::Number(origin) => (low - origin).max(origin - high).max(0.0),
+                    Origin::Point(origin) => origin.least_distance_to(bounds.min..=bounds.max),
+                };
                 (of_distances(decay, [nearest].into_iter()) * ROUNDING).min(1.0)
             }
         }
@@ -191,14 +202,7 @@ pub fn of_value(factor: &ValueFactor, value: Option<f64>) -> f64 {
 
 /// What a decay is for a document whose values are so far from the origin.
 pub fn of_distances(decay: &Decay, distances: impl ExactSizeIterator<Item = f64>) -> f64 {
-    let count = distances.len() as f64;
-    let beyond = distances.map(|distance| (distance - decay.offset).max(0.0));
-    let distance = match decay.mode {
-        DistanceMode::Min => beyond.reduce(f64::min),
-        DistanceMode::Max => beyond.reduce(f64::max),
-        DistanceMode::Average => beyond.reduce(|a, b| a + b).map(|sum| sum / count),
-        DistanceMode::Sum => beyond.reduce(|a, b| a + b),
-    };
+    let distance = decay.mode.reduce(distances.map(|distance| (distance - decay.offset).max(0.0)));
     let scales = distance.unwrap_or(0.0) / decay.scale;
     usable(match decay.curve {
         Curve::Gauss => libm::exp(libm::log(decay.decay) * scales * scales),

@@ -1,11 +1,12 @@
 //! Walks a source alongside its schema, and finds the values of each mapped field.
 
 use crate::excerpt;
+use crate::geo::{from_text, parse_point};
 use crate::json::{Cursor, Scalar, Shape};
 use crate::mapping::{dynamic_name, is_metadata, type_name};
 use crate::value::{coerce, key_as_string, render_sort_value};
 use epochal_model::cost::CostMeter;
-use epochal_model::{Error, ErrorKind, Extent, Field, FieldId, FieldKind, Pattern, Schema, UnknownFields};
+use epochal_model::{Error, ErrorKind, Extent, Field, FieldId, FieldKind, GeoPoint, Pattern, Schema, UnknownFields};
 use serde_json::Value as Json;
 use std::ops::Range;
 
@@ -16,6 +17,10 @@ const MAX_FLAT_KEY_BYTES: usize = 255;
 const MEMBER_COST: usize = 40;
 /// The cost of parsing a byte once more, for a multi-field.
 const REREAD_BYTE_COST: usize = 2;
+/// A point is read into a tree of JSON, and its numbers are written out and read again.
+const POINT_COST: usize = 1000;
+const POINT_BYTE_COST: usize = 20;
+const MAX_POINT_BYTES: usize = 1024;
 
 /// The buffers of a walk, kept for the next.
 #[derive(Default)]
@@ -182,6 +187,9 @@ pub fn field_values(schema: &Schema, source: &[u8], is_wanted: &[bool]) -> Json 
         let value = match field.kind {
             _ if !is_wanted[usize::from(place)] => None,
             FieldKind::Text | FieldKind::Keyword => Some(text.into()),
+            FieldKind::GeoPoint => {
+                from_text(text).map(|it| serde_json::json!({"type": "Point", "coordinates": [it.lon, it.lat]}))
+            }
             FieldKind::Boolean => coerce(field, text).ok().flatten().map(|number| (number != 0).into()),
             kind => coerce(field, text).ok().flatten().map(|number| render_sort_value(kind, number)),
         };
@@ -298,6 +306,7 @@ impl<V: Visitor> Walk<'_, V> {
 
     fn values(&mut self, cursor: &mut Cursor, (id, field): (FieldId, &Field)) -> Result<(), Error> {
         match cursor.shape() {
+            _ if field.kind == FieldKind::GeoPoint => self.points(cursor, (id, field)),
             Shape::Array => cursor.array(|cursor| match cursor.shape() {
                 Shape::Scalar => self.value(cursor, (id, field)),
                 _ => self.values(cursor, (id, field)),
@@ -312,6 +321,30 @@ impl<V: Visitor> Walk<'_, V> {
     fn value(&mut self, cursor: &mut Cursor, (id, field): (FieldId, &Field)) -> Result<(), Error> {
         let text = as_text(cursor.scalar()?, &mut self.buffers.unescaped);
         text.map_or(Ok(()), |text| self.visitor.value(id, field, text)).map_err(|error| unfit(field, &error.reason))
+    }
+
+    /// Visits each as `lat,lon`, however it was written.
+    #[inline(never)]
+    fn points(&mut self, cursor: &mut Cursor, (id, field): (FieldId, &Field)) -> Result<(), Error> {
+        let text = cursor.clone().skip()?;
+        self.meter.charge(REREAD_BYTE_COST * text.len())?;
+        let is_number =
+            |text: &str| text.trim_start().starts_with(|first: char| first == '-' || first.is_ascii_digit());
+        if text.strip_prefix('[').is_some_and(|elements| !is_number(elements)) {
+            return cursor.array(|cursor| self.points(cursor, (id, field)));
+        }
+        cursor.check()?;
+        self.meter.charge(POINT_COST + POINT_BYTE_COST * text.len())?;
+        let point = match Some(text).filter(|text| text.len() <= MAX_POINT_BYTES).map(serde_json::from_str) {
+            Some(Ok(Json::Null)) => return Ok(()),
+            Some(Ok(json)) => parse_point(&json).map_err(|error| unfit(field, &error.reason)),
+            _ => Err(unfit(field, "its value is not a point")),
+        };
+        match point {
+            Ok(GeoPoint { lat, lon }) => self.visitor.value(id, field, &format!("{lat},{lon}")),
+            Err(_) if self.rules.is_none() => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     fn flat(&mut self, cursor: &mut Cursor, (id, field): (FieldId, &Field), key: &str) -> Result<(), Error> {

@@ -15,7 +15,7 @@ const MAX_NESTING: usize = 64;
 /// It travels with every epoch that writes to its index.
 const MAX_META_BYTES: usize = 16 << 10;
 
-const KINDS: [(&str, FieldKind); 9] = [
+const KINDS: [(&str, FieldKind); 10] = [
     ("text", FieldKind::Text),
     ("keyword", FieldKind::Keyword),
     ("integer", FieldKind::Integer),
@@ -25,6 +25,7 @@ const KINDS: [(&str, FieldKind); 9] = [
     ("double", FieldKind::Double),
     ("date", FieldKind::Date),
     ("boolean", FieldKind::Boolean),
+    ("geo_point", FieldKind::GeoPoint),
 ];
 
 const FLAT: &str = "flat_object";
@@ -237,6 +238,7 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
         match (parameter.as_str(), kind) {
             ("type", _) => {}
             ("fields", _) if name == path => {}
+            ("ignore_z_value", FieldKind::GeoPoint) if flag()? => {}
             ("store", _) => field.stored = flag()?,
             ("index", _) => field.indexed = flag()?,
             ("doc_values", _) if kind != FieldKind::Text || !flag()? => field.doc_values = flag()?,

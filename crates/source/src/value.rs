@@ -3,7 +3,7 @@
 use crate::date::{self, Round};
 use crate::decimal::Decimal;
 use crate::excerpt;
-use epochal_model::{Error, ErrorKind, Field, FieldKind, number};
+use epochal_model::{Error, ErrorKind, Field, FieldKind, GeoPoint, number};
 use serde_json::Value as Json;
 use std::borrow::Cow;
 use std::ops::{Bound, RangeInclusive};
@@ -132,6 +132,7 @@ pub fn key_as_string<'a>(notation: impl Into<Notation<'a>>, number: i64) -> Opti
 pub(crate) fn coerce(field: &Field, text: &str) -> Result<Option<i64>, Error> {
     let kind = field.kind;
     match kind {
+        FieldKind::GeoPoint => Ok(crate::geo::from_text(text).map(GeoPoint::encode)),
         FieldKind::Boolean if text.is_empty() => Ok(Some(0)),
         FieldKind::Integer | FieldKind::Long | FieldKind::Float | FieldKind::Double if text.is_empty() => Ok(None),
         FieldKind::UnsignedLong if text.is_empty() => Ok(None),
@@ -168,6 +169,7 @@ fn bracket(Notation { kind, date_format, .. }: Notation, text: &str, round: Roun
             Some(format) => date::parse_in(format, text, round).ok_or_else(|| not_a_date(text, format))?,
         },
         FieldKind::Boolean => text.parse::<bool>().map_err(|_| unfit(text, "is neither [true] nor [false]"))?.into(),
+        FieldKind::GeoPoint => return Err(unfit(text, "cannot be compared with points; use a geo query")),
         FieldKind::Text | FieldKind::Keyword => return Err(unfit(text, "cannot be a number in a field of strings")),
     };
     Ok((exact, exact))

@@ -50,8 +50,8 @@ fn a_bad_definition_creates_nothing() {
     let server = Server::start();
     let client = server.client();
     refused(client.put("/Shop", json!({})), 400, "invalid_index_name_exception", "lowercase");
-    let point = json!({"mappings": {"properties": {"at": {"type": "geo_point"}}}});
-    refused(client.put("/shop", point), 400, "mapper_parsing_exception", "geo_point");
+    let unsupported = json!({"mappings": {"properties": {"at": {"type": "percolator"}}}});
+    refused(client.put("/shop", unsupported), 400, "mapper_parsing_exception", "percolator");
     let analysis = json!({"settings": {"analysis": {"analyzer": {"mine": {"type": "thai"}}}}});
     refused(client.put("/shop", analysis), 400, "illegal_argument_exception", "thai");
     refused(client.put("/shop", json!({"aliases": {"shop": {}}})), 400, "invalid_alias_name_exception", "shop");

@@ -18,6 +18,7 @@ mod nested;
 mod options;
 mod overload;
 mod pins;
+mod scoring;
 mod scrolls;
 mod searches;
 mod suggestions;

@@ -119,7 +119,7 @@ fn a_mapped_field_never_changes() {
         "[price]",
     );
     refused(remap(json!({"price.net": {"type": "long"}})), 400, "illegal_argument_exception", "[price]");
-    refused(remap(json!({"at": {"type": "geo_point"}})), 400, "mapper_parsing_exception", "geo_point");
+    refused(remap(json!({"at": {"type": "percolator"}})), 400, "mapper_parsing_exception", "geo_point");
     assert_eq!(properties(&client, "shop")["new"], json!(null));
 }
 

@@ -48,6 +48,8 @@ pub struct SearchBody {
     pub show_version: bool,
     pub show_seq_no: bool,
     pub profile: bool,
+    pub explain: bool,
+    pub rescore: Vec<Json>,
     pub highlight: Option<Json>,
     pub collapse: Option<Json>,
     pub suggest: Option<Json>,
@@ -79,7 +81,7 @@ pub struct Plan {
 
 impl SearchBody {
     pub fn parse(mut body: Object, index: Option<&str>, params: &mut Params<'_>) -> Result<SearchBody> {
-        for name in ["from", "size", "track_total_hits", "track_scores", "version", "seq_no_primary_term"] {
+        for name in ["from", "size", "track_total_hits", "track_scores", "version", "seq_no_primary_term", "explain"] {
             if let Some(value) = params.take(name) {
                 body.set(name, if value.is_empty() { true.into() } else { value.into() });
             }
@@ -120,7 +122,6 @@ impl SearchBody {
             "version",
             "seq_no_primary_term",
             "track_scores",
-            "explain",
             "stored_fields",
             "docvalue_fields",
             "fields",
@@ -134,6 +135,7 @@ impl SearchBody {
             text_bytes += value.to_string().len();
             body.set(name, value);
         }
+        options.allow("explain", false)?;
         options.finish()?;
         let search =
             SearchBody { bytes: TREE_BYTES_FOR_A_BYTE * text_bytes, ..SearchBody::parse_without_url(body, None)? };
@@ -180,6 +182,8 @@ impl SearchBody {
             from: from as usize,
             size: size as usize,
             profile: body.read("profile", json::flag)?.unwrap_or(false),
+            explain: body.read("explain", json::flag)?.unwrap_or(false),
+            rescore: body.take("rescore").map(json::one_or_many).unwrap_or_default(),
             highlight: body.take("highlight"),
             collapse: body.take("collapse"),
             suggest: body.take("suggest"),
@@ -204,7 +208,6 @@ impl SearchBody {
         if let Some(name) = search.collapse.as_ref().and_then(|collapse| collapse["field"].as_str()) {
             search.fields.add_collapsed(name);
         }
-        body.allow("explain", false)?;
         body.finish().map(|()| search)
     }
 
@@ -380,7 +383,7 @@ mod tests {
     fn a_bad_body_names_its_fault() {
         for (body, fault) in [
             (json!({"collapse": {}, "search_after": [1]}), "[collapse]"),
-            (json!({"explain": true}), "[explain]"),
+            (json!({"explain": "why"}), "[explain]"),
             (json!({"size": -1}), "[size]"),
             (json!({"from": 99_991}), "[100001]"),
             (json!({"from": u64::MAX}), "too large"),

@@ -8,6 +8,7 @@ mod answer;
 mod body;
 mod collapse;
 mod date_math;
+pub mod explain;
 mod extras;
 mod fields;
 #[cfg(test)]
@@ -19,6 +20,7 @@ mod narrowing;
 mod profile;
 mod query;
 mod regexp;
+mod rescore;
 pub mod scroll;
 mod several;
 mod sort;
@@ -41,6 +43,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use highlight::Highlighter;
 use narrowing::Narrower;
 use profile::Searcher;
+use rescore::Rescorer;
 use std::sync::Arc;
 use suggest::Suggestions;
 
@@ -252,7 +255,14 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
     if collapse.as_ref().is_some_and(|collapse| collapse.has_inner_hits()) && !parts.inner_hits.is_empty() {
         return Err(Failure::illegal("[inner_hits] cannot be in both [collapse] and a [nested] query"));
     }
+    let rescorers = Rescorer::parse_all(&index.schema, &body.rescore, for_plan.at(body.now))?;
+    if !rescorers.is_empty() && (search.sort != [sort::BEST_FIRST] || collapse.is_some()) {
+        return Err(Failure::illegal("[rescore] cannot be used with [sort], [collapse] or a scroll").in_search_phase());
+    }
     let mut found = match &mut collapse {
+        None if !rescorers.is_empty() && search.size > 0 => {
+            Box::pin(rescore::search(&searcher, for_hits, &rescorers)).await?
+        }
         None => searcher.search(for_hits).await?,
         Some(collapse) => {
             let search = async {
@@ -293,7 +303,7 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
             Box::pin(highlighter.apply_to_all(reader, &texts)).await?
         }
     };
-    let extras = match parts.named.is_empty() && parts.inner_hits.is_empty() && body.fields.is_empty() {
+    let mut extras = match parts.named.is_empty() && parts.inner_hits.is_empty() && body.fields.is_empty() {
         true => Vec::new(),
         false => Box::pin(extras::of_hits(&searcher, body, parts, &found, &documents)).await?,
     };
@@ -301,6 +311,9 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
         None => Suggestions::default(),
         Some(suggesters) => Box::pin(Suggestions::find(&searcher, suggesters)).await?,
     };
+    if body.explain && !found.hits.is_empty() {
+        Box::pin(explain::of_hits(&searcher, &search.query, &rescorers, &found.hits, &mut extras)).await?;
+    }
     meter.account.charge(searcher.room_for_profile())?;
     let profile = searcher.into_profile();
     let answer = Answer {

@@ -191,7 +191,20 @@ impl Level {
         let (by, kind) = match name {
             "_score" => (Some(SortBy::Score), FieldKind::Float),
             "_doc" | "_shard_doc" => (Some(SortBy::Seq), FieldKind::Long),
-            "_id" | "_index" | "_seq_no" | "_script" | "_geo_distance" => {
+            "_geo_distance" => {
+                // A document without a point is infinitely far away.
+                missing_first = descending;
+                let sort = super::query::geo::distance_sort(schema, &mut options, descending)?;
+                let is_unfit =
+                    |field: &&Field| !field.doc_values || within.or(schema.nested_around(&field.name)).is_some();
+                if let Some(Field { name, .. }) = sort.map(|sort| schema.field(sort.field)).filter(is_unfit) {
+                    let reason =
+                        format!("[_geo_distance] needs [{name}] to have doc_values, and takes no nested objects");
+                    return Err(Failure::illegal(reason));
+                }
+                (sort.map(SortBy::Distance), FieldKind::Double)
+            }
+            "_id" | "_index" | "_seq_no" | "_script" => {
                 return Err(Failure::illegal(format!(
                     "sorting on [{name}] is not supported; under a [pit], [_shard_doc] breaks ties"
                 )));
@@ -227,7 +240,7 @@ impl Level {
     /// The number that OpenSearch shows for a missing value: the end of the type's range. A missing keyword is null.
     fn stand_in(&self) -> Option<i64> {
         let (low, high) = match self.kind {
-            FieldKind::Text | FieldKind::Keyword => return None,
+            FieldKind::Text | FieldKind::Keyword | FieldKind::GeoPoint => return None,
             FieldKind::Integer | FieldKind::Boolean => (i32::MIN.into(), i32::MAX.into()),
             FieldKind::Long | FieldKind::UnsignedLong | FieldKind::Date => (i64::MIN, i64::MAX),
             FieldKind::Float | FieldKind::Double => {
@@ -309,6 +322,7 @@ pub fn fit_keys(schema: &Schema, keys: &[SortKey], values: &[Option<Value>]) -> 
         (&SortBy::Field(field, _), Some(value)) => {
             matches!(value, Value::Keyword(_)) == (schema.field(field).kind == FieldKind::Keyword)
         }
+        (SortBy::Distance(_), None) => true,
         (_, value) => matches!(value, Some(Value::Number(_))),
     };
     keys.len() == values.len() && keys.iter().zip(values).all(fits)
@@ -317,6 +331,7 @@ pub fn fit_keys(schema: &Schema, keys: &[SortKey], values: &[Option<Value>]) -> 
 /// The type of a field that is to be sorted or aggregated on.
 pub fn kind_with_doc_values(Field { name, kind, doc_values, .. }: &Field) -> Result<FieldKind> {
     let why = match kind {
+        FieldKind::GeoPoint => "it is a geo_point; sort by [_geo_distance]",
         _ if *doc_values => return Ok(*kind),
         FieldKind::Text => "it is text; use a keyword field",
         _ => "it has no doc_values",

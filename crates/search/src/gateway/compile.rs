@@ -170,6 +170,7 @@ impl Compiler<'_> {
                 column(*id, Predicate::Numbers(numbers))?
             }
             Query::NumberRange(id, low, high) => column(*id, Predicate::NumberRange(*low, *high))?,
+            Query::Within(id, area) => column(*id, Predicate::Within(*area))?,
             Query::Exists(id) => column(*id, Predicate::Exists)?,
             Query::Ids(ids) => {
                 self.disjoint_lists(ids.iter().map(|id| Term::id(id)).map(|term| (Place::of(index, &term), term)))
@@ -443,6 +444,7 @@ fn check(index: &Index, search: &Search) -> Result<(), Error> {
     let sorted = search.sort.iter().filter_map(|key| match &key.by {
         SortBy::Field(id, _) => Some(*id),
         SortBy::Objects(sort) => Some(sort.field),
+        SortBy::Distance(sort) => Some(sort.field),
         _ => None,
     });
     for id in sorted.chain(search.aggregations.iter().filter_map(|aggregation| aggregation.field())) {

@@ -2,7 +2,7 @@
 
 use crate::condition::Predicate;
 use crate::order::{self, NormalizedKey};
-use epochal_model::{ColumnId, SortKey, SortMode, Value};
+use epochal_model::{ColumnId, DistanceSort, SortKey, SortMode, Value, number};
 use epochal_store::{Keywords, Numbers, Part, RowId};
 use foldhash::HashMap;
 use std::ops::RangeBounds;
@@ -17,6 +17,10 @@ pub fn test(part: Part, column: ColumnId, predicate: &Predicate, rows: &[RowId])
         }
         (&Predicate::NumberRange(low, high), Some(numbers), _) => {
             any_number(numbers, rows, |number| (low <= number) & (number <= high))
+        }
+        (Predicate::Within(area), Some(numbers), _) => {
+            let band = area.numbers();
+            any_number(numbers, rows, |number| band.contains(&number) && area.contains(number))
         }
         // Look up the wanted keywords or the rows' own, whichever are fewer.
         (Predicate::Keywords(wanted), _, Some(keywords)) if wanted.len() <= rows.len() => {
@@ -100,6 +104,11 @@ pub fn map_numbers<T: Clone>(part: Part, column: ColumnId, rows: &[RowId], f: im
         results[current] = f(&row);
     }
     results
+}
+
+/// Each row's distance, as a sort value.
+pub fn distances(part: Part, sort: &DistanceSort, rows: &[RowId]) -> Vec<Option<i64>> {
+    map_numbers(part, sort.field.column(), rows, |points| sort.value(points).map(number::from_f64))
 }
 
 fn pick(numbers: Numbers, mode: SortMode, rows: &[RowId]) -> Vec<Option<i64>> {

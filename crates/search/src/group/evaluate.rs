@@ -59,6 +59,10 @@ fn truth(condition: &Condition, candidates: &Candidates) -> Values<Truth> {
 pub fn keys(by: &SortKey, candidates: &Candidates) -> Vec<NormalizedKey> {
     match by.by {
         SortBy::Score => candidates.scores.map(|score| order::score_key(by, score)).into_vec(candidates.len()),
+        SortBy::Distance(ref sort) => {
+            let distances = columns::distances(candidates.part, sort, &candidates.rows);
+            distances.into_iter().map(|distance| order::number_key(by, distance)).collect()
+        }
         SortBy::Seq => candidates.seqs.iter().map(|&seq| order::seq_key(by, seq)).collect(),
         SortBy::Field(field, mode) => columns::keys(candidates.part, field.column(), mode, by, &candidates.rows),
         SortBy::Objects(ref sort) => map_records(candidates.part, &candidates.rows, |objects| {
@@ -109,7 +113,7 @@ fn values(clause: &Clause, candidates: &Candidates) -> Values<f64> {
             numbers.map(|number| functions::of_value(factor, number.map(|it| clause.decode(it)))).collect()
         }
         Function::Decay(field, decay) => columns::map_numbers(*part, field.column(), rows, |numbers| {
-            functions::of_distances(decay, numbers.iter().map(|&number| (clause.decode(number) - decay.origin).abs()))
+            functions::of_distances(decay, numbers.iter().map(|&number| clause.distance(decay.origin, number)))
         }),
         Function::Random(None, seed) => seqs.iter().map(|seq| functions::random(*seed, &seq.to_le_bytes())).collect(),
         Function::Random(Some(field), seed) => {

@@ -255,6 +255,8 @@ impl<'a> Test<'a> {
         let any = |values: &mut dyn Iterator<Item = i64>| Test::AtLeast(1, values.map(|it| within(it..=it)).collect());
         match (predicate, keywords) {
             (Predicate::Exists, _) => within(i64::MIN..=i64::MAX),
+            // Codes tell only of latitudes, so they rule points out, and never in.
+            (Predicate::Within(area), None) => Test::AtLeast(2, vec![within(area.numbers()), Test::Unknown]),
             (&Predicate::NumberRange(low, high), None) => within(low..=high),
             (Predicate::Numbers(wanted), None) if wanted.len() <= MAX_TESTED_VALUES => any(&mut wanted.iter().copied()),
             (Predicate::Keywords(wanted), Some(keywords)) if wanted.len() <= MAX_TESTED_VALUES => {

@@ -11,7 +11,7 @@ use crate::condition::{Condition, ListId, Predicate};
 use crate::order::{self, NormalizedKey, Threshold};
 use crate::score::{Bm25, Score};
 use crate::step::Pass;
-use epochal_model::{ColumnId, FieldId, Seq, Signature, SortBy, SortKey};
+use epochal_model::{ColumnId, FieldId, Seq, Signature, SortBy, SortKey, number};
 use epochal_store::{Bounds, Interval, Masks, Numbers, Part, Postings, SUPERBLOCK, Superblock};
 use foldhash::HashMap;
 use smallvec::SmallVec;
@@ -121,8 +121,19 @@ impl<'a> Pruner<'a> {
             (None, Some(scores)) if least > Threshold::NONE.key => {
                 scores.competitive(self.by, part, superblock, presence, least, wanted)
             }
-            (None, _) => wanted,
+            (None, _) => match self.near_enough(part, least) {
+                Some((points, band)) => superblock.within(points, &band, wanted).possible,
+                None => wanted,
+            },
         }
+    }
+
+    /// If the nearest come first, the points, and the band of latitudes outside which none is near enough.
+    fn near_enough(&self, part: Part<'a>, least: NormalizedKey) -> Option<(Numbers<'a>, Interval)> {
+        let SortKey { by: SortBy::Distance(sort), descending: false, missing_first } = self.by else { return None };
+        let farthest = number::to_f64(i64::try_from(least.checked_neg()?).ok()?);
+        let values = sort.origin.numbers_within(Some(farthest * sort.unit).filter(|metres| metres.is_finite())?);
+        Some((part.numbers(sort.field.column())?, Interval { values, or_missing: *missing_first }))
     }
 
     /// The column whose codes bound a candidate's key, if there is one.

@@ -91,6 +91,7 @@ pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
         }
         Query::Numbers(field, wanted) => values(field)?.numbers().any(|number| wanted.binary_search(&number).is_ok()),
         Query::NumberRange(field, low, high) => values(field)?.numbers().any(|number| (*low..=*high).contains(&number)),
+        Query::Within(field, area) => values(field)?.numbers().any(|number| area.contains(number)),
         Query::Exists(field) => values(field).is_some(),
         Query::Constant(inner) => score(inner, object).is_some(),
         Query::Weighed(field, words, weight) => {

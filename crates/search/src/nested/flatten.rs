@@ -20,6 +20,7 @@ pub fn flatten(query: &Query) -> Flattened {
         | Query::TermRange(..)
         | Query::Numbers(..)
         | Query::NumberRange(..)
+        | Query::Within(..)
         | Query::Exists(_) => exactly(query.clone()),
         Query::Weighed(field, words, _) => exactly(Query::Terms(*field, words.clone())),
         Query::WeighedPhrase(phrase) => {

@@ -47,6 +47,10 @@ fn value(key: &SortKey, object: NestedObject, score: f64) -> Option<Value> {
     match &key.by {
         SortBy::Score => Some(Value::Number(order::score_number(score))),
         SortBy::Seq => Some(Value::Number(object.number as i64)),
+        SortBy::Distance(sort) => {
+            let points = Vec::from_iter(values_of(object, sort.field)?.numbers());
+            sort.value(&points).map(|distance| Value::Number(epochal_model::number::from_f64(distance)))
+        }
         SortBy::Objects(sort) => sort_value(sort, object.children),
         SortBy::Field(field, mode) => {
             let values = values_of(object, *field)?;

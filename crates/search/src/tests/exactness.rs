@@ -6,8 +6,8 @@ use super::random::{Random, field};
 use crate::Limits;
 use crate::step::Step;
 use epochal_model::{
-    Bool, FieldId, FieldKind, Function, FunctionScore, GroupId, Modifier, Query, Schema, Search, SortBy, SortKey, Term,
-    Value, ValueFactor, WeightedFunction,
+    Aggregation, Bool, FieldId, FieldKind, Function, FunctionScore, GroupId, LoosePhrase, Modifier, Query, Schema,
+    Search, SortBy, SortKey, Term, Value, ValueFactor, WeightedFunction,
 };
 use epochal_platform::sim::World;
 use proptest::prelude::*;
@@ -198,4 +198,35 @@ fn pages_that_take_repeated_words_are_exact() {
             }
         });
     }
+}
+
+/// The naive evaluator has no slop. But with an aggregation, every candidate is read, and no bound is relied on.
+#[test]
+fn reading_only_the_best_candidates_of_a_phrase_with_a_slop_gives_the_same_page() {
+    World::run(1, async |world| {
+        let mut random = Random::new(1, 1);
+        let fields = vec![field(0, FieldKind::Text, true, false), field(1, FieldKind::Long, true, true)];
+        let mut cluster = Cluster::start(&world, Schema { fields, ..Schema::default() }, 3, 240, 20_000).await;
+        let words = |random: &mut Random, count| {
+            Vec::from_iter((0..count).map(|_| random.pick(&["a", "b", "c", "d"]).to_owned()))
+        };
+        let document = |n: usize| {
+            let text = words(&mut random, 2 + n % 9).into_iter().map(Value::Keyword).collect();
+            (n.to_string(), Some(vec![text, Vec::new()]))
+        };
+        cluster.write(Vec::from_iter((0..600).map(document)), false).await;
+
+        for round in 0..60 {
+            let places = words(&mut random, 2 + round % 2).into_iter().map(|word| vec![word]).collect();
+            let phrase = LoosePhrase { field: FieldId(0), places, slop: random.pick(&[1, 2, 9]), completions: None };
+            let query = Query::Boost(Query::LoosePhrase(phrase).into(), random.pick(&[1.0, 0.3, 7.0]));
+            let sort = vec![SortKey { by: SortBy::Score, descending: true, missing_first: false }];
+            let page = Search { query, sort, after: None, from: 0, size: 5, count_up_to: 50, aggregations: Vec::new() };
+            let thorough = Search { aggregations: vec![Aggregation::Distinct(FieldId(1))], ..page.clone() };
+            let limits = Limits { first_reads: 1, ..Limits::NORMAL };
+            let found = cluster.search(limits, cluster.latest(), &page).await.0.unwrap();
+            let expected = cluster.search(limits, cluster.latest(), &thorough).await.0.unwrap();
+            assert_eq!((found.hits, found.total), (expected.hits, expected.total), "{page:?}");
+        }
+    });
 }

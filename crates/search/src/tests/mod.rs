@@ -6,6 +6,7 @@ mod counting;
 mod exactness;
 mod facets;
 mod filter_cache;
+mod geo;
 mod marks;
 mod naive;
 mod random;

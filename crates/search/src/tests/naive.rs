@@ -2,9 +2,9 @@
 
 use epochal_model::{
     Aggregated, Aggregation, Arithmetic, BoostMode, Bucket, BucketOrder, Curve, DistanceMode, FieldId, FieldKind,
-    Found, Function, FunctionScore, Fuzzy, Hit, LoosePhrase, Modifier, Query, Reading, Schema, ScoreMode, Search, Seq,
-    Slot, SortBy, SortMode, Stats, Stretch, Symbol, TermsAggregation, TermsResult, Total, Value, WeightedFunction,
-    length, number,
+    Found, Function, FunctionScore, Fuzzy, GeoPoint, Hit, LoosePhrase, Modifier, Origin, Query, Reading, Schema,
+    ScoreMode, Search, Seq, Slot, SortBy, SortMode, Stats, Stretch, Symbol, TermsAggregation, TermsResult, Total,
+    Value, WeightedFunction, length, number,
 };
 use std::cell::RefCell;
 use std::cmp::{Ordering, Reverse};
@@ -33,6 +33,11 @@ pub fn search(schema: &Schema, collection: &Collection, search: &Search) -> Foun
     let hit = |&(id, seq, fields, score): &(&String, Seq, &Fields, f64)| {
         let values = search.sort.iter().map(|key| match key.by {
             SortBy::Score => Some(Value::Number(number::from_f64(f64::from(score as f32)))),
+            SortBy::Distance(sort) => {
+                let mut points = numbers_of(fields, sort.field);
+                points.sort_unstable();
+                sort.value(&points).map(|distance| Value::Number(number::from_f64(distance)))
+            }
             SortBy::Seq => Some(Value::Number(seq as i64)),
             SortBy::Field(field, SortMode::Min) => fields[usize::from(field.0)].iter().min().cloned(),
             SortBy::Field(field, SortMode::Max) => fields[usize::from(field.0)].iter().max().cloned(),
@@ -173,6 +178,7 @@ impl<'a> Naive<'a> {
             Query::TermRange(field, from, to) => words(field).any(|word| (from.as_ref(), to.as_ref()).contains(&word)),
             Query::Numbers(field, wanted) => numbers(field).any(|number| wanted.contains(number)),
             Query::NumberRange(field, low, high) => numbers(field).any(|number| (low..=high).contains(&number)),
+            Query::Within(field, area) => numbers(field).any(|&point| area.contains(point)),
             Query::Exists(field) => values(field).len() > 0,
             Query::Ids(ids) => ids.contains(id),
             Query::Constant(inner) => self.score(inner, 1.0, id, fields).is_some(),
@@ -422,7 +428,11 @@ fn value_of(function: &Function, seq: Seq, fields: &Fields) -> f64 {
         Function::Decay(field, decay) => {
             let mut numbers = numbers_of(fields, field);
             numbers.sort_unstable();
-            let distances = numbers.iter().map(|&it| ((it as f64 - decay.origin).abs() - decay.offset).max(0.0));
+            let distance = |number: i64| match decay.origin {
+                Origin::Number(origin) => (number as f64 - origin).abs(),
+                Origin::Point(origin) => origin.distance_to(GeoPoint::decode(number)),
+            };
+            let distances = numbers.iter().map(|&it| (distance(it) - decay.offset).max(0.0));
             let distance = match decay.mode {
                 _ if numbers.is_empty() => 0.0,
                 DistanceMode::Min => distances.fold(f64::INFINITY, f64::min),

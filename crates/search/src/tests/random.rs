@@ -4,8 +4,8 @@ use super::naive::Fields;
 use crate::Limits;
 use epochal_model::{
     Aggregation, Arithmetic, Bool, BoostMode, BucketOrder, Curve, Decay, DistanceMode, Field, FieldId, FieldKind,
-    Function, FunctionScore, Fuzzy, LoosePhrase, Modifier, Query, Schema, ScoreMode, Search, SortBy, SortKey, SortMode,
-    Stretch, Symbol, TermsAggregation, Value, ValueFactor, WeightedFunction, Wildcard,
+    Function, FunctionScore, Fuzzy, LoosePhrase, Modifier, Origin, Query, Schema, ScoreMode, Search, SortBy, SortKey,
+    SortMode, Stretch, Symbol, TermsAggregation, Value, ValueFactor, WeightedFunction, Wildcard,
 };
 use fastrand::Rng;
 use std::collections::BTreeSet;
@@ -269,7 +269,7 @@ impl Random {
             _ => {
                 let decay = Decay {
                     curve: self.pick(&[Curve::Gauss, Curve::Exponential, Curve::Linear]),
-                    origin: self.number() as f64,
+                    origin: Origin::Number(self.number() as f64),
                     offset: self.pick(&[0.0, 2.0]),
                     scale: self.pick(&[1.5, 20.0, 1e4]),
                     decay: self.pick(&[0.5, 0.1]),

@@ -90,7 +90,9 @@ impl Member {
                 format!(r#""tags":[{}]"#, list(count, |place| format!(r#""{}""#, index.word(number * count + place))))
             }
             Member::Prices { count, step } => {
-                format!(r#""price":[{}]"#, list(count, |place| ((number * count + place) * step).to_string()))
+                let prices = list(count, |place| ((number * count + place) * step).to_string());
+                let points = list(count.div_ceil(4), |place| format!("[{},{}]", place % 180, number % 90));
+                format!(r#""price":[{prices}],"place":[{points}]"#)
             }
             Member::Picture { piece, count } => format!(r#""picture":"{}""#, piece.repeat(count)),
             Member::Keys { count, padding, value } => {

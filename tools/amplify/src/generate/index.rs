@@ -67,7 +67,7 @@ impl Index {
                     "variants":{{"type":"nested","properties":{{
                         "title":{{"type":"text"}},"tags":{{"type":"keyword"}},"price":{{"type":"long"}},
                         "offers":{{"type":"nested","properties":{{"price":{{"type":"long"}}}}}}}}}},
-                    "attributes":{{"type":"flat_object"}},
+                    "attributes":{{"type":"flat_object"}},"place":{{"type":"geo_point"}},
                     "picture":{{"type":"keyword","index":false,"doc_values":false,"ignore_above":1}}}}}}}}"#
         )
     }

@@ -39,11 +39,27 @@ pub fn search(dice: &mut Dice, index: &Index, room: usize) -> String {
         body += &format!(r#","highlight":{}"#, highlight(dice));
     }
     if dice.one_in(4) {
-        let key = dice.pick(&[r#"{"tags":"desc"}"#, r#"{"price":{"mode":"max"}}"#, r#""_score""#]);
+        let key = dice.pick(&[
+            r#"{"tags":"desc"}"#,
+            r#"{"price":{"mode":"max"}}"#,
+            r#"{"_geo_distance":{"place":[1,2],"mode":"avg"}}"#,
+            r#""_score""#,
+        ]);
         body += &format!(r#","sort":[{}]"#, list(dice.size("sort_keys", 32), |_| key.into()));
     }
     if dice.one_in(8) {
         body += &format!(r#","post_filter":{}"#, leaf(dice, index, 1, room / 8));
+    }
+    if dice.one_in(8) && !body.contains(r#""sort":"#) && !body.contains(r#""collapse":"#) {
+        let rescorer = format!(
+            r#"{{"window_size":{},"query":{{"rescore_query":{}}}}}"#,
+            dice.size("rescore_window", MAX_WINDOW),
+            leaf(dice, index, 8, room / 64)
+        );
+        body += &format!(r#","rescore":[{}]"#, list(dice.size("rescorers", 8), |_| rescorer.clone()));
+    }
+    if dice.one_in(8) {
+        body += r#","explain":true"#;
     }
     body += dice.pick(&["", "", r#","profile":true"#, r#","track_total_hits":true,"track_scores":true"#]);
     format!("{{{body}}}")
@@ -95,6 +111,7 @@ fn functions(dice: &mut Dice, index: &Index, room: usize) -> String {
         r#""weight":2"#,
         r#""field_value_factor":{"field":"price","modifier":"ln2p"}"#,
         r#""gauss":{"price":{"origin":5,"scale":9},"multi_value_mode":"avg"}"#,
+        r#""exp":{"place":{"origin":[1,2],"scale":"9km"}}"#,
         r#""random_score":{"seed":1,"field":"tags"}"#,
     ]);
     let has_filters = dice.one_in(2);
@@ -164,6 +181,7 @@ pub fn leaf(dice: &mut Dice, index: &Index, clauses: usize, room: usize) -> Stri
             format!(r#"{{"terms_set":{{"{field}":{{"terms":[{terms}],"minimum_should_match_field":"price"}}}}}}"#)
         }
         13 | 14 => query_string(dice, index, clauses, room),
+        _ if dice.one_in(3) => r#"{"geo_distance":{"distance":"9000km","place":[-100,40]}}"#.into(),
         _ => format!(r#"{{"range":{{"{}":{{"gte":"0"}}}}}}"#, dice.pick(&["price", "tags", "attributes"])),
     }
 }

@@ -203,7 +203,7 @@ impl Terms {
 
     pub fn type_name(&self) -> &'static str {
         match self.kind {
-            FieldKind::Text | FieldKind::Keyword => "sterms",
+            FieldKind::Text | FieldKind::Keyword | FieldKind::GeoPoint => "sterms",
             FieldKind::Float | FieldKind::Double => "dterms",
             FieldKind::UnsignedLong => "ulterms",
             FieldKind::Integer | FieldKind::Long | FieldKind::Date | FieldKind::Boolean => "lterms",

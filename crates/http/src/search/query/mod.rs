@@ -2,6 +2,7 @@
 
 mod fields;
 pub mod flat;
+pub mod geo;
 mod leaves;
 pub mod nested;
 mod patterns;
@@ -45,7 +46,6 @@ pub struct Parts {
     pub inner_hits: Vec<InnerHits>,
 }
 
-#[cfg(test)]
 pub fn compile(schema: &Schema, query: Json, meter: Meter) -> Result<Query> {
     compile_with_parts(schema, query, meter, &mut Parts::default())
 }
@@ -136,6 +136,9 @@ impl<'a> Compiler<'a> {
             "multi_match" => self.with_options(Object::new("multi_match", body)?, Self::multi_match),
             "dis_max" => self.with_options(Object::new("dis_max", body)?, Self::dis_max),
             "function_score" => self.with_options(Object::new("function_score", body)?, Self::function_score),
+            "geo_distance" => self.with_options(Object::new("geo_distance", body)?, Self::geo_distance),
+            "geo_bounding_box" => self.with_options(Object::new("geo_bounding_box", body)?, Self::geo_bounding_box),
+            "geo_shape" => self.with_options(Object::new("geo_shape", body)?, Self::geo_shape),
             "boosting" => self.with_options(Object::new("boosting", body)?, Self::boosting),
             "nested" => self.with_options(Object::new("nested", body)?, Self::nested),
             "range" => self.on_field("range", None, body, Self::range),

@@ -1,15 +1,16 @@
 //! The queries that reshape the scores of others.
 
-use super::{Compiler, boost, fraction};
+use super::{Compiler, boost, fraction, geo};
 use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use crate::params::parse_duration;
 use crate::search::date_math::{DateReader, End};
 use crate::search::sort::kind_with_doc_values;
 use epochal_model::{
-    BoostMode, Curve, Decay, DistanceMode, FieldKind, Function, FunctionScore, Modifier, Query, ScoreMode, ValueFactor,
-    WeightedFunction,
+    BoostMode, Curve, Decay, DistanceMode, FieldKind, Function, FunctionScore, Modifier, Origin, Query, ScoreMode,
+    ValueFactor, WeightedFunction,
 };
+use epochal_source::parse_point;
 use serde_json::Value as Json;
 use std::hash::{BuildHasher, RandomState};
 
@@ -189,15 +190,22 @@ impl Compiler<'_> {
         let mode = body.choice("multi_value_mode", DISTANCE_MODES)?.unwrap_or(DistanceMode::Min);
         let (name, options) = body.only()?;
         let mut options = Object::new(kind, options)?;
-        let unfit = || Failure::against_mapping(format!("[{kind}] needs [{name}] to be mapped as a number or a date"));
+        let unfit =
+            || Failure::against_mapping(format!("[{kind}] needs [{name}] to be mapped as a number, a date or a point"));
         let (field, mapped) = self.schema.find(&name).filter(|_| self.is_in_scope(&name)).ok_or_else(unfit)?;
-        let (origin, distance): (f64, ReadDistance) = match kind_with_doc_values(mapped)? {
-            FieldKind::Keyword | FieldKind::Boolean => return Err(unfit()),
+        let (origin, distance): (Origin, ReadDistance) = match mapped.kind {
+            FieldKind::GeoPoint if mapped.doc_values => {
+                (Origin::Point(parse_point(&options.require("origin")?)?), geo::metres)
+            }
+            _ if matches!(kind_with_doc_values(mapped)?, FieldKind::Keyword | FieldKind::Boolean) => {
+                return Err(unfit());
+            }
             FieldKind::Date => {
                 let dates = DateReader { notation: mapped.into(), zone: None, now: self.meter.now() };
-                (dates.read(&options.take("origin").unwrap_or("now".into()), End::First)? as f64, milliseconds)
+                let origin = dates.read(&options.take("origin").unwrap_or("now".into()), End::First)?;
+                (Origin::Number(origin as f64), milliseconds)
             }
-            _ => (json::number("origin", options.require("origin")?)?, json::number),
+            _ => (Origin::Number(json::number("origin", options.require("origin")?)?), json::number),
         };
         let decay = Decay {
             curve,

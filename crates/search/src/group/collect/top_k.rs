@@ -223,6 +223,9 @@ fn hits(sort: &[SortKey], matches: &Candidates, meter: &Meter) -> Vec<Hit> {
         let numbers = |numbers: Values<i64>| numbers.into_vec(seqs.len()).into_iter().map(Value::Number).map(Some);
         let values: Vec<_> = match key.by {
             SortBy::Score => numbers(scores.map(order::score_number)).collect(),
+            SortBy::Distance(ref sort) => {
+                columns::distances(*part, sort, rows).into_iter().map(|it| it.map(Value::Number)).collect()
+            }
             SortBy::Seq => numbers(Values::Each(seqs.iter().map(|&seq| seq as i64).collect())).collect(),
             SortBy::Field(field, mode) => columns::values(*part, field.column(), mode, rows),
             SortBy::Objects(ref sort) => map_records(*part, rows, |objects| sort_value(sort, objects)),
