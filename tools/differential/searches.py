@@ -52,6 +52,8 @@ class Searches:
             search["collapse"] = {"field": rng.choice(["category", "seller.city", "price"])}
             search["collapse"] |= self.some(0.5, inner_hits=[{"name": "others", **self.inner_hits()}])
             search.pop("track_scores", None)
+            # OpenSearch does not hold inner hits to it.
+            search.pop("min_score", None)
         if "sort" in search and "collapse" not in search and rng.random() < 0.2:
             options = self.some(0.3, order=["desc"], mode=["min", "max", "avg"])
             search["sort"].insert(0, {"_geo_distance": {"place": self.corpus.point(), "unit": "km", **options}})

@@ -3,7 +3,7 @@
 use crate::{FieldId, GeoPoint, Query};
 use serde::{Deserialize, Serialize};
 
-/// A query whose scores are changed by some functions. As in OpenSearch, a boost applies to the query's score alone.
+/// A query whose scores are changed by some functions.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FunctionScore {
     /// What matches.
@@ -16,6 +16,8 @@ pub struct FunctionScore {
     pub max_factor: f32,
     /// How the factor and the query's score make the new score.
     pub boost_mode: BoostMode,
+    /// Whether a boost around it multiplies the new score. Otherwise that applies to the query's score alone.
+    pub is_boosted_whole: bool,
     /// A document whose new score is lower does not match.
     pub min_score: Option<f32>,
 }
@@ -29,6 +31,7 @@ impl FunctionScore {
             score_mode: ScoreMode::Multiply,
             max_factor: f32::MAX,
             boost_mode: BoostMode::Multiply,
+            is_boosted_whole: false,
             min_score: None,
         }
     }

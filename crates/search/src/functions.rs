@@ -41,6 +41,18 @@ pub struct Clause {
 }
 
 impl Functions {
+    /// Those that multiply every score alike.
+    pub fn boost(weight: f32) -> Functions {
+        let clauses = vec![Clause { filter: Condition::TRUE, function: Function::Constant(1.0), kind: None, weight }];
+        Functions {
+            clauses,
+            score_mode: ScoreMode::First,
+            boost_mode: BoostMode::Multiply,
+            max_factor: f32::MAX,
+            highest: weight.into(),
+        }
+    }
+
     /// The factor, given each clause's truth and value. It is an upper bound if a truth is undecided or a value is one.
     pub fn factor(&self, known: impl Iterator<Item = (Truth, f64)>) -> f64 {
         let clauses = self.clauses.iter().zip(known).filter(|(_, (truth, _))| *truth != Truth::No);

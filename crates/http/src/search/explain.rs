@@ -169,6 +169,7 @@ fn outlines(query: Query, boost: f32) -> Vec<Outline> {
                 FunctionScore { functions, boost_mode: BoostMode::Replace, ..filtered }.into()
             };
             let functions = scored.functions.into_iter().map(alone).collect();
+            let boost = if scored.is_boosted_whole { 1.0 } else { boost };
             each(vec![scored.query], Role::Required, boost).chain(each(functions, Role::Optional, 1.0)).collect()
         }
         _ => Vec::new(),

@@ -276,13 +276,16 @@ impl Compiler<'_> {
         boost: Option<f32>,
         depth: usize,
     ) -> Result<(Condition, Score), Error> {
-        let Some(inner_boost) = boost.or(scored.min_score.map(|_| self.outer_boost)) else {
-            return self.query(&scored.query, None, depth);
-        };
+        let (inner_boost, last_boost) =
+            if scored.is_boosted_whole { (1.0, self.outer_boost) } else { (self.outer_boost, 1.0) };
+        if boost.is_none() && scored.min_score.is_none() {
+            return self.under_boost(inner_boost, |this| this.query(&scored.query, None, depth));
+        }
         let outer = self.needs_weights;
         self.needs_weights |= scored.min_score.is_some();
         let is_replaced = scored.boost_mode == BoostMode::Replace && !scored.functions.is_empty();
-        let (condition, mut score) = self.query(&scored.query, (!is_replaced).then_some(inner_boost), depth)?;
+        let (condition, mut score) = self
+            .under_boost(inner_boost, |this| this.query(&scored.query, (!is_replaced).then_some(inner_boost), depth))?;
         self.needs_weights = outer;
 
         let mut clauses = Vec::new();
@@ -294,6 +297,9 @@ impl Compiler<'_> {
         if !clauses.is_empty() {
             let FunctionScore { score_mode, boost_mode, max_factor, .. } = *scored;
             score = score.with_functions(Functions { clauses, score_mode, boost_mode, max_factor, highest: 0.0 });
+        }
+        if last_boost != 1.0 {
+            score = score.with_functions(Functions::boost(last_boost));
         }
         let minimum = scored.min_score.map(|min| Condition::Reaches(score.clone().into(), min));
         Ok((Condition::all([condition].into_iter().chain(minimum)), boost.map_or(Score::ZERO, |_| score)))

@@ -190,9 +190,11 @@ impl<'a> Naive<'a> {
                 return Some(best * (1.0 - others) + scores.iter().fold(0.0, |sum, score| sum + score) * others);
             }
             Query::FunctionScore(scored) => {
-                let score = self.score(&scored.query, boost, id, fields)?;
+                let (first, last) = if scored.is_boosted_whole { (1.0, boost) } else { (boost, 1.0) };
+                let score = self.score(&scored.query, first, id, fields)?;
                 let applying = scored.functions.iter().filter(|it| self.score(&it.filter, 1.0, id, fields).is_some());
                 let score = combine(scored, score, &applying.collect::<Vec<_>>(), self.collection[id].0, fields);
+                let score = if last == 1.0 { score } else { (score * f64::from(last)).min(1e30) };
                 return Some(score).filter(|&score| scored.min_score.is_none_or(|min| score as f32 >= min));
             }
             Query::Synonyms(field, wanted) => {

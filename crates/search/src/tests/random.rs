@@ -248,6 +248,7 @@ impl Random {
             score_mode: self.pick(&modes),
             max_factor: self.pick(&[f32::MAX, f32::MAX, 2.0]),
             boost_mode: self.pick(&[Multiply, Multiply, Multiply, Replace, Sum, Average, Max, Min]),
+            is_boosted_whole: self.rng.usize(..4) == 0,
             min_score: self.pick(&[None, None, None, None, Some(0.4), Some(1.5)]),
         })
     }

@@ -70,7 +70,11 @@ impl Compiler<'_> {
         let filter = self.inner(options.require("negative")?, false)?;
         let weight = boost("negative_boost", options.require("negative_boost")?)?;
         let functions = vec![WeightedFunction { filter, function: Function::Constant(1.0), weight }];
-        Ok(if self.scoring { FunctionScore { functions, ..FunctionScore::of(query) }.into() } else { query })
+        Ok(if self.scoring {
+            FunctionScore { functions, is_boosted_whole: true, ..FunctionScore::of(query) }.into()
+        } else {
+            query
+        })
     }
 
     pub(super) fn function_score(&mut self, options: &mut Object) -> Result<Query> {
@@ -97,6 +101,7 @@ impl Compiler<'_> {
             score_mode: if is_alone { ScoreMode::First } else { score_mode },
             max_factor: options.read("max_boost", boost)?.unwrap_or(f32::MAX),
             boost_mode: options.choice("boost_mode", BOOST_MODES)?.unwrap_or(BoostMode::Multiply),
+            is_boosted_whole: false,
             min_score,
         };
         Ok(if is_scored { scored.into() } else { scored.query })
