@@ -25,7 +25,7 @@ def under(path, part):
         return part
     renamed = {}
     for key, value in part.items():
-        if key == "field":
+        if key in ["field", "minimum_should_match_field"]:
             value = rename(value)
         elif key == "fields" and isinstance(value, list):
             value = [rename(name) for name in value]
@@ -47,7 +47,8 @@ class NestedSearches(Searches):
         query = rng.choice([nested[0], nested[0], {"bool": clauses}, {"bool": {"should": nested}}, self.query(0)])
         search = {"query": query, "_source": False, **self.some(0.3, size=[3, 30], track_total_hits=[True, 20])}
         if rng.random() < 0.4:
-            search["sort"] = [self.nested_sort_key(rng.choice(PATHS)), {"number": "asc"}]
+            # If a nested key comes first, OpenSearch skips some of the best hits. Epochal drops a key that is not mapped.
+            search["sort"] = [{"nothing": {"unmapped_type": "keyword"}}, self.nested_sort_key(rng.choice(PATHS)), {"number": "asc"}]
         if rng.random() < 0.5:
             search["aggs"] = {f"a{place}": self.nested_aggregation(None) for place in range(rng.randint(1, 2))}
         if rng.random() < 0.15:
@@ -85,10 +86,11 @@ class NestedSearches(Searches):
         [(field, options)] = self.sort_key().items()
         if field in ["price", "sizes", "weight"]:
             options |= self.some(0.5, mode=["sum", "avg"])
-        level = lambda path: {"path": path, **self.some(0.5, filter=[self.of_one(path)])}
-        way = level(path)
+        way = {"path": path, **self.some(0.5, filter=[self.of_one(path)])}
         if path != "variants" and self.rng.random() < 0.5:
-            way = level("variants") | {"nested": way}
+            # OpenSearch fails if this filter matches anything but variants, as a negation does.
+            only_variants = {"bool": {"filter": [self.of_one("variants"), {"exists": {"field": "variants.price"}}]}}
+            way = {"path": "variants", "nested": way, **self.some(0.5, filter=[only_variants])}
         return {f"{path}.{field}": options | {"nested": way}}
 
     def nested_aggregation(self, within, depth=0):
