@@ -10,7 +10,7 @@ use crate::group::{columns, evaluate};
 use crate::nested::{map_records, sort_value};
 use crate::order::{self, NormalizedKey, Threshold, TopHits};
 use crate::step::{Goal, Pass, PassResults};
-use epochal_model::{ColumnId, FieldKind, Hit, Seq, Slot, SortBy, SortKey, SortMode, Value, number};
+use epochal_model::{ColumnId, FieldKind, Hit, Reduction, Seq, Slot, SortBy, SortKey, SortMode, Value, number};
 use smallvec::SmallVec;
 
 /// Many matches may tie on their keys. Once so many more than k are held, they are told apart as hits.
@@ -175,6 +175,20 @@ impl<'a> TopK<'a> {
         self.best.ceiling
     }
 
+    /// For an order by some nested objects, the matches whose records are worth reading. No value of theirs is better than
+    /// the best of all the objects', which the column has.
+    fn competitive_by_column(&self, matches: &Candidates<'a>) -> Option<Candidates<'a>> {
+        let SortBy::Objects(sort) = &self.by.by else { return None };
+        if self.by.missing_first || !matches!(sort.reduction, Reduction::Min | Reduction::Max) {
+            return None;
+        }
+        let best = if self.by.descending { SortMode::Max } else { SortMode::Min };
+        let bounds = columns::keys(matches.part, sort.field.column(), best, self.by, &matches.rows);
+        let threshold = self.threshold();
+        let places = (0..).zip(bounds).filter(|&(place, bound)| threshold.admits(bound, matches.seqs[place as usize]));
+        Some(matches.pick(&Vec::from_iter(places.map(|(place, _)| place))))
+    }
+
     fn build_hits(&mut self) {
         let Goal { sort, after, .. } = self.goal;
         for matches in self.best.take(self.floor) {
@@ -190,6 +204,8 @@ impl<'a> TopK<'a> {
 impl<'a> Collector<'a> for TopK<'a> {
     /// Their scores must have been worked out, if the order has any use for them.
     fn collect(&mut self, matches: &Candidates<'a>) {
+        let competitive = self.competitive_by_column(matches);
+        let matches = competitive.as_ref().unwrap_or(matches);
         let keys = evaluate::keys(self.by, matches);
         self.best_key = self.best_key.max(keys.iter().max().copied());
         self.best.offer(matches, &keys, self.floor);
