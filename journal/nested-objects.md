@@ -45,3 +45,29 @@ ordinary one that matches at least as much, and that drives. Exclusions are drop
 
 The record is the row's blob, which groups had not used. A column of keywords would have needed no change to the store, but nearly every record is
 unique, so it would have been a dictionary to sort in every merge for nothing. Records are made by a second walk over the source, which only an index with nested objects takes.
+
+## What it costs
+
+500,000 listings with four variants each, in one process of a debug build on a busy machine, so only the ratios mean much. Each search has a word that
+176,864 listings have. The figure is the median of 31 searches' `work_in_micros`, in milliseconds. An ordinary object gives wrong answers to the
+second and the fourth, and is only the floor.
+
+| Search | Ordinary object | Nested |
+| --- | --: | --: |
+| One colour | 1.0 | 1.0 |
+| A colour and a range of prices | 2.6 | 25 |
+| By the lowest price | 0.6 | 0.6 |
+| By the lowest price of one colour | 0.5 | 12 |
+| A facet of colours | 12 | 162 |
+
+The filtered sort first took 103 ms, as it read every match's record. The mixed column's lowest price is a bound of the filtered one, so now it reads only
+those that could enter the page.
+
+**Facets are the weak point.** They read each match's record once for each aggregation and once more to count the objects, about a microsecond a match in all. So a
+nested facet over millions of matches takes seconds of CPU. The cure would be a column of keywords that repeats a value for each object, to be counted by codes as
+other facets are. Nothing here has been run on more than these 500,000 listings.
+
+## What comparing with OpenSearch found
+
+The first 600 random searches differed once, for a known fault of OpenSearch's. Later, sorted pages differed now and then, and the first guess was a wrong bound of ours. But OpenSearch
+gave our page when it was asked for all the hits: sorted by a nested number, it skips documents that it should not. The comparison now puts an unmapped key first.
