@@ -51,7 +51,7 @@ FIELDS = {
     "weight": {"type": "double"},
     "hash": {"type": "unsigned_long"},
     "widths": {"type": "short"},
-    "needs": {"type": "integer"},
+    "needs": {"type": "integer", "null_value": 2},
     "listed": {"type": "date"},
     "new": {"type": "boolean"},
     "number": {"type": "integer"},
@@ -139,6 +139,7 @@ class Corpus:
             "widths": rng.sample(range(1, 10), rng.randint(0, 3)),
             "place": rng.choice([self.point(), self.point(), several(self.point, 3)]),
             "sizes": several(lambda: value("sizes"), 4),
-            **{field: value(field) for field in ["price", "weight", "listed", "new", "hash", "needs"]},
+            **{field: value(field) for field in ["price", "weight", "listed", "new", "hash"]},
+            "needs": rng.choice([None, *several(lambda: value("needs"), 4)]),
         }
         return {name: it for name, it in fields.items() if rng.random() < 0.92}

@@ -277,6 +277,10 @@ pub enum FieldOption {
     DateFormat(String),
     /// Of an integer that is a `short` or a `byte`: how many bits its values must fit in.
     Bits(u8),
+    /// The `null_value`: what is indexed for a null, as the text of a string, a number or a boolean.
+    NullValue(String),
+    /// It is an object with `"enabled": false`, which may hold anything, and of which nothing is indexed.
+    Disabled,
 }
 
 impl Field {
@@ -329,6 +333,20 @@ impl Field {
             FieldOption::Bits(bits) => Some(bits),
             _ => None,
         })
+    }
+
+    /// See [`FieldOption::NullValue`].
+    pub fn null_value(&self) -> Option<&str> {
+        self.options.iter().find_map(|option| match option {
+            FieldOption::NullValue(text) => Some(text.as_str()),
+            _ => None,
+        })
+    }
+
+    /// See [`FieldOption::Disabled`].
+    #[inline]
+    pub fn is_disabled(&self) -> bool {
+        !self.indexed && self.options.contains(&FieldOption::Disabled)
     }
 
     /// That of a date, if it is not the default.

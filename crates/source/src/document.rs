@@ -63,7 +63,7 @@ impl<F: FnMut(FieldId, &Field, &str) -> Result<(), Error>> Visitor for F {
     }
 }
 
-/// Checks a source, and gives `visit` every value but null of every mapped field, in the order of the source.
+/// Checks a source, and gives `visit` every value of every mapped field, in the order of the source, and for a null any `null_value`.
 /// A value is given as text, whether it was a string, a number or a boolean. Fields that are written exactly as
 /// in the `known` source may be passed over.
 ///
@@ -305,6 +305,9 @@ impl<V: Visitor> Walk<'_, V> {
     }
 
     fn values(&mut self, cursor: &mut Cursor, (id, field): (FieldId, &Field)) -> Result<(), Error> {
+        if field.is_disabled() {
+            return cursor.check();
+        }
         match cursor.shape() {
             _ if field.kind == FieldKind::GeoPoint => self.points(cursor, (id, field)),
             Shape::Array => cursor.array(|cursor| match cursor.shape() {
@@ -319,7 +322,7 @@ impl<V: Visitor> Walk<'_, V> {
 
     #[inline(always)]
     fn value(&mut self, cursor: &mut Cursor, (id, field): (FieldId, &Field)) -> Result<(), Error> {
-        let text = as_text(cursor.scalar()?, &mut self.buffers.unescaped);
+        let text = as_text(cursor.scalar()?, &mut self.buffers.unescaped).or_else(|| field.null_value());
         text.map_or(Ok(()), |text| self.visitor.value(id, field, text)).map_err(|error| unfit(field, &error.reason))
     }
 

@@ -1,6 +1,7 @@
 //! Mappings, to and from OpenSearch's JSON.
 
 use crate::templates::Templates;
+use crate::value::{coerce, parse_keyword};
 use crate::{Analyzer, date, excerpt};
 use epochal_model::{
     Analyzers, Error, ErrorKind, Extent, Field, FieldKind, FieldOption, MappingChange, Schema, UnknownFields, number,
@@ -34,6 +35,8 @@ const SCALED: &str = "scaled_float";
 /// Integers of a smaller range, with their bits.
 const NARROW: [(&str, u8); 2] = [("short", 16), ("byte", 8)];
 const MAX_COPY_TARGETS: usize = 16;
+/// Each null in a document becomes as much.
+const MAX_NULL_VALUE_BYTES: usize = 64;
 
 const DYNAMIC: [(&str, UnknownFields); 5] = [
     ("true", UnknownFields::Add),
@@ -122,6 +125,8 @@ pub(crate) fn is_metadata(name: &str) -> bool {
 pub(crate) fn type_name(field: &Field) -> &'static str {
     if field.flat {
         return FLAT;
+    } else if field.is_disabled() {
+        return "object";
     } else if field.scaling_factor().is_some() {
         return SCALED;
     } else if let Some((name, _)) = NARROW.into_iter().find(|&(_, bits)| field.bits() == Some(bits)) {
@@ -164,6 +169,9 @@ pub(crate) fn add_properties(schema: &mut Schema, prefix: &str, properties: &Jso
         match definition.get("type") {
             Some(kind) if kind == FLAT => add_flat_object(schema, &name, definition)?,
             Some(kind) if kind != "object" && kind != NESTED => add_field(schema, &name, &name, definition)?,
+            _ if definition.get("enabled").is_some_and(|it| show(it) == "false") => {
+                add_disabled_object(schema, &name, definition)?;
+            }
             None if !definition.contains_key("properties") && !definition.contains_key("dynamic") => {
                 return Err(invalid(format!("no type specified for field [{name}]")));
             }
@@ -206,6 +214,18 @@ fn add_object(schema: &mut Schema, name: &str) -> Result<(), Error> {
         schema.check_room(name)?;
         schema.objects.push(name.to_owned());
     }
+    Ok(())
+}
+
+/// Its `properties` and its `dynamic` mean nothing, and are not kept.
+fn add_disabled_object(schema: &mut Schema, name: &str, definition: &Object) -> Result<(), Error> {
+    let is_known = |parameter: &&String| ["type", "enabled", "properties", "dynamic"].contains(&parameter.as_str());
+    if let Some(parameter) = definition.keys().find(|parameter| !is_known(parameter)) {
+        return Err(unsupported(parameter, name, "object"));
+    }
+    schema.check_room(name)?;
+    let options = vec![FieldOption::Disabled];
+    schema.fields.push(Field { indexed: false, doc_values: false, options, ..Field::new(name, FieldKind::Keyword) });
     Ok(())
 }
 
@@ -271,6 +291,12 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
                 let factor = factor.ok_or_else(|| unfit("a positive number"))?;
                 field.options.push(FieldOption::ScalingFactor(number::from_f64(factor)));
             }
+            ("null_value", _) if value.is_null() => {}
+            ("null_value", _) if takes_null_value(kind) => {
+                let text = parse_keyword(value).ok().filter(|text| text.len() <= MAX_NULL_VALUE_BYTES);
+                let text = text.ok_or_else(|| unfit("a number, a boolean or a short string"))?;
+                field.options.push(FieldOption::NullValue(text.into()));
+            }
             ("copy_to", _) if name == path => field.options.extend(parse_copy_targets(name, value)?),
             _ => return Err(unsupported(parameter, name, type_name)),
         }
@@ -279,6 +305,9 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
         return Err(invalid(format!("field [{name}] of type [{SCALED}] needs a [scaling_factor]")));
     }
     field.options.extend(NARROW.iter().find(|(name, _)| *name == type_name).map(|&(_, bits)| FieldOption::Bits(bits)));
+    if let Some(text) = field.null_value().filter(|_| kind != FieldKind::Keyword) {
+        coerce(&field, text).map_err(|error| invalid(format!("[null_value] on field [{name}]: {}", error.reason)))?;
+    }
     field.options.sort_unstable();
     field.options.dedup();
     schema.check_room(name)?;
@@ -294,6 +323,11 @@ fn add_field(schema: &mut Schema, name: &str, path: &str, definition: &Object) -
         }
     }
     Ok(())
+}
+
+fn takes_null_value(kind: FieldKind) -> bool {
+    use FieldKind::{Boolean, Date, Double, Float, Integer, Keyword, Long, UnsignedLong};
+    matches!(kind, Keyword | Integer | Long | UnsignedLong | Float | Double | Date | Boolean)
 }
 
 fn parse_copy_targets(name: &str, value: &Json) -> Result<Vec<FieldOption>, Error> {
@@ -339,6 +373,14 @@ fn render_object(schema: &Schema, path: &str) -> Json {
 
 fn render_field(schema: &Schema, field: &Field) -> Json {
     let mut definition = json!({"type": type_name(field)});
+    if field.is_disabled() {
+        definition["enabled"] = false.into();
+        return definition;
+    }
+    if let Some(text) = field.null_value() {
+        let is_text = matches!(field.kind, FieldKind::Keyword | FieldKind::Date);
+        definition["null_value"] = text.parse().ok().filter(|_| !is_text).unwrap_or_else(|| Json::from(text));
+    }
     if !field.indexed {
         definition["index"] = false.into();
     }

@@ -172,7 +172,9 @@ fn an_unsupported_mapping_is_refused_by_name() {
         (field(json!({"type": "date", "format": "YYYY-ww"})), "[format]"),
         (field(json!({"type": "long", "ignore_above": 5})), "[ignore_above]"),
         (field(json!({"type": "long", "index": "no"})), "true or false"),
-        (field(json!({"type": "object", "enabled": false})), "[enabled]"),
+        (field(json!({"type": "keyword", "enabled": false})), "[enabled]"),
+        (field(json!({"type": "long", "null_value": "none"})), "[null_value]"),
+        (field(json!({"type": "text", "null_value": "none"})), "[null_value]"),
         (field(json!({"type": "object", "dynamic": "runtime"})), "[dynamic]"),
     ] {
         let error = parse_mapping(&mapping).unwrap_err();

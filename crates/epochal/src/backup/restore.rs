@@ -124,7 +124,7 @@ fn restore(gateways: &mut Gateways, archive: &Archive, manifest: &Manifest, prog
 }
 
 /// Puts back the rules for unknown fields, which [`mappings`] leaves out.
-fn set_rules(gateways: &mut Gateways, path: &str, mappings: &Value) -> Result<()> {
+pub fn set_rules(gateways: &mut Gateways, path: &str, mappings: &Value) -> Result<()> {
     let mut mappings = mappings.clone();
     if mappings.get("dynamic").is_none() {
         mappings["dynamic"] = true.into();
@@ -133,7 +133,7 @@ fn set_rules(gateways: &mut Gateways, path: &str, mappings: &Value) -> Result<()
 }
 
 /// Leaves it to the index to say what becomes of unknown fields.
-fn remove_rules_of_objects(parent: &mut Value) {
+pub fn remove_rules_of_objects(parent: &mut Value) {
     for child in parent.get_mut("properties").and_then(Value::as_object_mut).into_iter().flat_map(|it| it.values_mut())
     {
         if let Some(definition) = child.as_object_mut() {

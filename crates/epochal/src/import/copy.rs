@@ -4,6 +4,7 @@ use super::loader::Loader;
 use super::remote::{Access, Remote, Scroll};
 use super::survey::Survey;
 use super::{Options, Reading};
+use crate::backup::restore::{remove_rules_of_objects, set_rules};
 use crate::client::{Gateways, segment};
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -72,7 +73,7 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
     loader.report()?;
     finished.with_context(|| format!("the copy is unfinished; delete {index} before trying again"))?;
     let complete = loader.ensure_none_refused();
-    set_rules(&mut gateways, index, &survey)?;
+    set_rules(&mut gateways, &format!("/{}/_mapping", segment(index)), &survey.mappings.clone().into())?;
     complete.with_context(|| format!("{index} lacks some documents, so it was given no aliases"))?;
     add_aliases(&mut gateways, index, &survey)
 }
@@ -103,25 +104,10 @@ fn survey(options: &CopyOptions, source: &str, definition: &Value) -> Result<Sur
 /// it ignored too, or that were left out here, and they must be neither refused nor given a guessed type.
 fn create(gateways: &mut Gateways, index: &str, survey: &Survey) -> Result<()> {
     let mut mappings = Value::from(survey.mappings.clone());
-    ignore_unknown_fields(&mut mappings);
+    remove_rules_of_objects(&mut mappings);
     mappings["dynamic"] = false.into();
     mappings["dynamic_templates"] = json!([]);
     gateways.create_index(index, &json!({"settings": survey.settings, "mappings": mappings}))
-}
-
-/// An object's `dynamic` that repeats the index's own is dropped, so that it follows the index's.
-fn ignore_unknown_fields(object: &mut Value) {
-    let fields = object.get_mut("properties").and_then(Value::as_object_mut);
-    for field in fields.into_iter().flat_map(|fields| fields.values_mut()) {
-        field.as_object_mut().map(|options| options.shift_remove("dynamic"));
-        ignore_unknown_fields(field);
-    }
-}
-
-fn set_rules(gateways: &mut Gateways, index: &str, survey: &Survey) -> Result<()> {
-    let mut rules = survey.mappings.clone();
-    rules.entry("dynamic").or_insert(true.into());
-    gateways.ask::<Value>("PUT", &format!("/{}/_mapping", segment(index)), &Value::from(rules).to_string()).map(drop)
 }
 
 /// In one epoch, so that clients who go by an alias never see part of the index.

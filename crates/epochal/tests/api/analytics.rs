@@ -161,3 +161,28 @@ fn the_id_can_be_asked_for_as_a_field() {
     assert_eq!(fields(json!(["_id", "_score"])), json!({"_id": ["0"]}));
     assert_eq!(fields(json!(["_id", "price"])), json!({"_id": ["0"], "price": [5]}));
 }
+
+#[test]
+fn a_null_is_indexed_as_its_null_value_and_a_disabled_object_not_at_all() {
+    let properties = json!({
+        "brand": {"type": "keyword", "null_value": "none"},
+        "notes": {"type": "object", "enabled": false},
+        "stock": {"type": "integer", "null_value": -1},
+    });
+    let documents = [
+        json!({"brand": null, "stock": [null, 4], "notes": {"a": 1, "b": [{"a": "x"}]}}),
+        json!({"brand": [], "notes": "x".repeat(40_000)}),
+        json!({"brand": "acme", "stock": 2, "notes": [1, {"a": true}]}),
+    ];
+    let (_server, client) = stocked(properties.clone(), &documents);
+    assert_eq!(client.get("/shop/_mapping").ok()["shop"]["mappings"]["properties"], properties);
+    assert_eq!(client.get("/shop/_source/0").ok(), documents[0]);
+    assert_eq!(matches(&client, json!({"term": {"stock": -1}})), "0");
+    assert_eq!(matches(&client, json!({"term": {"notes.a": 1}})), "");
+    assert_eq!(matches(&client, json!({"exists": {"field": "notes"}})), "");
+    assert_eq!(matches(&client, json!({"query_string": {"query": "none"}})), "0");
+
+    client.post("/shop/_update/0", json!({"doc": {"brand": "acme"}})).ok();
+    client.post("/shop/_update/2", json!({"doc": {"brand": null}})).ok();
+    assert_eq!(matches(&client, json!({"term": {"brand": "none"}})), "2");
+}
