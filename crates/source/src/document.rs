@@ -167,6 +167,16 @@ pub fn flat_term(key: &str, value: &str) -> String {
     [key, "\0", value].concat()
 }
 
+/// The values of a valid source whose [keywords](flat_term) in a `flat_object` begin in this way, without that beginning.
+pub fn flat_values(schema: &Schema, source: &[u8], field: FieldId, start: &str) -> Vec<String> {
+    let mut values = Vec::new();
+    let walked = walk_once(schema, Some(schema.extent()), source, |id, _, keyword| {
+        values.extend(keyword.strip_prefix(start).filter(|_| id == field).map(String::from));
+        Ok(())
+    });
+    walked.map_or(Vec::new(), |()| values)
+}
+
 /// The values of those of these fields that are `stored` and that a valid source has, as OpenSearch shows them.
 pub fn stored_values(schema: &Schema, source: &[u8], names: &[String]) -> Json {
     let names = Vec::from_iter(names.iter().map(|name| Pattern::new(name)));

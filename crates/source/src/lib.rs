@@ -43,7 +43,7 @@ mod words;
 
 pub use analysis::{Analysis, Covered};
 pub use analyzer::{Analyzer, MAX_SEARCH_COST, Token, inspect_analysis, normalized, parse_analyzers};
-pub use document::{field_values, flat_term, lies_within, stored_values, texts};
+pub use document::{field_values, flat_term, flat_values, lies_within, stored_values, texts};
 pub use dynamic::{Discovery, Leave};
 pub use geo::parse_point;
 pub use mapping::{parse_mapping, parse_mapping_change, parse_mapping_with, render_mapping};

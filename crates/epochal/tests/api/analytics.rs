@@ -50,6 +50,8 @@ fn patterns_match_whole_keywords_and_only_their_own_key_of_a_flat_object() {
     ] {
         assert_eq!(matches(&client, query.clone()), expected, "{query}");
     }
+    let values = json!({"query": {"ids": {"values": ["1"]}}, "docvalue_fields": ["more.wood", "more.woods"]});
+    assert_eq!(hits(&client.post("/shop/_search", values).ok())[0]["fields"], json!({"more.woods": ["oak"]}));
     let intersection = json!({"query": {"regexp": {"sku": ".&."}}});
     refused(client.post("/shop/_search", intersection), 400, "illegal_argument_exception", "[&]");
 }

@@ -1,14 +1,16 @@
 //! The `fields` of a hit, which `stored_fields`, `docvalue_fields` and `fields` ask for. All come from its source.
 
+use super::query::flat;
 use super::sort::kind_with_doc_values;
 use crate::failure::{Failure, Result};
 use crate::get::STORED_FIELD_EXPANSION;
 use crate::in_proportion_to;
 use crate::json::{self, Object};
 use crate::meter::Meter;
-use epochal_model::{Field, FieldKind, NestedId, Pattern, Schema};
-use epochal_source::{Notation, key_as_string};
+use epochal_model::{Field, FieldId, FieldKind, NestedId, Pattern, Schema};
+use epochal_source::{Notation, flat_term, flat_values, key_as_string};
 use serde_json::{Map, Value as Json};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Each is tried on every field of the mapping.
 const MAX_PATTERNS: usize = 1024;
@@ -89,8 +91,16 @@ impl Wishes {
         meter: Meter,
     ) -> Result<Option<Fields<'a>>> {
         let mut views = vec![None; schema.fields.len()];
+        let mut keys = BTreeMap::new();
         for Wish { manner, name, format } in &self.all {
             meter.check_time()?;
+            if let Some((id, owner)) = flat::owner(schema, name).filter(|(_, owner)| owner.name != *name)
+                && *manner == Manner::DocValues
+                && schema.nested_around(&owner.name) == within
+            {
+                date_format(owner, format.as_deref())?;
+                keys.insert(name.clone(), (id, flat_term(&name[owner.name.len()..], "")));
+            }
             let pattern = Pattern::new(name);
             for (field, view) in schema.fields.iter().zip(&mut views).filter(|(field, _)| pattern.fits(&field.name)) {
                 match manner {
@@ -104,7 +114,7 @@ impl Wishes {
                 *view = Some(View { manner: *manner, date_format: date_format(field, format.as_deref())? });
             }
         }
-        Ok(views.iter().any(Option::is_some).then_some(Fields { schema, views }))
+        Ok((!keys.is_empty() || views.iter().any(Option::is_some)).then_some(Fields { schema, views, keys }))
     }
 }
 
@@ -129,6 +139,8 @@ pub struct Fields<'a> {
     schema: &'a Schema,
     /// By field.
     views: Vec<Option<View>>,
+    /// The names inside a `flat_object`, each with its field and what its keywords begin with.
+    keys: BTreeMap<String, (FieldId, String)>,
 }
 
 impl Fields<'_> {
@@ -146,6 +158,13 @@ impl Fields<'_> {
                 view.arrange(field, values);
                 if !values.is_empty() {
                     shown.insert(field.name.clone(), std::mem::take(values).into());
+                }
+            }
+            for (name, (field, start)) in &self.keys {
+                meter.check_time()?;
+                let values = BTreeSet::from_iter(flat_values(self.schema, source, *field, start));
+                if !values.is_empty() {
+                    shown.insert(name.clone(), values.into_iter().collect());
                 }
             }
             Ok::<_, Failure>((!shown.is_empty()).then(|| Json::from(shown).to_string()))
