@@ -10,7 +10,8 @@ pub struct ClusterVersion(pub u16);
 impl ClusterVersion {
     /// The first that a cluster can be upgraded from. Data of an earlier one is brought over by a backup.
     pub const FIRST: ClusterVersion = ClusterVersion(5);
-    /// An epoch's head names the version by whose rules it is applied, a cluster holds fewer indexes, and gateways have relays.
+    /// An epoch's head names the version by whose rules it is applied, a cluster holds fewer indexes, gateways have relays,
+    /// and members announce epochs.
     pub const V6: ClusterVersion = ClusterVersion(6);
 
     /// The last of those above.
