@@ -3,6 +3,7 @@
 > **In short.** Between machines a search is nine tenths waiting, nearly all for round trips. Every gateway now keeps that account for each search.
 >
 > **Since then.** The figures are of the first search. A full wave of reads [does ask all three members](fixed-costs.md#what-was-changed).
+> Searching while the watermark is asked for [was built](speculative-reads.md).
 
 **The problem.** On separate machines the search's p99 missed its limit with the cores half idle, and edits had been seen to double
 its median. Nobody knew why.
