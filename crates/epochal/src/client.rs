@@ -152,7 +152,8 @@ impl Gateways {
     pub fn insist(&mut self, method: &str, path: &str, key: Option<&str>, body: &[u8]) -> Result<Vec<u8>> {
         let joint = if path.contains('?') { '&' } else { '?' };
         let path = format!("{path}{joint}timeout={}s", LONG_TIMEOUT.as_secs());
-        let (began, mut pause) = (Instant::now(), FIRST_PAUSE);
+        let began = Instant::now();
+        let mut pause = FIRST_PAUSE;
         loop {
             let client = &self.clients[self.next % self.clients.len()];
             let error = match client.call(method, &path, key, body, LONG_TIMEOUT + Duration::from_secs(1)) {
@@ -167,7 +168,8 @@ impl Gateways {
             if began.elapsed() > PATIENCE {
                 return Err(error.context(format!("giving up after {} s", began.elapsed().as_secs())));
             }
-            (self.next, pause) = (self.next + 1, (2 * pause).min(MAX_PAUSE));
+            self.next += 1;
+            pause = (2 * pause).min(MAX_PAUSE);
         }
     }
 

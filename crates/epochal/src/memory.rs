@@ -162,7 +162,8 @@ impl Peaks {
         if std::mem::take(&mut self.is_levelling_out) {
             self.usual = bytes;
         } else if bytes > self.usual + self.usual / 2 {
-            (self.last, self.is_levelling_out) = (0, true);
+            self.last = 0;
+            self.is_levelling_out = true;
         }
         self.is_levelling_out
     }
@@ -261,7 +262,8 @@ fn a_size_needs_a_unit_and_must_be_enough() {
 
 #[test]
 fn a_node_that_is_short_of_memory_does_without_huge_pages_until_it_has_plenty() {
-    let (were_allowed, purge_policy) = (huge_pages::are_allowed(), PurgePolicy::new(600));
+    let were_allowed = huge_pages::are_allowed();
+    let purge_policy = PurgePolicy::new(600);
     let allowed = [250, 350, 250, 150].map(|bytes| {
         purge_policy.meet(bytes);
         huge_pages::are_allowed()

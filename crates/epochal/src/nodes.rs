@@ -99,7 +99,9 @@ fn order(urls: &[String], method: &str, path: &str) -> Result<String> {
 /// Prints the news of the moves and of whatever else is `awaited`, until nothing is left.
 fn show_progress(urls: &[String], awaited: impl Fn(&Status) -> Result<Vec<String>>) -> Result<()> {
     let began = Instant::now();
-    let (mut answered, mut shown, mut shown_at) = (began, Vec::new(), began);
+    let mut answered = began;
+    let mut shown = Vec::new();
+    let mut shown_at = began;
     loop {
         std::thread::sleep(POLL);
         let status = match Status::from_any(urls) {
@@ -120,7 +122,8 @@ fn show_progress(urls: &[String], awaited: impl Fn(&Status) -> Result<Vec<String
             for line in open.iter().filter(|line| !shown.contains(*line)) {
                 eprintln!("{:4}s  {line}", began.elapsed().as_secs());
             }
-            (shown, shown_at) = (open, Instant::now());
+            shown = open;
+            shown_at = Instant::now();
         }
     }
 }

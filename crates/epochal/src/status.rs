@@ -183,7 +183,8 @@ pub struct Policy {
 
 impl fmt::Display for Policy {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (delay, rate) = (self.rebuild_after_ms / 1000, self.copy_rate);
+        let delay = self.rebuild_after_ms / 1000;
+        let rate = self.copy_rate;
         write!(f, "a silent node is rebuilt elsewhere after {delay} s; moves copy {rate} MB a second to each node")
     }
 }
@@ -271,7 +272,8 @@ impl fmt::Display for Status {
             indexes.entry(&shard.index).or_default().push(shard.postings_written);
         }
         let indexes = indexes.into_iter().map(|(index, written)| {
-            let (total, most) = (written.iter().sum::<u64>(), written.iter().max().copied().unwrap_or(0));
+            let total = written.iter().sum::<u64>();
+            let most = written.iter().max().copied().unwrap_or(0);
             let skew = (most as f64 * written.len() as f64 / total.max(1) as f64).max(1.0);
             [index.into(), written.len().to_string(), total.to_string(), format!("{skew:.1} x the mean")]
         });

@@ -22,7 +22,8 @@ fn a_cluster_doubles_and_shrinks_back_without_a_failed_request() {
     let pin = clients[0].send("POST", "/ledger/_search/point_in_time?keep_alive=1h", "").ok()["pit_id"].take();
     let search = json!({"pit": {"id": pin}, "query": {"match": {"text": "entry"}}, "size": 100});
     let pinned = |client: &Client| client.post("/_search", search.clone()).ok()["hits"].take();
-    let (before, hits) = (loads(&clients[0]), pinned(&clients[0]));
+    let before = loads(&clients[0]);
+    let hits = pinned(&clients[0]);
 
     under_load(&ledger, &clients, || {
         assert_eq!(stdout(cluster.run(&["cluster", "add", "--nodes", "6"])).split(',').count(), 12);
@@ -108,7 +109,8 @@ fn a_dead_coordinator_is_replaced_at_its_address_or_at_another() {
     let client = cluster.client(0);
     let ledger = Ledger::create(&client);
     let config = cluster.dir.path().join("config/c1.toml");
-    let (old_address, old_settings) = (cluster.ports.first + 5, fs::read_to_string(&config).unwrap());
+    let old_address = cluster.ports.first + 5;
+    let old_settings = fs::read_to_string(&config).unwrap();
     let old_data = cluster.dir.path().join("old");
     under_load(&ledger, std::slice::from_ref(&client), || {
         cluster.kill(1);
@@ -122,7 +124,8 @@ fn a_dead_coordinator_is_replaced_at_its_address_or_at_another() {
     });
 
     // The old machine comes back with its disk, and must not take its place again.
-    let (old_config, old_log) = (cluster.dir.path().join("old.toml"), cluster.dir.path().join("logs/old.log"));
+    let old_config = cluster.dir.path().join("old.toml");
+    let old_log = cluster.dir.path().join("logs/old.log");
     fs::write(&old_config, old_settings).unwrap();
     let mut command = harness::epochal();
     command.args(["node", "--http", &format!("127.0.0.1:{}", old_address + 2), "--config"]).arg(old_config);

@@ -50,7 +50,8 @@ fn up_start_status_and_down_keep_their_contract() {
 fn each_machine_starts_its_share_of_one_cluster() {
     let hosts = ["127.0.0.1", "127.0.0.2", "127.0.0.3"];
     let machines = hosts.map(|_| Cluster::unstarted());
-    let (port, all) = (machines[0].ports.first, hosts.join(","));
+    let port = machines[0].ports.first;
+    let all = hosts.join(",");
     let flags = ["cluster", "up", "--nodes", "6", "--port", &port.to_string(), "--machines", &all, "--machine"];
     let up = |at: usize| stdout(machines[at].run(&[&flags[..], &[hosts[at]]].concat()));
     let printed =
@@ -84,7 +85,8 @@ fn up_names_what_stops_it() {
 
 #[test]
 fn a_cluster_that_is_moved_takes_its_data_along() {
-    let (old, moved) = (Cluster::start(3), Cluster::unstarted());
+    let old = Cluster::start(3);
+    let moved = Cluster::unstarted();
     let ledger = Ledger::create(&old.client(0));
     ledger.write_and_find(&old.client(0));
     stdout(old.run(&["cluster", "down"]));
@@ -174,7 +176,8 @@ fn serve_keeps_its_data() {
 #[test]
 fn the_demo_answers_its_own_example_and_leaves_nothing_behind() {
     for stop in [Signal::INT, Signal::TERM] {
-        let (ports, temporary) = (Ports::claim(), tempfile::tempdir().unwrap());
+        let ports = Ports::claim();
+        let temporary = tempfile::tempdir().unwrap();
         let mut command = epochal();
         command.args(["demo", "--port", &ports.first.to_string()]).env("TMPDIR", temporary.path());
         let mut demo = Stopping(command.stdout(Stdio::piped()).spawn().unwrap());

@@ -190,7 +190,8 @@ impl Shop {
         let mut on_sale = Vec::from_iter(self.0.iter().filter(|(_, listing)| listing.tag == Some("sale")));
         on_sale.sort_by_key(|&(&id, _)| price(id));
         let search = |mut body: Value| {
-            (body["track_total_hits"], body["_source"]) = (true.into(), false.into());
+            body["track_total_hits"] = true.into();
+            body["_source"] = false.into();
             pin.inspect(|&pin| body["pit"] = pin.clone());
             let found = client.post(if pin.is_some() { "/_search" } else { "/shop/_search" }, body).ok();
             assert_eq!(found["hits"]["total"]["value"], on_sale.len());
@@ -216,7 +217,8 @@ impl Shop {
         }
 
         // The word is as hot as the tag, and its rarity must be added up from its pieces.
-        let (all, holders) = (self.0.len() as f64, on_sale.len() as f64);
+        let all = self.0.len() as f64;
+        let holders = on_sale.len() as f64;
         let rarity = f64::ln(1.0 + (all - holders + 0.5) / (holders + 0.5));
         let mut frequencies = Vec::from_iter(on_sale.iter().map(|&(&id, _)| bargains(id) as f64));
         frequencies.sort_by(|a, b| b.total_cmp(a));

@@ -64,7 +64,8 @@ impl Secrets {
 
     fn cluster_with(&self, flags: &[&str]) -> Cluster {
         let cluster = Cluster::unstarted();
-        let (port, secrets) = (cluster.ports.first.to_string(), self.host(HOSTS[0]));
+        let port = cluster.ports.first.to_string();
+        let secrets = self.host(HOSTS[0]);
         stdout(self.run(
             "admin",
             &cluster,
@@ -105,7 +106,8 @@ impl Drop for Running {
 
 #[test]
 fn beyond_loopback_it_takes_secrets_or_the_flag() {
-    let (ports, dir) = (Ports::claim(), TempDir::new().unwrap());
+    let ports = Ports::claim();
+    let dir = TempDir::new().unwrap();
     let run = |line: &str| {
         let mut command = epochal();
         command.args(line.replace("PORT", &ports.first.to_string()).split(' ')).arg("--dir").arg(dir.path());
@@ -181,7 +183,8 @@ fn files_under(path: &Path) -> Vec<PathBuf> {
 
 #[test]
 fn only_a_node_with_the_clusters_certificate_gets_in() {
-    let (secrets, foreign) = (Secrets::new(), Secrets::new());
+    let secrets = Secrets::new();
+    let foreign = Secrets::new();
     let cluster = secrets.cluster();
     let seeds: Vec<String> = (3..6).map(|place| format!("127.0.0.1:{}", cluster.ports.first + place)).collect();
 
@@ -256,7 +259,8 @@ fn floods_garbage_and_slow_handshakes_keep_nobody_out() {
     rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
     let secrets = Secrets::new();
     let cluster = secrets.cluster();
-    let (pid, admin) = (cluster.nodes()[0].pid.unwrap(), secrets.client(&cluster, "admin"));
+    let pid = cluster.nodes()[0].pid.unwrap();
+    let admin = secrets.client(&cluster, "admin");
     admin.put("/shop", json!({})).ok();
 
     let ports = [0, 3].map(|place| format!("127.0.0.1:{}", cluster.ports.first + place));
@@ -340,12 +344,17 @@ fn one_key_cannot_take_all_the_memory_for_bodies() {
 
 #[test]
 fn the_commands_work_on_a_closed_cluster_over_several_machines() {
-    let (secrets, foreign, files) = (Secrets::new(), Secrets::new(), TempDir::new().unwrap());
+    let secrets = Secrets::new();
+    let foreign = Secrets::new();
+    let files = TempDir::new().unwrap();
     let machines = HOSTS.map(|_| Cluster::unstarted());
-    let (port, all) = (machines[0].ports.first.to_string(), HOSTS.join(","));
+    let port = machines[0].ports.first.to_string();
+    let all = HOSTS.join(",");
     std::thread::scope(|scope| {
         for (machine, host) in machines.iter().zip(HOSTS) {
-            let (secrets, port, all) = (&secrets, &port, &all);
+            let secrets = &secrets;
+            let port = &port;
+            let all = &all;
             scope.spawn(move || {
                 let folder = secrets.host(host);
                 let up = ["cluster", "up", "--port", port, "--machines", all, "--machine", host, "--secrets", &folder];
@@ -353,7 +362,8 @@ fn the_commands_work_on_a_closed_cluster_over_several_machines() {
             });
         }
     });
-    let (cluster, admin) = (&machines[0], secrets.client(&machines[0], "admin"));
+    let cluster = &machines[0];
+    let admin = secrets.client(&machines[0], "admin");
     let [lines, backup] = ["lines", "backup"].map(|name| files.path().join(name).display().to_string());
     // Far more than a socket holds, so that TLS is left with bytes to flush.
     let line = json!({"title": "oak", "picture": "x".repeat(200_000)}).to_string() + "\n";

@@ -43,7 +43,8 @@ fn log(cluster: &Cluster, name: &str) -> String {
 #[test]
 fn a_cluster_is_upgraded_node_by_node_without_a_failed_request() {
     let cluster = Cluster::unstarted();
-    let (nodes, port) = (NODES.to_string(), cluster.ports.first.to_string());
+    let nodes = NODES.to_string();
+    let port = cluster.ports.first.to_string();
     stdout(run(previous(), &cluster, &["cluster", "up", "--nodes", &nodes, "--port", &port]));
     let clients = Vec::from_iter((0..NODES).map(|node| cluster.client(node)));
     let ledger = Ledger::create(&clients[0]);
@@ -52,7 +53,8 @@ fn a_cluster_is_upgraded_node_by_node_without_a_failed_request() {
     let search = json!({"pit": {"id": pin}, "query": {"match": {"text": "entry"}}, "size": 100});
     let pinned = |client: &Client| client.post("/_search", search.clone()).ok()["hits"].take();
     let keyed = |client: &Client| client.with_header("Idempotency-Key", "once").post("/notes/_doc", json!({})).ok();
-    let (hits, note) = (pinned(&clients[0]), keyed(&clients[0]));
+    let hits = pinned(&clients[0]);
+    let note = keyed(&clients[0]);
     assert_eq!(versions(&clients[0]), json!([OLD, null]));
 
     // Two of the three members have the new build, and then one of them goes back, onto what that has written.

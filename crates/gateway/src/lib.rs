@@ -14,6 +14,7 @@ mod read;
 mod regroup;
 mod relay;
 mod status;
+mod tuning;
 mod watermark;
 mod waves;
 mod write;

@@ -13,7 +13,8 @@ const LAST_STRETCH: Duration = Duration::from_millis(50);
 
 /// `None` if the work is not done by the deadline.
 pub(crate) async fn by<T>(deadline: Instant, mut work: Pin<&mut impl Future<Output = T>>) -> Option<T> {
-    let (mut now, mut end) = (Instant::now(), deadline);
+    let mut now = Instant::now();
+    let mut end = deadline;
     loop {
         let look = if end - now > LAST_STRETCH { now + (end - now) * 2 / 3 } else { end };
         if let Ok(done) = timeout_at(look, work.as_mut()).await {

@@ -3,20 +3,11 @@
 //! Reads set out in *waves*, one for each round of the watermark. Their searches then take different times, so they
 //! are gathered again, and their pages are [fetched together](crate::read::joint_fetch).
 
+use crate::tuning::waves::{CALM_FETCHES, GAP_PER_FETCH, MAX_GAP, MAX_GAP_WITH_OWN_CORES, RATE_SPAN};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::Instant;
-
-/// Up to this many fetches a second, no read waits for another. That is 300 reads of four partitions.
-const CALM_FETCHES: f64 = 1200.0;
-/// The gap between waves grows by this for each fetch a second above that.
-const GAP_PER_FETCH: Duration = Duration::from_nanos(1250);
-/// Nodes that share a machine run out of CPU first. With a machine each, a search's round trips leave less time to wait.
-const MAX_GAP: Duration = Duration::from_millis(5);
-const MAX_GAP_WITH_OWN_CORES: Duration = Duration::from_millis(2);
-/// The rate of reads is taken over about this long.
-const RATE_SPAN: Duration = Duration::from_millis(250);
 
 pub(crate) struct Waves {
     max_gap: Duration,

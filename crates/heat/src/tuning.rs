@@ -22,13 +22,13 @@ pub mod writes {
 
 /// When a group's searches are worth moving.
 pub mod searches {
-    /// Of a mean group's searches. Applying is even and takes a good part of a machine, so its CPU is then 1.25 times the
-    /// mean or less.
+    /// Of a mean group's searches. Applying is even and takes a good part of a machine, so its CPU is then 1.25 times
+    /// the mean or less.
     pub const MAX_GROUP_LOAD: f64 = 1.35;
     /// The writes of a term that is too rare to be named in a sample.
     pub const FEW_WRITES: f64 = 0.005;
-    /// More groups than this are taken to be small ones that share machines. Several times the searching of such a group is
-    /// still little for a core, and one that does have to wait is relieved in any case.
+    /// More groups than this are taken to be small ones that share machines. Several times the searching of such a
+    /// group is still little for a core, and one that does have to wait is relieved in any case.
     pub const MAX_GROUPS_TO_WEIGH: u16 = 16;
 }
 
@@ -49,8 +49,8 @@ pub mod forecast {
 
 /// Which keywords get a mark.
 pub mod filters {
-    /// Before any search, so many of the commonest keywords are taken to be filters. Their lists would be the dearest to
-    /// copy.
+    /// Before any search, so many of the commonest keywords are taken to be filters. Their lists would be the dearest
+    /// to copy.
     pub const MAX_GUESSED: usize = 6;
     /// The share of the documents that those must be in.
     pub const MIN_GUESSED_SHARE: f64 = 0.1;

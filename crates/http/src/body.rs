@@ -136,7 +136,9 @@ fn is_gzip(headers: &HeaderMap) -> Result<bool> {
 }
 
 fn gunzip(compressed: &[u8], charge: &mut Charge<'_>) -> Result<Vec<u8>> {
-    let (mut decoder, mut body, mut buffer) = (MultiGzDecoder::new(compressed), Vec::new(), [0; 32 << 10]);
+    let mut decoder = MultiGzDecoder::new(compressed);
+    let mut body = Vec::new();
+    let mut buffer = [0; 32 << 10];
     loop {
         match decoder.read(&mut buffer) {
             Ok(0) => return Ok(body),

@@ -77,7 +77,8 @@ fn copy(
         if members.is_some() {
             meter.check_time()?;
         }
-        let (start, excludes) = (out.len(), follow(excludes, key.as_deref()));
+        let start = out.len();
+        let excludes = follow(excludes, key.as_deref());
         let includes = includes.and_then(|paths| follow(paths, key.as_deref()));
         let Some(excludes) = excludes.filter(|_| includes.as_ref().is_none_or(|paths| !paths.is_empty())) else {
             continue;

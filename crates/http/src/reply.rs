@@ -273,7 +273,10 @@ pub fn separated<T>(out: &mut Vec<u8>, items: impl IntoIterator<Item = T>, mut w
 fn indent(json: &[u8], meter: Meter) -> Result<Vec<u8>> {
     let mut out = Vec::new();
     let mut paid = STRETCH_BYTES;
-    let (mut depth, mut in_string, mut escaped, mut previous) = (0usize, false, false, 0);
+    let mut depth = 0usize;
+    let mut in_string = false;
+    let mut escaped = false;
+    let mut previous = 0;
     for &byte in json {
         if out.len() > paid {
             meter.spend(2 * STRETCH_BYTES)?;
@@ -288,7 +291,8 @@ fn indent(json: &[u8], meter: Meter) -> Result<Vec<u8>> {
         if byte.is_ascii_whitespace() {
             continue;
         }
-        let (opened, closing) = (matches!(previous, b'{' | b'['), matches!(byte, b'}' | b']'));
+        let opened = matches!(previous, b'{' | b'[');
+        let closing = matches!(byte, b'}' | b']');
         depth = (depth + usize::from(opened)).saturating_sub(usize::from(closing));
         if (opened && closing) || byte == b':' || previous == b':' {
             out.push(b' ');
@@ -297,7 +301,8 @@ fn indent(json: &[u8], meter: Meter) -> Result<Vec<u8>> {
             out.resize(out.len() + 2 * depth, b' ');
         }
         out.push(byte);
-        (in_string, previous) = (byte == b'"', byte);
+        in_string = byte == b'"';
+        previous = byte;
     }
     out.push(b'\n');
     Ok(out)

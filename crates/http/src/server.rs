@@ -151,7 +151,8 @@ impl Server {
         visit: &Visit<'_>,
     ) -> hyper::Response<Full<Bytes>> {
         let passage = self.traffic.begin(request.method(), request.uri().path());
-        let (mut pretty, may_compress) = (false, accepts_gzip(request.headers()));
+        let mut pretty = false;
+        let may_compress = accepts_gzip(request.headers());
         let needs_bare_errors = needs_bare_errors(request.headers());
         let account = self.gateway.pool().open();
         let warnings = Warnings::default();

@@ -253,7 +253,8 @@ fn split_hot_terms(market: &Market, index: &mut Index) -> Result<()> {
     for (tag, _) in market.workload.corpus.hot_tags.iter().filter(|_| names_filters) {
         index.mark_filter(&Term::new(tags, tag.as_bytes()), 0);
     }
-    let (mut heat, mut analysis) = (Heat::default(), Analysis::default());
+    let mut heat = Heat::default();
+    let mut analysis = Analysis::default();
     for round in 0..20 {
         let mut counter = Counter::default();
         for document in (0..2000).filter_map(|id| wire::document(market, 2000 * round + id, 0)) {
@@ -303,7 +304,8 @@ async fn write(
     settled: bool,
 ) -> Result<()> {
     let changes = |writes: &[((u64, u32), u64)]| {
-        let (mut indexer, mut analysis) = (Indexer::new(index), Analysis::default());
+        let mut indexer = Indexer::new(index);
+        let mut analysis = Analysis::default();
         for &((id, revision), seq) in writes {
             if let Some(old) = revision.checked_sub(1).and_then(|revision| wire::document(market, id, revision)) {
                 analysis.read(&index.schema, old.as_bytes())?;

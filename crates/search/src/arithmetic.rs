@@ -27,7 +27,9 @@ impl Summary {
     /// Takes in an encoded number.
     pub fn add(&mut self, kind: FieldKind, encoded: i64) {
         let value = number::decode(kind, encoded);
-        (self.count, self.min, self.max) = (self.count + 1, self.min.min(value), self.max.max(value));
+        self.count += 1;
+        self.min = self.min.min(value);
+        self.max = self.max.max(value);
         let (power, whole) = if matches!(kind, FieldKind::Float | FieldKind::Double) {
             let (fraction, power) = libm::frexp(value);
             (power - f64::MANTISSA_DIGITS as i32, libm::ldexp(fraction, f64::MANTISSA_DIGITS as i32) as i128)
@@ -41,7 +43,8 @@ impl Summary {
 
     pub fn merge(&mut self, other: Summary) {
         self.count = self.count.saturating_add(other.count);
-        (self.min, self.max) = (self.min.min(other.min), self.max.max(other.max));
+        self.min = self.min.min(other.min);
+        self.max = self.max.max(other.max);
         for (power, theirs) in other.sums {
             let ours = self.sums.entry(power).or_default();
             *ours = ours.saturating_add(theirs);

@@ -57,6 +57,7 @@ mod spelling;
 mod step;
 #[cfg(test)]
 mod tests;
+mod tuning;
 
 pub use functions::of_value;
 pub use gateway::{

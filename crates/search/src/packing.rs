@@ -30,7 +30,8 @@ impl PackedSeqs {
         for start in (1..seqs.len()).step_by(BLOCK) {
             let block = &seqs[start - 1..seqs.len().min(start + BLOCK)];
             let mut pack_half = |shift: u32| {
-                let (mut halves, pairs) = ([0; BLOCK], block.iter().zip(&block[1..]));
+                let mut halves = [0; BLOCK];
+                let pairs = block.iter().zip(&block[1..]);
                 halves
                     .iter_mut()
                     .zip(pairs)
@@ -50,12 +51,15 @@ impl PackedSeqs {
     pub fn unpack(&self) -> Result<Vec<Seq>, Error> {
         let Some(gaps) = self.len.checked_sub(1) else { return Ok(Vec::new()) };
         let mut bytes = &self.gaps[..];
-        let (mut seqs, mut seq) = (room(self.len, bytes)?, self.first);
-        let (mut low, mut high) = ([0; BLOCK], [0; BLOCK]);
+        let mut seqs = room(self.len, bytes)?;
+        let mut seq = self.first;
+        let mut low = [0; BLOCK];
+        let mut high = [0; BLOCK];
         seqs.push(seq);
         for start in (0..gaps).step_by(BLOCK) {
             unpack(&mut bytes, &mut low)?;
-            let (len, mut wraps) = (BLOCK.min(gaps - start), false);
+            let len = BLOCK.min(gaps - start);
+            let mut wraps = false;
             if bytes.first() == Some(&0) && seq < Seq::MAX / 2 {
                 bytes = &bytes[1..];
                 seqs.extend(low[..len].iter().map(|&low| {
@@ -67,7 +71,8 @@ impl PackedSeqs {
             unpack(&mut bytes, &mut high)?;
             seqs.extend(low[..len].iter().zip(&high).map(|(&low, &high)| {
                 let next = seq.checked_add(Seq::from(high) << 32 | Seq::from(low));
-                (seq, wraps) = (next.unwrap_or(0), wraps || next.is_none());
+                seq = next.unwrap_or(0);
+                wraps = wraps || next.is_none();
                 seq
             }));
             if wraps {

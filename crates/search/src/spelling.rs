@@ -40,7 +40,8 @@ impl<'a> Speller<'a> {
 
     /// The edits, if they are few enough. The word must begin with the characters that are fixed.
     pub fn edits(&mut self, word: &str) -> Option<usize> {
-        let (width, most) = (self.wanted.len() + 1, usize::from(self.fuzzy.edits));
+        let width = self.wanted.len() + 1;
+        let most = usize::from(self.fuzzy.edits);
         let mut letters = word.chars().skip(self.fuzzy.fixed).peekable();
         let shared = self.seen.iter().take_while(|seen| letters.next_if_eq(seen).is_some()).count();
         if self.is_hopeless && shared == self.seen.len() {

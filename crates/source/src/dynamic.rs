@@ -66,7 +66,8 @@ impl<'a> Discovery<'a> {
         }
 
         let schema = self.grown.get_or_insert_with(|| self.known.clone());
-        let (before, templates) = (schema.extent(), Templates::of(schema)?);
+        let before = schema.extent();
+        let templates = Templates::of(schema)?;
         let outcome = Growth { schema, templates: &templates, yielder }.members("", &mut start.clone());
         let is_grown = schema.extent() != before;
         let outcome = outcome.and_then(|()| if is_grown { check_fit(schema, source, leave) } else { Ok(()) });
@@ -77,7 +78,8 @@ impl<'a> Discovery<'a> {
     pub fn finish(self) -> Option<MappingChange> {
         let known = self.known.extent();
         let mut grown = self.grown.filter(|grown| grown.extent() != known)?;
-        let (fields, objects) = (grown.fields.split_off(known.fields), grown.objects.split_off(known.objects));
+        let fields = grown.fields.split_off(known.fields);
+        let objects = grown.objects.split_off(known.objects);
         let nested = grown.nested.split_off(self.known.nested.len());
         grown.unknown_fields_in.retain(|path, _| objects.contains(path));
         let unknown_fields_in = grown.unknown_fields_in;

@@ -80,7 +80,8 @@ fn equal(mut a: Cursor, mut b: Cursor, meter: &CostMeter) -> Result<bool, Error>
             }
         },
         (Shape::Object, Shape::Object) => {
-            let (a, b) = (Members::read(&mut a, meter)?.0, Members::read(&mut b, meter)?.0);
+            let a = Members::read(&mut a, meter)?.0;
+            let b = Members::read(&mut b, meter)?.0;
             let same_length = a.len() == b.len();
             a.into_iter()
                 .zip(b)
@@ -112,7 +113,8 @@ impl<'a> Members<'a> {
     fn read(cursor: &mut Cursor<'a>, meter: &CostMeter) -> Result<Members<'a>, Error> {
         let mut members = SmallVec::<[Member; 4]>::new();
         cursor.object(|cursor, key| {
-            let (value, text) = (cursor.clone(), cursor.skip()?);
+            let value = cursor.clone();
+            let text = cursor.skip()?;
             members.push(Member { name: key.decode(), key, value, text, place: Some(members.len()) });
             meter.charge(MEMBER_COST + text.len())
         })?;

@@ -84,7 +84,8 @@ impl Terms {
         let start = self.long.len();
         self.long.extend_from_slice(prefix);
         self.long.extend_from_slice(value.as_bytes());
-        let (term, long) = (&self.long[start..], start as u32..self.long.len() as u32);
+        let term = &self.long[start..];
+        let long = start as u32..self.long.len() as u32;
         match self.search(self.hasher.hash_one(term), |found| found.term(&self.long) == term) {
             Ok(repeat) => {
                 self.long.truncate(start);

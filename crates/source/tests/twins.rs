@@ -121,7 +121,8 @@ fn analyze_tree(schema: &Schema, source: &Value) -> Option<Findings> {
     let mut findings = Findings::default();
     for (id, field) in schema.iter() {
         let values = scalars.iter().filter(|(path, _)| *path == field.path).map(|(_, text)| text);
-        let (mut terms, mut covered) = (Vec::new(), Vec::new());
+        let mut terms = Vec::new();
+        let mut covered = Vec::new();
         match field.kind {
             FieldKind::Text => {
                 values.clone().for_each(|text| words(text, |word| terms.push(word.to_owned())));
@@ -167,7 +168,8 @@ proptest! {
 
     #[test]
     fn analysis_matches_its_twin_whatever_was_read_before(sources in vec(written_object(), 3)) {
-        let (schema, mut analysis) = (schema(), Analysis::default());
+        let schema = schema();
+        let mut analysis = Analysis::default();
         for (tree, text) in sources {
             let found = analysis.read(&schema, &text).ok().map(|()| findings(&analysis));
             prop_assert_eq!(found, analyze_tree(&schema, &tree));

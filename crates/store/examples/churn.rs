@@ -82,7 +82,8 @@ async fn main() -> anyhow::Result<()> {
     let [_, workload, listings, seconds, pins @ ..] = &arguments[..] else {
         anyhow::bail!("give WORKLOAD LISTINGS SECONDS")
     };
-    let (listings, seconds): (u64, u64) = (listings.parse()?, seconds.parse()?);
+    let listings: u64 = listings.parse()?;
+    let seconds: u64 = seconds.parse()?;
     let market = Market { workload: Workload { listings, ..Workload::read(workload.as_ref())? } };
     let directory = tempfile::tempdir()?;
     let host = Host::real(directory.path())?;
@@ -90,7 +91,9 @@ async fn main() -> anyhow::Result<()> {
 
     // Each listing's revision and seq.
     let mut current: Vec<(u32, Seq)> = Vec::new();
-    let (mut seq, mut period, mut replaced) = (0, 0, Vec::new());
+    let mut seq = 0;
+    let mut period = 0;
+    let mut replaced = Vec::new();
     let loading = listings.div_ceil(WRITES_PER_EPOCH * EPOCHS_PER_SECOND);
     let pins = pins.first().map(|pins| Pins::parse(pins, loading * EPOCHS_PER_SECOND).context("PINS is EVERY/HELD"));
     let pins = pins.transpose()?;
@@ -114,7 +117,7 @@ async fn main() -> anyhow::Result<()> {
         subjects[0].apply(epochs().map(feeds).collect(), pins).await?;
         subjects[1].apply(epochs().map(|writes| vec![partition_changes(&market, writes)]).collect(), pins).await?;
         period += writes.len();
-        if second >= loading && (second - loading) % 100 == 0 {
+        if second >= loading && (second - loading).is_multiple_of(100) {
             let seen = pins.map_or(0, |pins| pins.count_seen(&replaced, seq)) as f64 / current.len() as f64;
             println!("after {} s of edits; only pins see {seen:.2} versions a listing", second - loading);
             subjects.iter_mut().for_each(|subject| subject.report(period, current.len()));
@@ -137,15 +140,25 @@ impl Subject {
         let store = Store::open(host, dir.clone(), options).await?;
         let maintained = store.clone();
         host.spawn(async move { panic!("{}", maintained.maintain().await) }).detach();
-        let (change_bytes, applying, files_seen, written_bytes, sizes) = Default::default();
-        Ok(Subject { name, store, change_bytes, applying, files_seen, written_bytes, dir, sizes, parts: 0 })
+        Ok(Subject {
+            name,
+            store,
+            change_bytes: Default::default(),
+            applying: Default::default(),
+            files_seen: Default::default(),
+            written_bytes: Default::default(),
+            dir,
+            sizes: Default::default(),
+            parts: 0,
+        })
     }
 
     async fn apply(&mut self, epochs: Vec<Vec<(IndexId, Bytes)>>, pins: Option<Pins>) -> anyhow::Result<()> {
         for changes in epochs {
             self.store.room().await;
             let epoch = self.store.applied().0.next();
-            let (time, horizon) = (epoch.0 * 1000 / EPOCHS_PER_SECOND, epoch.0.saturating_sub(7 * EPOCHS_PER_SECOND));
+            let time = epoch.0 * 1000 / EPOCHS_PER_SECOND;
+            let horizon = epoch.0.saturating_sub(7 * EPOCHS_PER_SECOND);
             let mut head = EpochHead { epoch, time: LogTime(time), horizon: Epoch(horizon), ..Default::default() };
             if let Some(pins) = pins {
                 head.pinned = pins.opens(epoch.0);
@@ -165,7 +178,8 @@ impl Subject {
     }
 
     fn report(&mut self, writes: usize, listings: usize) {
-        let (sizes, listings) = (std::mem::take(&mut self.sizes), listings as u64);
+        let sizes = std::mem::take(&mut self.sizes);
+        let listings = listings as u64;
         let living: u64 = self.store.usage().tables.iter().map(|table| table.bytes - table.garbage_bytes).sum();
         println!(
             "  {:9} per write: {} B of changes, {} ns to apply, {} B to disk; \
@@ -270,10 +284,14 @@ fn read_group(market: &Market, snapshot: &Snapshot) {
     let mut lap = Instant::now();
     let mut done = |step, items| {
         let (time, total) = spent.entry(step).or_default();
-        (*time, *total) = (*time + lap.elapsed(), *total + items);
+        *time += lap.elapsed();
+        *total += items;
         lap = Instant::now();
     };
-    let (mut seqs, mut found, mut rows, mut ranks) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    let mut seqs = Vec::new();
+    let mut found = Vec::new();
+    let mut rows = Vec::new();
+    let mut ranks = Vec::new();
     for (driver, other) in &pairs {
         let keys = [driver, other].map(|term| epochal_store::Key::new(term.as_bytes()));
         for part in snapshot.parts() {

@@ -154,7 +154,8 @@ impl Export {
             let record = before.file(&name).map_or_else(|| dir.map(&name), Ok)?;
             files.insert(name, record);
         }
-        let (pinned_bytes, manifest) = (bytes(&files) - current_bytes, dir.map(MANIFEST)?);
+        let pinned_bytes = bytes(&files) - current_bytes;
+        let manifest = dir.map(MANIFEST)?;
         let space = Space { current_bytes: current_bytes + manifest.len() as u64, pinned_bytes };
         let files = files.into_iter().chain([(MANIFEST.to_owned(), manifest)]).collect();
         Ok(Export { epoch: checkpoint.epoch, files, space })
@@ -208,7 +209,8 @@ pub fn load(dir: &Dir) -> io::Result<Loaded> {
     let mut loaded = Loaded::default();
     if let Some(manifest) = dir.load::<Manifest>(MANIFEST)? {
         let mut opener = Opener { dir, opened: BTreeMap::new() };
-        (loaded.checkpoint, loaded.pins) = (opener.checkpoint(manifest.checkpoint)?, manifest.pins);
+        loaded.checkpoint = opener.checkpoint(manifest.checkpoint)?;
+        loaded.pins = manifest.pins;
         for epoch in manifest.pinned_snapshots {
             let name = pinned_name(epoch);
             let record = dir.load::<PinnedRecord>(&name)?.filter(|record| record.epoch == epoch);
@@ -248,7 +250,8 @@ impl PinnedRecord {
             rewinds_checksum: young.rewinds.checksum(),
         };
         let deletes = pinned.segments().map(|(segment, settled)| {
-            let (mut deletes, mut last) = (Vec::new(), 0);
+            let mut deletes = Vec::new();
+            let mut last = 0;
             for row in segment.deletes.unsettled(settled.unwrap_or(&RowSet::default())) {
                 let pin = pinned.pins.partition_point(|&pin| !segment.deletes.is_dead(row, pin));
                 if pin < pinned.pins.len() {

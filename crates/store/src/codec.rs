@@ -112,7 +112,8 @@ impl<'a> Reader<'a> {
 
     #[inline(always)]
     pub fn varint(&mut self) -> Option<u64> {
-        let (mut value, mut shift) = (0, 0);
+        let mut value = 0;
+        let mut shift = 0;
         while shift < 64 {
             let byte = self.byte()?;
             value |= u64::from(byte & 0x7f) << shift;
@@ -140,7 +141,8 @@ impl<'a> Reader<'a> {
     pub fn term(&mut self) -> Option<(usize, &'a [u8])> {
         let lengths = self.byte()?;
         let mut length = |half: u8| if half < 15 { Some(half.into()) } else { usize::try_from(self.varint()?).ok() };
-        let (shared, rest) = (length(lengths >> 4)?, length(lengths & 15)?);
+        let shared = length(lengths >> 4)?;
+        let rest = length(lengths & 15)?;
         Some((shared, self.bytes(rest)?))
     }
 
@@ -240,7 +242,9 @@ pub fn read_ahead<K: Copy, T>(
     const RUN: usize = 32;
     const RUNS_AHEAD: usize = 3;
     let load = move |run: &[K]| {
-        let (first, last, line) = (place(run[0]), place(run[run.len() - 1]), 64 / size_of::<T>());
+        let first = place(run[0]);
+        let last = place(run[run.len() - 1]);
+        let line = 64 / size_of::<T>();
         match last.wrapping_sub(first) / line {
             lines if lines < run.len() => (0..=lines).for_each(|n| prefetch(items, last - n * line)),
             _ => run.iter().for_each(|&key| prefetch_among_many(items, place(key))),

@@ -64,7 +64,9 @@ impl Column {
     /// The place of the column with this key, which is added if it is new.
     pub fn place(columns: &mut Vec<Column>, key: ColumnKey) -> usize {
         columns.iter().position(|column| column.key == key).unwrap_or_else(|| {
-            let (keywords, values, starts) = (Interner::default(), Vec::with_capacity(256), Vec::new());
+            let keywords = Interner::default();
+            let values = Vec::with_capacity(256);
+            let starts = Vec::new();
             columns.push(Column {
                 key,
                 keywords,
@@ -82,7 +84,8 @@ impl Column {
     /// Adds a value to the last row that has any, or to a later one.
     #[inline]
     pub fn push(&mut self, row: RowId, value: i64) {
-        let (row, len) = (row as usize, self.values.len());
+        let row = row as usize;
+        let len = self.values.len();
         if !self.owners.is_empty() || row > FEW_ROWS + MAX_ROWS_FOR_A_VALUE * len {
             self.push_owner(row as RowId);
         } else if self.starts.is_empty() && row == len {
@@ -133,7 +136,8 @@ impl Column {
         let mut bounds = self.bounds;
         self.values.extend(values);
         self.values[first as usize..].iter().for_each(|&value| bounds.include(value));
-        (self.bounds, self.rows_with_values) = (bounds, self.values.len() as u32);
+        self.bounds = bounds;
+        self.rows_with_values = self.values.len() as u32;
     }
 
     #[inline]

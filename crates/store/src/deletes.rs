@@ -83,7 +83,8 @@ impl Deletes {
     /// Only a row's first deletion counts.
     #[inline]
     pub fn kill(&self, row: RowId, epoch: Epoch) {
-        let (word, bit) = (&self.killed[row as usize / 64], 1 << (row % 64));
+        let word = &self.killed[row as usize / 64];
+        let bit = 1 << (row % 64);
         let killed = word.load(Relaxed);
         if killed & bit == 0 {
             self.epochs.insert(row, epoch);

@@ -35,7 +35,8 @@ fn hash_of(head: Head) -> u64 {
         let product = u128::from(a) * u128::from(b);
         product as u64 ^ (product >> 64) as u64
     };
-    let (high, low) = ((head.numbered(0) >> 64) as u64, head.numbered(0) as u64);
+    let high = (head.numbered(0) >> 64) as u64;
+    let low = head.numbered(0) as u64;
     fold(fold(high ^ 0xa4ff_3822_299f_31d0, low ^ 0x082e_fa98_ec4e_6c89), 0x9e37_79b9_7f4a_7c15)
 }
 
@@ -76,7 +77,8 @@ fn text_of(head: Head) -> Text {
 impl<T: Clone + Default> Interner<T> {
     /// One that can hold as much as this, and a little more, before it has to grow.
     pub fn successor(&self) -> Interner<T> {
-        let (slots, entries) = (vec![0; slots_for(self.len() * 9 / 8)], Vec::with_capacity(self.len() * 5 / 4));
+        let slots = vec![0; slots_for(self.len() * 9 / 8)];
+        let entries = Vec::with_capacity(self.len() * 5 / 4);
         Interner { slots, entries, overflow: Vec::new() }
     }
 
@@ -129,7 +131,8 @@ impl<T: Clone + Default> Interner<T> {
             self.grow();
         }
         self.search(key.hash, |id| self.is(id, key)).unwrap_or_else(|free| {
-            let (id, mut text) = (self.entries.len() as u32, key.text);
+            let id = self.entries.len() as u32;
+            let mut text = key.text;
             if !is_whole(&text) {
                 let place = (self.overflow.len() as u64) << 32 | key.bytes.len() as u64;
                 text[..8].copy_from_slice(&place.to_le_bytes());

@@ -66,6 +66,7 @@ mod rank;
 mod read;
 mod segment;
 mod store;
+mod tuning;
 mod usage;
 
 pub use changes::ChangeWriter;

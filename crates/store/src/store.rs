@@ -136,12 +136,14 @@ impl Store {
         if export.files().is_empty() {
             checkpoint = Arc::new(Checkpoint { epoch: origin, ..Checkpoint::default() });
         }
-        let (mut tables, mut next_seqs) = (BTreeMap::new(), BTreeMap::new());
+        let mut tables = BTreeMap::new();
+        let mut next_seqs = BTreeMap::new();
         for (&index, segments) in &checkpoint.tables {
             next_seqs.insert(index, segments.last().map_or(0, |last| last.segment.rows.seqs().end));
             tables.insert(index, Table::new(segments.clone(), Vec::new()));
         }
-        let (applied, horizon) = ((checkpoint.epoch, checkpoint.time), checkpoint.epoch);
+        let applied = (checkpoint.epoch, checkpoint.time);
+        let horizon = checkpoint.epoch;
         let state = State {
             applied,
             horizon,
@@ -256,7 +258,8 @@ impl Store {
     }
 
     fn check(&self, writer: &Writer, head: &EpochHead, changes: &[(IndexId, Changes<'_>)]) -> io::Result<()> {
-        let (epoch, applied) = (head.epoch, self.applied().0);
+        let epoch = head.epoch;
+        let applied = self.applied().0;
         if epoch != applied.next() {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, format!("epoch {epoch} cannot follow {applied}")));
         }
@@ -300,7 +303,8 @@ impl Store {
             let end = done + changes.seqs[done..].partition_point(|seq| seq - memtable.base < memtable::SPAN);
             writer.active.bytes += memtable.insert(epoch, changes, done as u32..end as u32, counts);
             writer.next_seqs.extend(changes.seqs[..end].last().map(|last| (index, last + 1)));
-            (counts, done) = (false, end);
+            counts = false;
+            done = end;
         }
     }
 

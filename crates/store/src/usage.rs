@@ -9,8 +9,10 @@ impl Store {
     /// Its size on disk and in memory, and how much of that is garbage.
     pub fn usage(&self) -> Usage {
         let state = self.0.state.read();
-        let (checkpoint, tables) = (state.checkpoint.clone(), state.tables.clone());
-        let (pinned_bytes, flush_queue) = (state.export.space().pinned_bytes, state.flushable().count() as u64);
+        let checkpoint = state.checkpoint.clone();
+        let tables = state.tables.clone();
+        let pinned_bytes = state.export.space().pinned_bytes;
+        let flush_queue = state.flushable().count() as u64;
         drop(state);
 
         let memtables = tables.values().flat_map(|table| &table.memtables);

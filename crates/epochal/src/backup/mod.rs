@@ -96,7 +96,8 @@ fn save(gateways: &mut Gateways, pin: &str, epoch: u64, archive: &Archive) -> Re
     })?;
     progress.finish_and_clear();
 
-    let (mut sums, mut counts) = (BTreeMap::new(), BTreeMap::<String, u64>::new());
+    let mut sums = BTreeMap::new();
+    let mut counts = BTreeMap::<String, u64>::new();
     for (Share { index, file, .. }, (documents, mappings), sum) in saved {
         indexes.entry(index.clone()).and_modify(|index| index.earlier_mappings.extend(mappings));
         *counts.entry(index).or_default() += documents;
@@ -118,7 +119,9 @@ fn copy(
     progress: &ProgressBar,
 ) -> Result<(u64, Mappings)> {
     let mut mappings = Mappings::new();
-    let (mut file, mut documents, mut next) = (GzEncoder::new(file, Compression::fast()), 0, Some(0));
+    let mut file = GzEncoder::new(file, Compression::fast());
+    let mut documents = 0;
+    let mut next = Some(0);
     while let Some(from) = next {
         let page = page_from(from)?;
         let last_line = memchr::memrchr(b'\n', page.trim_ascii_end()).map_or(0, |at| at + 1);

@@ -14,7 +14,8 @@ impl Cluster {
     /// Each new node goes to the zone that has fewest, and takes the first ports that no other node has.
     pub(super) fn add(&mut self, count: usize, roles: &[Role]) -> Result<()> {
         ensure!(!roles.contains(&Role::Coordinator), "the coordinator keeps its three members");
-        let (lock, status) = (self.dir.lock()?, Status::from_any(&self.urls())?);
+        let lock = self.dir.lock()?;
+        let status = Status::from_any(&self.urls())?;
         self.nodes = self.dir.read_manifest()?;
         let settings = self.nodes.iter().map(|node| Settings::read(&self.dir.config(&node.name)));
         let settings = settings.collect::<Result<Vec<_>>>()?;

@@ -82,9 +82,12 @@ impl Directory {
         }
         let coordinators = plan.nodes.iter().filter(|node| node.roles.contains(&Role::Coordinator));
         let seeds: Vec<String> = coordinators.map(|node| node.listen.clone()).collect();
-        let (mut entries, mut elsewhere) = (Vec::new(), Vec::new());
+        let mut entries = Vec::new();
+        let mut elsewhere = Vec::new();
         for node in &plan.nodes {
-            let (name, zone, roles) = (node.name.clone(), node.zone.to_string(), node.roles.clone());
+            let name = node.name.clone();
+            let zone = node.zone.to_string();
+            let roles = node.roles.clone();
             let http = node.http.clone();
             let url = http.as_ref().map(|address| security.url(address));
             if !node.here {
@@ -120,7 +123,8 @@ impl Directory {
         let Settings { name, zone, roles, http, security, .. } = settings.clone();
         let (name, zone) = name.zip(zone).context("a node needs a name and a zone")?;
         write_synced(&self.config(&name), &toml::to_string(settings)?)?;
-        let (url, dir) = (http.map(|address| security.url(&address)), self.data(&name));
+        let url = http.map(|address| security.url(&address));
+        let dir = self.data(&name);
         Ok(Entry { name, zone, roles, pid: None, url, dir })
     }
 

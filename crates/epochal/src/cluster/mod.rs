@@ -75,7 +75,8 @@ impl Cluster {
             "this cluster was made with other flags for security; it is now set by the files in {}",
             path.join("config").display()
         );
-        let (count, first) = (cluster.names().count(), cluster.urls().into_iter().next().unwrap_or_default());
+        let count = cluster.names().count();
+        let first = cluster.urls().into_iter().next().unwrap_or_default();
         let Shape { nodes, port, .. } = *shape;
         ensure!(
             nodes.is_none_or(|nodes| nodes == count) && port.is_none_or(|port| first.ends_with(&format!(":{port}"))),
@@ -98,7 +99,8 @@ impl Cluster {
     }
 
     fn urls_from_near_to_far(&self) -> Vec<String> {
-        let (near, far) = (self.nodes.iter().map(|node| &node.url), self.elsewhere.iter().map(|node| &node.url));
+        let near = self.nodes.iter().map(|node| &node.url);
+        let far = self.elsewhere.iter().map(|node| &node.url);
         near.chain(far).flatten().cloned().collect()
     }
 

@@ -75,7 +75,8 @@ impl Plan {
 
         let mut http_ports = port..;
         let nodes = (0..count).map(|number| {
-            let (zone, place) = (ZONES[number % ZONES.len()], number / ZONES.len());
+            let zone = ZONES[number % ZONES.len()];
+            let place = number / ZONES.len();
             let roles = roles(place, count / ZONES.len(), machines.len().div_ceil(ZONES.len()));
             let machine = machines[number % machines.len()];
             let http_port = roles.contains(&Gateway).then(|| http_ports.next()).flatten();
@@ -168,7 +169,8 @@ mod tests {
 
     #[test]
     fn small_clusters_mix_roles_and_large_ones_part_them() {
-        let (small, large) = (local(12, 9200, 32).unwrap(), local(1000, 9200, 32).unwrap());
+        let small = local(12, 9200, 32).unwrap();
+        let large = local(1000, 9200, 32).unwrap();
         assert_eq!((counts(&small, |node| node.zone == "c"), small.nodes[11].threads.get()), ([4, 1, 4, 4], 3));
         assert_eq!((counts(&large, |node| node.zone == "c"), large.nodes[99].threads.get()), ([84, 1, 8, 240], 1));
     }

@@ -30,7 +30,8 @@ impl Cluster {
 
     fn start_until_serving(&self, keep_waiting: impl Fn() -> Result<()>) -> Result<()> {
         // A gateway that is asked connects to every node, so a few are enough.
-        let (began, mut urls) = (Instant::now(), self.urls_from_near_to_far());
+        let began = Instant::now();
+        let mut urls = self.urls_from_near_to_far();
         urls.truncate(3);
         let mut started = BTreeSet::new();
         let mut next_report = Duration::from_secs(5);
@@ -109,7 +110,8 @@ impl Cluster {
         if !self.needs_start(node) {
             return Ok(()); // Another command was quicker.
         }
-        let (process, config) = (self.dir.process(&node.name), self.dir.config(&node.name));
+        let process = self.dir.process(&node.name);
+        let config = self.dir.config(&node.name);
         ensure!(wait_until(EXIT_TIMEOUT, || !process.is_running()), "its last process was killed but does not exit");
         let Settings { listen, http, dir, .. } = Settings::read(&config)?;
         listen.iter().chain(&http).try_for_each(|address| ensure_free(address))?;

@@ -81,7 +81,8 @@ pub fn index() -> Value {
 pub fn listing(id: u64) -> Value {
     let random = &mut Rng::with_seed(id);
     let category = pick(random, CATEGORIES);
-    let (material, good) = (pick(random, category.materials), pick(random, category.goods));
+    let material = pick(random, category.materials);
+    let good = pick(random, category.goods);
     json!({
         "title": format!("{} {material} {good}", pick(random, STYLES)),
         "description": format!("This {material} {good} comes from {}. {}", pick(random, TOWNS), pick(random, REMARKS)),

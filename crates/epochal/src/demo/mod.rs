@@ -121,7 +121,9 @@ fn bulk(gateway: &Client, action: &str, writes: impl Iterator<Item = (u64, Value
 }
 
 fn invitation(urls: &[String], dir: &Path) -> Result<String> {
-    let (url, dir, epochal) = (&urls[0], dir.display(), std::env::current_exe()?);
+    let url = &urls[0];
+    let dir = dir.display();
+    let epochal = std::env::current_exe()?;
     // Given only a user, curl asks for the password, which keeps the key out of its arguments.
     let access = if url.starts_with("https://") { r#" --cacert "$EPOCHAL_CA" --user epochal"# } else { "" };
     Ok(format!(

@@ -47,7 +47,8 @@ pub fn run(Options { dir, hosts, also }: &Options) -> Result<()> {
     for name in hosts.iter().map(String::as_str).chain(domains) {
         ensure!(rustls::pki_types::ServerName::try_from(name).is_ok(), "{name} is not a host's name or address");
     }
-    let (issuer, api_keys) = (authority(dir)?, api_keys(&dir.join("keys"))?);
+    let issuer = authority(dir)?;
+    let api_keys = api_keys(&dir.join("keys"))?;
     let authority = read(&dir.join(AUTHORITY))?;
     for host in hosts {
         let names = [host.as_str(), "localhost", "127.0.0.1"].into_iter().chain(also.iter().map(String::as_str));
@@ -56,7 +57,8 @@ pub fn run(Options { dir, hosts, also }: &Options) -> Result<()> {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         params.use_authority_key_identifier_extension = true;
-        let (key, folder) = (KeyPair::generate()?, dir.join(HOSTS).join(host));
+        let key = KeyPair::generate()?;
+        let folder = dir.join(HOSTS).join(host);
         write(&folder, CERTIFICATE, &params.signed_by(&key, &issuer)?.pem())?;
         write(&folder, PRIVATE_KEY, &key.serialize_pem())?;
         write(&folder, AUTHORITY, &authority)?;
@@ -90,7 +92,8 @@ fn params(subject: &str, names: Vec<String>) -> Result<CertificateParams> {
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, subject);
     // Another machine's clock may be behind.
-    (params.not_before, params.not_after) = (now - DAY, now + VALID_DAYS * DAY);
+    params.not_before = now - DAY;
+    params.not_after = now + VALID_DAYS * DAY;
     Ok(params)
 }
 

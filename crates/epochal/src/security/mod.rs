@@ -91,7 +91,9 @@ impl Security {
         );
         let read = |name| fs::read_to_string(dir.join(name)).with_context(|| format!("reading {name}"));
         let load = || {
-            let (authority, certificate, key) = (read(AUTHORITY)?, read(CERTIFICATE)?, read(PRIVATE_KEY)?);
+            let authority = read(AUTHORITY)?;
+            let certificate = read(CERTIFICATE)?;
+            let key = read(PRIVATE_KEY)?;
             let tls = Tls::new(authority.as_bytes(), certificate.as_bytes(), key.as_bytes(), advertised)?;
             let guard = || {
                 let keys = Keys::parse(&read(API_KEYS)?).map_err(|complaint| anyhow!("{API_KEYS}: {complaint}"))?;

@@ -65,7 +65,9 @@ impl Drop for Stop<'_> {
 fn in_a_flood_some_of_each_kind_are_refused_some_are_done_and_no_refused_write_appears() {
     let (_server, client) = shop();
     stock_until_searches_are_slow(&client);
-    let (stop, written, refused_writes) = (AtomicBool::new(false), Mutex::new(Vec::new()), Mutex::new(Vec::new()));
+    let stop = AtomicBool::new(false);
+    let written = Mutex::new(Vec::new());
+    let refused_writes = Mutex::new(Vec::new());
     let [searched, refused_searches] = [0, 0].map(AtomicUsize::new);
     let was_refused = |reply: Reply| {
         let is_refusal = reply.status == 429;

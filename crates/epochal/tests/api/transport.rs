@@ -21,7 +21,8 @@ fn connect(address: SocketAddr) -> TcpStream {
 
 /// Sends the bytes, keeps the connection open, and returns the status of the reply.
 fn status_of(client: &Client, request: &str) -> u16 {
-    let (mut stream, mut line) = (connect(address(client)), String::new());
+    let mut stream = connect(address(client));
+    let mut line = String::new();
     stream.write_all(request.as_bytes()).unwrap();
     BufReader::new(stream).read_line(&mut line).unwrap();
     line.split(' ').nth(1).and_then(|status| status.parse().ok()).expect(&line)
@@ -53,7 +54,8 @@ fn a_long_answer_is_compressed_for_whoever_accepts_that() {
     client.put("/shop/_doc/1", source.clone()).ok();
     assert_eq!(client.with_header("Accept-Encoding", "br, gzip;q=0").get("/shop/_source/1").ok(), source);
 
-    let (mut stream, mut reply) = (connect(address(&client)), Vec::new());
+    let mut stream = connect(address(&client));
+    let mut reply = Vec::new();
     let request = "GET /shop/_source/1 HTTP/1.1\r\nAccept-Encoding: br, gzip;q=0.5\r\nConnection: close\r\n\r\n";
     stream.write_all(request.as_bytes()).unwrap();
     stream.read_to_end(&mut reply).unwrap();
@@ -87,7 +89,8 @@ fn a_body_that_stalls_or_is_cut_short_applies_nothing() {
     let half = "HTTP/1.1\r\nContent-Length: 32\r\n\r\n{\"index\":{}}\n{}\n";
     assert_eq!(status_of(&client, &format!("POST /shop/_bulk?timeout=100ms {half}")), 503);
 
-    let (mut stream, mut reply) = (connect(address(&client)), String::new());
+    let mut stream = connect(address(&client));
+    let mut reply = String::new();
     stream.write_all(format!("POST /shop/_bulk {half}").as_bytes()).unwrap();
     stream.shutdown(Shutdown::Write).unwrap();
     stream.read_to_string(&mut reply).unwrap();

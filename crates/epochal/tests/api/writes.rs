@@ -121,7 +121,8 @@ fn the_items_of_a_bulk_share_an_epoch_and_fail_alone() {
 #[test]
 fn a_retry_with_an_idempotency_key_applies_once_even_after_a_restart() {
     let (mut server, client) = shop();
-    let (single, bulk) = (client.with_header("Idempotency-Key", "one"), client.with_header("Idempotency-Key", "many"));
+    let single = client.with_header("Idempotency-Key", "one");
+    let bulk = client.with_header("Idempotency-Key", "many");
     let lines = [json!({"index": {}}), json!({"price": 2}), json!({"create": {"_id": "x"}}), json!({"price": 3})];
     let first = single.post("/shop/_doc", json!({"price": 1})).expect(201);
     let items = bulk.post_lines("/shop/_bulk", lines.clone()).ok()["items"].take();

@@ -186,7 +186,8 @@ impl Cluster {
     /// Returns once all of its nodes serve.
     pub fn start(nodes: usize) -> Cluster {
         let cluster = Cluster::unstarted();
-        let (nodes, port) = (nodes.to_string(), cluster.ports.first.to_string());
+        let nodes = nodes.to_string();
+        let port = cluster.ports.first.to_string();
         stdout(cluster.run(&["cluster", "up", "--nodes", &nodes, "--port", &port]));
         cluster
     }
@@ -261,14 +262,17 @@ impl Cluster {
     /// Waits until this node's gateway sees every node serving.
     #[track_caller]
     pub fn wait_serving(&self, gateway: usize) {
-        let (client, count) = (self.client(gateway), self.nodes().len());
+        let client = self.client(gateway);
+        let count = self.nodes().len();
         wait_until("every node serves", || status(&client).is_some_and(|status| serving(&status) == count));
     }
 
     /// The node that leads the coordinator, once this node's gateway knows of one.
     #[track_caller]
     pub fn leader(&self, gateway: usize) -> usize {
-        let (client, nodes, mut leader) = (self.client(gateway), self.nodes(), None);
+        let client = self.client(gateway);
+        let nodes = self.nodes();
+        let mut leader = None;
         wait_until("there is a leader", || {
             leader = status(&client).and_then(|status| nodes.iter().position(|node| status["leader"] == *node.name));
             leader.is_some()

@@ -58,7 +58,8 @@ impl History {
 
 /// All that a query finds in `shop`, by way of the postings.
 fn find(client: &Client, query: Value) -> BTreeMap<String, Value> {
-    let (mut found, mut after) = (BTreeMap::new(), json!([-1]));
+    let mut found = BTreeMap::new();
+    let mut after = json!([-1]);
     loop {
         let search = json!({"query": query, "sort": ["number"], "search_after": after, "size": 3000});
         let answer = client.post("/shop/_search?timeout=25s", search).ok();
@@ -80,8 +81,10 @@ impl Drop for Stop<'_> {
 
 #[test]
 fn a_backup_taken_under_load_and_restored_equals_the_collection_at_its_epoch() {
-    let (cluster, dir) = (Cluster::start(6), tempfile::tempdir().unwrap());
-    let (client, history) = (cluster.client(0), History::default());
+    let cluster = Cluster::start(6);
+    let dir = tempfile::tempdir().unwrap();
+    let client = cluster.client(0);
+    let history = History::default();
     let properties = json!({"number": {"type": "long"}, "title": {"type": "text"}});
     let mappings = json!({"dynamic": false, "properties": properties});
     client.put("/shop", json!({"settings": {"number_of_shards": 24}, "mappings": mappings})).ok();
@@ -98,7 +101,9 @@ fn a_backup_taken_under_load_and_restored_equals_the_collection_at_its_epoch() {
     let definitions = paths.map(|path| definition(&client, path));
 
     // In the middle of the backup, all that it reads is taken away: by edits, a deletion, collection and a crash.
-    let (upheaval, pages, stopped) = (Once::new(), AtomicUsize::new(0), AtomicBool::new(false));
+    let upheaval = Once::new();
+    let pages = AtomicUsize::new(0);
+    let stopped = AtomicBool::new(false);
     let decide = |path: &str| {
         if !path.contains("from=") {
             return Fate::Pass;
@@ -121,7 +126,9 @@ fn a_backup_taken_under_load_and_restored_equals_the_collection_at_its_epoch() {
     let said = std::thread::scope(|scope| {
         let _stop = Stop(&stopped);
         for gateway in [1, 2] {
-            let (client, history, stopped) = (cluster.client(gateway), &history, &stopped);
+            let client = cluster.client(gateway);
+            let history = &history;
+            let stopped = &stopped;
             scope.spawn(move || {
                 while !stopped.load(Relaxed) {
                     history.write(&client, (0..20).map(|_| fastrand::u64(..IDS)));
@@ -164,8 +171,10 @@ fn definition(client: &Client, path: &str) -> Value {
 
 #[test]
 fn a_damaged_backup_is_refused_before_anything_is_restored() {
-    let (server, dir) = (Server::start(), tempfile::tempdir().unwrap());
-    let (client, dir) = (server.client(), dir.path());
+    let server = Server::start();
+    let dir = tempfile::tempdir().unwrap();
+    let client = server.client();
+    let dir = dir.path();
     client.put("/shop", json!({"mappings": {"dynamic": false}})).ok();
     History::default().write(&client, 0..100);
     stdout(run("backup", dir, &client.url));
@@ -193,7 +202,8 @@ fn a_damaged_backup_is_refused_before_anything_is_restored() {
 
 #[test]
 fn a_field_that_was_ignored_when_a_document_was_written_is_ignored_in_the_restored_one() {
-    let (server, dir) = (Server::start(), tempfile::tempdir().unwrap());
+    let server = Server::start();
+    let dir = tempfile::tempdir().unwrap();
     let client = server.client();
     let map = |properties: Value| client.put("/shop/_mapping", json!({"properties": properties})).ok();
     let write = |id: &str, source: Value| client.put(&format!("/shop/_doc/{id}"), source).ok();

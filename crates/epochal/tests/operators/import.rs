@@ -47,7 +47,8 @@ fn bad_lines_are_named_by_number_and_the_rest_is_loaded() {
 fn every_line_is_applied_once_whatever_becomes_of_the_answers() {
     const LINES: usize = 30_000;
     let server = Server::start();
-    let (client, attempts) = (shop(&server), AtomicUsize::new(0));
+    let client = shop(&server);
+    let attempts = AtomicUsize::new(0);
     let decide = |path: &str| match path.contains("_bulk").then(|| attempts.fetch_add(1, Relaxed) % 6) {
         Some(0) => Fate::Refuse(429),
         Some(1) => Fate::Refuse(503),

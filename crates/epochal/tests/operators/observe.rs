@@ -146,7 +146,8 @@ fn tables_are_laid_out_as_asked() {
 
 #[test]
 fn logs_can_be_json() {
-    let (ports, dir) = (Ports::claim(), tempfile::tempdir().unwrap());
+    let ports = Ports::claim();
+    let dir = tempfile::tempdir().unwrap();
     let address = format!("127.0.0.1:{}", ports.first);
     let mut command = epochal();
     command.args("node --name n --zone a --roles coordinator,documents,terms --found 1 --log-format json".split(' '));

@@ -17,7 +17,8 @@ pub enum Fate {
 
 /// Runs `command` with the proxy's URL. `decide` is given each request's path, and may take its time.
 pub fn through<T>(gateway: &Client, decide: impl Fn(&str) -> Fate + Sync, command: impl FnOnce(&str) -> T) -> T {
-    let (listener, done) = (TcpListener::bind("127.0.0.1:0").unwrap(), AtomicBool::new(false));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let done = AtomicBool::new(false);
     let address = listener.local_addr().unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| {

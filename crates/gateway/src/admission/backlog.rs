@@ -5,23 +5,9 @@
 //! A backlog is an overload only if it stays above the limit for a second in which work was getting done, and is not
 //! draining, or sooner if it [may surge](Backlog::may_surge) and does. From then on, whatever would exceed the limit is refused, until a second passes without that.
 
+use crate::tuning::backlog::{DRAINING, MAX_WORK, MIN_LIMIT, PERIOD, RATE_MEMORY, RECOVERY, RUN, SHORT_RUN, SURGING};
 use std::time::Duration;
 
-/// A period also lasts until some work gets done, so a stall of any length is only one.
-const PERIOD: Duration = Duration::from_millis(100);
-/// The backlog is looked at after each run of so many periods above the limit, and compared with the run before.
-const RUN: u32 = 5;
-/// A backlog that shrinks to this share in one run will go by itself.
-const DRAINING: f64 = 0.95;
-/// After so many periods above the limit, a backlog of so much work that has grown by such a factor in them needs no more proof.
-/// To wait for that would let in more than can be done before it times out.
-const SHORT_RUN: u32 = 3;
-const MAX_WORK: Duration = Duration::from_secs(1);
-const SURGING: f64 = 1.25;
-const RATE_MEMORY: Duration = Duration::from_secs(1);
-const RECOVERY: Duration = Duration::from_secs(1);
-/// So few requests at a gateway are never an overload, however slow they are.
-const MIN_LIMIT: usize = 64;
 /// But hundreds of gateways with that many each are seconds of work. So they share this many, down to a few each.
 const MIN_LIMIT_OF_A_CLUSTER: usize = 1024;
 const MIN_SHARE: usize = 8;

@@ -85,7 +85,8 @@ impl Admission {
 
     /// Fails only if memory would run short, which takes a long stall or a flood.
     pub fn enter(self: &Arc<Self>, work: Work) -> Result<Ticket, Error> {
-        let (mut door, most) = (self.door.lock(), Quota::Requests.of(self.host.memory()) / REQUEST_BYTES);
+        let mut door = self.door.lock();
+        let most = Quota::Requests.of(self.host.memory()) / REQUEST_BYTES;
         let backlog = door.backlog(work);
         if backlog.in_hand() >= most {
             return Err(ErrorKind::Overloaded.because(format!("{most} such requests are waiting at this gateway")));
@@ -104,7 +105,9 @@ impl Ticket {
     /// not keep the replicas busy until it times out.
     pub async fn queue<T>(&self, wait: impl Future<Output = T>) -> Result<T, Error> {
         let Admission { host, door } = &*self.admission;
-        let (began, reached, now) = (host.now(), wait.await, host.now());
+        let began = host.now();
+        let reached = wait.await;
+        let now = host.now();
         let is_too_late = now > began + MAX_QUEUEING && door.lock().backlog(self.work).is_shedding(now);
         if is_too_late { Err(overloaded()) } else { Ok(reached) }
     }

@@ -42,7 +42,8 @@ impl Model {
 
     /// Offers each kind at a share of its capacity, to a processor at a share of its speed.
     fn run(&mut self, seconds: f64, loads: [f64; 2], speed: f64) -> Totals {
-        let (mut totals, end) = (Totals::default(), self.now + Duration::from_secs_f64(seconds));
+        let mut totals = Totals::default();
+        let end = self.now + Duration::from_secs_f64(seconds);
         let capacities = [CAPACITY, WRITES_FOR_A_READ * CAPACITY];
         while self.now < end {
             self.now += STEP;

@@ -104,7 +104,8 @@ fn expensive_reads_make_way_for_cheap_ones() {
     epochal_platform::sim::World::run(0, |world| {
         tokio::task::unconstrained(async move {
             let host = world.machine("gateway").boot();
-            let (admission, turns) = (Admission::new(&host), Turns::new());
+            let admission = Admission::new(&host);
+            let turns = Turns::new();
             let take = || turns.take(admission.enter(Work::Read).unwrap()).now_or_never()?.ok();
             let reads: Vec<Turn> = std::iter::from_fn(take).collect();
             assert_eq!(reads.len(), MAX_SHORT_READS);

@@ -4,6 +4,7 @@
 //! posting goes where the newest placement says. So every epoch on the way is exact, and pins keep what they need.
 
 use super::{TIMEOUT, WriteRates};
+use crate::tuning::sweeping::{BETWEEN_BATCHES, MAX_BATCH, MIN_BATCH, SHARE_OF_WRITES};
 use crate::{Gateway, ReadOptions, Reader, deadline};
 use epochal_coordinator::Intent;
 use epochal_events::{Event, emit};
@@ -11,12 +12,6 @@ use epochal_model::{Error, Index, Seq, SourceFilter, Term, Write};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 
-/// With few other writes, that is at most 5,000 documents a second.
-const MIN_BATCH: usize = 250;
-const MAX_BATCH: usize = 5000;
-/// Among many other writes, each batch takes long. They are then made larger, until reissues are this share of all.
-const SHARE_OF_WRITES: f64 = 0.04;
-const BETWEEN_BATCHES: Duration = Duration::from_millis(50);
 /// Then it is the next term's turn, so that a long sweep does not hold up a short one.
 const BATCHES_A_TURN: usize = 100;
 const IDLE: Duration = Duration::from_millis(500);

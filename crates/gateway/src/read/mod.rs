@@ -237,7 +237,8 @@ impl Gateway {
             timeline,
             outlived: AtomicBool::new(false),
         });
-        let (gateway, catalog) = (self.0.clone(), view.catalog.clone());
+        let gateway = self.0.clone();
+        let catalog = view.catalog.clone();
         let read = pin!(body(Reader { gateway, epoch, catalog, kind, attempt: attempt.clone() }));
         let read = read.inspect(|_| attempt.turn.finish());
         let output = match kind {

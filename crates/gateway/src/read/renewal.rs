@@ -29,7 +29,8 @@ impl Shared {
         let is_shared = |last: &&mut Renewal| now < last.asked + SHARED_FOR && last.keep_alive >= keep_alive;
         if let Some(last) = self.renewals.lock().get_mut(&pin).filter(is_shared) {
             if now >= last.asked + AHEAD && !std::mem::replace(&mut last.has_successor, true) {
-                let (this, by) = (self.clone(), Instant::now() + SHARED_FOR);
+                let this = self.clone();
+                let by = Instant::now() + SHARED_FOR;
                 self.host.spawn(async move { drop(this.ask_to_renew(pin, keep_alive, by).await) }).detach();
             }
             return Ok(true);

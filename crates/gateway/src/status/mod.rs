@@ -81,7 +81,8 @@ impl Gateway {
                 None => (NodeState::Unreachable, Epoch(0)),
             };
             let holds = holdings.remove(&node).unwrap_or_default();
-            let (leaving, lost) = (roster.is_leaving(node), roster.is_lost(node));
+            let leaving = roster.is_leaving(node);
+            let lost = roster.is_lost(node);
             let calls_served = healths.get(&node).map(|health| health.calls_served);
             let damage_found = healths.get(&node).map(|health| health.damage_found);
             NodeStatus {

@@ -12,7 +12,8 @@ impl Shared {
     /// Also gives the groups that each index is searched in.
     pub(super) async fn shards(&self) -> (Vec<ShardStatus>, Vec<SplitStatus>, Vec<(String, Grouping)>) {
         let Ok(Ok(view)) = timeout(PATIENCE, self.watermarks.fresh()).await else { return Default::default() };
-        let (mut by_group, mut splits) = (BTreeMap::<GroupId, Vec<(&Arc<Index>, u32)>>::new(), Vec::new());
+        let mut by_group = BTreeMap::<GroupId, Vec<(&Arc<Index>, u32)>>::new();
+        let mut splits = Vec::new();
         for index in view.catalog.indexes_at(view.epoch) {
             (0..index.shards)
                 .for_each(|shard| by_group.entry(index.group_of_shard(shard)).or_default().push((index, shard)));
@@ -51,10 +52,12 @@ impl Shared {
 }
 
 fn describe(index: &Index, split: &Split) -> Option<SplitStatus> {
-    let ((field, value), pieces) = (split.term.field_and_value()?, split.newest().pieces.clone());
+    let (field, value) = split.term.field_and_value()?;
+    let pieces = split.newest().pieces.clone();
     let mut emptying: Vec<u32> = split.shards().filter(|shard| !pieces.contains(shard)).collect();
     emptying.sort_unstable();
     emptying.dedup();
-    let (field, term) = (index.schema.fields.get(usize::from(field.0))?.name.clone(), String::from_utf8_lossy(value));
+    let field = index.schema.fields.get(usize::from(field.0))?.name.clone();
+    let term = String::from_utf8_lossy(value);
     Some(SplitStatus { index: index.name.clone(), field, term: term.into(), pieces, emptying })
 }

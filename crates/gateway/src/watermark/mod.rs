@@ -118,20 +118,20 @@ impl Watermarks {
         routes: &Arc<Routes>,
         relay: Option<Arc<Relay>>,
     ) -> Arc<Watermarks> {
-        let (heard, shunned, rounds_begun, wanted, latest) = Default::default();
-        let (rpc, coordinator) = (rpc.clone(), coordinator.clone());
+        let rpc = rpc.clone();
+        let coordinator = coordinator.clone();
         let this = Arc::new(Watermarks {
             host: host.clone(),
             rpc,
             coordinator,
             routes: routes.clone(),
             relay,
-            heard,
-            shunned,
-            rounds_begun,
+            heard: Default::default(),
+            shunned: Default::default(),
+            rounds_begun: Default::default(),
             waves: Waves::new(host.has_own_cores()),
-            wanted,
-            latest,
+            wanted: Default::default(),
+            latest: Default::default(),
             mean_round: Mutex::default(),
             right_guesses: AtomicU64::new(0),
             wrong_guesses: AtomicU64::new(0),
@@ -208,7 +208,8 @@ impl Watermarks {
     async fn run_rounds(self: Arc<Self>) {
         let mut recent = VecDeque::<View>::new();
         loop {
-            let (round, asked) = (self.rounds_begun.fetch_add(1, SeqCst) + 1, self.host.now());
+            let round = self.rounds_begun.fetch_add(1, SeqCst) + 1;
+            let asked = self.host.now();
             let count_ticks = async {
                 loop {
                     if matches!(self.latest.borrow().ticks + 1, MIN_TICKS_UNTIL_CUT_OFF | TICKS_UNTIL_CUT_OFF) {
@@ -337,7 +338,8 @@ impl Watermarks {
         let shunned = self.shunned.lock().filter(|&(_, until)| self.host.now() < until).map(|(member, _)| member);
         silent.sort_by_key(|&member| (!self.rpc.is_responsive(&members[member]), shunned == Some(member)));
         let spare = silent.get(needed).copied();
-        let (mut calls, mut lowest) = (FuturesUnordered::new(), Epoch(u64::MAX));
+        let mut calls = FuturesUnordered::new();
+        let mut lowest = Epoch(u64::MAX);
         let mut highest = Epoch(0);
         // A full wave's reads share the cost of a third call, and are spared waiting for the slowest member.
         let mut to_ask = if asker == Asker::Round && self.waves.are_full() { members.len() } else { needed };
@@ -369,7 +371,8 @@ impl Watermarks {
                 }
             }
             silent.iter().for_each(|&member| self.rpc.suspect(&members[member]));
-            (to_ask, patience) = (members.len(), (patience * 2).min(MAX_HEDGE));
+            to_ask = members.len();
+            patience = (patience * 2).min(MAX_HEDGE);
         }
     }
 
@@ -386,7 +389,8 @@ impl Watermarks {
         let mut heard = self.heard.lock();
         heard.epoch = heard.epoch.max(epoch);
         heard.announced = heard.announced.max(announced.0);
-        (heard.sealed, heard.time) = (heard.sealed.max(sealed), heard.time.max(time));
+        heard.sealed = heard.sealed.max(sealed);
+        heard.time = heard.time.max(time);
         if let Some(catalog) = catalog.filter(|catalog| catalog.version > heard.catalog.version) {
             heard.catalog = catalog;
         }

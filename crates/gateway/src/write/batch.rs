@@ -102,7 +102,8 @@ impl BatchTask {
     /// Only for a batch that was never proposed. Left to their deadline, the slices of those that time out in a flood
     /// would take all the room, and later batches would time out for want of it.
     fn unstage(&self, Sliced { id: batch, slices, .. }: Sliced) {
-        let (gateway, partitions) = (self.gateway.clone(), Vec::from_iter(slices.into_keys()));
+        let gateway = self.gateway.clone();
+        let partitions = Vec::from_iter(slices.into_keys());
         let tell = async move {
             sleep(UNSTAGE_AFTER).await;
             let roster = gateway.coordinator.roster();
@@ -116,7 +117,8 @@ impl BatchTask {
     }
 
     async fn aim_again(&mut self) -> Result<(), Error> {
-        let (gateway, deadline) = (&*self.gateway, self.deadline);
+        let gateway = &*self.gateway;
+        let deadline = self.deadline;
         let aims = self.requests.iter_mut().map(|request| async move {
             gateway
                 .aim(&request.writes, &request.account, true, deadline)
@@ -203,7 +205,8 @@ impl BatchTask {
         let withdrawn = self.withdrawn.get_or_insert_with(claim_all).clone();
         let keyed = numbered().filter(|(_, number)| !withdrawn.contains(number));
         let keys = keyed.filter_map(|(request, number)| Some((number, request.key?))).collect();
-        let (requests, shares) = (self.requests.len() as u32, sliced.shares.clone());
+        let requests = self.requests.len() as u32;
+        let shares = sliced.shares.clone();
         let batch = epochal_coordinator::Batch {
             requests,
             targets: sliced.targets.clone(),

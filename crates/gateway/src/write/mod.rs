@@ -12,6 +12,7 @@ mod timing;
 
 use crate::admin::outcome_unknown;
 use crate::admission::Work;
+use crate::tuning::batches::{FULL_BATCH_BYTES, SMALL_BATCHES_AT_ONCE};
 use crate::write::batch::BatchTask;
 use crate::write::space::LastRefresh;
 use crate::write::targets::Targets;
@@ -28,10 +29,6 @@ use std::{collections::VecDeque, future::poll_fn, pin::pin, time::Duration};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-/// A batch this large gains nothing by growing, and small requests should not wait behind it.
-const FULL_BATCH_BYTES: usize = 512 << 10;
-/// While this many smaller batches are on their way to being sealed, the next one grows.
-const SMALL_BATCHES_AT_ONCE: usize = 1;
 const BYTES_FOR_EACH_WRITE: usize = 128;
 /// A write as an item of a slice, and later its result as that is read, sorted and handed back.
 const MEMORY_FOR_EACH_WRITE: usize = 512;
@@ -106,7 +103,8 @@ impl Gateway {
         key: Option<IdempotencyKey>,
         timeout: Duration,
     ) -> Result<Vec<WriteOutcome>, Error> {
-        let (Shared { queue, .. }, deadline) = (&*self.0, deadline(timeout));
+        let Shared { queue, .. } = &*self.0;
+        let deadline = deadline(timeout);
         // Before anything is staged, as that takes space too.
         if !writes.iter().all(|write| matches!(write.action, Action::Delete | Action::Refuse(_))) {
             self.0.check_space(deadline).await?;
@@ -124,7 +122,8 @@ impl Gateway {
         let ticket = self.0.admission.enter(Work::Write)?;
         let id_seed = ids::seed(self.0.new_id());
         let targets = self.0.aim(&writes, &account, false, deadline).await?;
-        let (claim, (reply, replied)) = (Arc::new(Claim::default()), oneshot::channel());
+        let claim = Arc::new(Claim::default());
+        let (reply, replied) = oneshot::channel();
         let request = Request { writes, id_seed, targets, key, deadline, claim: claim.clone(), reply, size, account };
         if let Some(window) = window {
             // Slicing it, sending it and sorting its results are each like scanning half of it.
@@ -161,14 +160,14 @@ fn would_hold_up_a_batch(writes: usize, bytes: usize, partitions: impl Fn() -> u
 
 impl Queue {
     pub fn new(memory: usize) -> Queue {
-        let ((requests, arrived, unanswered_bytes), max_bytes) = (Default::default(), Quota::Bodies.of(memory));
+        let max_bytes = Quota::Bodies.of(memory);
         let window_bytes = Quota::Window.of(memory);
         let window = Arc::new(Semaphore::new(window_bytes));
         Queue {
-            requests,
-            arrived,
+            requests: Default::default(),
+            arrived: Default::default(),
             timing: Timing::default(),
-            unanswered_bytes,
+            unanswered_bytes: Default::default(),
             max_bytes,
             window_bytes,
             window,
@@ -213,7 +212,8 @@ impl Queue {
 /// Batches clock themselves: the longer one takes to be sealed, the more requests the next one holds. Its
 /// [`timing`] has it gather for as much of that time as it can.
 pub(crate) async fn form_batches(gateway: Arc<Shared>) {
-    let (queue, turns) = (&gateway.queue, Arc::new(Semaphore::new(SMALL_BATCHES_AT_ONCE)));
+    let queue = &gateway.queue;
+    let turns = Arc::new(Semaphore::new(SMALL_BATCHES_AT_ONCE));
     let mut turn = None;
     loop {
         while let Some(requests) = queue.take(true) {

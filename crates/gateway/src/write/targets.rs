@@ -86,7 +86,8 @@ async fn survey(
     scratch: &Account,
     deadline: Deadline,
 ) -> Result<(Targets, Vec<Intent>), Error> {
-    let (mut found, mut missing) = (BTreeMap::new(), BTreeSet::new());
+    let mut found = BTreeMap::new();
+    let mut missing = BTreeSet::new();
     let mut refusals = BTreeMap::new();
     let mut work_done = 0;
     let is_refused = AtomicBool::new(false);

@@ -3,12 +3,10 @@
 //! A batch that left as soon as the last one was sealed would wait out a whole pause at the leader, and a request that
 //! had just missed it would wait for two. So it leaves as late as it can, and still be staged before the next seal.
 
+use crate::tuning::batches::DECAY;
 use parking_lot::Mutex;
 use std::time::Duration;
 use tokio::time::Instant;
-
-/// A slow staging is remembered for about twenty batches.
-const DECAY: f64 = 0.95;
 
 /// The longest that a small batch has lately taken to be staged.
 #[derive(Default)]

@@ -18,7 +18,8 @@ const UNITS: [&str; 5] = ["b", "kb", "mb", "gb", "tb"];
 
 pub async fn indices(mut request: Request<'_>, name: Option<&str>) -> Result<Reply> {
     let heads = ["health", "status", "index", "uuid", "pri", "rep", "docs.count", "store.size", "garbage.size"];
-    let (mut table, gateway) = (Table::new(heads, &mut request)?, request.gateway);
+    let mut table = Table::new(heads, &mut request)?;
+    let gateway = request.gateway;
     let indexes = read_indexes(request, name).await?;
     let (status, usage, counts) = join3(gateway.status(), gateway.usage(), count_all(gateway, &indexes)).await;
     for (index, count) in indexes.iter().zip(counts) {
@@ -129,7 +130,8 @@ const ROW_BYTES: usize = 1536;
 /// A row for each replica of each term shard.
 pub async fn shards(mut request: Request<'_>, name: Option<&str>) -> Result<Reply> {
     let heads = ["index", "shard", "set", "state", "node", "zone", "lag"];
-    let (mut table, gateway) = (Table::new(heads, &mut request)?, request.gateway);
+    let mut table = Table::new(heads, &mut request)?;
+    let gateway = request.gateway;
     let account = request.account;
     let indexes = read_indexes(request, name).await?;
     let rows = gateway.copies() * indexes.iter().map(|index| index.shards as usize).sum::<usize>();

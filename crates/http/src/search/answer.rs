@@ -75,7 +75,8 @@ impl Answer {
             emit!(&mut opening, r#"{"_index":"#, Quoted(&index.name));
             opening
         };
-        let (openings, mut origins) = (Vec::from_iter(self.indexes.iter().map(opening)), self.origins.iter());
+        let openings = Vec::from_iter(self.indexes.iter().map(opening));
+        let mut origins = self.origins.iter();
         let mut extras = self.extras.iter();
         let mut highlights = self.highlights.iter();
         separated(out, self.found.hits.iter().zip(&self.documents).enumerate(), |out, (place, (hit, document))| {

@@ -218,7 +218,8 @@ impl SearchBody {
                 "[rest_total_hits_as_int] cannot be used if the tracking of total hits is not accurate, got {limit}"
             )));
         }
-        (self.total_as_number, self.count_up_to) = (true, self.count_up_to.and(Some(COUNT_ALL)));
+        self.total_as_number = true;
+        self.count_up_to = self.count_up_to.and(Some(COUNT_ALL));
         Ok(())
     }
 

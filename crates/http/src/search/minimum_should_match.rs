@@ -13,7 +13,8 @@ pub fn required(rule: &str, clauses: usize) -> Result<usize> {
 
 fn conditional(rule: &str, clauses: usize) -> Option<usize> {
     let tight = rule.split('<').map(str::trim).collect::<Vec<_>>().join("<");
-    let (mut required, mut applies) = (clauses, true);
+    let mut required = clauses;
+    let mut applies = true;
     for condition in tight.split_whitespace() {
         let (bound, rule) = condition.split_once('<')?;
         let then = simple(rule, clauses)?;

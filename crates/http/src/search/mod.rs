@@ -123,7 +123,8 @@ pub async fn multi_search(mut request: Request<'_>, index: Option<&str>) -> Resu
         Ok::<_, Error>(Ok(stream::iter(searches).buffered(CONCURRENT_SEARCHES).try_collect::<Vec<_>>().await?))
     };
     Ok(Reply::of_read(request.read(options, run_all).await?, |answers, snapshot| {
-        let (mut out, took_ms) = (Vec::new(), request.deadline.took_ms());
+        let mut out = Vec::new();
+        let took_ms = request.deadline.took_ms();
         emit!(&mut out, r#"{"took":"#, took_ms, r#","responses":["#);
         let meter = request.meter();
         let in_time = answers.iter().zip(bodies).take_while(|_| meter.check_time().is_ok());
@@ -288,7 +289,9 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
     found.max_score = found.max_score.or(order.equal_score().filter(|_| !found.hits.is_empty()));
     if body.track_scores && found.max_score.is_none() && !found.hits.is_empty() {
         // The best match need not be on a page that is sorted by something else.
-        let (query, sort, aggregations) = (for_hits.query.clone(), vec![sort::BEST_FIRST], Vec::new());
+        let query = for_hits.query.clone();
+        let sort = vec![sort::BEST_FIRST];
+        let aggregations = Vec::new();
         let best = Search { query, sort, after: None, from: 0, size: 1, count_up_to: 0, aggregations };
         found.max_score = searcher.search(&best).await?.max_score;
     }

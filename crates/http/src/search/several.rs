@@ -20,18 +20,22 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
             "[from] + [size], times the number of indexes, is limited to {MAX_HITS}"
         )));
     }
-    let (mut count, mut is_more, mut rows) = (0, false, Vec::new());
+    let mut count = 0;
+    let mut is_more = false;
+    let mut rows = Vec::new();
     for (origin, index) in indexes.iter().enumerate() {
         let Answer { found, documents, highlights, extras, .. } = run_on(reader, &of_each, index.clone()).await?;
         let (Total::Exactly(part) | Total::MoreThan(part)) = found.total;
-        (count, is_more) = (count + part, is_more || found.total == Total::MoreThan(part));
+        count += part;
+        is_more = is_more || found.total == Total::MoreThan(part);
         let highlights = highlights.into_iter().chain(std::iter::repeat_with(Default::default));
         let extras = extras.into_iter().chain(std::iter::repeat_with(Vec::new));
         let parts = found.hits.into_iter().zip(documents).zip(highlights.zip(extras));
         rows.extend(parts.map(|((hit, document), (highlights, extras))| (hit, document, highlights, extras, origin)));
     }
 
-    let (order, limit) = (plan.order, plan.search.count_up_to);
+    let order = plan.order;
+    let limit = plan.search.count_up_to;
     let score = |hit| order.score(hit).unwrap_or_default();
     let mut ranked = Vec::from_iter(rows.iter().map(|(hit, ..)| score(hit)).zip(0..));
     ranked.sort_by(|a, b| b.0.total_cmp(&a.0));

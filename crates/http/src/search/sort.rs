@@ -352,7 +352,8 @@ mod tests {
 
     /// Checks how a hit's values are shown, and that they come back as they were.
     fn round_trip(sort: Json, values: Vec<Option<Value>>, shown: &str) {
-        let (order, mut out) = (order(sort, false).unwrap(), Vec::new());
+        let order = order(sort, false).unwrap();
+        let mut out = Vec::new();
         order.write_values(&mut out, &Hit { seq: 1, slot: Slot(0), sort: values.clone().into() });
         assert_eq!(String::from_utf8(out).unwrap(), format!(r#","sort":{shown}"#));
         assert_eq!(order.after(&serde_json::from_str::<Vec<Json>>(shown).unwrap()).unwrap(), values);

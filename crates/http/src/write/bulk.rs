@@ -72,7 +72,8 @@ pub fn parse(
     defaults: &Shared,
     meter: Meter,
 ) -> Result<(Vec<Write>, Labels, Filters)> {
-    let (mut writes, mut labels) = (Vec::new(), Labels::default());
+    let mut writes = Vec::new();
+    let mut labels = Labels::default();
     let mut filters = Filters::default();
     let mut lines = json::lines("bulk", body)?;
     while let Some((number, line)) = lines.find(|(_, line)| !line.is_empty()) {

@@ -33,8 +33,10 @@ pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: O
         Verb::Update => drop(params.number("retry_on_conflict")?),
         Verb::Delete => {}
     }
-    let (if_seq_no, if_primary_term) = (params.number("if_seq_no")?, params.number("if_primary_term")?);
-    let (version, version_type) = (params.number("version")?, VersionType::take(params)?);
+    let if_seq_no = params.number("if_seq_no")?;
+    let if_primary_term = params.number("if_primary_term")?;
+    let version = params.number("version")?;
+    let version_type = VersionType::take(params)?;
     let body = match verb {
         Verb::Delete => request.finish_without_body().map(|()| Bytes::new())?,
         _ => request.params.finish().and_then(|()| request.required_body())?,
@@ -103,7 +105,8 @@ pub async fn bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Reply
 
     request.account.overdraw(outcomes.iter().map(unforeseen_bytes).sum());
     filters.apply(&mut outcomes, request.meter().deadline)?;
-    let (copies, bytes) = (request.gateway.copies(), (outcomes.len() + 1) * RESULT_BYTES);
+    let copies = request.gateway.copies();
+    let bytes = (outcomes.len() + 1) * RESULT_BYTES;
     let mut out = Vec::with_capacity(bytes);
     let errors = outcomes.iter().any(|outcome| outcome.result.is_err());
     emit!(&mut out, r#"{"took":"#, request.deadline.took_ms(), r#","errors":"#, Quoted(errors), r#","items":["#);

@@ -228,7 +228,8 @@ impl Compiler<'_> {
     }
 
     fn combination(&mut self, query: &Bool, boost: Option<f32>, depth: usize) -> Result<(Condition, Score), Error> {
-        let (mut clauses, mut scores) = (Vec::new(), Vec::new());
+        let mut clauses = Vec::new();
+        let mut scores = Vec::new();
         for query in &query.must {
             let (condition, score) = self.query(query, boost, depth)?;
             clauses.push(condition);
@@ -261,7 +262,8 @@ impl Compiler<'_> {
         boost: Option<f32>,
         depth: usize,
     ) -> Result<(Condition, Score), Error> {
-        let (mut options, mut scores) = (Vec::new(), Vec::new());
+        let mut options = Vec::new();
+        let mut scores = Vec::new();
         for query in queries {
             let (condition, score) = self.query(query, boost, depth)?;
             scores.push(score.when(condition.clone()));
@@ -366,7 +368,8 @@ impl Compiler<'_> {
     }
 
     fn any_of(&mut self, id: FieldId, mut values: Vec<&String>) -> Result<Condition, Error> {
-        let (index, field) = (self.index, field(self.index, id)?);
+        let index = self.index;
+        let field = field(self.index, id)?;
         if values.is_empty() {
             return Ok(Condition::FALSE);
         }

@@ -6,6 +6,10 @@ use crate::condition::{Condition, ListId, Predicate};
 use crate::order::{self, Threshold};
 use crate::score::Bm25;
 use crate::step::{Counted, Goal, List, Pass, ProbedList};
+use crate::tuning::plan::{
+    MATCHES_PER_CANDIDATE, POSTINGS_PER_CANDIDATE, SCORED_UNSIGNED_HANDICAP, SHORT_LISTS_PER_ROUND,
+    SIGNATURES_PER_MATCH, SKIPPED_PER_MATCH, UNSIGNED_HANDICAP,
+};
 use epochal_model::{Hit, Index, Search, Seq, SignedWord, Term};
 use std::cmp::Reverse;
 use std::fmt;
@@ -14,22 +18,9 @@ use std::sync::Arc;
 
 /// A limit on the count that is taken for none. Below it, passes can afford to name their matches.
 const HIGH_COUNT_LIMIT: u64 = 16 << 10;
-/// A round of probes costs about as much as scanning so many short lists, once it has enough candidates to count by.
-const SHORT_LISTS_PER_ROUND: u64 = 32;
-/// A candidate that is probed for costs about as much as scanning so many postings, given that signatures rule out most.
-const POSTINGS_PER_CANDIDATE: u64 = 8;
 
 /// A list of more terms than this passes nearly every signature.
 const MAX_TESTED_TERMS: usize = 8;
-/// How many times as long a list with signatures may be, and still be the cheaper driver.
-const UNSIGNED_HANDICAP: u64 = 4;
-const SCORED_UNSIGNED_HANDICAP: u64 = 16;
-
-/// In the time that it takes to count a match, so many signatures are tested, or postings skipped by their blocks' scores.
-const SIGNATURES_PER_MATCH: u32 = 3;
-const SKIPPED_PER_MATCH: u32 = 8;
-/// So many matches are counted in the time that one candidate is probed for.
-const MATCHES_PER_CANDIDATE: u32 = 6;
 
 /// How a search is to be run.
 pub struct Plan<'a> {

@@ -10,18 +10,11 @@
 use super::plan::{Overlap, Plan};
 use crate::order;
 use crate::score::Bm25;
+use crate::tuning::stages::{FEW_ESSENTIAL, RAREST, SHARE_OF_EXPECTED, SHARE_OF_OTHERS};
 use std::ops::Range;
 
 const MAX_PASSES_AT_ONCE: usize = 64;
 const MAX_SCORED_PASSES_AT_ONCE: usize = 8;
-/// If more lists than this are essential, it halves the work to let the [`RAREST`] find a threshold for the others.
-const FEW_ESSENTIAL: usize = 3;
-const RAREST: usize = 2;
-
-/// The last hit of a page is taken to have this share of the highest score of each word that it is expected to have,
-const SHARE_OF_EXPECTED: f32 = 0.55;
-/// and this share of each other word's, since words go together. One search in ten then finds that it needs another list.
-const SHARE_OF_OTHERS: f32 = 0.15;
 
 impl Plan<'_> {
     /// The places of the drivers in each stage. None is empty.

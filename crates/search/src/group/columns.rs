@@ -71,7 +71,8 @@ pub fn rows_at_once(keywords: Keywords) -> usize {
 
 /// Turns a function of keywords into one of ordinals that remembers its results.
 fn once_for_each_keyword<T: Copy>(keywords: Keywords, f: impl Fn(&[u8]) -> T) -> impl FnMut(i64) -> T {
-    let (mut results, mut keyword) = (HashMap::default(), Vec::new());
+    let mut results = HashMap::default();
+    let mut keyword = Vec::new();
     move |ordinal| {
         *results.entry(ordinal).or_insert_with(|| {
             keyword.clear();

@@ -24,26 +24,12 @@ use crate::condition::{Condition, Truth};
 use crate::order::{self, Threshold};
 use crate::score::Score;
 use crate::step::{List, ListStatistics, Pass, PassResults, Reply};
+use crate::tuning::rounds::{
+    CAUTION, FIRST_MATCH_RATE, FIRST_MATCHES, MATCHES_PER_HIT, NOMINEE_GROWTH, NOMINEES_PER_HIT, SHORT_LISTS_PER_ROUND,
+    STANDARD_ERRORS,
+};
 use epochal_model::{Error, ErrorKind, GroupId, Seq, SortBy, SortKey};
 use epochal_store::Snapshot;
-
-/// The share of its candidates that a first round expects to be live matches.
-const FIRST_MATCH_RATE: f64 = 0.55;
-/// The second expects the share that were, less so many standard errors, since to fall short costs another round.
-const STANDARD_ERRORS: f64 = 2.0;
-/// If that was not enough, the matches are not spread evenly. So each later round expects less by this factor.
-const CAUTION: f64 = 0.4;
-/// A ranking scan nominates so many candidates for each of the top k, unless a sample has shown what share of them match.
-const NOMINEES_PER_HIT: usize = 4;
-/// If one has, it nominates enough to expect so many matches for each.
-const MATCHES_PER_HIT: f64 = 2.0;
-/// How many times as many the second scan does.
-const NOMINEE_GROWTH: usize = 32;
-/// With more than so many short lists' postings to rank, a round costs less than a scan that may have to be repeated.
-const SHORT_LISTS_PER_ROUND: usize = 8;
-/// While the weights are unknown nothing can be pruned. So the round that fetches them probes for about so many matches,
-/// which gives the next a threshold to start from.
-const FIRST_MATCHES: u64 = 256;
 
 pub async fn answer(snapshot: &Snapshot, group: GroupId, pass: &Pass, peers: &impl Peers) -> Result<Reply, Error> {
     let malformed = || ErrorKind::IllegalArgument.because("a pass lacks its driver or its sort key");

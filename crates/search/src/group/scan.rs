@@ -7,20 +7,11 @@ use super::prefilter::{Prefilter, Prefiltered};
 use super::probe::ListReader;
 use super::pruning::Run;
 use crate::order::{NormalizedKey, Threshold};
+use crate::tuning::scan::{CODES_PER_ROW, COUNTED_PER_ROW, LIVE_SHARE, MIN_RANKED_BATCH, WORK_BETWEEN_PAUSES};
 use epochal_model::{ColumnId, Error, Term};
 use epochal_store::{BLOCK, Liveness, Masks, Part, Postings, SUPERBLOCK, Superblock, Verdict};
 use std::ops::Range;
 
-/// About a quarter of a millisecond, in rows read.
-const WORK_BETWEEN_PAUSES: u64 = 8 << 10;
-/// How many postings are judged by their codes in the time that it takes to read a row.
-const CODES_PER_ROW: u64 = 32;
-/// Likewise, how many are counted by their codes.
-const COUNTED_PER_ROW: u64 = 12;
-/// The ranking scan gathers so many candidates before it reads their rows, so that the cache misses overlap.
-const MIN_RANKED_BATCH: usize = 64;
-/// The share of postings that the counting scan expects to be alive.
-const LIVE_SHARE: f64 = 0.8;
 /// With more lists than this, a round holds fewer candidates, since each has a frequency for every list.
 const FEW_LISTS: usize = 4;
 /// A superblock that waits for probes takes about as much memory as so many candidates.

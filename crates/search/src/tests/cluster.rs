@@ -43,7 +43,8 @@ impl Cluster {
     /// In each group, one replica flushes at every chance and the other when it has `memtable_bytes`.
     pub async fn start(world: &World, schema: Schema, groups: u16, shards: u32, memtable_bytes: usize) -> Cluster {
         let host = world.machine("node").boot();
-        let (mut replicas, mut maintenance) = (Vec::new(), Vec::new());
+        let mut replicas = Vec::new();
+        let mut maintenance = Vec::new();
         for group in 0..groups {
             let mut open = async |memtable_bytes: usize| {
                 let dir = host.dir().subdir(&format!("{group}-{memtable_bytes}")).unwrap();
@@ -83,11 +84,13 @@ impl Cluster {
     /// Applies an epoch of writes, in which `None` deletes.
     pub async fn write(&mut self, writes: impl IntoIterator<Item = (String, Option<Fields>)>, pinned: bool) {
         let mut collection = self.history[self.history.len() - 1].clone();
-        let (mut indexer, mut before, mut after) =
-            (Indexer::new(&self.index), Analysis::default(), Analysis::default());
+        let mut indexer = Indexer::new(&self.index);
+        let mut before = Analysis::default();
+        let mut after = Analysis::default();
         for (id, fields) in writes {
             let old = collection.remove(&id).map(|(seq, old)| (seq, self.source(&old)));
-            let (schema, new) = (&self.index.schema, fields.as_ref().map(|fields| self.source(fields)));
+            let schema = &self.index.schema;
+            let new = fields.as_ref().map(|fields| self.source(fields));
             new.iter().for_each(|new| after.read(schema, new).unwrap());
             match (old, new) {
                 (Some((seq, old)), Some(new)) => {

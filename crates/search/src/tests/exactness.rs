@@ -16,7 +16,8 @@ use proptest::prelude::*;
 pub async fn cluster(world: &World, random: &mut Random) -> Cluster {
     // This makes lists of a few postings long enough for planes and codes.
     world.shrink_limits(random.pick(&[1, 8, 1000, 1000]));
-    let (groups, shards) = (random.rng.u16(1..=5), random.pick(&[2, 16, 240]));
+    let groups = random.rng.u16(1..=5);
+    let shards = random.pick(&[2, 16, 240]);
     Cluster::start(world, random.schema.clone(), groups, shards, random.pick(&[20_000, 300_000, 1 << 30])).await
 }
 
@@ -43,7 +44,8 @@ fn mislead(cluster: &Cluster, random: &mut Random, traffic: &Traffic) {
 /// Splits, moves, joins or settles some of the terms that a search named.
 async fn shuffle_terms(cluster: &mut Cluster, random: &mut Random, named: &[Term]) {
     for _ in 0..named.len().min(random.pick(&[0, 2, 12])) {
-        let (term, shards) = (random.pick(named), cluster.index.shards);
+        let term = random.pick(named);
+        let shards = cluster.index.shards;
         match random.rng.usize(..9) {
             0 | 1 => cluster.settle(&term).await,
             8 => cluster.mark(&term),

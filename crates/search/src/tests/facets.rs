@@ -46,7 +46,8 @@ fn document(rng: &mut Rng, round: usize) -> Vec<Vec<Value>> {
     let keyword = |text: String| Value::Keyword(text);
     let title = WORDS.iter().filter(|_| rng.u8(..3) > 0).map(|word| keyword(word.to_string())).collect();
     let category = (rng.u8(..9) > 0).then(|| keyword(rng.usize(3 * round..3 * round + 12).to_string()));
-    let (price, serial) = (rng.i64(0..100), rng.i64(0..2) << 50 | rng.i64(0..100));
+    let price = rng.i64(0..100);
+    let serial = rng.i64(0..2) << 50 | rng.i64(0..100);
     let tags = (0..rng.u8(..3)).map(|_| keyword(rng.u8(..4).to_string())).collect();
     vec![title, Vec::from_iter(category), vec![Value::Number(price)], vec![Value::Number(serial)], tags]
 }

@@ -20,7 +20,8 @@ async fn check(cluster: &Cluster) -> [usize; 2] {
         let without = Bool { filter: oak.clone(), must_not: hot.clone(), ..Bool::default() };
         for query in [without, Bool { filter: [oak, hot].concat(), ..Bool::default() }] {
             let sort = vec![SortKey { by: SortBy::Seq, descending: true, missing_first: false }];
-            let (query, aggregations) = (Query::Bool(query), Vec::new());
+            let query = Query::Bool(query);
+            let aggregations = Vec::new();
             let search = Search { query, sort, after: None, from: 0, size: 10, count_up_to: 999, aggregations };
             for epoch in cluster.readable_epochs().into_iter().chain([cluster.latest()]) {
                 *steps = cluster.check(WITHOUT_COPIES, epoch, &search).await.1.steps.len();

@@ -186,7 +186,8 @@ impl<'a> Naive<'a> {
             Query::Best(options, others) => {
                 let scores: Vec<f64> =
                     options.iter().filter_map(|query| self.score(query, boost, id, fields)).collect();
-                let (best, others) = (scores.iter().copied().reduce(f64::max)?, f64::from(*others));
+                let best = scores.iter().copied().reduce(f64::max)?;
+                let others = f64::from(*others);
                 return Some(best * (1.0 - others) + scores.iter().fold(0.0, |sum, score| sum + score) * others);
             }
             Query::FunctionScore(scored) => {
@@ -244,7 +245,8 @@ impl<'a> Naive<'a> {
                         self.bm25(*field, statistics, boost * factor, frequency.count(), fields).map(f64::from)
                     };
                 let scores: Vec<f64> = wanted.iter().zip(&counts).filter_map(score).collect();
-                let (best, others) = (scores.iter().copied().reduce(f64::max)?, f64::from(*others));
+                let best = scores.iter().copied().reduce(f64::max)?;
+                let others = f64::from(*others);
                 return Some(best * (1.0 - others) + scores.iter().sum::<f64>() * others);
             }
             Query::Weighed(..) | Query::Versions(_) | Query::PhraseBound(_) | Query::WeighedPhrase(_) => {
@@ -297,7 +299,9 @@ impl<'a> Naive<'a> {
     fn counts(&self, field: FieldId, word: &'a str) -> [f64; 3] {
         let is_text = self.schema.field(field).kind == FieldKind::Text;
         *self.statistics.borrow_mut().entry((field, word)).or_insert_with(|| {
-            let (mut documents, mut holders, mut total) = (0.0, 0.0, 0.0);
+            let mut documents = 0.0;
+            let mut holders = 0.0;
+            let mut total = 0.0;
             for values in self.collection.values().map(|(_, fields)| &fields[usize::from(field.0)]) {
                 documents += f64::from(!values.is_empty());
                 holders += f64::from(values.iter().any(|value| matches!(value, Value::Keyword(it) if it == word)));

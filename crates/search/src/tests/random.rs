@@ -102,7 +102,8 @@ impl Random {
     pub fn search_for_any_word(&mut self) -> Search {
         let mut should: Vec<Query> = (0..self.rng.usize(2..10)).map(|_| Query::Term(FieldId(0), self.word())).collect();
         should.extend(self.queries(&[0, 0, 0, 1], 1));
-        let (filter, must_not) = (self.queries(&[0, 0, 1], 0), self.queries(&[0, 0, 0, 1], 0));
+        let filter = self.queries(&[0, 0, 1], 0);
+        let must_not = self.queries(&[0, 0, 0, 1], 0);
         let query = Query::Bool(Bool {
             should,
             minimum_should_match: self.pick(&[1, 1, 1, 2]),

@@ -100,7 +100,8 @@ fn impossible_searches_are_refused_and_the_deepest_possible_one_is_answered() {
         let nest = |depth| {
             let word = |word: &str| Query::Term(FieldId(0), word.into());
             (0..depth).fold(Query::All, |inner, _| {
-                let (must, should) = (vec![word("w1")], vec![word("w2"), inner]);
+                let must = vec![word("w1")];
+                let should = vec![word("w2"), inner];
                 Query::Bool(Bool { must, should, minimum_should_match: 1, ..Bool::default() })
             })
         };

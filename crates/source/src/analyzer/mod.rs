@@ -275,7 +275,8 @@ mod tests {
     proptest! {
         #[test]
         fn the_standard_analyzer_has_the_words_of_the_quick_path(text in "[aÉ1İ𐐀 '.-]{0,30}|[aÉ𐐀]{120,300}|[aB]{250,520}") {
-            let (mut quick, mut general) = (Vec::new(), Vec::new());
+            let mut quick = Vec::new();
+            let mut general = Vec::new();
             crate::words(&text, |word| quick.push(word.to_owned()));
             Analyzer::STANDARD.tokens(&text, |token| general.push(token.word.to_owned()));
             prop_assert_eq!(quick, general);

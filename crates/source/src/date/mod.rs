@@ -63,8 +63,11 @@ fn calendar(text: &str, round: Round) -> Option<i64> {
     }
 
     let or = |part: Option<i32>, last| part.unwrap_or(if round == Round::Up { last } else { 0 });
-    let (month, day) = (month.unwrap_or(1) as i8, day.unwrap_or(1) as i8);
-    let (hour, minute, second) = (or(hour, 23) as i8, or(minute, 59) as i8, or(second, 59) as i8);
+    let month = month.unwrap_or(1) as i8;
+    let day = day.unwrap_or(1) as i8;
+    let hour = or(hour, 23) as i8;
+    let minute = or(minute, 59) as i8;
+    let second = or(second, 59) as i8;
     let local = DateTime::new(year as i16, month, day, hour, minute, second, 0).ok()?;
     Some(
         (local.duration_since(UNIX_EPOCH).as_secs() - i64::from(offset_minutes) * 60) * 1000

@@ -71,13 +71,16 @@ impl Mentions {
         let mut order = by_head(&std::mem::take(&mut self.order));
         let count_at = out.len();
         out.extend_from_slice(&[0; 4]);
-        let (mut count, mut previous, mut previous_long) = (0_u32, Head::default(), &[][..]);
+        let mut count = 0_u32;
+        let mut previous = Head::default();
+        let mut previous_long = &[][..];
         for alike in order.chunk_by_mut(|a, b| a >> 32 == b >> 32) {
             let (head, _) = Head::split(alike[0]);
             if head.is_whole() {
                 put_short_term(out, previous, head);
                 self.put_postings(out, alike);
-                (count, previous) = (count + 1, head);
+                count += 1;
+                previous = head;
                 continue;
             }
             alike.sort_by_key(|&mention| self.long(mention));
@@ -85,7 +88,9 @@ impl Mentions {
                 let short = &previous.to_bytes()[..previous.len()];
                 put_term(out, if previous.is_whole() { short } else { previous_long }, self.long(same[0]));
                 self.put_postings(out, same);
-                (count, previous, previous_long) = (count + 1, head, self.long(same[0]));
+                count += 1;
+                previous = head;
+                previous_long = self.long(same[0]);
             }
         }
         out[count_at..][..4].copy_from_slice(&count.to_le_bytes());
@@ -107,7 +112,9 @@ impl Mentions {
     /// Appends what follows a term, given all of its mentions.
     #[inline(always)]
     fn put_postings(&self, out: &mut Vec<u8>, mentions: &mut [u128]) {
-        let (mut len, mut net, mut only) = (0, 0_i64, (0, 0));
+        let mut len = 0;
+        let mut net = 0_i64;
+        let mut only = (0, 0);
         for mention in mentions.iter().map(|&it| self.mention(it)) {
             len += u32::from(mention.frequency > 0);
             net = net.wrapping_add(mention.delta);
@@ -154,7 +161,8 @@ fn by_head(numbered: &[u128]) -> Vec<u128> {
 fn put_short_term(out: &mut Vec<u8>, previous: Head, term: Head) {
     let differences = previous.numbered(0) ^ term.numbered(0);
     let shared = (differences.leading_zeros() as usize / 8).min(previous.len()).min(term.len());
-    let (rest, start) = (term.len() - shared, out.len());
+    let rest = term.len() - shared;
+    let start = out.len();
     let lengths = (shared << 4 | rest) as u128;
     out.extend_from_slice(&(lengths << 120 | term.numbered(0) << (8 * shared) >> 8).to_be_bytes());
     out.truncate(start + 1 + rest);

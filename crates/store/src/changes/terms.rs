@@ -31,9 +31,12 @@ impl TermChanges {
     pub fn read(reader: &mut Reader<'_>, rows: u32) -> Option<TermChanges> {
         let count = u32::from_le_bytes(reader.bytes(4)?.try_into().ok()?);
         let room = Some(count as usize).filter(|&count| count <= reader.0.len())?;
-        let (mut heads, mut nets, mut postings) =
-            (Vec::with_capacity(room), Vec::with_capacity(room), Vec::with_capacity(2 * room));
-        let (mut long, mut long_bytes, mut previous) = (Vec::new(), Vec::new(), 0);
+        let mut heads = Vec::with_capacity(room);
+        let mut nets = Vec::with_capacity(room);
+        let mut postings = Vec::with_capacity(2 * room);
+        let mut long = Vec::new();
+        let mut long_bytes = Vec::new();
+        let mut previous = 0;
         // A copy of its own can stay in registers.
         let mut rest = *reader;
         for term in 0..count {
@@ -126,7 +129,8 @@ fn empty_runs(classes: usize, items: impl Iterator<Item = u8>) -> Vec<Range<usiz
 
 /// By a number of bytes, the bits that they take in a head.
 static LEADING: [u128; 16] = {
-    let (mut masks, mut bytes) = ([0; 16], 0);
+    let mut masks = [0; 16];
+    let mut bytes = 0;
     while bytes < 16 {
         masks[bytes] = !(u128::MAX >> (8 * bytes));
         bytes += 1;
@@ -138,7 +142,8 @@ static LEADING: [u128; 16] = {
 #[inline(always)]
 fn read_short_term(reader: &mut Reader<'_>, previous: u128) -> Option<u128> {
     let (&lengths, bytes) = reader.0.split_first()?;
-    let (shared, rest) = (usize::from(lengths >> 4), usize::from(lengths & 15));
+    let shared = usize::from(lengths >> 4);
+    let rest = usize::from(lengths & 15);
     let word =
         bytes.first_chunk().filter(|_| shared + rest <= Head::BYTES && shared <= Head::split(previous).0.len())?;
     reader.0 = &bytes[rest..];
@@ -155,7 +160,8 @@ fn join_term(
     long: &mut Vec<Range<usize>>,
     bytes: &mut Vec<u8>,
 ) -> Option<u128> {
-    let ((head, place), start) = (Head::split(previous), bytes.len());
+    let (head, place) = Head::split(previous);
+    let start = bytes.len();
     if head.is_whole() {
         bytes.extend_from_slice(head.to_bytes()[..head.len()].get(..shared)?);
     } else {
@@ -204,12 +210,15 @@ fn mentions_come_back_by_term_and_garbage_is_refused_or_in_order() {
     };
     let mut rng = fastrand::Rng::with_seed(1);
     for _ in 0..2000 {
-        let (mut mentions, mut expected, mut row) = (Mentions::default(), ByTerm::new(), 0);
+        let mut mentions = Mentions::default();
+        let mut expected = ByTerm::new();
+        let mut row = 0;
         for _ in 0..rng.usize(..60) {
             let mut term = vec![0; rng.choice([0, 5, 9, 10, 20]).unwrap()];
             term.extend((0..rng.usize(..4)).map(|_| rng.choice([0, 1, 255]).unwrap()));
             row += 1 + (rng.u32(..1 << 13) >> rng.u8(..14));
-            let (frequency, delta) = (rng.choice([0, 1, 1, 300]).unwrap(), rng.choice([-1, 0, 1, 1 << 40]).unwrap());
+            let frequency = rng.choice([0, 1, 1, 300]).unwrap();
+            let delta = rng.choice([-1, 0, 1, 1 << 40]).unwrap();
             mentions.push(&term, Mention { row: row * frequency.min(1), frequency, delta });
             let (net, postings) = expected.entry(term).or_default();
             *net += delta;

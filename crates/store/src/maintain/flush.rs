@@ -26,7 +26,8 @@ impl Shared {
     pub(super) fn flush(&self, generation: Generation) -> io::Result<Flushed> {
         let leisure = || if self.is_pressed(&self.state.read()) { 0 } else { self.policy().leisure };
         let breaks = Breaks::new(&self.host, &self.maintenance.closed, &leisure);
-        let (mut segments, mut young) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        let mut segments = Vec::new();
+        let mut young = BTreeMap::<_, Vec<_>>::new();
         let (checkpoint, pins) = {
             let state = self.state.read();
             let pins = state.pins.range(state.checkpoint.epoch.next()..=generation.epoch);
@@ -45,7 +46,8 @@ impl Shared {
                     self.build(&[Input { source, base: memtable.base, rows, dropped: &dropped }], newest, &breaks)?;
                 if !pins.is_empty() {
                     let rewinds = source.rewinds(&self.dir, segment.id, &pins, &breaks)?;
-                    let (segment, born) = (segment.clone(), contents.born(&pins, &dropped));
+                    let segment = segment.clone();
+                    let born = contents.born(&pins, &dropped);
                     young.entry(index).or_default().push(Arc::new(Young::new(segment, born, rewinds, &pins)));
                 }
                 segments.push((index, segment, memtable.clone(), dropped));
@@ -60,7 +62,8 @@ impl Shared {
         let epoch = generation.epoch;
         let pinned =
             (!pins.is_empty()).then(|| PinnedSnapshot { epoch, pins, base: Arc::new(checkpoint.clone()), young });
-        (checkpoint.epoch, checkpoint.time) = (epoch, generation.time);
+        checkpoint.epoch = epoch;
+        checkpoint.time = generation.time;
 
         let mut handovers: Vec<_> = segments.iter().map(|(.., dropped)| Handover::new(dropped, 0)).collect();
         let mut hand_over_deletes = || {

@@ -53,8 +53,14 @@ pub struct Maintenance {
 
 impl Maintenance {
     pub fn new(next_segment: u64) -> Maintenance {
-        let (lanes, manifest, claimed, is_tight, closed) = Default::default();
-        Maintenance { lanes, manifest, claimed, is_tight, next_segment: next_segment.into(), closed }
+        Maintenance {
+            lanes: Default::default(),
+            manifest: Default::default(),
+            claimed: Default::default(),
+            is_tight: Default::default(),
+            next_segment: next_segment.into(),
+            closed: Default::default(),
+        }
     }
 }
 

@@ -7,31 +7,15 @@
 //! the segment where it was born and a *debt* in the one where it died, and these go only when the two meet.
 
 use crate::checkpoint::Settled;
+use crate::tuning::merging::{
+    FEW_SEGMENTS, MAX_BESIDE, MAX_DEAD_IF_LARGE, MAX_DEBT, MAX_JOINED, MAX_JOINED_IF_LARGE, MIN_AVERAGE_BYTES,
+    SPARE_SEGMENTS, YOUNG_SEGMENTS,
+};
 use std::ops::Range;
 
 const MAX_SOURCES: usize = 16;
 /// Rows are numbered with 32 bits.
 const MAX_ROWS: u64 = 1 << 31;
-/// The share of a table's living bytes that one merge may join. Its sources stay on the disk until it ends, and
-/// searches find what it wrote cold, so a table is renewed a piece at a time.
-const MAX_JOINED: f64 = 0.5;
-/// In a large table, where that would take much disk and push the other segments out of memory, the share is this.
-const MAX_JOINED_IF_LARGE: f64 = 0.125;
-/// A merge beside another may write this share of what one may alone, which keeps new segments from piling up.
-const MAX_BESIDE: f64 = 0.3;
-/// The share of a large table's bytes that may be of dead rows, since memory is what such a table is short of.
-const MAX_DEAD_IF_LARGE: f64 = 0.1;
-/// The share that may be debts. As much again is the counts that they cancel.
-const MAX_DEBT: f64 = 0.2;
-
-/// A small table costs little to merge, and each segment is two files. So whatever the policy, it may have more than a
-/// few segments only if they average so many bytes.
-const FEW_SEGMENTS: usize = 5;
-const MIN_AVERAGE_BYTES: f64 = 8e6;
-/// A table may always have so many more segments than merges could bring it down to, or each flush would be merged at once.
-const YOUNG_SEGMENTS: usize = 3;
-/// Merges rest less for each segment beyond so many more than are wanted.
-const SPARE_SEGMENTS: usize = 2;
 
 /// How eagerly a store merges.
 pub struct Policy {

@@ -29,7 +29,8 @@ impl Memtable {
 impl Contents {
     /// The rows that were dead at an epoch, and that none of some earlier pins can see.
     pub fn unseen(&self, epoch: Epoch, pins: &[Epoch]) -> RowSet {
-        let (born, mut unseen) = (self.born(pins, &RowSet::default()), RowSet::default());
+        let born = self.born(pins, &RowSet::default());
+        let mut unseen = RowSet::default();
         for row in self.deletes.unsettled(&RowSet::default()) {
             let first_pin = pins.get(born.partition_point(|&born| born <= row));
             if self.deletes.is_dead(row, first_pin.copied().unwrap_or(epoch)) {

@@ -82,8 +82,8 @@ pub struct Selection<'a> {
 impl Terms {
     /// An empty dictionary with room for as much as this one has. Growing would copy it while readers wait.
     pub fn successor(&self) -> Terms {
-        let (arena, undos) =
-            (Vec::with_capacity(self.arena.len() * 5 / 4), Vec::with_capacity(self.undos.len() * 5 / 4));
+        let arena = Vec::with_capacity(self.arena.len() * 5 / 4);
+        let undos = Vec::with_capacity(self.undos.len() * 5 / 4);
         Terms { dictionary: self.dictionary.successor(), arena, undos, ..Terms::default() }
     }
 
@@ -197,7 +197,8 @@ impl Terms {
     /// Appends a term's steps for [`Rewinds`](crate::segment::Rewinds) back to some pins.
     pub fn rewind(&self, id: u32, pins: &[Epoch], steps: &mut Vec<(usize, i64)>) {
         let Term { net: last, mut undo, .. } = *self.dictionary.value(id);
-        let (mut net, mut difference) = (last, 0);
+        let mut net = last;
+        let mut difference = 0;
         while let earlier @ 1.. = pins.partition_point(|&pin| self.undos_at(pin) < undo) {
             let undos = self.undos_at(pins[earlier - 1]);
             while undo > undos {
@@ -237,14 +238,16 @@ impl Terms {
         }
         let posting = offset << FREQUENCY_BITS | frequency.min(SATURATED);
         let term = self.dictionary.value_mut(id);
-        let (len, old) = (term.len(), term.list);
+        let len = term.len();
+        let old = term.list;
         term.summary = (len as u32 + 1) << FREQUENCY_BITS | (term.summary & SATURATED).max(posting & SATURATED);
         if len == 0 {
             term.list = posting;
             return;
         }
         if len.is_power_of_two() & (len != FIRST_ROOM / 2) {
-            let (size, room) = (len.ilog2() as usize, FIRST_ROOM.max(2 * len));
+            let size = len.ilog2() as usize;
+            let room = FIRST_ROOM.max(2 * len);
             term.list = self.vacant[room.ilog2() as usize].pop().unwrap_or_else(|| {
                 let start = self.arena.len();
                 self.arena.resize(start + room, 0);
@@ -263,7 +266,8 @@ impl Terms {
     #[inline]
     fn count(&mut self, id: u32, delta: i64, earlier_undos: u32) {
         let term = self.dictionary.value_mut(id);
-        let (is_first, net) = ((term.undo <= earlier_undos) & (delta != 0), i32::try_from(term.net).unwrap_or(WIDE));
+        let is_first = (term.undo <= earlier_undos) & (delta != 0);
+        let net = i32::try_from(term.net).unwrap_or(WIDE);
         // Pushing and taking back costs less than a branch.
         self.undos.push(Undo { net, older: term.undo });
         self.undos.truncate(self.undos.len() - usize::from(!is_first));

@@ -5,11 +5,10 @@ use super::{Numbers, Superblock};
 use crate::codec::prefetch;
 use crate::mask::{self, Masks};
 use crate::memtable::column_cache::{Address, CachedBlock};
+use crate::tuning::counting::FEW_POSTINGS;
 use crate::{BLOCK, Mask, SUPERBLOCK};
 
 const VALUES_IN_A_LINE: usize = 8;
-/// With up to so many postings wanted, looking at each is quicker than testing a whole block.
-const FEW_POSTINGS: u32 = 12;
 
 impl<'a> Superblock<'a> {
     /// The postings whose value passes a test, in a column where no row has several.

@@ -5,12 +5,11 @@ use super::{Numbers, Snapshot, Superblock};
 use crate::mask::Masks;
 use crate::rank::ones;
 use crate::segment::{LiveList, RUN};
+use crate::tuning::counting::MAX_TAKEN_BACK;
 use crate::{BLOCK, Mask, SUPERBLOCK};
 use epochal_model::Seq;
 use std::sync::Arc;
 
-/// To count all of a run and take back up to so many is quicker than to pick out the others.
-const MAX_TAKEN_BACK: u32 = 14;
 /// With fewer of a superblock's postings wanted than this, it is not worth finding out about the others for later searches.
 const MIN_WANTED_TO_REMEMBER: usize = SUPERBLOCK * BLOCK / 4;
 /// With fewer than this, it is not even worth bringing up to date what earlier searches have found.

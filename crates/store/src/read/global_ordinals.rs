@@ -57,7 +57,8 @@ impl Snapshot {
 impl<'a> GlobalOrdinals<'a> {
     /// For a part that has keywords in the column.
     pub fn map_from(&self, part: Part<'a>) -> Option<OrdinalMap<'a>> {
-        let (from, key) = (part.keywords(self.column)?, ColumnKey::Keywords(self.column));
+        let from = part.keywords(self.column)?;
+        let key = ColumnKey::Keywords(self.column);
         let len = from.distinct().min(MAX_KEYWORDS);
         let mut known = match part.kind {
             Kind::Segment(segment, _) => segment.ordinal_maps.0.lock(),

@@ -10,7 +10,8 @@ impl Snapshot {
     /// chain of cache misses, so all take each step together.
     pub fn find_all<'t>(&self, terms: impl Iterator<Item = &'t [u8]>) -> Vec<Option<Row<'_>>> {
         let mut missing: Vec<(usize, Key)> = terms.map(Key::new).enumerate().collect();
-        let (mut rows, mut likely) = (vec![None; missing.len()], Vec::with_capacity(missing.len()));
+        let mut rows = vec![None; missing.len()];
+        let mut likely = Vec::with_capacity(missing.len());
         for part in self.parts().rev() {
             if missing.is_empty() {
                 break;

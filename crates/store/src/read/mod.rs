@@ -73,7 +73,8 @@ impl Snapshot {
 
     /// A term's count, exactly.
     pub fn count(&self, term: &[u8]) -> i64 {
-        let (key, Table { segments, memtables, term_cache, rewind }) = (Key::new(term), &*self.table);
+        let key = Key::new(term);
+        let Table { segments, memtables, term_cache, rewind } = &*self.table;
         let entries = term_cache.look_up(segments, key);
         let in_memtables = memtables.iter().filter_map(|memtable| memtable.terms.find(key));
         let unsettled = in_memtables.map(|(term, stripe)| stripe.net(term.local(), self.epoch));

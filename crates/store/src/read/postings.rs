@@ -41,7 +41,8 @@ impl<'a> Postings<'a> {
 
     #[cold]
     fn before(self, end: Seq) -> Option<Postings<'a>> {
-        let (block, mut seqs) = (self.seek(end).min(self.blocks() - 1), Vec::new());
+        let block = self.seek(end).min(self.blocks() - 1);
+        let mut seqs = Vec::new();
         self.decode(block, &mut seqs);
         let len = block * BLOCK + seqs.partition_point(|&seq| seq < end);
         (len > 0).then_some(Postings { end, len, ..self })
@@ -219,7 +220,8 @@ impl<'a> Postings<'a> {
     /// frequency. Other places are left alone, so one buffer serves for all parts.
     pub fn probe(&self, seqs: &[Seq], out: &mut [u32]) {
         let within = self.within(seqs);
-        let (seqs, out) = (&seqs[within.clone()], &mut out[within]);
+        let seqs = &seqs[within.clone()];
+        let out = &mut out[within];
         match self.of {
             Of::Segment(list) => list.probe(seqs, out),
             Of::Memtable { memtable, term, .. } => {
@@ -231,7 +233,8 @@ impl<'a> Postings<'a> {
     /// Like [`probe`](Self::probe), but only sets `true`.
     pub fn contains(&self, seqs: &[Seq], out: &mut [bool]) {
         let within = self.within(seqs);
-        let (seqs, out) = (&seqs[within.clone()], &mut out[within]);
+        let seqs = &seqs[within.clone()];
+        let out = &mut out[within];
         match self.of {
             Of::Segment(list) => list.contains(seqs, out),
             Of::Memtable { memtable, term, .. } => {
@@ -250,7 +253,8 @@ impl<'a> Postings<'a> {
     /// Reports the frequencies of seqs in a memtable's list. Those that are absent get 0, if they are reported at all.
     fn search(&self, memtable: &Memtable, term: TermId, seqs: &[Seq], mut report: impl FnMut(usize, u32)) {
         let terms = memtable.terms.of(term);
-        let (list, mut start) = (&terms.list(term.local())[..self.len], 0);
+        let list = &terms.list(term.local())[..self.len];
+        let mut start = 0;
         let wanted = |seqs: &[Seq], place: usize| (seqs[place.min(seqs.len() - 1)] - self.base) as u32;
         let load_if_short = |start: usize, end: usize, seqs: usize| {
             if end - start <= WORTH_LOADING * seqs {
@@ -329,7 +333,8 @@ fn load(postings: &[u32]) {
 /// Bisecting for all in step has no branches, and lets their cache misses overlap.
 #[inline]
 fn bisect_all(list: &[u32], stretch: RangeInclusive<usize>, wanted: &[u32; STRIDE]) -> [usize; STRIDE] {
-    let (mut places, mut len) = ([*stretch.start(); STRIDE], stretch.end() + 1 - stretch.start());
+    let mut places = [*stretch.start(); STRIDE];
+    let mut len = stretch.end() + 1 - stretch.start();
     while len > 1 {
         let half = len / 2;
         for (at, &wanted) in places.iter_mut().zip(wanted) {

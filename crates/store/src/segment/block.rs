@@ -61,7 +61,8 @@ impl<'a> Block<'a> {
     #[inline]
     pub fn new(bytes: &'a [u8], len: usize) -> Block<'a> {
         let has_frequencies = bytes[0] & HAS_FREQUENCIES != 0;
-        let (gap_bits, frequency_bits) = (bytes[0] & !HAS_FREQUENCIES, if has_frequencies { bytes[1] } else { 0 });
+        let gap_bits = bytes[0] & !HAS_FREQUENCIES;
+        let frequency_bits = if has_frequencies { bytes[1] } else { 0 };
         Block { bytes: &bytes[1 + usize::from(has_frequencies)..], len, gap_bits, frequency_bits }
     }
 
@@ -108,7 +109,8 @@ impl<'a> Block<'a> {
     /// Visits the few postings whose frequency is above 1, with how much it is above.
     #[inline]
     fn each_repeat(&self, mut each: impl FnMut(usize, u32)) {
-        let (bits, mut next) = (usize::from(self.frequency_bits), 0);
+        let bits = usize::from(self.frequency_bits);
+        let mut next = 0;
         while bits > 0 && next < self.len {
             // A load has at least 56 bits from the place on.
             let zeros = (u64_at(self.repeats(), next * bits / 8) >> (next * bits % 8)).trailing_zeros().min(56);
@@ -156,13 +158,15 @@ fn bits_for(values: impl Iterator<Item = u32>) -> u8 {
 }
 
 fn pack(out: &mut Vec<u8>, values: impl Iterator<Item = u32>, bits: u8) {
-    let (mut pending, mut filled) = (0u64, 0);
+    let mut pending = 0u64;
+    let mut filled = 0;
     for value in values {
         pending |= u64::from(value) << filled;
         filled += bits;
         if filled >= 32 {
             out.extend((pending as u32).to_le_bytes());
-            (pending, filled) = (pending >> 32, filled - 32);
+            pending >>= 32;
+            filled -= 32;
         }
     }
     out.extend(&pending.to_le_bytes()[..filled.div_ceil(8).into()]);

@@ -108,7 +108,8 @@ impl Dictionary {
     #[inline]
     fn likely_pages(&self, key: Key<'_>) -> impl Iterator<Item = usize> {
         let slots = self.footer.slots;
-        let (mask, home) = (page_mask(self.pages()), home(key.hash, slots.len));
+        let mask = page_mask(self.pages());
+        let home = home(key.hash, slots.len);
         let mut window = self.file.window();
         let probed = (home..slots.len).chain(0..home).map(move |at| window.number(slots.start + 4 * at, 4) as u32);
         let alike = probed.take_while(|&slot| slot != 0).filter(move |slot| (slot ^ key.hash as u32) & !mask == 0);
@@ -275,9 +276,17 @@ pub struct DictionaryWriter<'a> {
 
 impl<'a> DictionaryWriter<'a> {
     pub fn new(out: Output<'a>) -> DictionaryWriter<'a> {
-        let (hashes, pages, debt_bytes, entries, previous) = Default::default();
         let start = out.position();
-        DictionaryWriter { lists_start: start, list_start: start, out, hashes, pages, debt_bytes, entries, previous }
+        DictionaryWriter {
+            lists_start: start,
+            list_start: start,
+            out,
+            hashes: Default::default(),
+            pages: Default::default(),
+            debt_bytes: Default::default(),
+            entries: Default::default(),
+            previous: Default::default(),
+        }
     }
 
     /// Adds the next term, whose list has been appended. A term with no postings and no net is left out.

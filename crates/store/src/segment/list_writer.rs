@@ -154,7 +154,9 @@ impl<'a> ListWriter<'a> {
     fn end_block(&mut self) {
         let len = self.admitted.len.min(BLOCK);
         let Admitted { offsets, frequencies, rows, .. } = &self.admitted;
-        let (offsets, frequencies, rows) = (&offsets[..len], &frequencies[..len], &rows[..len]);
+        let offsets = &offsets[..len];
+        let frequencies = &frequencies[..len];
+        let rows = &rows[..len];
         self.starts.push(self.blocks.len() as u32);
         block::put(&mut self.blocks, self.lasts.last().copied(), offsets, frequencies);
         self.lasts.extend(offsets.last());
@@ -208,7 +210,8 @@ impl<'a> ListWriter<'a> {
             return vec![map::LEFT_OUT];
         }
         let mut map = MapWriter::new(self.rows.seqs(), has_frequencies);
-        let (end, mut decoded) = (self.blocks.len(), [0; BLOCK]);
+        let end = self.blocks.len();
+        let mut decoded = [0; BLOCK];
         self.blocks.extend([0; OVERREAD]);
         for (place, &start) in self.starts.iter().enumerate() {
             let block = Block::new(&self.blocks[start as usize..], BLOCK.min(len - place * BLOCK));

@@ -6,6 +6,7 @@
 
 use crate::codec::{prefetch, prefetch_among_many};
 use crate::rank::ones;
+use crate::tuning::counting::MAX_PICKED;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
@@ -13,8 +14,6 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 pub const LIVE_SPAN: u32 = u64::BITS;
 /// So many offsets are looked up at a time, each with a bit in a word.
 pub const RUN: usize = u64::BITS as usize;
-/// If more of a run than this are wanted, to look them all up is quicker than to pick them out.
-const MAX_PICKED: u32 = 40;
 const WORDS_PER_LINE: usize = 8;
 
 pub struct LiveBitmap {

@@ -69,7 +69,9 @@ impl LiveDocs {
         out.clear();
         out.reserve(seqs.len());
         // With these in registers, the loop need not read them again after each atomic load.
-        let (base, words, mut doubtful) = (self.base, &self.words[..], Vec::new());
+        let base = self.base;
+        let words = &self.words[..];
+        let mut doubtful = Vec::new();
         let word_of = move |seq: Seq| {
             let offset = seq.wrapping_sub(base);
             (&words[place(offset, words)], offset as u32 % WORD_SPAN)
@@ -134,7 +136,8 @@ impl LiveDocs {
                 }
             }
         }
-        let (mut offsets, mut rows) = (std::mem::take(&mut *self.inherited.lock()), Vec::with_capacity(seqs.len()));
+        let mut offsets = std::mem::take(&mut *self.inherited.lock());
+        let mut rows = Vec::with_capacity(seqs.len());
         offsets.reserve(seqs.len());
         for seqs in seqs.chunks(AHEAD) {
             for &seq in seqs {
@@ -211,7 +214,8 @@ fn a_delete_is_doubtful_for_a_while_and_then_only_fresh_snapshots_are_served() {
     [0, 5, 100].into_iter().for_each(|offset| ranks.push(offset));
     let live_docs = LiveDocs::new(1000, ranks.words.into_iter());
     let living = |epoch, exactly_dead: &[RowId]| {
-        let (seqs, mut rows) = ([999, 1000, 1001, 1005, 1100, 5000], Vec::new());
+        let seqs = [999, 1000, 1001, 1005, 1100, 5000];
+        let mut rows = Vec::new();
         let make = |row, is_alive: bool| is_alive.then_some(row);
         let doubtful = live_docs.look_up(&seqs, Epoch(epoch), make, &mut rows)?;
         doubtful.iter().filter(|(_, row)| exactly_dead.contains(row)).for_each(|&(place, _)| rows[place] = None);

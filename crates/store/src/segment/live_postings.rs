@@ -8,6 +8,7 @@
 
 use super::List;
 use crate::mask::Masks;
+use crate::tuning::counting::{MAX_ROWS_PER_POSTING, POSTINGS_PER_DELETE};
 use crate::{BLOCK, SUPERBLOCK};
 use epochal_model::{Epoch, Seq};
 use parking_lot::Mutex;
@@ -15,10 +16,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// A list is kept if it has one of so many rows. For a rarer one, too many others die between its searches.
-const MAX_ROWS_PER_POSTING: usize = 256;
-/// To look for one delete in a list takes as long as to ask the bitmap about so many postings, if the list has no map.
-const POSTINGS_PER_DELETE: usize = 24;
 /// The log has one delete for so many rows, which is what the commonest words could follow,
 const ROWS_PER_LOGGED_DELETE: usize = 256;
 /// and so many are never too many.

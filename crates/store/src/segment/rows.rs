@@ -207,13 +207,15 @@ impl Rows {
     /// Tells `each` of every item's row, and whether it has one at all. If not, the row means nothing.
     #[inline(always)]
     pub fn rank_each<T: Copy>(&self, items: impl Iterator<Item = (Seq, T)>, mut each: impl FnMut(Seq, T, RowId, bool)) {
-        let (base, span) = (self.footer.seqs.start, self.footer.seqs.end - self.footer.seqs.start);
+        let base = self.footer.seqs.start;
+        let span = self.footer.seqs.end - self.footer.seqs.start;
         let items = items.map(|(seq, item)| (seq, item, seq.wrapping_sub(base)));
         let mut window = self.file.window();
         match &self.footer.ranks {
             _ if self.is_gapless() => items.for_each(|(seq, item, at)| each(seq, item, at as RowId, at < span)),
             Ranks::Dense(words) => items.filter(|&(.., at)| at < span).for_each(|(seq, item, at)| {
-                let (place, bit) = (at as usize / WORD_SPAN as usize, at as u32 % WORD_SPAN);
+                let place = at as usize / WORD_SPAN as usize;
+                let bit = at as u32 % WORD_SPAN;
                 let word = window.number(words.start + 8 * place, 8);
                 each(seq, item, rank::rows_before(word, bit), word >> bit & 1 == 1);
             }),

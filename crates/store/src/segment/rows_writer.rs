@@ -192,7 +192,8 @@ fn write_blobs<S: Source>(
     inputs: &[Input<'_, S>],
     blobs: &mut BlobWriter,
 ) -> io::Result<Vec<u64>> {
-    let (start, mut ends) = (out.position(), Vec::with_capacity(inputs.iter().map(|it| it.kept_len() as usize).sum()));
+    let start = out.position();
+    let mut ends = Vec::with_capacity(inputs.iter().map(|it| it.kept_len() as usize).sum());
     let mut put = |out: &mut Output<'_>, stored: &[u8]| {
         out.buffer.extend_from_slice(stored);
         ends.push((out.position() - start) as u64);
@@ -247,11 +248,14 @@ impl<C: SourceColumn> ColumnWriter<C> {
         if let ColumnKey::Keywords(_) = key {
             column.layout.keywords = column.write_keywords(out, inputs)?;
         }
-        let (mut bounds, mut total, mut is_multi_valued) = (Bounds::EMPTY, 0, false);
+        let mut bounds = Bounds::EMPTY;
+        let mut total = 0;
+        let mut is_multi_valued = false;
         let mut divisor = 0;
         for (input, rows) in runs(inputs) {
             let before = total;
-            let (mut last, mut valued) = (usize::MAX, 0);
+            let mut last = usize::MAX;
+            let mut valued = 0;
             column.each_value(input, &rows, |place, value| {
                 if divisor != 1 && total > 0 {
                     divisor = greatest_common_divisor(value.abs_diff(bounds.min), divisor);

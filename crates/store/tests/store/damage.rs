@@ -36,7 +36,8 @@ fn snapshots(store: &Store, history: &History) -> Vec<(IndexId, Snapshot)> {
 fn a_read_is_right_or_refused_even_if_the_bytes_were_sound_a_moment_ago() {
     let is_refused = |seed| {
         World::run(seed, |world| async move {
-            let (machine, history) = (world.machine("a"), history(seed % 6, 30));
+            let machine = world.machine("a");
+            let history = history(seed % 6, 30);
             let store = settled(&machine, &history).await;
             replay(&store, &history);
             let snapshots = snapshots(&store, &history);

@@ -65,7 +65,8 @@ fn a_crash_at_any_disk_operation_loses_no_checkpoint() {
 #[test]
 fn a_flipped_bit_or_a_missing_file_is_reported_as_damage() {
     World::run(1, |world| async move {
-        let (machine, history) = (world.machine("a"), short_history());
+        let machine = world.machine("a");
+        let history = short_history();
         let host = machine.boot();
         let store = Store::open(&host, host.dir(), EAGER).await.unwrap();
         let _maintenance = maintain(&host, &store);
@@ -90,7 +91,8 @@ fn a_flipped_bit_or_a_missing_file_is_reported_as_damage() {
 #[test]
 fn a_file_of_another_segment_is_reported_as_damage() {
     World::run(1, |world| async move {
-        let (machine, history) = (world.machine("a"), short_history());
+        let machine = world.machine("a");
+        let history = short_history();
         let host = machine.boot();
         let store = Store::open(&host, host.dir(), EAGER).await.unwrap();
         let _maintenance = maintain(&host, &store);
@@ -108,7 +110,8 @@ fn a_file_of_another_segment_is_reported_as_damage() {
 #[test]
 fn a_file_that_matches_only_its_own_checksum_is_never_believed() {
     World::run(1, |world| async move {
-        let (machine, history) = (world.machine("a"), short_history());
+        let machine = world.machine("a");
+        let history = short_history();
         let host = machine.boot();
         let store = Store::open(&host, host.dir(), EAGER).await.unwrap();
         let _maintenance = maintain(&host, &store);
@@ -132,7 +135,8 @@ fn a_file_that_matches_only_its_own_checksum_is_never_believed() {
 fn a_failing_disk_ends_maintenance_and_leaves_the_store_readable() {
     for full in [true, false] {
         World::run(1, |world| async move {
-            let (machine, history) = (world.machine("a"), short_history());
+            let machine = world.machine("a");
+            let history = short_history();
             let host = machine.boot();
             let store = Store::open(&host, host.dir(), EAGER).await.unwrap();
             machine.set_disk_full(full);
@@ -163,7 +167,8 @@ fn mangled_changes_are_refused_whole_or_applied_harmlessly() {
                 0 => bytes.truncate(at),
                 _ => bytes[at] = world.random() as u8,
             }
-            let (epoch, index) = (store.applied().0.next(), IndexId(trial));
+            let epoch = store.applied().0.next();
+            let index = IndexId(trial);
             let head = EpochHead {
                 epoch,
                 horizon: epoch,

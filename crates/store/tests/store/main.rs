@@ -76,14 +76,16 @@ async fn live_through_history(world: World, seed: u64) {
     let host = machine.boot();
     let mut store = open(&host).await;
     let mut _maintenance = maintain(&host, &store);
-    let (mut held, mut exports) = (Vec::new(), Vec::new());
+    let mut held = Vec::new();
+    let mut exports = Vec::new();
     for round in 0..100 {
         store.room().await;
         let (head, changes) = history.extend();
         store.apply(head, changes).unwrap();
         tokio::time::sleep(Duration::from_millis(world.below(8))).await;
 
-        let (checkpoint, last) = (store.checkpoint(), history.last());
+        let checkpoint = store.checkpoint();
+        let last = history.last();
         assert!(checkpoint <= last.horizon);
         let index = history.indexes[world.below(2) as usize];
         let epoch = Epoch(checkpoint.0 + world.below(last.epoch.0 - checkpoint.0 + 1));

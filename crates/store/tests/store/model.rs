@@ -43,8 +43,14 @@ impl History {
     pub fn new(seed: u64) -> History {
         let mut rng = Rng::with_seed(seed);
         let scale = ([3, 30, 200][rng.usize(..3)], [1, 4, 300][rng.usize(..3)]);
-        let (tables, pins, epochs) = Default::default();
-        History { rng, scale, tables, indexes: vec![IndexId(0), IndexId(1)], pins, epochs }
+        History {
+            rng,
+            scale,
+            tables: Default::default(),
+            indexes: vec![IndexId(0), IndexId(1)],
+            pins: Default::default(),
+            epochs: Default::default(),
+        }
     }
 
     pub fn last(&self) -> EpochHead {
@@ -54,7 +60,8 @@ impl History {
     /// Makes up the next epoch.
     pub fn extend(&mut self) -> &(EpochHead, Vec<(IndexId, Bytes)>) {
         let last = self.last();
-        let (epoch, time) = (last.epoch.next(), LogTime(last.time.0 + self.rng.u64(..20)));
+        let epoch = last.epoch.next();
+        let time = LogTime(last.time.0 + self.rng.u64(..20));
         let horizon = last.horizon.max(Epoch(epoch.0.saturating_sub(self.rng.u64(..12))));
         let mut head = EpochHead { epoch, time, horizon, pinned: self.rng.u8(..10) == 0, ..Default::default() };
         head.unpinned = self.pins.iter().copied().filter(|_| self.rng.u8(..15) == 0).collect();
@@ -74,7 +81,9 @@ impl History {
     }
 
     fn changes(&mut self, index: IndexId, epoch: Epoch) -> Bytes {
-        let (rng, table, mut writer) = (&mut self.rng, self.tables.entry(index).or_default(), ChangeWriter::default());
+        let rng = &mut self.rng;
+        let table = self.tables.entry(index).or_default();
+        let mut writer = ChangeWriter::default();
         let mut counts = Vec::new();
         // Some parts lack columns and blobs altogether.
         let bare = rng.u8(..8) == 0;
@@ -112,7 +121,8 @@ impl History {
             }
         }
         if rng.bool() {
-            let (term, delta) = (random_term(rng), rng.i64(..) >> rng.u8(16..64));
+            let term = random_term(rng);
+            let delta = rng.i64(..) >> rng.u8(16..64);
             writer.count(&term, delta);
             counts.push((term, delta));
         }
@@ -122,7 +132,8 @@ impl History {
 
     /// Panics unless the snapshot shows just what the index had at its epoch.
     pub fn check(&self, index: IndexId, snapshot: &Snapshot) {
-        let (empty, epoch) = (Table::default(), snapshot.epoch());
+        let empty = Table::default();
+        let epoch = snapshot.epoch();
         let table = self.tables.get(&index).unwrap_or(&empty);
         let is_alive = |row: &Row| row.born <= epoch && row.died.is_none_or(|died| died > epoch);
         let alive: BTreeMap<Seq, &Row> =
@@ -224,7 +235,8 @@ fn check_part(part: Part<'_>, seqs: &[Seq], alive: &BTreeMap<Seq, &Row>) {
             let expected = &row.keywords[usize::from(column)];
             assert_eq!(ordinals.len(), expected.len());
             for (&ordinal, keyword) in ordinals.iter().zip(expected) {
-                let (keywords, mut text) = (keywords.unwrap(), Vec::new());
+                let keywords = keywords.unwrap();
+                let mut text = Vec::new();
                 keywords.keyword(ordinal as u32, &mut text);
                 assert_eq!((&text, keywords.ordinal(keyword)), (keyword, Some(ordinal as u32)));
                 assert!((ordinal as usize) < keywords.distinct() && (ordinals.is_sorted() || !keywords.is_sorted()));
@@ -269,7 +281,8 @@ fn gather(numbers: Option<Numbers<'_>>, rows: &[u32]) -> Vec<Vec<i64>> {
     assert!(picked.iter().map(Option::as_ref).eq(values.iter().map(|values| values.first())));
     numbers.highest(rows, &mut picked);
     assert!(picked.iter().map(Option::as_ref).eq(values.iter().map(|values| values.last())));
-    let (bounds, multi_valued) = (numbers.bounds(), numbers.is_multi_valued());
+    let bounds = numbers.bounds();
+    let multi_valued = numbers.is_multi_valued();
     assert!(values.iter().all(|values| covers(bounds, values) && (values.len() < 2 || multi_valued)));
     values
 }
@@ -359,11 +372,13 @@ fn check_superblocks<'a>(
 
 /// Decodes a list, and compares its seeks and probes with that.
 fn check_postings(postings: Postings<'_>, seqs: &[Seq]) -> Vec<(Seq, u32)> {
-    let (mut decoded, mut frequencies) = (Vec::new(), Vec::new());
+    let mut decoded = Vec::new();
+    let mut frequencies = Vec::new();
     for block in 0..postings.blocks() {
         postings.decode(block, &mut decoded);
         postings.frequencies(block, Mask::MAX, &mut frequencies);
-        let (first, last) = (decoded[block * BLOCK], decoded[decoded.len() - 1]);
+        let first = decoded[block * BLOCK];
+        let last = decoded[decoded.len() - 1];
         assert_eq!(postings.last(block), last);
         assert_eq!([first, last, last + 1].map(|seq| postings.seek(seq)), [block, block, block + 1]);
     }
@@ -373,7 +388,8 @@ fn check_postings(postings: Postings<'_>, seqs: &[Seq]) -> Vec<(Seq, u32)> {
     for step in [if decoded.len() > 50 { 1 } else { seqs.len() / 10 + 1 }, seqs.len() / 3 + 1] {
         let asked = seqs.iter().step_by(step).chain(decoded.first()).chain(decoded.last());
         let asked: Vec<Seq> = BTreeSet::from_iter(asked.copied()).into_iter().collect();
-        let (mut probed, mut contained) = (vec![0; asked.len()], vec![false; asked.len()]);
+        let mut probed = vec![0; asked.len()];
+        let mut contained = vec![false; asked.len()];
         postings.probe(&asked, &mut probed);
         postings.contains(&asked, &mut contained);
         assert!(asked.iter().map(|seq| decoded.binary_search(seq).map_or(0, |at| frequencies[at])).eq(probed.clone()));

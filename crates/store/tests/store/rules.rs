@@ -73,7 +73,8 @@ fn a_pin_keeps_its_epoch_and_its_files_until_it_ends() {
 #[test]
 fn three_hundred_pins_force_no_flush_and_share_their_files() {
     World::run(1, |world| async move {
-        let (machine, options) = (world.machine("a"), Options { memtable_bytes: 1 << 30, ..OPTIONS });
+        let machine = world.machine("a");
+        let options = Options { memtable_bytes: 1 << 30, ..OPTIONS };
         let host = machine.boot();
         let store = Store::open(&host, host.dir(), options).await.unwrap();
         let _maintenance = maintain(&host, &store);
@@ -92,7 +93,8 @@ fn three_hundred_pins_force_no_flush_and_share_their_files() {
 
         for store in [store, open(&machine.boot()).await] {
             for step in 0..300 {
-                let (snapshot, new) = (store.snapshot(INDEX, Epoch(2 + step)).unwrap(), 20_000 + 2 * step);
+                let snapshot = store.snapshot(INDEX, Epoch(2 + step)).unwrap();
+                let new = 20_000 + 2 * step;
                 assert_eq!(snapshot.count(b"all"), 19_999 - step as i64);
                 let alive = [step, step + 1, new - 1, new, new + 1, new + 2].map(|seq| snapshot.row(seq).is_some());
                 assert_eq!(alive, [false, true, false, true, true, false]);

@@ -22,7 +22,9 @@ fn readers_see_exact_snapshots_while_everything_moves() {
     let checks = AtomicU32::new(0);
     std::thread::scope(|scope| {
         let readers = [0, 0, 5].map(|lag| {
-            let (store, history, checks) = (&store, &history, &checks);
+            let store = &store;
+            let history = &history;
+            let checks = &checks;
             scope.spawn(move || {
                 while store.applied().0 < history.last().epoch {
                     match store.snapshot(index, Epoch(store.applied().0.0.saturating_sub(lag))) {

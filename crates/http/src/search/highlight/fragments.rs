@@ -83,7 +83,8 @@ impl Style {
     }
 
     pub fn fragments(&self, values: &[Text], is_keyword: bool, meter: Meter) -> Result<Vec<String>> {
-        let (mut fragments, mut length) = (Vec::new(), 0);
+        let mut fragments = Vec::new();
+        let mut length = 0;
         for Text { text, highlights } in values {
             let spans = match highlights[..] {
                 [] => Vec::new(),
@@ -130,7 +131,8 @@ impl Style {
         let sentences = Breaks(sentences.map(|(at, _)| at).chain([text.len()]).collect());
         let words = Breaks(text.split_word_bound_indices().map(|(at, _)| at).chain([text.len()]).collect());
         // The sentences that the latest stretch came from.
-        let (mut spans, mut window) = (Vec::<Range<usize>>::new(), 0..0);
+        let mut spans = Vec::<Range<usize>>::new();
+        let mut window = 0..0;
         for Highlight { span: highlight, .. } in highlights {
             let taken = spans.last().map_or(0, |span| span.end);
             if highlight.start < taken {
@@ -155,7 +157,8 @@ impl Style {
     }
 
     fn render(&self, Fragment { text, span, highlights, .. }: &Fragment) -> String {
-        let (mut out, mut at) = (String::new(), span.start);
+        let mut out = String::new();
+        let mut at = span.start;
         for highlight in *highlights {
             for (end, tag) in [highlight.span.start, highlight.span.end].into_iter().zip(&self.tags) {
                 self.write(&mut out, &text[at..end]);

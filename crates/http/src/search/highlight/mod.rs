@@ -46,7 +46,9 @@ impl<'a> Highlighter<'a> {
         if patterns.len() > MAX_PATTERNS {
             return Err(Failure::illegal(format!("[highlight] is limited to {MAX_PATTERNS} names of fields")));
         }
-        let (usual, mut leaves, mut fields) = (Style::default().with(options)?, Vec::new(), BTreeMap::new());
+        let usual = Style::default().with(options)?;
+        let mut leaves = Vec::new();
+        let mut fields = BTreeMap::new();
         find_leaves(query, &mut leaves);
         leaves.retain(|&(field, _)| schema.field(field).kind != FieldKind::Boolean);
         for (pattern, options) in patterns {

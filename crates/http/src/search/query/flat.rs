@@ -36,7 +36,8 @@ impl<'a> Key<'a> {
             Bound::Unbounded => end,
             bound => bound.map(|value| self.term(&value)),
         };
-        let (first, beyond) = (Bound::Included(self.term("")), Bound::Excluded(format!("{}\u{1}", self.rest)));
+        let first = Bound::Included(self.term(""));
+        let beyond = Bound::Excluded(format!("{}\u{1}", self.rest));
         Query::TermRange(self.field, within(lower, first), within(upper, beyond))
     }
 

@@ -251,7 +251,9 @@ impl Compiler<'_> {
 /// One end of a range, in any one of its three spellings.
 fn bound(options: &mut Object, [closed, open, old, old_is_closed]: [&str; 4]) -> Result<Bound<Json>> {
     let mut take = |key| options.take(key).filter(|value| !value.is_null());
-    let (closed_at, open_at, old_at) = (take(closed), take(open), take(old));
+    let closed_at = take(closed);
+    let open_at = take(open);
+    let old_at = take(old);
     let is_closed = options.read(old_is_closed, json::flag)?;
     match (closed_at, open_at, old_at, is_closed) {
         (None, None, None, _) => Ok(Bound::Unbounded),

@@ -34,7 +34,8 @@ fn match_cuts_text_into_words_and_term_does_not() {
 
 #[test]
 fn bool_has_opensearchs_defaults() {
-    let (oak, oaks) = (json!({"term": {"title": "oak"}}), || vec![word("oak")]);
+    let oak = json!({"term": {"title": "oak"}});
+    let oaks = || vec![word("oak")];
     assert_eq!(compiled(json!({"bool": {"minimum_should_match": 1}})), Query::All);
     assert_eq!(compiled(json!({"bool": {"should": oak, "minimum_should_match": 0}})), any(oaks(), 1));
     let Query::Bool(too_many) = compiled(json!({"bool": {"should": oak, "minimum_should_match": 2}})) else { panic!() };
@@ -48,8 +49,8 @@ fn bool_has_opensearchs_defaults() {
 
 #[test]
 fn what_shapes_a_score_is_left_out_of_filters() {
-    let (boosted, sale) =
-        (json!({"term": {"tags": {"value": "sale", "boost": 2}}}), Query::Term(field("tags"), "sale".into()));
+    let boosted = json!({"term": {"tags": {"value": "sale", "boost": 2}}});
+    let sale = Query::Term(field("tags"), "sale".into());
     let constant = Query::Constant(Box::new(sale));
     assert_eq!(compiled(boosted.clone()), Query::Boost(Box::new(constant.clone()), 2.0));
     assert_eq!(compiled(json!({"constant_score": {"filter": boosted}})), constant);

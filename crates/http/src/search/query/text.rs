@@ -77,7 +77,8 @@ impl Compiler<'_> {
     }
 
     pub(super) fn fuzzy(&mut self, name: &str, options: &mut Object) -> Result<Query> {
-        let (value, lengths) = (text(name, &options.require("value")?)?, options.read("fuzziness", lengths)?);
+        let value = text(name, &options.require("value")?)?;
+        let lengths = options.read("fuzziness", lengths)?;
         let fuzziness = Fuzziness::parse(lengths.unwrap_or(AUTO), "transpositions", options)?;
         let Some((field, key)) = self.terms_of("fuzzy", name)? else { return Ok(Query::None) };
         Ok(match self.near(field, value, &fuzziness)? {
@@ -265,9 +266,11 @@ impl Compiler<'_> {
 
     pub(super) fn near(&mut self, field: FieldId, word: String, fuzziness: &Fuzziness) -> Result<Query> {
         let word = self.normalized(field, word)?;
-        let (length, mapped) = (word.chars().count(), self.schema.field(field));
+        let length = word.chars().count();
+        let mapped = self.schema.field(field);
         if length > Fuzzy::MAX_CHARS || !mapped.indexed {
-            let (name, longest) = (&mapped.name, Fuzzy::MAX_CHARS);
+            let name = &mapped.name;
+            let longest = Fuzzy::MAX_CHARS;
             let reason =
                 format!("[fuzziness] needs [{name}] to be indexed, and at most {longest} characters in a word");
             return Err(Failure::against_mapping(reason));

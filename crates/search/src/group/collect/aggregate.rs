@@ -58,17 +58,16 @@ struct Ordinals<'a> {
 
 impl<'a> Aggregator<'a> {
     pub fn new(snapshot: &'a Snapshot, counted: &'a Counted, memory: &'a Memory) -> Aggregator<'a> {
-        let (numbers, buckets, current, numbered) = Default::default();
         let global_ordinals = snapshot.global_ordinals(counted.column);
         Aggregator {
             counted,
             with_required: 0,
-            numbers,
+            numbers: Default::default(),
             in_ranges: Vec::new(),
-            buckets,
-            current,
+            buckets: Default::default(),
+            current: Default::default(),
             global_ordinals,
-            numbered,
+            numbered: Default::default(),
             by_keyword: HashMap::default(),
             keyword_bytes: 0,
             meter: memory.meter(),

@@ -1,0 +1,63 @@
+//! Values that were fitted by measurement, and that another machine or load might want otherwise.
+//!
+//! A bad one makes requests slow or refused, and never an answer wrong. The bounds that safety rests on are beside
+//! the code that relies on them.
+
+/// When a backlog counts as an overload.
+pub mod backlog {
+    use std::time::Duration;
+
+    /// A period also lasts until some work gets done, so a stall of any length is only one.
+    pub const PERIOD: Duration = Duration::from_millis(100);
+    /// The backlog is looked at after each run of so many periods above the limit, and compared with the run before.
+    pub const RUN: u32 = 5;
+    /// A backlog that shrinks to this share in one run will go by itself.
+    pub const DRAINING: f64 = 0.95;
+    /// After so many periods above the limit, a backlog of so much work that has grown by such a factor in them needs
+    /// no more proof. To wait for that would let in more than can be done before it times out.
+    pub const SHORT_RUN: u32 = 3;
+    pub const MAX_WORK: Duration = Duration::from_secs(1);
+    pub const SURGING: f64 = 1.25;
+    pub const RATE_MEMORY: Duration = Duration::from_secs(1);
+    pub const RECOVERY: Duration = Duration::from_secs(1);
+    /// So few requests at a gateway are never an overload, however slow they are.
+    pub const MIN_LIMIT: usize = 64;
+}
+
+/// How long reads wait for one another, in order to share their calls.
+pub mod waves {
+    use std::time::Duration;
+
+    /// Up to this many fetches a second, no read waits for another. That is 300 reads of four partitions.
+    pub const CALM_FETCHES: f64 = 1200.0;
+    /// The gap between waves grows by this for each fetch a second above that.
+    pub const GAP_PER_FETCH: Duration = Duration::from_nanos(1250);
+    /// Nodes that share a machine run out of CPU first. With a machine each, a search's round trips leave less time to
+    /// wait.
+    pub const MAX_GAP: Duration = Duration::from_millis(5);
+    pub const MAX_GAP_WITH_OWN_CORES: Duration = Duration::from_millis(2);
+    /// The rate of reads is taken over about this long.
+    pub const RATE_SPAN: Duration = Duration::from_millis(250);
+}
+
+/// How writes are batched.
+pub mod batches {
+    /// A batch this large gains nothing by growing, and small requests should not wait behind it.
+    pub const FULL_BATCH_BYTES: usize = 512 << 10;
+    /// While this many smaller batches are on their way to being sealed, the next one grows.
+    pub const SMALL_BATCHES_AT_ONCE: usize = 1;
+    /// A slow staging is remembered for about twenty batches.
+    pub const DECAY: f64 = 0.95;
+}
+
+/// How fast documents are reissued after a term has been placed.
+pub mod sweeping {
+    use std::time::Duration;
+
+    /// With few other writes, that is at most 5,000 documents a second.
+    pub const MIN_BATCH: usize = 250;
+    pub const MAX_BATCH: usize = 5000;
+    /// Among many other writes, each batch takes long. They are then made larger, until reissues are this share of all.
+    pub const SHARE_OF_WRITES: f64 = 0.04;
+    pub const BETWEEN_BATCHES: Duration = Duration::from_millis(50);
+}

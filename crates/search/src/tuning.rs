@@ -1,0 +1,73 @@
+//! Values that were fitted by measurement, and that another machine or load might want otherwise.
+//!
+//! A bad one makes requests slow or refused, and never an answer wrong. The bounds that safety rests on are beside
+//! the code that relies on them.
+
+/// What the planner takes each way of searching to cost, in units of another.
+pub mod plan {
+    /// A round of probes costs about as much as scanning so many short lists, once it has enough candidates to count
+    /// by.
+    pub const SHORT_LISTS_PER_ROUND: u64 = 32;
+    /// A candidate that is probed for costs about as much as scanning so many postings, given that signatures rule out
+    /// most.
+    pub const POSTINGS_PER_CANDIDATE: u64 = 8;
+    /// How many times as long a list with signatures may be, and still be the cheaper driver.
+    pub const UNSIGNED_HANDICAP: u64 = 4;
+    pub const SCORED_UNSIGNED_HANDICAP: u64 = 16;
+    /// In the time that it takes to count a match, so many signatures are tested, or postings skipped by their blocks'
+    /// scores.
+    pub const SIGNATURES_PER_MATCH: u32 = 3;
+    pub const SKIPPED_PER_MATCH: u32 = 8;
+    /// So many matches are counted in the time that one candidate is probed for.
+    pub const MATCHES_PER_CANDIDATE: u32 = 6;
+}
+
+/// Which words of a scored search are driven first.
+pub mod stages {
+    /// If more lists than this are essential, it halves the work to let the [`RAREST`] find a threshold for the others.
+    pub const FEW_ESSENTIAL: usize = 3;
+    pub const RAREST: usize = 2;
+    /// The last hit of a page is taken to have this share of the highest score of each word that it is expected to
+    /// have,
+    pub const SHARE_OF_EXPECTED: f32 = 0.55;
+    /// and this share of each other word's, since words go together. One search in ten then finds that it needs another
+    /// list.
+    pub const SHARE_OF_OTHERS: f32 = 0.15;
+}
+
+/// How many candidates a pass takes into each round of probes.
+pub mod rounds {
+    /// The share of its candidates that a first round expects to be live matches.
+    pub const FIRST_MATCH_RATE: f64 = 0.55;
+    /// The second expects the share that were, less so many standard errors, since to fall short costs another round.
+    pub const STANDARD_ERRORS: f64 = 2.0;
+    /// If that was not enough, the matches are not spread evenly. So each later round expects less by this factor.
+    pub const CAUTION: f64 = 0.4;
+    /// A ranking scan nominates so many candidates for each of the top k, unless a sample has shown what share of them
+    /// match.
+    pub const NOMINEES_PER_HIT: usize = 4;
+    /// If one has, it nominates enough to expect so many matches for each.
+    pub const MATCHES_PER_HIT: f64 = 2.0;
+    /// How many times as many the second scan does.
+    pub const NOMINEE_GROWTH: usize = 32;
+    /// With more than so many short lists' postings to rank, a round costs less than a scan that may have to be
+    /// repeated.
+    pub const SHORT_LISTS_PER_ROUND: usize = 8;
+    /// While the weights are unknown nothing can be pruned. So the round that fetches them probes for about so many
+    /// matches, which gives the next a threshold to start from.
+    pub const FIRST_MATCHES: u64 = 256;
+}
+
+/// What a scan takes its work to cost, and so how often it pauses.
+pub mod scan {
+    /// About a quarter of a millisecond, in rows read.
+    pub const WORK_BETWEEN_PAUSES: u64 = 8 << 10;
+    /// How many postings are judged by their codes in the time that it takes to read a row.
+    pub const CODES_PER_ROW: u64 = 32;
+    /// Likewise, how many are counted by their codes.
+    pub const COUNTED_PER_ROW: u64 = 12;
+    /// The ranking scan gathers so many candidates before it reads their rows, so that the cache misses overlap.
+    pub const MIN_RANKED_BATCH: usize = 64;
+    /// The share of postings that the counting scan expects to be alive.
+    pub const LIVE_SHARE: f64 = 0.8;
+}

@@ -1,0 +1,43 @@
+//! Values that were fitted by measurement, and that another machine or load might want otherwise.
+//!
+//! A bad one makes requests slow or refused, and never an answer wrong. The bounds that safety rests on are beside
+//! the code that relies on them.
+
+/// How much is merged, and how soon.
+pub mod merging {
+    /// The share of a table's living bytes that one merge may join. Its sources stay on the disk until it ends, and
+    /// searches find what it wrote cold, so a table is renewed a piece at a time.
+    pub const MAX_JOINED: f64 = 0.5;
+    /// In a large table, where that would take much disk and push the other segments out of memory, the share is this.
+    pub const MAX_JOINED_IF_LARGE: f64 = 0.125;
+    /// A merge beside another may write this share of what one may alone, which keeps new segments from piling up.
+    pub const MAX_BESIDE: f64 = 0.3;
+    /// The share of a large table's bytes that may be of dead rows, since memory is what such a table is short of.
+    pub const MAX_DEAD_IF_LARGE: f64 = 0.1;
+    /// The share that may be debts. As much again is the counts that they cancel.
+    pub const MAX_DEBT: f64 = 0.2;
+    /// A small table costs little to merge, and each segment is two files. So whatever the policy, it may have more
+    /// than a few segments only if they average so many bytes.
+    pub const FEW_SEGMENTS: usize = 5;
+    pub const MIN_AVERAGE_BYTES: f64 = 8e6;
+    /// A table may always have so many more segments than merges could bring it down to, or each flush would be merged
+    /// at once.
+    pub const YOUNG_SEGMENTS: usize = 3;
+    /// Merges rest less for each segment beyond so many more than are wanted.
+    pub const SPARE_SEGMENTS: usize = 2;
+}
+
+/// Where one way of counting postings becomes quicker than another.
+pub mod counting {
+    /// With up to so many postings wanted, looking at each is quicker than testing a whole block.
+    pub const FEW_POSTINGS: u32 = 12;
+    /// To count all of a run and take back up to so many is quicker than to pick out the others.
+    pub const MAX_TAKEN_BACK: u32 = 14;
+    /// If more of a run than this are wanted, to look them all up is quicker than to pick them out.
+    pub const MAX_PICKED: u32 = 40;
+    /// A list is kept if it has one of so many rows. For a rarer one, too many others die between its searches.
+    pub const MAX_ROWS_PER_POSTING: usize = 256;
+    /// To look for one delete in a list takes as long as to ask the bitmap about so many postings, if the list has no
+    /// map.
+    pub const POSTINGS_PER_DELETE: usize = 24;
+}
