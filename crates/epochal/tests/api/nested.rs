@@ -120,7 +120,9 @@ fn inner_hits_say_which_objects_matched_at_each_level() {
     let mut query = nested("variants", json!({"bool": {"must": [pine, in_stock]}}));
     query["nested"]["inner_hits"] =
         json!({"name": "best", "_source": ["variants.price"], "highlight": {"fields": {"variants.name": {}}}});
-    let answer = client.post("/shop/_search", json!({"query": query, "_source": false})).ok();
+    let body = json!({"query": query, "_source": false, "aggs": {"top": {"top_hits": {}}}});
+    let answer = client.post("/shop/_search", body).ok();
+    assert_eq!(hits(&answer["aggregations"]["top"])[0]["inner_hits"], hits(&answer)[0]["inner_hits"]);
 
     assert_eq!(hits(&answer)[0]["matched_queries"], Value::Null);
     let [variant] = hits(&hits(&answer)[0]["inner_hits"]["best"]) else { panic!("{answer}") };

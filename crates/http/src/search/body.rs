@@ -2,6 +2,7 @@
 
 use super::aggregations::Aggregations;
 use super::fields::Wishes;
+use super::inner_hits::InnerHits;
 use super::sort::{self, Order};
 use super::{Target, query, scroll, url_query};
 use crate::failure::{Failure, Result};
@@ -60,6 +61,8 @@ pub struct SearchBody {
     query: Option<Json>,
     /// Takes the place of `query`, for the hits inside another search.
     compiled_query: Option<Query>,
+    /// Those that its `nested` queries ask for.
+    compiled_inner_hits: Vec<InnerHits>,
     min_score: Option<f32>,
     post_filter: Option<Json>,
     sort: Vec<Json>,
@@ -146,8 +149,8 @@ impl SearchBody {
         Ok(search)
     }
 
-    pub fn with_query(&self, query: Query) -> SearchBody {
-        SearchBody { compiled_query: Some(query), ..self.clone() }
+    pub fn with_query(&self, query: Query, inner_hits: &[InnerHits]) -> SearchBody {
+        SearchBody { compiled_query: Some(query), compiled_inner_hits: inner_hits.to_vec(), ..self.clone() }
     }
 
     pub fn parse_without_url(mut body: Object, index: Option<&str>) -> Result<SearchBody> {
@@ -189,6 +192,7 @@ impl SearchBody {
             suggest: body.take("suggest"),
             query: body.take("query"),
             compiled_query: None,
+            compiled_inner_hits: Vec::new(),
             min_score: body.read("min_score", json::number)?.map(|min| min as f32),
             post_filter: body.take("post_filter"),
             sort: body.take("sort").map(json::one_or_many).unwrap_or_default(),
@@ -301,7 +305,7 @@ impl SearchBody {
 
     fn compile(&self, schema: &Schema, meter: Meter) -> Result<Plan> {
         check_window((self.from + self.size) as u64, result_window(schema))?;
-        let mut parts = query::Parts::default();
+        let mut parts = query::Parts { inner_hits: self.compiled_inner_hits.clone(), ..Default::default() };
         let mut compile = |query| query::compile_with_parts(schema, query, meter, &mut parts);
         let query = match &self.query {
             Some(query) => compile(query.clone())?,

@@ -32,6 +32,7 @@ const WORK_IN_A_MILLISECOND: usize = 512 << 10;
 const LIST_BYTES: usize = 256;
 
 /// One list that each hit is to have.
+#[derive(Clone)]
 pub struct InnerHits {
     name: String,
     nested: Nested,

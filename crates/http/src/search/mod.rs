@@ -279,7 +279,7 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
     let results = std::mem::take(&mut found.aggregations);
     if aggregations.need_more_searches() {
         let finish = async {
-            let narrower = Narrower::new(&searcher, &index, body, &search.query).await?;
+            let narrower = Narrower::new(&searcher, &index, body, &search.query).await?.showing(&parts.inner_hits);
             aggregations.finish_with(results, &narrower).await
         };
         Box::pin(finish).await?;

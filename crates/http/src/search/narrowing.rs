@@ -2,6 +2,7 @@
 
 use super::answer::Answer;
 use super::body::SearchBody;
+use super::inner_hits::InnerHits;
 use super::profile::Searcher;
 use super::{run_on, sort};
 use crate::failure::{Failure, Result};
@@ -109,6 +110,8 @@ pub struct Narrower<'a> {
     query: &'a Query,
     /// The query with its phrases found and its fuzzy words looked up, so that this is done once.
     rewritten: Query,
+    /// What each hit is to show of its nested objects.
+    inner_hits: &'a [InnerHits],
     turns: Semaphore,
     searches: AtomicUsize,
 }
@@ -124,7 +127,11 @@ impl<'a> Narrower<'a> {
         searcher.reader.account().charge(CONCURRENT_SEARCHES * body.bytes)?;
         let rewritten = searcher.rewrite(query).await?;
         let turns = Semaphore::new(CONCURRENT_SEARCHES);
-        Ok(Narrower { searcher, index, query, rewritten, turns, searches: AtomicUsize::new(0) })
+        Ok(Narrower { searcher, index, query, rewritten, inner_hits: &[], turns, searches: AtomicUsize::new(0) })
+    }
+
+    pub fn showing(self, inner_hits: &'a [InnerHits]) -> Narrower<'a> {
+        Narrower { inner_hits, ..self }
     }
 
     pub fn meter(&self) -> Meter<'a> {
@@ -164,8 +171,12 @@ impl<'a> Narrower<'a> {
             let _turn = if scope.is_empty() { None } else { Some(self.turn().await?) };
             // Rewriting loses the order of a phrase's words.
             let query = if body.highlight.is_some() { self.query } else { &self.rewritten };
-            run_on(self.searcher.reader, &body.with_query(scope.narrow(&self.index.schema, query)), self.index.clone())
-                .await
+            run_on(
+                self.searcher.reader,
+                &body.with_query(scope.narrow(&self.index.schema, query), self.inner_hits),
+                self.index.clone(),
+            )
+            .await
         };
         answer.boxed()
     }
