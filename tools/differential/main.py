@@ -16,6 +16,12 @@ from searches import Searches
 
 # As docs/api.md promises of scores.
 TOLERANCE = 1e-4
+NO_SHORT_CUTS = {
+    # With this one, OpenSearch gives a `date_histogram` of no matches an empty bucket.
+    "search.max_aggregation_rewrite_filters": 0,
+    # With this one, a `cardinality` counts documents that are below the `min_score`.
+    "search.dynamic_pruning.cardinality_aggregation.max_allowed_cardinality": 0,
+}
 
 
 class Server:
@@ -198,9 +204,7 @@ def main():
             tally["disagreements"] += 1
             print(unlike + (f"\n    {json.dumps(request, ensure_ascii=False)}" if request else ""), flush=True)
 
-    # With this short cut, OpenSearch gives a `date_histogram` of no matches an empty bucket.
-    no_short_cut = {"transient": {"search.max_aggregation_rewrite_filters": 0}}
-    assert Server(options.opensearch).send("PUT", "/_cluster/settings", no_short_cut)["acknowledged"]
+    assert Server(options.opensearch).send("PUT", "/_cluster/settings", {"transient": NO_SHORT_CUTS})["acknowledged"]
     for unlike in compare_analysis(epochal, opensearch, corpus):
         note("words analyzed", unlike)
     epochal.create("listings", 240)
