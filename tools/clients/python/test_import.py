@@ -69,7 +69,7 @@ class Import(unittest.TestCase):
         copied = run_import("--skip-unsupported")
         self.assertEqual((copied.returncode, copied.stdout), (0, "Imported 4500 documents into moved.\n"), copied.stderr)
         self.addCleanup(epochal.indices.delete, index="moved")
-        self.assertEqual(peer.nodes.stats()["nodes"].popitem()[1]["indices"]["search"]["scroll_current"], 0)
+        self.assertEqual(peer.indices.stats(index="moved", metric="search")["_all"]["total"]["search"]["scroll_current"], 0)
 
         def answer(server, query):
             search = {"query": query, "sort": ["price"], "size": 5000, "version": True}
