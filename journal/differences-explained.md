@@ -1,6 +1,6 @@
 # Differences from OpenSearch that looked like wrong counts, and the order of ties
 
-> **In short.** Every count that differed was OpenSearch's fault, as it showed by disagreeing with itself. Ties stay newest first, since its order would double the work of a category page.
+> **In short.** Each of the counts that differed here was OpenSearch's fault, as it showed by disagreeing with itself. Ties stay newest first, since its order would double the work of a category page.
 
 ## Counts inside aggregations
 
@@ -22,6 +22,17 @@ then showed the cause: for an unmapped field, `missing` tells the aggregations i
 
 **The count in the `filter`** was most likely ours, and has been right since `57056fc`: inside a filter, boosts were dropped before a query string's `minimum_should_match` was applied.
 The request was not kept, and a seed names a run only until the repository's prose changes, so it cannot be replayed. But none of the 96,000 differed in a filter's own count.
+
+## With all the new features
+
+[Another 139,000 searches](../tools/differential/README.md#the-last-runs) found two mistakes of ours in new code, and two more differences that looked like wrong answers.
+
+- **A `cardinality` of 10, where OpenSearch said 27.** The search had a `min_score` and 22 hits, so 27 was impossible, and its own `terms` gave 10 buckets.
+- **A lower score for `only t` with a `slop`.** OpenSearch scores `["did the", "only takes the"]` above the same values in the other order, and we do not. Lucene's cursor for the second word
+  comes from the earlier value, and so meets the occurrence twice. Within one value we copy that, and agree.
+
+Two answers were wrong without the comparison seeing it, since it never asked: `docvalue_fields` left out `_id`, which is all that Magento reads of a hit, and the keys inside a `flat_object`.
+The first was found by sending such a request to both servers by hand, and the second by a YAML test.
 
 ## Ties
 

@@ -75,3 +75,4 @@ tested little; the table of statuses showed that. Then 383 cases on a release bu
 Our first guess for the searches was the expansion of their fuzzy words. What the cases really had in common was the index's analyzer, which `--save` now makes easy to see.
 
 Six more findings, on a debug build with a load of 60 on 22 cores, were a watermark that stood for 2 s during a large write. On a release build the same cases held it for 0.6 s at most.
+With both cures, 217 cases of `--seed 5` had one such finding on a release build, for a bulk of 15 MB at a load of 55. Alone, that case held the watermark for 0.6 s.
