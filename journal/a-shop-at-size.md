@@ -66,6 +66,17 @@ Six million listings in 11 groups, one copy, in one process on a crowded machine
 
 Facets took 2.7 ms until a `range` aggregation was counted by codes, and no longer by rows.
 
+The whole workload, with edits, through that one gateway (`referee --workload shop.toml run --rate R`, for 15 or 20 s):
+
+| Searches a second | p99, ms | Refused |
+| --: | --- | --- |
+| 300 | 62; 147 just after the load; 294 beside a compiler | None |
+| 600 | 562 | 0.09% |
+| 1,000 | 805 and 2,108 | 1.7% and 3.4% |
+
+The node then used ten cores. What gave out was the gateway's lane for [expensive reads](../docs/overload.md#expensive-requests), which has four steps under way at a time, and
+which a typo among several words enters. So this workload needs a gateway for every 300 searches a second or fewer. We left the lane as it is, since it protects all other searches.
+
 ## What this does not show
 
 Nothing here ran at 400 million. Documents read are bounded by the page, and steps by the query. But facets scan every match, and a typo's candidates grow with
