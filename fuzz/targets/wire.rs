@@ -6,15 +6,12 @@
 
 #[path = "../../crates/platform/src/rpc/body.rs"]
 mod body;
+#[path = "../../crates/platform/src/damage.rs"]
+#[allow(dead_code)]
+mod damage;
 #[path = "../../crates/platform/src/rpc/frame.rs"]
 #[allow(dead_code)]
 mod frame;
-
-mod dir {
-    pub fn damage(cause: impl Into<String>) -> std::io::Error {
-        std::io::Error::other(cause.into())
-    }
-}
 
 mod system {
     pub trait Stream: tokio::io::AsyncRead + tokio::io::AsyncWrite + Unpin {}
