@@ -99,7 +99,8 @@ pub fn walk_with(
     buffers.passed.clear();
     buffers.passed.resize(schema.fields.len(), false);
     let extent = accepted.unwrap_or(schema.extent());
-    let (fields, objects) = (&schema.fields[..extent.fields], &schema.objects[..extent.objects]);
+    let fields = &schema.fields[..extent.fields];
+    let objects = &schema.objects[..extent.objects];
     let rules = accepted.is_none().then_some(schema);
     let has_copies = fields.iter().any(|field| !field.options.is_empty() && field.copy_targets().next().is_some());
     Walk { fields, objects, rules, has_copies, known, buffers, meter, visitor }.members(&mut cursor)?;
@@ -255,7 +256,8 @@ impl<V: Visitor> Walk<'_, V> {
         if let Some(first) = fields.next() {
             // A multi-field reads the same value again. Few fields have any, so they are looked for just once.
             let others: smallvec::SmallVec<[_; 4]> = fields.collect();
-            let (start, FieldId(place)) = (cursor.clone(), first.0);
+            let start = cursor.clone();
+            let FieldId(place) = first.0;
             let known = self.known.spans.get(usize::from(place)).map_or(&[][..], |at| &self.known.source[at.clone()]);
             if cursor.pass_over(known) {
                 others.iter().chain([&first]).for_each(|(id, _)| self.buffers.passed[usize::from(id.0)] = true);

@@ -16,7 +16,8 @@ fn schema() -> Schema {
 
 /// How a value of a document comes back in a hit's `sort`, or as a date's `key_as_string`.
 fn stored(field: &str, value: &str) -> Option<String> {
-    let (schema, mut analysis) = (schema(), Analysis::default());
+    let schema = schema();
+    let mut analysis = Analysis::default();
     let kind = schema.find(field).unwrap().1.kind;
     analysis.read(&schema, format!(r#"{{"{field}": {value}}}"#).as_bytes()).ok()?;
     let render = |(_, covered)| match covered {
@@ -105,7 +106,9 @@ fn a_merge_keeps_the_text_of_what_it_does_not_change() {
 fn bounds_round_as_in_opensearch() {
     let millis = |date: &str| parse_number(Date, &date.into()).unwrap().unwrap();
     let float = |value: f32| number::from_f64(value.into());
-    let (day, start, end) = (json!("2024-03-05"), millis("2024-03-05T00"), millis("2024-03-05T23:59:59.999"));
+    let day = json!("2024-03-05");
+    let start = millis("2024-03-05T00");
+    let end = millis("2024-03-05T23:59:59.999");
     assert_eq!(parse_term(Date, &day), Ok(Some(start..=end)));
     assert_eq!(parse_range(Date, Excluded(&day), Unbounded), Ok(Some(end + 1..=i64::MAX)));
     assert_eq!(parse_range(Date, Unbounded, Excluded(&day)), Ok(Some(i64::MIN..=start - 1)));
@@ -194,7 +197,8 @@ fn a_replaced_source_keeps_only_fields_that_are_certainly_unchanged() {
         (r#"{"k": 123}"#, r#"{"k": 12}"#, "", 1),
         (r#"{"o": {"k": "x"}, "o.k": "y"}"#, r#"{"o.k": "y"}"#, "", 2),
     ] {
-        let (mut before, mut after) = (Analysis::default(), Analysis::default());
+        let mut before = Analysis::default();
+        let mut after = Analysis::default();
         after.read(&schema, new.as_bytes()).unwrap();
         before.read_again(&schema, schema.extent(), old.as_bytes(), Some((new.as_bytes(), &after))).unwrap();
         let names: Vec<_> = schema.iter().filter(|&(id, _)| before.kept(id)).map(|(_, it)| &*it.name).collect();
