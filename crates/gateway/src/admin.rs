@@ -129,6 +129,7 @@ impl Shared {
         }
     }
 
+    /// Proposes something other than a batch, and gives what came of it.
     pub(crate) async fn decide(&self, intent: Intent, deadline: Instant) -> Result<Outcome, Error> {
         let view = timeout_at(deadline, self.watermarks.good_enough()).await.map_err(|_| no_majority())??;
         let proposal = Proposal { id: self.new_id(), deadline: proposal_deadline(view.time), intent };

@@ -1,4 +1,4 @@
-//! The requests that replicas answer.
+//! The requests that replicas answer. Each has a number on the wire, and a type of reply. `node/mod.rs` has their handlers.
 
 use crate::keeper::lineage::Lineage;
 use crate::timing::Timing;

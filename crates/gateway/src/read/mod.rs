@@ -1,4 +1,9 @@
 //! Reads: choose one epoch, and ask everything at it.
+//!
+//! [`Gateway::read_for`] chooses the epoch, and gives its caller a [`Reader`] that is bound to it. A search's steps leave
+//! for the groups through [`IndexAtEpoch`], and documents come from the partitions through [`Reader::fetch`].
+//!
+//! An epoch is *collected* once the horizon has passed it, unless it is pinned. Replicas then refuse to answer at it.
 
 mod backup;
 pub mod joint_fetch;
@@ -215,7 +220,7 @@ impl Gateway {
         self.0.admission.enter(Work::Read)
     }
 
-    /// `None` if the epoch was collected on the way, or was a wrong guess.
+    /// Runs `body` once, when its turn comes. `None` if the epoch was collected on the way, or was a wrong guess.
     async fn run<T, F: Future<Output = Result<T, Error>>>(
         &self,
         ticket: Ticket,
@@ -426,7 +431,8 @@ impl Reader {
         Ok(found.into_iter().filter_map(|document| document.or_else(|| rest.next())).collect())
     }
 
-    /// Some of the documents, if the page is to be fetched with others: those of this gateway's wave, or of its relay's.
+    /// Fetches a page in the same calls as those of other reads, which this gateway or its relay gathers. `None` if the
+    /// page does not join them. Otherwise it may still lack some documents, which the caller must fetch by itself.
     async fn fetch_jointly(
         &self,
         index: &Index,
@@ -529,6 +535,7 @@ impl Reader {
     }
 }
 
+/// How the `search` crate, which does no I/O, reaches the groups of one index.
 struct IndexAtEpoch<'a> {
     reader: &'a Reader,
     index: &'a Index,

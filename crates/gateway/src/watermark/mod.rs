@@ -49,7 +49,7 @@ pub(crate) struct Watermarks {
     rpc: Rpc,
     coordinator: Arc<Client>,
     routes: Arc<Routes>,
-    /// It makes the rounds, while it can. A relay has none.
+    /// The node that makes this gateway's rounds for it, while it can. `None` if these are a relay's own rounds.
     relay: Option<Arc<Relay>>,
     heard: Mutex<Heard>,
     /// A member, and until when.
@@ -104,7 +104,7 @@ struct Latest {
     view: Option<View>,
     /// For speculative reads, if they pay. Unlike any other view, its epoch may not be confirmed yet.
     guess: Option<View>,
-    /// For how long the round after it has been going on.
+    /// For how many [`TICK`]s the next round has been going on. Many mean that the gateway is cut off.
     ticks: u32,
     /// Once cut off, the newest view that the replicas in reach hold. They may have been the third, which is behind.
     held: Option<View>,

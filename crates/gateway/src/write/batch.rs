@@ -69,6 +69,8 @@ impl BatchTask {
         }
     }
 
+    /// Stages and proposes the batch until the coordinator has put it in an epoch. It is sliced anew if the indexes or
+    /// the partitions have changed, and staged anew if a replica that had a slice has restarted or moved.
     async fn seal(&mut self, mut turn: Option<OwnedSemaphorePermit>) -> Result<(Sliced, Decision), Error> {
         let mut departed = turn.is_some().then(Instant::now);
         let mut sliced = self.slice().await?;
@@ -220,6 +222,7 @@ impl BatchTask {
         Proposal { id: sliced.id, deadline: sliced.deadline, intent: Intent::Write(batch) }
     }
 
+    /// Waits for the batch's results, and hands each request its own. A retry gets those of its first attempt.
     async fn answer(self, sliced: Sliced, Decision { epoch, outcome }: Decision) -> Option<()> {
         let Ok(Outcome::Written(repeats)) = outcome else { return None };
         let gateway = &*self.gateway;

@@ -1,7 +1,8 @@
 //! The way of a write through a gateway.
 //!
 //! A request is admitted, given its indexes ([`targets`]), and queued. Queued requests are gathered into a [`batch`],
-//! which shares one sync on each partition and one proposal among them.
+//! which shares one sync on each partition and one proposal among them. A large request is not queued, but *goes alone*,
+//! as a batch of its own.
 
 mod batch;
 mod ids;
@@ -72,6 +73,7 @@ impl Claim {
     }
 }
 
+/// A request's part of the queue's `unanswered_bytes`, given back when this is dropped.
 struct Admitted {
     bytes: usize,
     of: Arc<AtomicUsize>,
@@ -153,7 +155,8 @@ impl Shared {
     }
 }
 
-/// A request does so by its size, or by making a slice that has to wait.
+/// Whether a request would delay the others of a batch: it fills one by itself, or its slices are so large that the
+/// partitions may make them wait.
 fn would_hold_up_a_batch(writes: usize, bytes: usize, partitions: impl Fn() -> usize) -> bool {
     bytes >= FULL_BATCH_BYTES || bytes >= LARGE_SLICE_BYTES && bytes >= LARGE_SLICE_BYTES * writes.min(partitions())
 }
@@ -209,8 +212,9 @@ impl Queue {
     }
 }
 
-/// Batches clock themselves: the longer one takes to be sealed, the more requests the next one holds. Its
-/// [`timing`] has it gather for as much of that time as it can.
+/// Turns the queue into batches. A full one leaves at once. One that is not full needs a *turn*, which it holds until
+/// it is sealed. So the longer one takes to be sealed, the more requests the next one holds. Its [`timing`] has it
+/// gather for as much of that time as it can.
 pub(crate) async fn form_batches(gateway: Arc<Shared>) {
     let queue = &gateway.queue;
     let turns = Arc::new(Semaphore::new(SMALL_BATCHES_AT_ONCE));

@@ -38,6 +38,8 @@ pub(crate) struct Targets {
 }
 
 impl Shared {
+    /// Finds the targets of some writes, having created the indexes and fields that they need. Unless `fresh` is set, it
+    /// first tries the catalog that it already has.
     pub(crate) async fn aim(
         &self,
         writes: &[Write],
@@ -63,7 +65,8 @@ impl Shared {
         }
     }
 
-    /// Losing a race with another gateway is no error: the next survey goes by what the winner made.
+    /// Proposes a missing index or field. Losing a race with another gateway is no error: the next [`survey`] goes by
+    /// what the winner made.
     async fn provide(&self, need: Intent, deadline: Instant) -> Result<(), Error> {
         let is_remapping = matches!(need, Intent::Remap(..));
         let Err(error) = self.decide(need, deadline).await else { return Ok(()) };
@@ -78,7 +81,8 @@ impl Shared {
     }
 }
 
-/// The targets, which are complete only if nothing is needed first.
+/// Looks the writes up in a catalog. Gives their targets, and the proposals for the indexes and fields that are missing.
+/// The targets are complete only if there are none of those.
 async fn survey(
     catalog: &Catalog,
     version: ClusterVersion,
@@ -91,6 +95,7 @@ async fn survey(
     let mut refusals = BTreeMap::new();
     let mut work_done = 0;
     let is_refused = AtomicBool::new(false);
+    // Gives leave to go on reading documents with so much memory in all. Its refusal fails the request, not one write.
     let leave = |bytes: usize| {
         let outcome = if deadline.has_passed() {
             Err(out_of_time())
@@ -162,6 +167,7 @@ async fn survey(
     Ok((Targets { by_name, refusals }, needs))
 }
 
+/// Shows a write's documents to `discovery`, which collects the fields that the mapping lacks.
 fn admit(write: &Write, index: &Index, discovery: &mut Discovery, leave: Leave) -> Result<(), Error> {
     let mut read = |source: &[u8]| discovery.read_with_leave(source, leave);
     match &write.action {

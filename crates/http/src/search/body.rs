@@ -72,7 +72,7 @@ pub struct SearchBody {
     scrolls_after: Option<Option<Vec<Option<Value>>>>,
 }
 
-/// A search for the engine, and what is needed to read its result.
+/// A search for the engine, and what is needed to read its result. How it is run is another plan, the engine's own.
 pub struct Plan {
     pub search: Search,
     /// What the hits must match too, but not what is aggregated.

@@ -1,7 +1,8 @@
 //! Searches: `_search`, `_count` and `_msearch`.
 //!
 //! A search is read in two steps. [`SearchBody`] checks all that does not depend on the index. The rest has to wait
-//! for the epoch, which decides the mapping, and becomes a [`Plan`].
+//! for the epoch, which decides the mapping, and becomes a [`Plan`]. [`run_on`] makes that, and all the reads that the
+//! answer takes.
 
 mod aggregations;
 mod answer;
@@ -236,6 +237,8 @@ async fn run(reader: &Reader, body: &SearchBody) -> Result<Answer> {
     }
 }
 
+/// Answers a search of one index. An ordinary one takes just `body.plan`, `searcher.search` and [`fetch`], and the rest
+/// is for its options. It may be run more than once for a request, so it must have no effect but its result.
 async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result<Answer> {
     let meter = Meter::of(reader);
     let plan_account = meter.account.part();

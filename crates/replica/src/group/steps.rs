@@ -2,7 +2,9 @@
 //!
 //! A pass may take milliseconds, and wait for other groups. It runs as an ordinary task that pauses often, so it ends
 //! with its search's timeout, and holds up no other work for long. It keeps its snapshot throughout, but has a slot of
-//! the [`scheduler`] only while it has something to do.
+//! the [`scheduler`] only while it has something to do. What it runs from one pause to the next is a *stretch*.
+//!
+//! The search itself is [`epochal_search::answer`]. [`Running`] is its way to the other groups.
 
 use crate::group::scheduler::{self, Class, Scheduler, Slot};
 use crate::messages::{Insistence, Refusal, RunStep, StepReply};

@@ -49,8 +49,8 @@ pub(crate) trait Upstream: Send {
     fn fetch(&mut self, first: Epoch) -> impl Future<Output = Option<Vec<Bytes>>> + Send;
 }
 
-/// Applies one record to a replica's store. A small record may [cost](epochal_model::cost) much, so this is told how
-/// much the caller has the patience for, and beyond that may give up and return false.
+/// Applies one record to a replica's store. A small record may [cost](epochal_model::cost) much, so this is given a
+/// limit, the caller's *patience*, in units of cost. Beyond that it may give up and return false.
 pub(crate) type Apply = Arc<dyn Fn(&[u8], u64) -> io::Result<bool> + Send + Sync>;
 
 /// Why a replica cannot be kept up any longer.
@@ -128,6 +128,7 @@ impl Keeper<'_> {
         *self.context.coordinator.sealed().borrow()
     }
 
+    /// The main loop. It applies each record here, and hands it to [`write_log`](Self::write_log) through `to_log`.
     async fn follow(&self, mut upstream: impl Upstream, to_log: mpsc::Sender<Run>) -> Result<(), Halt> {
         let mut schedule = None;
         // First comes what is in this replica's own log.
@@ -288,7 +289,8 @@ impl Keeper<'_> {
         Ok(())
     }
 
-    /// Returns once the node has been registered again by somebody else.
+    /// Keeps one member of the coordinator told how far this replica has got. Returns once the node has been
+    /// registered again by somebody else.
     async fn report_to(&self, member: &Address) {
         let mut registrations = 0;
         loop {

@@ -142,7 +142,8 @@ impl<G: Groups> Searcher<'_, G> {
     }
 
     async fn run_compiled(&self, mut query: Compiled, search: &Search, seqs: Range<Seq>) -> Result<Found, Error> {
-        // Each list can be declined only once, since it has then been measured.
+        // A group declines a pass if its driver is far longer than the plan allowed for, and tells the true length. The
+        // search is then planned again. Each list can be declined only once, since it has then been measured.
         loop {
             self.measure_if_needed(&mut query, search).await?;
             let plan = Plan::new(self.index, self.groups.limits(), &query, search, seqs.clone());

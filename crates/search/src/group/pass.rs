@@ -10,6 +10,9 @@
 //! The top k are final once their threshold is at least the bound of every candidate that was not nominated. Otherwise the
 //! next round nominates more, and the one after it all that are competitive. Candidates that need no probe go straight to
 //! the collectors, so a search of one word and some filters takes no round at all.
+//!
+//! The candidates of the counting scan are the *sample*. A score is *weighed* once the document frequencies of all its terms
+//! are known, which may take the first round of probes. A candidate is *open* while a probe has still to decide something of it.
 
 use super::candidates::{Candidates, Frequency, Values, places_where};
 use super::collect::{Collector, Counters, KthBest, Memory, TopK, is_foregone};
@@ -118,7 +121,7 @@ pub struct Execution<'a, P> {
     /// How many candidates and postings those are, and how many of them are to be counted.
     pub sample_len: usize,
     pub uncounted: usize,
-    /// Likewise from the ranking scan.
+    /// The best candidates of the ranking scan, which wait for probes too.
     pub nominees: KthBest<'a>,
     /// By list, the work that it has taken in this group, and how much of all that came before the last pause.
     pub work: Vec<u64>,

@@ -1,4 +1,4 @@
-//! Decides a [prepared](super::prepare) query for one object at a time, from its record alone.
+//! Decides a [prepared](mod@super::prepare) query for one object at a time, from its record alone.
 //!
 //! A record may be long and a query large, so the work is [counted](count_values), which ends it once time is up.
 

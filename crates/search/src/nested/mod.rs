@@ -1,6 +1,6 @@
 //! Searches of nested objects.
 //!
-//! A gateway [prepares](prepare) a nested query, so that it needs nothing but an object to be decided, and [flattens](flatten)
+//! A gateway [prepares](mod@prepare) a nested query, so that it needs nothing but an object to be decided, and [flattens](mod@flatten)
 //! it into an ordinary one that finds the candidates. A group then [evaluates](evaluate) it on the record in each one's row.
 
 mod evaluate;

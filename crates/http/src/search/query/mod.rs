@@ -35,7 +35,8 @@ const COPIES_OF_A_KEYWORD: usize = 4;
 const MAX_NAMED: usize = 128;
 /// The most that the copies of a named query take, for each byte of it as JSON.
 const NAMED_EXPANSION: usize = 16;
-/// Matches nothing, where OpenSearch finds that out too late to treat it as `match_none`.
+/// The best of no queries, which matches nothing. It stands in for [`Query::None`] where OpenSearch finds that out too
+/// late to treat it as `match_none`, and so does not drop the `bool` around it. See [`is_match_none`].
 const NO_CHOICE: Query = Query::Best(Vec::new(), 0.0);
 
 /// The parts of a query of which each hit is to tell.
@@ -106,6 +107,7 @@ impl<'a> Compiler<'a> {
         }
     }
 
+    /// Compiles any query. CONTRIBUTING.md says how to add one.
     fn query(&mut self, json: Json) -> Result<Query> {
         if self.depth > MAX_DEPTH {
             return Err(Failure::illegal(format!("the query is nested too deeply: the limit is {MAX_DEPTH} levels")));
@@ -257,6 +259,7 @@ impl<'a> Compiler<'a> {
         Ok(self.constant(filter))
     }
 
+    /// Compiles a query inside another. `scoring` is false if it only filters.
     fn inner(&mut self, json: Json, scoring: bool) -> Result<Query> {
         let outer = self.scoring;
         self.scoring &= scoring;
@@ -265,6 +268,7 @@ impl<'a> Compiler<'a> {
         query
     }
 
+    /// Gives every match the score 1, unless no score is wanted.
     fn constant(&self, query: Query) -> Query {
         if self.scoring { Query::Constant(Box::new(query)) } else { query }
     }
