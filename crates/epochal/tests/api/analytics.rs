@@ -188,3 +188,20 @@ fn a_null_is_indexed_as_its_null_value_and_a_disabled_object_not_at_all() {
     client.post("/shop/_update/2", json!({"doc": {"brand": null}})).ok();
     assert_eq!(matches(&client, json!({"term": {"brand": "none"}})), "2");
 }
+
+#[test]
+fn a_histogram_of_huge_numbers_counts_each_document_once() {
+    let server = Server::start();
+    let client = server.client();
+    for (id, serial) in [("a", 1_i64 << 60), ("b", (1 << 60) + 512)] {
+        client.put(&format!("/serials/_doc/{id}"), json!({"serial": serial})).ok();
+    }
+    let histogram = |interval: f64| {
+        client
+            .post("/serials/_search", json!({"aggs": {"h": {"histogram": {"field": "serial", "interval": interval}}}}))
+    };
+    let answer = histogram(1.0).ok();
+    let buckets = answer["aggregations"]["h"]["buckets"].as_array().unwrap();
+    assert_eq!(Vec::from_iter(buckets.iter().map(|bucket| &bucket["doc_count"])), [1, 0, 1]);
+    refused(histogram(1e-300), 400, "too_many_buckets_exception", "buckets");
+}

@@ -105,8 +105,10 @@ impl Numbers {
                 let [low, high] = extent.map(|value| Some(((value? - offset) / width).floor()));
                 let first = counts.first().map(|&(key, _)| key).into_iter().chain(low).reduce(f64::min);
                 let last = counts.last().map(|&(key, _)| key).into_iter().chain(high).reduce(f64::max);
+                // Beyond 2^53, adding 1 may give the same number again. Adding 0 turns -0 into 0.
+                let next = |key: &f64| Some((key + 1.0).max(key.next_up()));
                 let keys = first.zip(last).map(|(first, last)| {
-                    (0..).map(f64::from).take_while(move |&step| step <= last - first).map(move |step| first + step)
+                    std::iter::successors(Some(first + 0.0), next).take_while(move |&key| key <= last)
                 });
                 keys.into_iter().flatten().take(MAX_BUCKETS + 1).map(counted).collect()
             }
