@@ -16,6 +16,8 @@ use std::collections::BTreeMap;
 pub const MAX_PATTERN_CHARS: usize = 1000;
 /// For each stage of building an automaton, which then takes some milliseconds at most.
 const MAX_AUTOMATON_BYTES: usize = 1 << 20;
+/// To ignore case, the parser visits every character of every class, which takes milliseconds for all of Unicode.
+const MAX_FOLDED_CHARS: usize = 4 * char::MAX as usize;
 /// The characters that are plain unless a flag makes operators of them.
 const FLAGS: &[(&str, &str)] = &[
     ("ALL", ALL_OPERATORS),
@@ -58,10 +60,14 @@ impl Regexp {
         let limit = Some(MAX_AUTOMATON_BYTES);
         let config = dense::Config::new().start_kind(StartKind::Anchored).match_kind(MatchKind::All);
         let flags = if self.ignores_case { "si" } else { "s" };
+        let Translation { pattern, chars_in_classes } = translate(&self.pattern, &self.operators)?;
+        if self.ignores_case && chars_in_classes > MAX_FOLDED_CHARS {
+            return Err("has too many wide classes of characters to be [case_insensitive]".into());
+        }
         dense::Builder::new()
             .configure(config.dfa_size_limit(limit).determinize_size_limit(limit))
             .thompson(thompson::Config::new().nfa_size_limit(limit))
-            .build(&format!(r"{prefix}(?{flags}:{})\z", translate(&self.pattern, &self.operators)?))
+            .build(&format!(r"{prefix}(?{flags}:{pattern})\z"))
             .map_err(|_| "is malformed or too complex".into())
     }
 }
@@ -101,8 +107,14 @@ fn literal(letter: char) -> String {
     format!(r"\x{{{:x}}}", u32::from(letter))
 }
 
+struct Translation {
+    pattern: String,
+    /// At most so many characters are in all of its classes together, before any is negated.
+    chars_in_classes: usize,
+}
+
 /// From Lucene's syntax to Rust's. In Lucene's, `^` and `$` are plain characters, and `+?` is two repetitions.
-fn translate(pattern: &str, operators: &str) -> std::result::Result<String, String> {
+fn translate(pattern: &str, operators: &str) -> std::result::Result<Translation, String> {
     let escaped = |letter: Option<char>| match letter {
         Some('d') => Ok("[0-9]".into()),
         Some('D') => Ok("[^0-9]".into()),
@@ -116,6 +128,7 @@ fn translate(pattern: &str, operators: &str) -> std::result::Result<String, Stri
     // Where the last thing that can be repeated begins, and each group that is open.
     let mut last = None;
     let mut groups = Vec::new();
+    let mut chars_in_classes = 0;
     let mut letters = pattern.chars().peekable();
     while let Some(letter) = letters.next() {
         let mut start = Some(out.len());
@@ -145,15 +158,23 @@ fn translate(pattern: &str, operators: &str) -> std::result::Result<String, Stri
                 out.push('[');
                 out.extend(letters.next_if_eq(&'^'));
                 let mut is_first = true;
+                let mut highest = '\0';
                 loop {
+                    highest = letters.peek().map_or(highest, |&next| next.max(highest));
                     match letters.next().ok_or("lacks a []]")? {
                         ']' if !is_first => break out.push(']'),
                         '-' if !is_first => out.push('-'),
-                        '\\' => out += &escaped(letters.next())?,
+                        '\\' => {
+                            let next = letters.next();
+                            out += &escaped(next)?;
+                            let is_complement = matches!(next, Some('D' | 'W' | 'S'));
+                            highest = if is_complement { char::MAX } else { highest.max(next.unwrap_or_default()) };
+                        }
                         other => out += &literal(other),
                     }
                     is_first = false;
                 }
+                chars_in_classes += highest as usize;
             }
             ('"', _) => {
                 out += &format!("(?:{})", String::from_iter(letters.by_ref().take_while(|&it| it != '"').map(literal)))
@@ -168,7 +189,7 @@ fn translate(pattern: &str, operators: &str) -> std::result::Result<String, Stri
         }
         last = start;
     }
-    if groups.is_empty() { Ok(out) } else { Err("lacks a [)]".into()) }
+    if groups.is_empty() { Ok(Translation { pattern: out, chars_in_classes }) } else { Err("lacks a [)]".into()) }
 }
 
 #[cfg(test)]
@@ -193,6 +214,16 @@ mod tests {
         }
         for pattern in ["(a", "a)", "[a", "a&b", ".*a.{40}", "a{999}{999}{999}"] {
             assert!(compile(pattern).is_err(), "{pattern}");
+        }
+    }
+
+    #[test]
+    fn case_is_ignored_only_in_a_few_wide_classes() {
+        let compile = |pattern| Regexp { ignores_case: true, ..Regexp::new(pattern) }.compile("a", Meter::unlimited());
+        assert!(compile("[a-zа-я]".repeat(100)).unwrap().fits(&"Я".repeat(100)));
+        for class in ["[a-\u{10ffff}]", "[a-\\\u{10ffff}]", r"[a\D]"] {
+            assert!(compile(class.into()).unwrap().fits("A"));
+            assert!(compile(class.repeat(5)).unwrap_err().reason.contains("too many wide classes"), "{class}");
         }
     }
 
