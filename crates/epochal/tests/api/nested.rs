@@ -215,3 +215,18 @@ fn what_cannot_be_done_is_refused_by_name() {
     refused(client.put("/shop/_doc/5", json!({"variants": [{}, {}]})), 400, "mapper_parsing_exception", "limit of [1]");
     client.delete("/shop/_doc/1").ok();
 }
+
+#[test]
+fn bare_totals_are_also_those_of_inner_hits_and_top_hits() {
+    let (_server, client) = variants();
+    let search = |body| client.post("/shop/_search?rest_total_hits_as_int=true", body).ok();
+    let query = json!({"nested": {"path": "variants", "query": colour("blue"), "inner_hits": {}}});
+    let answer = search(json!({"query": query, "aggs": {"best": {"top_hits": {}}}}));
+    for hits in [&answer["hits"], &answer["aggregations"]["best"]["hits"]] {
+        assert_eq!(hits["total"], 2);
+        assert_eq!(hits["hits"][0]["inner_hits"]["variants"]["hits"]["total"], 1);
+    }
+    let collapse = json!({"field": "colours", "inner_hits": {"name": "alike"}});
+    let answer = search(json!({"query": {"ids": {"values": ["2"]}}, "collapse": collapse}));
+    assert_eq!(answer["hits"]["hits"][0]["inner_hits"]["alike"]["hits"]["total"], 1);
+}

@@ -92,6 +92,15 @@ fn rescoring_reorders_only_its_window() {
 }
 
 #[test]
+fn a_named_query_in_a_rescorer_is_shown_where_it_matches() {
+    let (_server, client) = stocked_shop();
+    let rescore = json!({"query": {"rescore_query": {"ids": {"values": ["b"], "_name": "chosen"}}}});
+    let answer = client.post("/shop/_search", json!({"rescore": rescore})).ok();
+    assert_eq!((ids(&answer)[0], &hits(&answer)[0]["matched_queries"]), ("b", &json!(["chosen"])));
+    assert_eq!(hits(&answer)[1].get("matched_queries"), None);
+}
+
+#[test]
 fn an_explanation_adds_up_to_the_score_and_names_the_clause_that_fails() {
     let (_server, client) = stocked_shop();
     let words = json!({"bool": {

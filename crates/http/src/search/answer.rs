@@ -21,6 +21,8 @@ pub struct Answer {
     pub order: Order,
     pub aggregations: Aggregations,
     pub found: Found,
+    /// Whether its total is shown as a bare number.
+    pub total_as_number: bool,
     /// One for each hit.
     pub documents: Vec<Document>,
     /// One for each hit, if they were asked for.
@@ -63,7 +65,7 @@ impl Answer {
     /// Writes `"hits":{…}`.
     pub fn write_hits(&self, out: &mut Vec<u8>, body: &SearchBody) {
         emit!(out, r#""hits":{"#);
-        if body.total_as_number {
+        if self.total_as_number {
             emit!(out, r#""total":"#, Quoted(body.count_up_to.map_or(-1, |_| self.total().0 as i64)), ",");
         } else if body.count_up_to.is_some() {
             let (value, relation) = self.total();

@@ -70,7 +70,7 @@ pub async fn document(mut request: Request<'_>, index: &str, id: &str) -> Result
 /// The status, and the answer up to its epoch.
 async fn of_document(reader: &Reader, body: &SearchBody, index: &str, id: &str) -> Result<(u16, Vec<u8>)> {
     let index = reader.index(index)?;
-    let searcher = Searcher { reader, index: &index, profile: None };
+    let searcher = Searcher { reader, index: &index, profile: None, total_as_number: false };
     let search = body.plan(&index.schema, Meter::of(reader))?.search;
     let by_id =
         Search { query: Query::Ids(vec![id.into()]), sort: vec![sort::NEWEST_FIRST], size: 1, ..search.clone() };

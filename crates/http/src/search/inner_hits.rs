@@ -222,6 +222,7 @@ impl Listing<'_> {
             order: list.plan.order.clone(),
             aggregations: Default::default(),
             found,
+            total_as_number: self.searcher.total_as_number,
             documents,
             highlights,
             extras,

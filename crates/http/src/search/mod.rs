@@ -243,11 +243,12 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
     let meter = Meter::of(reader);
     let plan_account = meter.account.part();
     let for_plan = meter.on(&plan_account);
-    let Plan { search, post_filter, order, mut aggregations, parts } = body.plan(&index.schema, for_plan)?;
+    let Plan { search, post_filter, order, mut aggregations, mut parts } = body.plan(&index.schema, for_plan)?;
     let highlighter =
         body.highlight.clone().map(|options| Highlighter::parse(&index.schema, &search.query, options, for_plan));
     let highlighter = highlighter.transpose()?;
-    let searcher = Searcher { reader, index: &index, profile: body.profile.then(Default::default) };
+    let total_as_number = body.total_as_number;
+    let searcher = Searcher { reader, index: &index, profile: body.profile.then(Default::default), total_as_number };
 
     let filtered = post_filter.map(|filter| {
         let query = Query::Bool(Bool { must: vec![search.query.clone()], filter: vec![filter], ..Bool::default() });
@@ -259,7 +260,7 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
     if collapse.as_ref().is_some_and(|collapse| collapse.has_inner_hits()) && !parts.inner_hits.is_empty() {
         return Err(Failure::illegal("[inner_hits] cannot be in both [collapse] and a [nested] query"));
     }
-    let rescorers = Rescorer::parse_all(&index.schema, &body.rescore, for_plan.at(body.now))?;
+    let rescorers = Rescorer::parse_all(&index.schema, &body.rescore, for_plan.at(body.now), &mut parts)?;
     if !rescorers.is_empty() && (search.sort != [sort::BEST_FIRST] || collapse.is_some()) {
         return Err(Failure::illegal("[rescore] cannot be used with [sort], [collapse] or a scroll").in_search_phase());
     }
@@ -328,6 +329,7 @@ async fn run_on(reader: &Reader, body: &SearchBody, index: Arc<Index>) -> Result
         order,
         aggregations,
         found,
+        total_as_number,
         documents,
         highlights,
         extras,

@@ -171,12 +171,9 @@ impl<'a> Narrower<'a> {
             let _turn = if scope.is_empty() { None } else { Some(self.turn().await?) };
             // Rewriting loses the order of a phrase's words.
             let query = if body.highlight.is_some() { self.query } else { &self.rewritten };
-            run_on(
-                self.searcher.reader,
-                &body.with_query(scope.narrow(&self.index.schema, query), self.inner_hits),
-                self.index.clone(),
-            )
-            .await
+            let mut narrowed = body.with_query(scope.narrow(&self.index.schema, query), self.inner_hits);
+            narrowed.total_as_number = self.searcher.total_as_number;
+            run_on(self.searcher.reader, &narrowed, self.index.clone()).await
         };
         answer.boxed()
     }

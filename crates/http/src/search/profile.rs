@@ -14,6 +14,8 @@ pub struct Searcher<'a> {
     pub reader: &'a Reader,
     pub index: &'a Arc<Index>,
     pub profile: Option<Mutex<Profile>>,
+    /// Whether the request asks for bare totals, which holds for the lists of hits inside its answer too.
+    pub total_as_number: bool,
 }
 
 impl Searcher<'_> {

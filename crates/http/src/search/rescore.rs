@@ -33,14 +33,15 @@ pub struct Rescorer {
 }
 
 impl Rescorer {
-    pub fn parse_all(schema: &Schema, all: &[Json], meter: Meter) -> Result<Vec<Rescorer>> {
+    pub fn parse_all(schema: &Schema, all: &[Json], meter: Meter, parts: &mut query::Parts) -> Result<Vec<Rescorer>> {
         if all.len() > MAX_RESCORERS {
             return Err(Failure::illegal(format!("[rescore] is limited to {MAX_RESCORERS} queries")));
         }
-        all.iter().map(|options| Rescorer::parse(schema, Object::new("rescore", options.clone())?, meter)).collect()
+        let parse = |options: &Json| Rescorer::parse(schema, Object::new("rescore", options.clone())?, meter, parts);
+        all.iter().map(parse).collect()
     }
 
-    fn parse(schema: &Schema, mut outer: Object, meter: Meter) -> Result<Rescorer> {
+    fn parse(schema: &Schema, mut outer: Object, meter: Meter, parts: &mut query::Parts) -> Result<Rescorer> {
         let window = outer.read("window_size", json::count)?.unwrap_or(DEFAULT_WINDOW);
         if window > MAX_WINDOW {
             return Err(Failure::illegal(format!("the [window_size] of [rescore] is limited to {MAX_WINDOW}")));
@@ -48,7 +49,7 @@ impl Rescorer {
         let mut options = Object::new("rescore", outer.require("query")?)?;
         outer.finish()?;
         let rescorer = Rescorer {
-            query: query::compile(schema, options.require("rescore_query")?, meter)?,
+            query: query::compile_with_parts(schema, options.require("rescore_query")?, meter, parts)?,
             window: window as usize,
             first_weight: options.read("query_weight", json::number)?.unwrap_or(1.0) as f32,
             second_weight: options.read("rescore_query_weight", json::number)?.unwrap_or(1.0) as f32,

@@ -44,6 +44,7 @@ pub async fn run(reader: &Reader, body: &SearchBody, indexes: Vec<Arc<Index>>) -
     let total = if is_more || count > limit { Total::MoreThan(limit) } else { Total::Exactly(count) };
     let found = Found { total, hits, max_score: ranked.first().map(|&(best, _)| best), aggregations: Vec::new() };
     Ok(Answer {
+        total_as_number: body.total_as_number,
         indexes,
         origins,
         order,

@@ -47,10 +47,6 @@ pub struct Parts {
     pub inner_hits: Vec<InnerHits>,
 }
 
-pub fn compile(schema: &Schema, query: Json, meter: Meter) -> Result<Query> {
-    compile_with_parts(schema, query, meter, &mut Parts::default())
-}
-
 pub fn compile_with_parts(schema: &Schema, query: Json, meter: Meter, parts: &mut Parts) -> Result<Query> {
     Compiler::new(schema, meter, parts).query(query)
 }

@@ -3,6 +3,10 @@ use crate::search::fixture::{field, schema};
 use serde_json::json;
 use std::ops::Bound;
 
+fn compile(schema: &Schema, query: Json, meter: Meter) -> Result<Query> {
+    compile_with_parts(schema, query, meter, &mut Parts::default())
+}
+
 fn compiled(query: Json) -> Query {
     compile(&schema(), query, Meter::unlimited()).unwrap()
 }
