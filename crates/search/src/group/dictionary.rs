@@ -5,12 +5,14 @@ use crate::score::FieldStatistics;
 use crate::spelling::Speller;
 use crate::step::{Expansion, ListStatistics, Reply};
 use epochal_model::{FieldId, GroupId, Term, Wildcard};
-use epochal_store::{Snapshot, TermCursor};
+use epochal_store::{Snapshot, TermCursor, count_values};
 use std::collections::BTreeSet;
 use std::ops::{Bound, RangeBounds};
 
 /// How many terms can be passed over one by one in the time that it takes to skip ahead.
 const LOOKS_FOR_A_SEEK: u32 = 8;
+/// Matching so many bytes of a word with a pattern takes as long as passing over one more term.
+const PATTERN_BYTES_FOR_A_LOOK: usize = 16;
 
 fn count(snapshot: &Snapshot, term: &Term) -> u64 {
     snapshot.count(term.as_bytes()).try_into().unwrap_or(0)
@@ -80,7 +82,10 @@ impl<F: Fn(&str) -> bool> Walk<'_, F> {
             }
             match self.speller.as_mut().filter(|speller| speller.is_hopeless()) {
                 None => {
-                    looks -= 1;
+                    let matched_bytes = if self.fits.is_some() { word.len() } else { 0 };
+                    looks = looks.saturating_sub(1 + (matched_bytes / PATTERN_BYTES_FOR_A_LOOK) as u32);
+                    // There may be many cursors, and the walk never pauses.
+                    count_values(matched_bytes);
                     cursor.advance();
                 }
                 Some(speller) => {

@@ -5,7 +5,7 @@ use super::random::field;
 use crate::Limits;
 use epochal_model::{
     Aggregation, Bool, BucketOrder, FieldId, FieldKind, Function, FunctionScore, Modifier, Query, Schema, Search,
-    SortBy, SortKey, SortMode, Term, TermsAggregation, Value, ValueFactor, WeightedFunction, number,
+    SortBy, SortKey, SortMode, Symbol, Term, TermsAggregation, Value, ValueFactor, WeightedFunction, Wildcard, number,
 };
 use epochal_platform::sim::World;
 use std::ops::Bound;
@@ -231,4 +231,22 @@ fn a_boost_by_a_field_skips_the_postings_whose_values_are_too_low() {
         let (_, Traffic { scanned, .. }) = cluster.check(LIMITS, cluster.latest(), &search).await;
         assert!(scanned <= DOCUMENTS / 2, "{scanned} of {DOCUMENTS} postings were scanned");
     });
+}
+
+#[test]
+fn a_step_tries_a_pattern_on_fewer_terms_if_they_are_long() {
+    let steps_for = |length: usize| {
+        World::run(1, async move |world| {
+            let fields = vec![field(0, FieldKind::Keyword, true, false)];
+            let mut cluster = Cluster::start(&world, Schema { fields, ..Schema::default() }, 1, 1, 1 << 30).await;
+            let document = |n: usize| (n.to_string(), Some(vec![vec![Value::Keyword(format!("{n:0length$}"))]]));
+            cluster.write((0..5000).map(document), false).await;
+            let symbols = [Symbol::Any].into_iter().chain("4321".chars().map(Symbol::Just)).collect();
+            let query = Query::Wildcard(Wildcard { field: FieldId(0), symbols, ignores_case: false, automaton: None });
+            let limits = Limits { expanded_terms: 8, ..LIMITS };
+            cluster.check(limits, cluster.latest(), &page(query, SortBy::Score)).await.1.steps.len()
+        })
+    };
+    let [short, long] = [8, 200].map(steps_for);
+    assert!(long > 4 * short, "{short} steps for short terms, and {long} for long ones");
 }
