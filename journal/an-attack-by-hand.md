@@ -115,3 +115,24 @@ were given back only ten times a second. With the allocator's delay at zero it w
 - **The costliest document takes 0.4 to 0.75 s of CPU to refuse,** where its price says 0.32, and the watermark stands meanwhile. On a machine with a load of over 100 for 32 cores, that has several times come to the 2 s that is a finding.
 - The limit on a node's threads has no test, and that slow steps leave their connection has only one of the scheduler's part.
 - [The results](../results/fault-results.md#hostile-requests) say how long the fuzzer has run.
+
+## A second attack, on the newer features
+
+Nested objects, score functions, points, patterns, suggestions and more aggregations came later. Somebody who wrote none of them read their code and wrote
+[142 more inputs](../tools/amplify/by_hand/features.py). They went to three nodes of 1G, on 32 cores with a load of 10 to 70. No node died, panicked or passed 555 MB, and no answer was a 500.
+Nor was any of 5,482 random searches with extreme numbers. In 2,897 more, a page of five and a count agreed with the list of all hits.
+
+| Finding | Cause | Cure |
+| --- | --- | --- |
+| Sixty clients with 30 patterns each, over keywords of 157 bytes, stood the watermark for 1.3 to 8.1 s | A step's walk of a dictionary never pauses, and was bounded in terms, however long they were | Each 16 bytes that a pattern reads count as one more term. In four bursts it then stood for 0.4 to 0.7 s. |
+| A histogram of numbers beyond 2^53 repeated its buckets with their counts. With keys that overflow, it had no buckets. | Empty buckets were made by adding 1, 2, 3 and so on to the first key | Each key is at least the next float. Infinite keys are too many buckets. |
+| A `case_insensitive` pattern of 190 classes was answered 2 s late | The parser visits each character of a class, and cannot be interrupted | The classes may span Unicode four times |
+| `rest_total_hits_as_int` was ignored in inner hits and top hits | They have bodies of their own | They take it from their search |
+| `_name` and `inner_hits` were ignored in a `rescore` | Its query's parts were thrown away | They join the search's |
+
+What is open:
+
+- **That burst of patterns still slows the watermark.** Whether a step's CPU time is measured is decided when it arrives, so a burst that arrives before any of its steps has ended
+  may keep all the slots. That is a guess from the code. It would explain why a debug build, which is slower, did *better* before the cure (0.2 s, with 429s) than after it (up to 1.8 s).
+- **A hedged step carries the time that was left when the first copy was sent.** So a replica may work on after the answer, for less than one more timeout: 2 s after one of 5 s, and 6.6 s after one of 8 s.
+- A sum that overflows is shown as `null`. Of two corners of a box that disagree about a side, one is taken without an error.
