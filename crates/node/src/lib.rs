@@ -169,7 +169,7 @@ impl Node {
                     Ok(joined) => joined,
                     Err(reason) => break reason,
                 };
-            tracing::info!(life = joined.incarnation.number, sealed = joined.sealed.0, "registered");
+            tracing::info!(incarnation = joined.incarnation.number, sealed = joined.sealed.0, "registered");
             self.rpc.set_cluster(joined.cluster);
             if let Some(coordinator) = &self.coordinator {
                 coordinator.rejoined(&joined);

@@ -112,8 +112,12 @@ pub fn score(query: &Query, object: NestedObject) -> Option<f64> {
         }
         Query::Bool(clauses) => return combination(clauses, object),
         Query::Nested(nested) => return score_of_parent(nested, object.children),
-        // All others have been rewritten, or cannot be asked of an object.
-        _ => false,
+        Query::None => false,
+        // These have been rewritten.
+        Query::Term(..) | Query::Synonyms(..) | Query::Fuzzy(_) | Query::Wildcard(_) | Query::Blended(..) => false,
+        Query::Phrase(..) | Query::LoosePhrase(_) => false,
+        // These cannot be asked of an object.
+        Query::Ids(_) | Query::FunctionScore(_) | Query::Versions(_) | Query::PhraseBound(_) => false,
     };
     matches.then_some(1.0)
 }
