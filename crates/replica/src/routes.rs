@@ -9,7 +9,7 @@ use epochal_coordinator::{Client, Roster};
 use epochal_events::{Event, emit};
 use epochal_model::{GroupId, NodeId, ReplicaSet};
 use epochal_platform::Host;
-use epochal_platform::rpc::{self, Call, Request, Rpc};
+use epochal_platform::rpc::{self, Address, Call, Request, Rpc};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use patience::Patience;
@@ -110,11 +110,19 @@ impl Routes {
     where
         R: Request<Reply = Result<T, Refusal>>,
     {
-        let (answer, sent) = self.ask_unless_busy(set, request, hedge, due).await.ok()?;
+        let call = |replica: &Address| self.call(replica, request, hedge);
+        let (answer, sent) = self.ask_unless_busy(set, call, hedge, due).await.ok()?;
         if matches!(hedge, Hedge::Soon) {
             self.patience.observe(sent.elapsed());
         }
         Some(answer)
+    }
+
+    fn call<R: Request>(&self, replica: &Address, request: &R, hedge: Hedge) -> Call<R> {
+        match hedge {
+            Hedge::Soon | Hedge::SoonIfSilent | Hedge::IfSilent => self.rpc.call(replica, request),
+            Hedge::Late => self.rpc.call_bulk(replica, request),
+        }
     }
 
     /// Gives the answer, and when the replica that gave it was asked. Only a step can be refused as busy, and that is
@@ -122,7 +130,7 @@ impl Routes {
     async fn ask_unless_busy<T, R, Due: Future>(
         &self,
         set: ReplicaSet,
-        request: &R,
+        mut call: impl FnMut(&Address) -> Call<R>,
         hedge: Hedge,
         due: impl Fn() -> Due,
     ) -> Result<(T, Instant), Refusal>
@@ -166,10 +174,7 @@ impl Routes {
             }
             if !idle.is_empty() {
                 let node = idle.remove(0);
-                calls.push(match hedge {
-                    Hedge::Soon | Hedge::SoonIfSilent | Hedge::IfSilent => self.rpc.call(roster.address(node), request),
-                    Hedge::Late => self.rpc.call_bulk(roster.address(node), request),
-                });
+                calls.push(call(roster.address(node)));
                 waiting.push(node);
                 sent.push(Instant::now());
                 untried = untried.saturating_sub(1);

@@ -39,8 +39,7 @@ pub(crate) async fn run_step(
     let arrived = Instant::now();
     let class = if request.step.is_pass() { Class::Pass } else { Class::Brief };
     scheduler.admit(class, request.insistence, arrived).map_err(Refusal::Busy)?;
-    let are_steps_slow = scheduler.are_steps_slow(arrived);
-    if are_steps_slow {
+    if scheduler.are_steps_slow(arrived) {
         // A handler first runs in the task that reads its connection. Sixty steps that each end at their first pause
         // would never wait for a slot, and would keep the calls for the watermark behind them waiting for seconds.
         tokio::task::yield_now().await;
@@ -53,7 +52,6 @@ pub(crate) async fn run_step(
         replica,
         request: &request,
         class,
-        is_suspect: are_steps_slow,
         deadline: Deadline::after(request.time_left),
         account: pool.open_for_step(request.is_long),
         is_long: AtomicBool::new(request.is_long),
@@ -81,8 +79,6 @@ struct Running<'a> {
     replica: &'a Replica,
     request: &'a RunStep,
     class: Class,
-    /// Others have been slow, so the CPU time of its stretches is measured.
-    is_suspect: bool,
     deadline: Deadline,
     account: Account,
     /// Whether it runs off the workers. The gateway may say so, or it may turn out on the way.
@@ -168,7 +164,8 @@ impl Running<'_> {
                 Err(OutOfTime) => Poll::Ready(Ok(Err(ErrorKind::OverBudget.because("a short step took too long")))),
             }
         };
-        let while_short = poll_fn(|cx| match (self.is_long(), self.is_suspect) {
+        // Once any step has been slow, all have their CPU time measured, even those that came with it.
+        let while_short = poll_fn(|cx| match (self.is_long(), self.scheduler.are_steps_slow(Instant::now())) {
             (true, _) => Poll::Ready(None),
             (false, false) => advance(cx).map(Some),
             (false, true) => {

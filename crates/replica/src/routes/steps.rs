@@ -4,6 +4,7 @@ use super::{Hedge, Routes};
 use crate::messages::{Insistence, Refusal, RunStep, StepReply};
 use crate::timing::{Phase, Timing};
 use epochal_model::{ErrorKind, GroupId, Grouping, NodeId, ReplicaSet};
+use epochal_platform::rpc::Address;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -19,6 +20,7 @@ impl Routes {
     /// covers the whole call.
     pub async fn run_step(&self, request: &mut RunStep, hedge: Hedge) -> Option<StepReply> {
         let began = Instant::now();
+        let time_allowed = request.time_left;
         let group = request.group;
         let utmost = request.insistence;
         let is_new_pass = request.step.is_pass() && utmost == Insistence::UnlessOverloaded;
@@ -33,7 +35,12 @@ impl Routes {
             request.insistence = if may_spill { Insistence::UnlessBusy } else { utmost };
             // Where all are busy, even pings are late, and a second copy would take the place of another search.
             let hedge = if may_spill { hedge } else { Hedge::IfSilent };
-            match self.ask_unless_busy(set, &*request, hedge, || async {}).await {
+            let call = |replica: &Address| {
+                // A second copy must stop when the first would have.
+                request.time_left = time_allowed.saturating_sub(began.elapsed());
+                self.call(replica, &*request, hedge)
+            };
+            match self.ask_unless_busy(set, call, hedge, || async {}).await {
                 Ok((StepReply { answer, mut timing, work }, sent)) => {
                     timing.add(Phase::Retries, sent - began);
                     self.patience.observe(began.elapsed().saturating_sub(timing.total()));
