@@ -18,6 +18,7 @@ const HOUSEKEEPING_PATIENCE: Duration = Duration::from_secs(30);
 const MAX_DISK_BYTES: u64 = 3 << 30;
 /// A node is at rest if it uses less than half a core for this long.
 const REST: Duration = Duration::from_millis(300);
+const REISSUING_PATIENCE: Duration = Duration::from_secs(180);
 const FURTHER_PAGES: usize = 2;
 
 /// A cluster of `epochal cluster up`, which is stopped and removed when this is dropped.
@@ -107,6 +108,10 @@ impl Trial<'_> {
             summary.note_answer(shot.kind.name, answer.status, answer.bytes);
         }
         if shot.kind.only_reads && answers.iter().any(|answer| answer.status == 503) && !self.comes_to_rest() {
+            // Reissuing keeps the nodes busy too, and may have hidden the read's own work. So that is tried again alone.
+            if self.is_reissuing() && self.ends_reissuing() {
+                return self.fire(shot, summary);
+            }
             self.watch.report(format!("work went on for {:?} after the timeout", self.limits.overrun));
         }
         match answers.iter().max_by_key(|answer| answer.took) {
@@ -115,6 +120,32 @@ impl Trial<'_> {
             }
             None => "no good answer".into(),
         }
+    }
+
+    /// Whether a hot term has been split, and its documents are still being moved to the pieces.
+    fn is_reissuing(&self) -> bool {
+        #[derive(Deserialize)]
+        struct Status {
+            split_terms: Vec<Split>,
+        }
+        #[derive(Deserialize)]
+        struct Split {
+            emptying: Vec<u32>,
+        }
+        let response = succeed(&self.gateways[0], &Request::new("GET", "/_epochal/status", ""));
+        let status = response.ok().and_then(|response| serde_json::from_slice::<Status>(&response.body).ok());
+        status.is_some_and(|status| status.split_terms.iter().any(|split| !split.emptying.is_empty()))
+    }
+
+    fn ends_reissuing(&self) -> bool {
+        let began = Instant::now();
+        while began.elapsed() < REISSUING_PATIENCE {
+            std::thread::sleep(REST);
+            if !self.is_reissuing() {
+                return true;
+            }
+        }
+        false
     }
 
     /// Sends one copy. If that begins a scroll, it asks for some further pages, and tells how the last fared.
