@@ -79,6 +79,6 @@ which a typo among several words enters. So this workload needs a gateway for ev
 
 ## What this does not show
 
-Nothing here ran at 400 million. Documents read are bounded by the page, and steps by the query. But facets scan every match, and a typo's candidates grow with
+**At 400 million the workload [missed its aim](../results/cluster-sizes.md#400-million-listings-on-255-cores) by far,** and phrase boosts were as slow as typos, which the counts above did not foretell. Documents read are bounded by the page, and steps by the query. But facets scan every match, and a typo's candidates grow with
 its lists until the count's limit and the threshold stop them. In proportion, a typo would move 900,000 candidates there, and the slowest in a hundred 12 million.
 OpenSearch's default of 50 expansions would cost seven times that, which is why the workload asks for 10.

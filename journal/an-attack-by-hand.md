@@ -132,7 +132,7 @@ Nor was any of 5,482 random searches with extreme numbers. In 2,897 more, a page
 
 What is open:
 
-- **That burst of patterns still slows the watermark.** Whether a step's CPU time is measured is decided when it arrives, so a burst that arrives before any of its steps has ended
-  may keep all the slots. That is a guess from the code. It would explain why a debug build, which is slower, did *better* before the cure (0.2 s, with 429s) than after it (up to 1.8 s).
-- **A hedged step carries the time that was left when the first copy was sent.** So a replica may work on after the answer, for less than one more timeout: 2 s after one of 5 s, and 6.6 s after one of 8 s.
+- **That burst of patterns still slowed the watermark,** for up to 1.8 s on a debug build. Whether a step's CPU time was measured was decided when it arrived, so a burst that arrived before any of its steps had ended
+  could keep all the slots. It is now decided for each stretch. That cure was read from the code, and the burst was not sent again.
+- **A hedged step carried the time that was left when the first copy was sent,** so a replica worked on after the answer: for 2 s after a timeout of 5 s, and for 6.6 s after one of 8 s. Each copy now gets what is left. That has no test of its own.
 - A sum that overflows is shown as `null`. Of two corners of a box that disagree about a side, one is taken without an error.

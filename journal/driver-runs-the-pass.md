@@ -5,7 +5,7 @@
 >
 > **Since then.** Signatures [are weighted](weighted-signatures.md), facets [are counted by places](counting-by-places.md), unions
 > [go in stages](stages-of-a-union.md), filters [are copied](copying-filters.md), and the data [is smaller](fewer-bytes.md).
-> [docs/performance.md](../docs/performance.md) has the current figures.
+> The watermark's round [is hidden](speculative-reads.md). [The last runs at 400 million](../results/cluster-sizes.md#400-million-listings-on-255-cores) say where a search's 4 to 6 ms go now, and what to try next.
 
 **The problem.** At 400 million listings, `2cfd397` met the latency limit at no rate. A search took 12 ms of CPU and 227 KB of
 network, where the peak on 256 cores leaves about 2 ms and 50 KB. The cause was the same in every class of search: the rarest word's

@@ -3,7 +3,7 @@
 > **In short.** While a group applies an epoch, its searches wait without holding a thread, and partitions apply at a low priority unless they fall
 > behind.
 >
-> **Since then.** Work that holds the memtable's lock [runs at normal priority](a-share-for-applying.md#a-surge-of-everything-again), and profile-guided
+> **Since then.** The pause [is gone](striped-memtables.md). Work that holds the memtable's lock [runs at normal priority](a-share-for-applying.md#a-surge-of-everything-again), and profile-guided
 > optimisation [was built](fixed-costs.md#what-was-changed).
 
 **The problem.** At 17,000 searches a second the searches' p99 was 93 ms, while 14% of the machine was idle. So capacity was

@@ -45,12 +45,13 @@ was switched every 10 s within one run.
 | The nodes' cores | 21.5, 21.1, 21.0, 20.1 | 22.7, 20.2, 21.2, 19.6, 21.8 |
 
 So the median gains 2 to 3 ms, which is the round. The p99 may gain as much, but that is within the noise of these spans. Edits lose about 15 ms.
-When the same cluster was overloaded, with rounds near 10 ms, 9% to 13% of the guesses were wrong.
+At 400 million listings and 12,000 a second, 4 of one gateway's 20,017 guesses were wrong, and the mean search waited 0.8 ms for the watermark. Without speculation, on other machines and at the peak, it had been 6.6.
+When the nine machines were overloaded, with rounds near 10 ms, 9% to 13% of the guesses were wrong.
 
 In the simulator (`cargo test -p epochal-sim --test speculation`), 1% to 2% are wrong, and 44% if the members give no notice. Leaving out either of the two checks
 fails all three of its stories, each with a read that is not fresh.
 
 ## Wrong guesses
 
-- **That the gain would be the whole 6.6 ms.** Half of that figure is the wait for the previous round to end, which is short on a cluster that is not full.
+- **That this would bring the p99 within its limit at 400 million.** The slowest searches there are the dear ones, which wait for probes and for cores, and not for the watermark.
 - **That the slowest hundredth would mostly be wrong guesses,** which is why this was put off. A wrong guess is known within a round, and costs CPU but no time.
