@@ -19,6 +19,7 @@ const MAX_DISK_BYTES: u64 = 3 << 30;
 /// A node is at rest if it uses less than half a core for this long.
 const REST: Duration = Duration::from_millis(300);
 const REISSUING_PATIENCE: Duration = Duration::from_secs(180);
+const MIN_TIMEOUT: Duration = Duration::from_millis(10);
 const FURTHER_PAGES: usize = 2;
 
 /// A cluster of `epochal cluster up`, which is stopped and removed when this is dropped.
@@ -99,19 +100,8 @@ impl Trial<'_> {
 
     /// Sends all the copies at once, and tells how the slowest fared.
     fn fire(&self, shot: &Shot, summary: &mut Summary) -> String {
-        let send = || self.converse(shot).inspect_err(|finding| self.blame(finding)).ok();
-        let answers: Vec<Answer> = std::thread::scope(|scope| {
-            let clients: Vec<_> = (0..shot.copies).map(|_| scope.spawn(send)).collect();
-            clients.into_iter().filter_map(|client| client.join().expect("a client does not panic")).collect()
-        });
-        for answer in &answers {
-            summary.note_answer(shot.kind.name, answer.status, answer.bytes);
-        }
-        if shot.kind.only_reads && answers.iter().any(|answer| answer.status == 503) && !self.comes_to_rest() {
-            // Reissuing keeps the nodes busy too, and may have hidden the read's own work. So that is tried again alone.
-            if self.is_reissuing() && self.ends_reissuing() {
-                return self.fire(shot, summary);
-            }
+        let answers = self.send_copies(shot, summary);
+        if shot.kind.only_reads && has_timed_out(&answers) && !self.work_stops(shot, summary) {
             self.watch.report(format!("work went on for {:?} after the timeout", self.limits.overrun));
         }
         match answers.iter().max_by_key(|answer| answer.took) {
@@ -120,6 +110,34 @@ impl Trial<'_> {
             }
             None => "no good answer".into(),
         }
+    }
+
+    fn send_copies(&self, shot: &Shot, summary: &mut Summary) -> Vec<Answer> {
+        let send = || self.converse(shot).inspect_err(|finding| self.blame(finding)).ok();
+        let answers: Vec<Answer> = std::thread::scope(|scope| {
+            let clients: Vec<_> = (0..shot.copies).map(|_| scope.spawn(send)).collect();
+            clients.into_iter().filter_map(|client| client.join().expect("a client does not panic")).collect()
+        });
+        for answer in &answers {
+            summary.note_answer(shot.kind.name, answer.status, answer.bytes);
+        }
+        answers
+    }
+
+    /// Whether the work of a read that has just timed out stops.
+    fn work_stops(&self, shot: &Shot, summary: &mut Summary) -> bool {
+        if self.comes_to_rest() {
+            return true;
+        }
+        // Reissuing keeps the nodes busy too. Once it has ended they must rest, and then the read is judged alone.
+        if !(self.is_reissuing() && self.ends_reissuing() && self.comes_to_rest()) {
+            return false;
+        }
+        summary.reads_sent_again += 1;
+        // With the nodes to itself, it may need less time to run out.
+        let timeouts = std::iter::successors(Some(shot.timeout), |timeout| Some(*timeout / 2));
+        let times_out = |timeout| has_timed_out(&self.send_copies(&shot.with_timeout(timeout), summary));
+        timeouts.take_while(|timeout| *timeout >= MIN_TIMEOUT).any(times_out) && self.comes_to_rest()
     }
 
     /// Whether a hot term has been split, and its documents are still being moved to the pieces.
@@ -153,7 +171,7 @@ impl Trial<'_> {
         let mut answer = self.exchange(shot, &shot.request)?;
         for _ in 0..FURTHER_PAGES {
             let Some(id) = answer.scroll_id.take() else { break };
-            let path = format!("/_search/scroll?timeout={}s", shot.timeout.as_secs());
+            let path = format!("/_search/scroll?timeout={}ms", shot.timeout.as_millis());
             let body = serde_json::json!({"scroll_id": id}).to_string();
             answer = self.exchange(shot, &Request::new("POST", path, body))?;
         }
@@ -247,6 +265,10 @@ fn abridged(text: &str) -> String {
     const KEPT: usize = 240;
     let kept: String = text.chars().take(KEPT).collect();
     kept.replace('\n', "\\n") + if kept.len() < text.len() { "..." } else { "" }
+}
+
+fn has_timed_out(answers: &[Answer]) -> bool {
+    answers.iter().any(|answer| answer.status == 503)
 }
 
 fn succeed(gateway: &Node, request: &Request) -> Result<Response> {
