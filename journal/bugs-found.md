@@ -554,3 +554,19 @@ The writes that were done in a surge of eight times the capacity, where 80% of t
 | 5 µs | 97% | 102% | 101% |
 
 So the promise holds for arrivals at random. Reads that come as evenly as a clock's ticks can leave writes a little less.
+
+### Since `285e648`
+
+Somebody who wrote none of them read the changes to the witness, the fault table, the referee and the simulation up to `e7c31a6`, and the two named below. **No limit, seed or workload of a fault test has changed.**
+
+| Change | What the reader found |
+| --- | --- |
+| The tools share `tools/harness` | As strict. The witness still tells "never sent" from "never answered", and still demands a `Content-Length`. The table's cuts block the same pairs. Its proxy now has a thread for each direction, and closes both when one ends. |
+| The witness's impossible request is a `span_term`, and not a `regexp` | As strict. `regexp` is now supported, `span_term` is documented as missing, and a 400 is still demanded. |
+| Renames, split bindings, and the recording of runs | They change no verdict, no exit code, and no order of drawing from the dice. |
+| The referee's shop workload | The main job sends the same bytes as before. The shop's own searches are not compared with the oracle. |
+| The simulation hears typed events | As strict. It has the same 68 landmarks and demands the same ones. Seals, reissues and versions are checked as before, and the log is still formatted. |
+| The stories of `speculation.rs` | They only add. The third does not assert that any guess was made, so it would pass if speculation were off. |
+| In `6e5027c`, the scheduler's test takes 20 ms for cheap and 60 for costly, and not 1 and 20 | As strict, **of a weaker promise.** The threshold went from 5 ms to 50, and the test brackets it more closely than it did. Steps of 5 to 50 ms no longer leave a third of the workers free. |
+| In `a403079`, `tools/amplify` sends a read again if reissuing kept the nodes busy | **Weaker.** The old check blamed a read for the reissuing. But the second attempt was judged only if it timed out too. |
+| `8de148f` mends that | As strict as a check of CPU time can be: the nodes must rest once reissuing ends, and a read that cannot be made to time out again is a finding. It misses work that overruns only during reissuing and ends first. It was read, and not run. |
