@@ -4,7 +4,7 @@
 > same cores, so run one node to a machine.
 >
 > **Since then.** The collapse under [What is left](#what-is-left) has a likely cause. Each gateway let 64 requests in however slow they were, and 262 times that is seconds
-> of work. Now more than 16 gateways share 1,024, down to 8 each. That is tested on a model of one gateway, and **not on 1,000 nodes.**
+> of work. Now more than 16 gateways share 1,024, down to 8 each. [600 nodes then shed an overload](../results/cluster-sizes.md#600-nodes-in-an-overload), but **1,000 have not been run again.**
 
 **The problem.** 1,000 nodes on 120 cores carried about 6,000 searches a second with `2cfd397`, where 15 nodes carry 25,000. The aim was the
 peak, and at least 15,000. **Both were missed: the limits were met at 3,500,** on machines that were slower and less even than the earlier ones.
