@@ -57,6 +57,7 @@ check of promises could no longer demand the gateway's clock: two stale answers 
 
 At first it allowed any time in the 5 s before the request. A second reader found that looser than need be. Such a `now` must now lie, within the same 0.2 s as before, between the sending of the
 newest write in its epoch and that epoch's first showing, and within 5 s of the answer. And `equal-answers-with-now` compares searches without a point in time too, though a run seldom has two at one epoch.
+A third reader [put the check back as it had been](b7-a-stale-answer-had-an-old-now.md).
 
 On three real nodes, floods of `_msearch` with `now` found one time for each epoch, also with a `timeout` of 100 ms and with each node frozen in turn. They had 14 epochs sealed a second.
 Both reproducers held, and so did the check of promises with seed 74, under cuts, freezes and kills. Wrong clocks were tried only in the simulation.
