@@ -6,6 +6,10 @@
 **The cause.** [The fix of B7](b7-now-moved-under-a-pit.md#attacked-again) made `now` the time at which the epoch was sealed, and let that be 5 s old in a stale answer.
 The check `one-now` was loosened to match, because two stale answers of one epoch cannot both be equal and follow the clock. But the minority side may refuse a read, and a refusal keeps both promises.
 
-**The fix.** None yet. A stale search should get a 503 if its epoch's time is too old for a fresh one, unless rounding hides the difference.
+**The fix.** An epoch's time must be as near to the gateway's clock for a stale answer as for a fresh one, unless rounding hides the difference. Otherwise the search gets a 503.
+The same fix had let `now` be a second ahead, if the leader's clock was. That is now 150 ms, as it is behind. Beyond that the gateway has an epoch sealed with its own time.
 
-**The test.** The script, and `one-now` in the check of promises, which is again as it was for `de33e19`.
+**The tests.** `the_minority_side_refuses_a_read_of_now_rather_than_give_it_an_old_one` and `now_is_not_the_time_of_a_leader_that_is_half_a_second_ahead` both failed first.
+The first replaces the story that allowed 5 s. `one-now` in the check of promises is again as it was for `de33e19`.
+
+**What it cost.** Availability: the minority side refuses a search with an unrounded `now` from the start, and not after 5 s. Where clocks are over 150 ms apart, such searches wait for an epoch of their own.

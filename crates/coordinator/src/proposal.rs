@@ -159,10 +159,9 @@ pub enum Intent {
 /// visible epoch is seldom older.
 pub const MAX_LAG_OF_NOW: Duration = Duration::from_millis(150);
 
-/// Whether an epoch's time of day is at most `lag` behind a clock, and no further ahead than good clocks differ.
+/// Whether an epoch's time of day is at most `lag` behind a clock, and no further ahead than [`MAX_LAG_OF_NOW`].
 pub fn is_near(time_of_day: WallTime, clock: WallTime, lag: Duration) -> bool {
-    const MAX_LEAD_MILLIS: i64 = 1000;
-    (-(lag.as_millis() as i64)..=MAX_LEAD_MILLIS).contains(&time_of_day.0.saturating_sub(clock.0))
+    (-(lag.as_millis() as i64)..=MAX_LAG_OF_NOW.as_millis() as i64).contains(&time_of_day.0.saturating_sub(clock.0))
 }
 
 /// As many older rows as one epoch should transfer.

@@ -128,21 +128,25 @@ fn only_reads_of_now_are_refused_while_writes_are_stalled() {
 }
 
 #[test]
-fn a_stale_answer_has_its_epochs_time_for_at_most_five_seconds() {
+fn now_is_not_the_time_of_a_leader_that_is_half_a_second_ahead() {
+    play(async |simulation| {
+        MEMBERS.iter().for_each(|&member| simulation.cluster.set_wall_clock_lead(member, SECOND / 2));
+        assert_one_time_an_epoch(simulation, [Duration::ZERO; 3]).await;
+    });
+}
+
+#[test]
+fn the_minority_side_refuses_a_read_of_now_rather_than_give_it_an_old_one() {
     play(async |simulation @ Simulation { cluster, .. }| {
         let mut client = simulation.client();
         client.write(GATEWAYS[0]).await.unwrap();
         read_now(simulation, &mut client, GATEWAYS[0], Duration::ZERO).await;
         let zone = cluster.shape.zone_of(GATEWAYS[0]);
         let _cut = cluster.impose(&zone, &Condition::apart_from(&cluster.shape.except(&zone)));
-        let mut times = BTreeMap::new();
-        let mut answers = 0;
-        while let Ok(Read { epoch, stale, value, .. }) = client.read_now(GATEWAYS[0]).await {
-            assert!(stale && value.0 >= simulation.wall_time().0 - 5000);
-            assert_eq!(*times.entry(epoch).or_insert(value), value, "at epoch {epoch}");
-            answers += 1;
-            sleep(SECOND / 2).await;
+        sleep(SECOND / 2).await;
+        for _ in 0..3 {
+            assert_eq!(client.read_now(GATEWAYS[0]).await.unwrap_err().kind, Unavailable);
+            assert!(client.read_in_session(GATEWAYS[0]).await.unwrap().stale);
         }
-        assert!(answers >= 6, "there were only {answers} answers");
     });
 }

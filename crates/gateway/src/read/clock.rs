@@ -5,10 +5,9 @@
 //! read that asks for it and finds its epoch's too far off has a new epoch sealed, a *tick*, and starts again. A tick has its
 //! gateway's time if the leader's clock disagrees. Other reads never wait.
 //!
-//! While no epoch can be had, no answer has both an equal `now` and a true one, so the read is refused. A stale answer's
-//! `now` may be as stale as the rest of it.
+//! While no epoch can be had, no answer has both an equal `now` and a true one, so the read is refused. That holds on the
+//! minority side too: a stale answer may miss the latest writes, but not find an offer that has ended.
 
-use crate::watermark::MAX_STALENESS;
 use crate::{Shared, deadline};
 use epochal_coordinator::{Intent, Limits, MAX_LAG_OF_NOW, Outcome, is_near};
 use epochal_model::{Epoch, Error, ErrorKind, WallTime};
@@ -20,10 +19,10 @@ const TICK_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY: Duration = Duration::from_millis(20);
 
 /// Whether an epoch's time of day will do for a read, given when that arrived and what time it is by its gateway's clock.
-pub(super) fn will_do(of_epoch: WallTime, asked: WallTime, present: WallTime, is_stale: bool) -> bool {
+pub(super) fn will_do(of_epoch: WallTime, asked: WallTime, present: WallTime) -> bool {
     // The clock may have been set back since.
     let age = Duration::from_millis(present.0.saturating_sub(asked.0).max(0) as u64);
-    is_near(of_epoch, present, if is_stale { MAX_STALENESS } else { age + MAX_LAG_OF_NOW })
+    is_near(of_epoch, present, age + MAX_LAG_OF_NOW)
 }
 
 /// A confirmed epoch that a gateway had sealed for its time of day.
@@ -91,9 +90,8 @@ impl Shared {
 
 #[test]
 fn an_epochs_time_will_do_only_if_it_is_near_the_gateways() {
-    let offsets = [-86_400_000, -900, -100, 3900, 86_400_000].map(WallTime);
-    let judge = |asked, is_stale| offsets.map(|it| will_do(it, WallTime(asked), WallTime(3000), is_stale));
-    assert_eq!(judge(0, false), [false, false, true, true, false]);
-    assert_eq!(judge(0, true), [false, true, true, true, false]);
-    assert_eq!(judge(86_400_000, false), [false, false, false, true, false]);
+    let offsets = [-86_400_000, -900, -100, 3100, 3900, 86_400_000].map(WallTime);
+    let judge = |asked| offsets.map(|it| will_do(it, WallTime(asked), WallTime(3000)));
+    assert_eq!(judge(0), [false, false, true, true, false, false]);
+    assert_eq!(judge(86_400_000), [false, false, false, true, false, false]);
 }

@@ -421,11 +421,9 @@ impl Reader {
             (Kind::Pinned { opened, .. }, _) => return Ok(derive(opened.unwrap_or(asked))),
             (_, None) if self.cluster_version() < ClusterVersion::V7 => return Ok(derive(asked)),
             (_, None) => {}
-            (kind, Some(time)) => {
+            (_, Some(time)) => {
                 let derived = derive(time);
-                if clock::will_do(time, asked, present, kind == Kind::Newest { stale: true })
-                    || derived == derive(asked)
-                {
+                if clock::will_do(time, asked, present) || derived == derive(asked) {
                     return Ok(derived);
                 }
             }

@@ -29,7 +29,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// Five seconds are promised. The rest allows for clocks whose rates differ, and for sending the answer.
-pub const MAX_STALENESS: Duration = Duration::from_millis(4900);
+const MAX_STALENESS: Duration = Duration::from_millis(4900);
 /// Rounds go on while nobody reads, so that there is a recent view to fall back on if the gateway is cut off.
 const IDLE_ROUND: Duration = Duration::from_millis(400);
 const HEDGE_WHEN_WAITING: Duration = Duration::from_millis(40);
