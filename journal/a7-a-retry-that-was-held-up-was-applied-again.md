@@ -8,8 +8,6 @@ by 15 s, though one proposal can be on its way for 30.
 **The fix.** A write with a key is proposed only within 15 s of its arrival, so that it is sealed within the 45 s or never (`gateway/write/patience.rs`). Time in which nothing is sealed does not count.
 One that has waited for 5 s has its key looked up, and if the coordinator does not know it, may go on for ten minutes. Otherwise it gets a 503. The receipts of changes last as long as their keys.
 
-The bookmark of a request by a query still outlasts the ten minutes by only 15 s, since it must go before the keys of its writes do. Whether a copy that is held up for longer than that can repeat a batch has not been tried.
-
 **The tests.** `a_retry_that_is_held_up_until_its_key_has_expired_is_not_applied_again`, in `crates/sim/tests/keys.rs`, and `a_late_copy_of_a_change_gets_the_outcome_of_the_first`, in `coordinator`.
 Both failed first. `a_first_attempt_may_be_held_up_for_as_long` is the control.
 
@@ -23,5 +21,4 @@ Only by reading. Nothing was found for writes of documents. A change to the cata
 The simulation then showed it. A gateway was frozen for 70 s while the retry of a deletion waited for a watermark, and then deleted the index that had been made since.
 Changes to the catalog now have the same limit as writes, at the same cost. `a_retry_of_a_deletion_that_is_held_up_until_its_key_has_expired_spares_the_new_index` failed first.
 
-The time counts from when the request is handed to the `Gateway`, so not while it waits in a socket or the HTTP layer lists templates for it. Bookmarks still have no limit,
-nor has the index or field that a write needs (`prepare`): by reading, a retry that is held up could make its deleted index again, empty, before it gets its 503.
+That left bookmarks, the index that a write needs, and the time before a request reaches the `Gateway`. [All three are fixed](e21-held-up-copies-outlived-their-keys.md), with a fourth hole that was found then.

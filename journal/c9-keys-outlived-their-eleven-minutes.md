@@ -4,8 +4,7 @@
 
 **The cause.** The coordinator kept keys for at least 11 minutes of log time, which runs a little slow, and forgot them a second's worth at a time.
 
-**The fix.** From version 7 on it keeps them for 10 min 45 s. The ten minutes for retries are a lower bound, and stand. Log time stops while nothing can be sealed, which it must, since no clock may
-shorten a key's life. The documents now say that.
+**The fix.** From version 7 on it keeps them for 10 min 45 s. The ten minutes for retries are a lower bound, and stand.
 
 **The test.** `a_key_is_as_good_as_new_in_time_once_every_member_goes_by_version_7`, in `coordinator`, which failed first. The eleven minutes were not waited out on real processes.
 
@@ -14,3 +13,19 @@ shorten a key's life. The documents now say that.
 ## Attacked
 
 Nothing held a retry to those 45 s, or to the 60 before: [one that was held up was applied again](a7-a-retry-that-was-held-up-was-applied-again.md).
+
+## Through an outage
+
+**How it showed.** Log time stops while nothing is sealed. After five minutes without the partitions, a key was still taken after eleven. The documents had been reworded to allow that, and now say again what they did.
+
+**The fix.** Each gateway notes by its own monotonic clock when it saw epochs confirmed (`gateway/watermark/ages.rs`). With a key it sends the newest epoch that was 10 min 45 s old when the request
+arrived, and the coordinator passes over uses and receipts up to that. Nothing is forgotten any sooner, so a retry that arrived in time and waits out the outage still finds its key.
+
+**The test.** `a_key_lasts_for_ten_minutes_and_not_for_eleven_though_no_epoch_is_sealed_for_five`, which failed first. It takes down the partitions, and then the coordinator.
+
+**What it cost.** A field in each key, from version 7, and up to 20 KB in a gateway.
+
+**What is open.** A gateway that did not see the key's epoch in time, because it was down or cut off, still goes by log time. If every node was down, nothing better exists. Take two histories: all machines
+are off for twelve minutes; or they are off for one, and their clocks jump by eleven. The disks, the messages and every clock are the same in both, so the answer is too. In the first the key must be as good as new.
+In the second the request is a retry, which must be applied once, and the contract lets nothing depend on clocks. That is the stronger promise, so it is the one that is kept:
+`a_key_lasts_for_less_than_eleven_minutes_though_every_node_is_down_for_five` is expected to fail. Where some other node has stayed up, its clock could be asked. That has not been done.

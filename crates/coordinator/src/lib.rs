@@ -32,7 +32,7 @@ pub use proposal::{
 pub use roster::{Move, Room, Roster, SpaceReport};
 pub use salvage::Remains;
 pub use server::Coordinator;
-pub use state::{KEY_SLACK, LONGEST_KEY_TTL, PIN_GRACE, PIN_REFUSAL, RECEIPT_TTL, RETRY_TIME};
+pub use state::{KEY_SLACK, KEY_TTL, LONGEST_KEY_TTL, PIN_GRACE, PIN_REFUSAL, RETRY_TIME};
 
 /// How many of `replicas` make a majority.
 pub fn majority(replicas: usize) -> usize {

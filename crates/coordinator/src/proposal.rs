@@ -3,9 +3,9 @@
 use crate::{Limits, Pin, Roster, Target};
 use epochal_compat::{ClusterVersion, Since, Supported};
 use epochal_model::{
-    Alias, AliasChange, Epoch, EpochHead, Error, Grouping, IdempotencyKey, Index, IndexId, IndexTemplate, LogTime,
-    MappingChange, Member, NodeId, PartitionId, Partitioning, ReplicaSet, Schema, Seq, SettingsChange, Sharding, Size,
-    TemplateKind, Term, WallTime, WordHash,
+    Alias, AliasChange, Epoch, EpochHead, Error, Grouping, IdempotencyKey, Index, IndexId, IndexTemplate, KeyLife,
+    LogTime, MappingChange, Member, NodeId, PartitionId, Partitioning, ReplicaSet, Schema, Seq, SettingsChange,
+    Sharding, Size, TemplateKind, Term, WallTime, WordHash,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -60,10 +60,20 @@ pub enum KeyUse {
 /// How far a request of many steps has come. Only gateways read it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Bookmark {
+    /// The epoch in which step 0 was kept, which the coordinator fills in. It tells the uses of a key apart.
+    pub began: Epoch,
     /// It replaces only one of an earlier step.
     pub step: u64,
     /// What it takes to go on, or to answer.
     pub state: Vec<u8>,
+}
+
+impl Bookmark {
+    /// Makes a key fit for a write that follows this bookmark of a request.
+    pub fn bind(&self, request: IdempotencyKey, key: IdempotencyKey) -> IdempotencyKey {
+        let life = KeyLife::OfStep { request: request.with_body(), began: self.began, step: self.step };
+        IdempotencyKey { life: Since(life), ..key }
+    }
 }
 
 /// What a [`Proposal`] asks for.

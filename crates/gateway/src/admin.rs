@@ -22,13 +22,7 @@ pub struct Terms {
     pub key: Option<IdempotencyKey>,
 }
 
-impl Terms {
-    fn keyed(key: Option<IdempotencyKey>) -> Terms {
-        Terms { key, ..Terms::default() }
-    }
-}
-
-/// Until when a change may be proposed.
+/// Until when a change may be proposed, and under which key.
 struct Due {
     by: Instant,
     patience: Option<Arc<Patience>>,
@@ -163,7 +157,7 @@ impl Gateway {
         if changes.iter().any(|change| matches!(change, AliasChange::DeleteIndex(_))) {
             return self.delete_indexes(Intent::ChangeAliases(changes), key, &due).await;
         }
-        self.0.decide_once(Intent::ChangeAliases(changes), Terms::keyed(key), &due).await.map(drop)
+        self.0.decide_once(Intent::ChangeAliases(changes), Limits::Enforced, &due).await.map(drop)
     }
 
     /// Deletes an index, and closes its points in time.
@@ -182,7 +176,7 @@ impl Gateway {
             let view = timeout_at(by, self.0.watermarks.fresh()).await.map_err(|_| no_majority())??;
             view.catalog.check_deletes_nothing_newer(&intent, claimed[0].epoch)?;
         }
-        self.0.decide_once(intent, Terms::keyed(key), due).await.map(drop)
+        self.0.decide_once(intent, Limits::Enforced, due).await.map(drop)
     }
 
     /// Keeps an index template, in place of any of its kind and name unless it must be new.
@@ -220,19 +214,20 @@ impl Gateway {
         key: IdempotencyKey,
         timeout: Duration,
     ) -> Result<Bookmark, Error> {
-        let due = Due { by: deadline(timeout), patience: None };
-        match self.0.decide_once(Intent::Bookmark(bookmark), Terms::keyed(Some(key)), &due).await? {
+        let patience = if bookmark.step == 0 { Patience::begin(self, key, timeout) } else { Patience::endless(key) };
+        let due = Due { by: deadline(timeout), patience: Some(patience) };
+        match self.0.decide_once(Intent::Bookmark(bookmark), Limits::Enforced, &due).await? {
             Outcome::Bookmarked(bookmark) => Ok(bookmark),
             _ => Err(outcome_unknown()),
         }
     }
 
     async fn change(&self, intent: Intent, key: Option<IdempotencyKey>, timeout: Duration) -> Result<(), Error> {
-        self.0.decide_once(intent, Terms::keyed(key), &self.due(key, timeout)).await.map(drop)
+        self.0.decide_once(intent, Limits::Enforced, &self.due(key, timeout)).await.map(drop)
     }
 
     fn due(&self, key: Option<IdempotencyKey>, timeout: Duration) -> Due {
-        Due { by: deadline(timeout), patience: key.map(|key| Patience::begin(&self.0, key, timeout)) }
+        Due { by: deadline(timeout), patience: key.map(|key| Patience::begin(self, key, timeout)) }
     }
 
     /// The index templates, with every change that has been acknowledged, and none that is not confirmed.
@@ -323,10 +318,10 @@ impl Shared {
             let _alone = timeout_at(deadline, self.restoring.lock()).await.map_err(busy)?;
             let view = timeout_at(deadline, self.watermarks.fresh()).await.map_err(|_| no_majority())??;
             if let Err(error) = check_memory(&view.catalog, &intent, self.host.memory()) {
-                return self.decide_once(Intent::Refuse(error), Terms::keyed(terms.key), due).await;
+                return self.decide_once(Intent::Refuse(error), Limits::Enforced, due).await;
             }
             let limits = if coordinator_weighs { terms.limits } else { Limits::default() };
-            return self.decide_once(intent, Terms { limits, ..terms }, due).await;
+            return self.decide_once(intent, limits, due).await;
         }
         let mut of_all = Analyzers::default();
         let analyzers = match &intent {
@@ -343,7 +338,7 @@ impl Shared {
         };
         let _reserved = match self.reserve_patterns(analyzers.unwrap_or(&Analyzers::default()), deadline).await {
             Err(error) if error.kind == ErrorKind::IllegalArgument => {
-                return self.decide_once(Intent::Refuse(error), terms, due).await;
+                return self.decide_once(Intent::Refuse(error), terms.limits, due).await;
             }
             reserved => reserved?,
         };
@@ -351,7 +346,7 @@ impl Shared {
             let view = timeout_at(deadline, self.watermarks.fresh()).await.map_err(|_| no_majority())??;
             check_room(&view.catalog, &intent)?;
         }
-        self.decide_once(intent, terms, due).await
+        self.decide_once(intent, terms.limits, due).await
     }
 
     /// Before version 7 each index takes an epoch of its own, and is counted in `done`.
@@ -400,8 +395,9 @@ impl Shared {
     }
 
     /// Like [`Shared::decide`], but from version 7 all copies of a request that has a key get the outcome of the first.
-    async fn decide_once(&self, intent: Intent, Terms { limits, key }: Terms, due: &Due) -> Result<Outcome, Error> {
+    async fn decide_once(&self, intent: Intent, limits: Limits, due: &Due) -> Result<Outcome, Error> {
         let by = due.by;
+        let key = due.patience.as_ref().map(|it| it.key);
         let key = if key.is_some() && self.is_at(ClusterVersion::V7, by).await? { key } else { None };
         match (intent, key) {
             (Intent::Refuse(error), None) => Err(error),
@@ -433,11 +429,11 @@ impl Shared {
         self.propose_at(self.log_time(deadline).await?, intent, limits, key, deadline).await
     }
 
-    async fn log_time(&self, deadline: Instant) -> Result<LogTime, Error> {
+    pub(crate) async fn log_time(&self, deadline: Instant) -> Result<LogTime, Error> {
         Ok(timeout_at(deadline, self.watermarks.good_enough()).await.map_err(|_| no_majority())??.time)
     }
 
-    async fn propose_at(
+    pub(crate) async fn propose_at(
         &self,
         time: LogTime,
         intent: Intent,

@@ -23,7 +23,7 @@ mod write;
 
 pub use admin::{Remapped, Terms};
 pub use admission::Work;
-pub use epochal_coordinator::{Bookmark, Limits, Pin, PinInfo, RECEIPT_TTL};
+pub use epochal_coordinator::{Bookmark, KEY_TTL, Limits, Pin, PinInfo};
 pub use epochal_replica::{Phase, Timing};
 pub use epochal_search::{Profile, Speller, Spelling, matches_object, occurrences, of_value, rank_objects, windows};
 pub use read::timeline::{SearchTimes, TimeSums};
@@ -49,9 +49,9 @@ use std::{collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 use watermark::Watermarks;
 
-/// A node's gateway. Clones share it.
+/// A node's gateway. Clones share it. One that is [for a request](Gateway::for_request) knows when that arrived.
 #[derive(Clone)]
-pub struct Gateway(Arc<Shared>);
+pub struct Gateway(Arc<Shared>, Option<Duration>);
 
 struct Shared {
     host: Host,
@@ -83,7 +83,7 @@ impl Gateway {
     /// Starts a gateway, which runs for as long as its process does.
     pub fn start(host: &Host, rpc: &Rpc, coordinator: &Arc<Client>, routes: &Arc<Routes>, pool: &Arc<Pool>) -> Gateway {
         let relay = Relay::new(host, rpc, coordinator);
-        let gateway = Gateway(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             host: host.clone(),
             rpc: rpc.clone(),
             coordinator: coordinator.clone(),
@@ -106,11 +106,17 @@ impl Gateway {
             usages: Survey::default(),
             name: host.random(),
             ids_made: AtomicU64::new(0),
-        }));
+        });
+        let gateway = Gateway(shared, None);
         host.spawn(gateway.0.admission.clone().follow(coordinator.rosters())).detach();
         host.spawn(gateway.clone().tend_hot_terms()).detach();
         host.spawn(write::form_batches(gateway.0.clone())).detach();
         gateway
+    }
+
+    /// For a request that reached this machine so long ago. A key is judged as of then, and otherwise as of the call.
+    pub fn for_request(&self, age: Duration) -> Gateway {
+        Gateway(self.0.clone(), Some(self.0.host.now().saturating_sub(age)))
     }
 
     /// Refuses a request if the cluster is overloaded. It is cheap, and meant to be asked before anything else is done.

@@ -151,7 +151,7 @@ impl Server {
             let may_write = work(request.method(), request.uri().path()) == Some(Work::Write);
             tokio::select! {
                 biased;
-                response = self.respond(request, Deadline::start(since_arrival(socket)), visit) => Ok(response),
+                response = self.respond(request, socket, visit) => Ok(response),
                 gone = departure(socket), if !may_write => Err(gone),
             }
         });
@@ -169,16 +169,17 @@ impl Server {
     async fn respond(
         &self,
         request: hyper::Request<Incoming>,
-        deadline: Deadline,
+        socket: RawFd,
         visit: &Visit<'_>,
     ) -> hyper::Response<Full<Bytes>> {
+        let deadline = Deadline::start(since_arrival(socket));
         let passage = self.traffic.begin(request.method(), request.uri().path());
         let mut pretty = false;
         let may_compress = accepts_gzip(request.headers());
         let needs_bare_errors = needs_bare_errors(request.headers());
         let account = self.gateway.pool().open();
         let warnings = Warnings::default();
-        let answer = self.answer(request, &account, &deadline, &warnings, visit, &mut pretty);
+        let answer = self.answer((request, socket), &account, &deadline, &warnings, visit, &mut pretty);
         let outcome = AssertUnwindSafe(answer).catch_unwind().await;
         let reply = outcome.unwrap_or_else(|_| Err(Failure::panic())).unwrap_or_else(Reply::from);
         let reply = if needs_bare_errors { reply.with_bare_error() } else { reply };
@@ -201,7 +202,7 @@ impl Server {
 
     async fn answer(
         &self,
-        request: hyper::Request<Incoming>,
+        (request, socket): (hyper::Request<Incoming>, RawFd),
         account: &Account,
         deadline: &Deadline,
         warnings: &Warnings,
@@ -236,8 +237,11 @@ impl Server {
         let unlimited = (body.len() > Quota::Body.of(self.gateway.memory())).then(Account::unlimited);
         let account = unlimited.as_ref().unwrap_or(account);
         account.charge(head.uri.query().map_or(0, str::len) * URL_EXPANSION + body.len())?;
+        // A retry has been sent in time if its last byte has, however long it has lain here since.
+        let keyed =
+            head.headers.contains_key("idempotency-key").then(|| self.gateway.for_request(since_arrival(socket)));
         let request = Request {
-            gateway: &self.gateway,
+            gateway: keyed.as_ref().unwrap_or(&self.gateway),
             headers: &head.headers,
             owner,
             line: (&head.method, &head.uri),

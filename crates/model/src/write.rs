@@ -198,6 +198,31 @@ pub struct IdempotencyKey {
     pub body: u64,
     /// Stands for the API key that it came with, or is 0 without one. `None` before version 7.
     pub owner: Since<7, Option<u64>>,
+    /// Which of its earlier uses count.
+    pub life: Since<7, KeyLife>,
+}
+
+/// For how long an [`IdempotencyKey`] is remembered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyLife {
+    /// For some ten minutes of log time. That stands still in an outage, so the request's gateway names the newest epoch
+    /// that it knows to be older. Only later uses count.
+    After(Epoch),
+    /// For as long as the bookmark of a request by a query stays at one step. It cannot be used at any other time.
+    OfStep {
+        /// The [hash](IdempotencyKey::with_body) of that request.
+        request: u128,
+        /// The epoch of its first bookmark.
+        began: Epoch,
+        /// The step.
+        step: u64,
+    },
+}
+
+impl Default for KeyLife {
+    fn default() -> KeyLife {
+        KeyLife::After(Epoch(0))
+    }
 }
 
 impl IdempotencyKey {
@@ -208,7 +233,7 @@ impl IdempotencyKey {
             body.update(&(part.len() as u64).to_le_bytes());
             body.update(part);
         }
-        IdempotencyKey { key: xxh3_128(key), body: body.digest(), owner: Since(Some(0)) }
+        IdempotencyKey { key: xxh3_128(key), body: body.digest(), owner: Since(Some(0)), life: Since::default() }
     }
 
     /// The same, sent with some API key.
@@ -241,7 +266,15 @@ impl IdempotencyKey {
 
     /// As a cluster at this version knows it.
     pub fn at(self, version: ClusterVersion) -> IdempotencyKey {
-        IdempotencyKey { owner: Since(self.owner.0.filter(|_| version >= ClusterVersion::V7)), ..self }
+        if version >= ClusterVersion::V7 {
+            return self;
+        }
+        IdempotencyKey { owner: Since(None), life: Since::default(), ..self }
+    }
+
+    /// Whether a use in this epoch is known to have expired.
+    pub fn has_outlived(self, used: Epoch) -> bool {
+        matches!(self.life.0, KeyLife::After(old) if used <= old)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Idempotency keys, over more time than a test of real processes could wait for.
 
-use epochal_gateway::Gateway;
-use epochal_model::{Action, Error, ErrorKind, Expect, IdempotencyKey, Schema, Write};
+use epochal_gateway::{Bookmark, Gateway, Terms};
+use epochal_model::{Action, Error, ErrorKind, Expect, IdempotencyKey, Schema, Sharding, Write};
 use epochal_sim::{Cluster, Condition, Landmark, Shape, Simulation};
 use futures::future::join;
 use std::{cell::Cell, time::Duration};
@@ -101,5 +101,95 @@ fn a_retry_of_a_deletion_that_is_held_up_until_its_key_has_expired_spares_the_ne
 
         // It was not applied, so by now it may be sent as a new request.
         cluster.run_on(slow, delete).unwrap().await.unwrap().unwrap();
+    });
+}
+
+/// Likewise for a write, whose index has been deleted since its first attempt.
+#[test]
+fn a_retry_that_is_held_up_until_its_key_has_expired_does_not_make_its_index_again() {
+    Simulation::run(0, Shape::new(["g c dt"; 3]).with_sets(1), async |Simulation { cluster, .. }| {
+        let [slow, other] = [0, 1].map(|zone| cluster.shape.gateways()[zone]);
+        let delete = move |gateway: Gateway| async move { gateway.delete_index("late", None, HOUR).await };
+        cluster.run_on(other, write_anywhere).unwrap().await.unwrap().unwrap();
+        cluster.run_on(other, delete).unwrap().await.unwrap().unwrap();
+        sleep(595 * SECOND).await;
+
+        let retry = cluster.run_on(slow, write_anywhere).unwrap();
+        sleep(SECOND / 1_000_000).await;
+        let frozen = cluster.impose(&[slow], &[Condition::Frozen]);
+        sleep(70 * SECOND).await;
+        cluster.lift(frozen);
+
+        let outcome = retry.await.unwrap();
+        let again = cluster.run_on(other, delete).unwrap().await.unwrap();
+        assert!(again.is_err_and(|error| error.kind == ErrorKind::IndexNotFound), "the index is back");
+        assert!(outcome.is_err_and(|error| error.reason.contains("forgotten")));
+    });
+}
+
+/// Creates the index if need be, and gives the version that it made.
+async fn write_anywhere(gateway: Gateway) -> Result<u64, Error> {
+    let write =
+        Write { expect: Expect::Nothing, action: Action::Index("{}".into()), ..Write::reissue("late", "1".into()) };
+    let outcomes = gateway.write(vec![write], Some(IdempotencyKey::new(b"key", &[b"body"])), HOUR).await?;
+    Ok(outcomes[0].result.as_ref().unwrap().version)
+}
+
+#[test]
+fn a_key_lasts_for_ten_minutes_and_not_for_eleven_though_no_epoch_is_sealed_for_five() {
+    after_an_outage_of(|shape| shape.having(|roles| roles.documents));
+    after_an_outage_of(|shape| shape.having(|roles| roles.coordinator));
+}
+
+/// No clock has run through the outage but the wall's, which may have jumped.
+#[test]
+#[should_panic(expected = "the key has outlived its eleven minutes")]
+fn a_key_lasts_for_less_than_eleven_minutes_though_every_node_is_down_for_five() {
+    after_an_outage_of(|shape| shape.except(&[]));
+}
+
+fn after_an_outage_of(victims: impl Fn(&Shape) -> Vec<usize>) {
+    Simulation::run(0, Shape::new(["g c dt"; 3]).with_sets(1), async |Simulation { cluster, .. }| {
+        let [one, other] = [0, 1].map(|zone| cluster.shape.gateways()[zone]);
+        let create = |gateway: Gateway| async move {
+            let terms = Terms { key: Some(IdempotencyKey::new(b"index", &[])), ..Terms::default() };
+            let sharding = Sharding { shards: 1, ..Sharding::default() };
+            gateway.create_aliased_index("late", sharding, Schema::default(), Vec::new(), terms, HOUR).await
+        };
+        cluster.run_on(one, create).unwrap().await.unwrap().unwrap();
+        assert_eq!(write(cluster, 0).await, Ok(1));
+        sleep(SECOND).await;
+        let down = cluster.impose(&victims(&cluster.shape), &[Condition::Down]);
+        sleep(300 * SECOND).await;
+        cluster.lift(down);
+
+        sleep(298 * SECOND).await;
+        assert_eq!(write(cluster, 1).await, Ok(1));
+        assert_eq!(cluster.run_on(other, create).unwrap().await.unwrap(), Ok(()));
+        sleep(60 * SECOND).await;
+        assert_eq!(write(cluster, 1).await, Ok(2), "the key has outlived its eleven minutes");
+        assert_eq!(write(cluster, 2).await, Ok(2));
+        assert_eq!(cluster.run_on(other, create).unwrap().await.unwrap().unwrap_err().kind, ErrorKind::IndexExists);
+    });
+}
+
+/// It has lain in a socket, or its HTTP endpoint has first read something, and the key has expired meanwhile.
+#[test]
+fn a_retry_is_judged_by_when_it_arrived_and_not_by_when_its_gateway_came_to_it() {
+    Simulation::run(0, Shape::new(["g c dt"; 3]).with_sets(1), async |Simulation { cluster, .. }| {
+        let node = cluster.shape.gateways()[0];
+        let begin = async |gateway: Gateway| {
+            gateway.bookmark(Bookmark::default(), IdempotencyKey::new(b"query", &[]), HOUR).await.map(drop)
+        };
+        cluster.run_on(node, write_anywhere).unwrap().await.unwrap().unwrap();
+        cluster.run_on(node, begin).unwrap().await.unwrap().unwrap();
+        sleep(665 * SECOND).await;
+        let retry = move |gateway: Gateway| async move {
+            let gateway = gateway.for_request(70 * SECOND);
+            [write_anywhere(gateway.clone()).await.map(drop), begin(gateway).await]
+        };
+        for outcome in cluster.run_on(node, retry).unwrap().await.unwrap() {
+            assert!(outcome.is_err_and(|error| error.reason.contains("forgotten")));
+        }
     });
 }

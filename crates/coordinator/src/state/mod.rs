@@ -12,9 +12,8 @@ mod repartitioning;
 mod templates;
 mod writes;
 
-pub use keys::{KEY_SLACK, LONGEST_KEY_TTL, RETRY_TIME};
+pub use keys::{KEY_SLACK, KEY_TTL, LONGEST_KEY_TTL, RETRY_TIME};
 pub use pins::{PIN_GRACE, PIN_REFUSAL};
-pub use receipts::RECEIPT_TTL;
 
 use crate::catalog::{Catalog, Limits, Pin};
 use crate::proposal::*;
@@ -263,7 +262,7 @@ impl State {
             },
             (intent, None) => self.carry_out(intent, limits, draft),
             (intent, Some(KeyUse::Claim(key))) => self.carry_out_once(key, intent, limits, draft),
-            (intent, Some(KeyUse::UnlessClaimed(key))) => match self.keys.find(key) {
+            (intent, Some(KeyUse::UnlessClaimed(key))) => match self.find_key(key) {
                 None => self.carry_out(intent, limits, draft),
                 Some(Repeat::Of(first)) => Ok(Outcome::Needless(first)),
                 Some(Repeat::Refused(error)) => Err(error),

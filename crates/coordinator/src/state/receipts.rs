@@ -1,46 +1,92 @@
 //! What came of the requests with an idempotency key that are not a batch's: changes to the catalog, and the requests
 //! that write by a query. The results of a batch's are many and large, so the partitions keep those.
+//!
+//! The keys of the batches that follow a bookmark are kept in its receipt, and are taken only while it stands. So however
+//! long a copy of the request is held up, it finds the key of a batch that has been applied, or can apply none.
 
-use super::{Draft, State, keys::KEY_TTL};
+use super::keys::{KEY_TTL, reused};
+use super::{Draft, State};
 use crate::catalog::Limits;
 use crate::proposal::{Bookmark, Intent, Outcome, Repeat};
-use epochal_model::{Error, ErrorKind, IdempotencyKey, LogTime};
+use epochal_model::{Epoch, Error, ErrorKind, IdempotencyKey, KeyLife, LogTime};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::collections::BTreeMap;
 
-/// For a bookmark. Longer than the ten minutes promised, and shorter than [`KEY_TTL`]: whoever goes on from one must find
-/// the keys of the writes that followed it. Other receipts last as long as their keys.
-pub const RECEIPT_TTL: Duration = Duration::from_secs(10 * 60 + 15);
 /// One API key has room for some 16,000 changes to the catalog, or 8,000 requests by a query, in half of this.
 const MAX_BYTES: usize = 8 << 20;
 const BYTES_FOR_EACH: usize = 256;
+const BYTES_FOR_A_BATCH: usize = 64;
 
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(super) struct KeyReceipt {
     /// Stands for the API key whose share it takes up.
     owner: u64,
+    /// When it was made, or last had a batch added.
+    changed: Epoch,
     expires: LogTime,
     /// A change to the catalog has no bookmark.
     outcome: Result<Option<Bookmark>, Error>,
+    /// The hash of the body, and the epoch, of each batch since the bookmark. By their keys.
+    batches: BTreeMap<u128, (u64, Epoch)>,
 }
 
 impl KeyReceipt {
     fn bytes(&self) -> usize {
         let of_bookmark = |bookmark: &Option<Bookmark>| bookmark.as_ref().map_or(0, |it| it.state.len());
-        BYTES_FOR_EACH + self.outcome.as_ref().map_or_else(|error| error.reason.len(), of_bookmark)
+        let of_outcome = self.outcome.as_ref().map_or_else(|error| error.reason.len(), of_bookmark);
+        BYTES_FOR_EACH + of_outcome + BYTES_FOR_A_BATCH * self.batches.len()
+    }
+
+    fn bookmark(&self) -> Option<&Bookmark> {
+        self.outcome.as_ref().ok()?.as_ref()
     }
 
     fn is_overtaken_by(&self, intent: &Intent) -> bool {
-        matches!((&self.outcome, intent), (Ok(Some(kept)), Intent::Bookmark(new)) if new.step > kept.step)
+        matches!((self.bookmark(), intent), (Some(kept), Intent::Bookmark(new)) if new.step > kept.step)
     }
 }
 
 impl State {
+    /// What a request is told if its key is taken, or cannot be used.
+    pub(super) fn find_key(&self, key: IdempotencyKey) -> Option<Repeat> {
+        let KeyLife::OfStep { request, began, step } = key.life.0 else {
+            // A receipt may be younger than its key.
+            return self.receipt_of(key).map(|receipt| Repeat::Of(receipt.changed)).or_else(|| self.keys.find(key));
+        };
+        let stands = |receipt: &&KeyReceipt| receipt.bookmark().is_some_and(|it| (it.began, it.step) == (began, step));
+        let Some(receipt) = self.receipt(request).filter(stands) else {
+            let reason = "another copy of this request has gone further, or its key has expired";
+            return Some(Repeat::Refused(ErrorKind::VersionConflict.because(reason)));
+        };
+        let &(body, first) = receipt.batches.get(&key.key)?;
+        Some(if body == key.body { Repeat::Of(first) } else { Repeat::Refused(reused()) })
+    }
+
+    /// Claims a write's key for the present epoch, unless it is taken.
+    pub(super) fn claim_key(&mut self, key: IdempotencyKey) -> Option<Repeat> {
+        let now = self.time();
+        let KeyLife::OfStep { request, .. } = key.life.0 else { return self.keys.claim(key, self.sealed, now) };
+        let repeat = self.find_key(key);
+        if let Some(receipt) = self.receipts.0.get_mut(&request).filter(|_| repeat.is_none()) {
+            receipt.batches.insert(key.key, (key.body, self.sealed));
+            (receipt.changed, receipt.expires) = (self.sealed, now + KEY_TTL);
+        }
+        repeat
+    }
+
+    fn receipt(&self, request: u128) -> Option<&KeyReceipt> {
+        self.receipts.0.get(&request).filter(|receipt| self.time() <= receipt.expires)
+    }
+
+    fn receipt_of(&self, key: IdempotencyKey) -> Option<&KeyReceipt> {
+        self.receipt(key.with_body()).filter(|receipt| !key.has_outlived(receipt.changed))
+    }
+
     /// A refusal is kept too, or a late copy of a `DELETE` that found no index would destroy one that was made since.
     pub(super) fn carry_out_once(
         &mut self,
         key: IdempotencyKey,
-        intent: Intent,
+        mut intent: Intent,
         limits: Limits,
         draft: &mut Draft,
     ) -> Result<Outcome, Error> {
@@ -48,7 +94,16 @@ impl State {
         self.receipts.0.retain(|_, receipt| now <= receipt.expires);
         let owner = key.owner.0.unwrap_or_default();
         let mut check = Ok(());
-        match self.receipts.0.get(&key.with_body()) {
+        if let Intent::Bookmark(new) = &mut intent {
+            let began = self.receipt_of(key).and_then(KeyReceipt::bookmark).map(|kept| kept.began);
+            if new.step == 0 {
+                new.began = self.sealed;
+            } else if began != Some(new.began) {
+                // Nobody knows any more how far other copies have come.
+                return Err(ErrorKind::Unavailable.because("it has been held up until its key has expired"));
+            }
+        }
+        match self.receipt_of(key) {
             Some(receipt) if receipt.is_overtaken_by(&intent) => {}
             Some(receipt) => return receipt.outcome.clone().map(|it| it.map_or(Outcome::Done, Outcome::Bookmarked)),
             None => {
@@ -70,8 +125,9 @@ impl State {
             Ok(_) => Ok(None),
             Err(error) => Err(error.clone()),
         };
-        let expires = now + if matches!(kept, Ok(Some(_))) { RECEIPT_TTL } else { KEY_TTL };
-        self.receipts.0.insert(key.with_body(), KeyReceipt { owner, expires, outcome: kept });
+        let receipt =
+            KeyReceipt { owner, changed: self.sealed, expires: now + KEY_TTL, outcome: kept, batches: BTreeMap::new() };
+        self.receipts.0.insert(key.with_body(), receipt);
         outcome
     }
 

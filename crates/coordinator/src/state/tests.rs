@@ -1,4 +1,3 @@
-use super::keys::KEY_TTL;
 use super::pins::{MAX_EPOCHS_PINNED_BEFORE_V7, MAX_PINS};
 use super::*;
 use crate::Target;
@@ -114,7 +113,7 @@ fn trap_4_a_resubmitted_batch_keeps_its_first_epoch() {
 fn trap_5_a_key_has_one_owner_until_log_time_expires_it() {
     let mut state = cluster();
     let repeat = |state: &mut State, number, body| {
-        let keyed = Batch { keys: vec![(0, IdempotencyKey { key: 5, body, owner: Since(Some(0)) })], ..batch() };
+        let keyed = Batch { keys: vec![(0, IdempotencyKey { body, ..IdempotencyKey::new(b"k", &[]) })], ..batch() };
         let Ok(Outcome::Written(mut repeats)) = decide(state, number, Intent::Write(keyed)).outcome else { panic!() };
         assert_eq!(state.history.back().unwrap().batches[0].skipped.len(), repeats.len());
         repeats.pop().map(|(_, repeat)| repeat)
@@ -202,12 +201,94 @@ fn a_late_copy_of_a_change_gets_the_outcome_of_the_first() {
     assert_eq!(create(&mut state), Ok(()));
 }
 
+/// Its first copy claimed the key, and was turned away. Whoever is told that a key is unknown may wait for ten minutes.
+#[test]
+fn a_key_is_known_for_as_long_as_its_receipt_is_kept() {
+    let mut state = cluster();
+    let key = IdempotencyKey::new(b"k", &[]);
+    let remap = |rules| Intent::Remap(Target { name: "things".into(), index: INDEX, rules }, MappingChange::default());
+    assert!(matches!(decide_with(&mut state, KeyUse::Claim(key), remap(9)), Ok(Outcome::Outdated)));
+    pass(&mut state, RETRY_TIME / 2);
+    assert!(matches!(decide_with(&mut state, KeyUse::Claim(key), remap(0)), Ok(Outcome::Done)));
+    pass(&mut state, RETRY_TIME);
+    assert!(matches!(decide_with(&mut state, KeyUse::UnlessClaimed(key), Intent::Nothing), Ok(Outcome::Needless(_))));
+}
+
+/// A request by a query, as its copies show it to the coordinator.
+struct ByQuery(State);
+
+impl ByQuery {
+    fn keep(&mut self, bookmark: Bookmark) -> Result<Bookmark, ErrorKind> {
+        match decide_with(&mut self.0, KeyUse::Claim(IdempotencyKey::new(b"k", &[])), Intent::Bookmark(bookmark)) {
+            Ok(Outcome::Bookmarked(kept)) => Ok(kept),
+            outcome => Err(outcome.unwrap_err().kind),
+        }
+    }
+
+    /// Tells whether it was applied, if it was not refused.
+    fn write(&mut self, after: &Bookmark, number: u8) -> Option<bool> {
+        let key = after.bind(IdempotencyKey::new(b"k", &[]), IdempotencyKey::new(&[number], &[]));
+        let (id, keyed) = (self.0.sealed.0, Batch { keys: vec![(0, key)], ..batch() });
+        let Ok(Outcome::Written(repeats)) = decide(&mut self.0, id, Intent::Write(keyed)).outcome else { panic!() };
+        (!matches!(repeats[..], [(_, Repeat::Refused(_))])).then_some(repeats.is_empty())
+    }
+}
+
+#[test]
+fn no_copy_of_a_request_by_a_query_repeats_a_batch_however_long_it_is_held_up() {
+    for minutes in 0..25 {
+        for is_overtaken in [false, true] {
+            let mut request = ByQuery(cluster());
+            let first = request.keep(Bookmark::default()).unwrap();
+            assert_eq!(request.write(&first, 1), Some(true));
+            if is_overtaken {
+                request.keep(Bookmark { step: 1, ..first.clone() }).unwrap();
+            }
+            pass(&mut request.0, Duration::from_secs(60 * minutes));
+            assert_eq!(request.write(&first, 1), (minutes <= 10 && !is_overtaken).then_some(false));
+        }
+    }
+}
+
+#[test]
+fn a_bookmark_and_its_batches_are_kept_for_ten_minutes_after_the_last_batch() {
+    let mut request = ByQuery(cluster());
+    let first = request.keep(Bookmark::default()).unwrap();
+    for number in 1..=3 {
+        assert_eq!(request.write(&first, number), Some(true));
+        pass(&mut request.0, RETRY_TIME + PROPOSAL_TTL);
+    }
+    assert_eq!(request.keep(Bookmark::default()), Ok(first.clone()));
+    assert_eq!([1, 2, 3, 4].map(|number| request.write(&first, number)), [false, false, false, true].map(Some));
+}
+
+#[test]
+fn a_copy_that_has_outlived_its_bookmark_neither_puts_it_back_nor_takes_over_the_keys_next_use() {
+    let mut request = ByQuery(cluster());
+    let first = request.keep(Bookmark::default()).unwrap();
+    let next = Bookmark { step: 1, ..first.clone() };
+    pass(&mut request.0, 2 * KEY_TTL);
+    assert_eq!(request.keep(next.clone()), Err(ErrorKind::Unavailable));
+    let anew = request.keep(Bookmark::default()).unwrap();
+    assert_eq!((request.write(&first, 1), request.keep(next)), (None, Err(ErrorKind::Unavailable)));
+    assert_eq!(request.write(&anew, 1), Some(true));
+}
+
+fn decide_with(state: &mut State, key: KeyUse, intent: Intent) -> Result<Outcome, Error> {
+    let id = ProposalId { gateway: 2, number: state.sealed.0 };
+    let proposal = Proposal { key: Since(Some(key.into())), ..Proposal::new(id, state.time() + PROPOSAL_TTL, intent) };
+    match state.seal(Seal { proposals: vec![proposal], ..Seal::default() }).remove(0) {
+        Verdict::Decided(decision) => decision.outcome,
+        verdict => panic!("{verdict:?}"),
+    }
+}
+
 #[test]
 fn one_api_key_leaves_room_for_the_receipts_of_others() {
     let mut state = cluster();
     let mut keep = |number: u64, owner| {
         let key = IdempotencyKey::new(&number.to_le_bytes(), &[]).of(owner);
-        let intent = Intent::Bookmark(Bookmark { step: 0, state: vec![0; 64 << 10] });
+        let intent = Intent::Bookmark(Bookmark { state: vec![0; 64 << 10], ..Bookmark::default() });
         state.carry_out_once(key, intent, Limits::Enforced, &mut Draft::default()).map_err(|error| error.kind).err()
     };
     assert_eq!((0..1000).find_map(|number| keep(number, 1)), Some(ErrorKind::Overloaded));

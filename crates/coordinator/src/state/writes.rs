@@ -44,9 +44,7 @@ impl State {
         draft.indexes.extend(written.map(|entry| (entry.index.id, entry.index.clone())));
 
         // A request whose key is taken stays in the slices, and the partitions are told to skip it.
-        let now = self.time();
-        let repeats =
-            batch.keys.iter().filter_map(|&(request, key)| Some((request, self.keys.claim(key, self.sealed, now)?)));
+        let repeats = batch.keys.iter().filter_map(|&(request, key)| Some((request, self.claim_key(key)?)));
         let repeats: Vec<(u32, Repeat)> = repeats.collect();
         let mut skipped = batch.withdrawn;
         skipped.extend(repeats.iter().map(|(request, _)| request));

@@ -8,10 +8,12 @@
 //!
 //! One such *round* serves all the reads that arrived before it began. They need not wait for it to [start](speculation).
 
+mod ages;
 pub mod speculation;
 
 use crate::relay::{READ_PATIENCE, ReadHeld, ReadView, Relay};
 use crate::{no_majority, status::ReadHealth, waves::Waves};
+use ages::Ages;
 use epochal_compat::{ClusterVersion, Since};
 use epochal_coordinator::{Catalog, Client, ReadWatermark, Roster, Watermark};
 use epochal_model::{Epoch, Error, LogTime, NodeId, ReplicaSet, WallTime};
@@ -55,6 +57,7 @@ pub(crate) struct Watermarks {
     /// The node that makes this gateway's rounds for it, while it can. `None` if these are a relay's own rounds.
     relay: Option<Arc<Relay>>,
     heard: Arc<Mutex<Heard>>,
+    ages: Mutex<Ages>,
     /// For each member, whether a call is under way that may bring the catalog.
     is_fetching: Arc<[AtomicBool]>,
     /// A member, and until when.
@@ -160,6 +163,7 @@ impl Watermarks {
             routes: routes.clone(),
             relay,
             heard: Default::default(),
+            ages: Default::default(),
             shunned: Default::default(),
             rounds_begun: Default::default(),
             waves: Waves::new(host.has_own_cores()),
@@ -236,10 +240,16 @@ impl Watermarks {
         self.heard.lock().time
     }
 
+    /// The newest epoch that this gateway knew to be confirmed at some time of its host's clock.
+    pub fn confirmed_by(&self, time: Duration) -> Epoch {
+        self.ages.lock().confirmed_by(time)
+    }
+
     /// Waits until an epoch is confirmed.
     pub async fn confirm(&self, epoch: Epoch) {
         if self.latest.borrow().view.as_ref().is_none_or(|view| view.epoch < epoch) {
             self.wait_for_majority(epoch, HEDGE_WHEN_WAITING, Asker::Waiter).await;
+            self.ages.lock().note(epoch, self.host.now());
         }
     }
 
@@ -265,6 +275,7 @@ impl Watermarks {
                 confirmed = self.round() => confirmed,
                 never = count_ticks => never,
             };
+            self.ages.lock().note(epoch, self.host.now());
             self.heard.lock().times_of_day.retain(|&other, _| other >= epoch);
             let view = View { epoch, time, time_of_day: times_of_day.get(&epoch).copied(), catalog, sealed, asked };
             if recent.back().is_some_and(|last| last.epoch == epoch) {

@@ -14,7 +14,8 @@ use epochal_coordinator::{
 };
 use epochal_model::cost::{self, Grant, Portion};
 use epochal_model::{
-    Action, Epoch, Error, ErrorKind, IndexId, LogTime, PartitionId, Partitioning, ReplicaSet, Slot, Write,
+    Action, Epoch, Error, ErrorKind, IdempotencyKey, IndexId, LogTime, PartitionId, Partitioning, ReplicaSet, Slot,
+    Write,
 };
 use epochal_replica::messages::{
     Item, ItemResult, Keep, Kept, LARGE_SLICE_BYTES, ReadResults, Slice, SliceRequest, Stage, Unstage,
@@ -177,7 +178,7 @@ impl BatchTask {
         let awaited = numbered.filter(|(_, number)| !withdrawn.contains(number));
         let gateway = &self.gateway;
         let aims = awaited.map(|(request, _)| async move {
-            match gateway.aim(&request.writes, request.key, &request.account, true, request.deadline).await {
+            match gateway.aim(&request.writes, request.keyed.as_ref(), &request.account, true, request.deadline).await {
                 Ok(targets) => Some(Request { targets, ..request }),
                 Err(stop) => {
                     let shared = gateway.clone();
@@ -196,8 +197,9 @@ impl BatchTask {
     async fn slice(&mut self) -> Result<Sliced, Error> {
         let view =
             timeout_at(self.deadline, self.gateway.watermarks.good_enough()).await.map_err(|_| no_majority())??;
-        let is_late =
-            |request: &mut Request| request.patience.as_ref().is_some_and(|it| !it.lasts(&self.gateway, view.time));
+        let is_late = |request: &mut Request| {
+            request.keyed.as_ref().is_some_and(|it| !it.patience.lasts(&self.gateway, view.time))
+        };
         for late in self.requests.extract_if(.., is_late) {
             let _ = late.reply.send(Err(super::patience::too_late()));
         }
@@ -210,7 +212,7 @@ impl BatchTask {
         let mut counts = BTreeMap::<(IndexId, PartitionId), u32>::new();
         let mut allowance = 0;
         for (request, number) in self.requests.iter().zip(0..) {
-            let keep = request.key.map(|key| Keep { key: key.at(version).of_request(), id_seed: request.id_seed });
+            let keep = request.key().map(|key| Keep { key: key.at(version).of_request(), id_seed: request.id_seed });
             let mut items = BTreeMap::<PartitionId, Vec<Item>>::new();
             for (write, position) in request.writes.iter().zip(0..) {
                 let item = request.item(write, position);
@@ -327,7 +329,7 @@ impl BatchTask {
         let claim_all = || numbered().filter(|(request, _)| !request.claim.take()).map(|(_, number)| number).collect();
         let withdrawn = self.withdrawn.get_or_insert_with(claim_all).clone();
         let keyed = numbered().filter(|(_, number)| !withdrawn.contains(number));
-        let keys = keyed.filter_map(|(request, number)| Some((number, request.key?.at(sliced.version)))).collect();
+        let keys = keyed.filter_map(|(request, number)| Some((number, request.key()?.at(sliced.version)))).collect();
         let requests = self.requests.len() as u32;
         let shares = sliced.shares.clone();
         let batch = epochal_coordinator::Batch {
@@ -361,7 +363,7 @@ impl BatchTask {
                 let (epoch, kept) = match repeat {
                     None => (epoch, Kept { id_seed: request.id_seed, results }),
                     Some(Repeat::Of(first)) => {
-                        let retry = Retry { key: request.key?, first, retried: epoch };
+                        let retry = Retry { key: request.key()?, first, retried: epoch };
                         (first, gateway.kept_results(retry, partitions).await?)
                     }
                     Some(Repeat::Refused(error)) => return request.reply.send(Err(error)).ok(),
@@ -405,6 +407,10 @@ impl Shared {
 }
 
 impl Request {
+    fn key(&self) -> Option<IdempotencyKey> {
+        self.keyed.as_ref().map(|keyed| keyed.key)
+    }
+
     fn item(&self, write: &Write, position: u32) -> Item {
         let (index, aliased, action) = match self.targets.refusals.get(&position) {
             Some(error) => (RESULTS, None, Action::Refuse(error.clone())),

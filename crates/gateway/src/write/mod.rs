@@ -18,7 +18,7 @@ use crate::admin::outcome_unknown;
 use crate::admission::Work;
 use crate::tuning::batches::{FULL_BATCH_BYTES, SMALL_BATCHES_AT_ONCE};
 use crate::write::batch::BatchTask;
-use crate::write::patience::Patience;
+use crate::write::patience::Keyed;
 use crate::write::retries::Stop;
 use crate::write::space::LastRefresh;
 use crate::write::targets::Targets;
@@ -77,9 +77,7 @@ pub(crate) struct Request {
     /// What the ids that the client left out are made from.
     pub id_seed: u128,
     pub targets: Targets,
-    pub key: Option<IdempotencyKey>,
-    /// It has one if it has a key.
-    pub patience: Option<Arc<Patience>>,
+    pub keyed: Option<Keyed>,
     /// It is a single write, which is granted enough for any document.
     pub must_fit: bool,
     pub deadline: Instant,
@@ -137,14 +135,22 @@ impl Gateway {
         self.write_for(&self.0.pool.open(), writes, key, timeout).await
     }
 
-    /// The name and the number of the index that now takes the writes to a name. It is created if a write would do that.
-    pub async fn destination(&self, name: &str, expect: Expect, timeout: Duration) -> Result<(String, IndexId), Error> {
+    /// The name and the number of the index that now takes the writes to a name. It is created if a write would do that,
+    /// and one with this key has not been applied.
+    pub async fn destination(
+        &self,
+        name: &str,
+        expect: Expect,
+        key: Option<IdempotencyKey>,
+        timeout: Duration,
+    ) -> Result<(String, IndexId), Error> {
         let deadline = deadline(timeout);
         let write = Write { index: name.into(), expect, id: None, action: Action::Delete, if_seq: None, extras: None };
-        let mut targets = match self.0.aim(&[write], None, &self.0.pool.open(), true, deadline).await {
+        let keyed = key.map(|key| Keyed::begin(self, key, timeout));
+        let mut targets = match self.0.aim(&[write], keyed.as_ref(), &self.0.pool.open(), true, deadline).await {
             Ok(targets) => targets,
             Err(Stop::Refused(error)) => return Err(error),
-            Err(Stop::Applied(_)) => unreachable!("it has no key"),
+            Err(Stop::Applied(_)) => return Err(outcome_unknown()),
         };
         if let Some(refusal) = targets.refusals.remove(&0) {
             return Err(refusal);
@@ -164,16 +170,16 @@ impl Gateway {
     ) -> Result<Vec<WriteOutcome>, Error> {
         let began = Instant::now();
         let lone = (writes.len() == 1).then(|| writes.clone());
-        let patience = key.map(|key| Patience::begin(&self.0, key, timeout));
-        let outcomes = self.attempt(account, writes, key, patience.clone(), false, timeout).await?;
+        let keyed = key.map(|key| Keyed::begin(self, key, timeout));
+        let outcomes = self.attempt(account, writes, keyed.clone(), false, timeout).await?;
         // A gateway of the previous build would tell a retry that the write has failed, whatever came of a second try.
         // This one may have heard of the upgrade only during the attempt.
         let lone = lone.filter(|_| key.is_none() || self.0.can_look_keys_up());
         // A write that came alone cannot be made smaller, and in a busy cluster the reserve may never do for it.
         let Some(lone) = lone.filter(|_| outcomes.iter().any(is_over_budget)) else { return Ok(outcomes) };
         // The key has the failure for its result. A retry finds that again, and so comes to this other key too.
-        let key = key.map(IdempotencyKey::for_second_try);
-        self.attempt(account, lone, key, patience, true, timeout.saturating_sub(began.elapsed())).await
+        let keyed = keyed.map(|it| Keyed { key: it.key.for_second_try(), ..it });
+        self.attempt(account, lone, keyed, true, timeout.saturating_sub(began.elapsed())).await
     }
 
     /// Writes one document of a backup, which may be too costly for a new one in this cluster.
@@ -188,8 +194,8 @@ impl Gateway {
         if self.0.coordinator.roster().cluster_version >= ClusterVersion::V7 {
             write.extras.get_or_insert_default().provenance = Since(Some(Provenance::Backup(left_out)));
         }
-        let patience = key.map(|key| Patience::begin(&self.0, key, timeout));
-        self.attempt(account, vec![write], key, patience, true, timeout).await
+        let keyed = key.map(|key| Keyed::begin(self, key, timeout));
+        self.attempt(account, vec![write], keyed, true, timeout).await
     }
 
     /// Reissues documents. Some may be put off, but not the first that is too costly to share a request.
@@ -205,8 +211,7 @@ impl Gateway {
         &self,
         account: &Account,
         writes: Vec<Write>,
-        key: Option<IdempotencyKey>,
-        patience: Option<Arc<Patience>>,
+        keyed: Option<Keyed>,
         must_fit: bool,
         timeout: Duration,
     ) -> Result<Vec<WriteOutcome>, Error> {
@@ -214,7 +219,7 @@ impl Gateway {
         let deadline = deadline(timeout);
         // Before anything is staged, as that takes space too.
         if let Err(refusal) = self.0.check_space(&writes, deadline).await {
-            let stop = Box::pin(self.0.refuse_unless_applied(refusal, key, deadline)).await;
+            let stop = Box::pin(self.0.refuse_unless_applied(refusal, keyed.as_ref(), deadline)).await;
             return Box::pin(self.0.conclude(stop, writes, deadline)).await;
         }
         let size = queue.admit(writes.iter().map(size).sum())?;
@@ -231,7 +236,7 @@ impl Gateway {
         account.charge(memory)?;
         let mut ticket = self.0.admission.enter(Work::Write)?;
         let id_seed = ids::seed(self.0.new_id());
-        let targets = match self.0.aim(&writes, key, &account, false, deadline).await {
+        let targets = match self.0.aim(&writes, keyed.as_ref(), &account, false, deadline).await {
             Ok(targets) => targets,
             Err(stop) => return Box::pin(self.0.conclude(stop, writes, deadline)).await,
         };
@@ -244,19 +249,8 @@ impl Gateway {
         }
         let claim = Arc::new(Claim::default());
         let (reply, replied) = oneshot::channel();
-        let request = Request {
-            writes,
-            id_seed,
-            targets,
-            key,
-            patience,
-            must_fit,
-            deadline,
-            claim: claim.clone(),
-            reply,
-            size,
-            account,
-        };
+        let request =
+            Request { writes, id_seed, targets, keyed, must_fit, deadline, claim: claim.clone(), reply, size, account };
         if window.is_some() || turn.is_some() {
             // Slicing it, sending it and sorting its results are each like scanning half of it.
             let work = request.size.bytes / 2;

@@ -3,10 +3,12 @@
 //! A key outlasts the ten minutes for retries by [`KEY_SLACK`], but a request may wait for far longer. So it is proposed
 //! only soon after its arrival, unless the coordinator has said by then that it does not know the key.
 
-use crate::{Shared, proposal_deadline};
+use crate::{Gateway, Shared, proposal_deadline};
 use epochal_compat::Since;
-use epochal_coordinator::{Decision, Intent, KEY_SLACK, KeyUse, Outcome, PROPOSAL_TTL, Proposal, RETRY_TIME, Verdict};
-use epochal_model::{Error, ErrorKind, IdempotencyKey, LogTime};
+use epochal_coordinator::{
+    Decision, Intent, KEY_SLACK, KEY_TTL, KeyUse, Outcome, PROPOSAL_TTL, Proposal, RETRY_TIME, Verdict,
+};
+use epochal_model::{Error, ErrorKind, IdempotencyKey, KeyLife, LogTime};
 use epochal_platform::Task;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
@@ -23,8 +25,23 @@ pub(crate) fn too_late() -> Error {
     ErrorKind::Unavailable.because(reason)
 }
 
-/// For how long a request that has a key may be proposed.
+/// The key of one try at a write.
+#[derive(Clone)]
+pub(crate) struct Keyed {
+    pub key: IdempotencyKey,
+    pub patience: Arc<Patience>,
+}
+
+impl Keyed {
+    pub fn begin(gateway: &Gateway, key: IdempotencyKey, timeout: Duration) -> Keyed {
+        let patience = Patience::begin(gateway, key, timeout);
+        Keyed { key: patience.key, patience }
+    }
+}
+
+/// A request's key, and for how long it may be proposed.
 pub(crate) struct Patience {
+    pub key: IdempotencyKey,
     /// By the host's clock, which runs no slower than log time.
     arrived: Duration,
     /// By log time, which stands still while nothing is sealed.
@@ -33,15 +50,30 @@ pub(crate) struct Patience {
 }
 
 impl Patience {
-    pub fn begin(gateway: &Arc<Shared>, key: IdempotencyKey, timeout: Duration) -> Arc<Patience> {
-        let arrived = gateway.host.now();
-        let until = Arc::new(Mutex::new(gateway.watermarks.last_time() + SOON));
+    pub fn begin(Gateway(gateway, arrived): &Gateway, key: IdempotencyKey, timeout: Duration) -> Arc<Patience> {
+        if matches!(key.life.0, KeyLife::OfStep { .. }) {
+            return Patience::endless(key);
+        }
+        // Log time is read first: it cannot have gained more since the arrival than the clock then has.
+        let time = gateway.watermarks.last_time();
+        let now = gateway.host.now();
+        let arrived = arrived.unwrap_or(now);
+        let age = now.saturating_sub(arrived);
+        let until = Arc::new(Mutex::new(LogTime((time + SOON).0.saturating_sub(age.as_millis() as u64))));
+        let expired = gateway.watermarks.confirmed_by(arrived.saturating_sub(KEY_TTL));
+        let key = IdempotencyKey { life: Since(KeyLife::After(expired)), ..key };
         let look_up = || {
-            let patience = Patience { arrived, until: until.clone(), _looking_up: None };
-            gateway.host.spawn(patience.look_up(gateway.clone(), key))
+            let patience = Patience { key, arrived, until: until.clone(), _looking_up: None };
+            gateway.host.spawn(patience.look_up(gateway.clone(), LOOK_UP_AFTER.saturating_sub(age)))
         };
-        let _looking_up = (timeout > SOON).then(look_up);
-        Arc::new(Patience { arrived, until, _looking_up })
+        let _looking_up = (age.saturating_add(timeout) > SOON).then(look_up);
+        Arc::new(Patience { key, arrived, until, _looking_up })
+    }
+
+    /// For what follows a bookmark. The coordinator refuses that by itself once the bookmark is gone.
+    pub fn endless(key: IdempotencyKey) -> Arc<Patience> {
+        let until = Arc::new(Mutex::new(LogTime(u64::MAX)));
+        Arc::new(Patience { key, arrived: Duration::ZERO, until, _looking_up: None })
     }
 
     /// Whether a proposal may be made at this log time, which the gateway has already heard of.
@@ -49,8 +81,7 @@ impl Patience {
         gateway.host.now() <= self.arrived + SOON || time <= *self.until.lock()
     }
 
-    async fn look_up(self, gateway: Arc<Shared>, key: IdempotencyKey) {
-        let mut pause = LOOK_UP_AFTER;
+    async fn look_up(self, gateway: Arc<Shared>, mut pause: Duration) {
         loop {
             sleep(std::mem::replace(&mut pause, LOOK_UP_AGAIN)).await;
             let Ok(view) = gateway.watermarks.good_enough().await else { continue };
@@ -58,7 +89,7 @@ impl Patience {
                 return;
             }
             let proposal = Proposal {
-                key: Since(Some(Box::new(KeyUse::UnlessClaimed(key)))),
+                key: Since(Some(Box::new(KeyUse::UnlessClaimed(self.key)))),
                 ..Proposal::new(gateway.new_id(), proposal_deadline(view.time), Intent::Nothing)
             };
             match gateway.coordinator.propose(proposal, Instant::now() + PROPOSAL_TTL).await {

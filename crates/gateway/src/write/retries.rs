@@ -4,6 +4,7 @@
 //! gone or the disks are full, has its key looked up before anything is created or refused.
 
 use crate::admin::outcome_unknown;
+use crate::write::patience::{Keyed, too_late};
 use crate::{Shared, punctual};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Decision, Intent, KeyUse, Limits, Outcome};
@@ -37,10 +38,14 @@ pub(crate) struct Retry {
 
 impl Shared {
     /// Proposes something on behalf of a write, unless that has been applied already.
-    pub(super) async fn prepare(&self, intent: Intent, key: Option<IdempotencyKey>, by: Instant) -> Result<(), Stop> {
-        let key = key.filter(|_| self.can_look_keys_up());
+    pub(super) async fn prepare(&self, intent: Intent, keyed: Option<&Keyed>, by: Instant) -> Result<(), Stop> {
+        let time = self.log_time(by).await?;
+        if keyed.is_some_and(|it| !it.patience.lasts(self, time)) {
+            return Err(too_late().into());
+        }
+        let key = keyed.map(|it| it.key).filter(|_| self.can_look_keys_up());
         let Decision { epoch: retried, outcome } =
-            self.propose(intent, Limits::Enforced, key.map(KeyUse::UnlessClaimed), by).await?;
+            self.propose_at(time, intent, Limits::Enforced, key.map(KeyUse::UnlessClaimed), by).await?;
         match (outcome?, key) {
             (Outcome::Needless(first), Some(key)) => Err(Stop::Applied(Retry { key, first, retried })),
             _ => Ok(()),

@@ -1,9 +1,10 @@
 //! Refuses writes while the disks are nearly full.
 
+use crate::write::patience::Keyed;
 use crate::write::retries::Stop;
 use crate::{Shared, no_majority, punctual};
 use epochal_coordinator::{Intent, Roster};
-use epochal_model::{Action, Error, ErrorKind, IdempotencyKey, Write};
+use epochal_model::{Action, Error, ErrorKind, Write};
 use std::pin::pin;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -41,12 +42,12 @@ impl Shared {
     }
 
     /// A retry is owed the result of its first attempt, however full the disks have become since.
-    pub(super) async fn refuse_unless_applied(&self, refusal: Error, key: Option<IdempotencyKey>, by: Instant) -> Stop {
-        if key.is_none() {
+    pub(super) async fn refuse_unless_applied(&self, refusal: Error, keyed: Option<&Keyed>, by: Instant) -> Stop {
+        if keyed.is_none() {
             return refusal.into();
         }
         if self.can_look_keys_up() {
-            match self.prepare(Intent::Refuse(refusal.clone()), key, by).await {
+            match self.prepare(Intent::Refuse(refusal.clone()), keyed, by).await {
                 Err(Stop::Refused(Error { kind: ErrorKind::Unavailable | ErrorKind::OutcomeUnknown, .. })) | Ok(()) => {
                 }
                 Err(stop) => return stop,

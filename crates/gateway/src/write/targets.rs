@@ -5,14 +5,14 @@
 //! will do to send writes on their way, as the coordinator checks each [`Target`].
 
 use crate::write::patched::Patched;
+use crate::write::patience::Keyed;
 use crate::write::rehearsal::{is_amplified, may_amplify};
 use crate::write::retries::Stop;
 use crate::{Shared, no_majority};
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Intent, MappingRoom, Target};
 use epochal_model::{
-    Account, Action, Error, ErrorKind, Expect, IdempotencyKey, Index, IndexTemplate, Schema, Sharding, Write,
-    check_index_name,
+    Account, Action, Error, ErrorKind, Expect, Index, IndexTemplate, Schema, Sharding, Write, check_index_name,
 };
 use epochal_platform::{Deadline, in_proportion_to};
 use epochal_source::{Discovery, Leave};
@@ -51,7 +51,7 @@ impl Shared {
     pub(crate) async fn aim(
         &self,
         writes: &[Write],
-        key: Option<IdempotencyKey>,
+        keyed: Option<&Keyed>,
         account: &Account,
         mut fresh: bool,
         deadline: Instant,
@@ -76,7 +76,7 @@ impl Shared {
             while fresh && !needs.is_empty() {
                 let mut has_room = until_full(MAX_BYTES_IN_A_WAVE);
                 let wave = needs.iter().take_while(|need| has_room(need)).count();
-                let provisions = needs.drain(..wave).map(|need| self.provide(need, key, deadline));
+                let provisions = needs.drain(..wave).map(|need| self.provide(need, keyed, deadline));
                 for refusal in join_all(provisions.collect::<Vec<_>>()).await {
                     uncreatable.extend(refusal?);
                 }
@@ -91,11 +91,11 @@ impl Shared {
     async fn provide(
         &self,
         need: Intent,
-        key: Option<IdempotencyKey>,
+        keyed: Option<&Keyed>,
         deadline: Instant,
     ) -> Result<Option<(String, Error)>, Stop> {
         let new_index = if let Intent::CreateIndex(name, ..) = &need { Some(name.clone()) } else { None };
-        let error = match self.prepare(need, key, deadline).await {
+        let error = match self.prepare(need, keyed, deadline).await {
             Err(Stop::Refused(error)) => error,
             outcome => return outcome.map(|()| None),
         };

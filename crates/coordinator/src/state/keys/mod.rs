@@ -18,7 +18,7 @@ pub const RETRY_TIME: Duration = Duration::from_secs(10 * 60);
 pub const KEY_SLACK: Duration = Duration::from_secs(45);
 /// How long an idempotency key is remembered at least. It must be gone after eleven minutes, though log time runs a little
 /// slow.
-pub(super) const KEY_TTL: Duration = RETRY_TIME.saturating_add(KEY_SLACK);
+pub const KEY_TTL: Duration = RETRY_TIME.saturating_add(KEY_SLACK);
 /// The same before version 7.
 pub const LONGEST_KEY_TTL: Duration = Duration::from_secs(11 * 60);
 /// A chunk takes keys for this long, and so its first may outlive [`KEY_TTL`] by as much.
@@ -89,7 +89,7 @@ fn bucket_of(key: &[u8; 10]) -> usize {
     u32::from_le_bytes(prefix(key)) as usize % BUCKETS
 }
 
-fn reused() -> Error {
+pub(super) fn reused() -> Error {
     ErrorKind::KeyReused.because("this Idempotency-Key was used for another request; choose a new key")
 }
 
@@ -98,7 +98,7 @@ impl Keys {
     pub fn find(&self, wanted: IdempotencyKey) -> Option<Repeat> {
         // Version 6 knows neither owners nor second tries.
         if wanted.owner.0.is_none() {
-            return self.find_hash(wanted.owned(), wanted.body);
+            return self.find_hash(wanted.owned(), wanted);
         }
         // A second try may have applied the write minutes after this key came, and the promised time counts from then.
         let second_try = || self.find_try(wanted.for_second_try()).filter(|it| matches!(it, Repeat::Of(_)));
@@ -106,19 +106,21 @@ impl Keys {
     }
 
     fn find_try(&self, wanted: IdempotencyKey) -> Option<Repeat> {
-        let own = self.find_hash(wanted.owned(), wanted.body);
+        let own = self.find_hash(wanted.owned(), wanted);
         if own.is_some() {
             return own;
         }
         // The first attempt may have come with an API key that has been replaced since, or with none.
         let others = [wanted.with_body(), wanted.key].into_iter().filter(|&hash| hash != wanted.owned());
-        others.filter_map(|hash| self.find_hash(hash, wanted.body)).find(|it| matches!(it, Repeat::Of(_)))
+        others.filter_map(|hash| self.find_hash(hash, wanted)).find(|it| matches!(it, Repeat::Of(_)))
     }
 
-    fn find_hash(&self, key: u128, body: u64) -> Option<Repeat> {
+    fn find_hash(&self, key: u128, wanted: IdempotencyKey) -> Option<Repeat> {
         let key = prefix(&key.to_le_bytes());
         let (record, first_use) = self.chain(self.head(&key)).find(|(record, _)| record.key == key)?;
-        Some(if record.body == prefix(&body.to_le_bytes()) { Repeat::Of(first_use) } else { Repeat::Refused(reused()) })
+        let is_copy = record.body == prefix(&wanted.body.to_le_bytes());
+        (!wanted.has_outlived(first_use))
+            .then(|| if is_copy { Repeat::Of(first_use) } else { Repeat::Refused(reused()) })
     }
 
     /// Claims a key for the present epoch, unless it is taken.

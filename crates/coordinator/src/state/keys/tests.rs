@@ -47,7 +47,7 @@ proptest! {
             if is_restored {
                 restored = by_way_of_a_snapshot(&restored);
             }
-            let key = IdempotencyKey { key: (number << 64) | (number % 3), body, owner: Default::default() };
+            let key = IdempotencyKey { key: (number << 64) | (number % 3), body, owner: Default::default(), life: Default::default() };
             let [told, told_after_restoring] = [&mut keys, &mut restored].map(|keys| {
                 keys.forget_expired(now, ClusterVersion::NEWEST);
                 claim(keys, key, epoch, now)
@@ -97,7 +97,14 @@ fn twelve_thousand_keys_a_second_fit_in_22_bytes_each_and_a_snapshot_copies_none
 #[test]
 fn keys_that_were_chosen_to_collide_are_refused_and_others_are_not() {
     let mut keys = Keys::default();
-    let mut ask = |key| claim(&mut keys, IdempotencyKey { key, body: 0, owner: Default::default() }, 1, LogTime(0));
+    let mut ask = |key| {
+        claim(
+            &mut keys,
+            IdempotencyKey { key, body: 0, owner: Default::default(), life: Default::default() },
+            1,
+            LogTime(0),
+        )
+    };
     assert_eq!((0..1000).filter(|number| ask(number << 32).is_ok()).count(), MAX_CHAIN);
     assert_eq!(ask(1), Ok(None));
 }

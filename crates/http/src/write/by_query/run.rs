@@ -2,7 +2,7 @@
 //!
 //! With an `Idempotency-Key`, the coordinator keeps a bookmark of the last step, and each batch has a key of its own. A
 //! copy of the request goes on from the bookmark, at the same pin. So it makes the same batches, and is given the results
-//! of any that have been applied.
+//! of any that have been applied. Whatever it writes is bound to the bookmark, and is refused once that has moved or gone.
 
 use super::{Destination, Job, Task};
 use crate::failure::{Failure, Result};
@@ -11,7 +11,7 @@ use crate::reply::{Quoted, Reply, emit, separated};
 use crate::request::Request;
 use crate::search::Scroll;
 use epochal_compat::{ClusterVersion, Since};
-use epochal_gateway::{Bookmark, Pin, RECEIPT_TTL, ReadOptions, Reader};
+use epochal_gateway::{Bookmark, KEY_TTL, Pin, ReadOptions, Reader};
 use epochal_model::cost::is_too_costly;
 use epochal_model::{
     Change, Epoch, Error, ErrorKind, Expect, IdempotencyKey, Index, IndexId, Provenance, Write, WriteOutcome, Written,
@@ -64,6 +64,8 @@ struct Run<'a> {
     job: &'a Job,
     request: &'a Request<'a>,
     key: Option<IdempotencyKey>,
+    /// The last one, if there is a key.
+    bookmark: Bookmark,
     /// Set once it, or an earlier copy, may have written something.
     has_effect: bool,
     /// To be closed at the end.
@@ -72,8 +74,8 @@ struct Run<'a> {
 
 impl Job {
     pub(super) async fn run(&self, request: &Request<'_>) -> Result<Reply> {
-        let mut run =
-            Run { job: self, request, key: request.key_of_whole()?, has_effect: false, pins: BTreeSet::new() };
+        let (key, bookmark) = (request.key_of_whole()?, Bookmark::default());
+        let mut run = Run { job: self, request, key, bookmark, has_effect: false, pins: BTreeSet::new() };
         let outcome = run.all_steps().await;
         // A retry goes on at the same pin. One that is not closed expires.
         if !run.pins.is_empty() && (outcome.is_ok() || run.key.is_none()) {
@@ -89,7 +91,8 @@ impl Run<'_> {
         let mut step = 0;
         loop {
             if let Some(key) = self.key {
-                let own = Bookmark { step, state: serde_json::to_vec(&stage).expect("plain values serialize") };
+                let state = serde_json::to_vec(&stage).expect("plain values serialize");
+                let own = Bookmark { began: self.bookmark.began, step, state };
                 let kept = self.request.gateway.bookmark(own.clone(), key, self.request.deadline.left()).await?;
                 stage = serde_json::from_slice(&kept.state).map_err(|_| Failure::panic())?;
                 step = kept.step;
@@ -97,6 +100,7 @@ impl Run<'_> {
                     self.has_effect |= kept != own;
                     self.pins.insert(progress.scroll.pin());
                 }
+                self.bookmark = kept;
             }
             let next = match stage {
                 Stage::New => self.begin().await,
@@ -126,7 +130,7 @@ impl Run<'_> {
 
     async fn begin(&mut self) -> Result<Stage> {
         let search = &self.job.search;
-        let keep_alive = if self.key.is_some() { RECEIPT_TTL } else { KEEP_ALIVE };
+        let keep_alive = if self.key.is_some() { KEY_TTL } else { KEEP_ALIVE };
         let Some(mut scroll) = Scroll::open(self.request, search, keep_alive).await? else {
             return Ok(self.end(Counts::default()));
         };
@@ -154,7 +158,8 @@ impl Run<'_> {
         has_work: bool,
     ) -> Result<Option<(String, IndexId)>> {
         let Run { job: Job { search, .. }, request, .. } = *self;
-        let look_up = |expect| request.gateway.destination(&destination.index, expect, request.deadline.left());
+        let key = self.key.map(|key| self.bookmark.bind(key, key));
+        let look_up = |expect| request.gateway.destination(&destination.index, expect, key, request.deadline.left());
         let found = match look_up(if destination.needs_alias { Expect::Alias } else { Expect::Index }).await {
             Err(error) if error.kind == ErrorKind::IndexNotFound && !destination.needs_alias => {
                 if !has_work {
@@ -260,6 +265,10 @@ impl Run<'_> {
             // The next batch is as large as what this epoch could pay for.
             at_once = if unpaid.is_empty() { 2 * count } else { (count - unpaid.len()).max(1) };
             unpaid.into_iter().rev().for_each(|write| left.push_front(write));
+            if !left.is_empty() && self.key.is_some() {
+                // The pin must last for as long as the bookmark, which each batch renews.
+                let _ = progress.scroll.indexes(request, &job.search).await;
+            }
         }
         progress.scroll = advanced;
         Ok(true)
@@ -288,7 +297,7 @@ impl Run<'_> {
     fn key_of(&self, batch: &[Write], progress: &Progress) -> Option<IdempotencyKey> {
         let name = json!([self.key?.key.to_string(), progress.scroll.pin().token, progress.counts.batches]);
         let ids = Vec::from_iter(batch.iter().flat_map(|write| &write.id).map(String::as_bytes));
-        Some(IdempotencyKey::new(name.to_string().as_bytes(), &ids))
+        Some(self.bookmark.bind(self.key?, IdempotencyKey::new(name.to_string().as_bytes(), &ids)))
     }
 
     fn count(&self, index: &str, WriteOutcome { id, epoch, result, .. }: WriteOutcome, counts: &mut Counts) {
