@@ -21,4 +21,4 @@ was applied once. At version 7 every field was found. Beside a node of `de33e19`
 acknowledged and two got a 504, and the next bulk, to another index, got a 503. Now a copy counts only if its target is still unmapped, and an object only if it was asked for,
 where only templates add fields. In the same run 26 bulks were then acknowledged, and none failed. The test is `an_object_that_a_document_brings_turns_no_batch_away`.
 
-Requests that change the rules some 15 times a second still keep such a bulk out for as long as they go on.
+Requests that change the rules some 15 times a second still kept such a bulk out, [until they took turns](e23-changes-of-rules-kept-a-bulk-out.md).

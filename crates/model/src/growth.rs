@@ -177,6 +177,19 @@ impl Schema {
         })
     }
 
+    /// Whether a change may alter what becomes of unknown fields, or the analyzers. It is cheap, and errs towards yes.
+    pub fn may_get_new_rules(&self, change: &MappingChange) -> bool {
+        let copies = |field: &Field| {
+            field.copy_targets().next().is_some() && self.rule_for_unknown(&field.path) != UnknownFields::Add
+        };
+        change.unknown_fields.is_some_and(|rule| rule != self.unknown_fields)
+            || change.unknown_fields_in.iter().any(|(path, rule)| self.unknown_fields_in.get(path) != Some(rule))
+            || change.templates.as_ref().is_some_and(|templates| *templates != self.templates)
+            || change.analyzers.as_ref().is_some_and(|analyzers| *analyzers != self.analyzers)
+            || change.fields.iter().any(copies)
+            || self.is_opened_by(change)
+    }
+
     /// Whether a change may let templates at the inside of an object that this mapping passes over.
     pub fn is_opened_by(&self, change: &MappingChange) -> bool {
         use UnknownFields::{TemplateOrIgnore, TemplateOrRefuse};

@@ -2,11 +2,12 @@
 
 use epochal_gateway::{Gateway, Terms};
 use epochal_model::{
-    Action, Alias, AliasChange, ErrorKind, Expect, IndexTemplate, Schema, Sharding, TemplateKind, Write,
+    Action, Alias, AliasChange, ErrorKind, Expect, IndexTemplate, MappingChange, Schema, Sharding, TemplateKind, Write,
 };
 use epochal_sim::Condition::{Frozen, SlowNetwork};
 use epochal_sim::{Cluster, Shape, Simulation};
-use std::time::Duration;
+use futures::future::join;
+use std::{cell::Cell, time::Duration};
 use tokio::time::sleep;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -147,4 +148,41 @@ fn the_mapping_of_an_index_that_is_deleted_is_not_sent_again() {
         sleep(SECOND).await;
         assert_eq!((cluster.bytes_sent(&MEMBERS) - before) >> 20, 0);
     });
+}
+
+/// A slow network stands in for a large bulk, which takes longer to aim and to stage than the rules stay the same.
+#[test]
+fn writes_and_changes_of_their_mappings_rules_take_turns() {
+    for source in ["{}", r#"{"new": 1}"#] {
+        Simulation::run(0, shape(), async |Simulation { cluster, .. }| {
+            let create = async |it: Gateway| it.create_index("shop", 1, Schema::default(), 5 * SECOND).await;
+            ask(cluster, GATEWAYS[0], create).await.unwrap();
+            let _slow = cluster.impose(&GATEWAYS[..1], &[SlowNetwork(SECOND / 10)]);
+            let (changes, is_written) = (Cell::new(0), Cell::new(false));
+            let change = async {
+                while !is_written.get() {
+                    let rule = format!(r#"{{"r{}": {{"match": "x", "mapping": {{}}}}}}"#, changes.get());
+                    let change = MappingChange { templates: Some(vec![rule]), ..MappingChange::default() };
+                    let remap = async move |it: Gateway| {
+                        it.remap("shop", |_| Ok(change.clone()), Terms::default(), 5 * SECOND).await
+                    };
+                    ask(cluster, GATEWAYS[1], remap).await.unwrap();
+                    changes.set(changes.get() + 1);
+                    sleep(SECOND / 30).await;
+                }
+            };
+            let write = async {
+                for _ in 0..3 {
+                    let before = changes.get();
+                    let action = Action::Index(source.into());
+                    let write = Write { action, ..Write::reissue("shop", "1".into()) };
+                    let send = async |it: Gateway| it.write(vec![write], None, 10 * SECOND).await;
+                    ask(cluster, GATEWAYS[0], send).await.unwrap()[0].result.as_ref().unwrap();
+                    assert!(changes.get() > before);
+                }
+                is_written.set(true);
+            };
+            join(change, write).await;
+        });
+    }
 }

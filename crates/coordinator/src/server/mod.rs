@@ -12,6 +12,7 @@ pub(crate) mod ledger;
 mod notice;
 mod obstacle;
 mod pace;
+mod precedence;
 pub(crate) mod quorum;
 mod renewals;
 mod sealer;

@@ -4,10 +4,11 @@ use super::backlog::Backlog;
 use super::burden::Burden;
 use super::ledger::{Applied, Ledger, Reached};
 use super::pace::{ClusterSize, Load};
+use super::precedence::{Dependent, Precedence};
 use crate::messages::Answer;
 use crate::state::{Command, Seal};
 use crate::tuning::pace::MAX_TRANSIT;
-use crate::{Intent, MAX_LAG_OF_NOW, Proposal, ProposalId, is_near};
+use crate::{Intent, MAX_LAG_OF_NOW, Proposal, ProposalId, Verdict, is_near};
 use epochal_compat::{ClusterVersion, Since};
 use epochal_consensus::{Consensus, ProposeError, Standing};
 use epochal_model::{Epoch, WallTime, cost::MAX_EPOCH_ALLOWANCE};
@@ -38,6 +39,7 @@ pub(crate) struct Sealer {
     queue: Mutex<VecDeque<Waiting>>,
     arrived: Notify,
     backlog: Mutex<Backlog>,
+    precedence: Mutex<Precedence>,
     /// How long the last few epochs took from their sealing to the watermark.
     transit: Mutex<Duration>,
     /// When the pause after the last epoch ends.
@@ -66,6 +68,7 @@ impl Sealer {
             queue: Default::default(),
             arrived: Default::default(),
             backlog: Default::default(),
+            precedence: Default::default(),
             transit: Default::default(),
             next_seal: Default::default(),
         });
@@ -124,13 +127,17 @@ impl Sealer {
             let under_way = progress.borrow().epochs_under_way();
             let version = ledger.state.lock().roster.cluster_version;
             let mut time_of_day = TimeOfDay::new(WallTime(self.host.wall_clock().as_millis() as i64));
+            let catalog = ledger.state.lock().catalog.clone();
             let waiting = {
-                let catalog = ledger.state.lock().catalog.clone();
+                let must_give_way = self.precedence.lock().holds_back(&catalog, now);
                 let mut tally = burden.next_epoch(&catalog, version, now);
                 let mut queue = self.queue.lock();
                 let held = self.backlog.lock().held_back(queue.iter().map(|waiting| &waiting.proposal), now);
                 let admits = |it: &Proposal| {
-                    !held.contains(&it.id) && time_of_day.admits(&it.intent) && tally.admits(&it.intent)
+                    !held.contains(&it.id)
+                        && !must_give_way(&it.intent)
+                        && time_of_day.admits(&it.intent)
+                        && tally.admits(&it.intent)
                 };
                 take_one_epoch(&mut queue, |first| load.room(first, under_way), admits)
             };
@@ -146,6 +153,7 @@ impl Sealer {
 
             let (proposals, answers): (Vec<_>, Vec<_>) = waiting.into_iter().map(|w| (w.proposal, w.answer)).unzip();
             load.observe(elapsed, &proposals);
+            let dependents = Vec::from_iter(proposals.iter().map(|proposal| Dependent::of(proposal, &catalog)));
             let heavy = self.backlog.lock().begin(&proposals);
             let pause = load.pause(*self.transit.lock(), cluster_size);
             *self.next_seal.lock() = now + pause;
@@ -157,8 +165,13 @@ impl Sealer {
             let committed = consensus.propose(Command::Seal(seal));
             let sealer = self.clone();
             let progress = progress.clone();
+            let ledger = ledger.clone();
             let see_through = async move {
-                tell(answers, committed.await);
+                let committed = committed.await;
+                if let Ok(Applied::Verdicts(verdicts)) = &committed {
+                    sealer.note_verdicts(dependents, verdicts, &ledger);
+                }
+                tell(answers, committed);
                 drop(permit);
                 let sealed = progress.borrow().sealed;
                 sealer.measure_transit(now, sealed, progress.clone()).await;
@@ -166,6 +179,16 @@ impl Sealer {
             };
             self.host.spawn(see_through).detach();
             let _ = timeout(pause, self.until_an_epoch_is_full()).await;
+        }
+    }
+
+    fn note_verdicts(&self, dependents: Vec<Option<Dependent>>, verdicts: &[Verdict], ledger: &Ledger) {
+        let (catalog, now) = (ledger.state.lock().catalog.clone(), self.host.now());
+        let mut precedence = self.precedence.lock();
+        for (dependent, verdict) in dependents.into_iter().zip(verdicts) {
+            if dependent.is_some_and(|it| precedence.note(it, verdict, &catalog, now)) {
+                self.arrived.notify_one();
+            }
         }
     }
 

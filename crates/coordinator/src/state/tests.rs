@@ -20,7 +20,7 @@ fn registration(node: u16, replaces: u64) -> Registration {
 }
 
 /// Three nodes in their first incarnation, and one index, made in epoch 1.
-fn cluster() -> State {
+pub fn cluster() -> State {
     let mut state = State::default();
     (0..3).for_each(|node| drop(state.register(registration(node, 0))));
     decide(
@@ -40,7 +40,7 @@ fn incarnation(node: u16, number: u64) -> Incarnation {
     Incarnation { node: NodeId(node), number }
 }
 
-fn batch() -> Batch {
+pub fn batch() -> Batch {
     let shares = vec![Share { index: INDEX, partition: PartitionId(0), writes: 2 }];
     let targets = vec![Target { name: "things".into(), index: INDEX, rules: 0 }];
     Batch { targets, shares, stagers: vec![incarnation(0, 1), incarnation(1, 1)], ..Batch::default() }
@@ -473,7 +473,7 @@ fn the_lower_limit_on_indexes_holds_from_version_6_on() {
     assert!(!create(ClusterVersion::V6, 5000) && create(ClusterVersion::FIRST, 5001));
 }
 
-fn remap(state: &mut State, change: MappingChange) -> Decision {
+pub fn remap(state: &mut State, change: MappingChange) -> Decision {
     let target = state.catalog.target("things").unwrap().0;
     decide(state, state.sealed.0, Intent::Remap(target, change))
 }
