@@ -43,5 +43,5 @@ matches, with score 1, whatever `max_expansions` is. A pattern in a query string
 
 **What it cost.** A new predicate in a step, so it holds from cluster version 7. Unless another clause narrows it, such a search reads the column of every document.
 
-**Attacked.** 267 fuzzy searches of fields that are not indexed were put to OpenSearch 3.9, with normalizers, arrays and nested objects. They agree, but that an empty `match` of a text that is not indexed is a 400 here.
+**Attacked.** 267 fuzzy searches of fields that are not indexed were put to OpenSearch 3.9, with normalizers, arrays and nested objects. They agree, but that an empty `match` of a text that is not indexed was a 400 here ([fixed](e33-three-small-differences.md)).
 The two fuzzy deletions that used to be refused must now spare a match in the column, in `a_lenient_search_passes_over_a_field_that_cannot_be_tried_but_a_delete_does_not`.

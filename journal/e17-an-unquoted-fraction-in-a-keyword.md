@@ -19,4 +19,4 @@ A long integer keeps its digits everywhere, as before. So does a fraction beyond
 ## Attacked
 
 Seven numbers in 14 more forms were put to OpenSearch 3.9. They agree, except in a keyword that is itself called `prefix`, `wildcard` or `regexp`: there the long form of `term` or `match` looks for
-`1.10` as it was written, where OpenSearch finds `1.1`. That was seen with `regexp`, and was not changed.
+`1.10` as it was written, where OpenSearch finds `1.1`. That was seen with `regexp`, and [is fixed](e33-three-small-differences.md).

@@ -26,4 +26,4 @@ and `a_sum_overflows_only_if_the_whole_of_it_does`. `a_request_is_merged_with_ea
 ## Attacked
 
 Eight aggregations, 13 documents with arrays under odd keys and eight clashes with templates were put to OpenSearch 3.9. One kind differs: a dotted name in a request, inside an object that a `_template` makes nested,
-is taken here and refused there.
+was taken here and refused there. [That is fixed](e33-three-small-differences.md).

@@ -18,6 +18,18 @@ const BATCH_BYTES: usize = 16 << 10;
 const NAMING_KEYS: [&str; 9] = ["_id", "ids", "routing", "_routing", "_index", "index", "indices", "alias", "aliases"];
 /// OpenSearch reads the value in these queries as it was written. The others have a double, which is [`spelled`] anew.
 const VERBATIM_ON_A_FIELD: [&str; 3] = ["prefix", "wildcard", "regexp"];
+/// Their keys are fields too, whatever those are called.
+const OTHERS_ON_A_FIELD: [&str; 9] = [
+    "term",
+    "terms",
+    "terms_set",
+    "range",
+    "fuzzy",
+    "match",
+    "match_phrase",
+    "match_phrase_prefix",
+    "match_bool_prefix",
+];
 const VERBATIM_STRINGS: [&str; 2] = ["query_string", "simple_query_string"];
 /// From here on, a double cannot tell every whole number from the next.
 pub const INEXACT_DOUBLES: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
@@ -70,6 +82,8 @@ enum Role {
     Name,
     /// Its members are fields, whose values are like names.
     Fields,
+    /// Its members are fields or labels, which the client has named. Only those of metadata have names for values.
+    Chosen,
     /// It is only kept to be shown again, so a string will not do for a number.
     Note,
 }
@@ -79,6 +93,9 @@ impl Role {
         match (self, key) {
             (Role::Note, _) | (_, "_meta") => Role::Note,
             (Role::Fields, _) | (Role::Name, "value" | "values" | "query" | "wildcard") => Role::Name,
+            (_, "filters") => Role::Chosen,
+            (Role::Chosen, _) if !key.starts_with('_') => Role::Any,
+            _ if OTHERS_ON_A_FIELD.contains(&key) => Role::Chosen,
             _ if NAMING_KEYS.contains(&key) || VERBATIM_STRINGS.contains(&key) => Role::Name,
             _ if VERBATIM_ON_A_FIELD.contains(&key) => Role::Fields,
             _ => Role::Any,
@@ -172,7 +189,7 @@ impl<'de> Visitor<'de> for &mut Builder<'_> {
             Role::Name if Json::from(value).to_string().as_str() != text || spelled(value) != text => {
                 self.visit_str(text)
             }
-            Role::Name | Role::Fields | Role::Any if is_long => self.visit_str(text),
+            Role::Name | Role::Fields | Role::Chosen | Role::Any if is_long => self.visit_str(text),
             _ if text == "-0" => Ok(0.into()),
             _ => Ok(value.into()),
         }

@@ -238,6 +238,32 @@ fn a_request_cannot_put_a_field_in_the_place_of_a_templates_object() {
     }
 }
 
+/// OpenSearch 3.9 gave these statuses.
+#[test]
+fn a_dotted_name_stands_for_plain_objects_and_not_for_a_templates_nested_ones() {
+    let server = Server::start();
+    let client = server.client();
+    let nested = json!({"type": "nested"});
+    let inner = json!({"a": {"properties": {"b": nested}}});
+    for (number, (theirs, own, status)) in [
+        (json!({"a": nested}), json!({"a.b": keyword()}), 400),
+        (json!({"a": nested}), json!({"a": {"properties": {"b.c": keyword()}}}), 200),
+        (json!({"a": nested}), json!({"a": {"type": "object"}, "a.b": keyword()}), 200),
+        (inner.clone(), json!({"a.b": keyword()}), 400),
+        (inner, json!({"a": {"properties": {"b.c": keyword()}}}), 400),
+        (json!({"a.b": nested}), json!({"a.b": keyword()}), 200),
+        (json!({"a.b": nested}), json!({"a.b.c": keyword()}), 400),
+        (json!({"a.b": nested}), json!({"a": {"properties": {"b": keyword()}}}), 400),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        client.put("/_template/a", json!({"index_patterns": "*", "mappings": {"properties": theirs}})).ok();
+        let created = client.put(&format!("/shop-{number}"), json!({"mappings": {"properties": own}}));
+        assert_eq!(created.status, status, "{own} for {theirs}");
+    }
+}
+
 #[test]
 fn an_empty_array_maps_the_objects_of_its_key() {
     let server = Server::start();

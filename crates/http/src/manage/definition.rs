@@ -7,6 +7,7 @@ use crate::json::{self, Object};
 use crate::warnings::Warnings;
 use epochal_model::{Alias, Schema, Sharding, TemplateKind, Term, check_alias_name};
 use serde_json::{Map, Value as Json, json};
+use std::collections::BTreeSet;
 
 const MAX_SHARDS: u64 = 1024;
 /// A large cluster has more groups than this, and fewer shards would leave some of them idle.
@@ -46,7 +47,12 @@ impl Draft {
         template.aliases.retain(|alias| self.aliases.iter().all(|own| own.name != alias.name));
         self.aliases.append(&mut template.aliases);
         if let Some(mappings) = template.mappings {
-            fill_object(self.mappings.get_or_insert_with(|| json!({})), mappings, kind)?;
+            fill_object(
+                self.mappings.get_or_insert_with(|| json!({})),
+                mappings,
+                kind,
+                kind == TemplateKind::Composable,
+            )?;
         }
         Ok(())
     }
@@ -113,20 +119,26 @@ pub fn shards_for(asked: u64, warnings: &Warnings) -> Result<u32> {
 
 /// Objects are merged field by field. As in OpenSearch, a field that both define is taken whole from the request if
 /// the template is composable, and is otherwise merged too, which leaves an object's parameters on a field to be refused.
-fn fill_object(own: &mut Json, template: Json, kind: TemplateKind) -> Result<()> {
+///
+/// With a legacy template, `shapes_must_agree` only below a name that one side writes with dots and the other does not.
+fn fill_object(own: &mut Json, template: Json, kind: TemplateKind, shapes_must_agree: bool) -> Result<()> {
     let (Json::Object(own), Json::Object(template)) = (own, template) else { return Ok(()) };
     for (key, value) in template {
         match (key.as_str(), own.get_mut(&key), value) {
             ("properties", Some(Json::Object(own_fields)), Json::Object(mut fields)) => {
+                let implied = BTreeSet::from_iter(implied(own_fields, &fields).chain(implied(&fields, own_fields)));
                 undot(own_fields);
                 undot(&mut fields);
                 for (name, field) in fields {
+                    let shapes_must_agree = shapes_must_agree || implied.contains(&name);
                     match own_fields.get_mut(&name) {
-                        Some(own) if kind == TemplateKind::Composable && shape(own) != shape(&field) => {
+                        Some(own) if shapes_must_agree && shape(own) != shape(&field) => {
                             let (ours, theirs) = (shape(own), shape(&field));
                             return Err(Failure::illegal(format!("[{name}] is {ours}, but {theirs} in the template")));
                         }
-                        Some(own) if is_object(own) && is_object(&field) => fill_object(own, field, kind)?,
+                        Some(own) if is_object(own) && is_object(&field) => {
+                            fill_object(own, field, kind, shapes_must_agree)?
+                        }
                         Some(own) if kind == TemplateKind::Legacy => fill(own, field),
                         Some(_) => {}
                         None => drop(own_fields.insert(name, field)),
@@ -141,6 +153,12 @@ fn fill_object(own: &mut Json, template: Json, kind: TemplateKind) -> Result<()>
         }
     }
     Ok(())
+}
+
+/// The objects that one side has only as the beginnings of dotted names, which the other does not share.
+fn implied<'a>(fields: &'a Map<String, Json>, others: &'a Map<String, Json>) -> impl Iterator<Item = String> {
+    let parents = fields.keys().filter(|name| !others.contains_key(*name)).filter_map(|name| name.split_once('.'));
+    parents.filter(|(parent, _)| !fields.contains_key(*parent)).map(|(parent, _)| parent.into())
 }
 
 fn is_object(definition: &Json) -> bool {
@@ -176,7 +194,7 @@ fn fill_rules(own: &mut Vec<Json>, rules: Vec<Json>, kind: TemplateKind) {
     let name = |rule: &Json| rule.as_object().and_then(|rule| rule.keys().next().cloned());
     let places = std::collections::BTreeMap::from_iter(own.iter().map(name).zip(0..));
     let mut first = Vec::new();
-    let mut taken = std::collections::BTreeSet::new();
+    let mut taken = BTreeSet::new();
     for rule in rules {
         match (kind, places.get(&name(&rule))) {
             (TemplateKind::Legacy, Some(&place)) => fill(&mut own[place], rule),

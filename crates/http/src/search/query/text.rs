@@ -6,7 +6,7 @@ use crate::failure::{Failure, Result};
 use crate::json::{self, Object};
 use epochal_compat::ClusterVersion;
 use epochal_model::cost::CostMeter;
-use epochal_model::{Bool, FieldId, Fuzzy, LoosePhrase, Query, Schema, Stretch, Symbol};
+use epochal_model::{Bool, FieldId, FieldKind, Fuzzy, LoosePhrase, Query, Schema, Stretch, Symbol};
 use epochal_source::{Analyzer, MAX_SEARCH_COST};
 use serde_json::Value as Json;
 use std::ops::Bound;
@@ -57,6 +57,19 @@ pub struct Fuzziness {
     pub swaps: bool,
     pub fixed: usize,
     pub max_words: usize,
+}
+
+impl Wanted {
+    fn analyzer_for<'s>(&self, schema: &'s Schema, field: FieldId) -> Result<Analyzer<'s>> {
+        match &self.analyzer {
+            None => Ok(Analyzer::of_searches(schema, schema.field(field))),
+            Some(name) => analyzer_named(schema, name),
+        }
+    }
+
+    fn without_words(&self) -> Query {
+        if self.wordless_matches { Query::All } else { NO_CHOICE }
+    }
 }
 
 impl Compiler<'_> {
@@ -122,7 +135,12 @@ impl Compiler<'_> {
 
     pub(super) fn in_field(&mut self, name: &str, wanted: &Wanted) -> Result<Query> {
         let text = self.text(name, &wanted.value)?;
-        let field = match (self.look_up(name)?, &wanted.fuzziness) {
+        let searched = match self.look_up(name) {
+            // As in OpenSearch, a text is analyzed before anybody asks whether its field can be searched.
+            Err(_) if self.has_no_words_for(name, &text, wanted)? => return Ok(wanted.without_words()),
+            searched => searched?,
+        };
+        let field = match (searched, &wanted.fuzziness) {
             (Searched::Text(field), _) => field,
             (Searched::Unmapped, _) => return Ok(NO_CHOICE),
             _ if wanted.manner == Manner::PhraseAsTyped => {
@@ -138,12 +156,18 @@ impl Compiler<'_> {
         self.in_text(field, text, wanted)
     }
 
+    fn has_no_words_for(&mut self, name: &str, text: &str, wanted: &Wanted) -> Result<bool> {
+        let Some((field, _)) = self.schema.find(name).filter(|(_, field)| field.kind == FieldKind::Text) else {
+            return Ok(false);
+        };
+        let analyzer = wanted.analyzer_for(self.schema, field)?;
+        let stretches = self.analyze(|cost| analyzer.stretches_within(text, MAX_WORDS, cost))?;
+        Ok(stretches.is_some_and(|stretches| stretches.iter().all(is_gap)))
+    }
+
     /// The field is not looked at if an analyzer is named, and there is no fuzziness.
     pub(super) fn in_text(&mut self, field: FieldId, text: String, wanted: &Wanted) -> Result<Query> {
-        let analyzer = match &wanted.analyzer {
-            None => Analyzer::of_searches(self.schema, self.schema.field(field)),
-            Some(name) => analyzer_named(self.schema, name)?,
-        };
+        let analyzer = wanted.analyzer_for(self.schema, field)?;
         let stretches = self.analyze(|cost| analyzer.stretches_within(&text, MAX_WORDS, cost))?;
         self.add_clauses(stretches.as_ref().map_or(MAX_WORDS, |it| it.iter().flatten().flatten().flatten().count()))?;
         let mut stretches = stretches.unwrap_or_default();
@@ -155,7 +179,7 @@ impl Compiler<'_> {
         while stretches.pop_if(|stretch| is_gap(stretch)).is_some() {}
         let skipped = stretches.drain(..stretches.iter().take_while(|stretch| is_gap(stretch)).count()).len();
         if stretches.is_empty() {
-            return Ok(if wanted.wordless_matches { Query::All } else { NO_CHOICE });
+            return Ok(wanted.without_words());
         }
         let is_phrase = wanted.manner == Manner::Phrase && (stretches.len() > 1 || has_several_words(&stretches[0]));
         if wanted.manner == Manner::PhraseAsTyped || is_phrase && wanted.slop > 0 {

@@ -1,0 +1,15 @@
+# E33: Three small differences from OpenSearch
+
+**How they showed.** While other fixes were attacked. Each was put to OpenSearch 3.9 again with its neighbours, some 150 requests in all.
+
+| What differed | The cause, and the fix |
+| --- | --- |
+| A `match` without words, of a text that is not indexed, was a 400. With `lenient` it ignored `zero_terms_query`. | The field was refused before the text was analyzed. A text without words is now answered, in every kind of `match`. |
+| In a keyword called `regexp`, `prefix`, `wildcard`, `index`, `alias`, `ids` or `query_string`, an unquoted `1.10` did not find `1.1`. | The parser took the field's name for a word of the API. It now knows where keys are the client's own. |
+| A dotted name could lead through an object that a `_template` makes nested. | Dots stand for plain objects, which OpenSearch does not merge with nested ones. It is a 400 now. |
+
+**The tests.** Nine searches in `corners_of_queries_and_dates_are_opensearchs`, and `a_dotted_name_stands_for_plain_objects_and_not_for_a_templates_nested_ones`. Both failed first.
+
+**What it cost.** That refusal. No format changes.
+
+**Not copied.** OpenSearch refuses some mappings that have both `a` and `a.b`, which are taken here. And it finds nothing for a `match_phrase_prefix` of a text that is not indexed, which is a 400 here like the other kinds.
