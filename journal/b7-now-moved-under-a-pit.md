@@ -25,6 +25,20 @@ A pit that an old gateway opened with an odd number of `nanos` was taken for a s
 by its epochs and a week to spare. About one such pit in 3,000 still passes for stamped, with a `now` that is days off. The last release leaves no bit to do better with.
 The test is `only_a_stamped_pin_tells_a_time`, which fails without this.
 
+## The random bits of an id
+
+The security manual promises 64. It had been reworded to allow 41 at version 6, and now says 64 again. A scroll keeps its own time, so its token has all 64 once more:
+`all_of_a_scrolls_token_is_random_before_an_upgrade_is_finished_too`.
+
+For a pit at version 6 this stays open, as `a_stamped_token_keeps_all_of_its_random_bits`, which is expected to fail. Three things are asked of it, and only two can be had.
+
+1. Every upgraded gateway gives it one `now`, even one that has just started. So the time is in the id or in the catalog.
+2. The last release takes the id, since a client may go to any gateway, and the upgrade may be undone. That takes 32 hexadecimal digits, which are the epoch and the token. Of a pin it keeps only those, the index and the keep-alive.
+3. The token has 64 random bits, and so tells nothing of the time.
+
+That leaves the keep-alive below its milliseconds: a million values, or 17 minutes of a pit that can be renewed for years. More could be had only by changing how long pits last, or from a second pin for each,
+which would take all 300 that backups and slow reads need. The first is about answers and the second about upgrading, so the third gives way until the upgrade is finished.
+
 ## Without a pit
 
 **How it showed.** Two equal searches at one epoch got different scores: `tools/reproducers/now_differs_at_one_epoch.py`.

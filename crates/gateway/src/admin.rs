@@ -28,6 +28,14 @@ struct Due {
     patience: Option<Arc<Patience>>,
 }
 
+/// Whom a pin is for. A client's has an index, and what `now` means under it.
+pub(crate) enum Holder {
+    PointInTime(String, WallTime),
+    Scroll(String, WallTime),
+    /// A backup, or a gateway for its own read.
+    Cluster,
+}
+
 /// Of the changes that one proposal makes to several mappings. A catalog has no room for more.
 const MAX_WEIGHT_OF_CHANGES: usize = 18 << 20;
 
@@ -256,7 +264,18 @@ impl Gateway {
         keep_alive: Duration,
         timeout: Duration,
     ) -> Result<Pin, Error> {
-        self.0.open_pin(Some((index.into(), now)), keep_alive, deadline(timeout)).await
+        self.0.open_pin(Holder::PointInTime(index.into(), now), keep_alive, deadline(timeout)).await
+    }
+
+    /// The same for a scroll, which keeps `now` for itself. So its token is all random, at any cluster version.
+    pub async fn open_scroll_pin(
+        &self,
+        index: &str,
+        now: WallTime,
+        keep_alive: Duration,
+        timeout: Duration,
+    ) -> Result<Pin, Error> {
+        self.0.open_pin(Holder::Scroll(index.into(), now), keep_alive, deadline(timeout)).await
     }
 
     /// Ends pins that [`Gateway::open_pin`] made, and no others. It tells whether each was open.
@@ -281,24 +300,26 @@ impl Gateway {
 }
 
 impl Shared {
-    pub(crate) async fn open_pin(
-        &self,
-        for_client: Option<(String, WallTime)>,
-        keep_alive: Duration,
-        by: Instant,
-    ) -> Result<Pin, Error> {
+    pub(crate) async fn open_pin(&self, holder: Holder, keep_alive: Duration, by: Instant) -> Result<Pin, Error> {
         // A gateway that has just started learns the version with its first view.
         timeout_at(by, self.watermarks.good_enough()).await.map_err(|_| no_majority())??;
         let token = self.host.random();
-        let intent = match for_client {
-            Some((index, now)) if self.coordinator.roster().cluster_version >= ClusterVersion::V7 => {
+        let intent = match holder {
+            Holder::PointInTime(index, now) | Holder::Scroll(index, now)
+                if self.coordinator.roster().cluster_version >= ClusterVersion::V7 =>
+            {
                 Intent::OpenPointInTime { index, keep_alive, token, now }
             }
-            Some((index, now)) => {
+            Holder::PointInTime(index, now) => {
                 let (token, keep_alive) = opening::stamp(token, keep_alive, now);
                 Intent::OpenPin { index: Some(index), keep_alive, token }
             }
-            None => Intent::OpenPin { index: None, keep_alive, token },
+            Holder::Scroll(index, _) => {
+                // Odd nanoseconds would pass for a stamp.
+                let keep_alive = Duration::from_millis(keep_alive.as_millis() as u64);
+                Intent::OpenPin { index: Some(index), keep_alive, token }
+            }
+            Holder::Cluster => Intent::OpenPin { index: None, keep_alive, token },
         };
         match self.decide(intent, by).await {
             Ok(Outcome::Opened(pin)) => Ok(pin),

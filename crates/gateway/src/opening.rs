@@ -59,3 +59,11 @@ fn only_a_stamped_pin_tells_a_time() {
         assert_eq!([-1, i64::MAX].map(|now| read(stamp(7, keep_alive, WallTime(now)), 1, now)), [None; 2]);
     }
 }
+
+/// The security manual promises 64 of any pin. See the journal of B7 for why these cannot have them.
+#[test]
+#[should_panic(expected = "some random bits are lost")]
+fn a_stamped_token_keeps_all_of_its_random_bits() {
+    let stamped = |token| stamp(token, Duration::from_secs(60), WallTime(1_800_000_000_000)).0;
+    assert!((0..64).all(|bit| stamped(1 << bit) != stamped(0)), "some random bits are lost");
+}

@@ -177,3 +177,13 @@ fn an_update_by_query_sets_fields_or_only_indexes_again() {
     let sum = client.post("/shop/_update_by_query", json!({"script": "ctx._source.price += 1"}));
     refused(sum, 400, "illegal_argument_exception", "[script]");
 }
+
+#[test]
+fn all_of_a_scrolls_token_is_random_before_an_upgrade_is_finished_too() {
+    let server = Server::start_at(epochal_compat::ClusterVersion::V6);
+    let client = server.client();
+    client.put("/shop", json!({})).ok();
+    let first_digits =
+        |_| client.get("/shop/_search?scroll=1m").ok()["_scroll_id"].as_str().unwrap()[16..20].to_owned();
+    assert!(std::collections::BTreeSet::from_iter((0..8).map(first_digits)).len() > 4);
+}

@@ -77,7 +77,7 @@ impl Scroll {
             let choose = |reader| async move { own_fault(name_to_pin(&reader, body)) };
             let Some(name) = request.read(options, choose).await?.value? else { return Ok(None) };
             let now = request.deadline.now;
-            let pin = match request.gateway.open_pin(&name, now, keep_alive, request.deadline.left()).await {
+            let pin = match request.gateway.open_scroll_pin(&name, now, keep_alive, request.deadline.left()).await {
                 // It stands for no index by now, or for several.
                 Err(Error { kind: ErrorKind::IndexNotFound | ErrorKind::IllegalArgument, .. }) => continue,
                 opened => opened?,
