@@ -11,7 +11,7 @@ creations, so a client's document stays, and the restore names the one that it l
 
 **The tests.** `a_restore_takes_an_index_for_its_own_only_if_it_has_made_it` and `a_restore_replaces_nothing_that_a_client_writes_meanwhile`. Both failed before.
 
-**What it cost.** At cluster version 6 the key is not kept, so there a restore stops if the answer to that one request is lost, and must be begun again. No format changed.
+**What it cost.** No format changed.
 
 ## Attacked
 
@@ -19,6 +19,6 @@ A proxy wrote a document, replaced the index or lost an answer in the middle of 
 
 - **`import --from` replaced a client's write.** Its bulks are now sent as a restore's are: `a_copy_replaces_nothing_that_a_client_writes_meanwhile`.
 - **Both went on in another index,** if theirs was deleted and a client took its name. Their bulks now carry the index's `uuid`, which the gateway holds them to, and they look at it before each
-  change of the mapping and before the aliases: `a_restore_or_a_copy_stops_when_another_index_has_taken_the_name_of_its_own`. Those changes still go by name, as does learning the `uuid`, which leaves the moment between two requests.
+  change of the mapping and before the aliases: `a_restore_or_a_copy_stops_when_another_index_has_taken_the_name_of_its_own`. That left the moment between two requests, and [an alias has since taken the place of the `uuid`](e24-a-restore-acted-by-name.md).
 
-Both tests failed before. It costs a few requests for each index. A gateway of `de33e19` knows neither header, and still replaces a client's write.
+Both tests failed before. It costs a few requests for each index. A gateway of `de33e19` knows no such header, and [needed a fix of its own](e26-an-old-gateway-let-a-restore-replace-a-write.md).

@@ -16,8 +16,8 @@
   A bookmark names the epoch in which its request began, and only the first of a request can make a receipt. No time enters into that: a copy finds the keys of its step, or writes nothing.
 - Looking a key up finds receipts too.
 
-**The tests.** `a_retry_that_is_held_up_until_its_key_has_expired_does_not_make_its_index_again` and `a_key_is_known_for_as_long_as_its_receipt_is_kept` failed first. These need the new calls, and failed with the
-fix taken out from behind them: `a_retry_is_judged_by_when_it_arrived_and_not_by_when_its_gateway_came_to_it`, `no_copy_of_a_request_by_a_query_repeats_a_batch_however_long_it_is_held_up`,
+**The tests.** `a_retry_that_is_held_up_until_its_key_has_expired_does_not_make_its_index_again` and `a_key_is_known_for_as_long_as_its_receipt_is_kept` failed first. These need the new calls, and failed when they
+left out the age of a request or the bookmark of a batch: `a_retry_is_judged_by_when_it_arrived_and_not_by_when_its_gateway_came_to_it`, `no_copy_of_a_request_by_a_query_repeats_a_batch_however_long_it_is_held_up`,
 `a_bookmark_and_its_batches_are_kept_for_ten_minutes_after_the_last_batch` and `a_copy_that_has_outlived_its_bookmark_neither_puts_it_back_nor_takes_over_the_keys_next_use`.
 
 **What it cost.** Fields of keys, bookmarks and receipts in version 7. A request with a key that lies in a gateway for 15 s before anybody looks at it gets a 503, even if it is the first attempt.

@@ -99,14 +99,6 @@ pub struct Client {
     /// The process that it must be. While that is not running, whoever has its port is a stranger.
     process: Option<Process>,
     is_restoring: bool,
-    /// The `uuid` of the index that its bulks are for.
-    index: Option<String>,
-}
-
-/// An index that this command has made. Its name may pass to another.
-pub struct OwnIndex {
-    name: String,
-    uuid: String,
 }
 
 /// An answer with any status but success.
@@ -126,14 +118,7 @@ impl Client {
             config = config.tls_config(credentials.tls.clone());
         }
         let agent = config.max_idle_connections_per_host(16).build().into();
-        Client {
-            agent,
-            url: url.trim_end_matches('/').into(),
-            cluster: None,
-            process: None,
-            is_restoring: false,
-            index: None,
-        }
+        Client { agent, url: url.trim_end_matches('/').into(), cluster: None, process: None, is_restoring: false }
     }
 
     /// It keeps to a cluster that it was given before.
@@ -184,9 +169,6 @@ impl Client {
             if self.is_restoring {
                 request = request.header("Epochal-Restoring", "true");
             }
-            if let Some(uuid) = &self.index {
-                request = request.header("Epochal-Index", uuid);
-            }
             if let Some(key) = key {
                 request = request.header("Idempotency-Key", key);
             }
@@ -232,14 +214,24 @@ pub struct Gateways {
 
 impl Gateways {
     /// From now on, indexes and templates are taken whatever they weigh together, since some cluster once took them.
+    /// And bulks replace nothing that a client has written.
     pub fn begin_restoring(&mut self) {
         self.clients.iter_mut().for_each(|client| client.is_restoring = true);
     }
 
-    /// For bulks that go to no other index than this, and replace nothing that a client has written to it.
-    pub fn filling(&self, index: &OwnIndex) -> Gateways {
-        let fill = |client: &Client| Client { is_restoring: true, index: Some(index.uuid.clone()), ..client.clone() };
-        Gateways { clients: self.clients.iter().map(fill).collect(), next: self.next }
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.clients.len()
+    }
+
+    /// Goes on to the next one.
+    pub fn pass_on(&mut self) {
+        self.next += 1;
+    }
+
+    /// The one that it keeps to, for what is not worth a second attempt.
+    pub fn present(&self) -> &Client {
+        &self.clients[self.next % self.clients.len()]
     }
 
     /// One for each of several threads, starting at different gateways.
@@ -255,8 +247,7 @@ impl Gateways {
         let began = Instant::now();
         let mut pause = FIRST_PAUSE;
         loop {
-            let client = &self.clients[self.next % self.clients.len()];
-            let error = match client.call(method, &path, key, body, LONG_TIMEOUT + Duration::from_secs(1)) {
+            let error = match self.present().call(method, &path, key, body, LONG_TIMEOUT + Duration::from_secs(1)) {
                 Ok(answer) => return Ok(answer),
                 Err(error) => error,
             };
@@ -268,7 +259,7 @@ impl Gateways {
             if began.elapsed() > PATIENCE {
                 return Err(error.context(format!("giving up after {} s", began.elapsed().as_secs())));
             }
-            self.next += 1;
+            self.pass_on();
             pause = (2 * pause).min(MAX_PAUSE);
         }
     }
@@ -286,44 +277,17 @@ impl Gateways {
             answer => answer.map(|_| true),
         }
     }
-
-    /// Makes an index that no template adds to, under a name that was free a moment ago. Only the key tells an index that
-    /// an earlier attempt has made from one that a client has.
-    pub fn create_index(&mut self, name: &str, definition: &serde_json::Value) -> Result<OwnIndex> {
-        let path = format!("/{}?ignore_templates", segment(name));
-        let is_taken = |refused: &Refused| refused.kind == "resource_already_exists_exception";
-        match self.insist("PUT", &path, Some(&new_key()?), definition.to_string().as_bytes()) {
-            Err(error) if error.downcast_ref().is_some_and(is_taken) => {
-                Err(error
-                    .context(format!("somebody else may have just made an index called {name}, so it is left alone")))
-            }
-            Err(error) => Err(error),
-            Ok(_) => Ok(OwnIndex { name: name.into(), uuid: self.uuid_of(name)?.with_context(|| deleted(name))? }),
-        }
-    }
-
-    /// For the requests that can go only by its name.
-    pub fn ensure_is_there(&mut self, OwnIndex { name, uuid }: &OwnIndex) -> Result<()> {
-        ensure!(self.uuid_of(name)?.as_ref() == Some(uuid), deleted(name));
-        Ok(())
-    }
-
-    fn uuid_of(&mut self, name: &str) -> Result<Option<String>> {
-        let path = format!("/{}/_settings?ignore_unavailable=true", segment(name));
-        let indexes: serde_json::Value = self.ask("GET", &path, "")?;
-        Ok(indexes[name]["settings"]["index"]["uuid"].as_str().map(String::from))
-    }
-}
-
-pub fn deleted(index: &str) -> String {
-    format!("the index {index} was deleted meanwhile, and whatever has its name now is somebody else's")
 }
 
 /// An `Idempotency-Key` that nobody has used.
 pub fn new_key() -> Result<String> {
-    let mut key = [0; 16];
-    getrandom::fill(&mut key).map_err(std::io::Error::from)?;
-    Ok(format!("import-{:032x}", u128::from_le_bytes(key)))
+    Ok(format!("import-{}", random_name()?))
+}
+
+pub fn random_name() -> Result<String> {
+    let mut bytes = [0; 16];
+    getrandom::fill(&mut bytes).map_err(std::io::Error::from)?;
+    Ok(format!("{:032x}", u128::from_le_bytes(bytes)))
 }
 
 /// A name as one segment of a path.

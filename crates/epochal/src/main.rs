@@ -12,6 +12,7 @@ mod import;
 mod memory;
 mod node;
 mod nodes;
+mod own_index;
 mod security;
 mod settings;
 mod status;

@@ -14,6 +14,11 @@ pub struct Alias {
     pub takes_writes: Option<bool>,
 }
 
+impl Alias {
+    /// How the name begins by which a restore knows an index for its own, until that is complete.
+    pub const OF_A_RESTORE: &str = ".restoring-";
+}
+
 /// One of several changes that happen in one epoch. Indexes, and aliases to be removed, are given as patterns.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AliasChange {

@@ -222,7 +222,10 @@ impl Catalog {
         changes.sort_by_key(|change| !matches!(change, AliasChange::DeleteIndex(_)));
         for change in &changes {
             match change {
-                AliasChange::Add(indexes, alias) => self.add_alias(indexes, alias, epoch, &mut is_old, &mut hashes)?,
+                AliasChange::Add(indexes, alias) => {
+                    self.add_alias(indexes, alias, epoch, &mut is_old, &mut hashes)?;
+                    self.check_number_of_aliases(alias, version)?;
+                }
                 AliasChange::Remove(indexes, aliases) | AliasChange::RemoveExisting(indexes, aliases) => {
                     let ids = self.ids_fitting(indexes)?;
                     let pattern = Pattern::new(aliases);
@@ -275,11 +278,18 @@ impl Catalog {
         });
         is_old.extend(ids.iter().map(|id| had_it.contains(id)));
         hashes.add(name, ids.len());
-        if self.links.len() + ids.len() > MAX_ALIASES {
-            return Err(ErrorKind::IllegalArgument.because(format!("a cluster holds at most {MAX_ALIASES} aliases")));
-        }
         let link = |index| Link { alias: alias.clone(), index, added: epoch, removed: None };
         self.links.extend(ids.into_iter().map(link));
+        Ok(())
+    }
+
+    /// Those that a restore needs meanwhile are counted by themselves, or a backup with all the others would not fit.
+    fn check_number_of_aliases(&self, added: &Alias, version: ClusterVersion) -> Result<(), Error> {
+        let is_apart = |alias: &Alias| version >= ClusterVersion::V7 && alias.name.starts_with(Alias::OF_A_RESTORE);
+        let alike = self.links.iter().filter(|link| is_apart(&link.alias) == is_apart(added));
+        if self.links.len() > MAX_ALIASES && alike.count() > MAX_ALIASES {
+            return Err(ErrorKind::IllegalArgument.because(format!("a cluster holds at most {MAX_ALIASES} aliases")));
+        }
         Ok(())
     }
 

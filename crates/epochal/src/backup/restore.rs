@@ -1,15 +1,15 @@
 //! `epochal restore`: checks a backup from end to end, and only then makes its indexes and loads them.
 
 use super::archive::{Archive, Manifest, SavedIndex, SavedTemplate};
-use crate::client::{Gateways, OwnIndex, Target, segment};
-use crate::import::{Lines, Loader, Reading, progress_bar, text_of};
+use crate::client::{Gateways, Target, segment};
+use crate::import::{Lines, Loader, progress_bar, text_of};
+use crate::own_index::{Maker, OwnIndex, hand_over};
 use crate::status::Status;
 use anyhow::{Context, Result, ensure};
 use epochal_http::SETTINGS_LEFT_BEHIND;
-use epochal_model::AliasChange;
 use indicatif::ProgressBar;
 use serde::Deserialize;
-use serde_json::{Value, json, value::RawValue};
+use serde_json::{Map, Value, json, value::RawValue};
 use std::collections::BTreeMap;
 use std::io::{self, Write, stdout};
 use std::path::PathBuf;
@@ -46,7 +46,8 @@ pub fn run(Options { from, check, target }: &Options) -> Result<()> {
     ensure_names_are_free(&mut gateways, &manifest)?;
     add_templates(&mut gateways, &manifest.templates)?;
     let progress = progress_bar("Restoring", Some(bytes))?;
-    let restored = restore(&mut gateways, &archive, &manifest, &progress);
+    let restored =
+        Maker::run(&mut gateways, |gateways, maker| restore(gateways, maker, &archive, &manifest, &progress));
     progress.finish_and_clear();
     restored.context("the restore is unfinished; delete its indexes before trying again")?;
     Ok(writeln!(stdout(), "Restored {}.", manifest.summary())?)
@@ -123,48 +124,52 @@ fn add_templates(gateways: &mut Gateways, templates: &[SavedTemplate]) -> Result
     Ok(())
 }
 
-fn restore(gateways: &mut Gateways, archive: &Archive, manifest: &Manifest, progress: &ProgressBar) -> Result<()> {
-    let made = manifest.indexes.iter().map(|(name, index)| create(gateways, name, index));
+fn restore(
+    gateways: &mut Gateways,
+    maker: &mut Maker,
+    archive: &Archive,
+    manifest: &Manifest,
+    progress: &ProgressBar,
+) -> Result<()> {
+    let made = manifest.indexes.iter().map(|(name, index)| create(gateways, maker, name, index));
     let made = made.collect::<Result<Vec<_>>>()?;
     // One index that falls short is no reason to leave the others empty.
     let mut shortfalls = Vec::new();
     for ((name, index @ SavedIndex { definition, documents, files, .. }), own) in manifest.indexes.iter().zip(&made) {
-        let filling = gateways.filling(own);
-        let path = format!("/{}/_mapping", segment(name));
         for (number, mapping) in mappings(index) {
             if number.is_some() {
                 progress.inc_length(files.iter().map(|file| archive.len(file)).sum::<Result<u64>>()?);
             }
-            gateways.ensure_is_there(own)?;
-            gateways.ask::<Value>("PUT", &path, &mapping.to_string())?;
-            let loader = Loader::new(&filling, name, Reading::Restore(number), progress).of_backup();
+            own.ask(gateways, "PUT", "_mapping", &mapping.to_string())?;
+            let loader = Loader::filling(gateways, own, number, progress).of_backup();
             for file in files {
                 archive.read(file, |file| loader.load(&mut Lines::new(text_of(progress.wrap_read(file))?)))?;
             }
         }
-        gateways.ensure_is_there(own)?;
-        set_rules(gateways, &path, &definition["mappings"])?;
+        set_rules(gateways, own, &definition["mappings"])?;
         if let Some(limits) = definition["settings"]["index"].get("mapping") {
             let body = json!({"mapping": limits}).to_string();
-            gateways.ask::<Value>("PUT", &format!("/{}/_settings", segment(name)), &body)?;
+            own.ask(gateways, "PUT", "_settings", &body)?;
         }
-        let count = &gateways.ask::<Value>("GET", &format!("/{}/_count", segment(name)), "")?["count"];
+        let count = &own.ask(gateways, "GET", "_count", "")?["count"];
         if count != documents {
             shortfalls.push(format!("{name} has {count} documents, where the backup has {documents}"));
         }
     }
     ensure!(shortfalls.is_empty(), shortfalls.join("; "));
-    made.iter().try_for_each(|own| gateways.ensure_is_there(own))?;
-    add_aliases(gateways, manifest)
+    // Last, so that clients who go by an alias never see part of an index.
+    let none = Map::new();
+    let aliases = manifest.indexes.values().map(|index| index.definition["aliases"].as_object().unwrap_or(&none));
+    hand_over(gateways, &Vec::from_iter(made.iter().zip(aliases)))
 }
 
 /// Puts back the rules for unknown fields, which [`mappings`] leaves out.
-pub fn set_rules(gateways: &mut Gateways, path: &str, mappings: &Value) -> Result<()> {
+pub fn set_rules(gateways: &mut Gateways, own: &OwnIndex, mappings: &Value) -> Result<()> {
     let mut mappings = mappings.clone();
     if mappings.get("dynamic").is_none() {
         mappings["dynamic"] = true.into();
     }
-    gateways.ask::<Value>("PUT", path, &mappings.to_string()).map(drop)
+    own.ask(gateways, "PUT", "_mapping", &mappings.to_string()).map(drop)
 }
 
 /// Leaves it to the index to say what becomes of unknown fields.
@@ -178,30 +183,13 @@ pub fn remove_rules_of_objects(parent: &mut Value) {
     }
 }
 
-/// Last, and in as few steps as can be, so that clients who go by an alias never see part of an index.
-fn add_aliases(gateways: &mut Gateways, manifest: &Manifest) -> Result<()> {
-    let mut actions = Vec::new();
-    for (name, index) in &manifest.indexes {
-        for (alias, options) in aliases(index) {
-            let mut action = options.clone();
-            action["index"] = json!(name);
-            action["alias"] = json!(alias);
-            actions.push(json!({"add": action}));
-        }
-    }
-    for actions in actions.chunks(AliasChange::MAX_AT_ONCE) {
-        gateways.ask::<Value>("POST", "/_aliases", &json!({"actions": actions}).to_string())?;
-    }
-    Ok(())
-}
-
-fn create(gateways: &mut Gateways, name: &str, index: &SavedIndex) -> Result<OwnIndex> {
+fn create(gateways: &mut Gateways, maker: &mut Maker, name: &str, index: &SavedIndex) -> Result<OwnIndex> {
     let mut settings = index.definition["settings"]["index"].as_object().cloned().unwrap_or_default();
     // Earlier releases saved them.
     settings.retain(|setting, _| !SETTINGS_LEFT_BEHIND.contains(&setting.as_str()));
     // These limits come back after the documents, which may be from before they were lowered.
     settings.remove("mapping");
-    gateways.create_index(name, &json!({"settings": settings}))
+    maker.create(gateways, name, json!({"settings": settings}))
 }
 
 /// The mappings that an index goes through while it is loaded, each with the number by which its documents name it.

@@ -5,7 +5,8 @@ use super::remote::{Access, Remote, Scroll};
 use super::survey::Survey;
 use super::{Options, Reading};
 use crate::backup::restore::{remove_rules_of_objects, set_rules};
-use crate::client::{Gateways, OwnIndex, segment};
+use crate::client::Gateways;
+use crate::own_index::{Maker, OwnIndex, hand_over};
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
@@ -67,17 +68,22 @@ pub fn import(options: &Options, url: &str) -> Result<()> {
         "the mapping of {source} has just changed; nothing was copied, so try again"
     );
 
-    let own = create(&mut gateways, index, &survey)?;
-    let filling = gateways.filling(&own);
-    let loader = Loader::new(&filling, index, Reading::Restore(None), &progress);
-    let finished = options.load(&loader, &mut scroll);
-    loader.report()?;
-    finished.with_context(|| format!("the copy is unfinished; delete {index} before trying again"))?;
-    let complete = loader.ensure_none_refused().and_then(|()| loader.ensure_all_are_there());
-    gateways.ensure_is_there(&own)?;
-    set_rules(&mut gateways, &format!("/{}/_mapping", segment(index)), &survey.mappings.clone().into())?;
-    complete.with_context(|| format!("{index} lacks some documents, so it was given no aliases"))?;
-    add_aliases(&mut gateways, index, &survey)
+    Maker::run(&mut gateways, |gateways, maker| {
+        let own = create(gateways, maker, index, &survey)?;
+        let mut filling = gateways.clone();
+        filling.begin_restoring();
+        let loader = Loader::filling(&filling, &own, None, &progress);
+        let finished = options.load(&loader, &mut scroll);
+        loader.report()?;
+        finished.with_context(|| format!("the copy is unfinished; delete {index} before trying again"))?;
+        let complete = loader.ensure_none_refused().and_then(|()| loader.ensure_all_are_there());
+        set_rules(gateways, &own, &survey.mappings.clone().into())?;
+        complete.with_context(|| format!("{index} lacks some documents, so it was given no aliases"))?;
+        // Last, so that clients who go by an alias never see part of the index.
+        let mut aliases = survey.aliases.clone();
+        aliases.remove(index);
+        hand_over(gateways, &[(&own, &aliases)]).with_context(|| format!("{index} is complete, but lacks its aliases"))
+    })
 }
 
 /// Shows what it finds, and fails if that stands in the way.
@@ -104,26 +110,10 @@ fn survey(options: &CopyOptions, source: &str, definition: &Value) -> Result<Sur
 
 /// For now it ignores unknown fields. Whatever the source could search is in its mapping, so the others are those that
 /// it ignored too, or that were left out here, and they must be neither refused nor given a guessed type.
-fn create(gateways: &mut Gateways, index: &str, survey: &Survey) -> Result<OwnIndex> {
+fn create(gateways: &mut Gateways, maker: &mut Maker, index: &str, survey: &Survey) -> Result<OwnIndex> {
     let mut mappings = Value::from(survey.mappings.clone());
     remove_rules_of_objects(&mut mappings);
     mappings["dynamic"] = false.into();
     mappings["dynamic_templates"] = json!([]);
-    gateways.create_index(index, &json!({"settings": survey.settings, "mappings": mappings}))
-}
-
-/// In one epoch, so that clients who go by an alias never see part of the index.
-fn add_aliases(gateways: &mut Gateways, index: &str, survey: &Survey) -> Result<()> {
-    let add = |(alias, options): (&String, &Value)| {
-        let mut action = options.clone();
-        action["index"] = index.into();
-        action["alias"] = alias.as_str().into();
-        json!({"add": action})
-    };
-    let actions = Vec::from_iter(survey.aliases.iter().filter(|(alias, _)| *alias != index).map(add));
-    if !actions.is_empty() {
-        let added = gateways.ask::<Value>("POST", "/_aliases", &json!({"actions": actions}).to_string());
-        added.with_context(|| format!("{index} is complete, but has none of its aliases"))?;
-    }
-    Ok(())
+    maker.create(gateways, index, json!({"settings": survey.settings, "mappings": mappings}))
 }

@@ -6,10 +6,11 @@
 
 use super::line::{self, Action, Line, Reading};
 use super::records::{Place, Record, Records};
-use crate::client::{Gateways, Refused, deleted, new_key, segment};
+use crate::client::{Gateways, Refused, new_key, random_name, segment};
+use crate::own_index::{OwnIndex, deleted};
 use anyhow::{Result, bail, ensure};
 use indicatif::{HumanCount, ProgressBar};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, HashSet};
 use std::hash::{BuildHasher, RandomState};
@@ -25,6 +26,8 @@ const BULK_BYTES: usize = 512 << 10;
 pub struct Loader<'a> {
     gateways: &'a Gateways,
     index: &'a str,
+    /// Of an index that this command has made.
+    alias: Option<&'a str>,
     reading: Reading<'a>,
     is_of_backup: bool,
     /// Held for a document's last try, so that the other lanes' do not compete with it.
@@ -44,6 +47,15 @@ struct Document {
     place: Place,
     action: Action,
     source: Vec<u8>,
+}
+
+/// The body of a `_bulk`.
+struct Body<'a> {
+    /// Where its actions go, whatever index the URL names.
+    alias: Option<&'a str>,
+    key: String,
+    text: Vec<u8>,
+    actions: usize,
 }
 
 #[derive(Deserialize)]
@@ -71,11 +83,13 @@ struct Lookup {
 
 #[derive(Deserialize)]
 struct Item {
+    #[serde(alias = "create", alias = "delete")]
     index: Outcome,
 }
 
 #[derive(Deserialize)]
 struct Outcome {
+    _version: Option<u64>,
     error: Option<Cause>,
 }
 
@@ -98,7 +112,12 @@ impl Cause {
 impl<'a> Loader<'a> {
     pub fn new(gateways: &'a Gateways, index: &'a str, reading: Reading<'a>, progress: &'a ProgressBar) -> Self {
         let (loaded, refused, last_try) = Default::default();
-        Loader { gateways, index, reading, is_of_backup: false, last_try, progress, loaded, refused }
+        Loader { gateways, index, alias: None, reading, is_of_backup: false, last_try, progress, loaded, refused }
+    }
+
+    /// For the documents with one `_mapping`. They go to no other index, and replace nothing that a client has written.
+    pub fn filling(gateways: &'a Gateways, own: &'a OwnIndex, mapping: Option<u64>, progress: &'a ProgressBar) -> Self {
+        Loader { alias: Some(&own.alias), ..Loader::new(gateways, &own.name, Reading::Restore(mapping), progress) }
     }
 
     /// For documents that a cluster has accepted, and which this one must take although they are beyond its limits.
@@ -183,8 +202,9 @@ impl<'a> Loader<'a> {
                 self.refuse_twins(&mut gateways, &mut documents)?;
             }
             // A `_bulk` would index these in every field.
-            for document in documents.extract_if(.., |it| self.is_of_backup && it.action.left_out.is_some()) {
-                self.settle(&document, self.try_alone(&mut gateways, &document)?);
+            for mut document in documents.extract_if(.., |it| self.is_of_backup && it.action.left_out.is_some()) {
+                let cause = self.try_alone(&mut gateways, &mut document)?;
+                self.settle(&document, cause);
             }
             let mut at_once = documents.len();
             while !documents.is_empty() {
@@ -235,8 +255,8 @@ impl<'a> Loader<'a> {
     }
 
     /// Gives back those that are to be sent again, in their order. None is given back twice for going alone.
-    fn deliver(&self, gateways: &mut Gateways, documents: Vec<Document>) -> Result<Vec<Document>> {
-        let causes = send(gateways, &format!("/{}/_bulk", segment(self.index)), None, &documents)?;
+    fn deliver(&self, gateways: &mut Gateways, mut documents: Vec<Document>) -> Result<Vec<Document>> {
+        let causes = self.send_bulk(gateways, &mut documents)?;
         let is_alone = documents.len() == 1;
         let mut again = Vec::new();
         // A later line with the id of one that goes again must still win, so it goes again too.
@@ -262,7 +282,7 @@ impl<'a> Loader<'a> {
                 }
                 Some(cause) if cause.may_be_of_bulk() || self.is_of_backup => {
                     // A gateway of an earlier release has no path for restoring, which says nothing of the document.
-                    self.try_alone(gateways, &document)?.map(|last| if last.is_of_request { cause } else { last })
+                    self.try_alone(gateways, &mut document)?.map(|last| if last.is_of_request { cause } else { last })
                 }
                 cause => cause,
             };
@@ -278,12 +298,73 @@ impl<'a> Loader<'a> {
         }
     }
 
-    fn try_alone(&self, gateways: &mut Gateways, document: &Document) -> Result<Option<Cause>> {
-        let index = segment(self.index);
-        let path = if self.is_of_backup { format!("/_epochal/restore/{index}") } else { format!("/{index}/_bulk") };
+    fn try_alone(&self, gateways: &mut Gateways, document: &mut Document) -> Result<Option<Cause>> {
         let _turn = self.last_try.lock().expect("a lane does not panic");
-        let left_out = document.action.left_out.as_deref().filter(|_| self.is_of_backup);
-        Ok(send(gateways, &path, left_out, std::slice::from_ref(document))?.remove(0))
+        if !self.is_of_backup {
+            return Ok(self.send_bulk(gateways, std::slice::from_mut(document))?.remove(0));
+        }
+        let mut body = self.body(new_key()?);
+        body.text.extend(document.action.left_out.iter().flat_map(|line| line.bytes().chain(*b"\n")));
+        body.push("index", &document.action, Some(&document.source))?;
+        Ok(body.send(gateways, &format!("/_epochal/restore/{}", segment(self.index)))?.remove(0).error)
+    }
+
+    /// Tells of each document why it failed, if it did.
+    fn send_bulk(&self, gateways: &mut Gateways, documents: &mut [Document]) -> Result<Vec<Option<Cause>>> {
+        let path = format!("/{}/_bulk", segment(self.index));
+        let send = |gateways: &mut Gateways, path: &str, key, verb, documents: &[Document]| {
+            let mut body = self.body(key);
+            documents.iter().try_for_each(|it| body.push(verb, &it.action, Some(&it.source)))?;
+            Ok(Vec::from_iter(body.send(gateways, path)?.into_iter().map(|outcome| outcome.error)))
+        };
+        let key = new_key()?;
+        if self.alias.is_none() {
+            return send(gateways, &path, key, "index", documents);
+        }
+        // A gateway of the last release would take these actions for what they say, but refuses the parameter.
+        for _ in 0..gateways.count() {
+            let causes = send(gateways, &format!("{path}?restoring"), key.clone(), "index", documents)?;
+            if !causes[0].as_ref().is_some_and(|it| it.is_of_request && it.reason.contains("[restoring]")) {
+                return Ok(causes);
+            }
+            gateways.pass_on();
+        }
+        self.leave_tombstones(gateways, &path, documents)?;
+        send(gateways, &path, new_key()?, "create", documents)
+    }
+
+    /// The last release takes no version for a `create`, but counts on from that of a deletion. A deletion that has a version
+    /// takes no condition, so each id is first given an empty document, which its routing keeps clients from replacing.
+    fn leave_tombstones(&self, gateways: &mut Gateways, path: &str, documents: &mut [Document]) -> Result<()> {
+        let routing = random_name()?;
+        let versioned = documents.iter().filter_map(|it| Some((&it.action.id, it.action.version()?.checked_sub(1)?)));
+        let wanted = Vec::from_iter(versioned.filter(|&(_, version)| version > 0));
+        let (mut placeholders, mut deletions) = (self.body(new_key()?), self.body(new_key()?));
+        for (id, _) in &wanted {
+            placeholders.push("create", &json!({"_id": id, "routing": routing}), Some(b"{}"))?;
+        }
+        for ((id, version), outcome) in wanted.iter().zip(placeholders.send(gateways, path)?) {
+            match outcome.error {
+                // The document itself will be refused alike.
+                Some(cause) if !cause.may_be_of_bulk() => {}
+                Some(cause) => bail!(cause.reason),
+                None => {
+                    let version = outcome._version.max(Some(*version));
+                    let action =
+                        json!({"_id": id, "routing": routing, "version": version, "version_type": "external_gte"});
+                    deletions.push("delete", &action, None)?;
+                }
+            }
+        }
+        if let Some(cause) = deletions.send(gateways, path)?.into_iter().find_map(|outcome| outcome.error) {
+            bail!(cause.reason);
+        }
+        documents.iter_mut().for_each(|document| _ = document.action.drop_version());
+        Ok(())
+    }
+
+    fn body(&self, key: String) -> Body<'a> {
+        Body { alias: self.alias, key, text: Vec::new(), actions: 0 }
     }
 
     fn refuse(&self, place: &Place, fault: &str) {
@@ -293,32 +374,38 @@ impl<'a> Loader<'a> {
     }
 }
 
-/// Tells of each document why it failed, if it did.
-fn send(
-    gateways: &mut Gateways,
-    path: &str,
-    first_line: Option<&str>,
-    documents: &[Document],
-) -> Result<Vec<Option<Cause>>> {
-    let mut body = first_line.map_or(Vec::new(), |line| format!("{line}\n").into_bytes());
-    for Document { action, source, .. } in documents {
-        body.extend(br#"{"index":"#);
-        serde_json::to_writer(&mut body, action)?;
-        body.extend(b"}\n");
-        body.extend(source);
-        body.push(b'\n');
-    }
-    let answer = match gateways.insist("POST", path, Some(&new_key()?), &body) {
-        Ok(answer) => answer,
-        Err(error) => {
-            let Some(Refused { status: 400 | 413, kind, reason }) = error.downcast_ref() else { return Err(error) };
-            let cause = |_| Some(Cause { r#type: kind.clone(), reason: reason.clone(), is_of_request: true });
-            return Ok(documents.iter().map(cause).collect());
+impl Body<'_> {
+    fn push(&mut self, verb: &str, action: &impl Serialize, source: Option<&[u8]>) -> Result<()> {
+        let mut action = serde_json::to_value(action)?;
+        if let Some(alias) = self.alias {
+            action["_index"] = alias.into();
+            action["require_alias"] = true.into();
         }
-    };
-    let Answer { items } = serde_json::from_slice(&answer)?;
-    ensure!(items.len() == documents.len(), "{} documents were sent, and {} answered", documents.len(), items.len());
-    Ok(items.into_iter().map(|item| item.index.error).collect())
+        writeln!(self.text, r#"{{"{verb}":{action}}}"#)?;
+        if let Some(source) = source {
+            self.text.extend(source);
+            self.text.push(b'\n');
+        }
+        self.actions += 1;
+        Ok(())
+    }
+
+    fn send(self, gateways: &mut Gateways, path: &str) -> Result<Vec<Outcome>> {
+        if self.actions == 0 {
+            return Ok(Vec::new());
+        }
+        let answer = match gateways.insist("POST", path, Some(&self.key), &self.text) {
+            Ok(answer) => answer,
+            Err(error) => {
+                let Some(Refused { status: 400 | 413, kind, reason }) = error.downcast_ref() else { return Err(error) };
+                let cause = || Some(Cause { r#type: kind.clone(), reason: reason.clone(), is_of_request: true });
+                return Ok((0..self.actions).map(|_| Outcome { _version: None, error: cause() }).collect());
+            }
+        };
+        let Answer { items } = serde_json::from_slice(&answer)?;
+        ensure!(items.len() == self.actions, "{} documents were sent, and {} answered", self.actions, items.len());
+        Ok(items.into_iter().map(|item| item.index).collect())
+    }
 }
 
 impl Bulk {

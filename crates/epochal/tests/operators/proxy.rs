@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 pub enum Fate {
     Pass,
+    /// The gateway is like one of the last release, which knows nothing of restores.
+    PassAsBefore,
     /// The gateway never hears of the request.
     Refuse(u16),
     /// The gateway carries it out, but the command gets a 504.
@@ -41,14 +43,17 @@ fn relay(mut stream: TcpStream, gateway: &Client, decide: &impl Fn(&str) -> Fate
     input.read_exact(&mut body)?;
     let [method, path, _] = head[0].split(' ').collect::<Vec<_>>()[..] else { panic!("{head:?}") };
     let mut gateway = gateway.clone();
-    for name in ["idempotency-key", "epochal-restoring", "epochal-index"] {
-        if let Some(value) = header(&format!("{name}: ")) {
+    let fate = decide(path);
+    for name in ["idempotency-key", "epochal-restoring"] {
+        let is_known = !(matches!(fate, Fate::PassAsBefore) && name.starts_with("epochal"));
+        if let Some(value) = header(&format!("{name}: ")).filter(|_| is_known) {
             gateway = gateway.with_header(name, value);
         }
     }
     let forward = || gateway.send(method, path, &body);
-    let (status, text) = match decide(path) {
-        Fate::Pass => {
+    let (status, text) = match fate {
+        Fate::PassAsBefore if path.starts_with("/_epochal/restore/") => (400, String::new()),
+        Fate::Pass | Fate::PassAsBefore => {
             let Reply { status, text, .. } = forward();
             (status, text)
         }

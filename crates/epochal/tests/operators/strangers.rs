@@ -1,10 +1,12 @@
 //! A command acts on the cluster and on the index that it was aimed at, whoever comes to have their addresses and names.
 
 use crate::complaint;
-use crate::harness::{Cluster, Server, epochal, stdout, wait_until};
+use crate::harness::{Client, Cluster, Server, epochal, stdout, wait_until};
 use crate::proxy::{Fate, through};
+use epochal_compat::ClusterVersion;
 use serde_json::json;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 #[test]
@@ -55,6 +57,95 @@ fn a_restore_replaces_nothing_that_a_client_writes_meanwhile() {
     let restored = through(&client, write_first, |url| run("restore", url));
     assert_eq!(client.get("/shop/_source/1").ok(), json!({"price": 2}));
     assert!(String::from_utf8_lossy(&restored.stderr).contains("document already exists"));
+}
+
+/// Restores and copies one index, and has something happen before each request in turn, until the command makes fewer.
+/// `check` is told whether the command succeeded.
+fn before_each_request(
+    version: ClusterVersion,
+    happen: impl Fn(&Client, bool) -> Fate + Sync,
+    check: impl Fn(&Client, bool),
+) {
+    let servers = [Server::start(), Server::start_at(version)];
+    let [source, target] = servers.each_ref().map(Server::client);
+    let dir = tempfile::tempdir().unwrap();
+    let settings = json!({"mapping.total_fields.limit": 50});
+    source.put("/shop", json!({"aliases": {"live": {}}, "settings": settings})).ok();
+    source.put("/shop/_doc/1?version=5&version_type=external", json!({"price": 1})).ok();
+    source.put("/shop/_doc/2?version=7&version_type=external&routing=r", json!({"price": 1})).ok();
+    source.put("/shop/_doc/3", json!({"price": 1})).ok();
+    stdout(epochal().arg("backup").arg(dir.path()).args(["--url", &source.url]).output().unwrap());
+    let from = format!("{}/shop", source.url);
+    for command in [&["restore", dir.path().to_str().unwrap()][..], &["import", "--from", &from]] {
+        for due in 0.. {
+            let requests = AtomicUsize::new(0);
+            // Those before the index is made are of no interest.
+            let decide = |path: &str| {
+                let counts = path.starts_with("/shop?") || requests.load(Relaxed) > 0;
+                happen(&target, counts && requests.fetch_add(1, Relaxed) == due)
+            };
+            let output = through(&target, decide, |url| epochal().args(command).args(["--url", url]).output().unwrap());
+            if requests.into_inner() <= due {
+                stdout(output);
+                assert_is_restored(&target);
+                target.delete("/shop").ok();
+                break;
+            }
+            eprintln!("{command:?}, before request {due}: {}", String::from_utf8_lossy(&output.stderr));
+            check(&target, output.status.success());
+            target.delete("/shop").ok();
+        }
+    }
+}
+
+fn assert_is_restored(client: &Client) {
+    assert_eq!(client.get("/_alias").ok(), json!({"shop": {"aliases": {"live": {}}}}));
+    for (path, version) in [("1", 5), ("2?routing=r", 7), ("3", 1)] {
+        let document = client.get(&format!("/shop/_doc/{path}")).ok();
+        assert_eq!((&document["_version"], &document["_source"]), (&json!(version), &json!({"price": 1})));
+    }
+}
+
+#[test]
+fn a_restore_or_a_copy_changes_nothing_in_an_index_that_takes_the_name_of_its_own_at_any_moment() {
+    let theirs = Mutex::default();
+    let replace = |client: &Client, is_due| {
+        if is_due {
+            client.delete("/shop?ignore_unavailable=true").ok();
+            client.put("/shop", json!({})).ok();
+            *theirs.lock().unwrap() = client.get("/shop").ok();
+        }
+        Fate::Pass
+    };
+    before_each_request(ClusterVersion::V7, replace, |client, has_succeeded| {
+        assert_eq!(client.get("/shop").ok(), *theirs.lock().unwrap());
+        assert_eq!((&client.get("/shop/_count").ok()["count"], has_succeeded), (&json!(0), false));
+    });
+}
+
+#[test]
+fn a_restore_or_a_copy_outlives_the_loss_of_any_answer_before_an_upgrade_is_finished() {
+    let lose = |_: &Client, is_due| if is_due { Fate::HangUp } else { Fate::Pass };
+    before_each_request(ClusterVersion::V6, lose, |client, has_succeeded| {
+        assert!(has_succeeded);
+        assert_is_restored(client);
+    });
+}
+
+#[test]
+fn a_gateway_of_the_last_release_lets_no_restore_replace_a_clients_write() {
+    let is_written = AtomicBool::new(false);
+    let write = |client: &Client, is_due| {
+        if is_due {
+            is_written.store(client.put("/shop/_doc/1", json!({"price": 2})).status < 300, Relaxed);
+        }
+        Fate::PassAsBefore
+    };
+    before_each_request(ClusterVersion::V6, write, |client, _| {
+        let price = if is_written.load(Relaxed) { 2 } else { 1 };
+        assert_eq!(client.get("/shop/_source/1").ok(), json!({"price": price}));
+        assert!(!client.get("/_alias").text.contains("restoring"));
+    });
 }
 
 #[test]

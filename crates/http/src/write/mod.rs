@@ -13,7 +13,7 @@ use crate::reply::{Quoted, Reply, emit, separated};
 use crate::request::Request;
 use crate::{PRIMARY_TERM, in_proportion_to, json, source_filter};
 use bytes::Bytes;
-use epochal_model::{Action, Change, Expect, IndexId, Schema, Write, WriteOutcome, Written};
+use epochal_model::{Action, Change, Schema, Write, WriteOutcome, Written};
 use item::{Item, Shared};
 use shown::Filters;
 use std::time::Duration;
@@ -87,6 +87,10 @@ pub async fn single(mut request: Request<'_>, mut verb: Verb, index: &str, id: O
 
 pub async fn bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Reply> {
     let (shared, is_forced) = take_common_params(&mut request)?;
+    if request.is_restoring() {
+        // It is there to be refused by a gateway that would ignore the header.
+        request.params.ignore(&["restoring"]);
+    }
     request.params.finish()?;
     request.required_body()?;
     let (key, parsed) = in_proportion_to(request.body.len(), || {
@@ -99,7 +103,7 @@ pub async fn bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Reply
         (key, bulk::parse(&request.body, index, &shared, request.meter()))
     });
     let (mut writes, labels, filters) = parsed?;
-    spare_what_clients_made(&request, &mut writes)?;
+    spare_what_clients_made(&request, &mut writes);
     let time_left = request.deadline.left();
     let time_to_reply = TIME_FOR_A_RESULT.saturating_mul(writes.len() as u32).min(time_left / 10);
     let mut outcomes = request.gateway.write_for(request.account, writes, key?, time_left - time_to_reply).await?;
@@ -140,7 +144,7 @@ pub async fn restore(request: Request<'_>, index: &str) -> Result<Reply> {
     let Ok([mut write @ Write { action: Action::Index(_), .. }]) = <[Write; 1]>::try_from(parsed?.0) else {
         return Err(Failure::illegal("documents are restored one at a time, each by an [index] action"));
     };
-    spare_what_clients_made(&request, std::slice::from_mut(&mut write))?;
+    spare_what_clients_made(&request, std::slice::from_mut(&mut write));
     let outcomes = request.gateway.restore(request.account, write, left_out, key?, request.deadline.left()).await?;
     let mut out = Vec::with_capacity(RESULT_BYTES);
     emit!(&mut out, r#"{"items":["#);
@@ -149,21 +153,17 @@ pub async fn restore(request: Request<'_>, index: &str) -> Result<Reply> {
     Ok(Reply::new(200, out))
 }
 
-/// `epochal restore` and `import --from` fill an index that they have made, and none that has taken its name since.
-/// Whatever is there has been written by a client, though their own version may well be higher.
-fn spare_what_clients_made(request: &Request<'_>, writes: &mut [Write]) -> Result<()> {
+/// `epochal restore` and `import --from` fill an index that they have made. Whatever is there has been written by a client,
+/// though their own version may well be higher.
+fn spare_what_clients_made(request: &Request<'_>, writes: &mut [Write]) {
     if !request.is_restoring() {
-        return Ok(());
+        return;
     }
-    let own = request.headers.get("epochal-index").map(|uuid| uuid.to_str().unwrap_or_default().parse().map(IndexId));
-    let own = own.transpose().map_err(|_| Failure::illegal("[Epochal-Index] must be the [uuid] of an index"))?;
     for write in writes {
-        write.expect = own.map_or(write.expect, Expect::Same);
         if let Action::Index(source) = &write.action {
             write.action = Action::Create(source.clone());
         }
     }
-    Ok(())
 }
 
 /// What an outcome and its result take beyond what was charged before the write. Applying an epoch bounds that.

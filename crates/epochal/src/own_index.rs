@@ -1,0 +1,147 @@
+//! The indexes that a restore or a copy makes. Their names may pass to others at any moment.
+//!
+//! So each is made with an alias that nobody else would use, and is written to and changed only by that. An alias goes
+//! with its index, and the coordinator looks it up in the very epoch of a change. Gateways of every release do the same.
+
+use crate::client::{Gateways, Refused, new_key, random_name, segment};
+use anyhow::{Context, Result, ensure};
+use epochal_model::{Alias, AliasChange};
+use serde_json::{Map, Value, json};
+
+pub struct OwnIndex {
+    pub name: String,
+    pub alias: String,
+    uuid: Value,
+}
+
+/// Makes the indexes of one command.
+pub struct Maker {
+    /// Of their aliases.
+    prefix: String,
+    made: usize,
+}
+
+impl Maker {
+    /// Leaves none of its aliases behind if the job fails, unless the cluster is out of reach.
+    pub fn run<T>(gateways: &mut Gateways, job: impl FnOnce(&mut Gateways, &mut Maker) -> Result<T>) -> Result<T> {
+        let mut maker = Maker { prefix: format!("{}{}-", Alias::OF_A_RESTORE, random_name()?), made: 0 };
+        job(gateways, &mut maker).inspect_err(|_| {
+            let path = format!("/*/_alias/{}*", maker.prefix);
+            let _ = gateways.present().send::<Value>("DELETE", &path, "");
+        })
+    }
+
+    /// Makes an index that no template adds to, under a name that was free a moment ago.
+    pub fn create(&mut self, gateways: &mut Gateways, name: &str, mut definition: Value) -> Result<OwnIndex> {
+        self.made += 1;
+        let mut own = OwnIndex { name: name.into(), alias: format!("{}{}", self.prefix, self.made), uuid: Value::Null };
+        definition["aliases"] = json!({&own.alias: {}});
+        let path = format!("/{}?ignore_templates", segment(name));
+        let is_taken = |refused: &Refused| refused.kind == "resource_already_exists_exception";
+        match gateways.insist("PUT", &path, Some(&new_key()?), definition.to_string().as_bytes()) {
+            // Cluster version 6 does not remember the key, so that may have been an earlier attempt.
+            Err(error) if error.downcast_ref().is_some_and(is_taken) => {
+                if !gateways.has_index(&own.alias)? {
+                    let reason =
+                        format!("somebody else may have just made an index called {name}, so it is left alone");
+                    return Err(error.context(reason));
+                }
+            }
+            created => drop(created?),
+        }
+        own.uuid = own.ask(gateways, "GET", "_settings", "")?[name]["settings"]["index"]["uuid"].take();
+        Ok(own)
+    }
+}
+
+impl OwnIndex {
+    /// Asks one of its endpoints, such as `_mapping`.
+    pub fn ask(&self, gateways: &mut Gateways, method: &str, endpoint: &str, body: &str) -> Result<Value> {
+        match gateways.ask(method, &format!("/{}/{endpoint}", self.alias), body) {
+            Err(error) if is_not_found(&error) => Err(error.context(deleted(&self.name))),
+            answer => answer,
+        }
+    }
+
+    fn action(&self, alias: &str, options: &Value) -> Value {
+        let mut action = options.clone();
+        action["index"] = json!(self.name);
+        action["alias"] = json!(alias);
+        action
+    }
+}
+
+/// Some aliases for one index.
+struct Portion<'a> {
+    index: &'a OwnIndex,
+    aliases: Vec<&'a String>,
+    actions: Vec<Value>,
+}
+
+/// Gives indexes their aliases in place of their own, in as few epochs as can be. Only names can be given for that, but
+/// a request fails as a whole if it cannot remove what it must.
+pub fn hand_over(gateways: &mut Gateways, indexes: &[(&OwnIndex, &Map<String, Value>)]) -> Result<()> {
+    let mut portions = Vec::new();
+    for &(index, aliases) in indexes {
+        let mut left = aliases.iter().peekable();
+        loop {
+            let mut portion = Portion { index, aliases: Vec::new(), actions: Vec::new() };
+            portion.actions.push(json!({"remove": index.action(&index.alias, &json!({"must_exist": true}))}));
+            for (alias, options) in left.by_ref().take(AliasChange::MAX_AT_ONCE - 2) {
+                portion.aliases.push(alias);
+                portion.actions.push(json!({"add": index.action(alias, options)}));
+            }
+            let is_last = left.peek().is_none();
+            portion.actions.extend((!is_last).then(|| json!({"add": index.action(&index.alias, &json!({}))})));
+            portions.push(portion);
+            if is_last {
+                break;
+            }
+        }
+    }
+    portions.sort_by_key(|portion| portion.aliases.is_empty());
+    let mut left = &portions[..];
+    while !left.is_empty() {
+        let mut actions = 0;
+        let fits = |portion: &&Portion| {
+            actions += portion.actions.len();
+            actions <= AliasChange::MAX_AT_ONCE
+        };
+        let (now, later) = left.split_at(left.iter().take_while(fits).count());
+        add_aliases(gateways, now)?;
+        left = later;
+    }
+    Ok(())
+}
+
+fn add_aliases(gateways: &mut Gateways, portions: &[Portion]) -> Result<()> {
+    let body = json!({"actions": Vec::from_iter(portions.iter().flat_map(|portion| &portion.actions))});
+    match gateways.insist("POST", "/_aliases", Some(&new_key()?), body.to_string().as_bytes()) {
+        // At cluster version 6, a retry is not told that an earlier attempt has removed them.
+        Err(error) if is_not_found(&error) => portions.iter().try_for_each(|it| it.ensure_is_done(gateways)),
+        added => added.map(drop),
+    }
+}
+
+impl Portion<'_> {
+    fn ensure_is_done(&self, gateways: &mut Gateways) -> Result<()> {
+        let OwnIndex { name, uuid, .. } = self.index;
+        let path = format!("/{}?ignore_unavailable=true", segment(name));
+        let found = &gateways.ask::<Value>("GET", &path, "")?[name];
+        ensure!(found["settings"]["index"]["uuid"] == *uuid, deleted(name));
+        for alias in &self.aliases {
+            found["aliases"].get(alias).with_context(|| {
+                format!("{name} lacks the alias {alias}, since an index was deleted or lost an alias meanwhile")
+            })?;
+        }
+        Ok(())
+    }
+}
+
+fn is_not_found(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Refused { status: 404, .. }))
+}
+
+pub fn deleted(index: &str) -> String {
+    format!("the index {index} was deleted meanwhile, and whatever has its name now is somebody else's")
+}
