@@ -2,11 +2,14 @@
 
 use epochal_model::{FieldId, Head, Term};
 use foldhash::fast::RandomState;
-use std::{hash::BuildHasher, ops::Range};
+use std::{collections::BTreeSet, hash::BuildHasher, ops::Range};
 
 /// A table this empty seldom has anything where a new term belongs, so the branch on that is guessed right.
 const SLOTS_PER_TERM: usize = 8;
 const MIN_SLOTS: usize = 2048;
+/// A table with so many terms is emptied when another field begins. Otherwise a long text with dozens of multi-fields would
+/// need one of half a gigabyte, and every write would wait while that is filled.
+const MANY_TERMS: usize = 16 << 10;
 
 /// Distinct terms, in the order in which they were found. The hash table only finds repeats, so its random seed, which
 /// keeps a client from choosing collisions, has no effect on the outcome.
@@ -18,6 +21,11 @@ pub struct Terms {
     /// Open addressing. A slot holds a place in `found` plus one, or zero.
     slots: Vec<u32>,
     hasher: RandomState,
+    /// How many of the first in `found` have been taken out of the table.
+    retired: usize,
+    retired_fields: BTreeSet<FieldId>,
+    /// Whether one of those fields has come again. From then on the table has all terms.
+    is_interleaved: bool,
 }
 
 struct Found {
@@ -42,8 +50,11 @@ impl Found {
 
 impl Terms {
     pub fn clear(&mut self) {
-        self.found.drain(..).for_each(|found| self.slots[found.slot as usize] = 0);
+        self.empty_table();
+        self.found.clear();
         self.long.clear();
+        self.retired_fields.clear();
+        (self.retired, self.is_interleaved) = (0, false);
     }
 
     pub fn len(&self) -> usize {
@@ -64,7 +75,10 @@ impl Terms {
     /// The frequency of a term, which is added with 0 if it is new.
     #[inline(always)]
     pub fn frequency(&mut self, field: FieldId, value: &str) -> &mut u32 {
-        if self.found.len() * SLOTS_PER_TERM >= self.slots.len() {
+        if self.found.len() >= MANY_TERMS && !self.is_interleaved {
+            self.turn_to(field);
+        }
+        if (self.found.len() - self.retired) * SLOTS_PER_TERM >= self.slots.len() {
             self.grow();
         }
         let (prefix, prefix_len) = Term::prefix(field);
@@ -115,15 +129,38 @@ impl Terms {
         self.found.len() - 1
     }
 
+    fn empty_table(&mut self) {
+        self.found[self.retired..].iter().for_each(|found| self.slots[found.slot as usize] = 0);
+    }
+
+    /// Sees to it that the table has all of a field's terms, and if it can, not many others.
+    fn turn_to(&mut self, field: FieldId) {
+        let in_table = &self.found[self.retired..];
+        if in_table.last().is_some_and(|last| last.field == field) {
+            return;
+        }
+        if in_table.len() >= MANY_TERMS {
+            self.retired_fields.extend(in_table.chunk_by(|a, b| a.field == b.field).map(|run| run[0].field));
+            self.empty_table();
+            self.retired = self.found.len();
+        }
+        if self.retired_fields.contains(&field) {
+            (self.retired, self.is_interleaved) = (0, true);
+            self.grow();
+        }
+    }
+
     #[cold]
     fn grow(&mut self) {
-        self.slots = vec![0; MIN_SLOTS.max(2 * self.slots.len())];
-        for found in std::mem::take(&mut self.found) {
-            let term = found.term(&self.long);
-            let hash =
-                if found.long.is_empty() { self.hasher.hash_one(Head::of(term)) } else { self.hasher.hash_one(term) };
+        let slots = (self.found.len() - self.retired) * SLOTS_PER_TERM + 1;
+        self.slots = vec![0; MIN_SLOTS.max(slots.next_power_of_two())];
+        for place in self.retired..self.found.len() {
+            let term = self.found[place].term(&self.long);
+            let is_short = self.found[place].long.is_empty();
+            let hash = if is_short { self.hasher.hash_one(Head::of(term)) } else { self.hasher.hash_one(term) };
             let slot = self.search(hash, |_| false).expect_err("nothing matches");
-            self.add(Found { slot, ..found });
+            self.slots[slot as usize] = place as u32 + 1;
+            self.found[place].slot = slot;
         }
     }
 }
@@ -140,5 +177,21 @@ fn repeats_are_found_among_any_number_of_terms_of_any_length() {
             (field, [&prefix[..len], value.as_bytes()].concat(), repeats)
         };
         assert!(terms.iter().map(|(field, term, frequency)| (field, term.to_vec(), frequency)).eq(all().map(term)));
+    }
+}
+
+#[test]
+fn fields_with_many_terms_take_turns_in_the_table_and_may_come_again() {
+    let mut terms = Terms::default();
+    for turns in [&[0, 1, 2, 300, 4, 5][..], &[0, 1, 2, 1, 3, 0], &[7, 8, 8, 9]] {
+        terms.clear();
+        let count = |field: u16| if field == 2 { 5 } else { MANY_TERMS + 100 };
+        for &field in turns {
+            (0..2 * count(field)).for_each(|n| *terms.frequency(FieldId(field), &(n / 2).to_string()) += 1);
+        }
+        let repeats = |FieldId(field)| 2 * turns.iter().filter(|&&other| other == field).count() as u32;
+        assert!(terms.iter().all(|(field, _, frequency)| frequency == repeats(field)));
+        assert_eq!(terms.len(), BTreeSet::from_iter(turns).into_iter().map(|&field| count(field)).sum::<usize>());
+        assert!(turns[3] != 300 || terms.slots.len() <= 2 * SLOTS_PER_TERM * MANY_TERMS);
     }
 }
