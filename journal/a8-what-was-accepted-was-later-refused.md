@@ -41,34 +41,27 @@ Backups went from the last release's command and cluster into this build, and fr
 ## Later fields that multiply a document
 
 **How it showed.** A text of 400,000 words gained 24 multi-fields, and a patch of one number beside it got a 400: `tools/reproducers/multi_fields_make_a_document_unpatchable.py`.
+The first fix made such an edit without the later fields. That was a wrong answer, since they did not find a document that had been acknowledged after they were mapped, and
+an edit of the text itself or an `_update_by_query` was still refused: `tools/reproducers/edit_leaves_later_fields_empty.py`.
 
-**The cause.** An edit indexes the whole document by the present mapping, and reading one may cost twice the limit. That bound must stay: with 999 multi-fields
-the patch would make 400 million postings in one epoch.
+**The cause.** An edit indexes the whole document by the present mapping, and reading one could cost only twice the limit. Some bound must stay: with 999 multi-fields
+the patch would make 400 million postings, which no node can hold. But this one was far below what a node can bear. What the later fields added to the groups' rows had no bound at all.
 
-**The fix.** An edit that is over the bound *leaves out* the fields that the old version was not indexed in, and whose values it does not change. So no search finds
-less than before, and all that the edit says is indexed, even in a new field. Indexing it by the old version's mapping would have lost that. The row lists those fields, and
-whatever reads the source again goes by the list: removal, a reissue, a phrase, inner hits. A backup carries it as `_left_out`. Each edit tries the whole mapping first.
-A write that changes nothing, as `_update_by_query` makes to fill new fields, is still refused, since it could not do what it is for. So is one that changes the long text itself.
+**The options.** A version's postings cannot be made over several epochs without another store, since lists grow only at their ends and segments hold ranges of seqs. Sharing the postings
+of multi-fields helps only those that are defined alike, and their counts for BM25 still differ. Refusing the change of the mapping needs a look at every document, and races with writes.
 
-The gateway also refused a grown document that brought a new field. It now leaves that to the partition.
+**The fix.** No field is ever left out. A document that has come to cost over 640 million is *outgrown*, and its row says so.
 
-**The test.** `a_document_that_later_fields_would_multiply_is_edited_and_restored_without_them`.
+- It is written only under the grant that a single write gets at its second try, of which the coordinator lets one be under way. So the cluster has one such in hand at a time, be it an edit, a reissue or a deletion.
+- That grant says what it may cost, by the gateway's `--memory`, and at most 4,000 million. Beyond that the edit gets a 400 that names the cause and the cure.
+- What the cluster has indexed already is always allowed, with a sixteenth more. So no regrouping, and no restore into smaller nodes, makes a document uneditable.
+- The table that finds a source's repeated terms is emptied between large fields. It took half a gigabyte, and a third of the time.
 
-**What it cost.** A column and some bytes in such a row, and a field in `Document`, from version 7. Such an edit reads its document up to nine times, within a bound each.
-OpenSearch would find the edited document in the new fields, and here it is not found there. A new document that is too costly in the fields that it had anyway may leave its new ones mapped.
+**The tests.** `an_edit_of_an_outgrown_document_is_found_by_every_field` and `an_outgrown_document_is_filled_by_a_query_and_restored_into_smaller_nodes` both failed before. The partition has
+`an_outgrown_document_is_written_only_alone_and_within_the_memory_of_the_nodes` and `any_number_of_groups_leave_a_document_editable_but_later_fields_may_not_multiply_that`.
+The four tests of leaving fields out went with it. Both reproducers hold.
 
-### Attacked again
-
-A routed document with nested objects was edited without 201 later fields. Nine searches, with phrases and inner hits, gave the same hits and scores after a restart,
-a repartitioning, a regrouping, a second edit, a restore and a salvage. Deleting it left no count behind. Three things were wrong, and each test failed first:
-
-- **A backup could not be restored** if its document did not suit a field that it was left out of, such as a `long` beside a text. `_left_out` counted only once the whole mapping had
-  proved too costly, and that field could refuse the document first (`a_document_is_restored_although_it_does_not_suit_a_field_that_it_was_left_out_of`).
-- For the same reason, a cluster that could afford all fields would have found the document by more of them. Now `restore` sends such a document alone from the start, and the
-  list always counts (`a_document_is_left_out_of_the_same_fields_in_a_cluster_that_could_afford_them`).
-- **Short values were left out with the long one,** so a title's new keyword did not find the edited document. Fields with at most 4 KB are now left out only if
-  the longer ones are not enough (`a_short_value_is_not_left_out_for_the_sake_of_a_long_one`).
-
-**Still open.** Leaving fields out is better than refusing the edit, but it is not OpenSearch's answer, and the client is not told: `tools/reproducers/edit_leaves_later_fields_empty.py`.
-One version's postings go in one epoch, which every other write waits for, so raising the bound only trades this for a stall. The cure to try is to make a version's postings over
-several epochs, unseen until the last.
+**What it cost.** A field in a grant and a rule, from version 7. The list of fields has gone from rows, `Document` and backups. Every write waits while an outgrown document is applied. With three nodes on
+four cores of an overloaded machine, an edit of 4 million postings held other writes for 2 s, and its nodes took 0.8 GB. One of 10 million took 12 to 25 s and 2.1 GB, and other writes got a 504 meanwhile.
+Three such in a row took 4.1 GB of the 8 that were allowed. Leaving the fields out had held other writes for 3 to 5 s there. An edit that the nodes cannot bear is refused, where it was applied in part.
+A new document that is too costly in the fields that it had anyway may leave its new ones mapped.

@@ -3,8 +3,8 @@
 
 Promised: docs/api.md: a new field is searchable in versions that are written from then on. OpenSearch finds it.
 
-Cause: an epoch lets reading one document cost at most twice the limit of a new one. An edit that is over that leaves out
-the later fields whose long values it does not change (replica/src/partition/edit.rs), and is refused if it changes them.
+Cause: an epoch let reading one document cost at most twice the limit of a new one. An edit that was over that left out
+the later fields whose long values it did not change (replica/src/partition/edit.rs), and was refused if it changed them.
 """
 from rig import *
 

@@ -7,9 +7,8 @@ edit or a restore".
 What happens: an index takes a text of 400,000 different words. Its field is given 24 multi-fields. A patch of one number
 in that document then gets a 400, "the document is too costly to index". It can still be replaced, deleted and restored.
 
-Cause: a patch indexes the whole document by the present mapping, and an epoch lets reading one cost at most twice the
-limit of a new document (MAX_READING_COST in replica/src/partition/edit.rs). Without that bound, one patch could hold the
-watermark for minutes. A cure would index such a version by the mapping of the one that it replaces.
+Cause: a patch indexes the whole document by the present mapping, and an epoch let reading one cost at most twice the
+limit of a new document (replica/src/partition/edit.rs).
 
 The control is a short text in the same index.
 """

@@ -6,7 +6,7 @@ use crate::failure::{Failure, Result};
 use crate::request::Deadline;
 use crate::shares::{Share, Shares};
 use bytes::Bytes;
-use epochal_model::{ErrorKind, Quota, Schema, cost::MAX_SOURCE_BYTES};
+use epochal_model::{ErrorKind, Quota, cost::MAX_SOURCE_BYTES};
 use epochal_platform::copying;
 use flate2::write::MultiGzDecoder;
 use http_body_util::BodyExt;
@@ -40,8 +40,7 @@ impl Budget {
 
     /// For what is restored. It has room for the largest document and its action, however small the node is.
     pub fn for_one_document() -> Budget {
-        // The names of the fields that it is left out of come with it, and JSON may write a byte as six.
-        let bytes = MAX_SOURCE_BYTES + FREE_BYTES + 6 * Schema::MAX_FIELDS * Schema::MAX_NAME_BYTES;
+        let bytes = MAX_SOURCE_BYTES + FREE_BYTES;
         Budget { for_one: bytes, for_all: Shares::new(bytes, 1) }
     }
 

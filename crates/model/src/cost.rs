@@ -9,12 +9,17 @@
 //! limits of both in a [`Grant`], which goes through the log with it.
 
 use crate::{Error, ErrorKind, Quota};
+use epochal_compat::{ClusterVersion, Since};
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 
 /// The most that a client may make one version of a document cost. Replacing it costs half as much again. What more
 /// groups or a wider mapping add to that later is not held against it.
 pub const MAX_DOCUMENT_COST: u64 = 320_000_000;
+/// A document is *outgrown* if more groups or a wider mapping have made it cost more than this.
+pub const MAX_GROWN_COST: u64 = 2 * MAX_DOCUMENT_COST;
+/// The most that a write may make an outgrown document cost. Every later write waits for it, as for the largest bulk.
+pub const MAX_OUTGROWN_COST: u64 = 4_000_000_000;
 /// The largest source.
 pub const MAX_SOURCE_BYTES: usize = 16 << 20;
 /// The allowances of an epoch's batches, not counting its first.
@@ -40,17 +45,24 @@ const RESERVE: u64 = MAX_DRAW * 3 / 2;
 const MAX_FULL_RESERVES: u64 = 4;
 
 /// What one request may spend at one partition.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Grant {
     /// Its own.
     pub allowance: u64,
     /// The most that it may then take from the reserve.
     pub max_draw: u64,
+    /// Only a grant that has this may write an [outgrown](MAX_GROWN_COST) document, and make it cost so much.
+    pub outgrown: Since<7, Option<u64>>,
 }
 
 impl Grant {
-    /// Does for any one write, whatever else its epoch holds. The coordinator lets only a few such into one.
-    pub const FOR_ANY_WRITE: Grant = Grant { allowance: 2 * MAX_DOCUMENT_COST, max_draw: MAX_DRAW };
+    /// Does for any one write, whatever else its epoch holds, as far as nodes with this memory budget can bear it. The
+    /// coordinator lets only one such be under way.
+    pub fn for_any_write(version: ClusterVersion, memory: usize) -> Grant {
+        let outgrown = (Quota::Amplified.of(memory) as u64).clamp(MAX_GROWN_COST, MAX_OUTGROWN_COST);
+        let outgrown = Since((version >= ClusterVersion::V7).then_some(outgrown));
+        Grant { allowance: 2 * MAX_DOCUMENT_COST, max_draw: MAX_DRAW, outgrown }
+    }
 }
 
 /// The part of a request that goes to one partition.
@@ -84,7 +96,7 @@ pub fn grants(portions: &[Portion], partitions: usize, memory: usize) -> impl It
         _ => MAX_DRAW.min(of_small_body / 4) / among(portions.len()),
     };
     let allowances = portions.iter().map(wanted).map(move |share| if total > max_total { cut(share) } else { share });
-    allowances.map(move |allowance| Grant { allowance, max_draw })
+    allowances.map(move |allowance| Grant { allowance, max_draw, ..Grant::default() })
 }
 
 /// Whether a whole request may turn out to be heavy, in a cluster of so many partitions.
@@ -153,8 +165,9 @@ impl CostMeter {
 
 const TOO_COSTLY: &str = "the document is too costly to index; give it fewer words, values or fields";
 
+/// The error of a [`CostMeter`] that is over its limit.
 #[cold]
-fn too_costly() -> Error {
+pub fn too_costly() -> Error {
     ErrorKind::BadDocument.because(TOO_COSTLY)
 }
 

@@ -68,7 +68,7 @@ impl Schema {
     pub const MAX_FIELDS: usize = 1000;
 
     /// Any document can add a name, and every epoch carries the mappings of the indexes that it writes to.
-    pub const MAX_NAME_BYTES: usize = 255;
+    const MAX_NAME_BYTES: usize = 255;
 
     /// Every epoch carries these too.
     const MAX_SETTINGS: usize = 64;

@@ -3,7 +3,7 @@
 use crate::{Analyzers, CommonWords, Epoch, Extent, GroupId, Grouping, Mark, Regrouping, Seq, Split, Term};
 use epochal_compat::ClusterVersion;
 use serde::{Deserialize, Serialize};
-use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// An index's number. A name can be used again after a deletion; a number cannot.
@@ -242,14 +242,12 @@ impl Schema {
         self.fields.iter().map(views).fold(1, usize::max)
     }
 
-    /// The same, but nothing is read into some fields. The others keep their ids.
-    pub fn without(&self, left_out: &[FieldId]) -> Cow<'_, Schema> {
-        let mut schema = Cow::Borrowed(self);
-        for place in left_out.iter().map(|id| usize::from(id.0)).filter(|&place| place < self.fields.len()) {
-            // A multi-field's name is no path in a document, so that its value is not even passed over once more.
-            schema.to_mut().fields[place] = Field::disabled(&self.fields[place].name);
-        }
-        schema
+    /// The same, but nothing is read into any but some fields, which keep their ids.
+    pub fn with_only(&self, is_kept: impl Fn(FieldId) -> bool) -> Schema {
+        // A multi-field's name is no path in a document, so that its value is not even passed over once more.
+        let field =
+            |(id, field): (FieldId, &Field)| if is_kept(id) { field.clone() } else { Field::disabled(&field.name) };
+        Schema { fields: self.iter().map(field).collect(), ..self.clone() }
     }
 
     /// The fields that make of a value just what those of their names do in another schema.

@@ -76,8 +76,8 @@ pub struct Extras {
 /// Where a document comes from that may be too costly for a new one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Provenance {
-    /// A backup, with the names of its [`Document::left_out`].
-    Backup(Vec<String>),
+    /// A backup.
+    Backup,
     /// Another index, which defines these of this one's fields alike. They ascend.
     Copy(Vec<FieldId>),
 }
@@ -85,7 +85,7 @@ pub enum Provenance {
 impl Provenance {
     fn bytes(&self) -> usize {
         match self {
-            Provenance::Backup(names) => names.iter().map(|name| size_of::<String>() + name.len()).sum(),
+            Provenance::Backup => 0,
             Provenance::Copy(fields) => size_of_val(&fields[..]),
         }
     }
@@ -293,17 +293,11 @@ pub struct Document {
     pub routing: Option<String>,
     /// Its JSON, as far as the [`SourceFilter`](crate::SourceFilter) let it through.
     pub source: Option<Bytes>,
-    /// The fields that it is not indexed in, although they were mapped at its epoch. They ascend. An edit leaves out
-    /// those that were mapped after their values were written, if indexing them now would cost more than an epoch can bear.
-    pub left_out: Since<7, Vec<FieldId>>,
 }
 
 impl Document {
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
-        size_of::<Document>()
-            + self.id.len()
-            + self.source.as_ref().map_or(0, Bytes::len)
-            + size_of_val(&self.left_out.0[..])
+        size_of::<Document>() + self.id.len() + self.source.as_ref().map_or(0, Bytes::len)
     }
 }

@@ -150,7 +150,7 @@ impl Zone {
                 let items = postcard::from_bytes::<Vec<ItemRef>>(&slice)?;
                 let before = store.snapshot(index.id, store.applied().0)?;
                 let mut budget = Budget::new(cost::reserve(NODES), u64::MAX);
-                let payer = budget.admit(cost::Grant { allowance: u64::MAX, max_draw: 0 });
+                let payer = budget.admit(cost::Grant { allowance: u64::MAX, ..Default::default() });
                 let items = Vec::from_iter(items.iter().map(|item| (item, payer)));
                 let edited = editor.edit(index, head, &before, first_seq, &items, &mut budget);
                 edited.outcomes.into_iter().try_for_each(|outcome| outcome.map(drop))?;

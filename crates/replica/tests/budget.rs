@@ -3,8 +3,8 @@
 mod partition;
 
 use epochal_compat::{ClusterVersion, Since};
-use epochal_model::cost::MAX_DOCUMENT_COST;
-use epochal_model::{Action, ErrorKind, Extras, Grouping, Provenance};
+use epochal_model::cost::{Grant, MAX_DOCUMENT_COST};
+use epochal_model::{Action, ErrorKind, Extras, Field, FieldKind, Grouping, Provenance};
 use epochal_replica::messages::Item;
 use partition::{Applied, Partition, item, patch, put};
 use serde_json::{Map, Value as Json, json};
@@ -171,7 +171,7 @@ async fn more_groups_leave_a_document_editable_and_restorable_but_give_it_no_mor
     assert_eq!(partition.apply(&[vec![patch("a", json!({"n": 1}))]]).outcomes, [[TOO_COSTLY]]);
 
     partition.head.cluster_version = Since(ClusterVersion::V7);
-    let restored = Extras { provenance: Since(Some(Provenance::Backup(Vec::new()))), ..Extras::default() };
+    let restored = Extras { provenance: Since(Some(Provenance::Backup)), ..Extras::default() };
     for (write, outcome) in [
         (patch("a", codes(165_000)), Ok(2)),
         (patch("a", codes(170_000)), TOO_COSTLY),
@@ -196,4 +196,58 @@ async fn a_wider_mapping_leaves_a_document_editable() {
     (0..990).for_each(|n| fields[format!("f{n}")] = json!({"type": "long"}));
     partition.index.schema = epochal_source::parse_mapping(&json!({"dynamic": false, "properties": fields})).unwrap();
     assert_eq!(partition.apply(&[vec![patch("a", json!({"f7": 1}))]]).outcomes, [[Ok(2)]]);
+}
+
+fn widen(partition: &mut Partition, fields: impl IntoIterator<Item = Field>) {
+    let schema = &mut partition.index.schema;
+    schema.growth.push((partition.head.epoch.next(), schema.extent()));
+    schema.fields.extend(fields);
+}
+
+fn alone(megabytes: usize) -> Option<Grant> {
+    Some(Grant::for_any_write(ClusterVersion::V7, megabytes << 20))
+}
+
+#[tokio::test]
+async fn an_outgrown_document_is_written_only_alone_and_within_the_memory_of_the_nodes() {
+    let mut partition = Partition::new(json!({"text": {"type": "text"}})).await;
+    partition.head.cluster_version = Since(ClusterVersion::V7);
+    // Each field charges 6 million for it, and takes hardly any time.
+    let text = |millions: usize| json!({"text": "-".repeat(millions * 1_000_000)});
+    assert_eq!(partition.apply(&[vec![put("a", &text(1))]]).outcomes, [[Ok(1)]]);
+    let copy = |n| Field { path: "text".into(), ..Field::new(&format!("text.copy{n}"), FieldKind::Text) };
+    widen(&mut partition, (0..125).map(copy));
+
+    for (grant, write, outcome) in [
+        (None, patch("a", json!({"n": 1})), REFUSED),
+        (alone(768), patch("a", json!({"n": 1})), TOO_COSTLY),
+        (alone(2048), put("new", &text(1)), TOO_COSTLY),
+        (alone(2048), patch("a", json!({"n": 1})), Ok(2)),
+        (alone(2048), patch("a", text(2)), TOO_COSTLY),
+        (None, item("a", Action::Reissue), REFUSED),
+        (None, item("a", Action::Delete), REFUSED),
+        (alone(768), patch("a", json!({"n": 1000})), Ok(3)),
+        (alone(768), item("a", Action::Reissue), Ok(3)),
+        (alone(768), item("a", Action::Delete), Ok(4)),
+    ] {
+        partition.grant = grant;
+        assert_eq!(partition.apply(&[vec![write]]).outcomes, [[outcome]]);
+    }
+}
+
+#[tokio::test]
+async fn any_number_of_groups_leave_a_document_editable_but_later_fields_may_not_multiply_that() {
+    let keyword = json!({"type": "keyword", "index": false});
+    let mut partition = Partition::new(json!({"codes": keyword, "text": {"type": "text"}})).await;
+    partition.head.cluster_version = Since(ClusterVersion::V7);
+    // Each group charges 40 million for them.
+    let codes = json!({"codes": Vec::from_iter((0..330).map(|n| format!("{n:03}{}", "x".repeat(30_000)))), "text": "a b c d e f g h i j k l m n o p"});
+    partition.index.groups = Grouping::founding(1);
+    assert_eq!(partition.apply(&[vec![put("a", &codes)]]).outcomes, [[Ok(1)]]);
+    partition.index.groups = Grouping::founding(16);
+    partition.grant = alone(768);
+    assert_eq!(partition.apply(&[vec![patch("a", json!({"n": 1}))]]).outcomes, [[Ok(2)]]);
+    let again = Field { path: "codes".into(), indexed: false, ..Field::new("codes.again", FieldKind::Keyword) };
+    widen(&mut partition, [again]);
+    assert_eq!(partition.apply(&[vec![patch("a", json!({"n": 2}))]]).outcomes, [[TOO_COSTLY]]);
 }

@@ -453,7 +453,7 @@ impl Groups for Meter {
         &self.account
     }
 
-    async fn sources(&self, _: &[Hit], _: &[String]) -> Result<Vec<epochal_search::StoredSource>, Error> {
+    async fn sources(&self, _: &[Hit], _: &[String]) -> Result<Vec<(Epoch, bytes::Bytes)>, Error> {
         unreachable!("the main job has no phrases")
     }
 

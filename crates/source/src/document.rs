@@ -13,7 +13,6 @@ use serde_json::Value as Json;
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Each value inside a `flat_object` repeats its key, so a long one would multiply the size of a document.
 const MAX_FLAT_KEY_BYTES: usize = 255;
@@ -29,7 +28,6 @@ const REREAD_BYTE_COST: usize = 2;
 const POINT_COST: usize = 1000;
 const POINT_BYTE_COST: usize = 20;
 const MAX_POINT_BYTES: usize = 1024;
-const HASHED_VALUE_COST: usize = 10;
 
 /// The buffers of a walk, kept for the next.
 #[derive(Default)]
@@ -152,33 +150,6 @@ pub fn lies_within(schema: &Schema, extent: Extent, source: &[u8]) -> bool {
     let meter = CostMeter::new(MAX_DOCUMENT_COST / 16);
     let walked = walk_with(schema, None, source, Known::default(), &mut Buffers::default(), &meter, &mut bounds);
     walked.is_ok() && bounds.is_within
-}
-
-/// The fields that have values in a stored source, and the same in the next, which is checked. They ascend, and each has
-/// the bytes of its values. The work does not grow with the multi-fields.
-pub fn unchanged_fields(
-    schema: &Schema,
-    old: &[u8],
-    new: &[u8],
-    meter: &CostMeter,
-) -> Result<Vec<(FieldId, usize)>, Error> {
-    let mut plain = schema.clone();
-    plain.fields.retain(|field| field.name == field.path);
-    let hashes = |accepted, source| {
-        let mut hashes = vec![None; plain.fields.len()];
-        walk(&plain, accepted, source, Known::default(), &mut Buffers::default(), meter, |FieldId(place), _, text| {
-            let (hash, bytes) = hashes[usize::from(place)].get_or_insert((0, 0));
-            *hash = xxh3_64_with_seed(text.as_bytes(), *hash);
-            // With a comma, so that even empty values count.
-            *bytes += text.len() + 1;
-            meter.charge(HASHED_VALUE_COST + text.len())
-        })?;
-        Ok::<_, Error>(hashes)
-    };
-    let pairs = hashes(Some(plain.extent()), old)?.into_iter().zip(hashes(None, new)?);
-    let unchanged = plain.fields.iter().zip(pairs).filter(|(_, (old, new))| old == new);
-    let bytes = BTreeMap::from_iter(unchanged.filter_map(|(field, (old, _))| Some((&field.path, old?.1))));
-    Ok(schema.iter().filter_map(|(id, field)| Some((id, *bytes.get(&field.path)?))).collect())
 }
 
 struct Bounds<'a> {

@@ -47,7 +47,7 @@ pub use analyzer::{
     parse_analyzers, parse_restored_analyzers,
 };
 pub use date::{Date, Round};
-pub use document::{field_values, flat_term, flat_values, lies_within, stored_values, texts, unchanged_fields};
+pub use document::{field_values, flat_term, flat_values, lies_within, stored_values, texts};
 pub use dynamic::{Discovery, Leave};
 pub use geo::parse_point;
 pub use mapping::{parse_mapping, parse_mapping_change, parse_mapping_with, render_mapping};

@@ -2,7 +2,7 @@
 //!
 //! | File | Contents |
 //! | --- | --- |
-//! | `N-P.ndjson.gz` | the documents of the Nth index in partition P, a line each: `_id`, `_version`, `_routing`, `_mapping`, `_left_out`, `_source` |
+//! | `N-P.ndjson.gz` | the documents of the Nth index in partition P, a line each: `_id`, `_version`, `_routing`, `_mapping`, `_source` |
 //! | `set-aside.ndjson` | only in some salvages: writes that were not applied, as the body of a `_bulk`. A restore ignores it |
 //! | `manifest.json` | a [`Manifest`] |
 //! | `SHA256SUMS` | a checksum of each of those, as `sha256sum` writes them |

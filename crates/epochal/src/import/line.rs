@@ -35,9 +35,6 @@ pub struct Action {
     version: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     version_type: Option<&'static str>,
-    /// The JSON of the fields that a backup's document was not indexed in. It is no part of that line.
-    #[serde(skip)]
-    pub left_out: Option<String>,
 }
 
 impl Action {
@@ -100,7 +97,6 @@ pub fn parse<'a>(line: &'a [u8], reading: Reading<'_>) -> Result<Line<'a>, Strin
         routing: beside("_routing").map(read_routing).transpose()?,
         version: version.map(read_version).transpose()?,
         version_type: version.and(version_type),
-        left_out: beside("_left_out").map(|names| names.get().to_owned()),
     };
     let source = match wrapped {
         None if outer.contains_key("_id") => without_id(line)?.into(),

@@ -201,11 +201,6 @@ impl<'a> Loader<'a> {
             if !(self.is_of_backup && matches!(self.reading, Reading::Restore(_))) {
                 self.refuse_twins(&mut gateways, &mut documents)?;
             }
-            // A `_bulk` would index these in every field.
-            for mut document in documents.extract_if(.., |it| self.is_of_backup && it.action.left_out.is_some()) {
-                let cause = self.try_alone(&mut gateways, &mut document)?;
-                self.settle(&document, cause);
-            }
             let mut at_once = documents.len();
             while !documents.is_empty() {
                 let later = documents.split_off(at_once.min(documents.len()));
@@ -304,7 +299,6 @@ impl<'a> Loader<'a> {
             return Ok(self.send_bulk(gateways, std::slice::from_mut(document))?.remove(0));
         }
         let mut body = self.body(new_key()?);
-        body.text.extend(document.action.left_out.iter().flat_map(|line| line.bytes().chain(*b"\n")));
         body.push("index", &document.action, Some(&document.source))?;
         Ok(body.send(gateways, &format!("/_epochal/restore/{}", segment(self.index)))?.remove(0).error)
     }

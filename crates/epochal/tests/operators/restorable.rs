@@ -408,90 +408,51 @@ fn a_document_that_more_groups_have_made_costly_is_reindexed_but_not_into_costli
     copy("doubled", json!({"type": "keyword", "fields": {"again": keyword}})).expect(400);
 }
 
-#[test]
-fn a_document_that_later_fields_would_multiply_is_edited_and_restored_without_them() {
-    let server = Server::start();
-    let client = server.client();
+/// A text that costs about 750 million to read once it has its multi-fields. It has few different words, so that
+/// this takes little time.
+fn outgrow_a_text(client: &Client) -> String {
     let text = json!({"type": "text"});
     client.put("/shop", json!({"mappings": {"properties": {"text": text}}})).ok();
-    let long = String::from_iter((0..20_000).map(|number| format!("w{number} ")));
-    client.put("/shop/_doc/1?timeout=25s", json!({"text": long, "stock": 0})).ok();
-    let copies = Value::from_iter((0..200).map(|number| (format!("f{number}"), text.clone())));
+    let long = format!("oak table {}", "-".repeat(1_000_000));
+    client.put("/shop/_doc/1?timeout=60s", json!({"text": long, "stock": 0})).ok();
+    let copies = Value::from_iter((0..125).map(|number| (format!("f{number}"), text.clone())));
     client.put("/shop/_mapping", json!({"properties": {"text": {"type": "text", "fields": copies}}})).ok();
-
-    let edit = |patch: Value| client.post("/shop/_update/1?timeout=60s", json!({"doc": patch}));
-    let found = |query: &str| client.post("/shop/_count", json!({"query": {"query_string": {"query": query}}})).ok();
-    let counts =
-        || ["text:w7", "stock:1", "note:new", "text.f3:w7", r#"text.f3:"w7 w8""#].map(|it| found(it)["count"].take());
-    edit(json!({"stock": 1, "note": "new"})).ok();
-    assert_eq!(counts(), [1, 1, 1, 0, 0]);
-    // This asks for nothing but the new fields.
-    client.post("/shop/_update_by_query", json!({})).expect(400);
-
-    let dir = tempfile::tempdir().unwrap();
-    run("backup", dir.path(), &client);
-    delete_all(&client);
-    run("restore", dir.path(), &client);
-    client.put("/shop/_doc/1?timeout=60s", json!({"text": long, "stock": 1, "note": "new", "more": true})).ok();
-    assert_eq!(counts(), [1, 1, 1, 0, 0]);
-    edit(json!({"text": "w7 w8"})).ok();
-    assert_eq!(counts(), [1; 5]);
-    // Counts that an old version had left behind would show in a score.
-    let score = |field: &str| client.get(&format!("/shop/_search?q={field}:w7")).ok()["hits"]["max_score"].take();
-    assert_eq!(score("text.f3"), score("text"));
+    long
 }
 
-/// A long text and a short title, both of which have gained multi-fields, and an edit of neither.
-fn edited_after_its_fields_multiplied(client: &Client, last: (&str, Value)) {
-    let text = json!({"type": "text"});
-    client.put("/shop", json!({"mappings": {"properties": {"text": text, "title": text}}})).ok();
-    let long = String::from_iter((0..20_000).map(|number| format!("w{number} ")));
-    client.put("/shop/_doc/1?timeout=25s", json!({"text": long, "title": "Oak table", "stock": 0})).ok();
-    let copies = Value::from_iter((0..200).map(|number| (format!("f{number}"), text.clone())));
-    for (name, fields) in [("text", copies), (last.0, json!({"a": last.1}))] {
-        client.put("/shop/_mapping", json!({"properties": {name: {"type": "text", "fields": fields}}})).ok();
-    }
-    client.post("/shop/_update/1?timeout=60s", json!({"doc": {"stock": 1}})).ok();
+fn count(client: &Client, query: &str) -> Value {
+    let query = json!({"query": {"query_string": {"query": query}}});
+    client.post("/shop/_count?timeout=60s", query).ok()["count"].take()
 }
 
 #[test]
-fn a_short_value_is_not_left_out_for_the_sake_of_a_long_one() {
+fn an_edit_of_an_outgrown_document_is_found_by_every_field() {
     let server = Server::start();
     let client = server.client();
-    edited_after_its_fields_multiplied(&client, ("title", json!({"type": "keyword"})));
-    assert_eq!(client.post("/shop/_count", json!({"query": {"term": {"title.a": "Oak table"}}})).ok()["count"], 1);
+    let long = outgrow_a_text(&client);
+    let edit = |patch: Value| client.post("/shop/_update/1?timeout=120s", json!({"doc": patch})).ok();
+    edit(json!({"stock": 1, "note": "new"}));
+    assert_eq!(["stock:1", "note:new", "text.f124:oak"].map(|query| count(&client, query)), [1; 3]);
+    edit(json!({"text": long.replace("oak", "elm")}));
+    assert_eq!(["text.f3:oak", r#"text.f3:"elm table""#].map(|query| count(&client, query)), [0, 1]);
 }
 
 #[test]
-fn a_document_is_restored_although_it_does_not_suit_a_field_that_it_was_left_out_of() {
+fn an_outgrown_document_is_filled_by_a_query_and_restored_into_smaller_nodes() {
     let server = Server::start();
     let client = server.client();
-    edited_after_its_fields_multiplied(&client, ("text", json!({"type": "long"})));
+    outgrow_a_text(&client);
+    client.put("/shop/_doc/2", json!({"text": "oak chair"})).ok();
+    assert_eq!(client.post("/shop/_update_by_query?timeout=120s", json!({})).ok()["updated"], 2);
     let dir = tempfile::tempdir().unwrap();
     run("backup", dir.path(), &client);
-    delete_all(&client);
-    run("restore", dir.path(), &client);
-    assert_eq!(client.get("/shop/_count?q=text:w7").ok()["count"], 1);
-}
 
-#[test]
-fn a_document_is_left_out_of_the_same_fields_in_a_cluster_that_could_afford_them() {
-    let server = Server::start();
-    let client = server.client();
-    let text = json!({"type": "text", "fields": {"again": {"type": "text"}}});
-    client.put("/shop", json!({"mappings": {"properties": {"text": text}}})).ok();
-    client.put("/shop/_doc/1", json!({"text": "oak"})).ok();
-    let lines = ["[\"text.again\"]", r#"{"index":{"_id":"2"}}"#, r#"{"text":"oak"}"#, ""];
-    client.send("POST", "/_epochal/restore/shop", lines.join("\n")).ok();
-    let counts =
-        || ["text", "text.again"].map(|it| client.get(&format!("/shop/_count?q={it}:oak")).ok()["count"].take());
-    assert_eq!(counts(), [2, 1]);
-
-    let dir = tempfile::tempdir().unwrap();
-    run("backup", dir.path(), &client);
-    delete_all(&client);
+    let small = Cluster::start_with(&["--memory", "768M"]);
+    let client = small.client(0);
     run("restore", dir.path(), &client);
-    assert_eq!(counts(), [2, 1]);
+    client.post("/shop/_update/1?timeout=120s", json!({"doc": {"stock": 10}})).ok();
+    assert_eq!(count(&client, "text.f124:oak"), 2);
+    assert_eq!(client.post("/shop/_delete_by_query?q=text:oak&timeout=120s", json!({})).ok()["deleted"], 2);
 }
 
 #[test]

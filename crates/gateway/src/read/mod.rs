@@ -21,6 +21,7 @@ use crate::read::timeline::Timeline;
 use crate::relay::{FetchPage, READ_PATIENCE};
 use crate::watermark::{Arrival, View};
 use crate::{Gateway, Pin, Shared, deadline, opening, punctual};
+use bytes::Bytes;
 use epochal_compat::ClusterVersion;
 use epochal_coordinator::{Catalog, Intent};
 use epochal_model::{
@@ -30,7 +31,7 @@ use epochal_model::{
 use epochal_platform::Deadline;
 use epochal_replica::messages::{Fetch, Insistence, Refusal, RunStep, StepReply, Wanted};
 use epochal_replica::{Hedge, Phase, Timing};
-use epochal_search::{Answer, Groups, Limits, Plan, Profile, Spelling, Step, StoredSource, Watched};
+use epochal_search::{Answer, Groups, Limits, Plan, Profile, Spelling, Step, Watched};
 use futures::FutureExt;
 use futures::future::{join, try_join, try_join_all};
 use parking_lot::Mutex;
@@ -763,17 +764,12 @@ impl Groups for IndexAtEpoch<'_> {
         self.reader.gateway.work.count(self.index, group, term, postings);
     }
 
-    async fn sources(&self, hits: &[Hit], paths: &[String]) -> Result<Vec<StoredSource>, Error> {
+    async fn sources(&self, hits: &[Hit], paths: &[String]) -> Result<Vec<(Epoch, Bytes)>, Error> {
         let filter = SourceFilter::Paths { includes: paths.to_vec(), excludes: Vec::new() };
         // From here on, the search is charged for them.
         let part = self.reader.account().part();
         let documents = self.reader.fetch_for(&part, self.index, hits, &filter).await?;
-        let stored = |Document { epoch, left_out, source, .. }| StoredSource {
-            written: epoch,
-            left_out: left_out.0,
-            json: source.unwrap_or_default(),
-        };
-        Ok(documents.into_iter().map(stored).collect())
+        Ok(documents.into_iter().map(|document| (document.epoch, document.source.unwrap_or_default())).collect())
     }
 }
 

@@ -225,9 +225,13 @@ impl BatchTask {
                 bytes: items.iter().map(|item| item.action.bytes()).sum(),
             };
             let portions = Vec::from_iter(items.values().map(portion));
-            let grants = cost::grants(&portions, partitions.count.into(), self.gateway.host.memory());
+            let memory = self.gateway.host.memory();
+            let grants = cost::grants(&portions, partitions.count.into(), memory);
             for ((partition, items), grant) in items.into_iter().zip(grants) {
-                let grant = if request.must_fit { Grant::FOR_ANY_WRITE } else { grant };
+                let grant = match request.must_fit {
+                    true => Grant::for_any_write(self.gateway.coordinator.roster().cluster_version, memory),
+                    false => grant,
+                };
                 allowance += grant.allowance + if request.targets.is_amplified { grant.max_draw } else { 0 };
                 slices.entry(partition).or_default().requests.push(SliceRequest { number, keep, grant, items });
                 if keep.is_some() {

@@ -187,12 +187,11 @@ impl Gateway {
         &self,
         account: &Account,
         mut write: Write,
-        left_out: Vec<String>,
         key: Option<IdempotencyKey>,
         timeout: Duration,
     ) -> Result<Vec<WriteOutcome>, Error> {
         if self.0.coordinator.roster().cluster_version >= ClusterVersion::V7 {
-            write.extras.get_or_insert_default().provenance = Since(Some(Provenance::Backup(left_out)));
+            write.extras.get_or_insert_default().provenance = Since(Some(Provenance::Backup));
         }
         let keyed = key.map(|key| Keyed::begin(self, key, timeout));
         self.attempt(account, vec![write], keyed, true, timeout).await

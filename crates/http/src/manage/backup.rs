@@ -134,9 +134,7 @@ pub fn render_page(index: &Index, documents: &[Document], next: Option<Seq>) -> 
     let mut out = Vec::with_capacity(bytes);
     let mut earlier = EarlierMappings::new(&index.schema);
     in_proportion_to(bytes, || {
-        documents
-            .iter()
-            .for_each(|document| write_line(&mut out, &index.schema, document, earlier.needed_by(document)));
+        documents.iter().for_each(|document| write_line(&mut out, document, earlier.needed_by(document)));
     });
     emit!(&mut out, r#"{"next":"#, Quoted(next), r#","mappings":"#, Quoted(earlier.needed), "}\n");
     out
@@ -172,18 +170,13 @@ impl EarlierMappings {
     }
 }
 
-fn write_line(out: &mut Vec<u8>, schema: &Schema, document: &Document, mapping: Option<usize>) {
-    let Document { id, version, routing, source, left_out, .. } = document;
+fn write_line(out: &mut Vec<u8>, Document { id, version, routing, source, .. }: &Document, mapping: Option<usize>) {
     emit!(out, r#"{"_id":"#, Quoted(id), r#","_version":"#, *version);
     if let Some(routing) = routing {
         emit!(out, r#","_routing":"#, Quoted(routing));
     }
     if let Some(mapping) = mapping {
         emit!(out, r#","_mapping":"#, Quoted(mapping));
-    }
-    if !left_out.0.is_empty() {
-        let fields = left_out.0.iter().filter_map(|id| schema.fields.get(usize::from(id.0)));
-        emit!(out, r#","_left_out":"#, Quoted(Vec::from_iter(fields.map(|field| &field.name))));
     }
     emit!(out, r#","_source":"#);
     let start = out.len();

@@ -78,8 +78,7 @@ pub async fn write(
         let scratch = meter.account.part();
         meter.on(&scratch).spend(RECORD_EXPANSION * views * source.len())?;
         let work = WORK_FOR_A_BYTE * views * source.len();
-        let (record, locations) =
-            in_proportion_to(work, || locate_nested(&schema.without(&document.left_out.0), document.epoch, source))?;
+        let (record, locations) = in_proportion_to(work, || locate_nested(schema, document.epoch, source))?;
         // N-grams make more words than were allowed for.
         scratch.charge(record.len())?;
         let listing = Listing { searcher, document, source, locations };

@@ -11,9 +11,9 @@ pub use item::{Verb, VersionType};
 use crate::failure::{Failure, Result};
 use crate::reply::{Quoted, Reply, emit, separated};
 use crate::request::Request;
-use crate::{PRIMARY_TERM, in_proportion_to, json, source_filter};
+use crate::{PRIMARY_TERM, in_proportion_to, source_filter};
 use bytes::Bytes;
-use epochal_model::{Action, Change, Schema, Write, WriteOutcome, Written};
+use epochal_model::{Action, Change, Write, WriteOutcome, Written};
 use item::{Item, Shared};
 use shown::Filters;
 use std::time::Duration;
@@ -125,27 +125,18 @@ pub async fn bulk(mut request: Request<'_>, index: Option<&str>) -> Result<Reply
 }
 
 /// One document of a backup that a `_bulk` has refused, in the same form. Some cluster accepted it, so it is held neither
-/// to this gateway's limit on a body nor to this cluster's on what a new document may cost. A line may come first that
-/// lists the fields which it is left out of.
+/// to this gateway's limit on a body nor to this cluster's on what a new document may cost.
 pub async fn restore(request: Request<'_>, index: &str) -> Result<Reply> {
     request.params.finish()?;
-    let mut body = request.body.clone();
-    let left_out = match body.iter().position(|&byte| byte == b'\n').filter(|_| body.starts_with(b"[")) {
-        Some(end) => json::strings("_left_out", json::parse(&body.split_to(end + 1), request.meter())?)?,
-        None => Vec::new(),
-    };
-    if left_out.len() > Schema::MAX_FIELDS || left_out.iter().any(|name| name.len() > Schema::MAX_NAME_BYTES) {
-        return Err(Failure::illegal("[_left_out] must name fields of a mapping"));
-    }
     let (key, parsed) = in_proportion_to(request.body.len(), || {
         let key = request.idempotency_key(&[b"restore", index.as_bytes(), &request.body]);
-        (key, bulk::parse(&body, Some(index), &Shared::default(), request.meter()))
+        (key, bulk::parse(&request.body, Some(index), &Shared::default(), request.meter()))
     });
     let Ok([mut write @ Write { action: Action::Index(_), .. }]) = <[Write; 1]>::try_from(parsed?.0) else {
         return Err(Failure::illegal("documents are restored one at a time, each by an [index] action"));
     };
     spare_what_clients_made(&request, std::slice::from_mut(&mut write));
-    let outcomes = request.gateway.restore(request.account, write, left_out, key?, request.deadline.left()).await?;
+    let outcomes = request.gateway.restore(request.account, write, key?, request.deadline.left()).await?;
     let mut out = Vec::with_capacity(RESULT_BYTES);
     emit!(&mut out, r#"{"items":["#);
     separated(&mut out, outcomes, |out, it| write_item(out, Verb::Index, index, it, request.gateway.copies(), false));

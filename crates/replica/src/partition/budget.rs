@@ -72,8 +72,13 @@ impl Budget {
         self.affordable(payer).min(self.patience)
     }
 
+    /// See [`Grant::outgrown`].
+    pub(super) fn for_outgrown(&self, payer: Payer) -> Option<u64> {
+        self.requests[payer.0].grant.outgrown.0
+    }
+
     fn affordable(&self, payer: Payer) -> u64 {
-        let Grant { allowance, max_draw } = self.requests[payer.0].grant;
+        let Grant { allowance, max_draw, .. } = self.requests[payer.0].grant;
         allowance.saturating_add(max_draw.min(self.share_left(payer) + self.open_left))
     }
 
@@ -124,7 +129,7 @@ impl Budget {
         if self.patience < self.affordable(payer) {
             self.has_given_up = true;
         }
-        self.requests[payer.0].grant = Grant { allowance: 0, max_draw: 0 };
+        self.requests[payer.0].grant = Grant::default();
         ErrorKind::OverBudget.because("not applied: too much work for one epoch; send smaller bulks")
     }
 

@@ -103,7 +103,7 @@ impl Suspects {
     fn is_costly(&self, replica: &Replica, request: &SliceRequest<ItemRef>, slice_bytes: usize) -> io::Result<bool> {
         let mut budget = Budget::new(0, MAX_REHEARSAL);
         let ordinary = ordinary_cost(request, slice_bytes);
-        let payer = budget.admit(Grant { allowance: ordinary, max_draw: 0 });
+        let payer = budget.admit(Grant { allowance: ordinary, ..Grant::default() });
         let mut by_index = BTreeMap::<IndexId, Vec<_>>::new();
         request.items.iter().for_each(|item| by_index.entry(item.index).or_default().push((item, payer)));
         let mut of_old_versions = 0;

@@ -1,12 +1,11 @@
 //! How a partition's store holds documents, and how they are read back.
 //!
-//! A document is a row whose one term is its id. Its blob is the id, any routing, any fields that are left out, and
-//! then the source. A deleted document leaves a *tombstone*, a row with no source, which remembers its version number for a while.
+//! A document is a row whose one term is its id. Its blob is the id, any routing, and then the source. A deleted
+//! document leaves a *tombstone*, a row with no source, which remembers its version number for a while.
 
 use crate::messages::{OldDocuments, Page, Wanted};
 use bytes::Bytes;
-use epochal_compat::Since;
-use epochal_model::{Change, ColumnId, Document, Epoch, FieldId, LogTime, Seq, SourceFilter, Written};
+use epochal_model::{Change, ColumnId, Document, Epoch, LogTime, Seq, SourceFilter, Written};
 use epochal_platform::in_proportion_to;
 use epochal_source::Projection;
 use epochal_store::{ChangeWriter, Row, Snapshot};
@@ -21,13 +20,12 @@ const ROUTING_LENGTH: ColumnId = ColumnId(4);
 /// Only a reissued document has this: the seq that its write gave it, which is the one that clients know.
 const WRITTEN_SEQ: ColumnId = ColumnId(5);
 /// What it [cost](epochal_model::cost) to make the version, which tells what an edit will cost before the blob is read.
+/// Only that of an outgrown version is over the limit of a document.
 const COST: ColumnId = ColumnId(6);
-/// The bytes of its [`Document::left_out`], if it has any. Each field takes two.
-const LEFT_OUT_LENGTH: ColumnId = ColumnId(7);
 
 /// All of those.
 pub(super) fn columns() -> impl Iterator<Item = ColumnId> {
-    (0..=LEFT_OUT_LENGTH.0).map(ColumnId)
+    (0..=COST.0).map(ColumnId)
 }
 
 /// The ten minutes promised, and some slack.
@@ -46,8 +44,6 @@ pub(super) struct Version<'a> {
     pub stamp: Stamp,
     pub cost: u64,
     pub routing: Option<Cow<'a, [u8]>>,
-    /// See [`Document::left_out`].
-    pub left_out: Vec<FieldId>,
     /// `None` if it is deleted.
     pub source: Option<Cow<'a, [u8]>>,
 }
@@ -91,10 +87,6 @@ pub(super) fn store(rows: &mut ChangeWriter, id: &str, version: &Version, now: L
                 rows.number(ROUTING_LENGTH, routing.len() as i64);
                 rows.blob(routing);
             }
-            if !version.left_out.is_empty() {
-                rows.number(LEFT_OUT_LENGTH, 2 * version.left_out.len() as i64);
-                version.left_out.iter().for_each(|field| rows.blob(&field.0.to_le_bytes()));
-            }
             rows.blob(source);
         }
         None => {
@@ -107,15 +99,15 @@ pub(super) fn store(rows: &mut ChangeWriter, id: &str, version: &Version, now: L
 
 /// The version in a row, unless that is a tombstone which has expired.
 pub(super) fn stored<'a>(row: &Row, id: &str, now: LogTime, blob: &'a mut Vec<u8>) -> Option<Version<'a>> {
-    let (routing, left_out, source) = match row.number(DELETED_UNTIL) {
+    let (routing, source) = match row.number(DELETED_UNTIL) {
         // Replicas drop an expired tombstone at different times, so it must count for nothing while it is still here.
         Some(until) if LogTime(until as u64) <= now => return None,
-        Some(_) => (None, Vec::new(), None),
+        Some(_) => (None, None),
         None => {
             blob.clear();
             row.blob(blob);
-            let (routing, left_out, source) = split(row, &blob[id.len()..]);
-            (routing, left_out, Some(Cow::Borrowed(source)))
+            let (routing, source) = split(row, &blob[id.len()..]);
+            (routing, Some(Cow::Borrowed(source)))
         }
     };
     Some(Version {
@@ -123,7 +115,6 @@ pub(super) fn stored<'a>(row: &Row, id: &str, now: LogTime, blob: &'a mut Vec<u8
         stamp: Stamp::of(row),
         cost: cost(row),
         routing: routing.map(Cow::Borrowed),
-        left_out,
         source,
     })
 }
@@ -141,7 +132,7 @@ pub(super) fn written_source<'a>(row: &Row, blob: &'a mut Vec<u8>) -> Option<&'a
     (row.number(DELETED_UNTIL).is_none() && row.number(WRITTEN_SEQ).is_none()).then(|| {
         blob.clear();
         row.blob(blob);
-        split(row, &blob[id_length(row)..]).2
+        split(row, &blob[id_length(row)..]).1
     })
 }
 
@@ -226,7 +217,7 @@ fn reader(filter: &SourceFilter, work: &Cell<usize>) -> impl FnMut(Row) -> Optio
         blob.clear();
         row.blob(&mut blob);
         let (id, rest) = blob.split_at(required(id_length) as usize);
-        let (routing, left_out, whole) = split(&row, rest);
+        let (routing, whole) = split(&row, rest);
         let routing = routing.map(|routing| String::from_utf8_lossy(routing).into());
         let cost = whole.len() * scans;
         work.set(work.get() + cost);
@@ -241,25 +232,14 @@ fn reader(filter: &SourceFilter, work: &Cell<usize>) -> impl FnMut(Row) -> Optio
         };
         let source = (*filter != SourceFilter::Nothing).then(|| in_proportion_to(cost, project));
         let Stamp { number: version, seq, epoch } = Stamp::of(&row);
-        Some(Document {
-            id: String::from_utf8_lossy(id).into(),
-            version,
-            seq,
-            epoch,
-            routing,
-            source,
-            left_out: Since(left_out),
-        })
+        Some(Document { id: String::from_utf8_lossy(id).into(), version, seq, epoch, routing, source })
     }
 }
 
-/// Cuts what follows the id in a row's blob into the routing, the fields that are left out, and the source.
-fn split<'a>(row: &Row, rest: &'a [u8]) -> (Option<&'a [u8]>, Vec<FieldId>, &'a [u8]) {
-    let lengths = row.numbers([ROUTING_LENGTH, LEFT_OUT_LENGTH]).map(|length| length.unwrap_or(0) as usize);
-    let (routing, rest) = rest.split_at(lengths[0]);
-    let (left_out, source) = rest.split_at(lengths[1]);
-    let left_out = left_out.as_chunks().0.iter().map(|&bytes| FieldId(u16::from_le_bytes(bytes))).collect();
-    ((!routing.is_empty()).then_some(routing), left_out, source)
+/// Cuts what follows the id in a row's blob into the routing and the source.
+fn split<'a>(row: &Row, rest: &'a [u8]) -> (Option<&'a [u8]>, &'a [u8]) {
+    let (routing, source) = rest.split_at(row.number(ROUTING_LENGTH).unwrap_or(0) as usize);
+    ((!routing.is_empty()).then_some(routing), source)
 }
 
 fn number(row: &Row, column: ColumnId) -> u64 {

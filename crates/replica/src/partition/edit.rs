@@ -13,22 +13,22 @@ use bytes::Bytes;
 use epochal_compat::ClusterVersion;
 use epochal_events::{Event, emit};
 use epochal_indexer::Indexers;
-use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, MAX_SOURCE_BYTES, is_too_costly};
-use epochal_model::{
-    Action, Change, EpochHead, Error, ErrorKind, ExternalVersion, FieldId, GroupId, Index, Provenance, Schema, Seq,
-    Update, Written,
+use epochal_model::cost::{
+    CostMeter, MAX_DOCUMENT_COST, MAX_GROWN_COST, MAX_OUTGROWN_COST, MAX_SOURCE_BYTES, is_too_costly, too_costly,
 };
-use epochal_source::{Analysis, SameNumbers, merge_metered, unchanged_fields};
+use epochal_model::{
+    Action, Change, EpochHead, Error, ErrorKind, ExternalVersion, GroupId, Index, Provenance, Schema, Seq, Update,
+    Written,
+};
+use epochal_source::{Analysis, SameNumbers, merge_metered};
 use epochal_store::{ChangeWriter, Row, Snapshot};
 use hashbrown::HashMap;
-use std::{borrow::Cow, collections::BTreeSet, mem::take};
+use std::borrow::Cow;
 
-/// The most that reading a document with a [`Precedent`] may cost. Fields that were mapped since can have added to that.
-const MAX_READING_COST: u64 = 2 * MAX_DOCUMENT_COST;
 /// What a copy's original cost when it was accepted is not known. The rest of the limit is for the fields that differ.
 const ASSUMED_COST_OF_AN_ORIGINAL: u64 = MAX_DOCUMENT_COST / 16 * 15;
-/// A field with no more than this is left out of a document only if leaving out the longer ones is not enough.
-const SHORT_FIELD_BYTES: usize = 4096;
+/// An outgrown document that is beyond its grant already may still gain one part in so many, so that it stays editable.
+const LEEWAY: u64 = 16;
 
 /// How many documents are looked up together, so that their cache misses overlap.
 const LOOKUPS: usize = 64;
@@ -75,13 +75,6 @@ enum Precedent<'a> {
     /// It replaces a version, which has this source.
     Version(&'a Version<'a>, &'a [u8]),
     Provenance(&'a Provenance),
-}
-
-impl Precedent<'_> {
-    /// A document comes back as it was, even where it could now be afforded in all fields, or does not suit one.
-    fn leaves_fields_out(self) -> bool {
-        matches!(self, Precedent::Provenance(Provenance::Backup(left_out)) if !left_out.is_empty())
-    }
 }
 
 enum Effect<'a> {
@@ -141,9 +134,11 @@ impl<'a> Edit<'a> {
             None => row.as_ref().map_or(0, documents::cost),
         };
         // Reading the old version and removing its postings is about half the work of making it.
-        let first_cost = prices::ITEM as u64 + old_cost / 2;
+        let first_cost = prices::ITEM as u64 + old_cost.min(MAX_DOCUMENT_COST) / 2;
         let available = self.budget.available(payer);
-        if self.budget.has_given_up() || first_cost > available {
+        let for_outgrown = self.budget.for_outgrown(payer);
+        let old_size = size_if_outgrown(old_cost);
+        if self.budget.has_given_up() || first_cost > available || old_size.is_some() && for_outgrown.is_none() {
             return Err(self.budget.refuse(payer));
         }
         if item.action == Action::Reissue {
@@ -151,11 +146,17 @@ impl<'a> Edit<'a> {
         }
         let meter = CostMeter::new(available - first_cost);
         let known_keywords = self.postings.distinct_keywords();
-        let outcome = self.write(item, row, buffers, &meter);
-        let outcome = if meter.is_over() { Err(self.budget.refuse(payer)) } else { outcome };
+        self.surcharge = old_size.unwrap_or(0) / 2;
+        let outcome = self.write(item, row, buffers, &meter, for_outgrown);
+        let is_unpaid = meter.is_over() || outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::OverBudget);
+        let outcome = if is_unpaid { Err(self.budget.refuse(payer)) } else { outcome };
+        if self.surcharge > 0 {
+            // They are far larger than their sources suggest, and would be kept until the partition's next write.
+            (buffers.old, buffers.new) = Default::default();
+        }
         // This is known too late to refuse the item, but counts against the request's later ones.
         let last_cost = self.budget.add_distinct_keywords(self.postings.distinct_keywords() - known_keywords);
-        self.budget.spend(payer, first_cost + meter.spent() + last_cost + take(&mut self.surcharge));
+        self.budget.spend(payer, first_cost + meter.spent() + last_cost + self.surcharge);
         outcome
     }
 
@@ -173,13 +174,13 @@ impl<'a> Edit<'a> {
         row: Option<Row>,
         buffers: &mut Editor,
         meter: &CostMeter,
+        for_outgrown: Option<u64>,
     ) -> Result<(Written, Option<Bytes>), Error> {
         let id = item.id;
         let schema = &self.index.schema;
         let old = match self.written.get(id) {
             Some(old) => Some(Version {
                 routing: old.routing.as_deref().map(Cow::Borrowed),
-                left_out: old.left_out.clone(),
                 source: old.source.as_deref().map(Cow::Borrowed),
                 ..*old
             }),
@@ -211,20 +212,16 @@ impl<'a> Edit<'a> {
         let extent = |old: &Version| schema.extent_at(old.stamp.epoch).unwrap_or(schema.extent());
         let seq = self.next_seq;
         // The new version is analysed and paid for. A reissue keeps all that a client could see of the old one.
-        let (stamp, routing, cost, left_out) = match (live.filter(|_| item.action == Action::Reissue), &source) {
+        let (stamp, routing, cost) = match (live.filter(|_| item.action == Action::Reissue), &source) {
             (Some((old, source)), _) => {
-                meter.charge(old.cost as usize)?;
-                buffers.new.read_again(&schema.without(&old.left_out), extent(old), source, None)?;
+                meter.charge(old.cost.min(MAX_DOCUMENT_COST) as usize)?;
+                self.surcharge += size_if_outgrown(old.cost).unwrap_or(0);
+                buffers.new.read_again(schema, extent(old), source, None)?;
                 let quote = self.group_rows.quote(&buffers.new);
                 meter.charge(quote.places)?;
                 self.group_rows.add(&buffers.new, &quote);
                 emit(Event::Reissued { index: &self.index.name, epoch: self.head.epoch.0, seq, id });
-                (
-                    old.stamp,
-                    old.routing.as_deref().map(|routing| routing.to_vec().into()),
-                    old.cost,
-                    old.left_out.clone(),
-                )
+                (old.stamp, old.routing.as_deref().map(|routing| routing.to_vec().into()), old.cost)
             }
             (None, source) => {
                 let precedent = match extras.and_then(|extras| extras.provenance.0.as_ref()) {
@@ -232,10 +229,11 @@ impl<'a> Edit<'a> {
                     Some(provenance) => Some(Precedent::Provenance(provenance)),
                     None => live.map(|(old, source)| Precedent::Version(old, source)),
                 };
-                let mut pricing = Pricing { schema, group_rows: &mut self.group_rows, surcharge: &mut self.surcharge };
+                let mut pricing =
+                    Pricing { schema, group_rows: &mut self.group_rows, surcharge: &mut self.surcharge, for_outgrown };
                 let analyse = |source| pricing.analyse(source, precedent, &mut buffers.new, meter);
-                let (cost, left_out) = source.as_deref().map(analyse).transpose()?.unwrap_or_default();
-                (Stamp { number, seq, epoch: self.head.epoch }, routing(item).map(Cow::Borrowed), cost, left_out)
+                let cost = source.as_deref().map(analyse).transpose()?.unwrap_or_default();
+                (Stamp { number, seq, epoch: self.head.epoch }, routing(item).map(Cow::Borrowed), cost)
             }
         };
 
@@ -246,9 +244,7 @@ impl<'a> Edit<'a> {
                 Change::Created
             }
             (Some((old, old_source)), Some(source)) => {
-                // A field that is left out of either has no terms to hand on.
-                let next = (old.left_out.is_empty() && left_out.is_empty()).then_some((&**source, &buffers.new));
-                buffers.old.read_again(&schema.without(&old.left_out), extent(old), old_source, next)?;
+                buffers.old.read_again(schema, extent(old), old_source, Some((source, &buffers.new)))?;
                 self.postings.replace(id, (old.seq, &buffers.old), (seq, &buffers.new));
                 if stamp.seq != seq && self.head.cluster_version.0 >= ClusterVersion::V7 {
                     self.postings.keep_seq_no(stamp.seq);
@@ -256,7 +252,7 @@ impl<'a> Edit<'a> {
                 Change::Updated
             }
             (Some((old, old_source)), None) => {
-                buffers.old.read_again(&schema.without(&old.left_out), extent(old), old_source, None)?;
+                buffers.old.read_again(schema, extent(old), old_source, None)?;
                 self.postings.remove(old.seq, id, &buffers.old);
                 Change::Deleted
             }
@@ -266,7 +262,7 @@ impl<'a> Edit<'a> {
         if let Some(old) = old {
             self.documents.kill(old.seq);
         }
-        let version = Version { seq, stamp, cost, routing, left_out, source };
+        let version = Version { seq, stamp, cost, routing, source };
         store(&mut self.documents, id, &version, self.head.time);
         self.written.insert(id, version);
         self.next_seq += 1;
@@ -279,135 +275,137 @@ struct Pricing<'a> {
     schema: &'a Schema,
     group_rows: &'a mut GroupRows,
     surcharge: &'a mut u64,
+    /// See [`Grant::outgrown`](epochal_model::cost::Grant::outgrown).
+    for_outgrown: Option<u64>,
 }
 
 impl Pricing<'_> {
     /// Reads a new source and charges for the version that it will make. Gives the part of that cost which is its own,
-    /// and the fields that it is left out of.
+    /// unless the version is [outgrown](size_if_outgrown).
     fn analyse(
         &mut self,
         source: &[u8],
         precedent: Option<Precedent>,
         analysis: &mut Analysis,
         meter: &CostMeter,
-    ) -> Result<(u64, Vec<FieldId>), Error> {
+    ) -> Result<u64, Error> {
         check_size(source)?;
         let own = CostMeter::new(MAX_DOCUMENT_COST.min(meter.left()));
         let quote = self.read(self.schema, source, analysis, &own);
         let quote = quote.and_then(|quote| own.charge(quote.values).map(|()| quote));
         // What no smaller bulk would cure has its own error, and costs its request no more than the limit.
         meter.charge(own.spent().min(MAX_DOCUMENT_COST) as usize)?;
-        let ((quote, cost), left_out) = match precedent {
-            Some(precedent) if own.is_over() || precedent.leaves_fields_out() => {
-                self.judge_by(precedent, source, analysis)?
-            }
-            _ => ((quote?, own.spent()), Vec::new()),
+        let (quote, cost) = match precedent {
+            Some(precedent) if own.is_over() => self.judge_by(precedent, source, analysis)?,
+            _ => (quote?, own.spent()),
         };
         meter.charge(quote.places)?;
         self.group_rows.add(analysis, &quote);
-        Ok((cost, left_out))
+        Ok(cost)
     }
 
-    /// For a source that is too costly for a new document, or once was.
+    /// For a source that is too costly for a new document.
     fn judge_by(
         &mut self,
         precedent: Precedent,
         source: &[u8],
         analysis: &mut Analysis,
-    ) -> Result<((Quote, u64), Vec<FieldId>), Error> {
+    ) -> Result<(Quote, u64), Error> {
         let schema = self.schema;
-        match precedent {
-            Precedent::Provenance(Provenance::Backup(names)) => {
-                let names = BTreeSet::from_iter(names);
-                let left_out =
-                    Vec::from_iter(schema.iter().filter(|(_, it)| names.contains(&it.name)).map(|(id, _)| id));
+        // The source that was accepted, what it cost then, and the fields that the cluster has indexed it in.
+        let (accepted, cost, indexed, now) = match precedent {
+            Precedent::Provenance(Provenance::Backup) => {
                 // It may be read under a later mapping than its own, which adds a little.
-                let max_reading = MAX_READING_COST + MAX_DOCUMENT_COST;
-                Ok((self.waive(u64::MAX, max_reading, &schema.without(&left_out), source, analysis)?, left_out))
+                let price = self.price(schema, source, analysis, MAX_OUTGROWN_COST + MAX_DOCUMENT_COST)?;
+                let cost = if price.total() > MAX_GROWN_COST { MAX_DOCUMENT_COST + price.size() } else { 0 };
+                return Ok(self.accept(price, cost));
             }
             Precedent::Provenance(Provenance::Copy(shared)) => {
-                let others =
-                    Vec::from_iter(schema.iter().map(|(id, _)| id).filter(|id| shared.binary_search(id).is_err()));
-                let waived = self.rise(&schema.without(&others), source, ASSUMED_COST_OF_AN_ORIGINAL, analysis);
-                Ok((self.waive(waived.unwrap_or(0), MAX_READING_COST, schema, source, analysis)?, Vec::new()))
+                let indexed = schema.with_only(|id| shared.binary_search(&id).is_ok());
+                let now = self.price(&indexed, source, analysis, MAX_GROWN_COST);
+                (source, ASSUMED_COST_OF_AN_ORIGINAL, indexed, now)
             }
             Precedent::Version(old, old_source) => {
-                let waived = self.rise(schema, old_source, old.cost, analysis);
-                let in_full = self.waive(waived.unwrap_or(0), MAX_READING_COST, schema, source, analysis);
-                // A write that changes nothing is made for the sake of the new fields.
-                if !in_full.as_ref().is_err_and(is_too_costly) || source == old_source {
-                    return Ok((in_full?, Vec::new()));
+                if let Some(borne) = size_if_outgrown(old.cost) {
+                    return self.outgrow(self.granted()?, borne, source, analysis);
                 }
-                let needless = self.needless_fields(old, old_source, source)?;
-                let (mut outcome, mut left_out) = (in_full, Vec::new());
-                for spared_bytes in [SHORT_FIELD_BYTES, 0] {
-                    let longer = Vec::from_iter(needless.iter().filter(|it| it.1 > spared_bytes).map(|it| it.0));
-                    if outcome.as_ref().is_err_and(is_too_costly) && longer != left_out {
-                        left_out = longer;
-                        let schema = schema.without(&left_out);
-                        let waived = self.rise(&schema, old_source, old.cost, analysis).unwrap_or(0);
-                        outcome = self.waive(waived, MAX_READING_COST, &schema, source, analysis);
-                    }
+                let extent = schema.extent_at(old.stamp.epoch).unwrap_or(schema.extent());
+                let now = self.price(schema, old_source, analysis, MAX_GROWN_COST);
+                (old_source, old.cost, schema.with_only(|id| usize::from(id.0) < extent.fields), now)
+            }
+        };
+        let rise = match now {
+            Ok(now) => (now.total() <= MAX_GROWN_COST).then(|| now.total().saturating_sub(cost)),
+            Err(error) => (!is_too_costly(&error)).then_some(0),
+        };
+        // What the price has risen by is waived. Whatever an edit adds counts in full, and stays in the cost that is kept.
+        if let Some(waived) = rise {
+            let max_price = MAX_GROWN_COST.min(MAX_DOCUMENT_COST + waived);
+            match self.price(schema, source, analysis, max_price) {
+                Ok(price) if price.total() <= max_price => {
+                    let cost = price.total().saturating_sub(waived);
+                    return Ok(self.accept(price, cost));
                 }
-                Ok((outcome?, left_out))
+                Err(error) if !is_too_costly(&error) => return Err(error),
+                _ if max_price < MAX_GROWN_COST => return Err(too_costly()),
+                _ => {}
+            }
+        }
+        let granted = self.granted()?;
+        let borne = self.price(&indexed, accepted, analysis, MAX_GROWN_COST).map_or(0, |price| price.size());
+        self.outgrow(granted, borne, source, analysis)
+    }
+
+    fn granted(&self) -> Result<u64, Error> {
+        self.for_outgrown.ok_or_else(|| ErrorKind::OverBudget.because("an outgrown document has to come alone"))
+    }
+
+    /// To tell what an edit adds to an outgrown document would double the work. So it is held only to what the cluster can
+    /// bear: the price that is `granted`, or the size that it has `borne` before.
+    fn outgrow(
+        &mut self,
+        granted: u64,
+        borne: u64,
+        source: &[u8],
+        analysis: &mut Analysis,
+    ) -> Result<(Quote, u64), Error> {
+        let max_size = (borne + borne / LEEWAY).min(MAX_OUTGROWN_COST + MAX_DOCUMENT_COST / 2);
+        match self.price(self.schema, source, analysis, granted.max(max_size)) {
+            Ok(price) if price.total() <= granted || price.size() <= max_size => {
+                // The leeway is not kept, or a series of edits would add it again and again.
+                let size = if price.total() <= granted { price.size() } else { borne };
+                let cost = if price.total() > MAX_DOCUMENT_COST { MAX_DOCUMENT_COST + size } else { price.total() };
+                Ok(self.accept(price, cost))
+            }
+            Err(error) if !is_too_costly(&error) => Err(error),
+            _ => {
+                let limit = if granted < MAX_OUTGROWN_COST { "nodes of this --memory" } else { "any cluster" };
+                Err(ErrorKind::BadDocument.because(format!(
+                    "with the fields that it has gained, the document is too costly to index for {limit}; shorten \
+                     their values, or reindex it into fewer fields"
+                )))
             }
         }
     }
 
-    /// The fields that a version is not indexed in, and whose values an edit leaves alone, with the bytes of those.
-    /// No search finds less for their being left out again.
-    fn needless_fields(
-        &mut self,
-        old: &Version,
-        old_source: &[u8],
-        source: &[u8],
-    ) -> Result<Vec<(FieldId, usize)>, Error> {
-        let extent = self.schema.extent_at(old.stamp.epoch).unwrap_or(self.schema.extent());
-        let reading = CostMeter::without_lookups(2 * MAX_READING_COST);
-        let unchanged = unchanged_fields(self.schema, old_source, source, &reading);
-        *self.surcharge += reading.spent();
-        let is_missing = |(id, _): &(FieldId, usize)| usize::from(id.0) >= extent.fields || old.left_out.contains(id);
-        Ok(unchanged?.into_iter().filter(is_missing).collect())
-    }
-
-    /// What the price of a source has risen by since it cost so much, unless it now costs too much even to read it.
-    fn rise(&mut self, schema: &Schema, source: &[u8], cost: u64, analysis: &mut Analysis) -> Option<u64> {
-        self.price(schema, source, analysis, MAX_READING_COST).ok().map(|(_, now)| now.saturating_sub(cost))
-    }
-
-    /// Judges a source without so much of its price. Whatever an edit adds counts in full, and stays in the cost that is
-    /// kept, so no series of edits adds more than the limit.
-    fn waive(
-        &mut self,
-        waived: u64,
-        max_reading: u64,
-        schema: &Schema,
-        source: &[u8],
-        analysis: &mut Analysis,
-    ) -> Result<(Quote, u64), Error> {
-        let max_reading = max_reading.min(MAX_DOCUMENT_COST.saturating_add(waived));
-        let (quote, price) = self.price(schema, source, analysis, max_reading)?;
-        let cost = price.saturating_sub(waived);
-        CostMeter::new(MAX_DOCUMENT_COST).charge(cost as usize)?;
-        *self.surcharge += quote.values as u64;
+    /// Gives the cost that is kept.
+    fn accept(&mut self, price: Price, cost: u64) -> (Quote, u64) {
+        *self.surcharge += price.quote.values as u64;
         // It must not pass for a small document when it is next edited or reissued.
-        Ok((quote, cost.max(MAX_DOCUMENT_COST / 2)))
+        (price.quote, cost.max(MAX_DOCUMENT_COST / 2))
     }
 
-    /// All that a source costs now.
     fn price(
         &mut self,
         schema: &Schema,
         source: &[u8],
         analysis: &mut Analysis,
         max_reading: u64,
-    ) -> Result<(Quote, u64), Error> {
+    ) -> Result<Price, Error> {
         let reading = CostMeter::without_lookups(max_reading);
         let quote = self.read(schema, source, analysis, &reading);
         *self.surcharge += reading.spent().min(max_reading);
-        let quote = quote?;
-        let price = reading.spent() + quote.values as u64;
-        Ok((quote, price))
+        Ok(Price { reading: reading.spent(), quote: quote? })
     }
 
     fn read(&self, schema: &Schema, source: &[u8], analysis: &mut Analysis, meter: &CostMeter) -> Result<Quote, Error> {
@@ -415,6 +413,28 @@ impl Pricing<'_> {
         analysis.read_metered(schema, source, meter)?;
         Ok(self.group_rows.quote(analysis))
     }
+}
+
+/// All that a source costs now.
+struct Price {
+    reading: u64,
+    quote: Quote,
+}
+
+impl Price {
+    fn total(&self) -> u64 {
+        self.reading + self.quote.values as u64
+    }
+
+    /// What it would be with one group, which no regrouping changes.
+    fn size(&self) -> u64 {
+        self.reading + self.quote.values_of_a_row() as u64
+    }
+}
+
+/// An outgrown version keeps as its cost the most that any other may, and its [size](Price::size) on top.
+fn size_if_outgrown(cost: u64) -> Option<u64> {
+    cost.checked_sub(MAX_DOCUMENT_COST).filter(|&size| size > 0)
 }
 
 fn decide<'a>(

@@ -41,6 +41,12 @@ pub(super) struct Quote {
     new_columns: usize,
 }
 
+impl Quote {
+    pub fn values_of_a_row(&self) -> usize {
+        self.values / self.rows
+    }
+}
+
 impl GroupRows {
     pub fn new(index: &Index) -> GroupRows {
         let groups = [index.groups.count, index.regrouping.map_or(0, |it| it.to.count)].map(usize::from);

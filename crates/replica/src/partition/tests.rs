@@ -18,7 +18,12 @@ const WRONG: &str = r#"{"price":6200}"#;
 fn record(source: &'static str) -> Bytes {
     let action = Action::Index(source.into());
     let item = Item { position: 0, index: INDEX, id: "1".into(), action, if_seq: None, extras: None, aliased: None };
-    let request = SliceRequest { number: 0, keep: None, grant: Grant::FOR_ANY_WRITE, items: vec![item] };
+    let request = SliceRequest {
+        number: 0,
+        keep: None,
+        grant: Grant { allowance: 1 << 20, ..Grant::default() },
+        items: vec![item],
+    };
     let index = Index {
         id: INDEX,
         name: "shop".into(),

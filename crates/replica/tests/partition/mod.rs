@@ -2,7 +2,7 @@
 
 #![allow(dead_code, reason = "each test file uses a part of this")]
 
-use epochal_model::cost::{self, Portion};
+use epochal_model::cost::{self, Grant, Portion};
 use epochal_model::{Action, EpochHead, ErrorKind, Grouping, Index, IndexId, Update};
 use epochal_platform::Host;
 use epochal_replica::messages::{Item, ItemRef};
@@ -16,6 +16,8 @@ pub struct Partition {
     pub store: Store,
     pub index: Index,
     pub head: EpochHead,
+    /// What each request gets in place of the usual grant.
+    pub grant: Option<Grant>,
     _directory: tempfile::TempDir,
 }
 
@@ -47,7 +49,7 @@ impl Partition {
             common_words: Default::default(),
             splits_hot_terms: true,
         };
-        Partition { store, index, head: EpochHead::default(), _directory: directory }
+        Partition { store, index, head: EpochHead::default(), grant: None, _directory: directory }
     }
 
     pub fn apply(&mut self, requests: &[Vec<Item>]) -> Applied {
@@ -61,7 +63,7 @@ impl Partition {
         let mut items = Vec::new();
         for request in &requests {
             let portion = Portion { items: request.len(), bytes: request.iter().map(|it| it.action.bytes()).sum() };
-            let payer = budget.admit(cost::grants(&[portion], 1, Host::USUAL_MEMORY).next().unwrap());
+            let payer = budget.admit(self.grant.or(cost::grants(&[portion], 1, Host::USUAL_MEMORY).next()).unwrap());
             items.extend(request.iter().map(|item| (item, payer)));
         }
         let before = self.store.snapshot(self.index.id, self.head.epoch).unwrap();

@@ -5,7 +5,7 @@ use super::compile::field;
 use super::expand::TermRange;
 use super::phrase::{self, MEMORY_FOR_A_BYTE, Phrase};
 use super::rewrite::bare_search;
-use super::{Groups, Searcher, StoredSource};
+use super::{Groups, Searcher};
 use epochal_model::{
     Account, Bool, Epoch, Error, ErrorKind, FieldId, Hit, Index, LoosePhrase, Query, Schema, Seq, SortBy, Stretch,
     Weight,
@@ -155,14 +155,13 @@ impl Check {
         let analyzer = Analyzer::of_documents(schema, field);
         let sources = groups.sources(hits, &schema.paths_into(field)).await?;
         let account = groups.account().part();
-        let sizes = || sources.iter().map(|source| source.json.len());
+        let sizes = || sources.iter().map(|(_, source)| source.len());
         account.charge(sizes().sum::<usize>() + MEMORY_FOR_A_BYTE * sizes().max().unwrap_or(0))?;
 
         let mut scores = Vec::new();
         let mut yielder = Yielder { groups, comparisons: 0 };
-        for (hit, StoredSource { written, left_out, json: source }) in hits.iter().zip(&sources) {
+        for (hit, (written, source)) in hits.iter().zip(&sources) {
             yielder.spend(COMPARISONS_FOR_A_BYTE * source.len()).await?;
-            let schema = &schema.without(left_out);
             let texts = Texts { schema, field: self.field, analyzer, source, written: *written };
             let score = match &self.test {
                 Test::Never => None,

@@ -27,31 +27,23 @@ use crate::Limits;
 use crate::step::{Answer, Reply, Request, Step};
 use bytes::Bytes;
 use compile::Compiled;
-use epochal_model::{
-    Account, Epoch, Error, FieldId, Found, Fuzzy, GroupId, Hit, Index, Query, Search, Seq, SortBy, Term,
-};
+use epochal_model::{Account, Epoch, Error, Found, Fuzzy, GroupId, Hit, Index, Query, Search, Seq, SortBy, Term};
 use execute::Outcome;
 use rewrite::Setting;
 use std::ops::Range;
-
-/// A version's source, and what it takes to read that as it was indexed.
-pub struct StoredSource {
-    /// The epoch of the write that made it.
-    pub written: Epoch,
-    /// See [`Document::left_out`](epochal_model::Document::left_out).
-    pub left_out: Vec<FieldId>,
-    /// Its JSON.
-    pub json: Bytes,
-}
 
 /// The groups of one index at one epoch.
 pub trait Groups: Sized + Sync {
     /// Has some replica of the group [`answer`](crate::answer) the step. Retrying and hedging are up to this method.
     fn ask(&self, group: GroupId, step: Step) -> impl Future<Output = Result<Answer, Error>> + Send;
 
-    /// The sources of some hits, in order. Each may leave out all but these dotted paths.
+    /// The sources of some hits, in order, with the epochs that wrote them. Each may leave out all but these dotted paths.
     /// Only phrases and wide prefixes need them.
-    fn sources(&self, hits: &[Hit], paths: &[String]) -> impl Future<Output = Result<Vec<StoredSource>, Error>> + Send;
+    fn sources(
+        &self,
+        hits: &[Hit],
+        paths: &[String],
+    ) -> impl Future<Output = Result<Vec<(Epoch, Bytes)>, Error>> + Send;
 
     /// What the search's working memory is charged to.
     fn account(&self) -> &Account;

@@ -1,9 +1,10 @@
 //! What a search cost, seen from the steps that it sends. A search that is not watched pays nothing for this.
 
-use super::{Groups, Plan, StoredSource};
+use super::{Groups, Plan};
 use crate::Limits;
 use crate::step::{Answer, Reply, Request, Step};
-use epochal_model::{Account, Error, GroupId, Hit, Index, Term};
+use bytes::Bytes;
+use epochal_model::{Account, Epoch, Error, GroupId, Hit, Index, Term};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -70,7 +71,7 @@ impl<G: Groups> Groups for Watched<'_, G> {
         Ok(answer)
     }
 
-    async fn sources(&self, hits: &[Hit], paths: &[String]) -> Result<Vec<StoredSource>, Error> {
+    async fn sources(&self, hits: &[Hit], paths: &[String]) -> Result<Vec<(Epoch, Bytes)>, Error> {
         self.profile.lock().documents_checked += hits.len() as u64;
         self.groups.sources(hits, paths).await
     }

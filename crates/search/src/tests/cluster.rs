@@ -1,7 +1,8 @@
 //! Groups of two replicas that hold the same epochs in different shapes.
 
 use super::naive::{self, Collection, Fields};
-use crate::{Answer, Estimates, FilterCache, Groups, Limits, Peers, Step, StoredSource, answer, holders, search};
+use crate::{Answer, Estimates, FilterCache, Groups, Limits, Peers, Step, answer, holders, search};
+use bytes::Bytes;
 use epochal_indexer::Indexer;
 use epochal_model::{
     Account, Epoch, EpochHead, Error, FieldKind, Found, GroupId, Grouping, Hit, Index, IndexId, LogTime, Placement,
@@ -305,11 +306,10 @@ impl Groups for Wire<'_> {
         self.limits
     }
 
-    async fn sources(&self, hits: &[Hit], _: &[String]) -> Result<Vec<StoredSource>, Error> {
+    async fn sources(&self, hits: &[Hit], _: &[String]) -> Result<Vec<(Epoch, Bytes)>, Error> {
         let versions: BTreeMap<_, _> = self.cluster.history[self.epoch.0 as usize].values().cloned().collect();
         self.traffic.lock().read += hits.len();
-        let stored = |json: Vec<u8>| StoredSource { written: self.epoch, left_out: Vec::new(), json: json.into() };
-        Ok(hits.iter().map(|hit| stored(self.cluster.source(&versions[&hit.seq]))).collect())
+        Ok(hits.iter().map(|hit| (self.epoch, self.cluster.source(&versions[&hit.seq]).into())).collect())
     }
 }
 

@@ -3,9 +3,10 @@
 use super::cluster::Cluster;
 use super::naive::Fields;
 use super::random::field;
-use crate::{Answer, Estimates, FilterCache, Groups, Limits, Peers, Step, StoredSource, answer, search};
+use crate::{Answer, Estimates, FilterCache, Groups, Limits, Peers, Step, answer, search};
+use bytes::Bytes;
 use epochal_model::{
-    Account, Aggregation, Arithmetic, Bool, BucketOrder, Error, FieldId, FieldKind, Found, GroupId, Hit, Index,
+    Account, Aggregation, Arithmetic, Bool, BucketOrder, Epoch, Error, FieldId, FieldKind, Found, GroupId, Hit, Index,
     IndexId, Query, Schema, Search, SortBy, SortKey, SortMode, TermsAggregation, Value,
 };
 use epochal_platform::sim::World;
@@ -190,7 +191,7 @@ impl Groups for AtEpoch {
         Limits::NORMAL
     }
 
-    async fn sources(&self, _: &[Hit], _: &[String]) -> Result<Vec<StoredSource>, Error> {
+    async fn sources(&self, _: &[Hit], _: &[String]) -> Result<Vec<(Epoch, Bytes)>, Error> {
         unreachable!("there are no phrases")
     }
 }
