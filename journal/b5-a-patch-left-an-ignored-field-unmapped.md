@@ -7,7 +7,7 @@
 
 **The fix.** In an index whose rules have ever changed, and let some unknown field in, the gateway reads the documents that a request patches, a few megabytes at a time
 (`gateway/write/patched.rs`). Only one with an unknown field is merged, and mapped as a whole write would be. A patch whose document cannot be mapped fails alone. If the new fields
-would only make it too costly, it is applied without them, so that it stays editable. The read is at or after the last change of the rules, and a later change turns the batch away, so no version escapes.
+would only make it too costly, it [gets them all the same](e25-a-patch-was-applied-without-its-costly-fields.md). The read is at or after the last change of the rules, and a later change turns the batch away, so no version escapes.
 
 **The tests.** `a_patch_maps_the_fields_that_its_document_had_while_they_were_ignored` and `a_patch_fails_alone_if_its_document_cannot_be_mapped` failed before.
 `a_patch_maps_only_what_will_be_written` guards the other side. The reproducer holds. So did 25 races of patches, writes and the change on three processes, at version 7 and again beside a node of `de33e19`,

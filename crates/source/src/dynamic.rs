@@ -9,7 +9,7 @@ use crate::mapping::{add_properties, show};
 use crate::templates::Templates;
 use crate::{Analysis, date, excerpt};
 use epochal_compat::ClusterVersion;
-use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST};
+use epochal_model::cost::{CostMeter, MAX_DOCUMENT_COST, is_too_costly};
 use epochal_model::{Error, Extent, Field, MappingChange, Schema, UnknownFields};
 use serde_json::{Value as Json, json};
 
@@ -28,6 +28,8 @@ pub struct Discovery<'a> {
     known: &'a Schema,
     /// Whether every node takes a dotted key into a disabled object.
     has_present_rules: bool,
+    /// See [`Discovery::with_precedents`].
+    has_precedents: bool,
     /// Made for the first document that needs more than a glance.
     grown: Option<Schema>,
     /// Of `grown`.
@@ -44,7 +46,14 @@ impl<'a> Discovery<'a> {
     /// The same, in a cluster that may not have finished an upgrade.
     pub fn at(version: ClusterVersion, known: &'a Schema) -> Discovery<'a> {
         let has_present_rules = version >= ClusterVersion::V7;
-        Discovery { known, has_present_rules, grown: None, weight: 0, path: String::new() }
+        Discovery { known, has_present_rules, has_precedents: false, grown: None, weight: 0, path: String::new() }
+    }
+
+    /// Tells whether stored documents may already hold the fields that it adds. Then a source gets its fields whatever they
+    /// cost, since only its partition knows whether it is an edit, against which they are not held.
+    pub fn with_precedents(self, has_precedents: bool) -> Discovery<'a> {
+        // Before version 7 they are held against it, and the document could never be edited again.
+        Discovery { has_precedents: has_precedents && self.has_present_rules, ..self }
     }
 
     /// Adds the new fields of a source, or of a patch. If it would not fit the mapping that they make, it adds none
@@ -84,7 +93,10 @@ impl<'a> Discovery<'a> {
         let outcome =
             Growth { schema, templates: &templates, has_present_rules, yielder }.members("", &mut start.clone());
         let weight = self.weight + schema.weight_beyond(before);
-        let check = || check_fit(schema, before, source, leave).and_then(|()| take_room(self.weight, weight));
+        let check = || match check_fit(schema, before, source, leave) {
+            Err(error) if !(self.has_precedents && is_too_costly(&error)) => Err(error),
+            _ => take_room(self.weight, weight),
+        };
         let outcome = outcome.and_then(|()| if schema.extent() != before { check() } else { Ok(()) });
         outcome.map(|()| self.weight = weight).inspect_err(|_| schema.truncate(before))
     }

@@ -260,6 +260,26 @@ fn a_patch_maps_the_fields_that_its_document_had_while_they_were_ignored() {
 }
 
 #[test]
+fn an_edit_maps_the_ignored_fields_although_they_make_its_document_too_costly_for_a_new_one() {
+    let (_server, client) = shop();
+    let copies = Value::from_iter((0..60).map(|number| (format!("f{number}"), json!({"type": "text"}))));
+    let templates = json!([{"texts": {"match": "text", "mapping": {"type": "text", "fields": copies}}}]);
+    let document = json!({"text": format!("oak {}", "-".repeat(1_000_000))});
+    for (index, endpoint, body) in [
+        ("patched", "_update/1", json!({"doc": {"price": 2}})),
+        ("queried", "_update_by_query", json!({})),
+        ("replaced", "_doc/1", document.clone()),
+    ] {
+        client.put(&format!("/{index}"), json!({"mappings": {"dynamic": false}})).ok();
+        client.put(&format!("/{index}/_doc/1?timeout=60s"), document.clone()).ok();
+        client.put(&format!("/{index}/_mapping"), json!({"dynamic": true, "dynamic_templates": templates})).ok();
+        client.post(&format!("/{index}/{endpoint}?timeout=120s"), body).ok();
+        assert_eq!(client.get(&format!("/{index}/_count?q=text.f7:oak")).ok()["count"], 1, "{index}");
+    }
+    client.put("/patched/_doc/2?timeout=60s", document).expect(400);
+}
+
+#[test]
 fn a_patch_maps_only_what_will_be_written() {
     let (_server, client) = shop();
     loosen(&client, "loose", json!({"dynamic": false}), json!({"dynamic": true}));

@@ -91,8 +91,9 @@ impl Shared {
         let version = self.coordinator.roster().cluster_version;
         let indexes = view.catalog.current().filter(|index| targets.contains_key(&index.id));
         let indexes = BTreeMap::from_iter(indexes.map(|index| (index.id, index)));
+        let discovery = |schema| Discovery::at(version, schema).with_precedents(true);
         let mut findings = Findings {
-            discoveries: indexes.iter().map(|(&id, index)| (id, Discovery::at(version, &index.schema))).collect(),
+            discoveries: indexes.iter().map(|(&id, index)| (id, discovery(&index.schema))).collect(),
             room: view.catalog.room(),
             numbers: if version >= ClusterVersion::V7 { SameNumbers::InText } else { SameNumbers::AsDoubles },
             account,
@@ -124,8 +125,6 @@ impl Shared {
                     match in_proportion_to(work, || findings.read(index, &document, patch.update))? {
                         // Its partition may yet refuse it, and then the next patch meets this version too.
                         Some(Ok(())) => may_be_edited = true,
-                        // It stays editable, as it does when a field that costs so much is mapped by request.
-                        Some(Err(error)) if is_too_costly(&error) => {}
                         Some(Err(_)) if may_be_edited || patch.may_meet_another => {}
                         Some(Err(error)) => _ = refusals.insert(patch.position, error),
                         None => {}
@@ -191,6 +190,8 @@ impl Findings<'_> {
         let merged = match &merged {
             Ok(Some(merged)) => &merged[..],
             Ok(None) if !update.detect_noop => source,
+            // Its partition may be granted more. The patch's own fields have been seen to.
+            Err(error) if is_too_costly(error) => source,
             // Its partition says why.
             Ok(None) | Err(_) => return Ok(None),
         };

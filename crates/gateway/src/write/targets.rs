@@ -144,7 +144,9 @@ async fn survey(
             continue;
         }
         let lookup = found.entry(name).or_insert_with(|| {
-            catalog.target(name).map(|(target, index)| (target, &**index, Discovery::at(version, &index.schema)))
+            let (target, index) = catalog.target(name)?;
+            let has_precedents = catalog.may_add_what_it_ignored(&target);
+            Ok::<_, Error>((target, &**index, Discovery::at(version, &index.schema).with_precedents(has_precedents)))
         });
         let outcome = match (&write.action, lookup) {
             (Action::Refuse(error), _) => Err(error.clone()),
