@@ -416,7 +416,7 @@ fn a_coordinator_that_has_lost_epochs_which_other_nodes_have_seen_stops_and_says
             let members = start_apart(&world, SEEDS).await;
             sleep(20 * SECOND).await;
 
-            assert!(members.iter().any(|member| fails_with(member, "other nodes have seen epoch")));
+            assert!(say_that_the_log_is_short(&members));
             for gateway in members.iter().chain(&nodes).filter_map(|node| node.gateway()) {
                 assert!(gateway.templates(SECOND).await.is_err());
                 assert!(gateway.create_index("shop", 1, Schema::default(), SECOND).await.is_err());
@@ -451,30 +451,50 @@ fn a_leader_that_never_restarted_says_so_too() {
     }
 }
 
+/// Has the coordinator lose its last few epochs while the data nodes are down, and gives its members. The one that is `away`
+/// misses those epochs because it is frozen, or else stopped.
+async fn lose_a_few_epochs(world: &World, [wiped, older, away]: [&str; 3], is_frozen: bool) -> Vec<Arc<Node>> {
+    let mut members = start_apart(world, [wiped, older, away]).await;
+    let nodes = start_apart(world, DATA_NODES).await;
+    while nodes.iter().any(|node| node.health().state != NodeState::Serving) {
+        sleep(SECOND / 10).await;
+    }
+    create_index(&nodes[0], "kept").await;
+
+    let copy = world.machine(older).copy_disk();
+    if is_frozen {
+        world.machine(away).freeze()
+    } else {
+        world.machine(away).kill()
+    }
+    create_index(&nodes[0], "lost").await;
+    DATA_NODES.iter().for_each(|name| world.machine(name).power_cut());
+    world.machine(wiped).wipe();
+    world.machine(older).restore_disk(&copy);
+    if is_frozen {
+        world.machine(away).thaw();
+        members.splice(..2, join_all([wiped, older].map(|name| start_one_apart(world, name))).await);
+    } else {
+        members = start_apart(world, SEEDS).await;
+    }
+    sleep(20 * SECOND).await;
+    members
+}
+
+fn say_that_the_log_is_short(members: &[Arc<Node>]) -> bool {
+    members.iter().any(|member| fails_with(member, "other nodes have seen epoch"))
+}
+
 /// Had the leader sealed as many epochs again before the first report, nothing would have shown the loss.
 #[test]
 fn a_few_lost_epochs_are_not_sealed_again_before_the_replicas_have_reported() {
     for seed in 0..4 {
         World::run(seed, async |world| {
-            start_apart(&world, SEEDS).await;
-            let nodes = start_apart(&world, DATA_NODES).await;
-            while nodes.iter().any(|node| node.health().state != NodeState::Serving) {
-                sleep(SECOND / 10).await;
-            }
-            create_index(&nodes[0], "kept").await;
-
-            let older = world.machine("b").copy_disk();
-            world.machine("c").kill();
-            create_index(&nodes[0], "lost").await;
-            DATA_NODES.iter().for_each(|name| world.machine(name).power_cut());
-            world.machine("a").wipe();
-            world.machine("b").restore_disk(&older);
-            let members = start_apart(&world, SEEDS).await;
-            sleep(20 * SECOND).await;
+            let members = lose_a_few_epochs(&world, SEEDS, false).await;
             start_apart(&world, DATA_NODES).await;
             sleep(10 * SECOND).await;
 
-            assert!(members.iter().any(|member| fails_with(member, "other nodes have seen epoch")));
+            assert!(say_that_the_log_is_short(&members));
         });
     }
 }
@@ -484,21 +504,7 @@ fn a_few_lost_epochs_are_not_sealed_again_before_the_replicas_have_reported() {
 fn lost_epochs_are_not_sealed_again_on_the_word_of_a_follower_that_knows_better() {
     for (seed, hearing) in (0..6).zip(SEEDS.into_iter().cycle()) {
         World::run(seed, async |world| {
-            start_apart(&world, SEEDS).await;
-            let nodes = start_apart(&world, DATA_NODES).await;
-            while nodes.iter().any(|node| node.health().state != NodeState::Serving) {
-                sleep(SECOND / 10).await;
-            }
-            create_index(&nodes[0], "kept").await;
-
-            let older = world.machine("b").copy_disk();
-            world.machine("c").kill();
-            create_index(&nodes[0], "lost").await;
-            DATA_NODES.iter().for_each(|name| world.machine(name).power_cut());
-            world.machine("a").wipe();
-            world.machine("b").restore_disk(&older);
-            let members = start_apart(&world, SEEDS).await;
-            sleep(20 * SECOND).await;
+            let members = lose_a_few_epochs(&world, SEEDS, false).await;
             for deaf in SEEDS.into_iter().filter(|&member| member != hearing) {
                 DATA_NODES.iter().for_each(|name| world.cut(name, deaf));
             }
@@ -509,7 +515,7 @@ fn lost_epochs_are_not_sealed_again_on_the_word_of_a_follower_that_knows_better(
             world.heal();
             sleep(10 * SECOND).await;
 
-            assert!(members.iter().any(|member| fails_with(member, "other nodes have seen epoch")));
+            assert!(say_that_the_log_is_short(&members));
         });
     }
 }
