@@ -66,6 +66,8 @@ pub struct Context {
     pub standing: watch::Sender<Standing>,
     pub obstacle: watch::Sender<Option<Obstacle>>,
     pub is_disk_stalled: Arc<AtomicBool>,
+    /// Whether the log has committed that this process has its place.
+    pub is_admitted: watch::Sender<bool>,
 }
 
 impl Context {

@@ -65,10 +65,21 @@ async fn live<S: StateMachine>(
     let own = known.insert(own);
 
     // What the disk had may be out of date, so it is only what we offer the peers until we have heard from both.
-    let image = inbox.abstain(Some(own), recover::<S>(context, own, disk.is_none())).await;
-    context.obstacle.send_replace(None);
-    applier.check_within(&image)?;
-    check_place::<S>(context, &image)?;
+    let mut admission = context.is_admitted.subscribe();
+    let image = loop {
+        let is_admitted = *admission.borrow_and_update();
+        let image = inbox.abstain(Some(own), recover::<S>(context, own, disk.is_none())).await;
+        context.obstacle.send_replace(None);
+        applier.check_within(&image)?;
+        check_place::<S>(context, &image)?;
+        if is_admitted || !is_successor::<S>(context, own, &image) {
+            break image;
+        }
+        // The peers commit the change between them, so both their disks have it. Had we helped, one of them could lose
+        // its disk, and recover from our predecessor and the other without ever hearing of us.
+        context.publish(Standing::Recovering);
+        let _ = inbox.abstain(Some(own), admission.changed()).await;
+    };
     let disk = match disk {
         Some(disk) => disk,
         // Until now, the damaged files might have been the best that was left.
@@ -92,4 +103,10 @@ async fn live<S: StateMachine>(
 fn check_place<S: StateMachine>(context: &Context, image: &Image) -> io::Result<()> {
     let objection = S::objection(&context.config, context.rpc.address(), &image.snapshot().state, image.commands());
     objection.map_or(Ok(()), |reason| Err(io::Error::other(reason)))
+}
+
+/// A replica that has moved with its disk leaves nothing behind that could be taken for it.
+fn is_successor<S: StateMachine>(context: &Context, own: &Image, adopted: &Image) -> bool {
+    own.ballot.term == 0
+        && S::changes_hands(context.config.me, context.rpc.address(), &adopted.snapshot().state, adopted.commands())
 }

@@ -53,6 +53,7 @@ pub struct Consensus<S: StateMachine> {
     standing: watch::Receiver<Standing>,
     obstacle: watch::Receiver<Option<Obstacle>>,
     is_disk_stalled: Arc<AtomicBool>,
+    is_admitted: watch::Sender<bool>,
 }
 
 impl<S: StateMachine> Consensus<S> {
@@ -67,11 +68,19 @@ impl<S: StateMachine> Consensus<S> {
             standing: publisher,
             obstacle: Default::default(),
             is_disk_stalled: Arc::default(),
+            is_admitted: Default::default(),
         };
         let obstacle = context.obstacle.subscribe();
         let is_disk_stalled = context.is_disk_stalled.clone();
+        let is_admitted = context.is_admitted.clone();
         host.spawn(incarnation::run(context, inbox, Applier::new(machine))).detach();
-        Self { events, standing, obstacle, is_disk_stalled }
+        Self { events, standing, obstacle, is_disk_stalled, is_admitted }
+    }
+
+    /// Says that a command has been committed which gives this process its place. One that takes the place
+    /// [from another machine](StateMachine::changes_hands) waits for that.
+    pub fn admit(&self) {
+        self.is_admitted.send_replace(true);
     }
 
     /// Queues a command at once, in the order of the calls. Resolves when this replica has applied it.
@@ -128,6 +137,7 @@ impl<S: StateMachine> Clone for Consensus<S> {
             standing: self.standing.clone(),
             obstacle: self.obstacle.clone(),
             is_disk_stalled: self.is_disk_stalled.clone(),
+            is_admitted: self.is_admitted.clone(),
         }
     }
 }

@@ -52,6 +52,16 @@ pub trait StateMachine: Send + Sync + 'static {
         None
     }
 
+    /// Whether, by such a log, this place among the peers may still be that of a machine at another address.
+    fn changes_hands(
+        _place: usize,
+        _address: &str,
+        _snapshot: &[Bytes],
+        _: impl Iterator<Item = Self::Command>,
+    ) -> bool {
+        false
+    }
+
     /// Encodes the effect of everything applied, in any number of parts. A part that the machine holds anyway is not
     /// copied.
     fn snapshot(&self) -> Vec<Bytes>;

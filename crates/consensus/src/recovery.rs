@@ -16,7 +16,8 @@
 //! from the other follower before it has the entry, and from the leader after a power cut has taken it.
 //!
 //! Both rounds must be answered by one machine, and not by one that has been replaced, which old settings can lead to.
-//! It knows nothing of what its successor has decided with us.
+//! It knows nothing of what its successor has decided with us. A successor takes part only once both of its peers have
+//! it in their logs, so one of those can still tell.
 //!
 //! All this assumes that only one disk has forgotten. An older copy cannot be recognised, but an empty disk can, and
 //! if two are empty then nobody goes on. A damaged disk counts as empty, and is left as it is until recovery is over.

@@ -185,8 +185,13 @@ async fn found(world: &World, seeds: [&str; 3]) -> Vec<Arc<Node>> {
     nodes
 }
 
+async fn create(node: &Node, name: &str) -> Result<(), String> {
+    let created = node.gateway().unwrap().create_index(name, 1, Schema::default(), 5 * SECOND).await;
+    created.map(drop).map_err(|error| error.to_string())
+}
+
 async fn create_index(node: &Node, name: &str) {
-    node.gateway().unwrap().create_index(name, 1, Schema::default(), 5 * SECOND).await.unwrap();
+    create(node, name).await.unwrap();
 }
 
 const SEEDS: [&str; 3] = ["a", "b", "c"];
@@ -293,16 +298,17 @@ fn a_node_with_an_empty_disk_gets_its_name_back_over_a_slow_link() {
     });
 }
 
+fn isolate(world: &World, machine: &str) {
+    for other in ["a", "b", "c", "other-c"].into_iter().filter(|&other| other != machine) {
+        world.cut(machine, other);
+        world.cut(other, machine);
+    }
+}
+
 #[test]
 fn a_member_with_old_seeds_does_not_recover_from_a_machine_that_has_been_replaced() {
     for (seed, is_emptied) in (0..6).zip([false, true].into_iter().cycle()) {
         World::run(seed, async |world| {
-            let isolate = |machine| {
-                for other in ["a", "b", "c", "other-c"].into_iter().filter(|&other| other != machine) {
-                    world.cut(machine, other);
-                    world.cut(other, machine);
-                }
-            };
             // A gateway would have asked for the roster at once.
             let roles = Roles { gateway: false, coordinator: true, documents: true, terms: true };
             let first = start(&world, "a", SEEDS).await;
@@ -313,7 +319,7 @@ fn a_member_with_old_seeds_does_not_recover_from_a_machine_that_has_been_replace
             let successor = start(&world, "other-c", ["a", "b", "other-c"]).await;
             sleep(10 * SECOND).await;
             let older = world.machine("b").copy_disk();
-            isolate("a");
+            isolate(&world, "a");
             create_index(&successor, "shop").await;
 
             // Now only the successor has the index.
@@ -324,7 +330,7 @@ fn a_member_with_old_seeds_does_not_recover_from_a_machine_that_has_been_replace
                 world.machine("b").wipe();
             }
             world.heal();
-            isolate("other-c");
+            isolate(&world, "other-c");
             start(&world, "c", SEEDS).await;
             let forgetful = start_as(&world, "b", SEEDS, roles, 3).await;
             sleep(10 * SECOND).await;
@@ -335,6 +341,48 @@ fn a_member_with_old_seeds_does_not_recover_from_a_machine_that_has_been_replace
             }
             let again = first.gateway().unwrap().create_index("shop", 1, Schema::default(), 5 * SECOND).await;
             assert!(again.is_err_and(|error| error.to_string().contains("already exists")));
+        });
+    }
+}
+
+/// The peers are restarted with the successor among their seeds, so they answer it before it has registered.
+#[test]
+fn a_successor_decides_nothing_until_both_of_its_peers_know_of_it() {
+    let new_seeds = ["a", "b", "other-c"];
+    for (seed, is_emptied) in (0..6).zip([false, true].into_iter().cycle()) {
+        World::run(seed, async |world| {
+            found(&world, SEEDS).await;
+            SEEDS.iter().for_each(|name| world.machine(name).power_cut());
+            let older = world.machine("b").copy_disk();
+            let nodes = join_all(new_seeds.map(|name| start(&world, name, new_seeds))).await;
+            // That is long enough to recover, and too short for an election.
+            sleep(SECOND / 4).await;
+            isolate(&world, "a");
+            sleep(10 * SECOND).await;
+            if create(&nodes[1], "shop").await.is_err() {
+                world.heal();
+                sleep(10 * SECOND).await;
+                isolate(&world, "a");
+                create_index(&nodes[1], "shop").await;
+            }
+
+            // One disk is lost, while the successor is down and the old machine has come back.
+            ["b", "other-c"].iter().for_each(|name| world.machine(name).power_cut());
+            if is_emptied {
+                world.machine("b").wipe()
+            } else {
+                world.machine("b").restore_disk(&older)
+            }
+            world.heal();
+            join_all(["b", "c"].map(|name| start(&world, name, SEEDS))).await;
+            sleep(20 * SECOND).await;
+            assert!(create(&nodes[0], "shop").await.is_err(), "the index has been lost");
+
+            world.machine("c").kill();
+            let successor = start(&world, "other-c", new_seeds).await;
+            sleep(30 * SECOND).await;
+            assert_eq!(successor.health().state, NodeState::Serving);
+            assert_eq!(create(&nodes[0], "shop").await.map_err(|error| error.contains("already exists")), Err(true));
         });
     }
 }

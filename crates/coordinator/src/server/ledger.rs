@@ -2,7 +2,7 @@
 
 use crate::messages::Answer;
 use crate::state::{Command, State};
-use crate::{Seat, Verdict};
+use crate::{Roster, Seat, Verdict};
 use bytes::Bytes;
 use epochal_compat::Supported;
 use epochal_consensus::StateMachine;
@@ -176,6 +176,20 @@ impl StateMachine for Ledger {
         commands: impl Iterator<Item = Command>,
     ) -> Option<Address> {
         State::registered_by(snapshot, commands)?.roster.successor(seat, address).cloned()
+    }
+
+    /// Only the snapshot is sure to have been committed, so any other address in the log leaves it in doubt.
+    fn changes_hands(
+        seat: usize,
+        address: &str,
+        snapshot: &[Bytes],
+        mut commands: impl Iterator<Item = Command>,
+    ) -> bool {
+        let is_anothers =
+            |roster: &Roster| roster.seats.get(&seat).is_some_and(|&it| roster.member(it).address != address);
+        State::registered_by(snapshot, std::iter::empty()).is_some_and(|state| is_anothers(&state.roster))
+            || commands
+                .any(|it| matches!(it, Command::Register(it) if it.seat == Some(seat) && it.member.address != address))
     }
 
     fn snapshot(&self) -> Vec<Bytes> {

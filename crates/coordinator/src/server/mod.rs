@@ -121,6 +121,7 @@ impl Coordinator {
     /// say how much had been sealed before the restart, and nor can a leader that may have been deposed.
     pub fn rejoined(&self, joined: &Joined) {
         self.incarnation.get_or_init(|| joined.incarnation);
+        self.consensus.admit();
         self.ledger
             .progress
             .send_modify(|progress| progress.rejoined_at = progress.rejoined_at.or(Some(joined.sealed)));
