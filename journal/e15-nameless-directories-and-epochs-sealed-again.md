@@ -31,8 +31,8 @@ and `lost_epochs_are_not_sealed_again_on_the_word_of_a_follower_that_knows_bette
 
 A node that is no member, and has lost both copies of its identity, is copied anew even if its files were sound. No format or message changes.
 
-By reasoning, up to six lost epochs can still be sealed again while no member hears any replica, if a member or a gateway has slept through the loss with its old watermark.
-That takes two lost disks of the coordinator, which is beyond the assumptions.
+Up to six lost epochs can still be sealed again while no member hears any replica, if a member or a gateway has slept through the loss with its old watermark.
+[Their fingerprints now show that](e27-lost-epochs-were-sealed-again.md).
 
 ## Attacked
 

@@ -3,7 +3,7 @@
 use crate::proposal::{Admission, Registration};
 use crate::roster::Change;
 use crate::tuning::client::LARGE_PROPOSAL_BYTES;
-use crate::{Catalog, Incarnation, Pin, Proposal, Roster, Sealed, Verdict};
+use crate::{Catalog, Fingerprint, Incarnation, Pin, Proposal, Roster, Sealed, Verdict};
 use crate::{Intent, Omitted};
 use epochal_compat::Since;
 use epochal_model::{Epoch, LogTime, NodeId, Progress, ReplicaSet, WallTime};
@@ -113,6 +113,8 @@ pub struct Report {
     pub registrations: u64,
     /// The version of the roster that it has.
     pub roster: u64,
+    /// The last epoch that it has applied, if it is a partition.
+    pub applied: Since<7, Option<(Epoch, Fingerprint)>>,
 }
 
 /// Reports that another node passes on.

@@ -287,6 +287,8 @@ pub enum Repeat {
 /// An epoch whose contents are fixed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sealed {
+    /// Its place in history. It comes first, so that it can be read without the rest.
+    pub link: Since<7, Link>,
     /// Its number, time and housekeeping.
     pub head: EpochHead,
     /// Its writes, in order.
@@ -300,6 +302,19 @@ pub struct Sealed {
     pub partitions: Partitioning,
     /// What they send to new partitions, while there are any to fill.
     pub transfer: Option<Transfer>,
+}
+
+/// A hash of how an epoch, and each before it, was sealed. A coordinator that has lost its last epochs may seal others
+/// under the same numbers, and only this tells them apart.
+pub type Fingerprint = u64;
+
+/// Ties an epoch to the one before. Epochs from before cluster version 7 have no fingerprint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Link {
+    /// That of the epoch before.
+    pub previous: Option<Fingerprint>,
+    /// Its own.
+    pub own: Option<Fingerprint>,
 }
 
 /// The rows that one epoch sends to new partitions.

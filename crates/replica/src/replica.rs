@@ -9,6 +9,7 @@ use crate::keeper::loans::Loans;
 use crate::messages::{BeginCopy, CopyOffer, ReadCopy, ReadLog, Refusal};
 use crate::tuning::hedging::BRIEF_WAIT;
 use bytes::Bytes;
+use epochal_coordinator::Fingerprint;
 use epochal_model::{Epoch, EpochHead, IndexId, ReplicaSet};
 use epochal_platform::{Dir, Host, Wal};
 use epochal_store::{Damage, Options, Snapshot, Store, Unreadable, lacks_manifest};
@@ -39,6 +40,8 @@ pub(crate) struct Replica {
     pub countdown: Countdown,
     /// Set while no replica of the set can get the next epoch. It says so in words for an operator.
     pub gap: Mutex<Option<String>>,
+    /// That of the last epoch which a partition has applied since it was opened.
+    pub fingerprint: Mutex<Option<(Epoch, Fingerprint)>>,
     pub lineage: Lineage,
     pub steps_aside: Semaphore,
     /// No earlier incarnation, and no store that this one replaces, has promised a later epoch.
@@ -107,6 +110,7 @@ impl Replica {
             hurry_until: Mutex::default(),
             countdown: Countdown::default(),
             gap: Mutex::default(),
+            fingerprint: Mutex::default(),
             lineage,
             steps_aside: Semaphore::new(MAX_STEPS_ASIDE),
         }

@@ -511,12 +511,16 @@ async fn lose_a_few_epochs(world: &World, [wiped, older, away]: [&str; 3], is_fr
 
     let copy = world.machine(older).copy_disk();
     if is_frozen {
-        world.machine(away).freeze()
+        world.machine(away).freeze();
     } else {
-        world.machine(away).kill()
+        world.machine(away).kill();
     }
     create_index(&nodes[0], "lost").await;
     DATA_NODES.iter().for_each(|name| world.machine(name).power_cut());
+    if is_frozen {
+        // Otherwise it would find the epochs in its sockets.
+        [wiped, older].iter().for_each(|name| world.machine(name).power_cut());
+    }
     world.machine(wiped).wipe();
     world.machine(older).restore_disk(&copy);
     if is_frozen {
@@ -564,6 +568,29 @@ fn lost_epochs_are_not_sealed_again_on_the_word_of_a_follower_that_knows_better(
             sleep(10 * SECOND).await;
 
             assert!(say_that_the_log_is_short(&members));
+        });
+    }
+}
+
+/// The member that slept still has its watermark, so the epochs are sealed again, and their numbers show nothing.
+#[test]
+fn lost_epochs_that_were_sealed_again_are_told_from_those_that_the_replicas_have() {
+    let orders = [["a", "b", "c"], ["b", "c", "a"], ["c", "a", "b"]];
+    for (seed, order) in (0..9).zip(orders.into_iter().cycle()) {
+        World::run(seed, async |world| {
+            let mut members = lose_a_few_epochs(&world, order, true).await;
+            for _start in 0..2 {
+                let nodes = start_apart(&world, DATA_NODES).await;
+                sleep(10 * SECOND).await;
+
+                assert!(members.iter().any(|member| fails_with(member, "epochal salvage")));
+                for gateway in members.iter().chain(&nodes).filter_map(|node| node.gateway()) {
+                    assert!(gateway.templates(SECOND).await.is_err());
+                    assert!(gateway.create_index("lost", 1, Schema::default(), SECOND).await.is_err());
+                }
+                // The evidence is on the replicas' disks, and stays there.
+                members = start_apart(&world, SEEDS).await;
+            }
         });
     }
 }

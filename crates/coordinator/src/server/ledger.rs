@@ -41,6 +41,8 @@ pub(crate) struct Reached {
     pub seen_elsewhere: Epoch,
     /// What that was when the watermark got to `rejoined_at`, or is until then.
     seen_by_rejoining: Epoch,
+    /// A replica has another epoch of this number than the log has. So the log had lost that, and has sealed it again.
+    pub forked_by: Option<Epoch>,
 }
 
 pub(crate) enum Applied {
@@ -57,13 +59,14 @@ impl Reached {
     /// A restart forgets the watermarks given out before it. None of them was above `rejoined_at`, unless the log itself
     /// has lost its end. It then never gets as far as the other nodes have been.
     pub fn remembers_all(&self) -> bool {
-        self.has_watermark_back() && self.sealed >= self.seen_by_rejoining
+        self.has_watermark_back() && self.sealed >= self.seen_by_rejoining && self.forked_by.is_none()
     }
 
     /// Whether a leader may add to its log. If others are ahead, it has been deposed, or has lost epochs that must not be
     /// given out again. After a restart it cannot tell before a majority of every set has reported.
     pub fn may_seal(&self) -> bool {
-        self.sealed >= self.seen_elsewhere && (self.has_watermark_back() || self.epochs_under_way() == 0)
+        let is_whole = self.sealed >= self.seen_elsewhere && self.forked_by.is_none();
+        is_whole && (self.has_watermark_back() || self.epochs_under_way() == 0)
     }
 
     fn has_watermark_back(&self) -> bool {
@@ -87,6 +90,11 @@ impl Ledger {
     /// Takes note that a replica has got to an epoch.
     pub fn learn_seen(&self, epoch: Epoch) {
         self.change_progress(|progress| progress.seen_elsewhere = progress.seen_elsewhere.max(epoch));
+    }
+
+    /// Takes note that a replica has another epoch of this number.
+    pub fn learn_fork(&self, epoch: Epoch) {
+        self.change_progress(|progress| progress.forked_by = progress.forked_by.or(Some(epoch)));
     }
 
     pub fn raise_quorum_epoch(&self, quorum_epoch: Epoch) {

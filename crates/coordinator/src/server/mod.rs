@@ -283,6 +283,10 @@ impl Coordinator {
 
     /// Takes replicas' reports, and raises the watermark as far as they allow.
     fn count(&self, state: &State, reports: &[Report]) {
+        let is_of_another_history = |&(epoch, theirs): &_| state.fingerprint(epoch).is_some_and(|ours| ours != theirs);
+        if let Some((epoch, _)) = reports.iter().filter_map(|report| report.applied.0).find(is_of_another_history) {
+            return self.ledger.learn_fork(epoch);
+        }
         let mut quorum = self.quorum.lock();
         for &Report { set, from, durable, .. } in reports {
             durable.inspect(|&durable| quorum.record(set, from, durable));

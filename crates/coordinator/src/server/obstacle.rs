@@ -1,6 +1,7 @@
 //! Tells operators why a member takes no part, and what cures that.
 
 use super::Coordinator;
+use super::ledger::Reached;
 use epochal_consensus::Obstacle;
 
 impl Coordinator {
@@ -51,15 +52,21 @@ impl Coordinator {
         })
     }
 
-    /// Only the leader can tell that from being behind.
+    /// Only the leader can tell a log that is short from being behind.
     pub(super) fn lost_history(&self) -> Option<String> {
-        let progress = *self.ledger.progress.borrow();
-        let seen = self.watchdog.has_long_led_from_behind().then_some(progress.seen_elsewhere)?;
+        let Reached { sealed, seen_elsewhere, forked_by, .. } = *self.ledger.progress.borrow();
+        let evidence = match forked_by {
+            Some(epoch) => format!("the coordinator's log has another epoch {epoch} than other nodes have seen"),
+            None if self.watchdog.has_long_led_from_behind() => {
+                format!(
+                    "the coordinator's log ends at epoch {sealed}, but other nodes have seen epoch {seen_elsewhere}"
+                )
+            }
+            None => return None,
+        };
         Some(format!(
-            "the coordinator's log ends at epoch {}, but other nodes have seen epoch {seen}. Its members have lost more than \
-             one disk, or run from older copies, so acknowledged writes may be lost, and nothing goes on. Save what the \
-             nodes hold with `epochal salvage`",
-            progress.sealed
+            "{evidence}. Its members have lost more than one disk, or run from older copies, so acknowledged writes may \
+             be lost, and nothing goes on. Save what the nodes hold with `epochal salvage`"
         ))
     }
 

@@ -28,6 +28,7 @@ use repartitioning::Repartitioning;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::{fmt::Display, io, sync::Arc, time::Duration};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// One entry of the log.
 #[derive(Debug, Serialize, Deserialize)]
@@ -130,6 +131,14 @@ impl State {
         Some(self.history.iter().skip(skipped as usize))
     }
 
+    /// That of an epoch from the horizon on.
+    pub fn fingerprint(&self, epoch: Epoch) -> Option<Fingerprint> {
+        match self.history(epoch) {
+            Some(mut epochs) => epochs.next()?.link.0.own,
+            None => self.history(epoch.next())?.next()?.link.0.previous,
+        }
+    }
+
     /// Those of the sealed epochs from `first` on, as far as they are kept.
     pub fn times_of_day(&self, first: Epoch) -> Vec<(Epoch, WallTime)> {
         self.times_of_day.0.range(first..).map(|(&epoch, &time)| (epoch, time)).collect()
@@ -189,6 +198,7 @@ impl State {
 
     /// Seals the next epoch, and gives a verdict on each proposal.
     pub fn seal(&mut self, Seal { elapsed, horizon, proposals, time_of_day }: Seal) -> Vec<Verdict> {
+        let link = Since(self.next_link(elapsed, &proposals));
         // A new leader may know of a lower horizon than the last did, and it must not fall.
         self.horizon = self.horizon.max(horizon.min(self.sealed));
         self.sealed = self.sealed.next();
@@ -235,12 +245,22 @@ impl State {
         let partitions = self.partitions();
         let transfer = self.transfer(&allotments);
         let indexes = draft.indexes.values().map(|index| index.for_epoch(self.roster.cluster_version)).collect();
-        let sealed = Sealed { head, batches: draft.batches, indexes, allotments, partitions, transfer };
+        let sealed = Sealed { link, head, batches: draft.batches, indexes, allotments, partitions, transfer };
         self.history.push_back(Arc::new(sealed));
 
         assert!(self.horizon < self.sealed, "the newest epoch can be read");
         assert_eq!(self.history.len() as u64, self.sealed.0 - self.horizon.0, "each epoch above the horizon is kept");
         verdicts
+    }
+
+    /// No two proposals have the same id, and a leader counts the time that has elapsed in nanoseconds.
+    fn next_link(&self, elapsed: Duration, proposals: &[Proposal]) -> Link {
+        if self.roster.cluster_version < ClusterVersion::V7 {
+            return Link::default();
+        }
+        let previous = self.fingerprint(self.sealed);
+        let ids = Vec::from_iter(proposals.iter().map(|proposal| proposal.id));
+        Link { previous, own: Some(xxh3_64(&epochal_compat::encode(&(previous, elapsed, ids)))) }
     }
 
     /// Decides a proposal, at most once however often it comes.

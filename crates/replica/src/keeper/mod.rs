@@ -6,6 +6,7 @@
 //! that it cannot apply at all is [`poison`].
 
 pub mod copy;
+mod fork;
 mod gap;
 pub mod lagging;
 pub mod lineage;
@@ -25,6 +26,7 @@ use crate::replica::{Progress, Replica};
 use crate::routes::Hedge;
 use crate::tuning::applying::{GROUP_INLINE_BYTES, HURRY_FOR, INLINE_BYTES, INLINE_COST, LATE, MAX_TIME_BEHIND_READS};
 use bytes::Bytes;
+use epochal_compat::Since;
 use epochal_coordinator::{Incarnation, Receipt, Report};
 use epochal_model::{Epoch, ReplicaSet};
 use epochal_platform::rpc::Peer;
@@ -148,6 +150,7 @@ impl Keeper<'_> {
                 Some(records) => records,
                 None => self.fetch(&mut upstream, first).await?,
             };
+            self.stop_at_fork(&records).await;
             *self.replica.gap.lock() = None;
             // Records are derived from sealed epochs alone, so they are as true before their sync as after it.
             let _ = to_log.send((first, records.clone())).await;
@@ -349,6 +352,7 @@ impl Keeper<'_> {
             poison: self.poison.epoch(),
             registrations: 0,
             roster,
+            applied: Since(*self.replica.fingerprint.lock()),
         }
     }
 
