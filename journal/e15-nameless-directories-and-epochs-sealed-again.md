@@ -16,8 +16,8 @@ also when the reports had shown it that the log was short.
 
 ## The fix
 
-A member without an identity takes its cluster from its log. Where there is no log to ask, any replicas in the directory are marked as wrong before the node joins.
-They answer nothing until they have been copied from a peer, and their files stay until then.
+A member without an identity takes its cluster from its log. Where there is no such log, each replica's own log is asked, once the node has joined and before it writes an identity.
+From cluster version 7 on, every record names its cluster. A replica whose last record does not name this one is marked as wrong. It answers nothing until it has been copied from a peer, and its files stay until then.
 
 A follower passes its watermark on only once it would give that to a gateway, which it does not while its log is behind what the replicas reported.
 
@@ -29,7 +29,7 @@ and `lost_epochs_are_not_sealed_again_on_the_word_of_a_follower_that_knows_bette
 
 ## What it cost
 
-A node that is no member, and has lost both copies of its identity, is copied anew even if its files were sound. No format or message changes.
+Each record of a replica's log is about 10 bytes longer, which is a change of format in version 7. Until then, a node that is no member, and has lost both copies of its identity, is copied anew even if its files were sound.
 
 Up to six lost epochs can still be sealed again while no member hears any replica, if a member or a gateway has slept through the loss with its old watermark.
 [Their fingerprints now show that](e27-lost-epochs-were-sealed-again.md).
@@ -37,6 +37,5 @@ Up to six lost epochs can still be sealed again while no member hears any replic
 ## Attacked
 
 On six real nodes, both copies of the identity were removed from one member, all three members, and one and two of a set's other nodes. Each time the cluster came back with every document.
-Removed from all three nodes of a set that has no member among them, the set stays down, as none will lend to another. Nothing is deleted, and `salvage` got every document.
-[The manual](../docs/troubleshooting.md#when-a-file-is-damaged) now says how an operator vouches for one of them, which was tried too.
-It is kept as an open bug: `a_set_whose_nodes_have_all_lost_their_identities_comes_back` is expected to fail.
+Removed from all three nodes of a set that has no member among them, the set stayed down, as at first no replica could say whose it was, and none would lend to another. That is why the records now name their cluster.
+The test is `a_set_whose_nodes_have_all_lost_their_identities_comes_back`, which failed first. At version 6 [an operator vouches for one of them](../docs/troubleshooting.md#when-a-file-is-damaged), which was tried too.

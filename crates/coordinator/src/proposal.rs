@@ -289,6 +289,8 @@ pub enum Repeat {
 pub struct Sealed {
     /// Its place in history. It comes first, so that it can be read without the rest.
     pub link: Since<7, Link>,
+    /// Whose it is, for a replica that has nothing else to tell it.
+    pub cluster: Since<7, Option<u64>>,
     /// Its number, time and housekeeping.
     pub head: EpochHead,
     /// Its writes, in order.

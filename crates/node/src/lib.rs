@@ -19,6 +19,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::{convert::Infallible, io, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -61,6 +62,8 @@ pub struct Node {
     pool: Arc<Pool>,
     /// The newest that it knows the cluster to have reached.
     cluster_version: Mutex<ClusterVersion>,
+    /// Set while the replicas in its directory, if there are any, may be another cluster's.
+    is_nameless: AtomicBool,
     /// Why the last incarnation ended, and until when that explains the node's state.
     failure: Mutex<Option<(String, Duration)>>,
     /// Why there will be no other incarnation.
@@ -94,7 +97,8 @@ impl Node {
         let identity = read_identity(host, &member.name).await?;
         let cluster = match &identity {
             Some(identity) => Some(identity.cluster),
-            None => cluster_without_identity(host, seat.is_some()).await?,
+            None if seat.is_some() => cluster_in_log(host).await,
+            None => None,
         };
         let rpc = Rpc::bind(host, &listen, &member.address).await?;
         rpc.introduce_as(&member.name, seat, seeds.len());
@@ -123,6 +127,7 @@ impl Node {
             replicas: Replicas::new(host, &rpc, &client, &routes, &pool),
             gateway: member.roles.gateway.then(|| Gateway::start(host, &rpc, &client, &routes, &pool)),
             cluster_version: Mutex::new(identity.as_ref().map_or(ClusterVersion::FIRST, |identity| identity.version)),
+            is_nameless: cluster.is_none().into(),
             failure: Mutex::default(),
             retirement: OnceLock::new(),
             disk: Mutex::default(),
@@ -235,6 +240,12 @@ impl Node {
     }
 
     async fn save_identity(&self, cluster: u64) -> io::Result<()> {
+        // The identity vouches for all that is in the directory.
+        if self.is_nameless.load(Relaxed) {
+            let dir = self.host.dir();
+            self.host.blocking(move || distrust_replicas(&dir, cluster)).await?;
+            self.is_nameless.store(false, Relaxed);
+        }
         let name = self.member.name.clone();
         let identity = Identity { version: *self.cluster_version.lock(), cluster, name };
         write_identity(&self.host, identity).await
@@ -363,17 +374,12 @@ async fn read_identity(host: &Host, name: &str) -> io::Result<Option<Identity>> 
     Ok(Some(identity))
 }
 
-/// A directory without an identity need not be a new one. A member's log names its cluster too, but no replica does.
-async fn cluster_without_identity(host: &Host, is_member: bool) -> io::Result<Option<u64>> {
+/// A directory without an identity need not be a new one. A member's log names its cluster too.
+async fn cluster_in_log(host: &Host) -> Option<u64> {
     // Whatever is wrong with the log, the member will find that too.
-    let remains = if is_member { Remains::read(std::slice::from_ref(host)).await.ok().flatten() } else { None };
+    let remains = Remains::read(std::slice::from_ref(host)).await.ok()??;
     // No epoch is sealed before the founding is committed.
-    let cluster = remains.filter(|remains| remains.sealed > remains.origin).map(|remains| remains.cluster);
-    if cluster.is_none() {
-        let dir = host.dir();
-        host.blocking(move || distrust_replicas(&dir)).await?;
-    }
-    Ok(cluster)
+    (remains.sealed > remains.origin).then_some(remains.cluster)
 }
 
 /// The spare goes first, so that it never names an older version.

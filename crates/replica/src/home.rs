@@ -5,8 +5,11 @@
 //! the new one.
 
 use crate::keeper::lineage::Lineage;
+use crate::replica::LOG_FILE_BYTES;
+use crate::{group, partition};
+use bytes::Bytes;
 use epochal_model::{Epoch, ReplicaSet};
-use epochal_platform::{Dir, Host, is_damage};
+use epochal_platform::{Dir, Host, Wal, is_damage};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, io};
 
@@ -37,17 +40,31 @@ impl Verdict {
     pub const NAMELESS: Verdict = Verdict::Outvoted(Epoch(0));
 }
 
-/// Has all replicas in a data directory copied anew before they answer, since they may be another cluster's. Their files
-/// stay until then. Blocks.
-pub fn distrust_replicas(data: &Dir) -> io::Result<()> {
-    for name in data.list_subdirs()?.iter().filter(|name| name.starts_with("partition-") || name.starts_with("group-"))
-    {
-        let root = data.subdir(name)?;
-        // What it has noted of poison would speak of another history's epochs.
-        root.clear()?;
-        root.save(STANDING, &Standing { verdict: Some(Verdict::NAMELESS), ..Standing::default() })?;
+/// For a data directory that has lost its identity. Has each replica whose log does not name this cluster copied anew
+/// before it answers, since it may be another's. Its files stay until then. Blocks.
+pub fn distrust_replicas(data: &Dir, cluster: u64) -> io::Result<()> {
+    for name in data.list_subdirs()? {
+        let cluster_of = match name.split_once('-') {
+            Some(("partition", _)) => partition::cluster_of,
+            Some(("group", _)) => group::cluster_of,
+            _ => continue,
+        };
+        let root = data.subdir(&name)?;
+        if last_record(&root)?.and_then(|record| cluster_of(&record)) != Some(cluster) {
+            // What it has noted of poison would speak of another history's epochs.
+            root.clear()?;
+            root.save(STANDING, &Standing { verdict: Some(Verdict::NAMELESS), ..Standing::default() })?;
+        }
     }
     Ok(())
+}
+
+fn last_record(root: &Dir) -> io::Result<Option<Bytes>> {
+    let read = || {
+        let log = Wal::open(root.subdir("log")?, LOG_FILE_BYTES)?;
+        log.range().next_back().map_or(Ok(None), |last| Ok(log.read(last, 1)?.pop()))
+    };
+    read().or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })
 }
 
 /// What is known of a replica beyond its store and log. One that was never copied or judged has no such file.

@@ -3,6 +3,7 @@
 use crate::keeper::lineage::Lineage;
 use crate::timing::Timing;
 use bytes::Bytes;
+use epochal_compat::Since;
 use epochal_coordinator::{Incarnation, ProposalId, Report, Roster};
 use epochal_heat::Sample;
 use epochal_model::cost::Grant;
@@ -410,6 +411,8 @@ pub(crate) struct GroupChanges<B = Bytes> {
 pub(crate) struct GroupRecord<B = Bytes> {
     pub head: EpochHead,
     pub changes: GroupChanges<B>,
+    /// Whose it is, for a replica that has nothing else to tell it.
+    pub cluster: Since<7, Option<u64>>,
 }
 
 /// Asks a relay for a group's records from an epoch on, and waits a while for the first.

@@ -679,9 +679,8 @@ fn members_that_have_all_lost_their_identities_go_on_by_their_logs() {
     });
 }
 
-/// None of the three lends to another, until an operator vouches for one.
+/// None has a peer to copy, but each one's logs say whose they are.
 #[test]
-#[should_panic(expected = "the set stays down")]
 fn a_set_whose_nodes_have_all_lost_their_identities_comes_back() {
     World::run(0, async |world| {
         let members = start_apart(&world, SEEDS).await;

@@ -245,7 +245,9 @@ impl State {
         let partitions = self.partitions();
         let transfer = self.transfer(&allotments);
         let indexes = draft.indexes.values().map(|index| index.for_epoch(self.roster.cluster_version)).collect();
-        let sealed = Sealed { link, head, batches: draft.batches, indexes, allotments, partitions, transfer };
+        let names_cluster = self.roster.cluster_version >= ClusterVersion::V7;
+        let cluster = Since(self.founding.filter(|_| names_cluster).map(|founding| founding.cluster));
+        let sealed = Sealed { link, cluster, head, batches: draft.batches, indexes, allotments, partitions, transfer };
         self.history.push_back(Arc::new(sealed));
 
         assert!(self.horizon < self.sealed, "the newest epoch can be read");

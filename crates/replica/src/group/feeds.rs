@@ -5,6 +5,7 @@ use crate::encode;
 use crate::messages::{Feed, GroupRecord, ReadFeed};
 use crate::routes::Hedge;
 use bytes::Bytes;
+use epochal_compat::{ClusterVersion, Since};
 use epochal_events::{Event, emit};
 use epochal_model::{Epoch, EpochHead, GroupId, Partitioning, ReplicaSet};
 use futures::future::try_join_all;
@@ -87,8 +88,9 @@ impl Feeds {
             for (_, changes) in by_group.iter_mut().flat_map(|of_group| &mut of_group.by_index) {
                 *changes = context.host.expose(std::mem::take(changes));
             }
-            let records =
-                by_group.into_iter().map(|changes| encode(&GroupRecord { head: head.clone(), changes })).collect();
+            let cluster = Since(context.rpc.cluster().filter(|_| head.cluster_version.0 >= ClusterVersion::V7));
+            let record = |changes| encode(&GroupRecord { head: head.clone(), changes, cluster });
+            let records = by_group.into_iter().map(record).collect();
             Some(EpochFeeds { head, records })
         };
         (0..complete).map(join).collect()

@@ -25,13 +25,18 @@ use epochal_model::{Epoch, GroupId, ReplicaSet, Term};
 use std::io;
 
 pub(crate) fn apply(replica: &Replica, record: &[u8]) -> io::Result<()> {
-    let GroupRecord::<Bytes> { head, changes } = decode(record)?;
+    let GroupRecord::<Bytes> { head, changes, .. } = decode(record)?;
     replica.check_version(&head)?;
     if !changes.is_intact() {
         let cause = format!("the changes of epoch {} do not match their checksum", head.epoch);
         return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
     }
     replica.store.apply(&head, &changes.by_index)
+}
+
+/// The cluster that a record names, if any.
+pub(crate) fn cluster_of(record: &[u8]) -> Option<u64> {
+    decode::<GroupRecord<&[u8]>>(record).ok()?.cluster.0
 }
 
 pub(crate) fn count_written(replica: &Replica, request: CountWritten) -> Result<Vec<u64>, Refusal> {

@@ -27,7 +27,7 @@ mod uncertain;
 
 pub use budget::{Budget, Payer};
 pub use edit::{Edited, Editor};
-pub(crate) use records::SealedEpochs;
+pub(crate) use records::{SealedEpochs, cluster_of};
 pub use salvage::Survivor;
 pub use uncertain::SetAside;
 

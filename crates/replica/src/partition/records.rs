@@ -4,9 +4,9 @@
 use super::Partition;
 use super::transfer;
 use crate::context::Context;
-use crate::encode;
 use crate::keeper::Upstream;
 use crate::messages::{Parcel, ReadSlice};
+use crate::{decode, encode};
 use bytes::Bytes;
 use epochal_coordinator::{ProposalId, Sealed};
 use epochal_model::{Epoch, ReplicaSet};
@@ -25,6 +25,11 @@ pub(super) struct Record<B> {
     pub slices: Vec<B>,
     /// One from each of the epoch's owners, if it transfers rows to this partition.
     pub parcels: Vec<Parcel<B>>,
+}
+
+/// The cluster that a record names, if any.
+pub(crate) fn cluster_of(record: &[u8]) -> Option<u64> {
+    decode::<Record<&[u8]>>(record).ok()?.sealed.cluster.0
 }
 
 /// Makes a partition's records from the coordinator's epochs and the staged slices.
