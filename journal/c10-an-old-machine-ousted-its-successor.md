@@ -34,3 +34,11 @@ though not for an old machine that runs the previous build. A successor that is 
 
 Without that fix its test fails, as the successor is turned away. But the fix gave the members only 250 ms for the roster, so a node with an empty directory and a slower link
 never got its name back, even at its own address. It now asks again and waits for up to 10 s. The test is `a_node_with_an_empty_disk_gets_its_name_back_over_a_slow_link`, which failed first.
+
+## Attacked again
+
+In the simulation, `--take-back` and the wait for a successor were tried with a node that had moved, and with a successor that was only cut off. Both found something, and each has a story that failed first.
+
+- **A machine that had given its disk to another ousted that node.** The roster remembered only the addresses that were replaced. So the emptied machine took the name while the node was restarting, and the node, with its
+  sound disk, was turned away for good. From version 7 on the roster keeps the last four addresses that a node has moved from, and an empty directory there waits as at a replaced one.
+  The test is `a_machine_that_a_node_has_moved_from_does_not_take_its_name_while_it_is_down`. It cost a field in the roster.

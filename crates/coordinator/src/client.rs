@@ -204,7 +204,7 @@ impl Client {
         }
     }
 
-    /// A machine that was replaced may come back with an empty disk just while its successor restarts.
+    /// A machine that was replaced, or whose disk was moved to another, may come back with an empty disk just while its successor restarts.
     async fn why_not_replace(&self, member: &Member) -> Option<String> {
         let ask = |patience| async move {
             let calls = self.members.iter().map(|member| timeout(patience, self.rpc.call(member, &ReadOverview(0))));
@@ -221,7 +221,8 @@ impl Client {
         let roster = overviews.into_iter().filter_map(|overview| overview.roster).max_by_key(|it| it.version)?;
         let Member { name, address, .. } = member;
         let node = roster.find(name).filter(|&node| !roster.is_removed(node) && !roster.is_lost(node))?;
-        roster.has_replaced(node, &address.as_str().into()).then(|| {
+        let former = address.as_str().into();
+        (roster.has_replaced(node, &former) || roster.has_moved_from(node, &former)).then(|| {
             let successor = roster.peer(node);
             format!(
                 "{name} at {address} has been replaced by the node at {successor}, which may come back. If that one is \

@@ -284,6 +284,34 @@ fn a_replaced_machine_with_an_empty_disk_waits_for_a_successor_that_is_down_unti
     });
 }
 
+/// The disk has gone to another machine, and the first starts again without it.
+#[test]
+fn a_machine_that_a_node_has_moved_from_does_not_take_its_name_while_it_is_down() {
+    World::run(0, async |world| {
+        found(&world, SEEDS).await;
+        start(&world, "g", SEEDS).await;
+        sleep(SECOND).await;
+        world.machine("other-g").restore_disk(&world.machine("g").copy_disk());
+        world.machine("g").wipe();
+        start(&world, "other-g", SEEDS).await;
+        sleep(5 * SECOND).await;
+
+        world.machine("other-g").kill();
+        start(&world, "g", SEEDS).await;
+        sleep(10 * SECOND).await;
+        let moved = start(&world, "other-g", SEEDS).await;
+        sleep(10 * SECOND).await;
+        assert_eq!(moved.health().state, NodeState::Serving);
+
+        // With its disk it may move back unasked.
+        world.machine("g").restore_disk(&world.machine("other-g").copy_disk());
+        world.machine("other-g").wipe();
+        let back = start(&world, "g", SEEDS).await;
+        sleep(10 * SECOND).await;
+        assert_eq!(back.health().state, NodeState::Serving);
+    });
+}
+
 #[test]
 fn a_node_with_an_empty_disk_gets_its_name_back_over_a_slow_link() {
     World::run(0, async |world| {

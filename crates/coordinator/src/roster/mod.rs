@@ -12,7 +12,7 @@ pub(crate) use moves::{Change, MAX_QUORUM_LEAD};
 pub use space::{Room, SpaceReport};
 
 use crate::Founding;
-use epochal_compat::{ClusterVersion, Supported};
+use epochal_compat::{ClusterVersion, Since, Supported};
 use epochal_model::{
     Grouping, GroupingLayout, Layout, Member, NodeId, Partitioning, PartitioningLayout, Policy, ReplicaSet, Roles,
 };
@@ -23,6 +23,8 @@ use std::{collections::BTreeMap, num::NonZeroU16, sync::OnceLock};
 /// Unless told otherwise, a cluster has room to grow to this many nodes a zone before it needs new partitions or
 /// groups. More would cost every edit, since each partition sends a feed to every group in every epoch.
 const MIN_SETS: usize = 4;
+/// Some nodes get a new address at every start, and every node has a copy of the roster.
+const MAX_MOVES_REMEMBERED: usize = 4;
 
 /// The cluster's nodes and layout. A copy may be out of date; a higher `version` is newer.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -62,6 +64,8 @@ struct Entry {
     versions: Supported,
     /// Where the machines were that this one has replaced.
     replaced: Vec<Address>,
+    /// Where it was before its last few moves, oldest first. With its disk, it may go back there.
+    moved_from: Since<7, Vec<Address>>,
     #[serde(skip)]
     peer: OnceLock<Peer>,
 }
@@ -108,6 +112,11 @@ impl Roster {
     /// Whether a node has taken the place of a machine at this address.
     pub(crate) fn has_replaced(&self, node: NodeId, address: &Address) -> bool {
         self.entry(node).replaced.contains(address)
+    }
+
+    /// Whether a node has taken its disk away from this address.
+    pub(crate) fn has_moved_from(&self, node: NodeId, address: &Address) -> bool {
+        self.entry(node).moved_from.0.contains(address)
     }
 
     /// Whether an operator has asked for a node's removal, and it still holds something.
@@ -207,6 +216,7 @@ impl Roster {
             space: SpaceReport::default(),
             versions: Supported { oldest: self.cluster_version, newest: self.cluster_version },
             replaced: Vec::new(),
+            moved_from: Since::default(),
             peer: OnceLock::new(),
         };
         match self.nodes.get_mut(usize::from(node.0)) {
@@ -216,6 +226,12 @@ impl Roster {
             Some(old) => {
                 entry.replaced = old.replaced.iter().chain(new.then_some(&old.address)).cloned().collect();
                 entry.replaced.retain(|former| *former != entry.address);
+                if self.cluster_version >= ClusterVersion::V7 {
+                    let mut left = old.moved_from.0.clone();
+                    left.extend((!new).then(|| old.address.clone()));
+                    left.retain(|former| *former != entry.address);
+                    entry.moved_from.0 = left.split_off(left.len().saturating_sub(MAX_MOVES_REMEMBERED));
+                }
                 *old = match old.membership {
                     Membership::Removed => entry,
                     membership => Entry { membership, space: old.space.updated(Room::Enough), ..entry },
