@@ -42,3 +42,6 @@ In the simulation, `--take-back` and the wait for a successor were tried with a 
 - **A machine that had given its disk to another ousted that node.** The roster remembered only the addresses that were replaced. So the emptied machine took the name while the node was restarting, and the node, with its
   sound disk, was turned away for good. From version 7 on the roster keeps the last four addresses that a node has moved from, and an empty directory there waits as at a replaced one.
   The test is `a_machine_that_a_node_has_moved_from_does_not_take_its_name_while_it_is_down`. It cost a field in the roster.
+- **A member that was only cut off for five minutes lost its seat** to the emptied machine that it had replaced. Nobody had asked for that, and two running processes then had one seat, which the guarantees do not cover.
+  A member is now replaced from a former address only with `--take-back`. The test is `a_member_that_is_cut_off_until_it_is_lost_keeps_its_seat_from_the_machine_that_it_replaced`.
+  The end of `a_replaced_machine_with_an_empty_disk_waits_for_a_successor_that_is_down_until_that_is_lost` had asked for just that takeover, and now has a data node in the member's place.

@@ -277,9 +277,17 @@ fn a_replaced_machine_with_an_empty_disk_waits_for_a_successor_that_is_down_unti
         assert_eq!(successor.health().state, NodeState::Serving);
         assert!(fails_with(&former, "a is running at other-a:9300"));
 
-        world.machine("other-a").kill();
-        let former = start(&world, "a", SEEDS).await;
-        sleep(320 * SECOND).await;
+        // A member's seat is never taken unasked, so the end of the story is that of a node which has none.
+        start_one_apart(&world, "a-data").await;
+        sleep(10 * SECOND).await;
+        world.machine("a-data").wipe();
+        start_one_apart(&world, "other-a-data").await;
+        sleep(10 * SECOND).await;
+        world.machine("other-a-data").kill();
+        let former = start_one_apart(&world, "a-data").await;
+        sleep(60 * SECOND).await;
+        assert_ne!(former.health().state, NodeState::Serving);
+        sleep(260 * SECOND).await;
         assert_eq!(former.health().state, NodeState::Serving);
     });
 }
@@ -309,6 +317,26 @@ fn a_machine_that_a_node_has_moved_from_does_not_take_its_name_while_it_is_down(
         let back = start(&world, "g", SEEDS).await;
         sleep(10 * SECOND).await;
         assert_eq!(back.health().state, NodeState::Serving);
+    });
+}
+
+/// Silence does not show that it is dead, and two processes in one seat could each make a majority.
+#[test]
+fn a_member_that_is_cut_off_until_it_is_lost_keeps_its_seat_from_the_machine_that_it_replaced() {
+    World::run(0, async |world| {
+        found(&world, SEEDS).await;
+        world.machine("a").wipe();
+        let successor = start(&world, "other-a", ["other-a", "b", "c"]).await;
+        sleep(10 * SECOND).await;
+        for other in SEEDS {
+            world.cut("other-a", other);
+            world.cut(other, "other-a");
+        }
+        start(&world, "a", SEEDS).await;
+        sleep(320 * SECOND).await;
+        world.heal();
+        sleep(30 * SECOND).await;
+        assert_eq!(successor.health().state, NodeState::Serving);
     });
 }
 
