@@ -72,7 +72,7 @@ async fn live<S: StateMachine>(
         context.obstacle.send_replace(None);
         applier.check_within(&image)?;
         check_place::<S>(context, &image)?;
-        if is_admitted || !is_successor::<S>(context, own, &image) {
+        if is_admitted || !awaits_admission::<S>(context, own, &image) {
             break image;
         }
         // The peers commit the change between them, so both their disks have it. Had we helped, one of them could lose
@@ -105,8 +105,15 @@ fn check_place<S: StateMachine>(context: &Context, image: &Image) -> io::Result<
     objection.map_or(Ok(()), |reason| Err(io::Error::other(reason)))
 }
 
-/// A replica that has moved with its disk leaves nothing behind that could be taken for it.
-fn is_successor<S: StateMachine>(context: &Context, own: &Image, adopted: &Image) -> bool {
-    own.ballot.term == 0
-        && S::changes_hands(context.config.me, context.rpc.address(), &adopted.snapshot().state, adopted.commands())
+/// Whether this replica is new at its address, and its peers can record that without it.
+fn awaits_admission<S: StateMachine>(context: &Context, own: &Image, adopted: &Image) -> bool {
+    let Context { config, rpc, .. } = context;
+    let is_new_at =
+        |place, address: &str| S::changes_hands(place, address, &adopted.snapshot().state, adopted.commands());
+    // Replicas that have moved together, with their disks, would wait for each other.
+    let has_peers_in_place = || {
+        let has_moved = |peer: usize| is_new_at(peer, rpc.resolve(&config.peers[peer]).address());
+        !context.is_alone() && config.absent.is_none() && !context.others().any(has_moved)
+    };
+    is_new_at(config.me, rpc.address()) && (own.ballot.term == 0 || has_peers_in_place())
 }

@@ -42,10 +42,11 @@ pub trait StateMachine: Send + Sync + 'static {
     }
 
     /// The address of the replica that, by such a log, has taken over this place among the peers from a machine at this
-    /// address.
+    /// address. If that machine's disk `is_empty`, it may be the same replica, which has taken its disk elsewhere.
     fn successor(
         _place: usize,
         _address: &str,
+        _is_empty: bool,
         _snapshot: &[Bytes],
         _: impl Iterator<Item = Self::Command>,
     ) -> Option<Address> {

@@ -60,7 +60,8 @@ pub async fn recover<S: StateMachine>(context: &Context, own: &Image, is_damaged
 
         // Even an empty disk there will not do: it would hide what the successor has, and so count as a second loss.
         let replaced = BTreeMap::from_iter(surveyed.iter().filter_map(|(&peer, address)| {
-            let successor = S::successor(peer, address, &image.snapshot().state, image.commands())?;
+            let is_empty = reports[&peer].term == 0;
+            let successor = S::successor(peer, address, is_empty, &image.snapshot().state, image.commands())?;
             Some((peer, Peer::member(peer, &successor).guessed()))
         }));
         if let Some((&peer, successor)) = replaced.first_key_value() {

@@ -401,15 +401,52 @@ fn a_member_with_old_seeds_does_not_recover_from_a_machine_that_has_been_replace
     }
 }
 
+/// Its disk has gone elsewhere, so it must not pass for one that has lost it.
+#[test]
+fn a_member_with_old_seeds_does_not_recover_from_a_machine_that_a_peer_has_moved_from() {
+    let new_seeds = ["a", "b", "other-c"];
+    for seed in 0..3 {
+        World::run(seed, async |world| {
+            let nodes = found(&world, SEEDS).await;
+            world.machine("c").kill();
+            world.machine("other-c").restore_disk(&world.machine("c").copy_disk());
+            world.machine("c").wipe();
+            let moved = start(&world, "other-c", new_seeds).await;
+            sleep(10 * SECOND).await;
+            let older = world.machine("b").copy_disk();
+            isolate(&world, "a");
+            create_index(&moved, "shop").await;
+
+            ["b", "other-c"].iter().for_each(|name| world.machine(name).power_cut());
+            world.machine("b").restore_disk(&older);
+            world.heal();
+            join_all(["b", "c"].map(|name| start(&world, name, SEEDS))).await;
+            sleep(20 * SECOND).await;
+            assert!(create(&nodes[0], "shop").await.is_err(), "the index has been lost");
+
+            let moved = start(&world, "other-c", new_seeds).await;
+            sleep(30 * SECOND).await;
+            assert_eq!(moved.health().state, NodeState::Serving);
+            assert_eq!(create(&nodes[0], "shop").await.map_err(|error| error.contains("already exists")), Err(true));
+        });
+    }
+}
+
 /// The peers are restarted with the successor among their seeds, so they answer it before it has registered.
 #[test]
 fn a_successor_decides_nothing_until_both_of_its_peers_know_of_it() {
     let new_seeds = ["a", "b", "other-c"];
-    for (seed, is_emptied) in (0..6).zip([false, true].into_iter().cycle()) {
+    // Whether b's disk will be emptied and not put back to an older copy, and whether the successor is given c's disk.
+    let cases = [(false, false), (true, false), (false, true)];
+    for (seed, (is_emptied, is_moved)) in (0..9).zip(cases.into_iter().cycle()) {
         World::run(seed, async |world| {
             found(&world, SEEDS).await;
             SEEDS.iter().for_each(|name| world.machine(name).power_cut());
             let older = world.machine("b").copy_disk();
+            if is_moved {
+                world.machine("other-c").restore_disk(&world.machine("c").copy_disk());
+                world.machine("c").wipe();
+            }
             let nodes = join_all(new_seeds.map(|name| start(&world, name, new_seeds))).await;
             // That is long enough to recover, and too short for an election.
             sleep(SECOND / 4).await;

@@ -180,10 +180,14 @@ impl StateMachine for Ledger {
     fn successor(
         seat: usize,
         address: &str,
+        is_empty: bool,
         snapshot: &[Bytes],
         commands: impl Iterator<Item = Command>,
     ) -> Option<Address> {
-        State::registered_by(snapshot, commands)?.roster.successor(seat, address).cloned()
+        let roster = State::registered_by(snapshot, commands)?.roster;
+        let &node = roster.seats.get(&seat)?;
+        let has_moved = is_empty && roster.has_moved_from(node, &address.into());
+        roster.successor(seat, address).or(has_moved.then(|| roster.peer(node).address())).cloned()
     }
 
     /// Only the snapshot is sure to have been committed, so any other address in the log leaves it in doubt.
