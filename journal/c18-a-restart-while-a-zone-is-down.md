@@ -9,7 +9,15 @@
    its disk from the moment when the cut moved.
 
 In both, a has had the same messages at the same times, and b starts with the same bytes. Only one disk has forgotten, so the second is within the assumptions. Whatever lets a and b go on in the first history lets them in the second, where
-an acknowledged write is lost and its epoch is sealed again. So one of three things must go: that any majority serves, that a disk may be an older copy, or going on here. This is an argument, and no model was made.
+an acknowledged write is lost and its epoch is sealed again. So one of three things must go: that any majority serves, that a disk may be an older copy, or going on here.
+
+**The model.** `crates/spec/src/restarting.rs` checks this in every state of three members with one write, where one disk at a time may go back to an older copy.
+
+| A member that restarts | Outcome | Test |
+| --- | --- | --- |
+| hears from both peers, as now | No write is lost. Both histories above are reached, and end with the same role, term and log at a and at b. | `holds_if_a_member_hears_from_both_peers_and_one_peer_cannot_tell_it_enough` |
+| trusts its disk | A write is lost. | `a_member_that_trusts_its_disk_loses_a_write` |
+| trusts its disk if a peer still leads in that disk's term | A write is lost. | `a_member_that_trusts_its_disk_and_its_leader_loses_a_write` |
 
 **What would cure a part.** Each tells the two histories apart in some cases. None was built.
 
