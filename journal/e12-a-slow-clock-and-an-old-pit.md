@@ -31,6 +31,6 @@ A real node was shown certificates by a TLS client. It took one from the future.
 
 **Found: one handshake, with no secret at all, kept a node busy for over 40 s.** The chain was checked again at each beginning that it held. One of 159 forged certificates had 150 beginnings,
 and a knot that takes 50 ms to search. A chain is now checked at most three times, so one in which three certificates are yet to begin, each after the last, is refused.
-The test is `a_chain_of_many_beginnings_is_not_checked_at_each`. That handshake now takes 0.3 s, and the worst that was tried 0.8 s.
+The test is `a_chain_of_many_beginnings_is_not_checked_at_each`. That handshake then took 0.3 s, and the worst that was tried 0.8 s, which [E30](e30-a-forged-chain-kept-a-thread-busy.md) has cured.
 
 `no_number_of_epochs_ends_a_pin_from_version_7_on` was run without its fix, and failed. By reading, no store, replica or search narrows an epoch to 32 bits.

@@ -1,6 +1,7 @@
 //! Clocks need not agree, so a node takes a certificate that, by its own clock, is yet to be issued.
 //!
-//! That lets in nobody whom the authority has not vouched for. One that has run out is still refused.
+//! That lets in nobody whom the authority has not vouched for. One that has run out is still refused. Anybody can show a
+//! chain, so the work that one may take is bounded here too.
 
 use std::sync::Arc;
 
@@ -11,7 +12,24 @@ use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, 
 
 /// A verifier that does all that the inner one does, but no earlier than a chain is valid.
 #[derive(Debug)]
-pub(super) struct AcceptsEarly<V: ?Sized>(pub Arc<V>);
+pub(super) struct AcceptsEarly<V: ?Sized> {
+    inner: Arc<V>,
+    max_intermediates: usize,
+}
+
+/// A verifier tries them in every order, and reads each anew at every step. A dozen take it seconds.
+const MAX_INTERMEDIATES: usize = 3;
+
+impl<V: ?Sized> AcceptsEarly<V> {
+    /// Other nodes' chains may be as long as this one's own.
+    pub fn new(inner: Arc<V>, own_intermediates: usize) -> Arc<Self> {
+        Arc::new(AcceptsEarly { inner, max_intermediates: own_intermediates.max(MAX_INTERMEDIATES) })
+    }
+
+    fn first_few<'a, T>(&self, intermediates: &'a [T]) -> &'a [T] {
+        &intermediates[..intermediates.len().min(self.max_intermediates)]
+    }
+}
 
 /// Enough for a node's certificate and an intermediate one. Anybody can send a chain that is costly to check, with hundreds
 /// of beginnings.
@@ -39,7 +57,7 @@ macro_rules! verify_signatures_alike {
             certificate: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            self.0.verify_tls12_signature(message, certificate, signature)
+            self.inner.verify_tls12_signature(message, certificate, signature)
         }
 
         fn verify_tls13_signature(
@@ -48,11 +66,11 @@ macro_rules! verify_signatures_alike {
             certificate: &CertificateDer<'_>,
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
-            self.0.verify_tls13_signature(message, certificate, signature)
+            self.inner.verify_tls13_signature(message, certificate, signature)
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-            self.0.supported_verify_schemes()
+            self.inner.supported_verify_schemes()
         }
     };
 }
@@ -66,7 +84,8 @@ impl<V: ServerCertVerifier + ?Sized> ServerCertVerifier for AcceptsEarly<V> {
         ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        once_valid(now, |time| self.0.verify_server_cert(certificate, intermediates, name, ocsp_response, time))
+        let intermediates = self.first_few(intermediates);
+        once_valid(now, |time| self.inner.verify_server_cert(certificate, intermediates, name, ocsp_response, time))
     }
 
     verify_signatures_alike!();
@@ -74,7 +93,7 @@ impl<V: ServerCertVerifier + ?Sized> ServerCertVerifier for AcceptsEarly<V> {
 
 impl<V: ClientCertVerifier + ?Sized> ClientCertVerifier for AcceptsEarly<V> {
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        self.0.root_hint_subjects()
+        self.inner.root_hint_subjects()
     }
 
     fn verify_client_cert(
@@ -83,7 +102,8 @@ impl<V: ClientCertVerifier + ?Sized> ClientCertVerifier for AcceptsEarly<V> {
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        once_valid(now, |time| self.0.verify_client_cert(certificate, intermediates, time))
+        let intermediates = self.first_few(intermediates);
+        once_valid(now, |time| self.inner.verify_client_cert(certificate, intermediates, time))
     }
 
     verify_signatures_alike!();
@@ -102,4 +122,29 @@ fn a_chain_of_many_beginnings_is_not_checked_at_each() {
         (verdict.is_ok(), checks.get())
     };
     assert_eq!([0, 2, 150].map(judge), [(true, 1), (true, 3), (false, 3)]);
+}
+
+/// Each of them could have issued any other, so there are more paths than a verifier tries before it gives up.
+#[test]
+fn a_knot_of_forged_certificates_is_not_searched() {
+    use rcgen::{BasicConstraints, CertificateParams, CustomExtension, DnType, IsCa, Issuer, KeyPair};
+
+    let named = |name: &str, is_ca| {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.is_ca = if is_ca { IsCa::Ca(BasicConstraints::Unconstrained) } else { IsCa::NoCa };
+        params.custom_extensions = (0..400).map(|i| CustomExtension::from_oid_content(&[1, 2, i], vec![])).collect();
+        params
+    };
+    let key = || KeyPair::generate().unwrap();
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(named("authority", true).self_signed(&key()).unwrap().into()).unwrap();
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let verifier = rustls::server::WebPkiClientVerifier::builder_with_provider(roots.into(), provider).build().unwrap();
+
+    let forger = Issuer::new(named("knot", true), key());
+    let forge = |name, is_ca| CertificateDer::from(named(name, is_ca).signed_by(&key(), &forger).unwrap());
+    let (own, knot) = (forge("node", false), Vec::from_iter((0..12).map(|_| forge("knot", true))));
+    let verdict = AcceptsEarly::new(verifier, 0).verify_client_cert(&own, &knot, UnixTime::now());
+    assert_eq!(verdict.err(), Some(CertificateError::UnknownIssuer.into()));
 }

@@ -56,9 +56,9 @@ impl Tls {
         let key = PrivateKeyDer::from_pem_slice(key).map_err(|_| io::Error::other("the node's key is not in PEM"))?;
 
         let of_servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone());
-        let of_servers = Arc::new(AcceptsEarly(of_servers.build().map_err(io::Error::other)?));
+        let of_servers = AcceptsEarly::new(of_servers.build().map_err(io::Error::other)?, chain.len() - 1);
         let of_callers = WebPkiClientVerifier::builder_with_provider(roots, provider.clone());
-        let of_callers = Arc::new(AcceptsEarly(of_callers.build().map_err(io::Error::other)?));
+        let of_callers = AcceptsEarly::new(of_callers.build().map_err(io::Error::other)?, chain.len() - 1);
         of_servers
             .verify_server_cert(&chain[0], &chain[1..], &host_of(address)?, &[], UnixTime::now())
             .map_err(|error| io::Error::other(format!("other nodes would refuse this one at {address}: {error}")))?;
