@@ -25,7 +25,7 @@ pub use client::{Client, Unanswered};
 pub use epochal_consensus::Config as Seat;
 pub use messages::{MAX_NOTICE, Overview, ReadWatermark, Receipt, Report, Watermark};
 pub use proposal::{
-    Allotment, Batch, Bookmark, Decision, Fingerprint, Founding, Incarnation, Intent, Joined, KeyUse, Link,
+    Allotment, Batch, Bookmark, Decision, Fingerprint, Fingerprints, Founding, Incarnation, Intent, Joined, KeyUse,
     MAX_LAG_OF_NOW, Outcome, PROPOSAL_TTL, Proposal, ProposalId, RESULTS, Repeat, Sealed, SealedBatch, Share, Stride,
     Transfer, Verdict, is_near,
 };

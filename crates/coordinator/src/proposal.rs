@@ -288,7 +288,7 @@ pub enum Repeat {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sealed {
     /// Its place in history. It comes first, so that it can be read without the rest.
-    pub link: Since<7, Link>,
+    pub fingerprints: Since<7, Fingerprints>,
     /// Whose it is, for a replica that has nothing else to tell it.
     pub cluster: Since<7, Option<u64>>,
     /// Its number, time and housekeeping.
@@ -312,7 +312,7 @@ pub type Fingerprint = u64;
 
 /// Ties an epoch to the one before. Epochs from before cluster version 7 have no fingerprint.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Link {
+pub struct Fingerprints {
     /// That of the epoch before.
     pub previous: Option<Fingerprint>,
     /// Its own.

@@ -134,8 +134,8 @@ impl State {
     /// That of an epoch from the horizon on.
     pub fn fingerprint(&self, epoch: Epoch) -> Option<Fingerprint> {
         match self.history(epoch) {
-            Some(mut epochs) => epochs.next()?.link.0.own,
-            None => self.history(epoch.next())?.next()?.link.0.previous,
+            Some(mut epochs) => epochs.next()?.fingerprints.0.own,
+            None => self.history(epoch.next())?.next()?.fingerprints.0.previous,
         }
     }
 
@@ -198,7 +198,7 @@ impl State {
 
     /// Seals the next epoch, and gives a verdict on each proposal.
     pub fn seal(&mut self, Seal { elapsed, horizon, proposals, time_of_day }: Seal) -> Vec<Verdict> {
-        let link = Since(self.next_link(elapsed, &proposals));
+        let fingerprints = Since(self.next_fingerprints(elapsed, &proposals));
         // A new leader may know of a lower horizon than the last did, and it must not fall.
         self.horizon = self.horizon.max(horizon.min(self.sealed));
         self.sealed = self.sealed.next();
@@ -247,7 +247,8 @@ impl State {
         let indexes = draft.indexes.values().map(|index| index.for_epoch(self.roster.cluster_version)).collect();
         let names_cluster = self.roster.cluster_version >= ClusterVersion::V7;
         let cluster = Since(self.founding.filter(|_| names_cluster).map(|founding| founding.cluster));
-        let sealed = Sealed { link, cluster, head, batches: draft.batches, indexes, allotments, partitions, transfer };
+        let sealed =
+            Sealed { fingerprints, cluster, head, batches: draft.batches, indexes, allotments, partitions, transfer };
         self.history.push_back(Arc::new(sealed));
 
         assert!(self.horizon < self.sealed, "the newest epoch can be read");
@@ -256,13 +257,13 @@ impl State {
     }
 
     /// No two proposals have the same id, and a leader counts the time that has elapsed in nanoseconds.
-    fn next_link(&self, elapsed: Duration, proposals: &[Proposal]) -> Link {
+    fn next_fingerprints(&self, elapsed: Duration, proposals: &[Proposal]) -> Fingerprints {
         if self.roster.cluster_version < ClusterVersion::V7 {
-            return Link::default();
+            return Fingerprints::default();
         }
         let previous = self.fingerprint(self.sealed);
         let ids = Vec::from_iter(proposals.iter().map(|proposal| proposal.id));
-        Link { previous, own: Some(xxh3_64(&epochal_compat::encode(&(previous, elapsed, ids)))) }
+        Fingerprints { previous, own: Some(xxh3_64(&epochal_compat::encode(&(previous, elapsed, ids)))) }
     }
 
     /// Decides a proposal, at most once however often it comes.

@@ -8,14 +8,14 @@ use crate::decode;
 use crate::keeper::Keeper;
 use bytes::Bytes;
 use epochal_compat::Since;
-use epochal_coordinator::Link;
+use epochal_coordinator::Fingerprints;
 use std::future::pending;
 
 impl Keeper<'_> {
     /// Never returns if the records follow another epoch than the last that was applied.
     pub(super) async fn stop_at_fork(&self, records: &[Bytes]) {
         let (Some((epoch, ours)), Some(record)) = (*self.replica.fingerprint.lock(), records.first()) else { return };
-        let theirs = decode::<Since<7, Link>>(record).ok().and_then(|link| link.0.previous);
+        let theirs = decode::<Since<7, Fingerprints>>(record).ok().and_then(|it| it.0.previous);
         if theirs.is_some_and(|theirs| theirs != ours) {
             let fork = format!(
                 "{} has another epoch {epoch} than the coordinator, which must have lost two disks and sealed that again. \

@@ -174,7 +174,7 @@ impl Partition {
         let ids = |index| items.get(&index).into_iter().flatten().map(|(item, _)| item.id);
         let packer = outgoing.map(|transfer| Packer::before(&self.replica, transfer, head.time, ids)).transpose()?;
         self.store_changes(head, changes.clone())?;
-        *self.replica.fingerprint.lock() = sealed.link.0.own.map(|own| (head.epoch, own));
+        *self.replica.fingerprint.lock() = sealed.fingerprints.0.own.map(|own| (head.epoch, own));
         let parcels = packer.map(Packer::pack).transpose()?.unwrap_or_default();
 
         // All that was made stays in memory until the horizon passes it, so new slices have to wait for it. But what is
