@@ -24,13 +24,13 @@ while the old process still runs is refused, and must be started again. One rule
 An old machine with an *empty* disk still took the name while its successor was down, as `tools/reproducers/old_machine_takes_the_name_of_a_successor_that_is_down.py` showed.
 The cluster sees the same name, address and empty directory as when an operator replaces the successor on the former machine. So only the operator can tell the two apart.
 
-A node with an empty directory now reads the roster before it takes a name that is in use. If its address is among those that this name has replaced, it waits, and logs why, until the successor
-is `lost`. A successor that comes back meanwhile keeps its name. `--take-back` is the operator's word that it will not, and `epochal cluster replace` gives that by itself. A pod keeps its address, so Kubernetes needs nothing.
+A node with an empty directory now reads the roster before it takes a name that is in use. If its address is among those that this name has replaced, it waits, and logs why.
+A successor that comes back keeps its name. `--take-back` is the operator's word that it will not, and `epochal cluster replace` gives that by itself. A pod keeps its address, so Kubernetes needs nothing.
 
-The test is `a_replaced_machine_with_an_empty_disk_waits_for_a_successor_that_is_down_until_that_is_lost`, in `crates/sim/tests/identity.rs`. The reproducer failed before, and holds.
+The test is `a_replaced_machine_with_an_empty_disk_waits_for_a_successor_that_is_down`, in `crates/sim/tests/identity.rs`. The reproducer failed before, and holds.
 
 It cost a flag in one step of the manual. A node that takes a name needs a majority of the members in reach, and waits 250 ms more if one is silent. No message has changed, so it holds at version 6 too,
-though not for an old machine that runs the previous build. A successor that is down for longer than `--rebuild-after` can still be replaced so.
+though not for an old machine that runs the previous build.
 
 Without that fix its test fails, as the successor is turned away. But the fix gave the members only 250 ms for the roster, so a node with an empty directory and a slower link
 never got its name back, even at its own address. It now asks again and waits for up to 10 s. The test is `a_node_with_an_empty_disk_gets_its_name_back_over_a_slow_link`, which failed first.
@@ -43,5 +43,5 @@ In the simulation, `--take-back` and the wait for a successor were tried with a 
   sound disk, was turned away for good. From version 7 on the roster keeps the last four addresses that a node has moved from, and an empty directory there waits as at a replaced one.
   The test is `a_machine_that_a_node_has_moved_from_does_not_take_its_name_while_it_is_down`. It cost a field in the roster.
 - **A member that was only cut off for five minutes lost its seat** to the emptied machine that it had replaced. Nobody had asked for that, and two running processes then had one seat, which the guarantees do not cover.
-  A member is now replaced from a former address only with `--take-back`. The test is `a_member_that_is_cut_off_until_it_is_lost_keeps_its_seat_from_the_machine_that_it_replaced`.
-  The end of `a_replaced_machine_with_an_empty_disk_waits_for_a_successor_that_is_down_until_that_is_lost` had asked for just that takeover, and now has a data node in the member's place.
+  The wait had ended once the successor was `lost`. Now only `--take-back` ends it, for any node. The test is `a_member_that_is_cut_off_until_it_is_lost_keeps_its_seat_from_the_machine_that_it_replaced`.
+  The end of `a_replaced_machine_with_an_empty_disk_waits_for_a_successor_that_is_down` had asked for just that takeover, and now shows that a lost data node keeps its name too.

@@ -219,10 +219,9 @@ impl Client {
             return Some("no majority of the coordinator is in reach".into());
         }
         let roster = overviews.into_iter().filter_map(|overview| overview.roster).max_by_key(|it| it.version)?;
-        let Member { name, address, roles, .. } = member;
-        // One that is lost may only be cut off. Its replicas then just stop counting, but a seat would count twice.
-        let is_given_up = |node| roster.is_removed(node) || (roster.is_lost(node) && !roles.coordinator);
-        let node = roster.find(name).filter(|&node| !is_given_up(node))?;
+        let Member { name, address, .. } = member;
+        // Even a successor that is lost may only be cut off.
+        let node = roster.find(name).filter(|&node| !roster.is_removed(node))?;
         let former = address.as_str().into();
         (roster.has_replaced(node, &former) || roster.has_moved_from(node, &former)).then(|| {
             let successor = roster.peer(node);

@@ -263,7 +263,7 @@ fn a_replaced_machine_that_comes_back_with_an_empty_disk_is_turned_away() {
 }
 
 #[test]
-fn a_replaced_machine_with_an_empty_disk_waits_for_a_successor_that_is_down_until_that_is_lost() {
+fn a_replaced_machine_with_an_empty_disk_waits_for_a_successor_that_is_down() {
     World::run(0, async |world| {
         found(&world, SEEDS).await;
         world.machine("a").wipe();
@@ -277,7 +277,7 @@ fn a_replaced_machine_with_an_empty_disk_waits_for_a_successor_that_is_down_unti
         assert_eq!(successor.health().state, NodeState::Serving);
         assert!(fails_with(&former, "a is running at other-a:9300"));
 
-        // A member's seat is never taken unasked, so the end of the story is that of a node which has none.
+        // So does a data node, and even once its successor is lost.
         start_one_apart(&world, "a-data").await;
         sleep(10 * SECOND).await;
         world.machine("a-data").wipe();
@@ -285,10 +285,11 @@ fn a_replaced_machine_with_an_empty_disk_waits_for_a_successor_that_is_down_unti
         sleep(10 * SECOND).await;
         world.machine("other-a-data").kill();
         let former = start_one_apart(&world, "a-data").await;
-        sleep(60 * SECOND).await;
-        assert_ne!(former.health().state, NodeState::Serving);
-        sleep(260 * SECOND).await;
-        assert_eq!(former.health().state, NodeState::Serving);
+        sleep(320 * SECOND).await;
+        let successor = start_one_apart(&world, "other-a-data").await;
+        sleep(30 * SECOND).await;
+        assert_eq!(successor.health().state, NodeState::Serving);
+        assert!(fails_with(&former, "a-data is running at other-a-data:9300"));
     });
 }
 
