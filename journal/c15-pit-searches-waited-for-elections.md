@@ -10,7 +10,7 @@ record it (`coordinator/server/renewals.rs`). To renew in the background from th
 
 **The test.** `a_search_under_an_idle_pin_needs_no_leader_and_renews_it_though_its_gateway_dies`.
 
-**What it cost.** A new request, `HoldRenewal`, from cluster version 7 on. A pit with under 4 s left still waits for the leader.
+**What it cost.** A new request, `HoldRenewal`, from cluster version 7 on.
 
 ## Attacked
 
@@ -22,10 +22,17 @@ By reading, no held renewal lets a pit be answered on the minority side, since t
 
 The file's saving, loading and striking out were read again, not run: nothing was found.
 
-## Still open
+## A pit that is about to expire
 
-A search under a pit with under 4 s left, its 1.5 s of grace included, waits out an election. That is any pit with a `keep_alive` under 2.5 s, unless it is in steady use, and the last 2.5 s of an idle one.
-`a_search_under_a_pin_that_is_about_to_expire_needs_no_leader` is expected to fail.
+**How it showed.** A search under a pit with under 2.5 s of its `keep_alive` left still waited out an election.
 
-Two cures were reasoned through, and neither was built. If the members held such a renewal all the same, a leader that is only slow could expire the pit before it hears of that, after the search
-was answered. If every pit had 4 s more of grace, an expired one would go on answering for over 5 s. What is left to try is a leader that asks a majority for held renewals before it expires a pit.
+**The cause.** The members would not hold its renewal, since a leader that is only slow could have expired the pit before it heard of that.
+
+**The fix.** A pit that passes its deadline is at first only *overdue*. A member whose log says so holds no new renewal of it. The leader closes it once a majority of the members
+have that log and hold none (`ConfirmExpiry`). One of those is among any majority that promised a renewal, so every promised renewal is in the log by then. A member that has restarted holds nothing until it has
+replayed its log, and confirms nothing until it has read its file.
+
+**The tests.** `a_search_under_a_pin_that_is_about_to_expire_needs_no_leader` was the expected failure. `a_slow_leader_expires_no_pin_whose_renewal_the_other_members_hold` uses 150 pits
+around their expiry, and fails if the leader does not wait for the confirmations. `a_pin_expires_in_time_while_a_member_is_down` guards the other side.
+
+**What it cost.** A new request and a field in each seal, from version 7 on. A pit lasts up to a quarter of a second longer, and its expiry takes one more empty epoch in an idle cluster.

@@ -10,7 +10,7 @@ use crate::tuning::client::{
 };
 use crate::{Founding, Incarnation, Joined, Move, Pin, Proposal, Roster, Sealed, Verdict, majority};
 use epochal_compat::{ClusterVersion, Supported};
-use epochal_model::{Epoch, LogTime, Member, NodeId, Order};
+use epochal_model::{Epoch, Member, NodeId, Order};
 use epochal_platform::rpc::{self, Peer, Rpc};
 use futures::{
     StreamExt,
@@ -341,18 +341,11 @@ impl Client {
         }
     }
 
-    /// Keeps a pin open for at least this long from now, and tells whether it was still open. `time` is the log's, as a
-    /// majority has given it just now.
-    pub async fn renew(
-        &self,
-        pin: Pin,
-        keep_alive: Duration,
-        time: LogTime,
-        deadline: Instant,
-    ) -> Result<bool, Unanswered> {
+    /// Keeps a pin open for at least this long from now, and tells whether it was still open.
+    pub async fn renew(&self, pin: Pin, keep_alive: Duration, deadline: Instant) -> Result<bool, Unanswered> {
         let held = async {
             sleep(RENEWAL_PATIENCE).await;
-            let request = HoldRenewal { pin, keep_alive, time };
+            let request = HoldRenewal { pin, keep_alive };
             let replies: FuturesUnordered<_> = self.members.iter().map(|it| self.rpc.call(it, &request)).collect();
             let needed = self.majority();
             replies.filter(|reply| ready(*reply == Ok(true))).take(needed).count().await == needed

@@ -20,6 +20,7 @@ requests! {
     203 => ReadWatermark -> Option<Watermark>,
     204 => ReadOverview -> Overview,
     225 => HoldRenewal -> bool,
+    226 => ConfirmExpiry -> bool,
     220 => CheckIn -> (Epoch, Option<Arc<Roster>>),
 }
 
@@ -76,9 +77,12 @@ pub(crate) enum Answer {
 pub(crate) struct HoldRenewal {
     pub pin: Pin,
     pub keep_alive: Duration,
-    /// As the sender has just had it from a majority, for a member that is behind with the log.
-    pub time: LogTime,
 }
+
+/// Asks a member whether it has got to this epoch, and holds no renewal of a pin that is overdue. It is sent from
+/// version 7 on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ConfirmExpiry(pub Epoch);
 
 /// Asks for the sealed epochs from `first` on, and waits a while for that one.
 #[derive(Serialize, Deserialize)]

@@ -5,8 +5,8 @@
 use epochal_model::ErrorKind::{PinMissing, Unavailable};
 use epochal_model::{NodeState, Status};
 use epochal_sim::Condition::{self, AddressTaken, Down, Frozen, Mute, Seeds, SlowDisk, SlowNetwork};
-use epochal_sim::{Shape, Simulation};
-use futures::future::join;
+use epochal_sim::{Client, Cluster, Shape, Simulation};
+use futures::future::{join, join_all};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -37,9 +37,9 @@ fn a_leader_that_is_slow_but_never_silent_is_replaced() {
     }
 }
 
-/// The followers have an epoch's entry, but not the news of its commit, which the replicas have from the leader.
-#[test]
-fn a_commit_that_both_followers_miss_makes_no_search_wait_for_the_next_leader() {
+/// The followers have an epoch's entry, but not the news of its commit, which the replicas have from the leader. A story
+/// is given the leader, the followers, and a client whose gateway cannot reach the leader, from the moment of that cut.
+fn after_a_missed_commit(story: impl AsyncFn(&Cluster, usize, &[usize], &mut Client)) {
     // Some of these fall between an entry and its commit.
     for moment in (10..70).step_by(10).map(Duration::from_millis) {
         play(async |simulation @ Simulation { cluster, .. }| {
@@ -50,49 +50,41 @@ fn a_commit_that_both_followers_miss_makes_no_search_wait_for_the_next_leader() 
             writer.write(GATEWAYS[0]).await.unwrap();
             let _apart = cluster.impose(&[GATEWAYS[1]], &Condition::apart_from(&[leader]));
             reader.read(GATEWAYS[1]).await.unwrap();
+            reader.timeout = SECOND / 10;
 
             let fail_and_read = async {
                 sleep(moment).await;
                 let mute = cluster.impose(&[leader], &[Mute(followers.clone())]);
-                sleep(SECOND / 10).await;
-                let frozen = cluster.impose(&[leader], &[Frozen]);
-                reader.timeout = SECOND / 10;
-                reader.read(GATEWAYS[1]).await.unwrap();
-                [mute, frozen].into_iter().for_each(|condition| cluster.lift(condition));
+                story(cluster, leader, &followers, &mut reader).await;
+                cluster.lift(mute);
             };
             join(writer.write(GATEWAYS[0]), fail_and_read).await.0.unwrap();
         });
     }
 }
 
+#[test]
+fn a_commit_that_both_followers_miss_makes_no_search_wait_for_the_next_leader() {
+    after_a_missed_commit(async |cluster, leader, _, reader| {
+        sleep(SECOND / 10).await;
+        let frozen = cluster.impose(&[leader], &[Frozen]);
+        reader.read(GATEWAYS[1]).await.unwrap();
+        cluster.lift(frozen);
+    });
+}
+
 /// The followers' disks draw the election out, so that the leader steps down long before it ends.
 #[test]
 fn a_commit_that_both_followers_miss_makes_no_search_wait_once_the_leader_has_stepped_down() {
-    for moment in (10..70).step_by(10).map(Duration::from_millis) {
-        play(async |simulation @ Simulation { cluster, .. }| {
-            let [mut writer, mut reader] = [(); 2].map(|()| simulation.client());
-            let leader = cluster.leader(GATEWAYS[0]).await.unwrap();
-            let followers = Vec::from_iter(MEMBERS.into_iter().filter(|&member| member != leader));
-            let _far = cluster.impose(&followers, &[SlowNetwork(Duration::from_millis(10))]);
-            writer.write(GATEWAYS[0]).await.unwrap();
-            let _apart = cluster.impose(&[GATEWAYS[1]], &Condition::apart_from(&[leader]));
+    after_a_missed_commit(async |cluster, _, followers, reader| {
+        let slow = cluster.impose(followers, &[SlowDisk(SECOND / 2)]);
+        sleep(SECOND / 10).await;
+        for _ in 0..20 {
             reader.read(GATEWAYS[1]).await.unwrap();
-
-            let fail_and_read = async {
-                sleep(moment).await;
-                let mute = cluster.impose(&[leader], &[Mute(followers.clone())]);
-                let slow = cluster.impose(&followers, &[SlowDisk(SECOND / 2)]);
-                sleep(SECOND / 10).await;
-                reader.timeout = SECOND / 10;
-                for _ in 0..20 {
-                    reader.read(GATEWAYS[1]).await.unwrap();
-                    sleep(SECOND / 100).await;
-                }
-                [mute, slow].into_iter().for_each(|condition| cluster.lift(condition));
-            };
-            join(writer.write(GATEWAYS[0]), fail_and_read).await.0.unwrap();
-        });
-    }
+            sleep(SECOND / 100).await;
+        }
+        cluster.lift(slow);
+    });
 }
 
 #[test]
@@ -113,17 +105,51 @@ fn a_search_under_an_idle_pin_needs_no_leader_and_renews_it_though_its_gateway_d
     });
 }
 
-/// An open bug: see `journal/c15-pit-searches-waited-for-elections.md`.
 #[test]
-#[should_panic(expected = "it waited for the election")]
 fn a_search_under_a_pin_that_is_about_to_expire_needs_no_leader() {
+    for (keep_alive, idle) in [(2 * SECOND, Duration::ZERO), (20 * SECOND, 20 * SECOND - SECOND / 10)] {
+        play(async |simulation @ Simulation { cluster, .. }| {
+            let mut client = simulation.client();
+            let leader = cluster.leader(GATEWAYS[0]).await.unwrap();
+            let pin = client.open_pin(GATEWAYS[0], keep_alive).await.unwrap();
+            sleep(idle).await;
+            let _frozen = cluster.impose(&[leader], &[Frozen]);
+            client.timeout = SECOND / 10;
+            client.read_pinned(GATEWAYS[0], pin).await.expect("it waited for the election");
+            sleep(keep_alive - SECOND / 5).await;
+            client.read_pinned(GATEWAYS[1], pin).await.unwrap();
+        });
+    }
+}
+
+/// It goes on sealing epochs, and hears of each renewal only after its search has been answered.
+#[test]
+fn a_slow_leader_expires_no_pin_whose_renewal_the_other_members_hold() {
+    play(async |simulation @ Simulation { cluster, .. }| {
+        let leader = cluster.leader(GATEWAYS[0]).await.unwrap();
+        let _slow = cluster.impose(&[leader], &[SlowNetwork(Duration::from_millis(70))]);
+        let use_late = async |number| {
+            let mut client = simulation.client();
+            let pin = client.open_pin(GATEWAYS[0], 5 * SECOND).await.unwrap();
+            sleep(6 * SECOND + SECOND / 50 * number).await;
+            let was_open = client.read_pinned(GATEWAYS[0], pin).await.is_ok();
+            sleep(4 * SECOND).await;
+            assert_eq!(client.read_pinned(GATEWAYS[1], pin).await.is_ok(), was_open);
+            was_open
+        };
+        let were_open = join_all((0..150).map(use_late)).await;
+        assert!(were_open.contains(&true) && were_open.contains(&false), "the uses fall on both sides of the expiry");
+    });
+}
+
+#[test]
+fn a_pin_expires_in_time_while_a_member_is_down() {
     play(async |simulation @ Simulation { cluster, .. }| {
         let mut client = simulation.client();
-        let leader = cluster.leader(GATEWAYS[0]).await.unwrap();
+        let _down = cluster.impose(&[MEMBERS[0]], &[Down]);
         let pin = client.open_pin(GATEWAYS[0], 2 * SECOND).await.unwrap();
-        let _frozen = cluster.impose(&[leader], &[Frozen]);
-        client.timeout = SECOND / 10;
-        client.read_pinned(GATEWAYS[0], pin).await.expect("it waited for the election");
+        sleep(5 * SECOND).await;
+        assert_eq!(client.read_pinned(GATEWAYS[1], pin).await.unwrap_err().kind, PinMissing);
     });
 }
 

@@ -1,15 +1,18 @@
 //! Holds renewals of pins while there is no leader to record them, so that a search need not wait for an election.
 //!
 //! A gateway that has left a renewal with a majority of the members may answer as if it had been recorded. Each of them
-//! keeps it on disk, and has the next leader record it. Log time stands still until there is one, so the pin cannot
-//! expire meanwhile.
+//! keeps it on disk, and has the next leader record it.
+//!
+//! A leader that is only slow must not expire the pin meanwhile. So a pin that passes its deadline is at first only
+//! *overdue*. A member that knows so holds no new renewal of it, and it expires once a majority know so and hold none.
+//! Any two majorities share a member.
 
 use super::Coordinator;
-use crate::Pin;
-use crate::messages::{Answer, HoldRenewal, LeaderReply, LeaderRequest, Operation};
+use crate::messages::{Answer, ConfirmExpiry, HoldRenewal, LeaderReply, LeaderRequest, Operation};
 use crate::tuning::client::CALM_RETRY;
+use crate::{Pin, majority};
 use epochal_platform::Dir;
-use futures::future::{join, join_all, ready};
+use futures::future::{join_all, join3, ready};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -17,8 +20,6 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 
-/// A pin that has less log time left might expire in the first epochs of the next leader, before that hears from us.
-const MIN_TIME_LEFT: Duration = Duration::from_secs(4);
 const PATIENCE: Duration = Duration::from_secs(1);
 const FILE: &str = "renewals";
 
@@ -69,19 +70,26 @@ impl Renewals {
 }
 
 impl Coordinator {
-    pub(super) async fn hold_renewal(self: Arc<Self>, HoldRenewal { pin, keep_alive, time }: HoldRenewal) -> bool {
-        let can_wait = {
+    pub(super) async fn hold_renewal(self: Arc<Self>, HoldRenewal { pin, keep_alive }: HoldRenewal) -> bool {
+        {
             let state = self.ledger.state.lock();
-            state.pin_lasts_until(pin, time.max(state.time()) + MIN_TIME_LEFT)
-        };
-        if !can_wait {
-            return false;
+            // An earlier process may have confirmed the pin's expiry, at an epoch that this one has yet to replay.
+            let has_log = self.incarnation.get().is_some_and(|&incarnation| state.has_registered(incarnation));
+            if !has_log || state.is_overdue(pin) {
+                return false;
+            }
+            self.renewals.hold(pin, keep_alive);
         }
-        self.renewals.hold(pin, keep_alive);
         let (saved, when_saved) = oneshot::channel();
         self.renewals.waiting.lock().push(saved);
         self.renewals.changed.notify_one();
         when_saved.await.is_ok()
+    }
+
+    async fn confirm_expiry(self: Arc<Self>, ConfirmExpiry(epoch): ConfirmExpiry) -> bool {
+        self.ledger.wait_until(|progress| progress.sealed >= epoch).await;
+        let state = self.ledger.state.lock();
+        state.sealed >= epoch && !self.renewals.held.lock().0.keys().any(|&pin| state.is_overdue(pin))
     }
 
     pub(super) async fn keep_renewals(self: Arc<Self>) {
@@ -96,7 +104,31 @@ impl Coordinator {
             Err(error) => tracing::warn!(%error, "the renewals of pins that this member held are lost"),
         }
         self.renewals.changed.notify_one();
-        join(self.save_renewals(), self.pass_renewals_on()).await;
+        // Only now does it know all that it holds.
+        self.rpc.serve_with(&self, Self::confirm_expiry);
+        join3(self.save_renewals(), self.pass_renewals_on(), self.expire_overdue_pins()).await;
+    }
+
+    async fn expire_overdue_pins(&self) {
+        loop {
+            sleep(CALM_RETRY).await;
+            let (epoch, time) = {
+                let state = self.ledger.state.lock();
+                // Before version 7 they are closed at once.
+                if self.leader() != Some(self.me) || !state.has_overdue_pins() {
+                    continue;
+                }
+                (state.sealed, state.time())
+            };
+            let request = ConfirmExpiry(epoch);
+            let replies = self.members.iter().map(|member| timeout(PATIENCE, self.rpc.call(member, &request)));
+            let confirmations =
+                replies.collect::<FuturesUnordered<_>>().filter(|reply| ready(matches!(reply, Ok(Ok(true)))));
+            let needed = majority(self.members.len());
+            if confirmations.take(needed).count().await == needed {
+                self.sealer.expire_pins(time);
+            }
+        }
     }
 
     async fn save_renewals(&self) {

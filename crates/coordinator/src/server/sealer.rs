@@ -11,7 +11,7 @@ use crate::tuning::pace::MAX_TRANSIT;
 use crate::{Intent, MAX_LAG_OF_NOW, Proposal, ProposalId, Verdict, is_near};
 use epochal_compat::{ClusterVersion, Since};
 use epochal_consensus::{Consensus, ProposeError, Standing};
-use epochal_model::{Epoch, WallTime, cost::MAX_EPOCH_ALLOWANCE};
+use epochal_model::{Epoch, LogTime, WallTime, cost::MAX_EPOCH_ALLOWANCE};
 use epochal_platform::Host;
 use parking_lot::Mutex;
 use std::collections::{BTreeSet, VecDeque};
@@ -44,6 +44,8 @@ pub(crate) struct Sealer {
     transit: Mutex<Duration>,
     /// When the pause after the last epoch ends.
     next_seal: Mutex<Duration>,
+    /// As in [`Seal`].
+    expiry: Mutex<LogTime>,
 }
 
 struct Waiting {
@@ -71,6 +73,7 @@ impl Sealer {
             precedence: Default::default(),
             transit: Default::default(),
             next_seal: Default::default(),
+            expiry: Default::default(),
         });
         host.spawn(sealer.clone().run(consensus.clone(), ledger.clone())).detach();
         sealer
@@ -82,6 +85,12 @@ impl Sealer {
         self.queue.lock().push_back(Waiting { proposal, since: self.host.now(), answer });
         self.arrived.notify_one();
         answered.await.unwrap_or(Answer::Unknown)
+    }
+
+    /// Has the next epoch close the pins whose deadline is before this time.
+    pub fn expire_pins(&self, before: LogTime) {
+        *self.expiry.lock() = before;
+        self.arrived.notify_one();
     }
 
     /// For how much longer proposals are being gathered.
@@ -97,6 +106,7 @@ impl Sealer {
         let mut load = Load::default();
         let mut burden = Burden::default();
         let mut last_seal = self.host.now();
+        let mut expiry = LogTime::default();
         loop {
             let now = self.host.now();
             horizon.observe(now, progress.borrow().watermark);
@@ -107,7 +117,8 @@ impl Sealer {
             if !leading {
                 last_seal = now;
             }
-            if !leading || (self.queue.lock().is_empty() && now < last_seal + MAX_EPOCH_TIME) {
+            let is_due = |now| now >= last_seal + MAX_EPOCH_TIME || *self.expiry.lock() > expiry;
+            if !leading || (self.queue.lock().is_empty() && !is_due(now)) {
                 let _ = timeout(POLL, self.arrived.notified()).await;
                 continue;
             }
@@ -141,7 +152,7 @@ impl Sealer {
                 };
                 take_one_epoch(&mut queue, |first| load.room(first, under_way), admits)
             };
-            if waiting.is_empty() && now < last_seal + MAX_EPOCH_TIME {
+            if waiting.is_empty() && !is_due(now) {
                 drop(permit);
                 let _ = timeout(burden.rest_left(now).min(POLL), self.arrived.notified()).await;
                 continue;
@@ -150,6 +161,7 @@ impl Sealer {
             // Log time may run slow but never fast: during a long gap another leader may have been counting too.
             let elapsed = (now - last_seal).min(2 * MAX_EPOCH_TIME);
             last_seal = now;
+            expiry = *self.expiry.lock();
 
             let (proposals, answers): (Vec<_>, Vec<_>) = waiting.into_iter().map(|w| (w.proposal, w.answer)).unzip();
             load.observe(elapsed, &proposals);
@@ -158,8 +170,8 @@ impl Sealer {
             let pause = load.pause(*self.transit.lock(), cluster_size);
             *self.next_seal.lock() = now + pause;
 
-            let time_of_day = (version >= ClusterVersion::V7).then_some(time_of_day.time);
-            let seal = Seal { elapsed, horizon: horizon.epoch, proposals, time_of_day: Since(time_of_day) };
+            let time_of_day = Since((version >= ClusterVersion::V7).then_some(time_of_day.time));
+            let seal = Seal { elapsed, horizon: horizon.epoch, proposals, time_of_day, expiry: Since(expiry) };
 
             // The next epoch need not wait for this one's commit, so a task of its own sees it through.
             let committed = consensus.propose(Command::Seal(seal));

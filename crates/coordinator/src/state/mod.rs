@@ -50,6 +50,8 @@ pub(crate) struct Seal {
     pub proposals: Vec<Proposal>,
     /// By the leader's wall clock, or by that of a gateway which asked for a tick.
     pub time_of_day: Since<7, Option<WallTime>>,
+    /// A majority of the members have confirmed that the pins whose deadline is before this may expire.
+    pub expiry: Since<7, LogTime>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -197,7 +199,7 @@ impl State {
     }
 
     /// Seals the next epoch, and gives a verdict on each proposal.
-    pub fn seal(&mut self, Seal { elapsed, horizon, proposals, time_of_day }: Seal) -> Vec<Verdict> {
+    pub fn seal(&mut self, Seal { elapsed, horizon, proposals, time_of_day, expiry }: Seal) -> Vec<Verdict> {
         let fingerprints = Since(self.next_fingerprints(elapsed, &proposals));
         // A new leader may know of a lower horizon than the last did, and it must not fall.
         self.horizon = self.horizon.max(horizon.min(self.sealed));
@@ -212,6 +214,7 @@ impl State {
         self.apply_renewals();
         let pinned_before = self.pinned_epochs();
         self.forget_expired();
+        self.close_expired_pins(expiry.0);
         if self.roster.may_release(self.horizon) {
             Arc::make_mut(&mut self.roster).release(self.horizon);
         }
@@ -352,7 +355,6 @@ impl State {
             self.decisions.pop_first();
         }
         self.keys.forget_expired(now, self.roster.cluster_version);
-        self.close_expired_pins();
     }
 
     fn edit_catalog(&mut self) -> &mut Catalog {

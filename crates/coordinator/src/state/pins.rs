@@ -49,8 +49,15 @@ impl State {
         open
     }
 
-    pub fn pin_lasts_until(&self, pin: Pin, time: LogTime) -> bool {
-        self.pin_deadlines.get(&pin).is_some_and(|&deadline| deadline >= time)
+    /// Whether a pin has been opened, and is now closed or past its deadline with no renewal on record.
+    pub fn is_overdue(&self, pin: Pin) -> bool {
+        let is_in_time = self.pin_deadlines.get(&pin).map(|&it| it >= self.time() || self.renewals.contains_key(&pin));
+        !is_in_time.unwrap_or(pin.epoch > self.sealed)
+    }
+
+    /// Whether some pin is open only because its expiry has yet to be confirmed.
+    pub fn has_overdue_pins(&self) -> bool {
+        self.pin_deadlines.values().any(|&deadline| deadline < self.time())
     }
 
     /// Turns the renewals since the last seal into deadlines.
@@ -75,11 +82,14 @@ impl State {
         open
     }
 
-    pub(super) fn close_expired_pins(&mut self) {
-        let now = self.time();
-        let most =
-            if self.roster.cluster_version >= ClusterVersion::V7 { u64::MAX } else { MAX_EPOCHS_PINNED_BEFORE_V7 };
-        let is_over = |pin: &Pin, deadline| deadline < now || self.sealed.0 - pin.epoch.0 > most;
+    /// Before version 7 no member holds renewals, so nothing needs to be `confirmed`.
+    pub(super) fn close_expired_pins(&mut self, confirmed: LogTime) {
+        let (expiry, most) = if self.roster.cluster_version >= ClusterVersion::V7 {
+            (confirmed, u64::MAX)
+        } else {
+            (self.time(), MAX_EPOCHS_PINNED_BEFORE_V7)
+        };
+        let is_over = |pin: &Pin, deadline| deadline < expiry || self.sealed.0 - pin.epoch.0 > most;
         let expired = self.pin_deadlines.iter().filter(|(pin, deadline)| is_over(pin, **deadline)).map(|(&pin, _)| pin);
         for pin in expired.collect::<Vec<_>>() {
             self.close_pin(pin);

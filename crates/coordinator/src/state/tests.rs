@@ -59,7 +59,8 @@ fn decide(state: &mut State, number: u64, intent: Intent) -> Decision {
 }
 
 fn pass(state: &mut State, elapsed: Duration) -> EpochHead {
-    state.seal(Seal { elapsed, horizon: state.sealed, ..Seal::default() });
+    let expiry = Since(state.time() + elapsed);
+    state.seal(Seal { elapsed, horizon: state.sealed, expiry, ..Seal::default() });
     state.history.back().unwrap().head.clone()
 }
 

@@ -305,7 +305,7 @@ impl Gateway {
         let ticket = self.ticket()?;
         let view = self.0.watermarks.fresh().await?;
         let info = view.catalog.pin(pin).filter(|_| epoch <= view.epoch).ok_or_else(missing)?;
-        let renewal = self.0.renew(pin, keep_alive.unwrap_or(info.keep_alive), view.time, deadline);
+        let renewal = self.0.renew(pin, keep_alive.unwrap_or(info.keep_alive), deadline);
         let is_of_version_6 = info.index.is_some() && info.opened.0.is_none();
         let opened = opening::time_of(info, view.epoch, self.0.wall_time());
         let kind = Kind::Pinned { index: info.index, opened, is_of_version_6 };

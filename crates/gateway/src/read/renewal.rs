@@ -7,7 +7,7 @@
 
 use crate::{Pin, Shared};
 use epochal_coordinator::PIN_GRACE;
-use epochal_model::{Error, ErrorKind, LogTime};
+use epochal_model::{Error, ErrorKind};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -25,30 +25,24 @@ pub(crate) struct Renewal {
 
 impl Shared {
     /// Makes sure that a pin lasts this long from now, and tells whether it is still open.
-    pub(crate) async fn renew(
-        self: &Arc<Self>,
-        pin: Pin,
-        keep_alive: Duration,
-        time: LogTime,
-        by: Instant,
-    ) -> Result<bool, Error> {
+    pub(crate) async fn renew(self: &Arc<Self>, pin: Pin, keep_alive: Duration, by: Instant) -> Result<bool, Error> {
         let now = self.host.now();
         let is_shared = |last: &&mut Renewal| now < last.asked + SHARED_FOR && last.keep_alive >= keep_alive;
         if let Some(last) = self.renewals.lock().get_mut(&pin).filter(is_shared) {
             if now >= last.asked + AHEAD && !std::mem::replace(&mut last.has_successor, true) {
                 let this = self.clone();
                 let by = Instant::now() + SHARED_FOR;
-                self.host.spawn(async move { drop(this.ask_to_renew(pin, keep_alive, time, by).await) }).detach();
+                self.host.spawn(async move { drop(this.ask_to_renew(pin, keep_alive, by).await) }).detach();
             }
             return Ok(true);
         }
-        self.ask_to_renew(pin, keep_alive, time, by).await
+        self.ask_to_renew(pin, keep_alive, by).await
     }
 
-    async fn ask_to_renew(&self, pin: Pin, keep_alive: Duration, time: LogTime, by: Instant) -> Result<bool, Error> {
+    async fn ask_to_renew(&self, pin: Pin, keep_alive: Duration, by: Instant) -> Result<bool, Error> {
         let asked = self.host.now();
         let no_leader = |_| ErrorKind::Unavailable.because("the coordinator has no leader to renew the point in time");
-        let open = self.coordinator.renew(pin, keep_alive, time, by).await.map_err(no_leader)?;
+        let open = self.coordinator.renew(pin, keep_alive, by).await.map_err(no_leader)?;
         let mut renewals = self.renewals.lock();
         renewals.retain(|_, last| asked < last.asked + SHARED_FOR);
         if open {
